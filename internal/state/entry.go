@@ -1,0 +1,70 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/remint/remint/internal/wire"
+)
+
+const (
+	// KeySize is the length of every key in bytes.
+	KeySize = 18
+	// MaxValueBytes is the length of the longest value.
+	MaxValueBytes = 1024
+
+	keyBits = 8 * KeySize
+)
+
+// Key is [table 1][id 8][field 1][sub-id 8] with big-endian integers. The trie does not hash keys,
+// so keys with a common prefix share most of a proof.
+type Key [KeySize]byte
+
+// Code implements wire.Coder.
+func (k *Key) Code(c *wire.Codec) { c.Fixed(k[:]) }
+
+// CompareKeys orders keys lexicographically, as the leaves of the trie are ordered.
+func CompareKeys(a, b Key) int { return bytes.Compare(a[:], b[:]) }
+
+// getBit returns the bit at index, where index 0 is the most significant bit of the first byte.
+func (k *Key) getBit(index uint8) uint8 { return k[index/8] >> (7 - index%8) & 1 }
+
+// findCritBit returns the index of the first bit in which a and b differ, or keyBits.
+func findCritBit(a, b *Key) uint8 {
+	for _, offset := range [...]int{0, 8, KeySize - 8} {
+		if difference := binary.BigEndian.Uint64(a[offset:]) ^ binary.BigEndian.Uint64(b[offset:]); difference != 0 {
+			return uint8(8*offset + bits.LeadingZeros64(difference))
+		}
+	}
+	return keyBits
+}
+
+// Leaf is the state of one key. The zero Leaf is an absent key.
+type Leaf struct {
+	Value  []byte // At most MaxValueBytes long, and empty if the key is absent.
+	Height uint64 // The height of the last write.
+}
+
+// Exists reports whether the key is present.
+func (l Leaf) Exists() bool { return len(l.Value) > 0 }
+
+// Code implements wire.Coder. An absent leaf has no Height, so that it has one encoding.
+func (l *Leaf) Code(c *wire.Codec) {
+	c.Bytes(&l.Value, MaxValueBytes)
+	if l.Exists() {
+		wire.Uint(c, &l.Height)
+	}
+}
+
+// Entry is a key with its state.
+type Entry struct {
+	Key  Key
+	Leaf Leaf
+}
+
+// Code implements wire.Coder.
+func (e *Entry) Code(c *wire.Codec) {
+	e.Key.Code(c)
+	e.Leaf.Code(c)
+}
