@@ -1,0 +1,26 @@
+// Package parallel distributes independent CPU-bound calls over the available cores.
+package parallel
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// ForEach calls run once for each index in [0, count) and returns when all calls have finished.
+// It uses at most GOMAXPROCS goroutines, the caller's included, so a count of 1 runs inline.
+// Calls start in index order.
+func ForEach(count int, run func(index int)) {
+	var cursor atomic.Int64
+	runRemaining := func() {
+		for index := cursor.Add(1) - 1; index < int64(count); index = cursor.Add(1) - 1 {
+			run(int(index))
+		}
+	}
+	var group sync.WaitGroup
+	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
+		group.Go(runRemaining)
+	}
+	runRemaining()
+	group.Wait()
+}
