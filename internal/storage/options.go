@@ -1,0 +1,54 @@
+package storage
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const mebibyte = 1 << 20
+
+// makeOptions returns the Pebble configuration of profile. Pebble charges memtables to the block
+// cache, so CacheSize is about the whole memory budget. It preallocates each log at the memtable's
+// size, so MemTableSize also sets the minimum disk use.
+func makeOptions(profile Profile) *pebble.Options {
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		// A write stall blocks the event loop, so bursts may exceed Pebble's default limits.
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		// Tables are written back in small steps, so that a log sync never waits for a whole flush.
+		BytesPerSync: mebibyte / 2,
+	}
+	options.Experimental.FileCacheShards = 2
+	compression := pebble.DBCompressionNone
+	switch profile {
+	case Small:
+		options.MemTableSize, options.CacheSize = mebibyte, 4*mebibyte
+		options.MaxManifestFileSize = mebibyte
+	case Bulk:
+		options.MemTableSize, options.CacheSize = 16*mebibyte, 64*mebibyte
+		options.TargetFileSizes[0] = 16 * mebibyte
+		options.LBaseMaxBytes = 512 * mebibyte
+		options.Levels[0].BlockSize = 32 << 10
+		separateLargeValues(options)
+	case Index:
+		options.MemTableSize, options.CacheSize = 32*mebibyte, 256*mebibyte
+		options.TargetFileSizes[0] = 8 * mebibyte
+		options.LBaseMaxBytes = 256 * mebibyte
+		options.L0CompactionThreshold = 8
+		options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
+		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+		compression = pebble.DBCompressionFastest
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	return options
+}
+
+// separateLargeValues keeps large values in blob files, which compactions do not rewrite. With
+// several tables in one store, every flush overlaps the earlier ones although each table ascends.
+func separateLargeValues(options *pebble.Options) {
+	options.FormatMajorVersion = pebble.FormatValueSeparation
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1024, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
+	}
+}

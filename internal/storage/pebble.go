@@ -1,0 +1,140 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// formatName is the subdirectory that holds the data. Its name is the format version, so the
+// version is created atomically with the store and reserves no key.
+const formatName = "format-1"
+
+// ErrUnsupportedFormat is returned by Open for a directory written in another format version.
+var ErrUnsupportedFormat = errors.New("unsupported store format")
+
+// Pebble is the durable Store. Pebble cannot continue after a failed write of its log, so such a
+// failure panics instead of returning an error.
+type Pebble struct{ db *pebble.DB }
+
+// Open opens or creates the store in directory. logger receives background errors only.
+func Open(directory string, profile Profile, logger *slog.Logger) (*Pebble, error) {
+	if err := checkFormat(directory); err != nil {
+		return nil, err
+	}
+	options := makeOptions(profile)
+	options.Logger = errorLogger{logger, directory}
+	db, err := pebble.Open(filepath.Join(directory, formatName), options)
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	}
+	return &Pebble{db}, nil
+}
+
+func checkFormat(directory string) error {
+	names, err := fs.Glob(os.DirFS(directory), "format-*")
+	if err != nil {
+		return fmt.Errorf("list store %s: %w", directory, err)
+	}
+	for _, name := range names {
+		if name != formatName {
+			return fmt.Errorf("%w: %s contains %q, expected %q", ErrUnsupportedFormat, directory, name, formatName)
+		}
+	}
+	return nil
+}
+
+// Close releases the store. No other call may be in progress or follow.
+func (p *Pebble) Close() error { return p.db.Close() }
+
+// Get implements Store.
+func (p *Pebble) Get(key []byte) ([]byte, bool, error) {
+	value, closer, err := p.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, fmt.Errorf("get key %x: %w", key, err)
+	}
+	value = bytes.Clone(value)
+	return value, true, closer.Close()
+}
+
+// Scan implements Store.
+func (p *Pebble) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return p.scanRange(start, end, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+}
+
+// ScanReverse implements Store.
+func (p *Pebble) ScanReverse(start, end []byte, visit func(key, value []byte) bool) error {
+	return p.scanRange(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+}
+
+func (p *Pebble) scanRange(start, end []byte, seek, advance func(*pebble.Iterator) bool, visit func(key, value []byte) bool) error {
+	if end != nil && bytes.Compare(start, end) >= 0 {
+		return nil
+	}
+	iterator, err := p.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return fmt.Errorf("scan [%x, %x): %w", start, end, err)
+	}
+	for valid := seek(iterator); valid; valid = advance(iterator) {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// Apply implements Store.
+func (p *Pebble) Apply(batch *Batch) error {
+	const operationOverheadBytes = 16
+	size := operationOverheadBytes
+	for _, operation := range batch.Operations {
+		size += len(operation.Key) + len(operation.Value) + operationOverheadBytes
+	}
+	encoded := p.db.NewBatchWithSize(size)
+	for _, operation := range batch.Operations {
+		if err := addOperation(encoded, operation); err != nil {
+			return errors.Join(err, encoded.Close())
+		}
+	}
+	return errors.Join(encoded.Commit(pebble.NoSync), encoded.Close())
+}
+
+func addOperation(batch *pebble.Batch, operation Operation) error {
+	switch {
+	case operation.Kind == Set:
+		return batch.Set(operation.Key, operation.Value, nil)
+	case operation.Kind == Delete:
+		return batch.Delete(operation.Key, nil)
+	case bytes.Compare(operation.Key, operation.Value) < 0:
+		return batch.DeleteRange(operation.Key, operation.Value, nil)
+	}
+	return nil
+}
+
+// Sync implements Store. The log is sequential, so syncing an empty record syncs all earlier ones.
+func (p *Pebble) Sync() error { return p.db.LogData(nil, pebble.Sync) }
+
+// errorLogger discards Pebble's informational messages.
+type errorLogger struct {
+	logger    *slog.Logger
+	directory string
+}
+
+func (errorLogger) Infof(string, ...any) {}
+
+func (l errorLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("storage error", "directory", l.directory, "error", fmt.Sprintf(format, arguments...))
+}
+
+func (l errorLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf("store %s failed: %s", l.directory, fmt.Sprintf(format, arguments...)))
+}
