@@ -1,0 +1,185 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/merkle"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/sampling"
+	"github.com/remint/remint/internal/wire"
+)
+
+// MakeResultStatement returns an executor's claim that the result with resultID is correct.
+func (c *Committee) MakeResultStatement(resultID Hash) []byte {
+	return c.MakeStatement(DomainResult, resultID)
+}
+
+// MakeDrawStatement returns the bytes whose threshold signature, the draw, commits the result with
+// resultID and seeds its sample. The signature is unique, so a result has one sample for good.
+func (c *Committee) MakeDrawStatement(resultID Hash) []byte {
+	return c.MakeStatement(DomainDraw, resultID)
+}
+
+// MakeApprovalStatement returns a verifier's claim that a chunk is correct.
+func (c *Committee) MakeApprovalStatement(resultID Hash, chunkIndex int) []byte {
+	return c.MakeStatement(DomainApproval, resultID, uint64(chunkIndex))
+}
+
+// MakeTagStatement returns the bytes that bind a verifier to its tag for a chunk.
+func (c *Committee) MakeTagStatement(resultID Hash, chunkIndex int, tag Hash) []byte {
+	return append(c.MakeStatement(DomainApprovalTag, resultID, uint64(chunkIndex)), tag[:]...)
+}
+
+// MakeChallengeStatement returns a verifier's claim that a chunk is wrong.
+func (c *Committee) MakeChallengeStatement(resultID Hash, chunkIndex int) []byte {
+	return c.MakeStatement(DomainChallenge, resultID, uint64(chunkIndex))
+}
+
+// ComputeTag returns the tag of the verifier with verifierIndex for a chunk with workDigest.
+func ComputeTag(workDigest Hash, verifierIndex int) Hash {
+	return HashBytes(DomainWorkTag, binary.BigEndian.AppendUint64(workDigest[:], uint64(verifierIndex)))
+}
+
+// VerifyDraw checks the draw of the result with resultID.
+func (c *Committee) VerifyDraw(resultID Hash, draw bls.Signature) error {
+	if !bls.Verify(c.SealKey, c.MakeDrawStatement(resultID), draw) {
+		return newInvalidError("draw of result %s", resultID)
+	}
+	return nil
+}
+
+// AssignVerifiers returns the samples of the result with header and the verified draw.
+func (c *Committee) AssignVerifiers(header *ResultHeader, draw bls.Signature) *sampling.Assignment {
+	return sampling.NewAssignment(HashBytes(DomainSampleSeed, draw[:]), len(c.Verifiers), header.Demoted, c.Parameters.SecurityBits)
+}
+
+// ChunkProof locates Chunk in a result. Path.Index is the chunk index.
+type ChunkProof struct {
+	Chunk Chunk
+	Path  merkle.Path
+}
+
+// Code implements wire.Coder.
+func (p *ChunkProof) Code(c *wire.Codec) {
+	p.Chunk.Code(c)
+	p.Path.Code(c)
+}
+
+// Check checks that the chunk belongs to the result with header.
+func (p *ChunkProof) Check(header *ResultHeader) error {
+	return checkPath("chunk", &p.Path, p.Chunk.ComputeLeaf(), header.ChunksRoot)
+}
+
+func checkPath(name string, path *merkle.Path, leaf, expectedRoot Hash) error {
+	if root, err := path.ComputeRoot(leaf); err != nil || root != expectedRoot {
+		return newInvalidError("%s: its Merkle path does not lead to the committed root", name)
+	}
+	return nil
+}
+
+// ChunkTicket shows a stateless verifier that a chunk is part of a drawn result.
+type ChunkTicket struct {
+	Header ResultHeader
+	Proof  ChunkProof
+	Draw   bls.Signature
+}
+
+// Code implements wire.Coder.
+func (t *ChunkTicket) Code(c *wire.Codec) {
+	t.Header.Code(c)
+	t.Proof.Code(c)
+	t.Draw.Code(c)
+}
+
+// MakeTickets returns the ticket of each chunk of r.
+func (r *Result) MakeTickets(draw bls.Signature) []ChunkTicket {
+	tree := r.BuildChunkTree()
+	tickets := make([]ChunkTicket, len(r.Chunks))
+	for index, chunk := range r.Chunks {
+		tickets[index] = ChunkTicket{Header: r.Header, Proof: ChunkProof{Chunk: chunk, Path: tree.Prove(index)}, Draw: draw}
+	}
+	return tickets
+}
+
+// ApprovedResult is a result with the evidence of both defences: the signatures of f+1 executors
+// (I8), and the approvals of each chunk's sample (I9). A result without chunks has a zero Draw.
+type ApprovedResult struct {
+	Result Result
+	// Executors is in ascending order of Index.
+	Executors []NodeSignature
+	Draw      bls.Signature
+	// Approvals holds the aggregate of each chunk's approvals. Signers are verifier indexes.
+	Approvals []QuorumSignature
+}
+
+// Code implements wire.Coder.
+func (a *ApprovedResult) Code(c *wire.Codec) {
+	a.Result.Code(c)
+	wire.List(c, &a.Executors, MaxRoleSize)
+	a.Draw.Code(c)
+	wire.List(c, &a.Approvals, MaxBlockBatches)
+}
+
+// VerifyApprovedResult checks the executor quorum, the draw and the approvals of approved. The
+// caller also checks the result itself, with CheckResult.
+func (c *Committee) VerifyApprovedResult(approved *ApprovedResult) error {
+	header := &approved.Result.Header
+	resultID := header.ComputeID()
+	if err := approved.Result.CheckChunksRoot(); err != nil {
+		return err
+	}
+	if len(approved.Executors) < c.GetResultQuorum() || len(approved.Approvals) != len(approved.Result.Chunks) {
+		return newInvalidError("result at height %d: %d executor signatures and %d approvals, expected %d and %d",
+			header.Height, len(approved.Executors), len(approved.Approvals), c.GetResultQuorum(), len(approved.Result.Chunks))
+	}
+	var batch eddsa.Batch
+	if err := c.addSignatures(&batch, peer.Executor, c.MakeResultStatement(resultID), approved.Executors); err != nil {
+		return err
+	}
+	if allValid, _ := batch.Verify(); !allValid {
+		return newInvalidError("executor signature at height %d", header.Height)
+	}
+	if len(approved.Approvals) == 0 {
+		return nil
+	}
+	return c.verifyApprovals(approved, resultID)
+}
+
+func (c *Committee) verifyApprovals(approved *ApprovedResult, resultID Hash) error {
+	header := &approved.Result.Header
+	if err := c.checkDemoted(header.Demoted); err != nil {
+		return err
+	}
+	keys := []*bls.PublicKey{c.SealKey}
+	statements := [][]byte{c.MakeDrawStatement(resultID)}
+	signatures := []bls.Signature{approved.Draw}
+	assignment := c.AssignVerifiers(header, approved.Draw)
+	var signerKeys []*bls.PublicKey
+	for chunkIndex, approval := range approved.Approvals {
+		if approval.Signers.Limit() > len(c.Verifiers) || !assignment.IsApproved(chunkIndex, approval.Signers) {
+			return newInvalidError("approvals of chunk %d at height %d: no sampling stage is satisfied", chunkIndex, header.Height)
+		}
+		signerKeys = signerKeys[:0]
+		for verifier := range approval.Signers.All() {
+			signerKeys = append(signerKeys, c.VerifierKeys[verifier])
+		}
+		keys = append(keys, bls.AggregateKeys(signerKeys))
+		statements = append(statements, c.MakeApprovalStatement(resultID, chunkIndex))
+		signatures = append(signatures, approval.Signature)
+	}
+	if !bls.VerifyMany(keys, statements, signatures) {
+		return newInvalidError("draw or approval signature at height %d", header.Height)
+	}
+	return nil
+}
+
+// checkDemoted checks the Demoted field of a header that no signature has authenticated yet.
+func (c *Committee) checkDemoted(demoted bitmap.Bitmap) error {
+	if demoted.Limit() > len(c.Verifiers) || demoted.Count() > c.GetFaultBound(peer.Verifier) {
+		return newInvalidError("demoted set: %d verifiers up to index %d", demoted.Count(), demoted.Limit()-1)
+	}
+	return nil
+}

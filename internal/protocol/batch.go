@@ -1,0 +1,144 @@
+package protocol
+
+import (
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/wire"
+)
+
+// BatchHeader describes a batch. It is all that consensus sees of the transactions.
+type BatchHeader struct {
+	// Author is the collector's index, which also determines the cluster.
+	Author           int
+	TransactionCount int
+	ByteCount        int
+	ContentHash      Hash
+	// ExpiryHeight is the last height that may order the batch.
+	ExpiryHeight uint64
+}
+
+// Code implements wire.Coder.
+func (h *BatchHeader) Code(c *wire.Codec) {
+	wire.Uint(c, &h.Author)
+	wire.Uint(c, &h.TransactionCount)
+	wire.Uint(c, &h.ByteCount)
+	h.ContentHash.Code(c)
+	wire.Uint(c, &h.ExpiryHeight)
+}
+
+// ComputeFingerprint returns the hash that identifies the batch.
+func (h *BatchHeader) ComputeFingerprint() Hash { return HashValue(DomainBatchHeader, h) }
+
+// CheckBatchHeader checks the ranges of header's fields, except for ExpiryHeight.
+func (c *Committee) CheckBatchHeader(header *BatchHeader) error {
+	if header.Author >= len(c.Collectors) || header.TransactionCount < 1 ||
+		header.TransactionCount > c.Parameters.ChunkTransactions || header.ByteCount > header.TransactionCount*MaxTransactionBytes {
+		return newInvalidError("batch header: Author=%d, TransactionCount=%d or ByteCount=%d is out of range",
+			header.Author, header.TransactionCount, header.ByteCount)
+	}
+	return nil
+}
+
+// Batch is a header with its transactions.
+type Batch struct {
+	Header       BatchHeader
+	Transactions []RawTransaction
+}
+
+// Code implements wire.Coder.
+func (b *Batch) Code(c *wire.Codec) {
+	b.Header.Code(c)
+	b.codeContent(c)
+}
+
+func (b *Batch) codeContent(c *wire.Codec) { wire.List(c, &b.Transactions, MaxBatchTransactions) }
+
+// NewBatch returns the batch of transactions.
+func NewBatch(author int, expiryHeight uint64, transactions []RawTransaction) Batch {
+	batch := Batch{
+		Header:       BatchHeader{Author: author, TransactionCount: len(transactions), ExpiryHeight: expiryHeight},
+		Transactions: transactions,
+	}
+	for _, transaction := range transactions {
+		batch.Header.ByteCount += len(transaction)
+	}
+	content := make([]byte, 0, batch.Header.ByteCount+2*len(transactions)+2)
+	batch.Header.ContentHash = HashBytes(DomainBatchContent, wire.Append(content, wire.Func(batch.codeContent)))
+	return batch
+}
+
+// CheckContent checks the transactions against the header.
+func (b *Batch) CheckContent() error {
+	if NewBatch(b.Header.Author, b.Header.ExpiryHeight, b.Transactions).Header != b.Header {
+		return newInvalidError("batch %s: the transactions do not match the header", b.Header.ComputeFingerprint())
+	}
+	return nil
+}
+
+// Certificate proves that a majority of the author's cluster and enough executors stored a batch.
+// Each list is in ascending order of Index, and signs MakeAvailabilityStatement.
+type Certificate struct {
+	Header                BatchHeader
+	Collectors, Executors []NodeSignature
+}
+
+// Code implements wire.Coder.
+func (a *Certificate) Code(c *wire.Codec) {
+	a.Header.Code(c)
+	wire.List(c, &a.Collectors, MaxRoleSize)
+	wire.List(c, &a.Executors, MaxRoleSize)
+}
+
+// MakeAvailabilityStatement returns the promise to keep the batch with fingerprint (I5).
+func (c *Committee) MakeAvailabilityStatement(fingerprint Hash) []byte {
+	return c.MakeStatement(DomainAvailability, fingerprint)
+}
+
+// GetCluster returns the collector indexes of the cluster of the collector author.
+func (c *Committee) GetCluster(author int) []int { return c.Clusters[c.Collectors[author].Cluster] }
+
+// CheckHolders checks that certificate has enough signers under standing: a cluster majority, and
+// f+2 executors that are not convicted, one fewer per convicted executor but at least 2.
+func (c *Committee) CheckHolders(certificate *Certificate, standing *Standing) error {
+	if err := c.CheckBatchHeader(&certificate.Header); err != nil {
+		return err
+	}
+	author := certificate.Header.Author
+	collectorCount, executorCount := 0, 0
+	for _, signature := range certificate.Collectors {
+		if signature.Index < len(c.Collectors) && c.Collectors[signature.Index].Cluster == c.Collectors[author].Cluster {
+			collectorCount++
+		}
+	}
+	for _, signature := range certificate.Executors {
+		if !standing.ConvictedExecutors.Has(signature.Index) {
+			executorCount++
+		}
+	}
+	collectorQuorum := len(c.GetCluster(author))/2 + 1
+	executorQuorum := min(max(c.GetFaultBound(peer.Executor)+2-standing.ConvictedExecutors.Count(), 2), len(c.Executors))
+	if collectorCount < collectorQuorum || executorCount < executorQuorum {
+		return newInvalidError("certificate: %d collectors and %d executors signed, expected %d and %d",
+			collectorCount, executorCount, collectorQuorum, executorQuorum)
+	}
+	return nil
+}
+
+// VerifyCertificateSignatures verifies the signatures of certificates as one batch. A certificate
+// is valid if it also passes CheckHolders.
+func (c *Committee) VerifyCertificateSignatures(certificates ...*Certificate) error {
+	var batch eddsa.Batch
+	for _, certificate := range certificates {
+		statement := c.MakeAvailabilityStatement(certificate.Header.ComputeFingerprint())
+		if err := c.addSignatures(&batch, peer.Collector, statement, certificate.Collectors); err != nil {
+			return err
+		}
+		if err := c.addSignatures(&batch, peer.Executor, statement, certificate.Executors); err != nil {
+			return err
+		}
+	}
+	if allValid, _ := batch.Verify(); !allValid {
+		return newInvalidError("certificate signature")
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"github.com/remint/remint/internal/wire"
+)
+
+// BlockHeader is the part of a block that its ID covers directly.
+type BlockHeader struct {
+	View, Height uint64
+	Parent       Hash
+	TimeMs       uint64
+	// OrderedTransactions and OrderedBytes are the totals of all blocks up to this one.
+	OrderedTransactions, OrderedBytes uint64
+	// Standing is the state of the chain after this block.
+	Standing    Standing
+	PayloadHash Hash
+}
+
+// Code implements wire.Coder.
+func (h *BlockHeader) Code(c *wire.Codec) {
+	wire.Uint(c, &h.View)
+	wire.Uint(c, &h.Height)
+	h.Parent.Code(c)
+	wire.Uint(c, &h.TimeMs)
+	wire.Uint(c, &h.OrderedTransactions)
+	wire.Uint(c, &h.OrderedBytes)
+	h.Standing.Code(c)
+	h.PayloadHash.Code(c)
+}
+
+// ComputeID returns the block ID.
+func (h *BlockHeader) ComputeID() Hash { return HashValue(DomainBlockHeader, h) }
+
+// Payload is what a block adds to the chain. The certificates of Batches accompany the proposal
+// and are not stored, because a notarization already shows that honest nodes checked them.
+type Payload struct {
+	Batches []BatchHeader
+	// Seal, if present, raises Standing.SealedHeight.
+	Seal      *Seal
+	Decisions []CertifiedDecision
+	// SilenceReports is empty, or holds a quorum of reports that replace Standing.Demoted.
+	SilenceReports []SilenceReport
+}
+
+// Code implements wire.Coder.
+func (p *Payload) Code(c *wire.Codec) {
+	wire.List(c, &p.Batches, MaxBlockBatches)
+	wire.Optional(c, &p.Seal)
+	wire.List(c, &p.Decisions, MaxBlockDecisions)
+	wire.List(c, &p.SilenceReports, MaxRoleSize)
+}
+
+// ComputeHash returns the PayloadHash of the block.
+func (p *Payload) ComputeHash() Hash { return HashValue(DomainBlockPayload, p) }
+
+// Block is one height of the ordered chain.
+type Block struct {
+	Header  BlockHeader
+	Payload Payload
+}
+
+// Code implements wire.Coder.
+func (b *Block) Code(c *wire.Codec) {
+	b.Header.Code(c)
+	b.Payload.Code(c)
+}
+
+// CheckPayloadHash checks the payload against the header.
+func (b *Block) CheckPayloadHash() error {
+	if b.Payload.ComputeHash() != b.Header.PayloadHash {
+		return newInvalidError("block %d: the payload does not match the header", b.Header.Height)
+	}
+	return nil
+}
+
+// MakeGenesisBlock returns the block at height 0, in view 0.
+func (c *Committee) MakeGenesisBlock() *Block {
+	block := &Block{Header: BlockHeader{Parent: c.GenesisHash, TimeMs: c.TimeMs}}
+	block.Header.PayloadHash = block.Payload.ComputeHash()
+	return block
+}
+
+// MakeFinalizeStatement returns the vote whose quorum finalizes a block and its ancestors.
+func (c *Committee) MakeFinalizeStatement(view uint64, blockID Hash) []byte {
+	return c.MakeStatement(DomainFinalize, blockID, view)
+}
+
+// VerifyFinalization checks that a quorum finalized header.
+func (c *Committee) VerifyFinalization(header *BlockHeader, finalization QuorumSignature) error {
+	return c.VerifyQuorum(c.MakeFinalizeStatement(header.View, header.ComputeID()), finalization)
+}

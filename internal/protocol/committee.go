@@ -1,0 +1,211 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/wire"
+)
+
+// ErrInvalid is wrapped by every error that reports a well-formed value which breaks a rule.
+var ErrInvalid = errors.New("invalid")
+
+func newInvalidError(format string, arguments ...any) error {
+	return fmt.Errorf("%w %s", ErrInvalid, fmt.Sprintf(format, arguments...))
+}
+
+// ChainID is the prefix of the genesis hash that each transaction carries.
+type ChainID [16]byte
+
+// Committee is a validated genesis with the values derived from it. It is immutable.
+type Committee struct {
+	Genesis
+	GenesisHash Hash
+	ChainID     ChainID
+	// Epoch is part of every signed statement.
+	Epoch uint64
+	// Clusters holds the collector indexes of each cluster, in ascending order.
+	Clusters [][]int
+	// The BLS keys, by node index.
+	ConsensusKeys, ShareKeys, VerifierKeys []*bls.PublicKey
+}
+
+// Identity holds the private keys of a node. VoteKey and ShareKey are nil in roles without them.
+type Identity struct {
+	NodeKey           *eddsa.PrivateKey
+	VoteKey, ShareKey *bls.PrivateKey
+}
+
+// NewCommittee validates genesis, except for the proofs of possession.
+func NewCommittee(genesis *Genesis) (*Committee, error) {
+	if genesis.Version != Version {
+		return nil, fmt.Errorf("genesis has version %d, expected %d", genesis.Version, Version)
+	}
+	if genesis.SealKey == nil {
+		return nil, errors.New("genesis has no seal_key")
+	}
+	if err := genesis.Parameters.validate(); err != nil {
+		return nil, fmt.Errorf("genesis parameters: %w", err)
+	}
+	c := &Committee{Genesis: *genesis}
+	owners := map[eddsa.PublicKey]peer.ID{}
+	for role := range peer.Gateway {
+		members := c.GetMembers(role)
+		if len(members) == 0 || len(members) > MaxRoleSize {
+			return nil, fmt.Errorf("genesis has %d %s nodes, expected 1 to %d", len(members), role, MaxRoleSize)
+		}
+		for index, member := range members {
+			id := peer.ID{Role: role, Index: index}
+			if owner, used := owners[member.NodeKey]; used {
+				return nil, fmt.Errorf("genesis: %s and %s have the same node_key", owner, id)
+			}
+			owners[member.NodeKey] = id
+			if err := c.addMember(id, member); err != nil {
+				return nil, fmt.Errorf("genesis: %s: %w", id, err)
+			}
+		}
+	}
+	c.GenesisHash = genesis.computeHash()
+	c.ChainID = ChainID(c.GenesisHash[:])
+	return c, nil
+}
+
+func (c *Committee) addMember(id peer.ID, member Member) error {
+	isConsensus := id.Role == peer.Consensus
+	if (member.VoteKey != nil) != (isConsensus || id.Role == peer.Verifier) || (member.ShareKey != nil) != isConsensus {
+		return errors.New("exactly the consensus nodes and verifiers have a vote_key, and exactly the consensus nodes a share_key")
+	}
+	switch id.Role {
+	case peer.Collector:
+		if member.Cluster < 0 || member.Cluster > len(c.Clusters) {
+			return fmt.Errorf("cluster=%d, expected 0 to %d: number the clusters in order of first use", member.Cluster, len(c.Clusters))
+		}
+		if member.Cluster == len(c.Clusters) {
+			c.Clusters = append(c.Clusters, nil)
+		}
+		c.Clusters[member.Cluster] = append(c.Clusters[member.Cluster], id.Index)
+	case peer.Consensus:
+		c.ConsensusKeys, c.ShareKeys = append(c.ConsensusKeys, member.VoteKey), append(c.ShareKeys, member.ShareKey)
+	case peer.Verifier:
+		c.VerifierKeys = append(c.VerifierKeys, member.VoteKey)
+	}
+	return nil
+}
+
+// VerifyPossessions checks every proof of possession, at one pairing each. Whoever accepts a
+// genesis file must have done so once, because aggregate signatures are forgeable otherwise.
+func (c *Committee) VerifyPossessions() error {
+	for _, role := range []peer.Role{peer.Consensus, peer.Verifier} {
+		for index, member := range c.GetMembers(role) {
+			if !bls.VerifyPossession(member.VoteKey, member.Possession) {
+				return newInvalidError("proof of possession of %s", peer.ID{Role: role, Index: index})
+			}
+		}
+	}
+	return nil
+}
+
+// GetMembers returns the registered nodes of role.
+func (g *Genesis) GetMembers(role peer.Role) []Member {
+	switch role {
+	case peer.Collector:
+		return g.Collectors
+	case peer.Consensus:
+		return g.Consensus
+	case peer.Executor:
+		return g.Executors
+	case peer.Verifier:
+		return g.Verifiers
+	}
+	return nil
+}
+
+// ListIDs returns the IDs of all registered nodes of role.
+func (c *Committee) ListIDs(role peer.Role) []peer.ID {
+	return peer.ListIDs(role, len(c.GetMembers(role)))
+}
+
+// GetFaultBound returns f, the largest number below a third of role.
+func (c *Committee) GetFaultBound(role peer.Role) int { return (len(c.GetMembers(role)) - 1) / 3 }
+
+// GetQuorum returns the size of a consensus quorum, which is also the threshold of SealKey.
+func (c *Committee) GetQuorum() int { return len(c.Consensus) - c.GetFaultBound(peer.Consensus) }
+
+// GetResultQuorum returns the number of executors that must sign a result (I8).
+func (c *Committee) GetResultQuorum() int { return c.GetFaultBound(peer.Executor) + 1 }
+
+// aggregatorCount is the number of aggregators in each round.
+const aggregatorCount = 3
+
+// ListAggregators returns the consensus nodes that collect the approvals of height. Round 0 starts
+// at the draw, and later rounds join after timeouts. The stride separates the aggregators of a
+// round in the registry, where adjacent nodes tend to share a region.
+func (c *Committee) ListAggregators(height uint64, round int) []peer.ID {
+	nodeCount := len(c.Consensus)
+	count := min(aggregatorCount, c.GetFaultBound(peer.Consensus)+1)
+	first := int(height%uint64(nodeCount)) + round
+	aggregators := make([]peer.ID, count)
+	for index := range aggregators {
+		aggregators[index] = peer.ID{Role: peer.Consensus, Index: (first + index*nodeCount/count) % nodeCount}
+	}
+	return aggregators
+}
+
+// QuorumSignature is the aggregate of the VoteKey signatures of Signers on one statement.
+type QuorumSignature struct {
+	Signers   bitmap.Bitmap
+	Signature bls.Signature
+}
+
+// Code implements wire.Coder.
+func (q *QuorumSignature) Code(c *wire.Codec) {
+	q.Signers.Code(c)
+	q.Signature.Code(c)
+}
+
+// VerifyQuorum checks that a consensus quorum signed statement.
+func (c *Committee) VerifyQuorum(statement []byte, quorum QuorumSignature) error {
+	if count := quorum.Signers.Count(); count < c.GetQuorum() {
+		return newInvalidError("quorum signature: %d signers, expected at least %d", count, c.GetQuorum())
+	}
+	if !bls.VerifyAggregate(c.ConsensusKeys, quorum.Signers, statement, quorum.Signature) {
+		return newInvalidError("quorum signature")
+	}
+	return nil
+}
+
+// NodeSignature is the Ed25519 signature of the node with Index in a role known from the context.
+type NodeSignature struct {
+	Index     int
+	Signature eddsa.Signature
+}
+
+// Code implements wire.Coder.
+func (s *NodeSignature) Code(c *wire.Codec) {
+	wire.Uint(c, &s.Index)
+	s.Signature.Code(c)
+}
+
+// VerifyNodeSignature reports whether the registered node id signed statement.
+func (c *Committee) VerifyNodeSignature(id peer.ID, statement []byte, signature eddsa.Signature) bool {
+	members := c.GetMembers(id.Role)
+	return id.Index >= 0 && id.Index < len(members) && eddsa.Verify(members[id.Index].NodeKey, statement, signature)
+}
+
+// addSignatures adds signatures to batch, after checking that their signers exist and ascend.
+func (c *Committee) addSignatures(batch *eddsa.Batch, role peer.Role, statement []byte, signatures []NodeSignature) error {
+	members := c.GetMembers(role)
+	previous := -1
+	for _, signature := range signatures {
+		if signature.Index <= previous || signature.Index >= len(members) {
+			return newInvalidError("%s signer %d: expected ascending indexes below %d", role, signature.Index, len(members))
+		}
+		previous = signature.Index
+		batch.Add(members[signature.Index].NodeKey, statement, signature.Signature)
+	}
+	return nil
+}

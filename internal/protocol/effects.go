@@ -1,0 +1,148 @@
+package protocol
+
+import (
+	"github.com/remint/remint/internal/merkle"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/wire"
+)
+
+// maxChunkWrites bounds the distinct keys that a chunk writes.
+const maxChunkWrites = 16 * MaxBatchTransactions
+
+// Write is a chunk's net change to one key. The new leaf has Value and the chunk's height. Old,
+// the leaf before the chunk, proves the key's value at the heights from Old.Height until this one.
+type Write struct {
+	Key   state.Key
+	Old   state.Leaf
+	Value []byte
+}
+
+// Code implements wire.Coder.
+func (w *Write) Code(c *wire.Codec) {
+	w.Key.Code(c)
+	w.Old.Code(c)
+	c.Bytes(&w.Value, state.MaxValueBytes)
+}
+
+// HashWrite returns the leaf of a chunk's WritesRoot.
+func HashWrite(write *Write) Hash { return merkle.HashLeaf(wire.Encode(write)) }
+
+// HashWrites returns the leaves of the WritesRoot of writes.
+func HashWrites(writes []Write) []Hash {
+	leaves := make([]Hash, len(writes))
+	var buffer []byte
+	for index := range writes {
+		buffer = wire.Append(buffer[:0], &writes[index])
+		leaves[index] = merkle.HashLeaf(buffer)
+	}
+	return leaves
+}
+
+// ChunkData is all that a verifier needs to execute a chunk.
+type ChunkData struct {
+	Batches []Batch
+	// Proof is the multiproof, against StartRoot, of every key that the chunk reads or writes.
+	Proof []byte
+}
+
+// Code implements wire.Coder.
+func (d *ChunkData) Code(c *wire.Codec) {
+	wire.List(c, &d.Batches, MaxBatchTransactions)
+	c.Bytes(&d.Proof, MaxChunkDataBytes)
+}
+
+// ChunkEffects is what a replica needs to apply a chunk without executing it.
+type ChunkEffects struct {
+	Batches []Batch
+	// Outcomes has one element per transaction of Batches, in order.
+	Outcomes []Outcome
+	// Writes is in ascending order of Key.
+	Writes []Write
+}
+
+// Code implements wire.Coder.
+func (e *ChunkEffects) Code(c *wire.Codec) {
+	wire.List(c, &e.Batches, MaxBatchTransactions)
+	wire.List(c, &e.Outcomes, MaxBatchTransactions)
+	wire.List(c, &e.Writes, maxChunkWrites)
+}
+
+// ListTransactions returns the transactions of batches, in order.
+func ListTransactions(batches []Batch) []RawTransaction {
+	transactions := make([]RawTransaction, 0, MaxBatchTransactions)
+	for index := range batches {
+		transactions = append(transactions, batches[index].Transactions...)
+	}
+	return transactions
+}
+
+// CheckBatches checks that batches are the ones of the chunk.
+func (k *Chunk) CheckBatches(batches []Batch) error {
+	headers := make([]BatchHeader, len(batches))
+	for index := range batches {
+		if err := batches[index].CheckContent(); err != nil {
+			return err
+		}
+		headers[index] = batches[index].Header
+	}
+	if HashBatchList(headers) != k.BatchesHash {
+		return newInvalidError("batches: they do not match BatchesHash")
+	}
+	return nil
+}
+
+// CheckedEffects holds the hashes that CheckEffects computed, from which receipts are made.
+type CheckedEffects struct {
+	TransactionIDs []Hash
+	OutcomeTree    *merkle.Tree
+}
+
+// CheckEffects checks effects against the commitments of the chunk.
+func (k *Chunk) CheckEffects(effects *ChunkEffects) (CheckedEffects, error) {
+	if err := k.CheckBatches(effects.Batches); err != nil {
+		return CheckedEffects{}, err
+	}
+	transactions := ListTransactions(effects.Batches)
+	if len(transactions) != len(effects.Outcomes) {
+		return CheckedEffects{}, newInvalidError("effects: %d outcomes for %d transactions", len(effects.Outcomes), len(transactions))
+	}
+	ids, leaves := make([]Hash, len(transactions)), make([]Hash, len(transactions))
+	for index, transaction := range transactions {
+		ids[index] = transaction.ComputeID()
+		leaves[index] = HashOutcome(ids[index], effects.Outcomes[index])
+	}
+	tree := merkle.NewTree(leaves)
+	if tree.Root() != k.OutcomesRoot || merkle.ComputeRoot(HashWrites(effects.Writes)) != k.WritesRoot {
+		return CheckedEffects{}, newInvalidError("effects: they do not match OutcomesRoot or WritesRoot")
+	}
+	return CheckedEffects{TransactionIDs: ids, OutcomeTree: tree}, nil
+}
+
+// ExecutedBlock is a block with its result and the effects of each chunk. It may be unsealed.
+type ExecutedBlock struct {
+	Block   Block
+	Result  Result
+	Effects []ChunkEffects
+}
+
+// Code implements wire.Coder.
+func (e *ExecutedBlock) Code(c *wire.Codec) {
+	e.Block.Code(c)
+	e.Result.Code(c)
+	wire.List(c, &e.Effects, MaxBlockBatches)
+}
+
+// SealedBlock is the complete record of one sealed height, as archived, exported and audited.
+type SealedBlock struct {
+	Record  SealRecord
+	Block   Block
+	Effects []ChunkEffects
+}
+
+// Code implements wire.Coder.
+func (s *SealedBlock) Code(c *wire.Codec) {
+	c.Version("sealed block", Version)
+	s.Record.Code(c)
+	s.Block.Code(c)
+	wire.List(c, &s.Effects, MaxBlockBatches)
+}

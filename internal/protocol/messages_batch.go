@@ -1,0 +1,122 @@
+package protocol
+
+import (
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/wire"
+)
+
+// SubmitRequest carries transactions from a gateway to a collector, which keeps them in one batch.
+type SubmitRequest struct {
+	RequestID    uint64
+	Transactions []RawTransaction
+}
+
+// Spec implements node.Message.
+func (*SubmitRequest) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 1, Bulk: true, MaxBytes: 160 << 10}
+}
+
+// Code implements wire.Coder.
+func (m *SubmitRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.RequestID)
+	wire.List(c, &m.Transactions, MaxBatchTransactions)
+}
+
+// SubmitReply tells a gateway the fingerprint of the batch with its transactions, as soon as that
+// batch exists. A reply with Refused, which may also follow the first if certification fails, asks
+// the gateway to use another cluster.
+type SubmitReply struct {
+	RequestID    uint64
+	Fingerprint  Hash
+	Refused      bool
+	RetryDelayMs uint64
+}
+
+// Spec implements node.Message.
+func (*SubmitReply) Spec() node.MessageSpec { return node.MessageSpec{Type: 2, MaxBytes: 64} }
+
+// Code implements wire.Coder.
+func (m *SubmitReply) Code(c *wire.Codec) {
+	wire.Uint(c, &m.RequestID)
+	m.Fingerprint.Code(c)
+	c.Bool(&m.Refused)
+	wire.Uint(c, &m.RetryDelayMs)
+}
+
+// BatchOffer carries a batch from its author to the cluster and the executors.
+type BatchOffer struct {
+	Batch Batch
+}
+
+// Spec implements node.Message.
+func (*BatchOffer) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 3, Bulk: true, MaxBytes: 160 << 10}
+}
+
+// Code implements wire.Coder.
+func (m *BatchOffer) Code(c *wire.Codec) { m.Batch.Code(c) }
+
+// AvailabilityVote answers a BatchOffer after the batch is synced.
+type AvailabilityVote struct {
+	Fingerprint Hash
+	Signature   eddsa.Signature
+}
+
+// Spec implements node.Message.
+func (*AvailabilityVote) Spec() node.MessageSpec { return node.MessageSpec{Type: 4, MaxBytes: 128} }
+
+// Code implements wire.Coder.
+func (m *AvailabilityVote) Code(c *wire.Codec) {
+	m.Fingerprint.Code(c)
+	m.Signature.Code(c)
+}
+
+// CertificateNotice carries a certificate from its author to every consensus node.
+type CertificateNotice struct {
+	Certificate Certificate
+}
+
+// Spec implements node.Message.
+func (*CertificateNotice) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 5, MaxBytes: 16 << 10}
+}
+
+// Code implements wire.Coder.
+func (m *CertificateNotice) Code(c *wire.Codec) { m.Certificate.Code(c) }
+
+// BatchRequest asks a collector or executor for a batch. One that lacks it does not answer.
+type BatchRequest struct {
+	Header BatchHeader
+}
+
+// Spec implements node.Message.
+func (*BatchRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 6, MaxBytes: 128} }
+
+// Code implements wire.Coder.
+func (m *BatchRequest) Code(c *wire.Codec) { m.Header.Code(c) }
+
+// BatchReply answers a BatchRequest or a MissingBatch.
+type BatchReply struct {
+	Batch Batch
+}
+
+// Spec implements node.Message.
+func (*BatchReply) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 7, Bulk: true, MaxBytes: 160 << 10}
+}
+
+// Code implements wire.Coder.
+func (m *BatchReply) Code(c *wire.Codec) { m.Batch.Code(c) }
+
+// MissingBatch is an executor's challenge, to every consensus node, that nobody serves an ordered
+// batch. It is repeated until the batch arrives or is voided.
+type MissingBatch struct {
+	Batch Void
+}
+
+// Spec implements node.Message.
+func (*MissingBatch) Spec() node.MessageSpec { return node.MessageSpec{Type: 8, MaxBytes: 32} }
+
+// Code implements wire.Coder.
+func (m *MissingBatch) Code(c *wire.Codec) { m.Batch.Code(c) }

@@ -1,0 +1,108 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/wire"
+)
+
+// Subscribe asks a consensus node for its new blocks, seal records or status for SubscriptionLease.
+// It replaces the last subscription and is answered with a ChainStatus.
+type Subscribe struct {
+	Blocks bool
+	Seals  bool
+	Status bool
+}
+
+// Spec implements node.Message.
+func (*Subscribe) Spec() node.MessageSpec { return node.MessageSpec{Type: 32, MaxBytes: 8} }
+
+// Code implements wire.Coder.
+func (m *Subscribe) Code(c *wire.Codec) {
+	c.Bool(&m.Blocks)
+	c.Bool(&m.Seals)
+	c.Bool(&m.Status)
+}
+
+// ChainStatus is a consensus node's latest finalized header and seal. Subscribers get it every
+// StatusInterval.
+type ChainStatus struct {
+	Tip BlockHeader
+	// Finalization is zero for the genesis block.
+	Finalization QuorumSignature
+	Seal         Seal
+	// Backlog is the unproven number of certified or ordered transactions that are not sealed.
+	Backlog uint64
+}
+
+// Spec implements node.Message.
+func (*ChainStatus) Spec() node.MessageSpec { return node.MessageSpec{Type: 33, MaxBytes: 64 << 10} }
+
+// Code implements wire.Coder.
+func (m *ChainStatus) Code(c *wire.Codec) {
+	m.Tip.Code(c)
+	m.Finalization.Code(c)
+	m.Seal.Code(c)
+	wire.Uint(c, &m.Backlog)
+}
+
+// BlockRequest asks a consensus node for the finalized blocks from FromHeight.
+type BlockRequest struct {
+	FromHeight uint64
+}
+
+// Spec implements node.Message.
+func (*BlockRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 34, MaxBytes: 16} }
+
+// Code implements wire.Coder.
+func (m *BlockRequest) Code(c *wire.Codec) { wire.Uint(c, &m.FromHeight) }
+
+// FinalizedBlocks carries consecutive blocks, pushed or requested. Finalization certifies the last
+// of them.
+type FinalizedBlocks struct {
+	Blocks       []Block
+	Finalization QuorumSignature
+}
+
+// Spec implements node.Message.
+func (*FinalizedBlocks) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 35, Bulk: true, MaxBytes: 16 << 20}
+}
+
+// Code implements wire.Coder.
+func (m *FinalizedBlocks) Code(c *wire.Codec) {
+	wire.List(c, &m.Blocks, 4096)
+	m.Finalization.Code(c)
+}
+
+// SealRequest asks a consensus node for the seal records from FromHeight.
+type SealRequest struct {
+	FromHeight uint64
+}
+
+// Spec implements node.Message.
+func (*SealRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 36, MaxBytes: 16} }
+
+// Code implements wire.Coder.
+func (m *SealRequest) Code(c *wire.Codec) { wire.Uint(c, &m.FromHeight) }
+
+// SealRecords carries consecutive seal records, pushed or requested.
+type SealRecords struct {
+	Records []SealRecord
+}
+
+// Spec implements node.Message.
+func (*SealRecords) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 37, Bulk: true, MaxBytes: 4 << 20}
+}
+
+// Code implements wire.Coder.
+func (m *SealRecords) Code(c *wire.Codec) { wire.List(c, &m.Records, 256) }
+
+const (
+	// SubscriptionLease is the time for which a Subscribe holds.
+	SubscriptionLease = 5 * time.Second
+	// StatusInterval is the time between ChainStatus messages to a subscriber.
+	StatusInterval = time.Second
+)

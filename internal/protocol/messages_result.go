@@ -1,0 +1,216 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/wire"
+)
+
+// SignedResult carries a result from an executor to every consensus node. It is repeated until the
+// height is sealed, and a repeat is answered with the DrawShare again.
+type SignedResult struct {
+	Result    Result
+	Signature eddsa.Signature
+}
+
+// Spec implements node.Message.
+func (*SignedResult) Spec() node.MessageSpec { return node.MessageSpec{Type: 16, MaxBytes: 128 << 10} }
+
+// Code implements wire.Coder.
+func (m *SignedResult) Code(c *wire.Codec) {
+	m.Result.Code(c)
+	m.Signature.Code(c)
+}
+
+// DrawShare carries a consensus node's share of the draw to every executor.
+type DrawShare struct {
+	Height   uint64
+	ResultID Hash
+	Share    bls.Signature
+}
+
+// Spec implements node.Message.
+func (*DrawShare) Spec() node.MessageSpec { return node.MessageSpec{Type: 17, MaxBytes: 128} }
+
+// Code implements wire.Coder.
+func (m *DrawShare) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Height)
+	m.ResultID.Code(c)
+	m.Share.Code(c)
+}
+
+// DrawNotice carries a draw from an executor to the first aggregators, and with each repeated
+// SignedResult to every consensus node.
+type DrawNotice struct {
+	Height   uint64
+	ResultID Hash
+	Draw     bls.Signature
+}
+
+// Spec implements node.Message.
+func (*DrawNotice) Spec() node.MessageSpec { return node.MessageSpec{Type: 18, MaxBytes: 128} }
+
+// Code implements wire.Coder.
+func (m *DrawNotice) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Height)
+	m.ResultID.Code(c)
+	m.Draw.Code(c)
+}
+
+// SupplyRequest asks an executor to push the first-stage chunks of the sending verifier for
+// SupplyLease, or with Cancel to stop.
+type SupplyRequest struct {
+	Cancel bool
+}
+
+// Spec implements node.Message.
+func (*SupplyRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 19, MaxBytes: 8} }
+
+// Code implements wire.Coder.
+func (m *SupplyRequest) Code(c *wire.Codec) { c.Bool(&m.Cancel) }
+
+// SupplyReply answers a SupplyRequest. An executor declines while it is catching up or supplies too
+// many verifiers.
+type SupplyReply struct {
+	Accepted bool
+}
+
+// Spec implements node.Message.
+func (*SupplyReply) Spec() node.MessageSpec { return node.MessageSpec{Type: 20, MaxBytes: 8} }
+
+// Code implements wire.Coder.
+func (m *SupplyReply) Code(c *wire.Codec) { c.Bool(&m.Accepted) }
+
+// ChunkPush carries a chunk from an executor to a verifier that it supplies.
+type ChunkPush struct {
+	Ticket ChunkTicket
+	// Data is an encoded ChunkData.
+	Data []byte
+}
+
+// Spec implements node.Message.
+func (*ChunkPush) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 21, Bulk: true, MaxBytes: MaxChunkDataBytes + 4<<10}
+}
+
+// Code implements wire.Coder.
+func (m *ChunkPush) Code(c *wire.Codec) {
+	m.Ticket.Code(c)
+	c.Bytes(&m.Data, MaxChunkDataBytes)
+}
+
+// VerifyRequest is an aggregator's request for a verifier's approval: in a wider stage, as a
+// reminder, or to probe a demoted verifier.
+type VerifyRequest struct {
+	Ticket ChunkTicket
+}
+
+// Spec implements node.Message.
+func (*VerifyRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 22, MaxBytes: 4 << 10} }
+
+// Code implements wire.Coder.
+func (m *VerifyRequest) Code(c *wire.Codec) { m.Ticket.Code(c) }
+
+// ChunkRequest asks an executor for chunk data. Verifiers send it for unsealed results, and
+// gateways for recently sealed ones.
+type ChunkRequest struct {
+	Height     uint64
+	ResultID   Hash
+	ChunkIndex int
+}
+
+// Spec implements node.Message.
+func (*ChunkRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 23, MaxBytes: 64} }
+
+// Code implements wire.Coder.
+func (m *ChunkRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Height)
+	m.ResultID.Code(c)
+	wire.Uint(c, &m.ChunkIndex)
+}
+
+// ChunkReply answers a ChunkRequest. Data is empty if the executor lacks the chunk.
+type ChunkReply struct {
+	ResultID   Hash
+	ChunkIndex int
+	Data       []byte
+}
+
+// Spec implements node.Message.
+func (*ChunkReply) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 24, Bulk: true, MaxBytes: MaxChunkDataBytes + 64}
+}
+
+// Code implements wire.Coder.
+func (m *ChunkReply) Code(c *wire.Codec) {
+	m.ResultID.Code(c)
+	wire.Uint(c, &m.ChunkIndex)
+	c.Bytes(&m.Data, MaxChunkDataBytes)
+}
+
+// Approval goes from a verifier to the first aggregators and to any other sender of a
+// VerifyRequest.
+type Approval struct {
+	Height       uint64
+	ResultID     Hash
+	ChunkIndex   int
+	Signature    bls.Signature
+	Tag          Hash
+	TagSignature eddsa.Signature
+}
+
+// Spec implements node.Message.
+func (*Approval) Spec() node.MessageSpec { return node.MessageSpec{Type: 25, MaxBytes: 256} }
+
+// Code implements wire.Coder.
+func (m *Approval) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Height)
+	m.ResultID.Code(c)
+	wire.Uint(c, &m.ChunkIndex)
+	m.Signature.Code(c)
+	m.Tag.Code(c)
+	m.TagSignature.Code(c)
+}
+
+// Challenge is a verifier's signed claim that Data, which has the committed DataHash, does not
+// yield the chunk. It has the recipients of an Approval, and they forward it to the other consensus
+// nodes as evidence.
+type Challenge struct {
+	Ticket     ChunkTicket
+	Data       []byte
+	Challenger NodeSignature
+}
+
+// Spec implements node.Message.
+func (*Challenge) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 26, Bulk: true, MaxBytes: MaxChunkDataBytes + 4<<10}
+}
+
+// Code implements wire.Coder.
+func (m *Challenge) Code(c *wire.Codec) {
+	m.Ticket.Code(c)
+	c.Bytes(&m.Data, MaxChunkDataBytes)
+	m.Challenger.Code(c)
+}
+
+// WorkReveal carries the chunks' work digests from an executor to the first aggregators after the
+// seal, so that they can check the tags.
+type WorkReveal struct {
+	Height      uint64
+	WorkDigests []Hash
+}
+
+// Spec implements node.Message.
+func (*WorkReveal) Spec() node.MessageSpec { return node.MessageSpec{Type: 27, MaxBytes: 20 << 10} }
+
+// Code implements wire.Coder.
+func (m *WorkReveal) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Height)
+	wire.List(c, &m.WorkDigests, MaxBlockBatches)
+}
+
+// SupplyLease is the time for which a SupplyRequest holds.
+const SupplyLease = 5 * time.Second

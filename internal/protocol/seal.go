@@ -1,0 +1,150 @@
+package protocol
+
+import (
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/merkle"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/wire"
+)
+
+// Seal makes a result and its ancestors final. Signature is the consensus threshold signature.
+type Seal struct {
+	Header    ResultHeader
+	Signature bls.Signature
+}
+
+// Code implements wire.Coder.
+func (s *Seal) Code(c *wire.Codec) {
+	s.Header.Code(c)
+	s.Signature.Code(c)
+}
+
+// MakeSealStatement returns the bytes whose threshold signature seals the result with resultID.
+func (c *Committee) MakeSealStatement(resultID Hash) []byte {
+	return c.MakeStatement(DomainSeal, resultID)
+}
+
+// VerifySeal checks seal, at the cost of one pairing. The genesis result has a zero Signature.
+func (c *Committee) VerifySeal(seal *Seal) error {
+	resultID := seal.Header.ComputeID()
+	if genesis := c.MakeGenesisResult(); resultID == genesis.ComputeID() && seal.Signature == (bls.Signature{}) {
+		return nil
+	}
+	if !bls.Verify(c.SealKey, c.MakeSealStatement(resultID), seal.Signature) {
+		return newInvalidError("seal signature at height %d", seal.Header.Height)
+	}
+	return nil
+}
+
+// SealRecord is a seal with the evidence that justified it. The seal covers only the result, so
+// whoever stores the evidence checks it with VerifyApprovedResult.
+type SealRecord struct {
+	Approved  ApprovedResult
+	Signature bls.Signature
+}
+
+// Code implements wire.Coder.
+func (r *SealRecord) Code(c *wire.Codec) {
+	r.Approved.Code(c)
+	r.Signature.Code(c)
+}
+
+// GetSeal returns the seal of r.
+func (r *SealRecord) GetSeal() Seal {
+	return Seal{Header: r.Approved.Result.Header, Signature: r.Signature}
+}
+
+// Receipt proves the outcome of one ordered transaction.
+type Receipt struct {
+	Seal          Seal
+	Chunk         ChunkProof
+	TransactionID Hash
+	Outcome       Outcome
+	Path          merkle.Path
+}
+
+// Code implements wire.Coder.
+func (r *Receipt) Code(c *wire.Codec) {
+	c.Version("receipt", Version)
+	r.Seal.Code(c)
+	r.Chunk.Code(c)
+	r.TransactionID.Code(c)
+	r.Outcome.Code(c)
+	r.Path.Code(c)
+}
+
+// CheckPaths checks that the outcome leads to r.Seal. The caller verifies that seal.
+func (r *Receipt) CheckPaths() error {
+	if err := checkPath("outcome", &r.Path, HashOutcome(r.TransactionID, r.Outcome), r.Chunk.Chunk.OutcomesRoot); err != nil {
+		return err
+	}
+	return r.Chunk.Check(&r.Seal.Header)
+}
+
+// WriteProof locates a write in a result.
+type WriteProof struct {
+	Chunk ChunkProof
+	Write Write
+	Path  merkle.Path
+}
+
+// Code implements wire.Coder.
+func (p *WriteProof) Code(c *wire.Codec) {
+	p.Chunk.Code(c)
+	p.Write.Code(c)
+	p.Path.Code(c)
+}
+
+// ValueProof proves the value of one key at a height that is at most Seal's (I13). It shows a leaf
+// that was last written at or before that height: in the sealed state, or as the Old leaf of the
+// next write. Keys are never deleted, so a later absence proves an earlier one.
+type ValueProof struct {
+	Seal Seal
+	// Exactly one of StateProof and NextWrite is set.
+	StateProof []byte
+	NextWrite  *WriteProof
+}
+
+// Code implements wire.Coder.
+func (p *ValueProof) Code(c *wire.Codec) {
+	c.Version("value proof", Version)
+	p.Seal.Code(c)
+	if wire.Optional(c, &p.NextWrite); p.NextWrite == nil {
+		c.Bytes(&p.StateProof, 16<<10)
+	}
+}
+
+// GetValue returns the value of key at height, or nil for a proven absence. The caller verifies
+// p.Seal.
+func (p *ValueProof) GetValue(key state.Key, height uint64) ([]byte, error) {
+	leaf, limit, err := p.getLeaf(key)
+	if err != nil {
+		return nil, err
+	}
+	if height < leaf.Height || height >= limit {
+		return nil, newInvalidError("value proof: it covers heights %d to below %d, expected %d", leaf.Height, limit, height)
+	}
+	return leaf.Value, nil
+}
+
+// getLeaf returns the proven leaf and the first height for which it is not proven.
+func (p *ValueProof) getLeaf(key state.Key) (leaf state.Leaf, limit uint64, err error) {
+	header, next := &p.Seal.Header, p.NextWrite
+	if next == nil {
+		partial, err := state.OpenProof(header.StateRoot, p.StateProof)
+		if err == nil {
+			leaf, err = partial.Get(key)
+		}
+		if err != nil {
+			return leaf, 0, newInvalidError("state proof: %v", err)
+		}
+		return leaf, header.Height + 1, nil
+	}
+	if next.Write.Key != key {
+		return leaf, 0, newInvalidError("write proof: key %x, expected %x", next.Write.Key, key)
+	}
+	if err := checkPath("write", &next.Path, HashWrite(&next.Write), next.Chunk.Chunk.WritesRoot); err != nil {
+		return leaf, 0, err
+	}
+	return next.Write.Old, header.Height, next.Chunk.Check(header)
+}
