@@ -1,0 +1,95 @@
+package eddsa
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"strings"
+	"testing"
+)
+
+type signedMessage struct {
+	Key       PublicKey
+	Message   []byte
+	Signature Signature
+}
+
+func signMessages(count int) []signedMessage {
+	messages := make([]signedMessage, count)
+	for index := range messages {
+		key, message := NewPrivateKey([32]byte{byte(index)}), []byte{byte(index), 1}
+		messages[index] = signedMessage{key.Public(), message, key.Sign(message)}
+	}
+	return messages
+}
+
+func verifyBatch(messages []signedMessage) (allValid bool, valid []bool) {
+	var batch Batch
+	for _, signed := range messages {
+		batch.Add(signed.Key, signed.Message, signed.Signature)
+	}
+	return batch.Verify()
+}
+
+func TestKeysMatchStandardLibrary(t *testing.T) {
+	seed, message := [32]byte{7}, []byte("message")
+	key, expected := NewPrivateKey(seed), ed25519.NewKeyFromSeed(seed[:])
+	if key.Seed() != seed || !key.Standard().Equal(expected) || key.Public() != PublicKey(expected[32:]) ||
+		key.Sign(message) != Signature(ed25519.Sign(expected, message)) {
+		t.Fatal("key or signature differs from crypto/ed25519")
+	}
+}
+
+func TestBatchAndSingleVerificationAgree(t *testing.T) {
+	for name, test := range map[string]struct {
+		modify  func(signed *signedMessage)
+		isValid bool
+	}{
+		"unmodified":      {func(*signedMessage) {}, true},
+		"other message":   {func(s *signedMessage) { s.Message = nil }, false},
+		"unreduced S":     {func(s *signedMessage) { s.Signature[63] |= 0xf0 }, false},
+		"key off curve":   {func(s *signedMessage) { s.Key = PublicKey{2} }, false},
+		"small order":     {func(s *signedMessage) { s.Key, s.Signature = PublicKey{}, Signature{} }, true},
+		"non-canonical R": {func(s *signedMessage) { s.Key, s.Signature = PublicKey{}, Signature{0: 1, 31: 0x80} }, true},
+	} {
+		for _, count := range []int{1, 5, 128} {
+			messages := signMessages(count)
+			test.modify(&messages[count/2])
+			allValid, valid := verifyBatch(messages)
+			for index, signed := range messages {
+				expected := index != count/2 || test.isValid
+				single := Verify(signed.Key, signed.Message, signed.Signature)
+				if single != expected || valid[index] != expected || allValid != test.isValid {
+					t.Fatalf("%s, index %d of %d: single=%t, batch=%t, allValid=%t", name, index, count, single, valid[index], allValid)
+				}
+			}
+		}
+	}
+	if allValid, _ := verifyBatch(nil); !allValid {
+		t.Fatal("the empty batch is invalid")
+	}
+}
+
+func TestTextEncoding(t *testing.T) {
+	expected := signMessages(1)[0]
+	text, err := json.Marshal(expected)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var actual signedMessage
+	if err := json.Unmarshal(text, &actual); err != nil || actual.Key != expected.Key || actual.Signature != expected.Signature {
+		t.Fatalf("decoded %+v with err=%v, expected %+v", actual, err, expected)
+	}
+	for _, malformed := range []string{"", "00", strings.Repeat("0", 66), strings.Repeat("x", 64)} {
+		if new(PublicKey).UnmarshalText([]byte(malformed)) == nil {
+			t.Errorf("public key %q was accepted", malformed)
+		}
+	}
+}
+
+func BenchmarkBatch128(b *testing.B) {
+	messages := signMessages(128)
+	b.ReportAllocs()
+	for b.Loop() {
+		verifyBatch(messages)
+	}
+}
