@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math/bits"
 
 	"github.com/remint/remint/internal/wire"
@@ -16,6 +18,9 @@ const (
 
 	keyBits = 8 * KeySize
 )
+
+// ErrInvalidEntry reports a key that is out of order or a value whose length is out of range.
+var ErrInvalidEntry = errors.New("invalid state entry")
 
 // Key is [table 1][id 8][field 1][sub-id 8] with big-endian integers. The trie does not hash keys,
 // so keys with a common prefix share most of a proof.
@@ -67,4 +72,19 @@ type Entry struct {
 func (e *Entry) Code(c *wire.Codec) {
 	e.Key.Code(c)
 	e.Leaf.Code(c)
+}
+
+func checkKeyOrder(previous, key *Key) error {
+	if critBit := findCritBit(previous, key); critBit == keyBits || key.getBit(critBit) == 0 {
+		return fmt.Errorf("%w: key %x is not above the previous key %x", ErrInvalidEntry, *key, *previous)
+	}
+	return nil
+}
+
+func checkValue(entry *Entry, allowAbsent bool) error {
+	if length := len(entry.Leaf.Value); length > MaxValueBytes || (length == 0 && !allowAbsent) {
+		return fmt.Errorf("%w: key %x has a value of %d bytes, expected 1 to %d",
+			ErrInvalidEntry, entry.Key, length, MaxValueBytes)
+	}
+	return nil
 }

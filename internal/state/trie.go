@@ -1,0 +1,124 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/remint/remint/internal/merkle"
+)
+
+// Trie is a complete state. Its read methods may run concurrently with each other, but not with
+// Update or ApplySteps. Leaves that it returns alias its storage: they are read-only and valid
+// until the next Update or ApplySteps call, to which they must not be passed without a copy.
+//
+// Keys and entries come from the caller's own code, so a method panics if they violate its contract.
+type Trie struct {
+	store *store
+	root  subtree
+}
+
+// NewTrie returns an empty trie.
+func NewTrie() *Trie { return &Trie{store: newStore()} }
+
+// Root returns the hash that commits to every entry.
+func (t *Trie) Root() merkle.Hash { return t.root.hash }
+
+// Len returns the number of entries.
+func (t *Trie) Len() int {
+	if t.root.node == noNode {
+		return 0
+	}
+	return t.store.countBranches() + 1
+}
+
+// Get returns the leaf of key, or the zero Leaf if key is absent.
+func (t *Trie) Get(key Key) Leaf { return t.store.matchLeaf(t.store.findLeaf(t.root.node, &key), &key) }
+
+// GetMany sets leaves[i] to Get(keys[i]), several times faster on a large trie. keys may be in any
+// order and may repeat.
+func (t *Trie) GetMany(keys []Key, leaves []Leaf) {
+	for start := 0; start < len(keys); start += interleavedKeyCount {
+		group := keys[start:min(start+interleavedKeyCount, len(keys))]
+		nodes := t.store.findLeaves(t.root.node, group, false)
+		for index := range group {
+			leaves[start+index] = t.store.matchLeaf(nodes[index], &group[index])
+		}
+	}
+}
+
+// Scan visits the entries from start inclusive in ascending order, until visit returns false.
+func (t *Trie) Scan(start Key, visit func(Entry) bool) {
+	if nearest := t.store.findLeaf(t.root.node, &start); nearest != noNode {
+		t.store.scanFrom(t.root.node, &start, findCritBit(t.store.getKey(nearest), &start), visit)
+	}
+}
+
+// Prove returns the canonical proof of the presence or absence of keys, which must be strictly
+// ascending. The proof also suffices to write any of them.
+func (t *Trie) Prove(keys []Key) []byte {
+	requireAscendingKeys(keys)
+	proof := appendProofHeader(nil, t.root, len(keys))
+	if len(keys) == 0 || t.root.node == noNode {
+		return proof
+	}
+	return t.store.appendNode(proof, t.root.node, keyPath{}, keys)
+}
+
+// Update writes copies of entries, whose keys must be strictly ascending. An absent Leaf deletes
+// its key. A large update uses several cores.
+func (t *Trie) Update(entries []Entry) {
+	requireValidWrites(entries, true)
+	keys := make([]Key, len(entries))
+	for index := range entries {
+		keys[index] = entries[index].Key
+	}
+	t.applyInShards([]Step{{Keys: keys, Writes: entries}}, false)
+}
+
+// Step is one state transition to prove. Both lists are strictly ascending.
+type Step struct {
+	Keys   []Key   // Every key that the step reads or writes.
+	Writes []Entry // Updates and insertions of some of Keys. No Leaf may be absent.
+}
+
+// StepResult is what a verifier needs to repeat a Step.
+type StepResult struct {
+	Proof []byte      // The proof of Keys against the root before the step.
+	Root  merkle.Hash // The root after the step.
+}
+
+// ApplySteps has the same effect and results as Prove and then Update for each step in turn, but
+// uses several cores.
+func (t *Trie) ApplySteps(steps []Step) []StepResult {
+	for _, step := range steps {
+		requireAscendingKeys(step.Keys)
+		requireValidWrites(step.Writes, false)
+	}
+	results := make([]StepResult, 0, len(steps))
+	// An empty trie has no node to prove, so its steps run one at a time.
+	for ; len(steps) > 0 && t.root.node == noNode; steps = steps[1:] {
+		proof := t.Prove(steps[0].Keys)
+		t.Update(steps[0].Writes)
+		results = append(results, StepResult{Proof: proof, Root: t.Root()})
+	}
+	return append(results, t.applyInShards(steps, true).collectResults()...)
+}
+
+func requireAscendingKeys(keys []Key) {
+	for index := 1; index < len(keys); index++ {
+		if err := checkKeyOrder(&keys[index-1], &keys[index]); err != nil {
+			panic(fmt.Sprintf("keys[%d]: %v", index, err))
+		}
+	}
+}
+
+func requireValidWrites(entries []Entry, allowDeletes bool) {
+	for index := range entries {
+		err := checkValue(&entries[index], allowDeletes)
+		if err == nil && index > 0 {
+			err = checkKeyOrder(&entries[index-1].Key, &entries[index].Key)
+		}
+		if err != nil {
+			panic(fmt.Sprintf("writes[%d]: %v", index, err))
+		}
+	}
+}
