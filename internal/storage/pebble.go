@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -19,9 +20,16 @@ const formatName = "format-1"
 // ErrUnsupportedFormat is returned by Open for a directory written in another format version.
 var ErrUnsupportedFormat = errors.New("unsupported store format")
 
+// ErrClosed is returned by calls after Close, which an API server may make during shutdown.
+var ErrClosed = errors.New("store is closed")
+
 // Pebble is the durable Store. Pebble cannot continue after a failed write of its log, so such a
 // failure panics instead of returning an error.
-type Pebble struct{ db *pebble.DB }
+type Pebble struct {
+	db *pebble.DB
+	// open is read-locked during each call, and write-locked for good by Close.
+	open sync.RWMutex
+}
 
 // Open opens or creates the store in directory. logger receives background errors only.
 func Open(directory string, profile Profile, logger *slog.Logger) (*Pebble, error) {
@@ -34,7 +42,7 @@ func Open(directory string, profile Profile, logger *slog.Logger) (*Pebble, erro
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
-	return &Pebble{db}, nil
+	return &Pebble{db: db}, nil
 }
 
 func checkFormat(directory string) error {
@@ -50,11 +58,18 @@ func checkFormat(directory string) error {
 	return nil
 }
 
-// Close releases the store. No other call may be in progress or follow.
-func (p *Pebble) Close() error { return p.db.Close() }
+// Close waits for the calls in progress and releases the store. It may be called once.
+func (p *Pebble) Close() error {
+	p.open.Lock()
+	return p.db.Close()
+}
 
 // Get implements Store.
 func (p *Pebble) Get(key []byte) ([]byte, bool, error) {
+	if !p.open.TryRLock() {
+		return nil, false, ErrClosed
+	}
+	defer p.open.RUnlock()
 	value, closer, err := p.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
@@ -79,6 +94,10 @@ func (p *Pebble) scanRange(start, end []byte, seek, advance func(*pebble.Iterato
 	if end != nil && bytes.Compare(start, end) >= 0 {
 		return nil
 	}
+	if !p.open.TryRLock() {
+		return ErrClosed
+	}
+	defer p.open.RUnlock()
 	iterator, err := p.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return fmt.Errorf("scan [%x, %x): %w", start, end, err)
@@ -94,6 +113,10 @@ func (p *Pebble) scanRange(start, end []byte, seek, advance func(*pebble.Iterato
 
 // Apply implements Store.
 func (p *Pebble) Apply(batch *Batch) error {
+	if !p.open.TryRLock() {
+		return ErrClosed
+	}
+	defer p.open.RUnlock()
 	const operationOverheadBytes = 16
 	size := operationOverheadBytes
 	for _, operation := range batch.Operations {
@@ -121,7 +144,13 @@ func addOperation(batch *pebble.Batch, operation Operation) error {
 }
 
 // Sync implements Store. The log is sequential, so syncing an empty record syncs all earlier ones.
-func (p *Pebble) Sync() error { return p.db.LogData(nil, pebble.Sync) }
+func (p *Pebble) Sync() error {
+	if !p.open.TryRLock() {
+		return ErrClosed
+	}
+	defer p.open.RUnlock()
+	return p.db.LogData(nil, pebble.Sync)
+}
 
 // errorLogger discards Pebble's informational messages.
 type errorLogger struct {

@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+)
+
+// protocolVersion covers the frame format and the encodings of all messages.
+const protocolVersion = 1
+
+var (
+	errProtocolMismatch = errors.New("protocol version or chain ID differs")
+	errUnexpectedKey    = errors.New("unexpected node key")
+)
+
+// makeCertificate returns a self-signed certificate with a random serial number.
+func makeCertificate(key ed25519.PrivateKey) (tls.Certificate, error) {
+	if len(key) != ed25519.PrivateKeySize {
+		return tls.Certificate{}, fmt.Errorf("node key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
+	}
+	template := &x509.Certificate{}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("create certificate: %w", err)
+	}
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, nil
+}
+
+// listProtocolNames returns the ALPN protocol name of each lane.
+func (t *Transport) listProtocolNames() []string {
+	names := make([]string, laneCount)
+	for index, name := range laneNames {
+		names[index] = fmt.Sprintf("remint/%d/%x/%s", protocolVersion, t.config.ChainID, name)
+	}
+	return names
+}
+
+func (t *Transport) makeTLSConfig(protocolNames ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		CurvePreferences: []tls.CurveID{tls.X25519},
+		Certificates:     []tls.Certificate{t.certificate},
+		NextProtos:       protocolNames,
+		// There is no certificate authority: the handshake proves possession of the certificate's
+		// key, which is then compared with the directory.
+		InsecureSkipVerify:          true,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// makeServerConfig refuses a client of another version or chain with an error that names both.
+func (t *Transport) makeServerConfig() *tls.Config {
+	expected := t.listProtocolNames()
+	config := t.makeTLSConfig(expected...)
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if offered := hello.SupportedProtos; len(offered) != 1 || !slices.Contains(expected, offered[0]) {
+			t.logWarning("inbound connection refused", "address", hello.Conn.RemoteAddr(), "error", errProtocolMismatch,
+				"offered", fmt.Sprintf("%.200s", strings.Join(offered, ",")), "expected", expected)
+		}
+		return nil, nil
+	}
+	return config
+}
+
+// dialPeer returns an authenticated connection to entry.
+func (t *Transport) dialPeer(entry Peer, dialled lane) (*connection, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval}
+	tcp, err := dialer.DialContext(t.ctx, "tcp", entry.Address)
+	if err != nil {
+		return nil, err
+	}
+	name := t.listProtocolNames()[dialled]
+	c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}, outbound: true}
+	c.tls = tls.Client(c.socket, t.makeTLSConfig(name))
+	if err = t.completeHandshake(c); err == nil && c.key != entry.Key {
+		err = fmt.Errorf("%w %x, expected %x", errUnexpectedKey, c.key, entry.Key)
+	} else if err != nil && strings.Contains(err.Error(), "no application protocol") {
+		// Package tls does not export the type of a received alert.
+		err = fmt.Errorf("%w: peer refused %s", errProtocolMismatch, name)
+	}
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// completeHandshake sets the connection's key, incarnation and lane. The caller checks the key.
+func (t *Transport) completeHandshake(c *connection) error {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	if err := c.tls.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	state := c.tls.ConnectionState()
+	laneIndex := slices.Index(t.listProtocolNames(), state.NegotiatedProtocol)
+	if laneIndex < 0 {
+		return fmt.Errorf("%w: negotiated %q", errProtocolMismatch, state.NegotiatedProtocol)
+	}
+	certificate := state.PeerCertificates[0]
+	key, isEd25519 := certificate.PublicKey.(ed25519.PublicKey)
+	if !isEd25519 {
+		return fmt.Errorf("%w of type %T, expected Ed25519", errUnexpectedKey, certificate.PublicKey)
+	}
+	c.key, c.incarnation, c.lane = [32]byte(key), certificate.SerialNumber.Uint64(), lane(laneIndex)
+	c.establishedAt = time.Now()
+	return c.socket.setAcknowledgementTimeout(acknowledgementTimeouts[c.lane])
+}

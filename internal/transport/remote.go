@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"sync"
+	"time"
+)
+
+// remote is the state of one peer.
+type remote struct {
+	Peer
+	transport *Transport
+	// delay is the emulated one-way delay to the peer.
+	delay time.Duration
+	links [laneCount]*link
+	// referenceCount is the number of connections of an anonymous peer, under the transport's mutex.
+	referenceCount int
+
+	// mutex guards the fields below, the links and their connections. It is never held during I/O
+	// that can block, and the transport's mutex is never taken under it.
+	mutex       sync.Mutex
+	persistent  bool
+	incarnation uint64
+	probe       probe
+}
+
+func newRemote(t *Transport, entry Peer, limits *[laneCount]laneLimits) *remote {
+	r := &remote{Peer: entry, transport: t}
+	if t.config.GetDelay != nil {
+		r.delay = t.config.GetDelay(entry.ID)
+	}
+	for index := range r.links {
+		r.links[index] = newLink(r, lane(index), &limits[index])
+	}
+	return r
+}
+
+// keepConnected makes the peer persistent and reports whether it was not already.
+func (r *remote) keepConnected() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	changed := !r.persistent
+	r.persistent = true
+	r.links[controlLane].used = true
+	r.links[controlLane].advance()
+	return changed
+}
+
+// closeConnections closes all connections. The caller holds the mutex.
+func (r *remote) closeConnections() {
+	for _, l := range r.links {
+		for _, c := range []*connection{l.active, l.draining} {
+			if c != nil {
+				c.close()
+			}
+		}
+		l.active, l.draining = nil, nil
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package transport
+
+import "time"
+
+// setAcknowledgementTimeout has no portable equivalent. Pings and TCP's own timeouts remain.
+func (s *socket) setAcknowledgementTimeout(time.Duration) error { return nil }
