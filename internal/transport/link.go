@@ -100,7 +100,8 @@ func (l *link) runWriter(c *connection) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	for l.active == c && !l.queue.isEmpty() {
-		dueAt, batch := l.queue.frames[0].dueAt, l.queue.popBatch(time.Now())
+		dueAt := l.queue.frames[0].dueAt
+		batch := l.queue.popBatch(time.Now())
 		mutex.Unlock()
 		var err error
 		if len(batch) == 0 {
@@ -123,10 +124,7 @@ func (l *link) runWriter(c *connection) {
 
 // runDialer takes the mutex and dials until the link has a connection or no longer needs one.
 func (l *link) runDialer() {
-	select {
-	case <-l.transport.started:
-	case <-l.transport.ctx.Done():
-	}
+	l.transport.waitUntilStarted()
 	for l.transport.sleep(l.drawBackoff()) && l.continueDialing() {
 		if l.remote.Address == "" {
 			l.requestDial()

@@ -121,15 +121,33 @@ func (t *Transport) deliverPayload(sender peer.ID, route *node.Route, payload []
 	t.config.Receive(sender, message, release)
 }
 
-// receiveFromSelf copies the payload, because the handler owns it and other recipients share frame.
-func (t *Transport) receiveFromSelf(frame []byte) {
-	header := decodeHeader(frame)
-	cost := int64(header.size + frameMemoryCost)
-	if route, err := t.config.Router.Admit(t.config.Self.Role, node.MessageType(header.tag), header.size); err != nil {
-		t.metrics.countRefusal(err)
-	} else if !t.selfBudget.TryAcquire(cost) {
+// sendToSelf holds back a frame sent before Run, because its route may not be registered yet.
+func (t *Transport) sendToSelf(frame []byte) {
+	cost := int64(len(frame) + frameMemoryCost)
+	if !t.selfBudget.TryAcquire(cost) {
 		t.metrics.countDrop(dropQueueFull)
-	} else {
-		t.deliverPayload(t.config.Self, route, bytes.Clone(frame[headerBytes:]), func() { t.selfBudget.Release(cost) })
+		return
 	}
+	release := func() { t.selfBudget.Release(cost) }
+	select {
+	case <-t.started:
+		t.receiveFromSelf(frame, release)
+	default:
+		go func() {
+			t.waitUntilStarted()
+			t.receiveFromSelf(frame, release)
+		}()
+	}
+}
+
+// receiveFromSelf copies the payload, because the handler owns it and other recipients share frame.
+func (t *Transport) receiveFromSelf(frame []byte, release func()) {
+	header := decodeHeader(frame)
+	route, err := t.config.Router.Admit(t.config.Self.Role, node.MessageType(header.tag), header.size)
+	if err != nil {
+		release()
+		t.metrics.countRefusal(err)
+		return
+	}
+	t.deliverPayload(t.config.Self, route, bytes.Clone(frame[headerBytes:]), release)
 }

@@ -157,7 +157,7 @@ func (t *Transport) Send(message node.Message, recipients ...peer.ID) {
 	queuedCount := 0
 	for _, id := range recipients {
 		if id == t.config.Self {
-			t.receiveFromSelf(frame)
+			t.sendToSelf(frame)
 		} else if r := t.getRemote(id); r == nil {
 			t.metrics.countDrop(dropUnknownPeer)
 		} else if r.links[getLane(spec)].sendFrame(frame, now) {
@@ -212,6 +212,14 @@ func (t *Transport) getRemote(id peer.ID) *remote {
 // logWarning is rate-limited, because peers can trigger it.
 func (t *Transport) logWarning(message string, attributes ...any) {
 	t.warnings.Do(func() { t.config.Logger.Warn(message, attributes...) })
+}
+
+// waitUntilStarted blocks until Run is called or the context ends.
+func (t *Transport) waitUntilStarted() {
+	select {
+	case <-t.started:
+	case <-t.ctx.Done():
+	}
 }
 
 // sleep waits for duration and reports whether the Transport is still running.
