@@ -1,0 +1,199 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/peer"
+)
+
+const (
+	logName = "node.log"
+	// stopTimeout is how long a node has to exit after SIGTERM. A kill loses nothing but start-up time.
+	stopTimeout = 10 * time.Second
+)
+
+// StartOptions selects the nodes to start and their flags.
+type StartOptions struct {
+	// Executable is the remint binary.
+	Executable string
+	// Host, if set, limits the nodes to those on that host.
+	Host string
+	// GetFlags, if set, returns additional flags of `remint node`.
+	GetFlags func(id peer.ID) []string
+}
+
+// Network is the running nodes of a network on this machine.
+type Network struct {
+	Manifest  *Manifest
+	processes []*process
+}
+
+type process struct {
+	entry   *NodeEntry
+	command *exec.Cmd
+	exited  chan struct{}
+}
+
+// Start starts the nodes of the network in directory and records their PIDs in the manifest.
+func Start(ctx context.Context, directory string, options StartOptions) (*Network, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := ReadManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	network := &Network{Manifest: manifest}
+	if err = network.startNodes(ctx, directory, options); err == nil {
+		err = manifest.write(directory)
+	}
+	if err != nil {
+		network.Stop()
+		return nil, err
+	}
+	return network, nil
+}
+
+func (n *Network) startNodes(ctx context.Context, directory string, options StartOptions) error {
+	var counts [peer.RoleCount]int
+	for index := range n.Manifest.Nodes {
+		entry := &n.Manifest.Nodes[index]
+		id := peer.ID{Role: entry.Role, Index: counts[entry.Role]}
+		counts[entry.Role]++
+		if options.Host != "" && entry.Host != options.Host {
+			continue
+		}
+		if len(n.processes) == 0 && isAnswering(ctx, entry.Monitor+"/healthz") {
+			return fmt.Errorf("a node already answers at %s: stop the running network, or use another --base-port for a new one", entry.Monitor)
+		}
+		if hasState(entry.Role) {
+			if err := restoreAccountsFile(directory); err != nil {
+				return err
+			}
+		}
+		entry.Dir = getNodePath(directory, entry.Name)
+		arguments := []string{"node", "--dir", entry.Dir}
+		if options.GetFlags != nil {
+			arguments = append(arguments, options.GetFlags(id)...)
+		}
+		started, err := startProcess(entry, exec.Command(options.Executable, arguments...))
+		if err != nil {
+			return fmt.Errorf("start %s: %w", entry.Name, err)
+		}
+		n.processes = append(n.processes, started)
+	}
+	if len(n.processes) == 0 {
+		return fmt.Errorf("%s has no node on host %q", filepath.Join(directory, manifestName), options.Host)
+	}
+	return nil
+}
+
+// restoreAccountsFile derives the accounts file if it is absent, so that it need not be copied
+// to each machine.
+func restoreAccountsFile(directory string) error {
+	path := filepath.Join(directory, genesisfile.AccountsName)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	committee, err := genesisfile.Load(filepath.Join(directory, genesisfile.GenesisName))
+	if err != nil {
+		return err
+	}
+	return genesisfile.WriteAccounts(path, genesisfile.DeriveAccounts(&committee.Genesis))
+}
+
+func startProcess(entry *NodeEntry, command *exec.Cmd) (*process, error) {
+	logFile, err := os.OpenFile(filepath.Join(entry.Dir, logName), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	command.Stdout, command.Stderr = logFile, logFile
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	entry.PID = command.Process.Pid
+	started := &process{entry: entry, command: command, exited: make(chan struct{})}
+	go func() {
+		_ = command.Wait() // WaitUntilReady reports an early exit, and a later one is the user's doing.
+		close(started.exited)
+	}()
+	return started, nil
+}
+
+func isAnswering(ctx context.Context, url string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return false
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// WaitUntilReady returns when every started node is ready, or with the last log line of a node
+// that exited.
+func (n *Network) WaitUntilReady(ctx context.Context) error {
+	ticker := time.NewTicker(50 * time.Millisecond)
+	defer ticker.Stop()
+	for _, waiting := range n.processes {
+		for !isAnswering(ctx, waiting.entry.Monitor+"/readyz") {
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("wait for %s: %w", waiting.entry.Name, context.Cause(ctx))
+			case <-ticker.C:
+			}
+			if err := n.findExit(); err != nil {
+				return err
+			}
+		}
+	}
+	return n.findExit()
+}
+
+func (n *Network) findExit() error {
+	for _, started := range n.processes {
+		select {
+		case <-started.exited:
+			logPath := filepath.Join(started.entry.Dir, logName)
+			text, _ := os.ReadFile(logPath) // Without the log, the exit status still names the node.
+			lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+			return fmt.Errorf("%s stopped (%s); %s ends with: %s", started.entry.Name, started.command.ProcessState, logPath, lines[len(lines)-1])
+		default:
+		}
+	}
+	return nil
+}
+
+// Stop ends all started nodes, paused ones included, and waits for them.
+func (n *Network) Stop() {
+	signalAll := func(signal syscall.Signal) {
+		for _, started := range n.processes {
+			_ = started.command.Process.Signal(signal) // It fails only for a process that has exited.
+		}
+	}
+	signalAll(syscall.SIGTERM)
+	signalAll(syscall.SIGCONT)
+	defer time.AfterFunc(stopTimeout, func() { signalAll(syscall.SIGKILL) }).Stop()
+	for _, started := range n.processes {
+		<-started.exited
+	}
+}

@@ -1,0 +1,48 @@
+// Package fileio reads and writes the small configuration files of a network.
+package fileio
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// WriteAtomically replaces the file at path with the synced data, so that a crash leaves either
+// the old or the new content.
+func WriteAtomically(path string, data []byte, mode fs.FileMode) error {
+	return renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+// WriteJSON writes value as indented JSON, atomically.
+func WriteJSON(path string, value any, mode fs.FileMode) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return WriteAtomically(path, append(data, '\n'), mode)
+}
+
+// ReadText returns the content of the text file at path, without a byte order mark.
+func ReadText(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	return bytes.TrimPrefix(data, []byte("\ufeff")), err
+}
+
+// ReadJSON decodes the file at path into value, and rejects unknown fields.
+func ReadJSON(path string, value any) error {
+	data, err := ReadText(path)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
+	}
+	return nil
+}

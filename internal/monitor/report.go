@@ -1,0 +1,158 @@
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/remint/remint/internal/devnet"
+	"github.com/remint/remint/internal/peer"
+)
+
+const (
+	cpuMetric    = "process_cpu_seconds_total"
+	memoryMetric = "process_resident_memory_bytes"
+	mebibyte     = 1 << 20
+)
+
+// Report holds the summary of each role.
+type Report map[peer.Role]*RoleReport
+
+// RoleReport summarizes the nodes of one role that were up throughout the interval.
+type RoleReport struct {
+	NodeCount int `json:"node_count"`
+	DownCount int `json:"down_count"`
+	// Cores is the CPU use of all nodes, and MaxCores that of the busiest.
+	Cores        float64 `json:"cores"`
+	MaxCores     float64 `json:"max_cores"`
+	MaxMemoryMiB float64 `json:"max_memory_mib"`
+	// Rates holds the sum per second of each counter, and Gauges the maximum of each gauge.
+	Rates  map[string]float64      `json:"rates"`
+	Gauges map[string]float64      `json:"gauges"`
+	Stages map[string]*StageReport `json:"stages"`
+}
+
+// StageReport is the distribution of a stage's duration. Percentiles are interpolated in buckets
+// that are 30% wide.
+type StageReport struct {
+	Count  uint64  `json:"count"`
+	MeanMs float64 `json:"mean_ms"`
+	P50Ms  float64 `json:"p50_ms"`
+	P99Ms  float64 `json:"p99_ms"`
+
+	sumSeconds float64
+	// cumulativeCounts is keyed by the upper bound of the bucket, in seconds.
+	cumulativeCounts map[float64]uint64
+}
+
+// Measure scrapes nodes twice, interval apart, and summarizes the difference.
+func Measure(ctx context.Context, nodes []devnet.NodeEntry, interval time.Duration) (Report, error) {
+	deadline := time.After(interval)
+	before := scrapeNodes(ctx, nodes)
+	select {
+	case <-deadline:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	after := scrapeNodes(ctx, nodes)
+	report := Report{}
+	for index, node := range nodes {
+		if report[node.Role] == nil {
+			report[node.Role] = &RoleReport{Rates: map[string]float64{}, Gauges: map[string]float64{}, Stages: map[string]*StageReport{}}
+		}
+		report[node.Role].addNode(before[index], after[index])
+	}
+	return report, nil
+}
+
+func (r *RoleReport) addNode(before, after *sample) {
+	r.NodeCount++
+	const startMetric = "process_start_time_seconds"
+	if before == nil || after == nil || after.gauges[startMetric] > before.gauges[startMetric]+2 {
+		r.DownCount++
+		return
+	}
+	seconds := after.time.Sub(before.time).Seconds()
+	cores := (after.counters[cpuMetric] - before.counters[cpuMetric]) / seconds
+	r.Cores, r.MaxCores = r.Cores+cores, max(r.MaxCores, cores)
+	r.MaxMemoryMiB = max(r.MaxMemoryMiB, before.gauges[memoryMetric]/mebibyte, after.gauges[memoryMetric]/mebibyte)
+	for name, value := range after.counters {
+		if increase := value - before.counters[name]; strings.HasPrefix(name, "remint_") && increase > 0 {
+			r.Rates[name] += increase / seconds
+		}
+	}
+	for name, value := range after.gauges {
+		if strings.HasPrefix(name, "remint_") {
+			r.Gauges[name] = max(r.Gauges[name], value)
+		}
+	}
+	for name, histogram := range after.stages {
+		if histogram.GetSampleCount() > before.stages[name].GetSampleCount() {
+			if r.Stages[name] == nil {
+				r.Stages[name] = &StageReport{cumulativeCounts: map[float64]uint64{}}
+			}
+			r.Stages[name].addHistogram(before.stages[name], histogram)
+		}
+	}
+}
+
+func (s *StageReport) addHistogram(before, after *dto.Histogram) {
+	s.Count += after.GetSampleCount() - before.GetSampleCount()
+	s.sumSeconds += after.GetSampleSum() - before.GetSampleSum()
+	for _, bucket := range after.GetBucket() {
+		s.cumulativeCounts[bucket.GetUpperBound()] += bucket.GetCumulativeCount()
+	}
+	for _, bucket := range before.GetBucket() {
+		s.cumulativeCounts[bucket.GetUpperBound()] -= bucket.GetCumulativeCount()
+	}
+	s.MeanMs, s.P50Ms, s.P99Ms = 1000*s.sumSeconds/float64(s.Count), s.computeQuantileMs(0.5), s.computeQuantileMs(0.99)
+}
+
+// computeQuantileMs returns the largest bound for a quantile that lies beyond all buckets.
+func (s *StageReport) computeQuantileMs(quantile float64) float64 {
+	rank, lowerBound, lowerCount := quantile*float64(s.Count), 0.0, 0.0
+	for _, bound := range slices.Sorted(maps.Keys(s.cumulativeCounts)) {
+		count := float64(s.cumulativeCounts[bound])
+		if count >= rank {
+			return 1000 * (lowerBound + (bound-lowerBound)*(rank-lowerCount)/(count-lowerCount))
+		}
+		lowerBound, lowerCount = bound, count
+	}
+	return 1000 * lowerBound
+}
+
+// WriteTables writes the report for a terminal. Counters and gauges are included if verbose.
+func (r Report) WriteTables(output io.Writer, verbose bool) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	roles := slices.Sorted(maps.Keys(r))
+	fmt.Fprintln(table, "role\tnodes\tdown\tcores\tbusiest\tmax MiB")
+	for _, role := range roles {
+		report := r[role]
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.2f\t%.2f\t%.0f\n", role, report.NodeCount, report.DownCount, report.Cores, report.MaxCores, report.MaxMemoryMiB)
+	}
+	fmt.Fprintln(table, "\nrole\tstage\tcount\tmean ms\tp50 ms\tp99 ms")
+	for _, role := range roles {
+		for _, name := range slices.Sorted(maps.Keys(r[role].Stages)) {
+			stage := r[role].Stages[name]
+			fmt.Fprintf(table, "%s\t%s\t%d\t%.1f\t%.1f\t%.1f\n", role, name, stage.Count, stage.MeanMs, stage.P50Ms, stage.P99Ms)
+		}
+	}
+	if verbose {
+		fmt.Fprintln(table, "\nrole\tcounter (sum per second) or gauge (maximum)\tvalue")
+		for _, role := range roles {
+			for _, values := range []map[string]float64{r[role].Rates, r[role].Gauges} {
+				for _, name := range slices.Sorted(maps.Keys(values)) {
+					fmt.Fprintf(table, "%s\t%s\t%.2f\n", role, name, values[name])
+				}
+			}
+		}
+	}
+	return table.Flush()
+}

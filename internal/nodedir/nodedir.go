@@ -1,0 +1,100 @@
+// Package nodedir defines the directory of one node: config.json, keys.json and data/.
+package nodedir
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	formatVersion = 1
+	configName    = "config.json"
+	keysName      = "keys.json"
+)
+
+// Partner is a worker of this executor, or the executor of this worker.
+type Partner struct {
+	Address string          `json:"address,omitempty"`
+	NodeKey eddsa.PublicKey `json:"node_key"`
+}
+
+// Config is the content of config.json. Relative paths start at the node's directory.
+type Config struct {
+	Version int       `json:"version"`
+	Role    peer.Role `json:"role"`
+	// GenesisFile is required. AccountsFile is read by executors and gateways.
+	GenesisFile  string `json:"genesis_file"`
+	AccountsFile string `json:"accounts_file,omitempty"`
+	// Listen is the address for peers or, on a gateway, for clients.
+	Listen string `json:"listen"`
+	// TLSCertificateFile and TLSKeyFile make a gateway serve HTTPS.
+	TLSCertificateFile string `json:"tls_certificate_file,omitempty"`
+	TLSKeyFile         string `json:"tls_key_file,omitempty"`
+	// MonitorListen, if set, is the address of /metrics, /healthz and /readyz.
+	MonitorListen string    `json:"monitor_listen,omitempty"`
+	Partners      []Partner `json:"partners,omitempty"`
+}
+
+// keysFile is the content of keys.json.
+type keysFile struct {
+	Version  int             `json:"version"`
+	NodeSeed protocol.Hash   `json:"node_seed"`
+	VoteKey  *bls.PrivateKey `json:"vote_key,omitempty"`
+	ShareKey *bls.PrivateKey `json:"share_key,omitempty"`
+}
+
+// Directory is a loaded node directory.
+type Directory struct {
+	Path     string
+	Config   Config
+	Identity protocol.Identity
+}
+
+// Write creates or replaces the configuration and keys. Only the owner can read them.
+func (d *Directory) Write() error {
+	if err := os.MkdirAll(d.Path, 0o700); err != nil {
+		return err
+	}
+	keys := keysFile{Version: formatVersion, NodeSeed: d.Identity.NodeKey.Seed(), VoteKey: d.Identity.VoteKey, ShareKey: d.Identity.ShareKey}
+	if err := fileio.WriteJSON(d.ResolvePath(keysName), keys, 0o600); err != nil {
+		return err
+	}
+	d.Config.Version = formatVersion
+	return fileio.WriteJSON(d.ResolvePath(configName), d.Config, 0o600)
+}
+
+// Load reads the node directory at path.
+func Load(path string) (*Directory, error) {
+	d := &Directory{Path: path}
+	var keys keysFile
+	if err := fileio.ReadJSON(d.ResolvePath(configName), &d.Config); err != nil {
+		return nil, fmt.Errorf("load node directory: %w", err)
+	}
+	if err := fileio.ReadJSON(d.ResolvePath(keysName), &keys); err != nil {
+		return nil, fmt.Errorf("load node directory: %w", err)
+	}
+	if d.Config.Version != formatVersion || keys.Version != formatVersion {
+		return nil, fmt.Errorf("%s: %s has version %d and %s version %d, expected %d",
+			path, configName, d.Config.Version, keysName, keys.Version, formatVersion)
+	}
+	d.Identity = protocol.Identity{NodeKey: eddsa.NewPrivateKey(keys.NodeSeed), VoteKey: keys.VoteKey, ShareKey: keys.ShareKey}
+	return d, nil
+}
+
+// ResolvePath returns the location of a path from the configuration. An empty path stays empty.
+func (d *Directory) ResolvePath(path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(d.Path, path)
+}
+
+// GetDataPath returns the directory that holds all state of the node.
+func (d *Directory) GetDataPath() string { return d.ResolvePath("data") }
