@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/wire"
+)
+
+// ErrNotFound reports a height or chunk that the archive does not hold.
+var ErrNotFound = errors.New("not in the archive")
+
+const (
+	// archiveTable is the only table of the archive, so that keys are written in ascending order.
+	// The key (height, 0) holds a SealedBlock without effects, and (height, 1+i) the ChunkEffects of
+	// chunk i.
+	archiveTable = 'a'
+	// replayGroupBytes is the amount of archived effects that a replay merges into one trie update.
+	replayGroupBytes = 32 << 20
+	// heightOverheadBytes is what a height costs a replay, in addition to its effects.
+	heightOverheadBytes = 1 << 10
+)
+
+// archive holds every sealed block. It is safe for concurrent use.
+type archive struct{ store storage.Store }
+
+func makeHeadKey(height uint64) []byte { return storage.MakeKey(archiveTable, height, 0) }
+
+func makeChunkKey(height uint64, chunkIndex int) []byte {
+	return storage.MakeKey(archiveTable, height, uint64(chunkIndex)+1)
+}
+
+// appendBlocks stores blocks atomically, without a sync, and returns their replay cost in bytes.
+func (a archive) appendBlocks(blocks []*Sealed) (byteCount int, err error) {
+	var batch storage.Batch
+	for _, sealed := range blocks {
+		block := sealed.Block
+		height := block.Block.Header.Height
+		batch.Set(makeHeadKey(height), wire.Encode(&protocol.SealedBlock{Record: block.Record, Block: block.Block}))
+		byteCount += heightOverheadBytes
+		for index := range block.Effects {
+			data := encodeEffects(&block.Effects[index])
+			batch.Set(makeChunkKey(height, index), data)
+			byteCount += len(data)
+		}
+	}
+	if err := a.store.Apply(&batch); err != nil {
+		return 0, fmt.Errorf("archive %d blocks: %w", len(blocks), err)
+	}
+	return byteCount, nil
+}
+
+func (a archive) getValue(key []byte) ([]byte, error) {
+	data, found, err := a.store.Get(key)
+	if err == nil && !found {
+		err = ErrNotFound
+	}
+	return data, err
+}
+
+func (a archive) decodeValue(key []byte, value wire.Coder) error {
+	data, err := a.getValue(key)
+	if err != nil {
+		return err
+	}
+	return wire.Decode(data, value)
+}
+
+// getHead returns the block at height without its effects.
+func (a archive) getHead(height uint64) (*protocol.SealedBlock, error) {
+	var block protocol.SealedBlock
+	if err := a.decodeValue(makeHeadKey(height), &block); err != nil {
+		return nil, fmt.Errorf("read sealed block %d: %w", height, err)
+	}
+	return &block, nil
+}
+
+func (a archive) getEffects(height uint64, chunkIndex int) (*protocol.ChunkEffects, error) {
+	var effects protocol.ChunkEffects
+	err := ErrNotFound
+	if chunkIndex >= 0 {
+		err = a.decodeValue(makeChunkKey(height, chunkIndex), &effects)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read chunk %d of sealed block %d: %w", chunkIndex, height, err)
+	}
+	return &effects, nil
+}
+
+// getPart returns the part that request names, without decoding its effects.
+func (a archive) getPart(request *PartRequest) (*BlockPart, error) {
+	head, err := a.getHead(request.Height)
+	if err != nil {
+		return nil, err
+	}
+	part := &BlockPart{Block: head.Block, Result: head.Record.Approved.Result, PartIndex: request.PartIndex}
+	if !request.matchesResult(&part.Result) {
+		return nil, ErrNotFound
+	}
+	start, end := getPartRange(request.PartIndex, len(part.Result.Chunks))
+	for index := start; index < end; index++ {
+		data, err := a.getValue(makeChunkKey(request.Height, index))
+		if err != nil {
+			return nil, fmt.Errorf("read chunk %d of sealed block %d: %w", index, request.Height, err)
+		}
+		part.Effects = append(part.Effects, data)
+	}
+	return part, nil
+}
+
+func (m *PartRequest) matchesResult(result *protocol.Result) bool {
+	return m.PartIndex < countParts(len(result.Chunks)) && m.ResultID == result.Header.ComputeID()
+}
+
+// replayWrites applies to trie the writes of all heights above baseHeight. It returns the last
+// height and the replay cost in bytes.
+func (a archive) replayWrites(trie *state.Trie, baseHeight uint64) (lastHeight uint64, byteCount int, err error) {
+	var changes writeSet
+	var decodeErr error
+	lastHeight = baseHeight
+	nextUpdateBytes := replayGroupBytes
+	err = a.store.Scan(makeHeadKey(baseHeight+1), nil, func(key, value []byte) bool {
+		lastHeight = binary.BigEndian.Uint64(key[1:])
+		if binary.BigEndian.Uint64(key[9:]) == 0 {
+			byteCount += heightOverheadBytes
+			return true
+		}
+		var effects protocol.ChunkEffects
+		if decodeErr = wire.Decode(slices.Clone(value), &effects); decodeErr != nil {
+			return false
+		}
+		changes.addChunk(lastHeight, &effects)
+		if byteCount += len(value); byteCount >= nextUpdateBytes {
+			trie.Update(changes.takeEntries())
+			nextUpdateBytes = byteCount + replayGroupBytes
+		}
+		return true
+	})
+	if err = errors.Join(err, decodeErr); err != nil {
+		return 0, 0, fmt.Errorf("replay the archive at height %d: %w", lastHeight, err)
+	}
+	trie.Update(changes.takeEntries())
+	return lastHeight, byteCount, nil
+}

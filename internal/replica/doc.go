@@ -1,0 +1,34 @@
+// Package replica keeps the sealed state and the archive of sealed blocks, for gateways (Replica)
+// and executors (Primary).
+//
+// # Protocol
+//
+// Seal records come from consensus nodes, verified by package follower. The content of a block
+// comes from executors in parts of 8 chunks. A BlockPart repeats the block and the result, so it is
+// checked against the result's commitments on arrival, and is used once that result is sealed.
+//
+//	StreamRequest  gateway to executor        push each executed block, for 3 s
+//	BlockPart      executor to either         pushed before the seal, or requested
+//	PartRequest    either to executor         one part of a sealed block
+//	PartRefusal    executor to either         the part is absent or the sender is over its rate
+//
+// A gateway leases one nearby executor. A part that is missing at the seal is requested at once
+// from another executor, and a source that misses several heights is replaced. Catch-up is the same
+// pull, over a bounded window of heights and spread over all executors (I7).
+//
+// A Primary also holds unsealed writes, which it reverses from their Old leaves. It takes sealed
+// blocks from its own results, and pulls them only while it is catching up.
+//
+// # Faults
+//
+// No executor is trusted: one that is silent, refuses or sends a wrong part is skipped for a time.
+// Progress needs one reachable honest executor that has the height. A wrong state root after sealed
+// writes, or a sealed result that does not extend the last one, stops the node.
+//
+// # Persisted state
+//
+// The store "archive" holds every sealed block, with each chunk under its own key. It is synced
+// within 200 ms, and a lost suffix is fetched again. The store "checkpoint" holds a copy of the
+// sealed state, read page by page while sealing continues. A start loads that copy, or genesis,
+// replays the archived writes from the height at which the copy began, and checks the state root.
+package replica

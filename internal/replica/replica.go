@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/remint/remint/internal/follower"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+const (
+	// maxReadyLag is the number of heights that a ready replica may be behind the latest seal.
+	maxReadyLag = 64
+	// consumerRetryDelay is the time after which a busy consumer is asked again.
+	consumerRetryDelay = 5 * time.Millisecond
+)
+
+// Config configures a Replica or a Primary. Callbacks run on the loop, and nil ones are skipped.
+type Config struct {
+	Committee *protocol.Committee
+	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
+	LoadGenesis func() (*state.Trie, error)
+	// OnSealed receives each height above the one that GetSeal returns after the constructor, in
+	// order. The state and the archive already include it.
+	OnSealed func(*Sealed)
+	// OnBlock receives finalized blocks in ascending order. A Replica skips old ones.
+	OnBlock func(*protocol.Block)
+	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
+	IsConsumerBusy func() bool
+
+	// checkpointBytes, if not 0, replaces defaultCheckpointBytes.
+	checkpointBytes int
+}
+
+// Sealed is a verified sealed block. It is read-only.
+type Sealed struct {
+	Block *protocol.SealedBlock
+	// Checked has one element per chunk. It is nil if a Primary executed the block itself.
+	Checked []protocol.CheckedEffects
+}
+
+// core is the part that Replica and Primary share.
+type core struct {
+	env      node.Env
+	config   Config
+	ledger   *ledger
+	window   *window
+	follower *follower.Follower
+	// nextRecordHeight is the height of the next seal record from the follower.
+	nextRecordHeight uint64
+	isCommitting     bool
+	// advance starts whatever work has become possible.
+	advance func()
+}
+
+// open restores the ledger and starts the follower. onSlot, if not nil, sees each new record.
+func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*protocol.Block), onSlot func(*slot)) (err error) {
+	c.env, c.config, c.advance = env, config, advance
+	if c.ledger, err = openLedger(env, &config); err != nil {
+		return fmt.Errorf("open ledger: %w", err)
+	}
+	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
+	c.nextRecordHeight = c.ledger.getHeight() + 1
+	onSeal := func(record *protocol.SealRecord) {
+		c.nextRecordHeight = record.Approved.Result.Header.Height + 1
+		if s := c.window.addRecord(record); s != nil && onSlot != nil {
+			onSlot(s)
+		}
+		advance()
+	}
+	c.follower = follower.New(env, follower.Config{Committee: config.Committee, OnBlock: onBlock, OnSeal: onSeal, OnStatus: advance})
+	c.updateSealRange()
+	return nil
+}
+
+func (c *core) updateSealRange() {
+	c.follower.SetSealRange(c.nextRecordHeight, c.ledger.getHeight()+windowHeights)
+}
+
+// commitBlocks makes blocks the next sealed heights, calls onCommitted and then delivers them.
+func (c *core) commitBlocks(blocks []*Sealed, isExecuted bool, onCommitted func()) {
+	c.isCommitting = true
+	c.ledger.commitBlocks(blocks, isExecuted, func() {
+		c.window.advanceBase(c.ledger.getHeight())
+		if onCommitted != nil {
+			onCommitted()
+		}
+		if c.config.OnSealed != nil {
+			for _, sealed := range blocks {
+				c.config.OnSealed(sealed)
+			}
+		}
+		c.isCommitting = false
+		c.updateSealRange()
+		c.advance()
+	})
+}
+
+// getNetworkHeight returns the highest height that is known to be sealed.
+func (c *core) getNetworkHeight() uint64 {
+	return max(c.follower.GetLatestSeal().Header.Height, c.follower.GetTip().Standing.SealedHeight, c.nextRecordHeight-1)
+}
+
+// Follower returns the follower of the consensus chain. The caller must not set its seal range.
+func (c *core) Follower() *follower.Follower { return c.follower }
+
+// GetSeal returns the seal of the local sealed state. It is safe for concurrent use.
+func (c *core) GetSeal() protocol.Seal { return *c.ledger.state.seal.Load() }
+
+// GetBlock returns the sealed block at height, or an error that wraps ErrNotFound for height 0 and
+// heights that are not archived yet. It is safe for concurrent use.
+func (c *core) GetBlock(height uint64) (*protocol.SealedBlock, error) {
+	block, err := c.ledger.archive.getHead(height)
+	if err != nil {
+		return nil, err
+	}
+	for index := range block.Record.Approved.Result.Chunks {
+		effects, err := c.ledger.archive.getEffects(height, index)
+		if err != nil {
+			return nil, err
+		}
+		block.Effects = append(block.Effects, *effects)
+	}
+	return block, nil
+}
+
+// GetChunk is GetBlock for one chunk, without reading the others.
+func (c *core) GetChunk(height uint64, chunkIndex int) (*protocol.SealRecord, *protocol.ChunkEffects, error) {
+	head, err := c.ledger.archive.getHead(height)
+	if err != nil {
+		return nil, nil, err
+	}
+	effects, err := c.ledger.archive.getEffects(height, chunkIndex)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &head.Record, effects, nil
+}
+
+// Replica is a copy of the sealed state and of all sealed blocks, built without execution. Its
+// methods may be called only from the loop, unless documented otherwise.
+type Replica struct {
+	core
+	stream stream
+	// readyHeight is the height to reach before answering. It is valid once hasReadyHeight.
+	readyHeight     uint64
+	hasReadyHeight  bool
+	nextBlockHeight uint64
+	retryScheduled  bool
+}
+
+// Follow restores the sealed state from disk and then keeps it at the latest seal.
+func Follow(env node.Env, config Config) (*Replica, error) {
+	r := &Replica{}
+	var onBlock func(*protocol.Block)
+	if config.OnBlock != nil {
+		onBlock = func(block *protocol.Block) {
+			r.nextBlockHeight = block.Header.Height + 1
+			config.OnBlock(block)
+			r.updateBlockRange()
+		}
+	}
+	if err := r.open(env, config, r.advanceReplica, onBlock, r.stream.recordSeal); err != nil {
+		return nil, err
+	}
+	r.stream = stream{env: env, window: r.window, replacedAt: map[*source]time.Time{}}
+	node.Repeat(env, streamRenewalInterval/2, r.advanceReplica)
+	return r, nil
+}
+
+// IsReady reports whether the replica has caught up with the network and is still close to it.
+func (r *Replica) IsReady() bool {
+	return r.hasReadyHeight && r.follower.IsCurrent() && r.ledger.getHeight() >= r.readyHeight
+}
+
+// ReadSealed calls read with the sealed state and its seal, under a read lock that delays the next
+// height. It is safe for concurrent use.
+func (r *Replica) ReadSealed(read func(trie *state.Trie, seal *protocol.Seal)) {
+	r.ledger.state.Read(func(trie *state.Trie) { read(trie, r.ledger.state.seal.Load()) })
+}
+
+func (r *Replica) advanceReplica() {
+	r.commitComplete()
+	networkHeight := r.getNetworkHeight()
+	isLagging := networkHeight > r.ledger.getHeight()+maxReadyLag
+	if r.follower.IsCurrent() && (!r.hasReadyHeight || isLagging) {
+		r.readyHeight, r.hasReadyHeight = networkHeight, true
+	}
+	r.window.pullParts()
+	if !isLagging {
+		r.stream.maintainLease()
+	}
+	if r.config.OnBlock != nil {
+		r.updateBlockRange()
+	}
+}
+
+func (r *Replica) commitComplete() {
+	if r.isCommitting || r.retryScheduled {
+		return
+	}
+	blocks := r.window.listComplete()
+	switch {
+	case len(blocks) == 0:
+	case r.config.IsConsumerBusy != nil && r.config.IsConsumerBusy():
+		r.retryScheduled = true
+		r.env.After(consumerRetryDelay, func() {
+			r.retryScheduled = false
+			r.commitComplete()
+		})
+	default:
+		r.commitBlocks(blocks, false, nil)
+	}
+}
+
+// updateBlockRange follows the blocks near the tip only.
+func (r *Replica) updateBlockRange() {
+	tipHeight := r.follower.GetTip().Height
+	if r.nextBlockHeight == 0 || r.nextBlockHeight+maxReadyLag < tipHeight {
+		r.nextBlockHeight = max(tipHeight, 1)
+	}
+	r.follower.SetBlockRange(r.nextBlockHeight, r.nextBlockHeight+maxReadyLag)
+}

@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+// State is the trie at the sealed height plus, on an executor, the writes of its unsealed results.
+// It is safe for concurrent use. The event loop never takes trieMutex, which can be held for long.
+type State struct {
+	trieMutex sync.RWMutex
+	trie      *state.Trie
+
+	// undoMutex guards undoLog and changes of seal. It is taken after trieMutex.
+	undoMutex sync.Mutex
+	seal      atomic.Pointer[protocol.Seal]
+	// undoLog holds the effects of each height above seal. Their Old leaves reverse them.
+	undoLog [][]protocol.ChunkEffects
+}
+
+func newState(trie *state.Trie, seal protocol.Seal) *State {
+	s := &State{trie: trie}
+	s.seal.Store(&seal)
+	return s
+}
+
+// Read calls read with the latest trie, unsealed writes included, under a read lock.
+func (s *State) Read(read func(*state.Trie)) {
+	s.trieMutex.RLock()
+	defer s.trieMutex.RUnlock()
+	read(s.trie)
+}
+
+// Advance calls advance under the write lock. advance applies the next block to the trie and
+// returns it with the Writes of every chunk complete.
+func (s *State) Advance(advance func(*state.Trie) *protocol.ExecutedBlock) {
+	s.trieMutex.Lock()
+	defer s.trieMutex.Unlock()
+	executed := advance(s.trie)
+	s.undoMutex.Lock()
+	defer s.undoMutex.Unlock()
+	s.undoLog = append(s.undoLog, executed.Effects)
+}
+
+// confirmSeal raises the seal to a height whose writes the trie already has.
+func (s *State) confirmSeal(seal protocol.Seal) {
+	s.undoMutex.Lock()
+	defer s.undoMutex.Unlock()
+	s.undoLog = slices.Clone(s.undoLog[seal.Header.Height-s.seal.Load().Header.Height:])
+	s.seal.Store(&seal)
+}
+
+// applySealed writes entries, the net change from the sealed height to seal. The undo log must be
+// empty.
+func (s *State) applySealed(entries []state.Entry, seal protocol.Seal) error {
+	s.trieMutex.Lock()
+	defer s.trieMutex.Unlock()
+	s.trie.Update(entries)
+	if err := checkRoot(s.trie, &seal.Header); err != nil {
+		return err
+	}
+	s.undoMutex.Lock()
+	defer s.undoMutex.Unlock()
+	s.seal.Store(&seal)
+	return nil
+}
+
+// rollBack reverses the writes above the result with header, which is at least the sealed height.
+func (s *State) rollBack(header *protocol.ResultHeader) error {
+	s.trieMutex.Lock()
+	defer s.trieMutex.Unlock()
+	s.undoMutex.Lock()
+	keptCount := header.Height - s.seal.Load().Header.Height
+	undone := s.undoLog[keptCount:]
+	s.undoLog = slices.Clone(s.undoLog[:keptCount])
+	s.undoMutex.Unlock()
+
+	var changes writeSet
+	for _, effects := range slices.Backward(undone) {
+		for _, chunk := range slices.Backward(effects) {
+			for _, write := range chunk.Writes {
+				changes.set(write.Key, write.Old)
+			}
+		}
+	}
+	s.trie.Update(changes.takeEntries())
+	return checkRoot(s.trie, header)
+}
+
+// scanSealed visits the entries of the sealed state from start, in ascending order, until visit
+// returns false. It returns the sealed height. An entry is valid only during the call.
+func (s *State) scanSealed(start state.Key, visit func(state.Entry) bool) uint64 {
+	s.trieMutex.RLock()
+	defer s.trieMutex.RUnlock()
+	s.undoMutex.Lock()
+	sealedHeight, undoLog := s.seal.Load().Header.Height, s.undoLog
+	s.undoMutex.Unlock()
+	s.trie.Scan(start, func(entry state.Entry) bool {
+		for entry.Leaf.Height > sealedHeight {
+			entry.Leaf = findOldLeaf(undoLog[entry.Leaf.Height-sealedHeight-1], entry.Key)
+		}
+		return !entry.Leaf.Exists() || visit(entry)
+	})
+	return sealedHeight
+}
+
+// findOldLeaf returns the leaf of key before the block with effects, which wrote key.
+func findOldLeaf(effects []protocol.ChunkEffects, key state.Key) state.Leaf {
+	for _, chunk := range effects {
+		index, found := slices.BinarySearchFunc(chunk.Writes, key, func(write protocol.Write, key state.Key) int {
+			return state.CompareKeys(write.Key, key)
+		})
+		if found {
+			return chunk.Writes[index].Old
+		}
+	}
+	panic(fmt.Sprintf("find old leaf: the block that last wrote key %x has no write of it", key))
+}
+
+func checkRoot(trie *state.Trie, header *protocol.ResultHeader) error {
+	if trie.Root() != header.StateRoot {
+		return fmt.Errorf("state root at height %d is %s, expected %s", header.Height, trie.Root(), header.StateRoot)
+	}
+	return nil
+}
+
+// writeSet merges writes into one trie update, in which the last write of a key wins. Merging
+// hashes each shared branch once. The zero value is empty.
+type writeSet struct {
+	entries []state.Entry
+	indexes map[state.Key]int
+}
+
+func (w *writeSet) set(key state.Key, leaf state.Leaf) {
+	if index, found := w.indexes[key]; found {
+		w.entries[index].Leaf = leaf
+		return
+	}
+	if w.indexes == nil {
+		w.indexes = map[state.Key]int{}
+	}
+	w.indexes[key] = len(w.entries)
+	w.entries = append(w.entries, state.Entry{Key: key, Leaf: leaf})
+}
+
+func (w *writeSet) addChunk(height uint64, effects *protocol.ChunkEffects) {
+	for _, write := range effects.Writes {
+		w.set(write.Key, state.Leaf{Value: write.Value, Height: height})
+	}
+}
+
+// takeEntries returns the entries in ascending order and empties the set.
+func (w *writeSet) takeEntries() []state.Entry {
+	entries := w.entries
+	*w = writeSet{}
+	slices.SortFunc(entries, func(a, b state.Entry) int { return state.CompareKeys(a.Key, b.Key) })
+	return entries
+}
