@@ -54,7 +54,7 @@ func (d *proofDecoder) decodeProof() (top subtree) {
 	if header := d.readVarint(); header == rootOnlyHeader {
 		top.hash = d.readHash()
 	} else {
-		top = d.decodeNode(header, keyPath{})
+		top = d.decodeNode(header, &keyPath{})
 	}
 	if len(d.remaining) > 0 {
 		d.rejectProof("%d trailing bytes", len(d.remaining))
@@ -63,10 +63,10 @@ func (d *proofDecoder) decodeProof() (top subtree) {
 }
 
 // decodeNode recurses at most keyBits deep, because the bits on a path are strictly ascending.
-func (d *proofDecoder) decodeNode(header uint64, path keyPath) subtree {
+func (d *proofDecoder) decodeNode(header uint64, path *keyPath) subtree {
 	kind, number := header&kindMask, header>>kindBits
 	if kind == leafKind {
-		return d.decodeLeaf(number, &path)
+		return d.decodeLeaf(number, path)
 	}
 	if number += uint64(path.firstBit); number >= keyBits {
 		d.rejectProof("branch bit is %d, expected less than %d", number, keyBits)
@@ -85,6 +85,7 @@ func (d *proofDecoder) decodeNode(header uint64, path keyPath) subtree {
 		child := d.decodeNode(d.readVarint(), path)
 		current.children[side], hashes[side] = child.node, child.hash
 	}
+	path.ascend(current.bit)
 	return subtree{node: node, hash: hashBranch(current.bit, hashes)}
 }
 

@@ -30,6 +30,12 @@ func (p *keyPath) descend(bit, side uint8) {
 	p.firstBit = bit + 1
 }
 
+// ascend removes the branch on bit from the end of the path. firstBit is stale until descend.
+func (p *keyPath) ascend(bit uint8) {
+	p.branchBits[bit/8] &^= 0x80 >> (bit % 8)
+	p.rightBits[bit/8] &^= 0x80 >> (bit % 8)
+}
+
 // appendProofHeader appends what precedes the top node, or the whole proof if it reveals no node.
 func appendProofHeader(proof []byte, root subtree, keyCount int) []byte {
 	proof = append(proof, proofVersion)
@@ -40,9 +46,9 @@ func appendProofHeader(proof []byte, root subtree, keyCount int) []byte {
 }
 
 // appendNode appends the encoding of node, revealing the paths of at least one ascending key.
-func (s *store) appendNode(proof []byte, node nodeID, path keyPath, keys []Key) []byte {
+func (s *store) appendNode(proof []byte, node nodeID, path *keyPath, keys []Key) []byte {
 	if !node.isBranch() {
-		return appendLeaf(proof, &path, s.getKey(node), s.getLeaf(node))
+		return appendLeaf(proof, path, s.getKey(node), s.getLeaf(node))
 	}
 	current := s.getBranch(node)
 	left, right := splitKeys(keys, current.bit)
@@ -55,6 +61,7 @@ func (s *store) appendNode(proof []byte, node nodeID, path keyPath, keys []Key) 
 		path.descend(current.bit, uint8(side))
 		proof = s.appendNode(proof, current.children[side], path, childKeys)
 	}
+	path.ascend(current.bit)
 	return proof
 }
 
@@ -79,7 +86,15 @@ func appendLeaf(proof []byte, path *keyPath, key *Key, leaf Leaf) []byte {
 
 // splitKeys partitions ascending keys by bit and keeps their order.
 func splitKeys(keys []Key, bit uint8) (left, right []Key) {
-	if len(keys) <= 1 || findCritBit(&keys[0], &keys[len(keys)-1]) >= bit {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	critBit := findCritBit(&keys[0], &keys[len(keys)-1])
+	if critBit > bit {
+		leftCount := len(keys) * int(1-keys[0].getBit(bit))
+		return keys[:leftCount], keys[leftCount:]
+	}
+	if critBit == bit {
 		leftCount := countLeftKeys(len(keys), bit, func(index int) *Key { return &keys[index] })
 		return keys[:leftCount], keys[leftCount:]
 	}

@@ -34,10 +34,12 @@ type shard struct {
 
 	hashes    []merkle.Hash // The hash before each step and after the last one.
 	fragments [][]byte      // The encoding of the top node for each step, if the shard is unsplit.
+	scratch   *[]byte       // The pooled buffer that holds fragments.
 }
 
-// applyInShards applies steps and returns the top shard. withProofs requires a non-empty trie.
-func (t *Trie) applyInShards(steps []Step, withProofs bool) *shard {
+// applyInShards applies steps and returns their results if withProofs is set, which requires a
+// non-empty trie.
+func (t *Trie) applyInShards(steps []Step, withProofs bool) (results []StepResult) {
 	root := &shard{top: t.root, steps: steps}
 	writes := make([][]Entry, len(steps))
 	for index, step := range steps {
@@ -51,7 +53,13 @@ func (t *Trie) applyInShards(steps []Step, withProofs bool) *shard {
 	runJobs(len(unsplit), func(index int) { t.store.runShard(unsplit[index], withProofs) })
 	t.store.joinShard(root)
 	t.root = root.top
-	return root
+	if withProofs {
+		results = root.collectResults()
+	}
+	for _, finished := range unsplit {
+		scratchBuffers.Put(finished.scratch)
+	}
+	return results
 }
 
 // splitShard splits parent recursively, towards maxKeyCount keys, and appends the unsplit shards.
@@ -79,7 +87,7 @@ func (s *store) splitShard(unsplit []*shard, parent *shard, maxKeyCount int) []*
 
 // isSplittable reports whether the top node is a branch whose prefix every written key shares.
 // A write that prevents a split adds a branch on a bit that the trie skipped so far. That happens
-// at most keyBits times on any path, so chosen keys cannot keep a large shard unsplit.
+// at most keyBits times on any path, so chosen keys cannot keep a large subtree unsplit.
 func (s *store) isSplittable(target *shard) bool {
 	if !target.top.node.isBranch() {
 		return false
@@ -96,8 +104,8 @@ func (s *store) isSplittable(target *shard) bool {
 
 // runShard proves and applies every step in an unsplit shard.
 func (s *store) runShard(target *shard, withProofs bool) {
-	scratch := scratchBuffers.Get().(*[]byte)
-	defer scratchBuffers.Put(scratch)
+	target.scratch = scratchBuffers.Get().(*[]byte)
+	encoded := (*target.scratch)[:0]
 	top := target.top // A local copy shares no cache line with the sibling shard.
 	target.hashes = append(make([]merkle.Hash, 0, len(target.steps)+1), top.hash)
 	target.fragments = make([][]byte, len(target.steps))
@@ -107,13 +115,14 @@ func (s *store) runShard(target *shard, withProofs bool) {
 			prefetchedCount += s.prefetchSteps(top.node, target.steps[index:])
 		}
 		if withProofs && len(step.Keys) > 0 {
-			*scratch = s.appendNode((*scratch)[:0], top.node, target.path, step.Keys)
-			target.fragments[index] = slices.Clone(*scratch)
+			path, start := target.path, len(encoded)
+			encoded = s.appendNode(encoded, top.node, &path, step.Keys)
+			target.fragments[index] = encoded[start:]
 		}
 		s.writeEntries(top.getEdge(), step.Writes)
 		target.hashes = append(target.hashes, top.hash)
 	}
-	target.top = top
+	target.top, *target.scratch = top, encoded
 }
 
 // prefetchSteps loads the paths of the first steps into the cache and returns the number of those

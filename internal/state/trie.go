@@ -60,7 +60,7 @@ func (t *Trie) Prove(keys []Key) []byte {
 	if len(keys) == 0 || t.root.node == noNode {
 		return proof
 	}
-	return t.store.appendNode(proof, t.root.node, keyPath{}, keys)
+	return t.store.appendNode(proof, t.root.node, &keyPath{}, keys)
 }
 
 // Update writes copies of entries, whose keys must be strictly ascending. An absent Leaf deletes
@@ -100,7 +100,7 @@ func (t *Trie) ApplySteps(steps []Step) []StepResult {
 		t.Update(steps[0].Writes)
 		results = append(results, StepResult{Proof: proof, Root: t.Root()})
 	}
-	return append(results, t.applyInShards(steps, true).collectResults()...)
+	return append(results, t.applyInShards(steps, true)...)
 }
 
 func requireAscendingKeys(keys []Key) {
