@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -28,7 +29,7 @@ func (*note) Spec() node.MessageSpec { return node.MessageSpec{Type: 1, MaxBytes
 
 func makeConfig(t *testing.T, role peer.Role) Config {
 	seed := [ed25519.SeedSize]byte{byte(role)}
-	return Config{Self: peer.ID{Role: role}, Key: ed25519.NewKeyFromSeed(seed[:]), DataDirectory: t.TempDir()}
+	return Config{Self: peer.ID{Role: role}, Key: ed25519.NewKeyFromSeed(seed[:]), DataDirectory: filepath.Join(t.TempDir(), "node", "data")}
 }
 
 // runUntilFinished runs a node that is expected to call Fail(errFinished).

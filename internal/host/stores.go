@@ -18,14 +18,31 @@ const lockFileName = "node.lock"
 
 // lockDirectory creates directory and locks it until the result is closed or the process exits.
 func lockDirectory(directory string) (io.Closer, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, fmt.Errorf("create data directory: %w", err)
+	if err := createDirectory(directory); err != nil {
+		return nil, fmt.Errorf("create data directory %s: %w", directory, err)
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(directory, lockFileName))
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s, which another node may be using: %w", directory, err)
 	}
 	return lock, nil
+}
+
+// createDirectory syncs the parent of each directory that it creates, so that a power loss cannot
+// remove the path to a synced store.
+func createDirectory(directory string) error {
+	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parentPath := filepath.Dir(filepath.Clean(directory))
+	if err := createDirectory(parentPath); err != nil {
+		return err
+	}
+	parent, err := vfs.Default.OpenDir(parentPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(directory, 0o700), parent.Sync(), parent.Close())
 }
 
 // openStore is a store with the state of its grouped syncs.
