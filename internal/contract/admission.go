@@ -1,0 +1,30 @@
+package contract
+
+import (
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+// CheckAdmission returns the first code up to CodeCannotPayFee that skips transaction in a block
+// with timeMs, or CodeNone. get returns the value of a key, empty if absent. It is called at most
+// for the sender's MakeAccountKey and MakeNonceKey.
+func CheckAdmission(get func(state.Key) []byte, transaction *protocol.CheckedTransaction, timeMs, fee uint64) protocol.Code {
+	if transaction.Code != protocol.CodeNone {
+		return transaction.Code
+	}
+	if timeMs > transaction.ExpiryMs {
+		return protocol.CodeExpired
+	}
+	account, err := DecodeAccount(get(MakeAccountKey(transaction.Account)))
+	switch {
+	case err != nil:
+		return protocol.CodeUnknownAccount
+	case account.PublicKey != transaction.PublicKey:
+		return protocol.CodeWrongKey
+	case IsNonceUsed(get(MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce):
+		return protocol.CodeNonceUsed
+	case account.Balance < fee:
+		return protocol.CodeCannotPayFee
+	}
+	return protocol.CodeNone
+}

@@ -1,0 +1,89 @@
+package contract
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+// Host is the contract's only access to the state. The nonce and the fee are already charged. If
+// the run fails, the host discards its effects.
+//
+// The methods that change a counter are deferred operations: the contract learns at most whether
+// they succeeded, so transactions that share a counter can run in parallel.
+type Host interface {
+	// Read returns the read-only value of key, which is empty if the key is absent.
+	Read(key state.Key) []byte
+	// Exists reports whether key is present.
+	Exists(key state.Key) bool
+	// HasTimeReached reports whether the block's time is at least timeMs.
+	HasTimeReached(timeMs uint64) bool
+	// Write replaces the value of key and takes ownership of value.
+	Write(key state.Key, value []byte)
+	// Subtract lowers the counter of key by amount, unless it would become negative.
+	Subtract(key state.Key, amount uint64) bool
+	// Add raises the counter of key by amount, unless it would exceed limit.
+	Add(key state.Key, amount, limit uint64) bool
+	// Credit raises the counter of key by funds that Subtract has removed, which cannot overflow.
+	Credit(key state.Key, amount uint64)
+	// Allocate increments counter, unless it has reached limit, and stores record at the
+	// MakeAllocatedKey of its previous value. That index goes to the outcome, not to the contract.
+	Allocate(counter state.Key, limit uint64, record []byte) bool
+	// SetPublicKey replaces the public key of the account at key and keeps its balance.
+	SetPublicKey(key state.Key, publicKey eddsa.PublicKey)
+}
+
+// Run executes the operation of an admitted transaction and returns CodeNone or a failure code.
+// digest is the result of work iterations of SHA-256, which stand for a virtual machine, from a
+// seed that covers the transaction ID and everything that the operation observed.
+func Run(host Host, transaction *protocol.CheckedTransaction, work uint64) (code protocol.Code, digest protocol.Hash) {
+	observer := &observingHost{Host: host, seed: append(make([]byte, 0, 96), transaction.ID[:]...)}
+	code = applyOperation(observer, transaction.Account, &transaction.Operation)
+	digest = sha256.Sum256(observer.seed)
+	for range work {
+		digest = sha256.Sum256(digest[:])
+	}
+	return code, digest
+}
+
+// observingHost appends every answer of Host to seed.
+type observingHost struct {
+	Host
+	seed []byte
+}
+
+func (h *observingHost) observeBool(answer bool) bool {
+	if answer {
+		h.seed = append(h.seed, 1)
+	} else {
+		h.seed = append(h.seed, 0)
+	}
+	return answer
+}
+
+func (h *observingHost) Read(key state.Key) []byte {
+	value := h.Host.Read(key)
+	h.seed = append(binary.BigEndian.AppendUint16(h.seed, uint16(len(value))), value...)
+	return value
+}
+
+func (h *observingHost) Exists(key state.Key) bool { return h.observeBool(h.Host.Exists(key)) }
+
+func (h *observingHost) HasTimeReached(timeMs uint64) bool {
+	return h.observeBool(h.Host.HasTimeReached(timeMs))
+}
+
+func (h *observingHost) Subtract(key state.Key, amount uint64) bool {
+	return h.observeBool(h.Host.Subtract(key, amount))
+}
+
+func (h *observingHost) Add(key state.Key, amount, limit uint64) bool {
+	return h.observeBool(h.Host.Add(key, amount, limit))
+}
+
+func (h *observingHost) Allocate(counter state.Key, limit uint64, record []byte) bool {
+	return h.observeBool(h.Host.Allocate(counter, limit, record))
+}
