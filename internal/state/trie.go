@@ -33,7 +33,7 @@ func (t *Trie) Len() int {
 // Get returns the leaf of key, or the zero Leaf if key is absent.
 func (t *Trie) Get(key Key) Leaf { return t.store.matchLeaf(t.store.findLeaf(t.root.node, &key), &key) }
 
-// GetMany sets leaves[i] to Get(keys[i]), several times faster on a large trie. keys may be in any
+// GetMany sets leaves[i] to Get(keys[i]), about twice as fast on a large trie. keys may be in any
 // order and may repeat.
 func (t *Trie) GetMany(keys []Key, leaves []Leaf) {
 	for start := 0; start < len(keys); start += interleavedKeyCount {
