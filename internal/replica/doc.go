@@ -3,9 +3,10 @@
 //
 // # Protocol
 //
-// Seal records come from consensus nodes, verified by package follower. The content of a block
-// comes from executors in parts of 8 chunks. A BlockPart repeats the block and the result, so it is
-// checked against the result's commitments on arrival, and is used once that result is sealed.
+// Seal records come from consensus nodes, through package follower, and their evidence is verified
+// before they are archived. The content of a block comes from executors in parts of 8 chunks. A
+// BlockPart repeats the block and the result, so it is checked against the result's commitments on
+// arrival, and is used once that result is sealed.
 //
 //	StreamRequest  gateway to executor        push each executed block, for 3 s
 //	BlockPart      executor to either         pushed before the seal, or requested

@@ -63,11 +63,13 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 	}
 	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
 	c.nextRecordHeight = c.ledger.getHeight() + 1
+	evidence := newEvidenceChecker(env, config.Committee, c.window)
 	onSeal := func(record *protocol.SealRecord) {
 		c.nextRecordHeight = record.Approved.Result.Header.Height + 1
 		if s := c.window.addRecord(record); s != nil && onSlot != nil {
 			onSlot(s)
 		}
+		evidence.startChecks()
 		advance()
 	}
 	c.follower = follower.New(env, follower.Config{Committee: config.Committee, OnBlock: onBlock, OnSeal: onSeal, OnStatus: advance})
@@ -98,8 +100,8 @@ func (c *core) commitBlocks(blocks []*Sealed, isExecuted bool, onCommitted func(
 	})
 }
 
-// getNetworkHeight returns the highest height that is known to be sealed.
-func (c *core) getNetworkHeight() uint64 {
+// GetNetworkHeight returns the highest height that is known to be sealed.
+func (c *core) GetNetworkHeight() uint64 {
 	return max(c.follower.GetLatestSeal().Header.Height, c.follower.GetTip().Standing.SealedHeight, c.nextRecordHeight-1)
 }
 
@@ -183,7 +185,7 @@ func (r *Replica) ReadSealed(read func(trie *state.Trie, seal *protocol.Seal)) {
 
 func (r *Replica) advanceReplica() {
 	r.commitComplete()
-	networkHeight := r.getNetworkHeight()
+	networkHeight := r.GetNetworkHeight()
 	isLagging := networkHeight > r.ledger.getHeight()+maxReadyLag
 	if r.follower.IsCurrent() && (!r.hasReadyHeight || isLagging) {
 		r.readyHeight, r.hasReadyHeight = networkHeight, true

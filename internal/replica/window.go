@@ -33,6 +33,7 @@ const (
 type slot struct {
 	record   *protocol.SealRecord
 	resultID protocol.Hash
+	evidence evidenceState
 	parts    []partState
 }
 
@@ -300,7 +301,7 @@ func (w *window) listComplete() []*Sealed {
 	chunkCount := 0
 	for height := w.baseHeight + 1; w.getRecord(height) != nil && chunkCount < maxCommitChunks; height++ {
 		s := w.slots[height]
-		if !s.hasAllParts((*partState).isChecked) {
+		if !s.evidence.isValid || !s.hasAllParts((*partState).isChecked) {
 			break
 		}
 		sealed := &Sealed{Block: &protocol.SealedBlock{Record: *s.record, Block: s.parts[0].data.block}}

@@ -1,0 +1,233 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// A Primary starts to catch up when the sealed height is more than maxExecutionLag above its last
+// result, and executes again within rejoinLag. Pulling a block takes a few block intervals, so it
+// could never rejoin at a lag of 0, and the gap between the two keeps a slow executor from flapping.
+const (
+	maxExecutionLag = 32
+	rejoinLag       = 6
+	// loggedLag is the least lag whose catch-up is logged.
+	loggedLag = 4 * maxExecutionLag
+)
+
+// PrimaryConfig configures a Primary. All of its own callbacks are required.
+type PrimaryConfig struct {
+	Config
+	// OnChange is called when the chain has moved or BeginExecution may succeed.
+	OnChange func()
+	// OnRollback is called when the results above height are discarded.
+	OnRollback func(height uint64)
+	// OnConflict is called before a rollback, if another result than own was sealed.
+	OnConflict func(own, sealed *protocol.ResultHeader)
+}
+
+// Primary is the replica of an executor: it also holds the executor's unsealed results, and serves
+// blocks to others. Its methods may be called only from the loop, unless documented otherwise.
+type Primary struct {
+	core
+	callbacks PrimaryConfig
+	server    *server
+	// unsealed holds the executor's results above the sealed height, in order.
+	unsealed []*protocol.ExecutedBlock
+	// isExecuting and isRewriting are the two exclusive writers of the trie: an execution, and a
+	// rollback or a commit of pulled blocks.
+	isExecuting, isRewriting bool
+	isCatchingUp             bool
+	// catchUpHeight is the least height that the current catch-up must reach.
+	catchUpHeight uint64
+
+	catchUpCounter, rollbackCounter prometheus.Counter
+}
+
+// OpenPrimary restores the sealed state from disk and starts to follow the chain. It calls no
+// callback before it returns. The caller sets the block range of Follower.
+func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
+	p := &Primary{
+		callbacks:       config,
+		catchUpCounter:  node.NewCounter(env, "remint_replica_catch_ups_total", "Times that the executor switched to sealed write sets."),
+		rollbackCounter: node.NewCounter(env, "remint_replica_rollbacks_total", "Times that unsealed results were discarded."),
+	}
+	if err := p.open(env, config.Config, p.advancePrimary, config.OnBlock, nil); err != nil {
+		return nil, err
+	}
+	p.server = newServer(env, p.ledger.archive, p.getUnsealed)
+	return p, nil
+}
+
+// State returns the state that executions read and advance.
+func (p *Primary) State() *State { return p.ledger.state }
+
+// GetSealedHeight returns the local sealed height.
+func (p *Primary) GetSealedHeight() uint64 { return p.ledger.getHeight() }
+
+// GetDurableSeal returns the latest seal whose block is synced in the archive.
+func (p *Primary) GetDurableSeal() protocol.Seal { return p.ledger.durableSeal }
+
+// GetHead returns the header of the latest result, which is the parent of the next execution.
+func (p *Primary) GetHead() *protocol.ResultHeader { return p.getHeader(len(p.unsealed)) }
+
+// getHeader returns the header that is distance heights above the seal.
+func (p *Primary) getHeader(distance int) *protocol.ResultHeader {
+	if distance == 0 {
+		header := p.ledger.seal.Header
+		return &header
+	}
+	return &p.unsealed[distance-1].Result.Header
+}
+
+// GetLag returns the number of sealed heights above the latest result.
+func (p *Primary) GetLag() uint64 {
+	headHeight := p.GetSealedHeight() + uint64(len(p.unsealed))
+	return max(p.GetNetworkHeight(), headHeight) - headHeight
+}
+
+// IsCatchingUp reports whether heights are taken from sealed write sets instead of being executed.
+func (p *Primary) IsCatchingUp() bool { return p.isCatchingUp }
+
+// GetVoided returns the voided batches of height, which must exceed the local sealed height. They
+// are unknown while the chain has dropped the voids of height and its seal record is still missing.
+func (p *Primary) GetVoided(height uint64) (voided bitmap.Bitmap, isKnown bool) {
+	if record := p.window.getRecord(height); record != nil {
+		return record.Approved.Result.Header.Voided, true
+	}
+	standing := &p.follower.GetTip().Standing
+	return standing.GetVoided(height), height > standing.SealedHeight
+}
+
+// BeginExecution reports whether the block after GetHead may be executed now. If so, the caller
+// advances State once and then calls FinishExecution.
+func (p *Primary) BeginExecution() bool {
+	if p.isExecuting || p.isRewriting || p.isCatchingUp || p.countValid() < len(p.unsealed) {
+		return false
+	}
+	p.isExecuting = true
+	return true
+}
+
+// FinishExecution records executed, which must not change afterwards, and pushes it to gateways.
+func (p *Primary) FinishExecution(executed *protocol.ExecutedBlock) {
+	p.isExecuting = false
+	p.unsealed = append(p.unsealed, executed)
+	p.server.pushBlock(executed)
+	p.advancePrimary()
+}
+
+// SkipExecution makes the primary catch up to height, which is sealed, from write sets.
+func (p *Primary) SkipExecution(height uint64) {
+	p.startCatchUp(height)
+	p.advancePrimary()
+}
+
+func (p *Primary) getUnsealed(height uint64) *protocol.ExecutedBlock {
+	if distance := height - p.GetSealedHeight(); height > p.GetSealedHeight() && distance <= uint64(len(p.unsealed)) {
+		return p.unsealed[distance-1]
+	}
+	return nil
+}
+
+// countValid returns the number of leading unsealed results that no seal or void contradicts.
+func (p *Primary) countValid() int {
+	for index, executed := range p.unsealed {
+		header := &executed.Result.Header
+		if p.window.getRecord(header.Height) != nil {
+			if p.window.slots[header.Height].resultID != header.ComputeID() {
+				return index
+			}
+		} else if voided, isKnown := p.GetVoided(header.Height); isKnown && !voided.Equal(header.Voided) {
+			return index
+		}
+	}
+	return len(p.unsealed)
+}
+
+func (p *Primary) advancePrimary() {
+	if lag := p.GetLag(); lag > maxExecutionLag {
+		p.startCatchUp(0)
+	} else if p.isCatchingUp && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUpHeight {
+		p.isCatchingUp = false
+	}
+	if !p.isCommitting {
+		p.startNextChange()
+	}
+	if p.isCatchingUp && len(p.unsealed) == 0 {
+		p.window.pullParts()
+	}
+	p.callbacks.OnChange()
+}
+
+func (p *Primary) startCatchUp(height uint64) {
+	p.catchUpHeight = max(p.catchUpHeight, height)
+	if p.isCatchingUp {
+		return
+	}
+	p.isCatchingUp = true
+	p.catchUpCounter.Inc()
+	if lag := p.GetLag(); lag >= loggedLag {
+		p.env.Logger().Info("catching up from sealed write sets", "sealed_height", p.GetSealedHeight(), "lag", lag)
+	}
+}
+
+// startNextChange starts a rollback, a commit of own results or a commit of pulled blocks.
+func (p *Primary) startNextChange() {
+	validCount := p.countValid()
+	if validCount < len(p.unsealed) && !p.isExecuting {
+		p.rollBack(validCount)
+		return
+	}
+	if blocks := p.listSealedResults(validCount); len(blocks) > 0 {
+		p.commitBlocks(blocks, true, func() { p.unsealed = slices.Delete(p.unsealed, 0, len(blocks)) })
+		return
+	}
+	if p.isCatchingUp && !p.isExecuting && len(p.unsealed) == 0 {
+		if blocks := p.window.listComplete(); len(blocks) > 0 {
+			p.isRewriting = true
+			p.commitBlocks(blocks, false, func() { p.isRewriting = false })
+		}
+	}
+}
+
+// listSealedResults returns those of the first validCount results that have a verified record.
+func (p *Primary) listSealedResults(validCount int) []*Sealed {
+	var blocks []*Sealed
+	for _, executed := range p.unsealed[:validCount] {
+		s := p.window.slots[executed.Block.Header.Height]
+		if s == nil || !s.evidence.isValid {
+			break
+		}
+		blocks = append(blocks, &Sealed{Block: &protocol.SealedBlock{Record: *s.record, Block: executed.Block, Effects: executed.Effects}})
+	}
+	return blocks
+}
+
+// rollBack discards all unsealed results but the first keptCount.
+func (p *Primary) rollBack(keptCount int) {
+	kept, own := p.getHeader(keptCount), p.getHeader(keptCount+1)
+	if record := p.window.getRecord(own.Height); record != nil {
+		p.callbacks.OnConflict(own, &record.Approved.Result.Header)
+		p.startCatchUp(own.Height)
+	}
+	p.env.Logger().Info("rolling back unsealed results", "from_height", own.Height, "count", len(p.unsealed)-keptCount)
+	p.rollbackCounter.Inc()
+	p.unsealed = slices.Delete(p.unsealed, keptCount, len(p.unsealed))
+	p.isCommitting, p.isRewriting = true, true
+	p.callbacks.OnRollback(kept.Height)
+	var err error
+	p.env.Go(func() { err = p.ledger.state.rollBack(kept) }, func() {
+		if err != nil {
+			p.env.Fail(err)
+			return
+		}
+		p.isCommitting, p.isRewriting = false, false
+		p.advancePrimary()
+	})
+}

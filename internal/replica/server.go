@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// maxStreams bounds the leases, each of which costs about 10 MB/s at 25,000 tx/s.
+	maxStreams = 12
+	// partBytesPerSecond is about what one connection carries.
+	partBytesPerSecond = 48 << 20
+	// maxPendingReads bounds the requests of one role that are being read from disk.
+	maxPendingReads = 4 * maxSourceRequests
+)
+
+type lease struct {
+	gateway   peer.ID
+	expiresAt time.Time
+}
+
+// server gives an executor's blocks to gateways and to other executors.
+type server struct {
+	env     node.Env
+	archive archive
+	// getUnsealed returns the executor's own result at a height that is not archived yet, or nil.
+	getUnsealed  func(height uint64) *protocol.ExecutedBlock
+	limiter      *Limiter
+	leases       []lease
+	pendingReads [peer.RoleCount]int
+}
+
+func newServer(env node.Env, a archive, getUnsealed func(uint64) *protocol.ExecutedBlock) *server {
+	s := &server{env: env, archive: a, getUnsealed: getUnsealed, limiter: NewLimiter(env, partBytesPerSecond)}
+	node.Handle(env, s.handleStreamRequest, peer.Gateway)
+	node.Handle(env, s.handlePartRequest, peer.Gateway, peer.Executor)
+	return s
+}
+
+func (s *server) handleStreamRequest(sender peer.ID, request *StreamRequest) {
+	now := s.env.Now()
+	s.leases = slices.DeleteFunc(s.leases, func(l lease) bool { return l.gateway == sender || now.After(l.expiresAt) })
+	if !request.Cancel && len(s.leases) < maxStreams {
+		s.leases = append(s.leases, lease{gateway: sender, expiresAt: now.Add(streamLease)})
+	}
+}
+
+// pushBlock sends executed to the gateways that hold a lease.
+func (s *server) pushBlock(executed *protocol.ExecutedBlock) {
+	var gateways []peer.ID
+	now := s.env.Now()
+	for _, l := range s.leases {
+		if !now.After(l.expiresAt) {
+			gateways = append(gateways, l.gateway)
+		}
+	}
+	if len(gateways) == 0 {
+		return
+	}
+	s.env.Go(func() {
+		for partIndex := range countParts(len(executed.Effects)) {
+			s.env.Send(makePart(executed, partIndex), gateways...)
+		}
+	}, nil)
+}
+
+func (s *server) handlePartRequest(sender peer.ID, request *PartRequest) {
+	if s.pendingReads[sender.Role] >= maxPendingReads || !s.limiter.AdmitRequest(sender) {
+		s.env.Send(&PartRefusal{Request: *request}, sender)
+		return
+	}
+	s.pendingReads[sender.Role]++
+	unsealed, byteCount := s.getUnsealed(request.Height), 0
+	s.env.Go(func() {
+		part, err := s.readPart(request, unsealed)
+		switch {
+		case err == nil:
+			byteCount = part.countBytes()
+			s.env.Send(part, sender)
+		case errors.Is(err, ErrNotFound):
+			s.env.Send(&PartRefusal{Request: *request}, sender)
+		default:
+			s.env.Fail(err)
+		}
+	}, func() {
+		s.pendingReads[sender.Role]--
+		s.limiter.ChargeReply(sender, byteCount)
+	})
+}
+
+// readPart prefers unsealed, because the requester may have seen the seal before this executor.
+func (s *server) readPart(request *PartRequest, unsealed *protocol.ExecutedBlock) (*BlockPart, error) {
+	if unsealed != nil && request.matchesResult(&unsealed.Result) {
+		return makePart(unsealed, request.PartIndex), nil
+	}
+	return s.archive.getPart(request)
+}
