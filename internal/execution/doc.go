@@ -1,0 +1,30 @@
+// Package execution is the state transition function, shared by executors, verifiers and audits,
+// and the parallel engine around it.
+//
+// # Runs and validation
+//
+// A run is one execution of the contract, full work included, on given input values. It records
+// each host call with its answer. A transition commits transactions in block order: it decides the
+// skips, charges the nonce and the fee, and replays a run against the actual values. The run is
+// valid if every answer is the same, and the contract is deterministic, so the result equals
+// sequential execution whichever runs were tried (I11). A deferred operation answers only success
+// or failure, so a run stays valid when a counter changes.
+//
+// When no run is valid for the next transaction, the transition looks ahead and requests the runs
+// that will probably be valid. Its guesses affect only speed. VerifyChunk and ExecuteBlock serve
+// the requests on local cores. An Engine also speculates on batches before they are ordered, and
+// distributes runs and signature checks over local cores and workers.
+//
+// # Chunks
+//
+// A transaction is congested if a key that it may read was written CongestionLimit times in its
+// chunk by contract.Host.Write. A chunk's writes are the keys whose value it changed. Its proof
+// covers exactly the keys that its admissions and valid runs accessed. Its work digest is the
+// Merkle root of the digests of its executed transactions.
+//
+// # Workers
+//
+// An Engine sends a Job (message type 128) and receives a JobResult (129). Workers belong to the
+// executor's operator and are trusted to compute correctly. They may be slow, crash or lose
+// messages, which costs a retry. Nothing is persisted.
+package execution

@@ -1,0 +1,115 @@
+package execution
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+// State is the executor's latest state. An Engine calls both methods off the event loop.
+type State interface {
+	// Read calls read under a shared lock.
+	Read(read func(*state.Trie))
+	// Advance calls apply under the exclusive lock and records the block that it returns. apply
+	// returns nil, and leaves the trie unchanged, if the trie is not the state of the block's parent.
+	Advance(apply func(*state.Trie) *protocol.ExecutedBlock)
+}
+
+// Config configures an Engine.
+type Config struct {
+	Committee *protocol.Committee
+	State     State
+	Workers   []peer.ID
+	// CoreCount is the number of local cores for runs. 0 selects all, less 3 if there are Workers.
+	CoreCount int
+}
+
+// Engine executes blocks for an executor. Its methods must be called on the event loop.
+type Engine struct {
+	env        node.Env
+	config     Config
+	metrics    *metrics
+	pool       *pool
+	speculator *speculator
+	// current is nil between Execute calls.
+	current *blockExecution
+}
+
+// NewEngine returns an idle engine and connects to its workers.
+func NewEngine(env node.Env, config Config) *Engine {
+	e := &Engine{env: env, config: config, metrics: newMetrics(env)}
+	e.speculator = newSpeculator(env, config.Committee, e.metrics)
+	e.pool = newPool(env, config, e.metrics)
+	e.pool.takeSpeculativeTasks, e.pool.deliverResults = e.speculator.takeTasks, e.deliverResults
+	return e
+}
+
+// Speculate checks and runs the transactions of batch against the latest state, with the capacity
+// that Execute leaves, so that Execute has only to validate them. It may ignore batch, and never
+// affects a result. batch must have passed CheckBatchHeader and CheckContent, and must not change.
+func (e *Engine) Speculate(batch *protocol.Batch) {
+	author := &e.speculator.authors[batch.Header.Author]
+	if !e.speculator.hasRoom(author) {
+		e.metrics.shedTransactions.Add(float64(len(batch.Transactions)))
+		return
+	}
+	backlog := max(len(batch.Transactions), minBatchBacklog)
+	e.speculator.addBacklog(author, backlog)
+	var speculations []*speculation
+	e.env.Go(func() { speculations = prepareSpeculations(&e.config, batch, getTimeMs(e.env)) }, func() {
+		e.speculator.addBacklog(author, -backlog)
+		for _, next := range speculations {
+			if e.current.findCandidate(next.task.id) == nil {
+				e.speculator.add(author, next)
+			}
+		}
+		e.pool.dispatchJobs()
+	})
+}
+
+// Execute executes block as ExecuteBlock does, applies it with State.Advance and calls done on the
+// loop. It must not be called again before done. If the state is not that of parent at any point
+// of the execution, the engine changes nothing and passes nil to done.
+func (e *Engine) Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*Output)) {
+	if e.current != nil {
+		panic(fmt.Sprintf("execute block %d: block %d is still executing", block.Header.Height, e.current.block.Header.Height))
+	}
+	e.current = &blockExecution{
+		blockInput: blockInput{e.config.Committee, parent, block, voided, batches},
+		engine:     e, done: done, startTime: e.env.Now(),
+	}
+	e.current.start()
+}
+
+// deliverResults passes each result to the speculator and to the current block, by transaction ID.
+func (e *Engine) deliverResults(job *Job, results []taskResult) {
+	runCount := 0
+	for index, result := range results {
+		id := job.tasks[index].id
+		if result.run != nil {
+			runCount++
+		}
+		if job.priority == prioritySpeculative {
+			e.speculator.acceptResult(id, result)
+		}
+		if c := e.current.findCandidate(id); c != nil {
+			e.current.inbox = append(e.current.inbox, delivery{c, result})
+		}
+	}
+	e.metrics.runs.Add(float64(runCount))
+	if job.priority == prioritySpeculative {
+		e.metrics.speculativeRuns.Add(float64(runCount))
+	}
+	if e.current != nil && len(e.current.inbox) > 0 && !e.current.isPassRunning {
+		e.current.startPass()
+	}
+}
+
+func (e *Engine) observeSince(timer node.StageTimer, start time.Time) {
+	timer.Observe(e.env.Now().Sub(start))
+}

@@ -1,0 +1,179 @@
+package execution
+
+import (
+	"math"
+
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// hedgeThreshold is the number of plans that must find a wrongly refused transaction before the
+// lookahead assumes a chain of payments or key changes, which congestion does not bound.
+const hedgeThreshold = 4
+
+// lookahead is the state that planRequests keeps between plans. It never affects a result.
+type lookahead struct {
+	planID int
+	// wastedRunCount counts the requested runs that were repeated or whose transaction was skipped.
+	wastedRunCount int
+	// refutedPlanCount counts the plans that admitted or reran a transaction with wasRefused.
+	refutedPlanCount int
+}
+
+// conflict describes the unresolved transactions of one plan that may write a slot.
+type conflict struct {
+	planID int
+	// writerCount counts them, and blockedCount counts the transactions that wait for them.
+	writerCount, blockedCount int
+}
+
+// strategy trades wasted runs for fewer plans.
+type strategy struct {
+	// getWriterLimit returns how many unresolved writers of a slot block later transactions, given
+	// the slot's unchangedCount. Below the limit, they are assumed to fail. It must be at least 1.
+	getWriterLimit func(unchangedCount int) int
+	// allowsHedging enables runs on the assumption that a refused transaction will have the funds.
+	allowsHedging bool
+}
+
+// request asks for the signature check of an unchecked candidate, for a run, or for both.
+type request struct {
+	candidate *candidate
+	needsRun  bool
+	inputs    inputValues
+}
+
+// countBlocked returns how many transactions of the latest plan wait for the key that r may write.
+func (r *request) countBlocked() int {
+	if !r.needsRun || r.candidate.writable == nil {
+		return 0
+	}
+	return r.candidate.writable.conflict.blockedCount
+}
+
+// planRequests executes up to horizon uncommitted transactions tentatively, and returns the
+// requests that they need and that are not in flight. A transaction without a valid run is assumed
+// to only pay its fee. The first transaction has exact inputs, so serving the requests guarantees
+// progress. No value changes.
+func (t *transition) planRequests(horizon int, strategy strategy) []request {
+	t.lookahead.planID++
+	isHedging := strategy.allowsHedging && t.lookahead.refutedPlanCount >= hedgeThreshold
+	isRefuted := false
+	var requests []request
+	for _, at := range t.positions[t.committedCount:min(t.committedCount+horizon, len(t.positions))] {
+		c := at.candidate
+		next := request{candidate: c}
+		forecast := t.forecastTransaction(at, strategy)
+		switch {
+		case c.isInFlight:
+		case forecast == forecastUnresolved:
+			next.needsRun, next.inputs = true, c.getInputs()
+			isRefuted = isRefuted || c.wasRefused
+		case forecast == forecastRefused:
+			c.wasRefused = true
+			if isHedging && !c.isHedged {
+				next.needsRun, next.inputs, c.isHedged = true, c.getInputs(), true
+				next.inputs[0] = t.arena.replaceCounter(next.inputs[0], math.MaxUint64)
+			}
+		}
+		if !c.isInFlight && (next.needsRun || !c.isChecked) {
+			requests = append(requests, next)
+			t.recordRequest(next)
+		}
+		if forecast == forecastUnresolved {
+			t.assumeAllocation(c)
+		}
+	}
+	if isRefuted {
+		t.lookahead.refutedPlanCount++
+	}
+	t.rollBack(0)
+	return requests
+}
+
+// forecast is the tentative fate of a transaction.
+type forecast uint8
+
+const (
+	// forecastSettled needs no run now: it has a valid one, is skipped or waits for a writer.
+	forecastSettled forecast = iota
+	// forecastRefused is settled for lack of an account, key or funds that an unresolved
+	// transaction may still provide.
+	forecastRefused
+	// forecastUnresolved needs a run on the current values.
+	forecastUnresolved
+)
+
+// forecastTransaction applies what is known about the transaction to the working set.
+func (t *transition) forecastTransaction(at position, strategy strategy) forecast {
+	c := at.candidate
+	switch t.admitTransaction(at) {
+	case protocol.CodeNone:
+	case protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee:
+		return forecastRefused
+	default:
+		return forecastSettled
+	}
+	result := forecastSettled
+	if !t.waitForWriters(c.readable, strategy) && !t.waitForWriters(c.writable, strategy) {
+		if run, _ := t.applyValidRun(at); run != nil && run.lacksFunds() {
+			return forecastRefused
+		} else if run != nil {
+			return forecastSettled
+		}
+		result = forecastUnresolved
+	}
+	if c.writable != nil {
+		t.getConflict(c.writable).writerCount++
+	}
+	return result
+}
+
+// waitForWriters reports whether a transaction that observes target, which may be nil, is blocked.
+func (t *transition) waitForWriters(target *slot, strategy strategy) bool {
+	if target == nil {
+		return false
+	}
+	current := t.getConflict(target)
+	if current.writerCount == 0 || current.writerCount < strategy.getWriterLimit(int(target.unchangedCount)) {
+		return false
+	}
+	current.blockedCount++
+	return true
+}
+
+func (t *transition) getConflict(target *slot) *conflict {
+	if target.conflict.planID != t.lookahead.planID {
+		target.conflict = conflict{planID: t.lookahead.planID}
+	}
+	return &target.conflict
+}
+
+func (t *transition) recordRequest(next request) {
+	c := next.candidate
+	c.isInFlight = true
+	if next.needsRun {
+		if c.requestedRunCount++; c.requestedRunCount > 1 {
+			t.lookahead.wastedRunCount++
+		}
+	}
+}
+
+// assumeAllocation assumes that the first run of c allocates its index, so that the buyers after a
+// sell-out run once. A rerun assumes nothing: if most buyers fail, the guess would reveal only one
+// index per plan.
+func (t *transition) assumeAllocation(c *candidate) {
+	if c.allocator != nil && len(c.runs) == 0 {
+		counter := t.access(c.allocator)
+		counter.value = t.arena.replaceCounter(counter.value, contract.GetCounter(counter.value)+1)
+	}
+}
+
+func (c *candidate) getInputs() (inputs inputValues) {
+	for index, input := range c.inputs {
+		if input != nil {
+			inputs[index] = input.value
+		}
+	}
+	return inputs
+}

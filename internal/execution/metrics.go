@@ -1,0 +1,30 @@
+package execution
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/node"
+)
+
+type metrics struct {
+	runs, speculativeRuns, reruns, rounds prometheus.Counter
+	shedTransactions, retriedJobs         prometheus.Counter
+	activeWorkers, speculationBytes       prometheus.Gauge
+	// validation lasts from Execute until the last transaction is committed, reruns included.
+	validation, merkleUpdate node.StageTimer
+}
+
+func newMetrics(env node.Env) *metrics {
+	return &metrics{
+		runs:             node.NewCounter(env, "remint_execution_runs_total", "Contract runs of any kind."),
+		speculativeRuns:  node.NewCounter(env, "remint_execution_speculative_runs_total", "Contract runs before ordering."),
+		reruns:           node.NewCounter(env, "remint_execution_reruns_total", "Runs of ordered transactions beyond the first."),
+		rounds:           node.NewCounter(env, "remint_execution_rounds_total", "Validation passes that requested runs or signature checks."),
+		shedTransactions: node.NewCounter(env, "remint_execution_shed_transactions_total", "Transactions not speculated on because of a backlog."),
+		retriedJobs:      node.NewCounter(env, "remint_execution_retried_jobs_total", "Jobs reassigned after a worker's timeout."),
+		activeWorkers:    node.NewGauge(env, "remint_execution_active_workers", "Workers that are not suspended."),
+		speculationBytes: node.NewGauge(env, "remint_execution_speculation_bytes", "Estimated memory of the remembered runs."),
+		validation:       node.NewStageTimer(env, "execution_validation"),
+		merkleUpdate:     node.NewStageTimer(env, "execution_merkle_update"),
+	}
+}

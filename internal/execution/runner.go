@@ -1,0 +1,137 @@
+package execution
+
+import (
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/protocol"
+)
+
+var (
+	// sliceCosts is how long a job of each priority occupies a core before the Runner chooses again.
+	sliceCosts = [priorityCount]time.Duration{250 * time.Microsecond, time.Millisecond, 2 * time.Millisecond}
+	// rankOffsets bounds how many later jobs overtake a job of each priority. Speculation must not
+	// starve, because the current block may wait for a speculative job.
+	rankOffsets = [priorityCount]int{0, 64, 76}
+)
+
+// Runner executes jobs on the cores of one machine. Its methods run on the event loop.
+type Runner struct {
+	env                  node.Env
+	committee            *protocol.Committee
+	coreCount, busyCount int
+	submittedCount       int
+	// queue holds the unfinished jobs in ascending order of rank.
+	queue []*runningJob
+}
+
+// runningJob is a job in a Runner. Its signatures are checked as one batch, and then its tasks run
+// in slices on any free cores. Each slice writes only its own elements of result.
+type runningJob struct {
+	job    *Job
+	result *JobResult
+	done   func(*JobResult)
+	rank   int
+
+	needsCheck, isChecking      bool
+	startedCount, finishedCount int
+}
+
+// CountCores returns the number of cores that this process can occupy.
+func CountCores() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
+
+// NewRunner returns a runner that occupies at most coreCount cores.
+func NewRunner(env node.Env, committee *protocol.Committee, coreCount int) *Runner {
+	return &Runner{env: env, committee: committee, coreCount: coreCount}
+}
+
+// CountJobs returns the number of unfinished jobs, which the caller of Submit bounds.
+func (r *Runner) CountJobs() int { return len(r.queue) }
+
+// Submit executes job and calls done on the loop: before it returns if job has no tasks.
+func (r *Runner) Submit(job *Job, done func(*JobResult)) {
+	result := &JobResult{id: job.id, coreCount: uint16(r.coreCount), results: make([]taskResult, len(job.tasks))}
+	if len(job.tasks) == 0 {
+		done(result)
+		return
+	}
+	r.submittedCount++
+	running := &runningJob{
+		job: job, result: result, done: done, rank: r.submittedCount + rankOffsets[job.priority],
+		needsCheck: slices.ContainsFunc(job.tasks, func(t task) bool { return t.needsCheck }),
+	}
+	index := len(r.queue)
+	for index > 0 && r.queue[index-1].rank > running.rank {
+		index--
+	}
+	r.queue = slices.Insert(r.queue, index, running)
+	r.fillCores()
+}
+
+func (r *Runner) fillCores() {
+	for _, running := range r.queue {
+		for r.busyCount < r.coreCount && !running.isChecking && running.startedCount < len(running.job.tasks) {
+			if running.needsCheck {
+				r.startCheck(running)
+			} else {
+				r.startSlice(running)
+			}
+		}
+	}
+}
+
+func (r *Runner) startCheck(running *runningJob) {
+	r.busyCount++
+	running.needsCheck, running.isChecking = false, true
+	r.env.Go(func() { r.checkSignatures(running.job.tasks, running.result.results) }, func() {
+		r.busyCount--
+		running.isChecking = false
+		r.fillCores()
+	})
+}
+
+func (r *Runner) startSlice(running *runningJob) {
+	job, start := running.job, running.startedCount
+	for cost := time.Duration(0); cost < sliceCosts[job.priority] && running.startedCount < len(job.tasks); running.startedCount++ {
+		cost += job.tasks[running.startedCount].estimateCost(r.committee.Parameters.Work)
+	}
+	end := running.startedCount
+	r.busyCount++
+	r.env.Go(func() { r.runTasks(job.tasks[start:end], running.result.results[start:end], job.timeMs) }, func() {
+		r.busyCount--
+		if running.finishedCount += end - start; running.finishedCount == len(job.tasks) {
+			r.queue = slices.DeleteFunc(r.queue, func(other *runningJob) bool { return other == running })
+			running.done(running.result)
+		}
+		r.fillCores()
+	})
+}
+
+func (r *Runner) checkSignatures(tasks []task, results []taskResult) {
+	transactions := make([]protocol.RawTransaction, 0, len(tasks))
+	for index := range tasks {
+		if tasks[index].needsCheck {
+			transactions = append(transactions, tasks[index].raw)
+		}
+	}
+	checked := protocol.CheckTransactions(r.committee.ChainID, transactions)
+	for index := range tasks {
+		if tasks[index].needsCheck {
+			results[index].code, checked = checked[0].Code, checked[1:]
+		}
+	}
+}
+
+func (r *Runner) runTasks(tasks []task, results []taskResult, timeMs uint64) {
+	for index := range tasks {
+		if !tasks[index].needsRun || results[index].code != protocol.CodeNone {
+			continue
+		}
+		transaction := protocol.ParseTransaction(r.committee.ChainID, tasks[index].raw)
+		if results[index].code = transaction.Code; transaction.Code == protocol.CodeNone {
+			results[index].run = runContract(&transaction, &tasks[index].inputs, timeMs, r.committee.Parameters.Work)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+package execution
+
+import (
+	"time"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+const (
+	// maxSpeculationBytes bounds the memory of the speculations.
+	maxSpeculationBytes = 256 << 20
+	// speculationOverheadBytes covers a speculation, its map entry and its run.
+	speculationOverheadBytes = 1024
+	// maxBacklog bounds the transactions that await a speculative job. A batch that is being read
+	// counts as at least minBatchBacklog, which bounds the number of concurrent reads.
+	maxBacklog, minBatchBacklog = 32768, 64
+	// maxSpeculationAge is how long a transaction that is not ordered is remembered.
+	maxSpeculationAge = 15 * time.Second
+	sweepInterval     = time.Second
+)
+
+type speculationStage uint8
+
+const (
+	stageQueued speculationStage = iota
+	stageInFlight
+	stageFinished
+	stageRemoved
+)
+
+// speculation is the task and result of a transaction that is expected in a block.
+type speculation struct {
+	task   task
+	result taskResult
+	stage  speculationStage
+	author *authorQueue
+	// copyCount counts the copies that arrived and were not yet executed.
+	copyCount  int
+	byteCount  int
+	deadlineMs uint64
+	// writableKey is the key that the run may write, if hasWritableKey.
+	writableKey    state.Key
+	hasWritableKey bool
+}
+
+// authorQueue holds the queued speculations of one collector, and its share of the limits.
+type authorQueue struct {
+	queued             []*speculation
+	backlog, byteCount int
+}
+
+// speculator remembers speculative work by transaction ID. Its methods run on the event loop.
+type speculator struct {
+	env          node.Env
+	work         uint64
+	metrics      *metrics
+	speculations map[protocol.Hash]*speculation
+	// writers holds, for each key, the one speculation whose run may write it. Other transactions on
+	// that key get only a signature check, since their runs would probably be invalid.
+	writers map[state.Key]*speculation
+	authors []authorQueue
+	// rotation holds the authors with queued speculations, in round-robin order.
+	rotation           []*authorQueue
+	backlog, byteCount int
+	isSweepScheduled   bool
+}
+
+func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics) *speculator {
+	return &speculator{
+		env: env, work: committee.Parameters.Work, metrics: metrics, authors: make([]authorQueue, len(committee.Collectors)),
+		speculations: map[protocol.Hash]*speculation{}, writers: map[state.Key]*speculation{},
+	}
+}
+
+// hasRoom reports whether author uses less of each limit than is free. Any number of greedy authors
+// then leaves room for one that uses little.
+func (s *speculator) hasRoom(author *authorQueue) bool {
+	return author.backlog < maxBacklog-s.backlog && author.byteCount < maxSpeculationBytes-s.byteCount
+}
+
+func (s *speculator) addBacklog(author *authorQueue, count int) {
+	author.backlog += count
+	s.backlog += count
+}
+
+// prepareSpeculations returns a speculation for each well-formed transaction of batch. Only those
+// that are admissible in the latest state get a run. It does not use the event loop.
+func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) []*speculation {
+	parameters := &config.Committee.Parameters
+	chunk := newChunkExecution(config.Committee.ChainID, []protocol.Batch{*batch}, false)
+	var t *transition
+	config.State.Read(func(trie *state.Trie) {
+		t = newTransition(parameters, 0, timeMs, []*chunkExecution{chunk}, trie.GetMany)
+	})
+	speculations := make([]*speculation, 0, len(t.positions))
+	for _, at := range t.positions {
+		c := at.candidate
+		if c.isChecked {
+			continue
+		}
+		next := &speculation{
+			task: task{id: c.ID, raw: c.raw, needsCheck: true}, copyCount: 1, byteCount: speculationOverheadBytes + len(c.raw),
+			deadlineMs: min(c.ExpiryMs, timeMs+uint64(maxSpeculationAge.Milliseconds())),
+		}
+		if t.admitTransaction(at) == protocol.CodeNone {
+			next.task.needsRun, next.task.inputs = true, c.getInputs()
+			if next.hasWritableKey = c.writable != nil; next.hasWritableKey {
+				next.writableKey = c.writable.key
+			}
+		}
+		for _, value := range next.task.inputs {
+			next.byteCount += len(value)
+		}
+		speculations = append(speculations, next)
+	}
+	return speculations
+}
+
+// add queues next, or counts it as a copy.
+func (s *speculator) add(author *authorQueue, next *speculation) {
+	if first := s.speculations[next.task.id]; first != nil {
+		first.copyCount++
+		return
+	}
+	if next.hasWritableKey {
+		if s.writers[next.writableKey] == nil {
+			s.writers[next.writableKey] = next
+		} else {
+			next.task.needsRun, next.task.inputs = false, inputValues{}
+		}
+	}
+	if len(author.queued) == 0 {
+		s.rotation = append(s.rotation, author)
+	}
+	next.author, author.queued, s.speculations[next.task.id] = author, append(author.queued, next), next
+	s.addBacklog(author, 1)
+	s.addBytes(author, next.byteCount)
+	s.scheduleSweep()
+}
+
+func (s *speculator) addBytes(author *authorQueue, count int) {
+	author.byteCount += count
+	s.byteCount += count
+}
+
+// takeTasks returns the tasks of one job and marks them in flight. Authors take turns.
+func (s *speculator) takeTasks() []task {
+	var tasks []task
+	var cost time.Duration
+	hasSpace := func() bool { return cost < maxJobCost && len(tasks) < maxJobTasks }
+	for len(s.rotation) > 0 && hasSpace() {
+		author := s.rotation[0]
+		for len(author.queued) > 0 && hasSpace() {
+			next := author.queued[0]
+			author.queued[0], author.queued = nil, author.queued[1:]
+			s.addBacklog(author, -1)
+			if next.stage == stageQueued {
+				next.stage, tasks = stageInFlight, append(tasks, next.task)
+				cost += next.task.estimateCost(s.work)
+			}
+		}
+		if s.rotation = s.rotation[1:]; len(author.queued) > 0 {
+			s.rotation = append(s.rotation, author)
+		}
+	}
+	return tasks
+}
+
+// acceptResult records the result of a speculative task.
+func (s *speculator) acceptResult(id protocol.Hash, result taskResult) {
+	if current := s.speculations[id]; current != nil && current.stage == stageInFlight {
+		current.stage, current.result = stageFinished, result
+		if result.run == nil || result.run.code != protocol.CodeNone {
+			s.releaseKey(current)
+		}
+	}
+}
+
+// lendResults gives t the finished speculations of its transactions, marks those in flight, whose
+// results the caller must forward, and cancels those that have not started.
+func (s *speculator) lendResults(t *transition) {
+	for _, at := range t.positions {
+		c := at.candidate
+		switch current := s.speculations[c.ID]; {
+		case current == nil || c.isChecked:
+		case current.stage == stageQueued:
+			s.remove(current)
+		case current.stage == stageInFlight:
+			c.isInFlight = true
+		default:
+			t.acceptResult(c, current.result)
+		}
+	}
+}
+
+// retireTransactions forgets the transactions of the executed t that have no further copy.
+func (s *speculator) retireTransactions(t *transition) {
+	for _, at := range t.positions {
+		if current := s.speculations[at.candidate.ID]; current != nil {
+			s.releaseKey(current)
+			if current.copyCount--; current.copyCount == 0 {
+				s.remove(current)
+			}
+		}
+	}
+}
+
+func (s *speculator) releaseKey(current *speculation) {
+	if current.hasWritableKey && s.writers[current.writableKey] == current {
+		delete(s.writers, current.writableKey)
+	}
+}
+
+func (s *speculator) remove(current *speculation) {
+	s.releaseKey(current)
+	s.addBytes(current.author, -current.byteCount)
+	delete(s.speculations, current.task.id)
+	current.stage = stageRemoved
+}
+
+// scheduleSweep removes expired and old speculations periodically, while there are any.
+func (s *speculator) scheduleSweep() {
+	if s.isSweepScheduled || len(s.speculations) == 0 {
+		return
+	}
+	s.isSweepScheduled = true
+	s.env.After(sweepInterval, func() {
+		nowMs := getTimeMs(s.env)
+		for _, current := range s.speculations {
+			if current.deadlineMs < nowMs {
+				s.remove(current)
+			}
+		}
+		s.metrics.speculationBytes.Set(float64(s.byteCount))
+		s.isSweepScheduled = false
+		s.scheduleSweep()
+	})
+}

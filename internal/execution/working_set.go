@@ -1,0 +1,144 @@
+package execution
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+// leafSource sets leaves[i] to the leaf of keys[i], as state.Trie.GetMany does.
+type leafSource func(keys []state.Key, leaves []state.Leaf)
+
+// version is the part of a slot that the journal restores.
+type version struct {
+	value []byte
+	// writeCount counts the contract's writes in the chunk with index writeChunk.
+	writeChunk, writeCount int32
+	// unchangedCount counts the executed transactions since the last write that may have written
+	// the key and did not.
+	unchangedCount int32
+}
+
+func (v *version) countWrite(chunk int32) {
+	if v.writeChunk != chunk {
+		v.writeChunk, v.writeCount = chunk, 0
+	}
+	v.writeCount++
+	v.unchangedCount = 0
+}
+
+// slot is the state of one key during a transition.
+type slot struct {
+	version
+	key state.Key
+	// isAccessed is set while the slot is in workingSet.accessed.
+	isAccessed bool
+	// old is the leaf at the start of the open chunk.
+	old      state.Leaf
+	conflict conflict
+}
+
+type journalEntry struct {
+	slot  *slot
+	saved version
+}
+
+// workingSet holds the keys that a transition uses. Its journal records each access, so that
+// tentative changes can be undone and committed ones enter the chunk's proof.
+type workingSet struct {
+	source    leafSource
+	slots     map[state.Key]*slot
+	freeSlots []slot
+	unloaded  []*slot
+	journal   []journalEntry
+	accessed  []*slot
+	arena     arena
+	// keys and leaves are the buffers of loadSlots.
+	keys   []state.Key
+	leaves []state.Leaf
+}
+
+// declareSlot returns the slot of key, which has no value until loadSlots.
+func (w *workingSet) declareSlot(key state.Key) *slot {
+	declared := w.slots[key]
+	if declared == nil {
+		if len(w.freeSlots) == 0 {
+			w.freeSlots = make([]slot, 128)
+		}
+		declared, w.freeSlots = &w.freeSlots[0], w.freeSlots[1:]
+		declared.key = key
+		w.slots[key], w.unloaded = declared, append(w.unloaded, declared)
+	}
+	return declared
+}
+
+// loadSlots copies the leaves of the declared slots from source.
+func (w *workingSet) loadSlots() {
+	if len(w.unloaded) == 0 {
+		return
+	}
+	w.keys = slices.Grow(w.keys[:0], len(w.unloaded))
+	for _, declared := range w.unloaded {
+		w.keys = append(w.keys, declared.key)
+	}
+	w.leaves = slices.Grow(w.leaves[:0], len(w.keys))[:len(w.keys)]
+	w.source(w.keys, w.leaves)
+	for index, declared := range w.unloaded {
+		declared.value = w.arena.copyValue(w.leaves[index].Value)
+		declared.old = state.Leaf{Value: declared.value, Height: w.leaves[index].Height}
+	}
+	w.unloaded = w.unloaded[:0]
+}
+
+// getSlot returns the loaded slot of key.
+func (w *workingSet) getSlot(key state.Key) *slot {
+	declared := w.declareSlot(key)
+	w.loadSlots()
+	return declared
+}
+
+// access records that the caller reads or is about to change target, and returns target.
+func (w *workingSet) access(target *slot) *slot {
+	w.journal = append(w.journal, journalEntry{target, target.version})
+	return target
+}
+
+// revertValues undoes the changes since the journal had length mark. The accesses remain.
+func (w *workingSet) revertValues(mark int) {
+	for _, entry := range slices.Backward(w.journal[mark:]) {
+		entry.slot.version = entry.saved
+	}
+}
+
+// rollBack undoes the changes and accesses since the journal had length mark.
+func (w *workingSet) rollBack(mark int) {
+	w.revertValues(mark)
+	w.journal = w.journal[:mark]
+}
+
+// commitJournal adds the changes and accesses of the journal to the open chunk.
+func (w *workingSet) commitJournal() {
+	for index := range w.journal {
+		if target := w.journal[index].slot; !target.isAccessed {
+			target.isAccessed, w.accessed = true, append(w.accessed, target)
+		}
+	}
+	w.journal = w.journal[:0]
+}
+
+// closeChunk returns the keys that the open chunk accessed, unsorted, and opens the next chunk.
+// The Value of a key that did not change is nil.
+func (w *workingSet) closeChunk(height uint64) []protocol.Write {
+	accesses := make([]protocol.Write, len(w.accessed))
+	for index, target := range w.accessed {
+		accesses[index].Key, target.isAccessed = target.key, false
+		if !bytes.Equal(target.value, target.old.Value) {
+			accesses[index].Old, accesses[index].Value = target.old, target.value
+			target.old = state.Leaf{Value: target.value, Height: height}
+		}
+	}
+	w.accessed = w.accessed[:0]
+	return accesses
+}

@@ -1,0 +1,61 @@
+// Package worker lends the cores of a machine to one executor.
+//
+// A worker receives an execution.Job with transactions and their input values, checks the
+// signatures, runs the contract and answers with an execution.JobResult. It holds no ledger state,
+// signs nothing and persists nothing. It belongs to the executor's operator and is trusted to
+// compute correctly: a wrong answer makes that executor faulty. A crash, a delay or a lost message
+// costs the executor a retry.
+package worker
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// Config configures a Worker.
+type Config struct {
+	Committee *protocol.Committee
+	// CoreCount is the number of cores for jobs. 0 selects all.
+	CoreCount int
+}
+
+// Worker serves the jobs of an executor.
+type Worker struct {
+	env    node.Env
+	runner *execution.Runner
+	jobs   prometheus.Counter
+	drops  prometheus.Counter
+}
+
+// Start registers the worker's message handler.
+func Start(env node.Env, config Config) (*Worker, error) {
+	if config.CoreCount < 0 {
+		return nil, fmt.Errorf("start worker: CoreCount=%d, expected at least 0", config.CoreCount)
+	}
+	w := &Worker{
+		env:    env,
+		runner: execution.NewRunner(env, config.Committee, cmp.Or(config.CoreCount, execution.CountCores())),
+		jobs:   node.NewCounter(env, "remint_worker_jobs_total", "Jobs answered, probes included."),
+		drops:  node.NewCounter(env, "remint_worker_dropped_jobs_total", "Jobs dropped because the queue was full."),
+	}
+	node.Handle(env, w.handleJob, peer.Executor)
+	return w, nil
+}
+
+func (w *Worker) handleJob(sender peer.ID, job *execution.Job) {
+	if w.runner.CountJobs() >= execution.MaxWorkerJobs {
+		w.drops.Inc()
+		return
+	}
+	w.runner.Submit(job, func(result *execution.JobResult) {
+		w.jobs.Inc()
+		w.env.Send(result, sender)
+	})
+}
