@@ -1,0 +1,84 @@
+package collector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// maxPendingBytes bounds the submissions from their arrival to their certificate. A gateway may
+	// hold as much as is still free: one alone gets half, a second of the full load, and each further
+	// gateway finds room.
+	maxPendingBytes = 8 << 20
+	// submissionOverheadBytes makes the bound on bytes also a bound on the number of submissions.
+	submissionOverheadBytes = 1024
+	// connectTimeout is how long new connections count as reachable without a handshake.
+	connectTimeout = 2 * time.Second
+
+	unavailableRetryDelay = 500 * time.Millisecond
+	backlogRetryDelay     = 250 * time.Millisecond
+	overloadRetryDelay    = 50 * time.Millisecond
+)
+
+// connectPeers opens an author's connections, on the first call.
+func (c *Collector) connectPeers() {
+	if !c.connectedAt.IsZero() {
+		return
+	}
+	c.connectedAt = c.env.Now()
+	others := slices.DeleteFunc(slices.Clone(c.holders), func(id peer.ID) bool { return id == c.env.Self() })
+	c.env.Connect(others...)
+	c.env.Connect(c.committee.ListIDs(peer.Consensus)...)
+	// Connect opens no bulk connection. Holders ignore this bulk message, which opens it.
+	c.env.Send(&protocol.BatchReply{}, others...)
+}
+
+// getRetryDelay returns 0 if the collector accepts a request from gateway.
+func (c *Collector) getRetryDelay(gateway peer.ID) time.Duration {
+	switch {
+	case !c.chain.IsCurrent() || !c.canReachHolders():
+		return unavailableRetryDelay
+	case c.chain.GetBacklog() > c.committee.Parameters.WindowTransactions:
+		return backlogRetryDelay
+	case c.gatewayBytes[gateway] >= maxPendingBytes-c.pendingBytes:
+		return overloadRetryDelay
+	}
+	return 0
+}
+
+// canReachHolders reports whether the votes of the reachable holders would form a certificate.
+func (c *Collector) canReachHolders() bool {
+	self := c.env.Self()
+	isConnecting := c.env.Now().Sub(c.connectedAt).Abs() < connectTimeout
+	certificate := protocol.Certificate{Header: protocol.BatchHeader{Author: self.Index, TransactionCount: 1}}
+	for _, id := range c.holders {
+		if id == self || c.env.GetLink(id).Up || isConnecting {
+			addSignature(&certificate, vote{signer: id})
+		}
+	}
+	return c.hasEnoughHolders(&certificate)
+}
+
+func (c *Collector) refuseRequest(gateway peer.ID, requestID uint64, retryDelay time.Duration) {
+	c.metrics.refusals.Inc()
+	c.env.Send(&protocol.SubmitReply{RequestID: requestID, Refused: true, RetryDelayMs: uint64(retryDelay.Milliseconds())}, gateway)
+}
+
+func (c *Collector) reserveBytes(s *submission) {
+	s.cost = submissionOverheadBytes
+	for _, transaction := range s.transactions {
+		s.cost += len(transaction)
+	}
+	c.pendingBytes += s.cost
+	c.gatewayBytes[s.gateway] += s.cost
+}
+
+func (c *Collector) releaseBytes(s *submission) {
+	c.pendingBytes -= s.cost
+	if c.gatewayBytes[s.gateway] -= s.cost; c.gatewayBytes[s.gateway] == 0 {
+		delete(c.gatewayBytes, s.gateway)
+	}
+}

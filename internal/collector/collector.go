@@ -1,0 +1,167 @@
+package collector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/availability"
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/follower"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// batchInterval is the least time between batches that are at most half full. Gateways do the
+	// grouping, so a request that follows a pause does not wait at all.
+	batchInterval = 5 * time.Millisecond
+	// batchLifetime is the distance from the tip to ExpiryHeight. It leaves the rest of
+	// MaxBatchLifetime unused, so that a batch is not held longer than a stale tip requires.
+	batchLifetime = 200
+)
+
+// Config configures a Collector.
+type Config struct {
+	Committee *protocol.Committee
+	Identity  protocol.Identity
+}
+
+// Collector is a running collector.
+type Collector struct {
+	env       node.Env
+	committee *protocol.Committee
+	chain     *follower.Follower
+	// holders is the collector's cluster, then all executors.
+	holders []peer.ID
+	// newBatch is protocol.NewBatch, except in a Byzantine collector.
+	newBatch func(author int, expiryHeight uint64, transactions []protocol.RawTransaction) protocol.Batch
+
+	// connectedAt is the time of the first request, or zero.
+	connectedAt  time.Time
+	pendingBytes int
+	gatewayBytes map[peer.ID]int
+
+	// queue holds the checked submissions of the next batch.
+	queue       []*submission
+	queuedCount int
+	// isPacing is true for batchInterval after a batch, until the timer that cancelPacing stops.
+	isPacing     bool
+	cancelPacing func()
+
+	certifications map[protocol.Hash]*certification
+	// certifyDuration is the smoothed time from a batch to its certificate.
+	certifyDuration time.Duration
+	convicted       bitmap.Bitmap
+
+	metrics metrics
+}
+
+type metrics struct {
+	transactions, invalidTransactions, refusals, certificates, abandonedBatches prometheus.Counter
+	batchTimer, certifyTimer                                                    node.StageTimer
+}
+
+// submission is a request, or one part of a request that exceeds ChunkTransactions.
+type submission struct {
+	gateway      peer.ID
+	requestID    uint64
+	receivedAt   time.Time
+	cost         int
+	transactions []protocol.RawTransaction
+}
+
+// Start starts a collector.
+func Start(env node.Env, config Config) (*Collector, error) {
+	c := &Collector{
+		env: env, committee: config.Committee, newBatch: protocol.NewBatch, cancelPacing: func() {},
+		gatewayBytes:   map[peer.ID]int{},
+		certifications: map[protocol.Hash]*certification{},
+		metrics: metrics{
+			transactions:        node.NewCounter(env, "remint_collector_transactions_total", "Transactions put in a batch."),
+			invalidTransactions: node.NewCounter(env, "remint_collector_invalid_transactions_total", "Transactions dropped as invalid."),
+			refusals:            node.NewCounter(env, "remint_collector_refusals_total", "Requests refused, probes included."),
+			certificates:        node.NewCounter(env, "remint_collector_certificates_total", "Batches certified."),
+			abandonedBatches:    node.NewCounter(env, "remint_collector_abandoned_batches_total", "Batches that lacked votes."),
+			batchTimer:          node.NewStageTimer(env, "collector_batch"),
+			certifyTimer:        node.NewStageTimer(env, "collector_certify"),
+		},
+	}
+	for _, index := range c.committee.GetCluster(env.Self().Index) {
+		c.holders = append(c.holders, peer.ID{Role: peer.Collector, Index: index})
+	}
+	c.holders = append(c.holders, c.committee.ListIDs(peer.Executor)...)
+	c.chain = follower.New(env, follower.Config{Committee: c.committee, OnStatus: c.handleStatus})
+	if _, err := availability.NewHolder(env, availability.Config{Committee: c.committee, Identity: config.Identity, Chain: c.chain}); err != nil {
+		return nil, err
+	}
+	node.Handle(env, c.handleSubmit, peer.Gateway)
+	node.Handle(env, c.handleVote, peer.Collector, peer.Executor)
+	return c, nil
+}
+
+func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitRequest) {
+	c.connectPeers()
+	if retryDelay := c.getRetryDelay(gateway); retryDelay > 0 {
+		c.refuseRequest(gateway, request.RequestID, retryDelay)
+		return
+	}
+	if len(request.Transactions) == 0 {
+		c.env.Send(&protocol.SubmitReply{RequestID: request.RequestID}, gateway)
+	}
+	for part := range slices.Chunk(request.Transactions, c.committee.Parameters.ChunkTransactions) {
+		s := &submission{gateway: gateway, requestID: request.RequestID, receivedAt: c.env.Now(), transactions: part}
+		c.reserveBytes(s)
+		c.env.Go(func() { s.transactions = c.selectValid(part) }, func() { c.enqueueSubmission(s) })
+	}
+}
+
+// selectValid runs off the loop.
+func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protocol.RawTransaction {
+	valid := make([]protocol.RawTransaction, 0, len(transactions))
+	for index, checked := range protocol.CheckTransactions(c.committee.ChainID, transactions) {
+		if checked.Code == protocol.CodeNone {
+			valid = append(valid, transactions[index])
+		}
+	}
+	c.metrics.invalidTransactions.Add(float64(len(transactions) - len(valid)))
+	return valid
+}
+
+func (c *Collector) enqueueSubmission(s *submission) {
+	if len(s.transactions) == 0 {
+		c.releaseBytes(s)
+		c.env.Send(&protocol.SubmitReply{RequestID: s.requestID}, s.gateway)
+		return
+	}
+	capacity := c.committee.Parameters.ChunkTransactions
+	if c.queuedCount+len(s.transactions) > capacity {
+		c.closeBatch()
+	}
+	c.queue = append(c.queue, s)
+	if c.queuedCount += len(s.transactions); !c.isPacing || c.queuedCount > capacity/2 {
+		c.closeBatch()
+	}
+}
+
+// closeBatch makes a batch of the queue, which must not be empty.
+func (c *Collector) closeBatch() {
+	submissions, transactions := c.queue, make([]protocol.RawTransaction, 0, c.queuedCount)
+	c.queue, c.queuedCount = nil, 0
+	for _, s := range submissions {
+		transactions, s.transactions = append(transactions, s.transactions...), nil
+		c.metrics.batchTimer.Observe(c.env.Now().Sub(s.receivedAt))
+	}
+	c.metrics.transactions.Add(float64(len(transactions)))
+	c.startCertification(c.newBatch(c.env.Self().Index, c.chain.GetTip().Height+batchLifetime, transactions), submissions)
+
+	c.cancelPacing()
+	c.isPacing = true
+	c.cancelPacing = c.env.After(batchInterval, func() {
+		if c.isPacing = false; len(c.queue) > 0 {
+			c.closeBatch()
+		}
+	})
+}
