@@ -37,14 +37,15 @@ func (s *State) Read(read func(*state.Trie)) {
 }
 
 // Advance calls advance under the write lock. advance applies the next block to the trie and
-// returns it with the Writes of every chunk complete.
+// returns it with the Writes of every chunk complete, or changes nothing and returns nil.
 func (s *State) Advance(advance func(*state.Trie) *protocol.ExecutedBlock) {
 	s.trieMutex.Lock()
 	defer s.trieMutex.Unlock()
-	executed := advance(s.trie)
-	s.undoMutex.Lock()
-	defer s.undoMutex.Unlock()
-	s.undoLog = append(s.undoLog, executed.Effects)
+	if executed := advance(s.trie); executed != nil {
+		s.undoMutex.Lock()
+		defer s.undoMutex.Unlock()
+		s.undoLog = append(s.undoLog, executed.Effects)
+	}
 }
 
 // confirmSeal raises the seal to a height whose writes the trie already has.

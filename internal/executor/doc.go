@@ -1,0 +1,31 @@
+// Package executor is the role that runs every transaction and supplies chunks to verifiers.
+//
+// # Protocol
+//
+// An executor holds batches (package availability) and runs each speculatively on arrival. It
+// executes finalized blocks in order, at most 128 heights above the seal, and keeps the state and
+// the archive in a replica.Primary, which also streams results to gateways.
+//
+//	SignedResult   to every consensus node   after each block; repeated until the seal
+//	DrawShare      from consensus nodes      combined into the draw; may precede the own result
+//	DrawNotice     to the first aggregators  and to every consensus node with each repeat
+//	SupplyRequest  from verifiers            a lease on their first-stage chunks; see SupplyReply
+//	ChunkPush      to leasing verifiers      right after the draw
+//	ChunkRequest   from verifiers, gateways  unsealed or recently sealed chunks; see ChunkReply
+//	MissingBatch   to every consensus node   while nobody serves an ordered batch
+//	WorkReveal     to the first aggregators  after the seal, from two executors per height
+//
+// # Faults
+//
+// Every peer may be faulty: blocks and seals are verified by package follower, shares by their
+// combination, and requests are rate-limited. A finalized void rolls back the results from its
+// height. An executor that falls behind the seals, or lacks a batch of a sealed height, applies
+// sealed write sets until it is near the tip again (I7). If a sealed result differs from its own for
+// the same input, the executor stops, because either its state is corrupt or the seal is wrong.
+//
+// # Persisted state
+//
+// The store "signatures" holds the input and the ID of each signed result above the archived seal,
+// synced before the signature is sent (I4). Execution is deterministic, so an executor that lost
+// this store signs the same results again. The other stores belong to availability and replica.
+package executor

@@ -1,0 +1,98 @@
+package executor
+
+import (
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
+)
+
+const (
+	// maxShareDistance bounds the heights above the sealed one for which shares are kept.
+	maxShareDistance = maxUnsealedHeights + readAheadHeights
+	// maxOpenedTallies bounds the tallies that one sender opens at a height, for results that the
+	// executor does not have.
+	maxOpenedTallies = 3
+)
+
+// heightShares holds the shares of one height, which may arrive before the own result.
+type heightShares struct {
+	tallies map[protocol.Hash]*bls.Tally
+	// openedCounts is indexed by consensus node.
+	openedCounts []uint8
+}
+
+// drawer combines the draw shares of the executor's own results.
+type drawer struct {
+	env       node.Env
+	committee *protocol.Committee
+	primary   *replica.Primary
+	results   *resultList
+	onDraw    func(*result)
+	heights   map[uint64]*heightShares
+}
+
+func newDrawer(env node.Env, committee *protocol.Committee, primary *replica.Primary, results *resultList, onDraw func(*result)) *drawer {
+	d := &drawer{env: env, committee: committee, primary: primary, results: results, onDraw: onDraw, heights: map[uint64]*heightShares{}}
+	node.Handle(env, d.handleShare, peer.Consensus)
+	return d
+}
+
+func (d *drawer) handleShare(sender peer.ID, share *protocol.DrawShare) {
+	if sealedHeight := d.primary.GetSealedHeight(); share.Height <= sealedHeight || share.Height-sealedHeight > maxShareDistance {
+		return
+	}
+	shares := d.heights[share.Height]
+	if shares == nil {
+		shares = &heightShares{tallies: map[protocol.Hash]*bls.Tally{}, openedCounts: make([]uint8, len(d.committee.Consensus))}
+		d.heights[share.Height] = shares
+	}
+	r := d.results.getResult(share.Height)
+	isOwn := r != nil && r.id == share.ResultID
+	if shares.tallies[share.ResultID] == nil {
+		if !isOwn {
+			if shares.openedCounts[sender.Index] >= maxOpenedTallies {
+				return
+			}
+			shares.openedCounts[sender.Index]++
+		}
+		shares.tallies[share.ResultID] = &bls.Tally{}
+	}
+	if shares.tallies[share.ResultID].Add(sender.Index, share.Share) && isOwn {
+		d.combineShares(r)
+	}
+}
+
+// combineShares computes the draw of r if it has a quorum of shares and still needs one.
+func (d *drawer) combineShares(r *result) {
+	shares := d.heights[r.getHeight()]
+	if shares == nil || r.draw != nil || r.isCombining || len(r.output.ChunkData) == 0 || r.getHeight() <= d.primary.GetNetworkHeight() {
+		return
+	}
+	tally, quorum := shares.tallies[r.id], d.committee.GetQuorum()
+	if tally == nil || tally.Count() < quorum {
+		return
+	}
+	r.isCombining = true
+	candidates := tally.Shares()
+	var draw bls.Signature
+	var isValid bool
+	var invalid []int
+	d.env.Go(func() {
+		draw, isValid, invalid = bls.CombineValid(d.committee.SealKey, d.committee.ShareKeys, quorum, d.committee.MakeDrawStatement(r.id), candidates)
+	}, func() {
+		r.isCombining = false
+		tally.Reject(invalid)
+		switch {
+		case !d.results.isLive(r):
+		case isValid:
+			r.draw = &draw
+			d.onDraw(r)
+		case len(invalid) > 0:
+			d.combineShares(r)
+		}
+	})
+}
+
+func (d *drawer) releaseHeight(height uint64) { delete(d.heights, height) }

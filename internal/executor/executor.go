@@ -1,0 +1,144 @@
+package executor
+
+import (
+	"fmt"
+
+	"github.com/remint/remint/internal/availability"
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/state"
+)
+
+// distantLag is the lag, in heights, above which new batches and blocks will be sealed before this
+// executor can execute them.
+const distantLag = 64
+
+// Config configures an executor.
+type Config struct {
+	Committee *protocol.Committee
+	Identity  protocol.Identity
+	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
+	LoadGenesis func() (*state.Trie, error)
+	// Workers are the stateless nodes that share this executor's computation.
+	Workers []peer.ID
+}
+
+// engine is the part of execution.Engine that an executor uses.
+type engine interface {
+	Speculate(batch *protocol.Batch)
+	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
+}
+
+// Executor is a running executor. Its methods may be called only from the loop.
+type Executor struct {
+	env     node.Env
+	config  Config
+	primary *replica.Primary
+	holder  *availability.Holder
+	engine  engine
+	// reportConflict is called when the sealed result contradicts the own one for the same input.
+	reportConflict func(error)
+
+	blocks   blockQueue
+	results  resultList
+	signer   *signer
+	drawer   *drawer
+	supplier *supplier
+	chunks   *chunkServer
+	metrics  *metrics
+}
+
+// Start restores the executor's state from disk and starts it.
+func Start(env node.Env, config Config) (*Executor, error) {
+	e := &Executor{env: env, config: config, reportConflict: env.Fail, metrics: newMetrics(env)}
+	var err error
+	e.primary, err = replica.OpenPrimary(env, replica.PrimaryConfig{
+		Config:   replica.Config{Committee: config.Committee, LoadGenesis: config.LoadGenesis, OnSealed: e.handleSealed, OnBlock: e.handleBlock},
+		OnChange: e.advancePipeline, OnRollback: e.handleRollback, OnConflict: e.handleConflict,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if e.signer, err = newSigner(env, &config, &e.results); err != nil {
+		return nil, err
+	}
+	e.engine = execution.NewEngine(env, execution.Config{Committee: config.Committee, State: e.primary.State(), Workers: config.Workers})
+	e.holder, err = availability.NewHolder(env, availability.Config{
+		Committee: config.Committee, Identity: config.Identity, Chain: durableChain{e.primary}, OnBatch: e.handleBatch,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start batch holder: %w", err)
+	}
+	e.supplier = newSupplier(env, config.Committee, e.primary)
+	e.drawer = newDrawer(env, config.Committee, e.primary, &e.results, e.handleDraw)
+	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
+	env.Connect(config.Committee.ListIDs(peer.Consensus)...)
+	e.updateBlockRange()
+	return e, nil
+}
+
+// GetSeal returns the seal of the executor's sealed state. It is safe for concurrent use.
+func (e *Executor) GetSeal() protocol.Seal { return e.primary.GetSeal() }
+
+// durableChain shows the holder only seals whose blocks are synced in the archive, so that it never
+// releases the last durable copy of a batch (I5).
+type durableChain struct{ primary *replica.Primary }
+
+func (c durableChain) GetLatestSeal() protocol.Seal { return c.primary.GetDurableSeal() }
+
+func (c durableChain) GetTip() *protocol.BlockHeader {
+	tip := *c.primary.Follower().GetTip()
+	tip.Standing.SealedHeight = min(tip.Standing.SealedHeight, c.GetLatestSeal().Header.Height)
+	return &tip
+}
+
+func (e *Executor) handleBatch(batch *protocol.Batch) {
+	if e.primary.GetLag() <= distantLag {
+		e.engine.Speculate(batch)
+	}
+}
+
+func (e *Executor) handleDraw(r *result) {
+	e.metrics.drawTimer.Observe(e.env.Now().Sub(r.executedAt))
+	e.env.Send(r.makeDrawNotice(), e.config.Committee.ListAggregators(r.getHeight(), 0)...)
+	e.supplier.pushChunks(r)
+}
+
+func (e *Executor) handleSealed(sealed *replica.Sealed) {
+	height := sealed.Block.Block.Header.Height
+	e.blocks.removeBlock(height)
+	e.drawer.releaseHeight(height)
+	if r := e.results.takeSealed(height); r != nil {
+		e.signer.recordSeal(r)
+		e.chunks.cacheSealed(r)
+		if len(r.output.ChunkData) > 0 {
+			e.metrics.sealTimer.Observe(e.env.Now().Sub(r.finalizedAt))
+			e.revealWork(r)
+		}
+	}
+	e.chunks.answerWaiting(height)
+	e.signer.pruneRecords(e.primary.GetDurableSeal().Header.Height)
+}
+
+// revealWork sends the work digests of a sealed result, if this is one of its two revealers.
+func (e *Executor) revealWork(r *result) {
+	executorCount := uint64(len(e.config.Committee.Executors))
+	offset := (r.getHeight() + uint64(e.env.Self().Index)) % executorCount
+	if offset == 0 || offset == executorCount/2 {
+		reveal := &protocol.WorkReveal{Height: r.getHeight(), WorkDigests: r.output.WorkDigests}
+		e.env.Send(reveal, e.config.Committee.ListAggregators(r.getHeight(), 0)...)
+	}
+}
+
+func (e *Executor) handleRollback(height uint64) { e.results.discardAbove(height) }
+
+func (e *Executor) handleConflict(own, sealed *protocol.ResultHeader) {
+	if own.HasSameInput(sealed) {
+		e.reportConflict(fmt.Errorf("result %s was sealed at height %d, but executing the same input gave %s",
+			sealed.ComputeID(), sealed.Height, own.ComputeID()))
+	}
+}

@@ -1,0 +1,25 @@
+package executor
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/node"
+)
+
+// metrics holds the pipeline's metrics. The timers ignore empty blocks.
+type metrics struct {
+	resultTimer, drawTimer, sealTimer node.StageTimer
+	executedHeight                    prometheus.Gauge
+	transactions, missingBatches      prometheus.Counter
+}
+
+func newMetrics(env node.Env) *metrics {
+	return &metrics{
+		resultTimer:    node.NewStageTimer(env, "finalization_to_result"),
+		drawTimer:      node.NewStageTimer(env, "result_to_draw"),
+		sealTimer:      node.NewStageTimer(env, "finalization_to_seal"),
+		executedHeight: node.NewGauge(env, "remint_executor_executed_height", "Height of the latest own result."),
+		transactions:   node.NewCounter(env, "remint_executor_transactions_total", "Transactions in executed blocks."),
+		missingBatches: node.NewCounter(env, "remint_executor_missing_batches_total", "Missing-batch challenges sent."),
+	}
+}

@@ -1,0 +1,183 @@
+package executor
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// maxUnsealedHeights and maxUnsealedBytes bound the results above the sealed height.
+	maxUnsealedHeights = 128
+	maxUnsealedBytes   = 512 << 20
+	// readAheadHeights and readAheadBatches bound the blocks and batches above the latest result.
+	readAheadHeights = 64
+	readAheadBatches = 512
+
+	// missingBatchDelay is the time after which an absent batch is challenged, and again.
+	missingBatchDelay = time.Second
+	// maxChallenges bounds the challenges of one block in each of those intervals.
+	maxChallenges = 16
+)
+
+// pendingBlock is a finalized block above the sealed height. It outlives its execution, which a
+// void may repeat.
+type pendingBlock struct {
+	block       *protocol.Block
+	finalizedAt time.Time
+	// batches is nil until fetching starts, and then has a nil element for each absent batch.
+	batches []*protocol.Batch
+	// cancels stops the fetches, and cancelTimer the next challenge.
+	cancels     []func()
+	cancelTimer func()
+}
+
+// listMissing returns the indexes of the absent batches that are not voided.
+func (p *pendingBlock) listMissing(voided bitmap.Bitmap) []int {
+	var indexes []int
+	for index, batch := range p.batches {
+		if batch == nil && !voided.Has(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// blockQueue holds the pending blocks. The zero value is empty.
+type blockQueue struct {
+	blocks     map[uint64]*pendingBlock
+	nextHeight uint64
+}
+
+func (q *blockQueue) addBlock(pending *pendingBlock) {
+	if q.blocks == nil {
+		q.blocks = map[uint64]*pendingBlock{}
+	}
+	q.blocks[pending.block.Header.Height] = pending
+}
+
+func (q *blockQueue) removeBlock(height uint64) {
+	if pending := q.blocks[height]; pending != nil {
+		for _, cancel := range pending.cancels {
+			cancel()
+		}
+		pending.cancelTimer()
+		delete(q.blocks, height)
+	}
+}
+
+func (e *Executor) handleBlock(block *protocol.Block) {
+	e.blocks.nextHeight = block.Header.Height + 1
+	if block.Header.Height > e.primary.GetSealedHeight() {
+		e.blocks.addBlock(&pendingBlock{block: block, finalizedAt: e.env.Now(), cancelTimer: func() {}})
+	}
+	e.advancePipeline()
+}
+
+// advancePipeline starts whatever has become possible. It is idempotent.
+func (e *Executor) advancePipeline() {
+	if e.primary.GetLag() <= distantLag {
+		e.updateBlockRange()
+	}
+	if !e.primary.IsCatchingUp() {
+		e.prefetchBatches()
+		e.executeNext()
+	}
+	e.signer.repeatResults()
+}
+
+func (e *Executor) updateBlockRange() {
+	e.blocks.nextHeight = max(e.blocks.nextHeight, e.primary.GetSealedHeight()+1)
+	e.primary.Follower().SetBlockRange(e.blocks.nextHeight, e.primary.GetHead().Height+readAheadHeights)
+}
+
+func (e *Executor) prefetchBatches() {
+	batchCount := 0
+	for height := e.primary.GetHead().Height + 1; e.blocks.blocks[height] != nil && batchCount < readAheadBatches; height++ {
+		pending := e.blocks.blocks[height]
+		if batchCount += len(pending.block.Payload.Batches); pending.batches == nil {
+			e.fetchBatches(pending)
+		}
+	}
+}
+
+func (e *Executor) fetchBatches(pending *pendingBlock) {
+	headers := pending.block.Payload.Batches
+	pending.batches = make([]*protocol.Batch, len(headers))
+	for index, header := range headers {
+		pending.cancels = append(pending.cancels, e.holder.Fetch(header, func(batch *protocol.Batch) {
+			pending.batches[index] = batch
+			e.executeNext()
+		}))
+	}
+	if len(headers) > 0 {
+		pending.cancelTimer = e.env.After(missingBatchDelay, func() { e.challengeMissing(pending) })
+	}
+}
+
+// challengeMissing reports the batches of pending that nobody has served. If the height is sealed,
+// holders may have released them, and its write set serves instead.
+func (e *Executor) challengeMissing(pending *pendingBlock) {
+	height := pending.block.Header.Height
+	voided, _ := e.primary.GetVoided(height)
+	missing := pending.listMissing(voided)
+	if len(missing) == 0 {
+		return
+	}
+	pending.cancelTimer = e.env.After(missingBatchDelay, func() { e.challengeMissing(pending) })
+	if height <= e.primary.GetNetworkHeight() {
+		e.primary.SkipExecution(height)
+		return
+	}
+	for _, index := range missing[:min(len(missing), maxChallenges)] {
+		e.metrics.missingBatches.Inc()
+		e.env.Send(&protocol.MissingBatch{Batch: protocol.Void{Height: height, BatchIndex: index}}, e.config.Committee.ListIDs(peer.Consensus)...)
+	}
+}
+
+// executeNext executes the block after the latest result, if its batches are here.
+func (e *Executor) executeNext() {
+	parent := e.primary.GetHead()
+	pending := e.blocks.blocks[parent.Height+1]
+	if pending == nil || pending.batches == nil || len(e.results.results) >= maxUnsealedHeights || e.results.byteCount >= maxUnsealedBytes {
+		return
+	}
+	voided, isKnown := e.primary.GetVoided(parent.Height + 1)
+	if !isKnown || len(pending.listMissing(voided)) > 0 || !e.primary.BeginExecution() {
+		return
+	}
+	batches := make([]protocol.Batch, 0, len(pending.batches))
+	for index, batch := range pending.batches {
+		if !voided.Has(index) {
+			batches = append(batches, *batch)
+		}
+	}
+	e.engine.Execute(*parent, pending.block, voided, batches, func(output *execution.Output) {
+		if output == nil {
+			e.env.Fail(fmt.Errorf("execute block %d: the state root is not the parent's, %s", parent.Height+1, parent.StateRoot))
+			return
+		}
+		e.finishExecution(newResult(output, pending.finalizedAt, e.env.Now()))
+	})
+}
+
+func (e *Executor) finishExecution(r *result) {
+	e.results.addResult(r)
+	if r.getHeight() > e.primary.GetNetworkHeight() {
+		e.signer.signResult(r)
+	}
+	e.metrics.executedHeight.Set(float64(r.getHeight()))
+	if effects := r.output.Executed.Effects; len(effects) > 0 {
+		e.metrics.resultTimer.Observe(r.executedAt.Sub(r.finalizedAt))
+		for index := range effects {
+			e.metrics.transactions.Add(float64(len(effects[index].Outcomes)))
+		}
+	}
+	e.drawer.combineShares(r)
+	e.chunks.answerWaiting(r.getHeight())
+	e.primary.FinishExecution(&r.output.Executed)
+}
