@@ -8,6 +8,22 @@ import (
 	"github.com/remint/remint/internal/bitmap"
 )
 
+// Aggregate sums shares, whose indexes must be distinct and not negative, without verifying them.
+// signers omits the shares that are not curve points. The caller verifies the sum.
+func Aggregate(shares []Share) (aggregate Signature, signers bitmap.Bitmap) {
+	points := make([]*blst.P1Affine, 0, len(shares))
+	for _, share := range shares {
+		if point := share.Signature.decompress(); point != nil {
+			points = append(points, point)
+			signers.Set(share.Index)
+		}
+	}
+	if len(points) == 0 {
+		return Signature{}, nil
+	}
+	return Signature(blst.P1AffinesAdd(points).Compress()), signers
+}
+
 // AggregateValid sums the shares of message and verifies the sum once. If that fails, it finds
 // the invalid shares by bisection. keys is indexed by Share.Index; only the first share of an
 // index counts.

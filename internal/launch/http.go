@@ -1,0 +1,78 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// serveHTTP serves HTTP/1.1 and HTTP/2 on address until ctx ends, with TLS if certificateFile is set.
+func serveHTTP(ctx context.Context, address string, handler http.Handler, certificateFile, keyFile string) (err error) {
+	server := &http.Server{
+		Addr: address, Handler: handler, Protocols: new(http.Protocols),
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 3 << 20,
+			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
+		},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if certificateFile == "" {
+		err = server.ListenAndServe()
+	} else {
+		err = server.ListenAndServeTLS(certificateFile, keyFile)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return fmt.Errorf("serve HTTP on %s: %w", address, err)
+}
+
+// newMonitorHandler serves the operator's endpoints. /healthz succeeds while the process serves,
+// and /readyz once the role has caught up and while its event loop responds.
+func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[runningNode], profiling bool) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
+		if current := running.Load(); current == nil || !current.isReady(request.Context()) {
+			http.Error(writer, "not ready: starting or catching up", http.StatusServiceUnavailable)
+		}
+	})
+	if profiling {
+		profiles := http.NewServeMux()
+		profiles.HandleFunc("/debug/pprof/", pprof.Index)
+		profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		mux.HandleFunc("GET /debug/pprof/", func(writer http.ResponseWriter, request *http.Request) {
+			if remote, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !remote.Addr().IsLoopback() {
+				http.Error(writer, "profiles are served to loopback clients only", http.StatusForbidden)
+				return
+			}
+			profiles.ServeHTTP(writer, request)
+		})
+	}
+	return mux
+}
+
+func (n *runningNode) isReady(ctx context.Context) bool {
+	answer := make(chan bool, 1)
+	n.env.Post(func() { answer <- n.role.IsReady == nil || n.role.IsReady() })
+	select {
+	case ready := <-answer:
+		return ready
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,120 @@
+// Package launch runs one node from its directory: it connects a role to the production host.
+package launch
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/host"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/nodedir"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/roles"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/transport"
+)
+
+// Options are the choices of one run that are not in the node's configuration.
+type Options struct {
+	// Profiling serves /debug/pprof/ on the monitor address, to loopback clients only.
+	Profiling bool
+	LogLevel  slog.Level
+	Emulation Emulation
+	// Start constructs the role. It is roles.Start, except in Byzantine test builds.
+	Start func(env node.Env, config roles.Config) (roles.Running, error)
+}
+
+// runningNode is the role after its constructor has returned.
+type runningNode struct {
+	env  node.Env
+	role roles.Running
+}
+
+// Run runs the node in directory until ctx ends or the node fails.
+func Run(ctx context.Context, directory *nodedir.Directory, options Options) error {
+	config := &directory.Config
+	configureRuntime(config.Role)
+	committee, err := genesisfile.Load(directory.ResolvePath(config.GenesisFile))
+	if err != nil {
+		return err
+	}
+	hostConfig, roleConfig, err := makeConfigs(directory, committee)
+	if err != nil {
+		return err
+	}
+	hostConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: options.LogLevel})).With("node", hostConfig.Self.String())
+	hostConfig.Registry = prometheus.NewRegistry()
+	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
+
+	group, ctx := errgroup.WithContext(ctx)
+	var running atomic.Pointer[runningNode]
+	if config.MonitorListen != "" {
+		handler := newMonitorHandler(hostConfig.Registry, &running, options.Profiling)
+		group.Go(func() error { return serveHTTP(ctx, config.MonitorListen, handler, "", "") })
+	}
+	group.Go(func() error {
+		return host.Run(ctx, hostConfig, func(env node.Env) error {
+			role, err := options.Start(env, roleConfig)
+			if err != nil {
+				return err
+			}
+			if role.Handler != nil {
+				group.Go(func() error {
+					return serveHTTP(ctx, config.Listen, role.Handler,
+						directory.ResolvePath(config.TLSCertificateFile), directory.ResolvePath(config.TLSKeyFile))
+				})
+			}
+			running.Store(&runningNode{env: env, role: role})
+			env.Logger().Info("started", "listen", config.Listen, "genesis", committee.GenesisHash.String())
+			return nil
+		})
+	})
+	return group.Wait()
+}
+
+// makeConfigs finds the node in the genesis file and lists the peers that it may talk to.
+func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (host.Config, roles.Config, error) {
+	config, nodeKey := &directory.Config, directory.Identity.NodeKey
+	hostConfig := host.Config{
+		Self: peer.ID{Role: config.Role}, Key: nodeKey.Standard(), ChainID: committee.GenesisHash, DataDirectory: directory.GetDataPath(),
+		AllowAnonymous: config.Role == peer.Collector || config.Role == peer.Consensus || config.Role == peer.Executor,
+	}
+	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity, LoadGenesis: func() (*state.Trie, error) {
+		return genesisfile.LoadState(directory.ResolvePath(config.AccountsFile), committee)
+	}}
+	if config.Role != peer.Gateway {
+		hostConfig.ListenAddress = config.Listen
+	}
+	if config.Role < peer.Gateway {
+		hostConfig.Self.Index = slices.IndexFunc(committee.GetMembers(config.Role), func(member protocol.Member) bool {
+			return member.NodeKey == nodeKey.Public()
+		})
+		if hostConfig.Self.Index < 0 {
+			return hostConfig, roleConfig, fmt.Errorf("node key %s is not registered as a %s in %s", nodeKey.Public(), config.Role, config.GenesisFile)
+		}
+	}
+	partnerRole := peer.Executor
+	if config.Role != peer.Worker {
+		partnerRole, roleConfig.Workers = peer.Worker, peer.ListIDs(peer.Worker, len(config.Partners))
+		for role := range peer.Gateway {
+			for index, member := range committee.GetMembers(role) {
+				hostConfig.Peers = append(hostConfig.Peers, transport.Peer{ID: peer.ID{Role: role, Index: index}, Address: member.Address, Key: member.NodeKey})
+			}
+		}
+	}
+	for index, partner := range config.Partners {
+		hostConfig.Peers = append(hostConfig.Peers, transport.Peer{ID: peer.ID{Role: partnerRole, Index: index}, Address: partner.Address, Key: partner.NodeKey})
+	}
+	return hostConfig, roleConfig, nil
+}

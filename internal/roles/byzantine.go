@@ -1,0 +1,41 @@
+//go:build byzantine
+
+package roles
+
+import (
+	"fmt"
+
+	"github.com/remint/remint/internal/collector"
+	"github.com/remint/remint/internal/consensus"
+	"github.com/remint/remint/internal/executor"
+	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/verifier"
+)
+
+// ListBehaviors returns the Byzantine behaviours of role.
+func ListBehaviors(role peer.Role) []string {
+	return map[peer.Role][]string{
+		peer.Collector: collector.Behaviors, peer.Consensus: consensus.Behaviors, peer.Executor: executor.Behaviors,
+		peer.Verifier: verifier.Behaviors, peer.Gateway: gateway.Behaviors,
+	}[role]
+}
+
+// StartByzantine constructs the role of env.Self() with one of its Byzantine behaviours.
+func StartByzantine(env node.Env, config Config, behavior string) (Running, error) {
+	switch role := env.Self().Role; role {
+	case peer.Collector:
+		return Running{}, collector.StartByzantine(env, config.forCollector(), behavior)
+	case peer.Consensus:
+		return Running{}, consensus.StartByzantine(env, config.forConsensus(), behavior)
+	case peer.Executor:
+		return Running{}, executor.StartByzantine(env, config.forExecutor(), behavior)
+	case peer.Verifier:
+		return Running{}, verifier.StartByzantine(env, config.forVerifier(), behavior)
+	case peer.Gateway:
+		return describeRole(gateway.StartByzantine(env, config.forGateway(), behavior))
+	default:
+		return Running{}, fmt.Errorf("role %s has no Byzantine behaviours", role)
+	}
+}

@@ -1,0 +1,88 @@
+// Package roles constructs any role from one configuration, for production and simulation alike.
+package roles
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/remint/remint/internal/collector"
+	"github.com/remint/remint/internal/consensus"
+	"github.com/remint/remint/internal/executor"
+	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/verifier"
+	"github.com/remint/remint/internal/worker"
+)
+
+// Config is the union of the roles' configurations.
+type Config struct {
+	Committee   *protocol.Committee
+	Identity    protocol.Identity
+	LoadGenesis func() (*state.Trie, error)
+	Workers     []peer.ID
+}
+
+// Running is what a started role offers to the process around it.
+type Running struct {
+	// IsReady, if not nil, reports on the event loop whether the role has caught up.
+	IsReady func() bool
+	// Handler is a gateway's client API.
+	Handler http.Handler
+}
+
+func (c Config) forCollector() collector.Config {
+	return collector.Config{Committee: c.Committee, Identity: c.Identity}
+}
+
+func (c Config) forConsensus() consensus.Config {
+	return consensus.Config{Committee: c.Committee, Identity: c.Identity}
+}
+
+func (c Config) forExecutor() executor.Config {
+	return executor.Config{Committee: c.Committee, Identity: c.Identity, LoadGenesis: c.LoadGenesis, Workers: c.Workers}
+}
+
+func (c Config) forVerifier() verifier.Config {
+	return verifier.Config{Committee: c.Committee, Identity: c.Identity}
+}
+
+func (c Config) forGateway() gateway.Config {
+	return gateway.Config{Committee: c.Committee, LoadGenesis: c.LoadGenesis}
+}
+
+// Start constructs the role of env.Self().
+func Start(env node.Env, config Config) (Running, error) {
+	switch role := env.Self().Role; role {
+	case peer.Collector:
+		return describeRole(collector.Start(env, config.forCollector()))
+	case peer.Consensus:
+		return describeRole(consensus.Start(env, config.forConsensus()))
+	case peer.Executor:
+		return describeRole(executor.Start(env, config.forExecutor()))
+	case peer.Verifier:
+		return describeRole(verifier.Start(env, config.forVerifier()))
+	case peer.Gateway:
+		return describeRole(gateway.Start(env, config.forGateway()))
+	case peer.Worker:
+		return describeRole(worker.Start(env, worker.Config{Committee: config.Committee}))
+	default:
+		return Running{}, fmt.Errorf("unknown role %s", role)
+	}
+}
+
+func describeRole(role any, err error) (Running, error) {
+	var running Running
+	if err != nil {
+		return running, err
+	}
+	if reporter, ok := role.(interface{ IsReady() bool }); ok {
+		running.IsReady = reporter.IsReady
+	}
+	if server, ok := role.(interface{ Handler() http.Handler }); ok {
+		running.Handler = server.Handler()
+	}
+	return running, nil
+}
