@@ -1,0 +1,91 @@
+package verifier
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/wire"
+)
+
+const (
+	answerTable   = 'a'
+	recordVersion = 1
+	// retainedAnswers is the number of approvals in memory and the least number of records on disk.
+	// It covers several minutes of the full load.
+	retainedAnswers = 4096
+	// answerCostBytes is charged for each cached answer, and a challenge also pays for its data.
+	answerCostBytes = 4 << 10
+)
+
+// answerRecord is the stored form of an answer. Approval is nil for a challenge, which is computed
+// again if it is requested after a restart.
+type answerRecord struct {
+	key      chunkKey
+	approval *protocol.Approval
+}
+
+// Code implements wire.Coder.
+func (r *answerRecord) Code(c *wire.Codec) {
+	c.Version("verifier answer", recordVersion)
+	r.key.resultID.Code(c)
+	wire.Uint(c, &r.key.chunkIndex)
+	wire.Optional(c, &r.approval)
+}
+
+// answerLog holds the latest answers, on disk by sequence number and in memory by chunk.
+type answerLog struct {
+	env          node.Env
+	store        storage.Store
+	nextSequence uint64
+	cache        *fifoCache[chunkKey, node.Message]
+}
+
+func openAnswerLog(env node.Env) (*answerLog, error) {
+	store, err := env.OpenStore("answers", storage.Small)
+	if err != nil {
+		return nil, err
+	}
+	l := &answerLog{env: env, store: store, cache: newFIFOCache[chunkKey, node.Message](retainedAnswers * answerCostBytes)}
+	var recordErr error
+	err = store.Scan(storage.MakeKey(answerTable, 0), storage.MakeKey(answerTable+1), func(key, value []byte) bool {
+		var record answerRecord
+		if recordErr = wire.Decode(value, &record); recordErr == nil && record.approval != nil {
+			l.cache.add(record.key, record.approval, answerCostBytes)
+		}
+		l.nextSequence = binary.BigEndian.Uint64(key[1:]) + 1
+		return recordErr == nil
+	})
+	if err == nil {
+		err = recordErr
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load stored answers: %w", err)
+	}
+	return l, nil
+}
+
+// get returns the synced answer for key, or nil.
+func (l *answerLog) get(key chunkKey) node.Message { return l.cache.get(key) }
+
+// add stores answer, an Approval or a Challenge, and calls durable after it is synced.
+func (l *answerLog) add(key chunkKey, answer node.Message, durable func()) {
+	record, cost := answerRecord{key: key}, answerCostBytes
+	switch answer := answer.(type) {
+	case *protocol.Approval:
+		record.approval = answer
+	case *protocol.Challenge:
+		cost += len(answer.Data)
+	}
+	var changes storage.Batch
+	changes.Set(storage.MakeKey(answerTable, l.nextSequence), wire.Encode(&record))
+	if l.nextSequence++; l.nextSequence%retainedAnswers == 0 {
+		changes.DeleteRange(storage.MakeKey(answerTable), storage.MakeKey(answerTable, l.nextSequence-retainedAnswers))
+	}
+	l.env.Persist(l.store, &changes, func() {
+		l.cache.add(key, answer, cost)
+		durable()
+	})
+}

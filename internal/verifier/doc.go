@@ -1,0 +1,21 @@
+// Package verifier re-executes sampled chunks. It holds no ledger state and follows no chain: a
+// ticket, which carries the draw, is all the authority that a chunk needs.
+//
+// # Messages
+//
+// A verifier leases one nearby executor, its supplier, with SupplyRequest. The supplier sends a
+// ChunkPush for each chunk whose first sample holds the verifier. A consensus node's VerifyRequest
+// names any other chunk, whose data the verifier pulls with ChunkRequest. The answer, an Approval or
+// a Challenge, goes to the first aggregators of the height and to every requester.
+//
+// # Faults
+//
+// Any executor may withhold or corrupt data. The verifier uses only data with the committed
+// DataHash, never answers without it, and leaves a supplier that fails to push. Faulty senders can
+// replay valid tickets, so pushes and requests take turns, as do the senders of each.
+//
+// # Persisted state
+//
+// The store "answers" holds the latest answers, each synced before it is sent (I4). An answer is a
+// function of its chunk, so a verifier that loses the store cannot contradict itself.
+package verifier

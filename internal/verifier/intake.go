@@ -1,0 +1,158 @@
+package verifier
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/sampling"
+)
+
+const (
+	// maxCheckBytes bounds the messages of one sender that are being checked. One may overshoot it.
+	maxCheckBytes = 4 << 20
+	// checkOverheadBytes makes that also a bound on their number.
+	checkOverheadBytes = 16 << 10
+	maxCachedDraws     = 256
+	// banDuration is how long the sender of an invalid message is ignored.
+	banDuration = 30 * time.Second
+)
+
+// chunkKey identifies a chunk of a result.
+type chunkKey struct {
+	resultID   protocol.Hash
+	chunkIndex int
+}
+
+func makeChunkKey(ticket *protocol.ChunkTicket) chunkKey {
+	return chunkKey{ticket.Header.ComputeID(), ticket.Proof.Path.Index}
+}
+
+// drawKey includes the signature, so that a forged draw cannot shadow the genuine one.
+type drawKey struct {
+	resultID protocol.Hash
+	draw     bls.Signature
+}
+
+// drawCheck verifies a draw on its first call. It is safe for concurrent use.
+type drawCheck func() (*sampling.Assignment, error)
+
+// intake checks tickets and chunk data off the loop.
+type intake struct {
+	env       node.Env
+	committee *protocol.Committee
+	// onInvalid is called with the sender of an invalid message.
+	onInvalid func(peer.ID)
+
+	draws        *fifoCache[drawKey, drawCheck]
+	pendingBytes map[peer.ID]int
+	banned       map[peer.ID]bool
+
+	invalidMessages prometheus.Counter
+}
+
+func newIntake(env node.Env, committee *protocol.Committee, onInvalid func(peer.ID)) *intake {
+	return &intake{
+		env: env, committee: committee, onInvalid: onInvalid,
+		draws:           newFIFOCache[drawKey, drawCheck](maxCachedDraws),
+		pendingBytes:    map[peer.ID]int{},
+		banned:          map[peer.ID]bool{},
+		invalidMessages: node.NewCounter(env, "remint_verifier_invalid_messages_total", "Messages with a wrong ticket or data."),
+	}
+}
+
+func (i *intake) admits(sender peer.ID) bool {
+	return !i.banned[sender] && i.pendingBytes[sender] < maxCheckBytes
+}
+
+// checkRequest calls accept if ticket is valid. A request may name a verifier of any rank.
+func (i *intake) checkRequest(sender peer.ID, ticket *protocol.ChunkTicket, accept func(isFirstStage bool)) {
+	if !i.admits(sender) {
+		return
+	}
+	checkTicket, isFirstStage := i.makeTicketCheck(ticket), false
+	i.runCheck(sender, 0, func() (err error) {
+		isFirstStage, err = checkTicket()
+		return err
+	}, func() { accept(isFirstStage) })
+}
+
+// checkPush calls accept if push has a valid ticket for the verifier's first stage, and its data.
+func (i *intake) checkPush(sender peer.ID, push *protocol.ChunkPush, accept func()) {
+	if !i.admits(sender) {
+		return
+	}
+	checkTicket := i.makeTicketCheck(&push.Ticket)
+	i.runCheck(sender, len(push.Data), func() error {
+		if isFirstStage, err := checkTicket(); err != nil {
+			return err
+		} else if !isFirstStage {
+			return fmt.Errorf("%w push at height %d: the verifier is not in the first stage", protocol.ErrInvalid, push.Ticket.Header.Height)
+		}
+		return checkDataHash(&push.Ticket, push.Data)
+	}, accept)
+}
+
+// checkData calls accept if data belongs to the valid ticket.
+func (i *intake) checkData(sender peer.ID, ticket *protocol.ChunkTicket, data []byte, accept func()) {
+	if i.admits(sender) {
+		i.runCheck(sender, len(data), func() error { return checkDataHash(ticket, data) }, accept)
+	}
+}
+
+func checkDataHash(ticket *protocol.ChunkTicket, data []byte) error {
+	if protocol.HashChunkData(data) != ticket.Proof.Chunk.DataHash {
+		return fmt.Errorf("%w chunk data at height %d: it does not match DataHash", protocol.ErrInvalid, ticket.Header.Height)
+	}
+	return nil
+}
+
+// makeTicketCheck returns a check for use off the loop, which shares one pairing per result.
+func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (isFirstStage bool, err error) {
+	header, self := ticket.Header, i.env.Self().Index
+	key := drawKey{header.ComputeID(), ticket.Draw}
+	checkDraw := i.draws.get(key)
+	if checkDraw == nil {
+		checkDraw = sync.OnceValues(func() (*sampling.Assignment, error) {
+			if err := i.committee.VerifyDraw(key.resultID, key.draw); err != nil {
+				return nil, err
+			}
+			return i.committee.AssignVerifiers(&header, key.draw), nil
+		})
+		i.draws.add(key, checkDraw, 1)
+	}
+	return func() (bool, error) {
+		if err := ticket.Proof.Check(&ticket.Header); err != nil {
+			return false, err
+		}
+		assignment, err := checkDraw()
+		if err != nil {
+			return false, err
+		}
+		return assignment.GetRank(ticket.Proof.Path.Index, self) < assignment.Stages()[0].SampleSize, nil
+	}
+}
+
+func (i *intake) runCheck(sender peer.ID, byteCount int, check func() error, accept func()) {
+	cost := byteCount + checkOverheadBytes
+	i.pendingBytes[sender] += cost
+	var err error
+	i.env.Go(func() { err = check() }, func() {
+		if i.pendingBytes[sender] -= cost; err == nil {
+			accept()
+			return
+		}
+		if i.invalidMessages.Inc(); !i.banned[sender] {
+			i.env.Logger().Warn("ignoring a node after an invalid message", "peer", sender, "error", err)
+			i.banned[sender] = true
+			i.env.After(banDuration, func() { delete(i.banned, sender) })
+			i.onInvalid(sender)
+		}
+	})
+}

@@ -1,0 +1,203 @@
+package verifier
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	maxQueueBytes = 32 << 20
+	// taskOverheadBytes limits the queue to 512 tasks, so that a linear search is cheap.
+	taskOverheadBytes = 64 << 10
+	// maxTaskAge is how long a task waits after its last request. A chunk that is still needed then
+	// is requested again, and any other was sealed without this verifier.
+	maxTaskAge = 15 * time.Second
+	// maxSenderPulls bounds the tasks of one sender that have data or pull it, so that a sender
+	// cannot make the verifier pull faster than it verifies.
+	maxSenderPulls = 8
+)
+
+// task is one chunk, from its valid ticket until its answer is synced.
+type task struct {
+	key    chunkKey
+	ticket protocol.ChunkTicket
+	// senders are the nodes that pushed or requested the chunk.
+	senders              []peer.ID
+	requestedAt, readyAt time.Time
+
+	data                          []byte
+	isPulling, hasData, isStarted bool
+	// sources holds the executors that the pull has not asked yet, and asked the last one it has.
+	sources     []peer.ID
+	asked       peer.ID
+	pullTimeout time.Duration
+	cancelPull  func()
+}
+
+func (t *task) setData(data []byte, now time.Time) {
+	if !t.hasData {
+		t.cancelPull()
+		t.data, t.hasData, t.readyAt = data, true, now
+	}
+}
+
+func (t *task) getCost() int { return len(t.data) + taskOverheadBytes }
+
+// taskQueue holds the tasks and decides their order.
+type taskQueue struct {
+	env node.Env
+	// tasks is in order of height.
+	tasks []*task
+	// The turn in which each role and sender last had a task started.
+	turn        int
+	roleTurns   [peer.RoleCount]int
+	senderTurns map[peer.ID]int
+
+	shedCount prometheus.Counter
+}
+
+func newTaskQueue(env node.Env) *taskQueue {
+	return &taskQueue{
+		env: env, senderTurns: map[peer.ID]int{},
+		shedCount: node.NewCounter(env, "remint_verifier_shed_chunks_total", "Chunks dropped from a full or slow queue."),
+	}
+}
+
+func appendUnique(ids []peer.ID, id peer.ID) []peer.ID {
+	if slices.Contains(ids, id) {
+		return ids
+	}
+	return append(ids, id)
+}
+
+// get returns the task with key, or nil.
+func (q *taskQueue) get(key chunkKey) *task {
+	if index := slices.IndexFunc(q.tasks, func(t *task) bool { return t.key == key }); index >= 0 {
+		return q.tasks[index]
+	}
+	return nil
+}
+
+// add records that sender wants the chunk of ticket verified, and returns its new or existing task.
+func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, sender peer.ID) *task {
+	t := q.get(key)
+	if t == nil {
+		t = &task{key: key, ticket: *ticket, pullTimeout: minPullTimeout, cancelPull: func() {}}
+		index := len(q.tasks)
+		for index > 0 && q.tasks[index-1].ticket.Header.Height > ticket.Header.Height {
+			index--
+		}
+		q.tasks = slices.Insert(q.tasks, index, t)
+	}
+	t.senders, t.requestedAt = appendUnique(t.senders, sender), q.env.Now()
+	return t
+}
+
+func (q *taskQueue) remove(t *task) {
+	t.cancelPull()
+	q.tasks = slices.DeleteFunc(q.tasks, func(other *task) bool { return other == t })
+}
+
+// takeReady marks a task with data as started and returns it, or returns nil. The role that has
+// waited longest goes first, within it the sender, and of that sender's tasks the lowest.
+func (q *taskQueue) takeReady() *task {
+	var best *task
+	var bestSender peer.ID
+	for _, t := range q.tasks {
+		if !t.hasData || t.isStarted {
+			continue
+		}
+		for _, sender := range t.senders {
+			if best == nil || q.compareTurns(sender, bestSender) < 0 {
+				best, bestSender = t, sender
+			}
+		}
+	}
+	if best != nil {
+		q.turn++
+		best.isStarted, q.roleTurns[bestSender.Role], q.senderTurns[bestSender] = true, q.turn, q.turn
+	}
+	return best
+}
+
+func (q *taskQueue) compareTurns(a, b peer.ID) int {
+	return cmp.Or(cmp.Compare(q.roleTurns[a.Role], q.roleTurns[b.Role]), cmp.Compare(q.senderTurns[a], q.senderTurns[b]))
+}
+
+// takePullable marks as pulling and returns the tasks without data that maxSenderPulls admits.
+func (q *taskQueue) takePullable() (pullable []*task) {
+	activeCounts := map[peer.ID]int{}
+	countTask := func(t *task) {
+		for _, sender := range t.senders {
+			activeCounts[sender]++
+		}
+	}
+	for _, t := range q.tasks {
+		if t.hasData || t.isPulling {
+			countTask(t)
+		}
+	}
+	for _, t := range q.tasks {
+		if !t.hasData && !t.isPulling && slices.ContainsFunc(t.senders, func(id peer.ID) bool { return activeCounts[id] < maxSenderPulls }) {
+			t.isPulling, pullable = true, append(pullable, t)
+			countTask(t)
+		}
+	}
+	return pullable
+}
+
+// shedTasks drops the tasks older than maxTaskAge. Then, while the queue exceeds maxQueueBytes, the
+// sender with the most bytes loses its oldest task, which stays if it has other senders.
+func (q *taskQueue) shedTasks() {
+	now := q.env.Now()
+	for _, t := range slices.Clone(q.tasks) {
+		if !t.isStarted && now.Sub(t.requestedAt) > maxTaskAge {
+			q.shedCount.Inc()
+			q.remove(t)
+		}
+	}
+	for q.countWaitingBytes() > maxQueueBytes {
+		sender := q.findHeaviestSender()
+		var oldest *task
+		for _, t := range q.tasks {
+			if !t.isStarted && slices.Contains(t.senders, sender) && (oldest == nil || t.requestedAt.Before(oldest.requestedAt)) {
+				oldest = t
+			}
+		}
+		if oldest.senders = slices.DeleteFunc(oldest.senders, func(id peer.ID) bool { return id == sender }); len(oldest.senders) == 0 {
+			q.shedCount.Inc()
+			q.remove(oldest)
+		}
+	}
+}
+
+func (q *taskQueue) countWaitingBytes() (byteCount int) {
+	for _, t := range q.tasks {
+		if !t.isStarted {
+			byteCount += t.getCost()
+		}
+	}
+	return byteCount
+}
+
+func (q *taskQueue) findHeaviestSender() (heaviest peer.ID) {
+	byteCounts := map[peer.ID]int{}
+	for _, t := range q.tasks {
+		if t.isStarted {
+			continue
+		}
+		for _, sender := range t.senders {
+			if byteCounts[sender] += t.getCost(); byteCounts[sender] > byteCounts[heaviest] {
+				heaviest = sender
+			}
+		}
+	}
+	return heaviest
+}

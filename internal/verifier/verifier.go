@@ -1,0 +1,184 @@
+package verifier
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+const (
+	// maxRunningTasks is small because one verification already uses several cores.
+	maxRunningTasks = 2
+	// warmupInterval spreads the first connections to consensus nodes, which all verifiers open.
+	warmupInterval = 100 * time.Millisecond
+)
+
+// Config configures a Verifier.
+type Config struct {
+	Committee *protocol.Committee
+	Identity  protocol.Identity
+}
+
+// Verifier is a running verifier.
+type Verifier struct {
+	env    node.Env
+	config Config
+	// verifyChunk is execution.VerifyChunk, except in tests and Byzantine verifiers.
+	verifyChunk func(*protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
+
+	lease   *lease
+	intake  *intake
+	queue   *taskQueue
+	answers *answerLog
+	// runningCount is the number of verifications in progress.
+	runningCount int
+
+	chunks, transactions, challenges, pulls prometheus.Counter
+	queueTimer, verifyTimer                 node.StageTimer
+}
+
+// Start starts a verifier.
+func Start(env node.Env, config Config) (*Verifier, error) {
+	answers, err := openAnswerLog(env)
+	if err != nil {
+		return nil, err
+	}
+	v := &Verifier{
+		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers, queue: newTaskQueue(env),
+		chunks:       node.NewCounter(env, "remint_verifier_chunks_total", "Chunks verified."),
+		transactions: node.NewCounter(env, "remint_verifier_transactions_total", "Transactions in the chunks verified."),
+		challenges:   node.NewCounter(env, "remint_verifier_challenges_total", "Chunks found wrong."),
+		pulls:        node.NewCounter(env, "remint_verifier_chunk_requests_total", "Requests for chunk data."),
+		queueTimer:   node.NewStageTimer(env, "verifier_queue"),
+		verifyTimer:  node.NewStageTimer(env, "verifier_verify"),
+	}
+	v.lease = startLease(env, config.Committee, func() { v.warmConnections(0) })
+	v.intake = newIntake(env, config.Committee, v.lease.reportFault)
+	node.Handle(env, v.handlePush, peer.Executor)
+	node.Handle(env, v.handleRequest, peer.Consensus)
+	node.Handle(env, v.handleChunkReply, peer.Executor)
+	return v, nil
+}
+
+// warmConnections opens a connection to each consensus node, with an approval of height 0 that the
+// node ignores. Connect would also ping, on each of tens of thousands of connections.
+func (v *Verifier) warmConnections(openedCount int) {
+	if nodeCount := len(v.config.Committee.Consensus); openedCount < nodeCount {
+		v.env.Send(&protocol.Approval{}, peer.ID{Role: peer.Consensus, Index: (v.env.Self().Index + openedCount) % nodeCount})
+		v.env.After(warmupInterval, func() { v.warmConnections(openedCount + 1) })
+	}
+}
+
+func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
+	key := makeChunkKey(&push.Ticket)
+	v.lease.recordPush(sender, key)
+	if t := v.queue.get(key); v.answers.get(key) != nil || t != nil && t.hasData {
+		return
+	}
+	v.intake.checkPush(sender, push, func() {
+		if v.answers.get(key) == nil {
+			v.queue.add(key, &push.Ticket, sender).setData(push.Data, v.env.Now())
+			v.scheduleTasks()
+		}
+	})
+}
+
+func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest) {
+	key := makeChunkKey(&request.Ticket)
+	if v.repeatAnswer(key, sender) {
+		return
+	}
+	v.intake.checkRequest(sender, &request.Ticket, func(isFirstStage bool) {
+		if v.repeatAnswer(key, sender) {
+			return
+		}
+		if isFirstStage && v.queue.get(key) == nil {
+			v.lease.expectPush(key, time.UnixMilli(int64(request.Ticket.Header.TimeMs)))
+		}
+		v.queue.add(key, &request.Ticket, sender)
+		v.scheduleTasks()
+	})
+}
+
+func (v *Verifier) repeatAnswer(key chunkKey, requester peer.ID) bool {
+	answer := v.answers.get(key)
+	if answer != nil {
+		v.env.Send(answer, requester)
+	}
+	return answer != nil
+}
+
+// scheduleTasks enforces the bounds of the queue, and starts the verifications and pulls that fit.
+func (v *Verifier) scheduleTasks() {
+	v.queue.shedTasks()
+	for v.runningCount < maxRunningTasks {
+		t := v.queue.takeReady()
+		if t == nil {
+			break
+		}
+		v.runTask(t)
+	}
+	for _, t := range v.queue.takePullable() {
+		t.sources = v.lease.listSources()
+		v.pullData(t)
+	}
+}
+
+func (v *Verifier) runTask(t *task) {
+	v.runningCount++
+	v.queueTimer.Observe(v.env.Now().Sub(t.readyAt))
+	var answer node.Message
+	v.env.Go(func() { answer = v.computeAnswer(t.key, &t.ticket, t.data) }, func() {
+		v.runningCount--
+		t.data = nil
+		v.answers.add(t.key, answer, func() {
+			v.queue.remove(t)
+			v.env.Send(answer, listRecipients(v.config.Committee, t.ticket.Header.Height, t.senders)...)
+			v.scheduleTasks()
+		})
+		v.scheduleTasks()
+	})
+}
+
+// computeAnswer runs off the loop.
+func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, data []byte) node.Message {
+	committee, self, startedAt := v.config.Committee, v.env.Self().Index, v.env.Now()
+	workDigest, err := v.verifyChunk(committee, &ticket.Header, &ticket.Proof.Chunk, data)
+	v.verifyTimer.Observe(v.env.Now().Sub(startedAt))
+	v.chunks.Inc()
+	if decoded := new(protocol.ChunkData); wire.Decode(data, decoded) == nil {
+		v.transactions.Add(float64(len(protocol.ListTransactions(decoded.Batches))))
+	}
+	if err == nil {
+		return signApproval(v.config, ticket.Header.Height, key, protocol.ComputeTag(workDigest, self))
+	}
+	v.challenges.Inc()
+	v.env.Logger().Warn("challenging a chunk", "height", ticket.Header.Height, "chunk", key.chunkIndex, "error", err)
+	signature := v.config.Identity.NodeKey.Sign(committee.MakeChallengeStatement(key.resultID, key.chunkIndex))
+	return &protocol.Challenge{Ticket: *ticket, Data: data, Challenger: protocol.NodeSignature{Index: self, Signature: signature}}
+}
+
+func signApproval(config Config, height uint64, key chunkKey, tag protocol.Hash) *protocol.Approval {
+	return &protocol.Approval{
+		Height: height, ResultID: key.resultID, ChunkIndex: key.chunkIndex, Tag: tag,
+		Signature:    config.Identity.VoteKey.Sign(config.Committee.MakeApprovalStatement(key.resultID, key.chunkIndex)),
+		TagSignature: config.Identity.NodeKey.Sign(config.Committee.MakeTagStatement(key.resultID, key.chunkIndex, tag)),
+	}
+}
+
+// listRecipients returns the first aggregators of height and the other consensus nodes in senders.
+func listRecipients(committee *protocol.Committee, height uint64, senders []peer.ID) []peer.ID {
+	recipients := committee.ListAggregators(height, 0)
+	for _, sender := range senders {
+		if sender.Role == peer.Consensus {
+			recipients = appendUnique(recipients, sender)
+		}
+	}
+	return recipients
+}
