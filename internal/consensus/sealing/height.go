@@ -1,0 +1,179 @@
+package sealing
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// heightState is all that the node knows about one unsealed height.
+type heightState struct {
+	height      uint64
+	block       *protocol.Block // Nil until loadBlock.
+	finalizedAt time.Time       // Zero if the block was finalized before the state existed.
+	// finalVoided is the voided set, once the tip's Standing has pruned it.
+	finalVoided *bitmap.Bitmap
+	candidates  []*candidate
+	// attempts holds the result toward which each executor was counted.
+	attempts map[attemptKey]protocol.Hash
+	// attested holds the indexes of the batches that this node attested to be missing.
+	attested bitmap.Bitmap
+	// refuted holds the IDs of the results that failed a challenge.
+	refuted []protocol.Hash
+	// votes holds the latest seal vote of each consensus node, by index.
+	votes     map[int]*sealVote
+	combining bool
+	seal      *thresholdSeal
+	intake    aggregationIntake
+	// storedKeys holds the keys to delete when the height is sealed.
+	storedKeys [][]byte
+}
+
+// attemptKey is an executor with an input of one height.
+type attemptKey struct {
+	executor        int
+	parent, blockID protocol.Hash
+	voided          string
+}
+
+func makeAttemptKey(executor int, header *protocol.ResultHeader) attemptKey {
+	return attemptKey{executor: executor, parent: header.Parent, blockID: header.BlockID, voided: string(header.Voided)}
+}
+
+// thresholdSeal is a verified seal signature, whose result may be unknown.
+type thresholdSeal struct {
+	resultID  protocol.Hash
+	signature bls.Signature
+}
+
+// candidate is a result whose chunks match its header.
+type candidate struct {
+	id     protocol.Hash
+	result protocol.Result
+	// signatures holds the verified executor signatures, in ascending order of Index.
+	signatures []protocol.NodeSignature
+	// checked means that CheckResult ran, and valid that it passed.
+	checked, valid bool
+	// live means that the result and its unsealed ancestors are valid, committed, not refuted and
+	// have the voided sets of the finalized chain. superseded means that the result can never be
+	// sealed, because a finalized void or a seal replaced its input or an ancestor's. A result that
+	// is ahead of the node's chain is neither. advanceHeights maintains both.
+	live, superseded bool
+	// committedAt is zero until the result has an executor quorum.
+	committedAt time.Time
+	approved    *protocol.ApprovedResult
+	approvedAt  time.Time
+	// shared and voted are set when the record is written, and the signatures once it is synced.
+	shared, voted bool
+	drawShare     *protocol.DrawShare
+	vote          *sealVote
+	// voteSigning means that this process has started to sign the vote.
+	voteSigning bool
+}
+
+func (c *candidate) hasSigner(executor int) bool {
+	return slices.ContainsFunc(c.signatures, func(signature protocol.NodeSignature) bool { return signature.Index == executor })
+}
+
+func (h *heightState) findCandidate(resultID protocol.Hash) *candidate {
+	for _, c := range h.candidates {
+		if c.id == resultID {
+			return c
+		}
+	}
+	return nil
+}
+
+// addCandidate returns the candidate of result, whose chunks must match its header.
+func (h *heightState) addCandidate(resultID protocol.Hash, result *protocol.Result) *candidate {
+	c := h.findCandidate(resultID)
+	if c == nil {
+		c = &candidate{id: resultID, result: *result}
+		h.candidates = append(h.candidates, c)
+	}
+	return c
+}
+
+// findApproved returns the live, approved candidate, or nil.
+func (h *heightState) findApproved() *candidate {
+	for _, c := range h.candidates {
+		if c.live && c.approved != nil {
+			return c
+		}
+	}
+	return nil
+}
+
+// getHeight returns the state of height, or nil if height is sealed or too far ahead.
+func (s *Sealer) getHeight(height uint64) *heightState {
+	if sealedHeight := s.getSealedHeight(); height <= sealedHeight || height-sealedHeight > maxPendingHeights {
+		return nil
+	}
+	state := s.heights[height]
+	if state == nil {
+		state = &heightState{height: height, attempts: map[attemptKey]protocol.Hash{}, votes: map[int]*sealVote{}}
+		s.heights[height] = state
+	}
+	return state
+}
+
+// listLowestHeights returns the existing states of the lowest count unsealed, finalized heights.
+func (s *Sealer) listLowestHeights(count uint64) []*heightState {
+	var states []*heightState
+	for height := s.getSealedHeight() + 1; height <= min(s.getSealedHeight()+count, s.tip.Height); height++ {
+		if state := s.heights[height]; state != nil {
+			states = append(states, state)
+		}
+	}
+	return states
+}
+
+// readBlock returns the finalized block at height, or stops the node and returns nil.
+func (s *Sealer) readBlock(height uint64) *protocol.Block {
+	block, err := s.config.Chain.GetBlock(height)
+	if err != nil {
+		s.env.Fail(fmt.Errorf("read finalized block %d: %w", height, err))
+		return nil
+	}
+	return block
+}
+
+// loadBlock is readBlock with a cache.
+func (s *Sealer) loadBlock(state *heightState) *protocol.Block {
+	if state.block == nil {
+		state.block = s.readBlock(state.height)
+	}
+	return state.block
+}
+
+// getVoided returns the batches that the finalized chain voids at a finalized height. If the chain
+// has sealed the height, they are read from the last block before that seal. The node must still be
+// able to vote there, because a faulty leader can record a seal whose parent has no signature yet.
+func (s *Sealer) getVoided(state *heightState) bitmap.Bitmap {
+	if state.height > s.tip.Standing.SealedHeight {
+		return s.tip.Standing.GetVoided(state.height)
+	}
+	if state.finalVoided == nil {
+		var voided bitmap.Bitmap
+		// The last probe that returns false is the block before the one that sealed the height.
+		sort.Search(int(s.tip.Height-state.height), func(offset int) bool {
+			block := s.readBlock(state.height + uint64(offset))
+			if block == nil || block.Header.Standing.SealedHeight >= state.height {
+				return true
+			}
+			voided = block.Header.Standing.GetVoided(state.height)
+			return false
+		})
+		state.finalVoided = &voided
+	}
+	return *state.finalVoided
+}
+
+func isSubset(subset, superset bitmap.Bitmap) bool {
+	return len(subset) == 0 || superset.Union(subset).Equal(superset)
+}

@@ -1,0 +1,190 @@
+package sealing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/parallel"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// retriedHeights is the number of lowest unsealed heights whose messages are repeated.
+	retriedHeights = 32
+	// minStuckTimeout is the least time without a seal after which messages are repeated.
+	minStuckTimeout = 400 * time.Millisecond
+	// maxRetryDelay caps the backoff of repeated messages.
+	maxRetryDelay = 4 * time.Second
+	// sealRequestTimeout is the time after which another peer is asked for seal records.
+	sealRequestTimeout = 300 * time.Millisecond
+	// maxOpenRequests is the number of recently asked peers whose seal records are accepted.
+	maxOpenRequests = 8
+)
+
+// recovery is the state of the retries and of the catch-up.
+type recovery struct {
+	retryAt    time.Time
+	retryCount int
+	// peerHeights holds the sealed height that each peer claimed since it was last asked.
+	peerHeights map[peer.ID]uint64
+	// askedPeers holds the peers with an unanswered SealRequest, oldest first.
+	askedPeers []peer.ID
+	// requestAt is the earliest time of the next SealRequest.
+	requestAt time.Time
+	verifying bool
+}
+
+// computeBackoff returns base doubled retryCount times, and capped at limit unless base exceeds it.
+func computeBackoff(base time.Duration, retryCount int, limit time.Duration) time.Duration {
+	return max(base, min(base<<min(retryCount, 10), limit))
+}
+
+func (s *Sealer) getStuckTimeout() time.Duration {
+	return max(minStuckTimeout, s.aggregator.latencies.getTimeout())
+}
+
+// retryStuckHeights fetches the seals that exist elsewhere and, if the sealed height has not risen
+// for a timeout, repeats what other nodes may lack.
+func (s *Sealer) retryStuckHeights() {
+	now, r := s.env.Now(), &s.recovery
+	if s.getSealedHeight() >= s.tip.Height {
+		r.retryAt = now.Add(s.getStuckTimeout())
+		return
+	}
+	lowest := s.getHeight(s.getSealedHeight() + 1)
+	s.requestSeals()
+	if now.Before(r.retryAt) {
+		return
+	}
+	r.retryAt = now.Add(computeBackoff(s.getStuckTimeout(), r.retryCount, maxRetryDelay))
+	r.retryCount++
+	s.env.Send(&sealStatus{Height: s.getSealedHeight()}, s.peers...)
+	for _, state := range s.listLowestHeights(retriedHeights) {
+		s.repeatHeight(state)
+	}
+	if c := lowest.findApproved(); c != nil && s.decisions.hasVoidVotes(lowest.height) {
+		s.decisions.castVote(protocol.Decision{Kind: protocol.KeepHeight, Height: lowest.height, Index: c.result.Header.Voided.Count()})
+	}
+}
+
+// repeatHeight repeats the node's attestations and vote, and forwards the approved result to the
+// peers that have not voted for it.
+func (s *Sealer) repeatHeight(state *heightState) {
+	if s.canSign(state.height) {
+		for batchIndex := range state.attested.All() {
+			s.decisions.castVote(protocol.Decision{Kind: protocol.VoidBatch, Height: state.height, Index: batchIndex})
+		}
+	}
+	c := state.findApproved()
+	if c == nil || state.seal != nil || s.env.Now().Sub(c.approvedAt) < s.getStuckTimeout()/2 {
+		return
+	}
+	if c.vote != nil {
+		s.env.Send(c.vote, s.peers...)
+	}
+	recipients := slices.DeleteFunc(slices.Clone(s.peers), func(id peer.ID) bool {
+		vote := state.votes[id.Index]
+		return vote != nil && vote.ResultID == c.id
+	})
+	s.env.Send(&approvedNotice{Approved: *c.approved}, recipients...)
+}
+
+func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {
+	if status.Height < s.getSealedHeight() {
+		s.env.Send(&sealStatus{Height: s.getSealedHeight()}, sender)
+	}
+	s.recovery.peerHeights[sender] = status.Height
+	s.requestSeals()
+}
+
+// listSealSources returns the peers that claim the next seal or, if there are none and that seal
+// is known to exist, all connected peers.
+func (s *Sealer) listSealSources() []peer.ID {
+	nextHeight := s.getSealedHeight() + 1
+	var claiming, connected []peer.ID
+	state := s.heights[nextHeight]
+	isSealed := s.tip.Standing.SealedHeight >= nextHeight || (state != nil && state.seal != nil)
+	for _, id := range s.peers {
+		switch {
+		case s.faulty[id]:
+		case s.recovery.peerHeights[id] >= nextHeight:
+			claiming = append(claiming, id)
+		case isSealed && s.env.GetLink(id).Up:
+			connected = append(connected, id)
+		}
+	}
+	if len(claiming) > 0 {
+		return claiming
+	}
+	return connected
+}
+
+// requestSeals asks a random source for seal records, unless a request is in progress.
+func (s *Sealer) requestSeals() {
+	r := &s.recovery
+	if r.verifying || s.getSealedHeight() >= s.tip.Height || s.env.Now().Before(r.requestAt) {
+		return
+	}
+	sources := s.listSealSources()
+	if len(sources) == 0 {
+		return
+	}
+	source := sources[s.env.Random().IntN(len(sources))]
+	delete(r.peerHeights, source)
+	r.askedPeers = append(r.askedPeers[max(len(r.askedPeers)+1-maxOpenRequests, 0):], source)
+	r.requestAt = s.env.Now().Add(sealRequestTimeout)
+	s.env.Send(&protocol.SealRequest{FromHeight: s.getSealedHeight() + 1}, source)
+}
+
+func (s *Sealer) handleSealRecords(sender peer.ID, message *protocol.SealRecords) {
+	r := &s.recovery
+	index := slices.Index(r.askedPeers, sender)
+	if index < 0 || r.verifying {
+		return
+	}
+	r.askedPeers = slices.Delete(r.askedPeers, index, index+1)
+	records := s.selectNextRecords(message.Records)
+	if len(records) == 0 {
+		return
+	}
+	r.verifying = true
+	errs := make([]error, len(records))
+	s.env.Go(func() {
+		parallel.ForEach(len(records), func(index int) { errs[index] = verifyRecord(s.committee, records[index]) })
+	}, func() {
+		r.verifying, r.requestAt = false, time.Time{}
+		for index, record := range records {
+			if errs[index] != nil {
+				s.markFaulty(sender, errs[index].Error())
+				break
+			}
+			if record.Approved.Result.Header.Height == s.getSealedHeight()+1 && s.appendSeal(record) {
+				s.metrics.fetchedSeals.Inc()
+			}
+		}
+		s.advanceHeights()
+		s.requestSeals()
+	})
+}
+
+// selectNextRecords returns the records that continue the sealed chain, up to the tip's height.
+func (s *Sealer) selectNextRecords(records []protocol.SealRecord) []*protocol.SealRecord {
+	var selected []*protocol.SealRecord
+	nextHeight := s.getSealedHeight() + 1
+	for index := range records {
+		if records[index].Approved.Result.Header.Height == nextHeight && nextHeight <= s.tip.Height {
+			selected = append(selected, &records[index])
+			nextHeight++
+		}
+	}
+	return selected
+}
+
+func verifyRecord(committee *protocol.Committee, record *protocol.SealRecord) error {
+	seal := record.GetSeal()
+	if err := committee.VerifySeal(&seal); err != nil {
+		return err
+	}
+	return committee.VerifyApprovedResult(&record.Approved)
+}

@@ -1,0 +1,218 @@
+package sealing
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// maxExecutorResults bounds the results that one executor can hold in memory at one height.
+const maxExecutorResults = 4
+
+func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResult) {
+	header := &message.Result.Header
+	resultID := header.ComputeID()
+	isSigned := func() bool {
+		return s.committee.VerifyNodeSignature(sender, s.committee.MakeResultStatement(resultID), message.Signature)
+	}
+	state := s.getHeight(header.Height)
+	if state == nil {
+		if s.contradictsSeal(header, resultID) && isSigned() {
+			s.decisions.voteToConvict(protocol.ConvictWrongResult, sender.Index)
+		}
+		return
+	}
+	c := state.findCandidate(resultID)
+	if c != nil && c.hasSigner(sender.Index) {
+		if c.drawShare != nil {
+			s.env.Send(c.drawShare, sender)
+		}
+		return
+	}
+	if s.tip.Standing.ConvictedExecutors.Has(sender.Index) || !isSigned() {
+		return
+	}
+	if state.isProvenWrong(sender.Index, header, resultID) {
+		s.decisions.voteToConvict(protocol.ConvictWrongResult, sender.Index)
+	}
+	if (c == nil && message.Result.CheckChunksRoot() != nil) || !state.reserveResult(sender.Index) {
+		return
+	}
+	c = state.addCandidate(resultID, &message.Result)
+	c.signatures = append(c.signatures, protocol.NodeSignature{Index: sender.Index, Signature: message.Signature})
+	slices.SortFunc(c.signatures, func(a, b protocol.NodeSignature) int { return cmp.Compare(a.Index, b.Index) })
+	if len(c.signatures) >= s.committee.GetResultQuorum() && !c.shared {
+		s.advanceHeights()
+		s.aggregator.startAggregations(state)
+	}
+}
+
+// contradictsSeal reports whether header differs from a recently sealed result of the same input.
+func (s *Sealer) contradictsSeal(header *protocol.ResultHeader, resultID protocol.Hash) bool {
+	first := s.recentSealed[0].Height
+	if header.Height < first || header.Height > s.getSealedHeight() {
+		return false
+	}
+	sealed := &s.recentSealed[header.Height-first]
+	return sealed.HasSameInput(header) && sealed.ComputeID() != resultID
+}
+
+// isProvenWrong reports whether signing header convicts executor: the result is refuted, or the
+// executor signed another one for the same input.
+func (h *heightState) isProvenWrong(executor int, header *protocol.ResultHeader, resultID protocol.Hash) bool {
+	return slices.Contains(h.refuted, resultID) || slices.ContainsFunc(h.candidates, func(c *candidate) bool {
+		return c.id != resultID && c.result.Header.HasSameInput(header) && c.hasSigner(executor)
+	})
+}
+
+// reserveResult reports whether executor may add a result. At the limit it evicts the executor's
+// oldest signature on a result that is not live. Honest executors sign again after each void.
+func (h *heightState) reserveResult(executor int) bool {
+	var evicted *candidate
+	count := 0
+	for _, c := range h.candidates {
+		if c.hasSigner(executor) {
+			count++
+			if evicted == nil && !c.live {
+				evicted = c
+			}
+		}
+	}
+	if count < maxExecutorResults {
+		return true
+	}
+	if evicted == nil {
+		return false
+	}
+	evicted.signatures = slices.DeleteFunc(evicted.signatures, func(signature protocol.NodeSignature) bool { return signature.Index == executor })
+	h.dropUnsupported()
+	return true
+}
+
+// dropUnsupported removes the candidates that have neither a signature nor approvals.
+func (h *heightState) dropUnsupported() {
+	h.candidates = slices.DeleteFunc(h.candidates, func(c *candidate) bool { return len(c.signatures) == 0 && c.approved == nil })
+}
+
+// advanceHeights seals what it can, and then signs every share and vote that the rules allow.
+func (s *Sealer) advanceHeights() {
+	s.commitSeals()
+	// isBlocked means that an attestation of this node is undecided at this height or a lower one.
+	isBlocked := false
+	for _, state := range s.listLowestHeights(maxPendingHeights) {
+		if len(state.candidates) == 0 && len(state.attested) == 0 {
+			continue
+		}
+		voided := s.getVoided(state)
+		isBlocked = isBlocked || (state.height > s.tip.Standing.KeptHeight && !isSubset(state.attested, voided))
+		for _, c := range state.candidates {
+			parent := s.findParent(c)
+			s.updateCandidate(state, c, parent, voided)
+			if !c.live || !s.canSign(state.height) {
+				continue
+			}
+			s.shareDraw(state, c)
+			if !isBlocked && (parent == nil || parent.voted) {
+				s.voteForSeal(state, c)
+			}
+		}
+	}
+}
+
+// findParent returns the unsealed parent of c, or nil if it is sealed or unknown.
+func (s *Sealer) findParent(c *candidate) *candidate {
+	if state := s.heights[c.result.Header.Height-1]; state != nil {
+		return state.findCandidate(c.result.Header.Parent)
+	}
+	return nil
+}
+
+// updateCandidate recomputes c.live and c.superseded, after those of parent.
+func (s *Sealer) updateCandidate(state *heightState, c, parent *candidate, voided bitmap.Bitmap) {
+	header := &c.result.Header
+	c.live, c.superseded = false, !isSubset(voided, header.Voided)
+	var parentHeader *protocol.ResultHeader
+	if state.height == s.getSealedHeight()+1 {
+		parentHeader = &s.seal.Header
+		c.superseded = c.superseded || header.Parent != s.sealedID
+	} else if parent != nil {
+		c.superseded = c.superseded || parent.superseded
+		if parent.live {
+			parentHeader = &parent.result.Header
+		}
+	}
+	if parentHeader == nil || c.superseded || !header.Voided.Equal(voided) || slices.Contains(state.refuted, c.id) {
+		return
+	}
+	if c.approved == nil && c.committedAt.IsZero() && len(s.listUsableSigners(state, c)) < s.committee.GetResultQuorum() {
+		return
+	}
+	if !c.checked {
+		block := s.loadBlock(state)
+		c.checked, c.valid = true, block != nil && s.committee.CheckResult(&c.result, parentHeader, block) == nil
+	}
+	if c.live = c.valid; c.live && c.committedAt.IsZero() {
+		s.commitCandidate(state, c)
+	}
+}
+
+// commitCandidate records that c became live. A result without chunks needs no approvals.
+func (s *Sealer) commitCandidate(state *heightState, c *candidate) {
+	c.committedAt = s.env.Now()
+	observeSince(s.metrics.resultQuorum, state.finalizedAt, c.committedAt)
+	if len(c.result.Chunks) == 0 && c.approved == nil {
+		c.approved, c.approvedAt = &protocol.ApprovedResult{Result: c.result, Executors: slices.Clone(c.signatures)}, c.committedAt
+	}
+}
+
+// listUsableSigners returns the signers of c that are neither convicted nor counted toward another
+// result of the same input.
+func (s *Sealer) listUsableSigners(state *heightState, c *candidate) []int {
+	var signers []int
+	for _, signature := range c.signatures {
+		counted, isCounted := state.attempts[makeAttemptKey(signature.Index, &c.result.Header)]
+		if (!isCounted || counted == c.id) && !s.tip.Standing.ConvictedExecutors.Has(signature.Index) {
+			signers = append(signers, signature.Index)
+		}
+	}
+	return signers
+}
+
+// shareDraw spends the attempts of the signers of the live candidate c, and sends the draw share.
+func (s *Sealer) shareDraw(state *heightState, c *candidate) {
+	if c.shared || len(c.result.Chunks) == 0 {
+		return
+	}
+	signers := s.listUsableSigners(state, c)
+	if len(signers) < s.committee.GetResultQuorum() {
+		return
+	}
+	c.shared = true
+	record := &attemptRecord{Header: c.result.Header}
+	for _, executor := range signers {
+		record.Executors.Set(executor)
+	}
+	state.addAttempts(record)
+	batch := s.makeHeightBatch(state, kindAttempt, c.id, record)
+	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeDrawStatement(c.id), func(share bls.Signature) {
+		c.drawShare = &protocol.DrawShare{Height: state.height, ResultID: c.id, Share: share}
+		s.env.Send(c.drawShare, s.executors...)
+	})
+}
+
+func (h *heightState) addAttempts(record *attemptRecord) {
+	resultID := record.Header.ComputeID()
+	for executor := range record.Executors.All() {
+		h.attempts[makeAttemptKey(executor, &record.Header)] = resultID
+	}
+}
+
+func (s *Sealer) convictSigners(c *candidate) {
+	for _, signature := range c.signatures {
+		s.decisions.voteToConvict(protocol.ConvictWrongResult, signature.Index)
+	}
+}

@@ -1,0 +1,163 @@
+package sealing
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/storage"
+)
+
+const (
+	// maxPendingHeights is the number of heights above the sealed one for which messages are kept.
+	maxPendingHeights = 256
+	// tickInterval is the resolution of the retry timeouts. The normal path uses none of them.
+	tickInterval = 100 * time.Millisecond
+)
+
+// Chain is the node's finalized chain.
+type Chain interface {
+	// GetTip returns the header of the highest finalized block.
+	GetTip() *protocol.BlockHeader
+	// GetBlock returns the block at height, which is at most the tip's. An error stops the node.
+	GetBlock(height uint64) (*protocol.Block, error)
+}
+
+// Config holds the dependencies of a Sealer. The callbacks run on the event loop and may be nil.
+type Config struct {
+	Committee *protocol.Committee
+	Identity  protocol.Identity
+	// Chain must be readable when New is called.
+	Chain Chain
+	// OnSeal receives each new record, read-only, in height order and before it is synced, so a
+	// restart may repeat some. The record's height never exceeds the tip's.
+	OnSeal func(*protocol.SealRecord)
+	// OnDecision is called when ListDecisions has gained a decision.
+	OnDecision func()
+}
+
+// Sealer is the sealing half of a consensus node. Its methods run on the event loop.
+type Sealer struct {
+	env       node.Env
+	config    Config
+	committee *protocol.Committee
+	store     storage.Store
+	metrics   metrics
+	// peers holds the other consensus nodes.
+	peers, executors []peer.ID
+	// faulty holds the nodes that sent an invalid BLS signature. Their later messages are ignored,
+	// so that each causes at most one slow verification.
+	faulty map[peer.ID]bool
+
+	started              bool
+	abstainThroughHeight uint64
+	tip                  protocol.BlockHeader
+	seal                 protocol.Seal
+	sealedID             protocol.Hash
+	// recentSealed holds the latest sealed headers in height order, ending with seal's.
+	recentSealed []protocol.ResultHeader
+	heights      map[uint64]*heightState
+
+	offers     offerQueue
+	recovery   recovery
+	aggregator *aggregator
+	silence    *silenceTracker
+	decisions  *decisionPool
+	searcher   *batchSearcher
+	challenges *challengeQueue
+}
+
+// New restores the sealing state from the node's store and registers the message handlers.
+func New(env node.Env, config Config) (*Sealer, error) {
+	store, err := env.OpenStore("sealing", storage.Small)
+	if err != nil {
+		return nil, fmt.Errorf("open sealing store: %w", err)
+	}
+	committee := config.Committee
+	s := &Sealer{
+		env: env, config: config, committee: committee, store: store, metrics: newMetrics(env),
+		peers:     slices.DeleteFunc(committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == env.Self() }),
+		executors: committee.ListIDs(peer.Executor),
+		faulty:    map[peer.ID]bool{},
+		tip:       *config.Chain.GetTip(),
+		heights:   map[uint64]*heightState{},
+		offers:    offerQueue{waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{}},
+		recovery:  recovery{peerHeights: map[peer.ID]uint64{}},
+	}
+	s.aggregator, s.silence, s.decisions = newAggregator(s), newSilenceTracker(s), newDecisionPool(s)
+	s.searcher, s.challenges = newBatchSearcher(s), newChallengeQueue(s)
+	if err := s.loadState(); err != nil {
+		return nil, fmt.Errorf("load sealing store: %w", err)
+	}
+	node.Handle(env, s.handleSignedResult, peer.Executor)
+	node.Handle(env, s.handleApprovedNotice, peer.Consensus)
+	node.Handle(env, s.handleSealVote, peer.Consensus)
+	node.Handle(env, s.handleSealStatus, peer.Consensus)
+	node.Handle(env, s.handleSealRecords, peer.Consensus)
+	startSealServer(env, store)
+	env.Connect(slices.Concat(s.peers, s.executors)...)
+	node.Repeat(env, tickInterval, s.handleTick)
+	return s, nil
+}
+
+// Start allows signing. The node signs no draw share, seal vote or void attestation at heights up
+// to abstainThroughHeight, or up to the argument of an earlier Start on the same disk.
+func (s *Sealer) Start(abstainThroughHeight uint64) {
+	if abstainThroughHeight > s.abstainThroughHeight {
+		s.abstainThroughHeight = abstainThroughHeight
+		s.saveAbstention()
+	}
+	s.started = true
+	s.advanceHeights()
+}
+
+// HandleFinalized reports the next finalized block, which the Sealer retains read-only.
+func (s *Sealer) HandleFinalized(block *protocol.Block) {
+	if block.Header.Height <= s.tip.Height {
+		return
+	}
+	s.tip = block.Header
+	if state := s.getHeight(s.tip.Height); state != nil {
+		state.block, state.finalizedAt = block, s.env.Now()
+	}
+	s.decisions.pruneBallots()
+	s.silence.handleFinalized(block)
+	s.advanceHeights()
+	if s.tip.Standing.SealedHeight > s.getSealedHeight() {
+		s.requestSeals()
+	}
+}
+
+// GetLatestSeal returns the highest seal, which is that of the genesis result at first.
+func (s *Sealer) GetLatestSeal() protocol.Seal { return s.seal }
+
+// ListDecisions returns the certified decisions that the finalized tip allows, lowest height
+// first. The caller selects up to MaxBlockDecisions that the Standing of its block allows in turn.
+func (s *Sealer) ListDecisions() []protocol.CertifiedDecision { return s.decisions.listCertified() }
+
+// ListSilenceReports returns nil, or a quorum of reports that changes Demoted in a child of parent.
+func (s *Sealer) ListSilenceReports(parent *protocol.BlockHeader) []protocol.SilenceReport {
+	return s.silence.listReports(parent)
+}
+
+func (s *Sealer) getSealedHeight() uint64 { return s.seal.Header.Height }
+
+// canSign reports whether the node may sign a share, seal vote or attestation at height.
+func (s *Sealer) canSign(height uint64) bool { return s.started && height > s.abstainThroughHeight }
+
+func (s *Sealer) markFaulty(id peer.ID, reason string) {
+	if !s.faulty[id] {
+		s.faulty[id] = true
+		s.env.Logger().Warn("ignoring faulty node", "peer", id.String(), "reason", reason)
+	}
+}
+
+func (s *Sealer) handleTick() {
+	s.retryStuckHeights()
+	s.aggregator.joinLaterRounds()
+	s.decisions.resendVotes()
+	s.silence.broadcastReport()
+}
