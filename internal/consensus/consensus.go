@@ -1,0 +1,105 @@
+// Package consensus is the consensus role. It connects the parts that do the work:
+//
+//   - simplex agrees on a chain of blocks, and rejoins safely after a restart (I4);
+//   - ordering pools availability certificates and builds and verifies the blocks (I3, I6);
+//   - chain stores the finalized blocks and answers BlockRequest;
+//   - sealing draws samples, seals results, decides challenges and answers SealRequest.
+//
+// This package adds the feed. A collector, executor, verifier or gateway sends Subscribe and, for
+// one lease, gets FinalizedBlocks on each finalization, SealRecords on each seal, and ChainStatus
+// periodically. A subscriber requests whatever it missed. The feed is silent until the node has
+// caught up after its start, and it stores nothing.
+//
+// Safety holds while at most f consensus nodes are faulty, under any message delay. Progress also
+// needs a quorum that is connected with eventually bounded delay.
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/remint/remint/internal/consensus/chain"
+	"github.com/remint/remint/internal/consensus/ordering"
+	"github.com/remint/remint/internal/consensus/sealing"
+	"github.com/remint/remint/internal/consensus/simplex"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/storage"
+)
+
+// storeName names the store that the chain and the engine share.
+const storeName = "chain"
+
+// Config configures a consensus node.
+type Config struct {
+	Committee *protocol.Committee
+	Identity  protocol.Identity
+}
+
+// Node is a running consensus node. Its methods run on the loop.
+type Node struct {
+	chain   *chain.Chain
+	sealer  *sealing.Sealer
+	orderer *ordering.Orderer
+	engine  *simplex.Engine
+	feed    *feed
+}
+
+// Start starts the role in env.
+func Start(env node.Env, config Config) (*Node, error) {
+	store, err := env.OpenStore(storeName, storage.Small)
+	if err != nil {
+		return nil, fmt.Errorf("open store %q: %w", storeName, err)
+	}
+	n := &Node{}
+	if n.chain, err = chain.Open(env, store, config.Committee); err != nil {
+		return nil, err
+	}
+	n.feed = newFeed(env, n.GetStatus)
+	n.sealer, err = sealing.New(env, sealing.Config{
+		Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.orderer, err = ordering.New(env, ordering.Config{Committee: config.Committee, Chain: n.chain, Sealer: n.sealer, OnWork: n.notifyWork})
+	if err != nil {
+		return nil, err
+	}
+	n.engine, err = simplex.Start(env, simplex.Config{
+		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
+		Application: n.orderer, OnFinalized: n.handleFinalized, OnReady: n.handleReady,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// GetStatus returns the node's latest finalized header and seal.
+func (n *Node) GetStatus() *protocol.ChainStatus {
+	return &protocol.ChainStatus{
+		Tip: *n.chain.GetTip(), Finalization: n.chain.GetFinalization(), Seal: n.sealer.GetLatestSeal(), Backlog: n.orderer.GetBacklog(),
+	}
+}
+
+func (n *Node) notifyWork() { n.engine.NotifyWork() }
+
+func (n *Node) handleReady(abstainThroughHeight uint64) {
+	n.sealer.Start(abstainThroughHeight)
+	n.feed.start()
+}
+
+func (n *Node) handleFinalized(blocks []*protocol.Block) {
+	n.feed.pushBlocks(blocks, n.chain.GetFinalization())
+	for _, block := range blocks {
+		n.orderer.HandleFinalized(block)
+		n.sealer.HandleFinalized(block)
+	}
+}
+
+func (n *Node) handleSeal(record *protocol.SealRecord) {
+	n.feed.pushSeal(record)
+	seal := record.GetSeal()
+	n.orderer.RememberSeal(&seal)
+	n.notifyWork()
+}

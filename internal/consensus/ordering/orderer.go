@@ -1,0 +1,142 @@
+// Package ordering decides what goes into a block: it pools availability certificates, builds
+// payloads and checks those of other leaders (I3, I6).
+//
+// A block is valid on top of its ancestors if:
+//   - each batch has a certificate, sent with the proposal, that passes CheckHolders under the
+//     parent's Standing and whose signatures verify;
+//   - Height <= ExpiryHeight <= Height+MaxBatchLifetime for each batch;
+//   - no batch appears twice in the block or appears in an ancestor;
+//   - it has at most MaxBlockBatches batches and MaxBlockTransactions transactions, and its totals
+//     are the parent's plus its own;
+//   - it has no batches, or its totals exceed those of the block at its SealedHeight by at most the
+//     window;
+//   - its Standing follows from the parent's, and its seal, decisions and silence reports verify.
+//
+// The package stores nothing. After a restart it rebuilds the set of ordered batches from the last
+// MaxBatchLifetime blocks, and authors repeat the notices that the pool lost.
+package ordering
+
+import (
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// recentSealCount is the number of verified seals remembered, to spare voters a pairing.
+const recentSealCount = 32
+
+// Chain is the finalized chain.
+type Chain interface {
+	GetTip() *protocol.BlockHeader
+	GetBlock(height uint64) (*protocol.Block, error)
+}
+
+// Sealer supplies the verified parts of a payload other than batches.
+type Sealer interface {
+	GetLatestSeal() protocol.Seal
+	ListDecisions() []protocol.CertifiedDecision
+	ListSilenceReports(parent *protocol.BlockHeader) []protocol.SilenceReport
+}
+
+// Config configures an Orderer.
+type Config struct {
+	Committee *protocol.Committee
+	Chain     Chain
+	Sealer    Sealer
+	// OnWork is called when the pool has new verified certificates.
+	OnWork func()
+}
+
+// Orderer builds and verifies blocks.
+type Orderer struct {
+	env node.Env
+	Config
+	pool pool
+	// ordered holds the finalized batches that have not expired, by ExpiryHeight.
+	ordered map[uint64]map[protocol.BatchHeader]struct{}
+	// convictionCount is the number of convicted executors when the pool was last checked.
+	convictionCount int
+	// verifiedSeals holds the seal of height h at index h%recentSealCount.
+	verifiedSeals [recentSealCount]sealKey
+	proposalTimer node.StageTimer
+}
+
+// New returns an Orderer that accepts CertificateNotice.
+func New(env node.Env, config Config) (*Orderer, error) {
+	o := &Orderer{
+		env: env, Config: config, ordered: map[uint64]map[protocol.BatchHeader]struct{}{},
+		pool: pool{
+			env: env, committee: config.Committee, onWork: config.OnWork,
+			entries: map[protocol.BatchHeader]*entry{}, authors: make([]authorState, len(config.Committee.Collectors)),
+		},
+		proposalTimer: node.NewStageTimer(env, "certificate_to_proposal"),
+	}
+	tipHeight := config.Chain.GetTip().Height
+	for height := tipHeight - min(tipHeight, protocol.MaxBatchLifetime); height <= tipHeight; height++ {
+		block, err := config.Chain.GetBlock(height)
+		if err != nil {
+			return nil, err
+		}
+		o.HandleFinalized(block)
+	}
+	node.Handle(env, o.handleNotice, peer.Collector)
+	return o, nil
+}
+
+// handleNotice admits a certificate from its author. It allows an extra lifetime, because the
+// author's tip may be ahead of this node's.
+func (o *Orderer) handleNotice(sender peer.ID, notice *protocol.CertificateNotice) {
+	certificate, tip := &notice.Certificate, o.Chain.GetTip()
+	header := certificate.Header
+	if header.Author == sender.Index && header.ExpiryHeight > tip.Height && header.ExpiryHeight <= tip.Height+2*protocol.MaxBatchLifetime &&
+		!o.isOrdered(header) && o.Committee.CheckHolders(certificate, &tip.Standing) == nil &&
+		len(certificate.Collectors) <= len(o.Committee.GetCluster(header.Author)) && len(certificate.Executors) <= len(o.Committee.Executors) {
+		o.pool.add(certificate)
+	}
+}
+
+func (o *Orderer) isOrdered(header protocol.BatchHeader) bool {
+	_, found := o.ordered[header.ExpiryHeight][header]
+	return found
+}
+
+// HandleFinalized must be called for each block of Chain, in order, before the next block is built
+// or verified.
+func (o *Orderer) HandleFinalized(block *protocol.Block) {
+	for _, header := range block.Payload.Batches {
+		if o.ordered[header.ExpiryHeight] == nil {
+			o.ordered[header.ExpiryHeight] = map[protocol.BatchHeader]struct{}{}
+		}
+		o.ordered[header.ExpiryHeight][header] = struct{}{}
+		o.pool.markOrdered(header)
+	}
+	height, standing := block.Header.Height, &block.Header.Standing
+	delete(o.ordered, height)
+	hasNewConviction := standing.ConvictedExecutors.Count() != o.convictionCount
+	o.convictionCount = standing.ConvictedExecutors.Count()
+	o.pool.removeEntries(func(e *entry) bool {
+		return e.certificate.Header.ExpiryHeight <= height || hasNewConviction && o.Committee.CheckHolders(e.certificate, standing) != nil
+	})
+}
+
+// GetBacklog returns the number of pooled or finalized transactions that are not sealed.
+func (o *Orderer) GetBacklog() uint64 {
+	tip := o.Chain.GetTip()
+	sealedHeight := min(max(o.Sealer.GetLatestSeal().Header.Height, tip.Standing.SealedHeight), tip.Height)
+	return o.pool.transactionCount + tip.OrderedTransactions - o.getHeader(nil, sealedHeight).OrderedTransactions
+}
+
+// getHeader returns the header at height in the finalized chain extended by ancestors. A read error
+// stops the node, so the header returned in that case has no effect.
+func (o *Orderer) getHeader(ancestors []*protocol.Block, height uint64) *protocol.BlockHeader {
+	tip := o.Chain.GetTip()
+	if height > tip.Height {
+		return &ancestors[height-tip.Height-1].Header
+	}
+	block, err := o.Chain.GetBlock(height)
+	if err != nil {
+		o.env.Fail(err)
+		return tip
+	}
+	return &block.Header
+}

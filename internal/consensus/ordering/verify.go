@@ -1,0 +1,89 @@
+package ordering
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+// sealKey identifies a seal together with its signature.
+type sealKey struct {
+	resultID  protocol.Hash
+	signature bls.Signature
+}
+
+func makeSealKey(seal *protocol.Seal) sealKey {
+	return sealKey{seal.Header.ComputeID(), seal.Signature}
+}
+
+// RememberSeal notes that seal is verified.
+func (o *Orderer) RememberSeal(seal *protocol.Seal) {
+	o.verifiedSeals[seal.Header.Height%recentSealCount] = makeSealKey(seal)
+}
+
+// VerifyBlock checks block as a child of ancestors, and calls done with the result in a later
+// event. It verifies only the signatures that this node has not verified before.
+func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, evidence []protocol.Certificate, done func(error)) {
+	if err := o.checkRules(ancestors, block, evidence); err != nil {
+		o.env.After(0, func() { done(err) })
+		return
+	}
+	var unverified []*protocol.Certificate
+	for index := range evidence {
+		if !o.pool.hasVerified(&evidence[index]) {
+			unverified = append(unverified, &evidence[index])
+		}
+		if e := o.pool.entries[evidence[index].Header]; e != nil && !e.proposed {
+			e.proposed = true
+			o.proposalTimer.Observe(o.env.Now().Sub(e.arrivedAt))
+		}
+	}
+	seal := block.Payload.Seal
+	if seal != nil && o.verifiedSeals[seal.Header.Height%recentSealCount] == makeSealKey(seal) {
+		seal = nil
+	}
+	var err error
+	o.env.Go(func() { err = verifySignatures(o.Committee, &block.Payload, unverified, seal) }, func() { done(err) })
+}
+
+func verifySignatures(committee *protocol.Committee, payload *protocol.Payload, certificates []*protocol.Certificate, seal *protocol.Seal) error {
+	if err := committee.VerifyCertificateSignatures(certificates...); err != nil {
+		return err
+	}
+	if err := committee.VerifyPayloadSignatures(payload); err != nil || seal == nil {
+		return err
+	}
+	return committee.VerifySeal(seal)
+}
+
+// checkRules checks everything except signatures.
+func (o *Orderer) checkRules(ancestors []*protocol.Block, block *protocol.Block, evidence []protocol.Certificate) error {
+	header, batches := &block.Header, block.Payload.Batches
+	standing, err := o.Committee.ComputeStanding(o.getParent(ancestors), &block.Payload)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(wire.Encode(&standing), wire.Encode(&header.Standing)) {
+		return fmt.Errorf("%w block: its Standing does not follow from the parent's", protocol.ErrInvalid)
+	}
+	if len(evidence) != len(batches) {
+		return fmt.Errorf("%w evidence: %d certificates for %d batches", protocol.ErrInvalid, len(evidence), len(batches))
+	}
+	d := o.newDraft(ancestors, standing.SealedHeight)
+	for index := range evidence {
+		if evidence[index].Header != batches[index] {
+			return fmt.Errorf("%w evidence: certificate %d is for another batch", protocol.ErrInvalid, index)
+		}
+		if err := d.addBatch(&evidence[index]); err != nil {
+			return fmt.Errorf("index %d: %w", index, err)
+		}
+	}
+	if header.OrderedTransactions != d.orderedTransactions || header.OrderedBytes != d.orderedBytes {
+		return fmt.Errorf("%w totals: OrderedTransactions=%d and OrderedBytes=%d, expected %d and %d",
+			protocol.ErrInvalid, header.OrderedTransactions, header.OrderedBytes, d.orderedTransactions, d.orderedBytes)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+// Package simplex agrees on a chain of blocks with the Simplex protocol.
+//
+// There are n nodes, of which at most f may be faulty, and a quorum is q = n-f. Safety does not
+// depend on timing.
+//
+// # Views
+//
+// Each view has one leader, which sends a Proposal. Nodes send Votes to all others, and each node
+// aggregates q equal ballots into a certificate by itself.
+//
+//   - A node is in the lowest view above its highest notarization that has no nullification.
+//   - It signs Notarize at most once in a view, and only in its current one: for a valid block whose
+//     parent is notarized, if every view between the two is nullified, and once the block's time is at
+//     most ClockSkewMs ahead of its clock. Block times increase by at least BlockIntervalMs.
+//   - It signs Finalize on a notarization, and Nullify on a timeout, but never both in one view.
+//   - A finalization makes its block and the ancestors final. Its view cannot be nullified, so every
+//     later notarized block descends from it.
+//
+// # Deviations from the published protocol
+//
+//   - The next leader proposes on the block that it has just voted for, before the notarization. Voters
+//     still wait for that notarization, so a view takes one message delay instead of two. If the parent
+//     fails, the leader sends one more proposal, with another parent.
+//   - A node may sign Nullify up to L = nullifyLookahead views ahead. It does so for up to f leaders
+//     that are disconnected, have stopped voting or failed recently, so their views cost no delay.
+//   - It signs Nullify at once after an invalid or conflicting proposal, f+1 Nullify votes, or f+1
+//     Notarize votes for other blocks than its own.
+//   - Certificates are not relayed. Each Votes message names the sender's view and is repeated while a
+//     view lasts, and a node that stays behind requests the certificates. It fetches missing blocks by
+//     ID, and finalized history in bounded runs.
+//
+// # Persisted state
+//
+// The store holds the highest finalization; the certificates and own votes of later views; the
+// unfinalized blocks that the node voted for, with their ancestors; and the rejoin record. A vote is
+// sent after a sync that also covers all earlier writes.
+//
+// # Rejoin (I4)
+//
+// On every start a node sends a fresh nonce to all others, and signs nothing until the rule below
+// lets it. Each reply holds the responder's highest certificate and finalization, the requester's
+// highest vote of each kind, and whether the responder is informed, that is, has a rejoin record. A
+// valid vote or certificate that bears the node's signature in an open view, but is not on its disk,
+// shows that the disk is old. The node then deletes its record, which makes the disk count as empty.
+//
+//   - Intact disk: it resumes after q-1 informed replies. Nodes reply during their own rejoin, so this
+//     succeeds with f others silent or with all restarting at once.
+//   - Empty disk, and no reply shows a certificate or a vote of the node: the network is new, and it
+//     starts after q-1 replies.
+//   - Any other empty disk: it waits for q informed replies from other nodes, and records the view C
+//     of the highest certificate. It then abstains from Nullify through view C+1, from Notarize through
+//     C+L+2 and from Finalize through C+2L+2.
+//
+// The bounds hold because any certificate formed before the start shares an honest signer with the q
+// responders. A signer of Notarize or Finalize in view v holds a certificate of at least v-1, and a
+// signer of Nullify one of at least v-1-L. So no view above C+1 was notarized, and the node signed
+// Finalize in none. No view above C+L+1 had any certificate, so the node was in view C+L+2 at most, and
+// signed Nullify in none above C+2L+2. Each abstention excludes the votes that would conflict with these.
+//
+// A node counts against f while it waits or abstains, which includes one that first starts after
+// the network did. So does a rollback that no responder can reveal.
+package simplex

@@ -1,0 +1,95 @@
+package simplex
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// silentSteps is the number of pacemaker steps without a vote after which a node is inactive.
+	silentSteps = 2
+	// A leader is skipped for 4^failureCount cycles, with failureCount at most maxFailureCount.
+	maxFailureCount = 4
+)
+
+// leaderSchedule gives each node one view in each cycle of n views, in an order that differs
+// between cycles, so that nodes which fail together do not lead consecutive views.
+type leaderSchedule struct {
+	committee *protocol.Committee
+	// cache holds the order of cycle c at index c%len(cache).
+	cache [16]leaderOrder
+}
+
+type leaderOrder struct {
+	cycle   uint64
+	leaders []int
+}
+
+func (s *leaderSchedule) getLeader(view uint64) int {
+	nodeCount := uint64(len(s.committee.Consensus))
+	cycle := view / nodeCount
+	order := &s.cache[cycle%uint64(len(s.cache))]
+	if order.leaders == nil || order.cycle != cycle {
+		*order = leaderOrder{cycle, s.shuffleLeaders(cycle)}
+	}
+	return order.leaders[view%nodeCount]
+}
+
+// shuffleLeaders sorts the nodes by SHA-256(genesis hash, cycle, index).
+func (s *leaderSchedule) shuffleLeaders(cycle uint64) []int {
+	seed := binary.BigEndian.AppendUint64(bytes.Clone(s.committee.GenesisHash[:]), cycle)
+	leaders, ranks := make([]int, len(s.committee.Consensus)), make([][sha256.Size]byte, len(s.committee.Consensus))
+	for index := range leaders {
+		leaders[index], ranks[index] = index, sha256.Sum256(binary.BigEndian.AppendUint64(seed, uint64(index)))
+	}
+	slices.SortFunc(leaders, func(a, b int) int { return bytes.Compare(ranks[a][:], ranks[b][:]) })
+	return leaders
+}
+
+// listSkippedLeaders returns at most f nodes: the inactive ones, then the penalized ones with the
+// most failures. It returns none unless a quorum is active, since the fault may then be local.
+func (e *Engine) listSkippedLeaders() bitmap.Bitmap {
+	var skipped bitmap.Bitmap
+	var penalized []int
+	silentBefore := e.env.Now().Add(-e.pacemaker.getBaseTimeout())
+	for _, id := range e.others {
+		state := &e.peers[id.Index]
+		isSilent := state.heardStep+silentSteps <= e.pacemaker.step && state.heardAt.Before(silentBefore)
+		if isSilent || !e.env.GetLink(id).Up {
+			skipped.Set(id.Index)
+		} else if state.skipThroughView >= e.view {
+			penalized = append(penalized, id.Index)
+		}
+	}
+	spareCount := e.getFaultBound() - skipped.Count()
+	if spareCount < 0 {
+		return nil
+	}
+	slices.SortStableFunc(penalized, func(a, b int) int { return cmp.Compare(e.peers[b].failureCount, e.peers[a].failureCount) })
+	for _, index := range penalized[:min(spareCount, len(penalized))] {
+		skipped.Set(index)
+	}
+	return skipped
+}
+
+// penalizeLeader makes a leader that votes, but fails its views, cost few timeouts.
+func (e *Engine) penalizeLeader(view uint64) {
+	state := &e.peers[e.schedule.getLeader(view)]
+	state.failureCount = min(state.failureCount+1, maxFailureCount)
+	state.skipThroughView = view + uint64(len(e.peers))<<(2*state.failureCount)
+}
+
+// recordSuccess ends the backoff when view is finalized, and forgives a leader that did not fail.
+func (e *Engine) recordSuccess(view uint64) {
+	e.pacemaker.timeoutCount = 0
+	if r := e.rounds[view]; r != nil && !r.failed {
+		state := &e.peers[e.schedule.getLeader(view)]
+		state.failureCount, state.skipThroughView = 0, 0
+	}
+}

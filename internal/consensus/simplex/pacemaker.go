@@ -1,0 +1,146 @@
+package simplex
+
+import (
+	"math"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// minIdleInterval is how long a leader without work waits after the parent block.
+	minIdleInterval = 250 * time.Millisecond
+	// minLatency is the lowest estimate of one voting round.
+	minLatency = 25 * time.Millisecond
+	// latencyFactor is the number of voting rounds that a view may take beyond the idle interval.
+	latencyFactor  = 4
+	backoffFactor  = 1.5
+	maxViewTimeout = time.Minute
+	// maxRetryDelay bounds the backoff of repeated votes and requests.
+	maxRetryDelay = 2 * time.Second
+)
+
+// pacemaker computes timeouts. They affect only speed (I2).
+type pacemaker struct {
+	blockInterval, idleInterval time.Duration
+	// latency estimates the time from this node's Notarize vote to the notarization.
+	latency time.Duration
+	// timeoutCount counts the views that timed out since the last finalization.
+	timeoutCount int
+	// step counts notarizations and timeouts. Unlike a skipped view, each takes a round of messages.
+	step uint64
+}
+
+func newPacemaker(committee *protocol.Committee) pacemaker {
+	interval := time.Duration(committee.Parameters.BlockIntervalMs) * time.Millisecond
+	return pacemaker{blockInterval: interval, idleInterval: max(interval, minIdleInterval), latency: 4 * minLatency}
+}
+
+func (p *pacemaker) getBaseTimeout() time.Duration { return p.idleInterval + latencyFactor*p.latency }
+
+// getTimeout backs off from the second consecutive timeout, since one usually means a crashed leader.
+func (p *pacemaker) getTimeout() time.Duration {
+	base := p.getBaseTimeout()
+	timeout := float64(base) * math.Pow(backoffFactor, float64(max(p.timeoutCount-1, 0)))
+	return max(base, time.Duration(min(timeout, float64(maxViewTimeout))))
+}
+
+// recordNotarization updates the estimate, which rises faster than it falls. A view that timed out
+// gives no sample, because it may span a partition.
+func (p *pacemaker) recordNotarization(r *round, now time.Time) {
+	p.step++
+	if r.votedAt.IsZero() || r.cast[Nullify] != nil {
+		return
+	}
+	sample := min(max(now.Sub(r.votedAt), minLatency), p.getTimeout())
+	if sample > p.latency {
+		p.latency += (sample - p.latency) / 4
+	} else {
+		p.latency -= (p.latency - sample) / 8
+	}
+}
+
+// enterView moves to the lowest view above the highest notarization that has no nullification.
+func (e *Engine) enterView() {
+	view := max(e.view, e.notarized.View+1)
+	for e.getCertificate(Nullify, view) != nil {
+		view++
+	}
+	if view == e.view {
+		return
+	}
+	if e.view > 0 {
+		e.metrics.views.Add(float64(view - e.view))
+	}
+	e.view = view
+	skipped := e.listSkippedLeaders()
+	for ahead := view; ahead <= view+nullifyLookahead; ahead++ {
+		if skipped.Has(e.schedule.getLeader(ahead)) {
+			e.castVote(Ballot{Kind: Nullify, View: ahead})
+		}
+		e.nullifyIfFailing(ahead)
+	}
+	e.viewTimer.set(e.env, e.pacemaker.getTimeout(), e.handleTimeout)
+}
+
+func (e *Engine) handleTimeout() {
+	e.metrics.timeouts.Inc()
+	e.pacemaker.step++
+	e.pacemaker.timeoutCount++
+	if e.getRound(e.view).cast[Nullify] != nil {
+		e.resendVotes()
+	} else {
+		e.failView(e.view)
+		e.signVotes()
+	}
+	e.scheduleResend(e.pacemaker.getBaseTimeout())
+}
+
+func (e *Engine) scheduleResend(delay time.Duration) {
+	e.viewTimer.set(e.env, delay, func() {
+		e.resendVotes()
+		e.scheduleResend(max(delay, min(2*delay, maxRetryDelay)))
+	})
+}
+
+// failView blames the leader of an open view, and votes Nullify as soon as that is allowed.
+func (e *Engine) failView(view uint64) {
+	if r := e.getRound(view); !r.failed {
+		r.failed = true
+		e.penalizeLeader(view)
+	}
+	e.nullifyIfFailing(view)
+}
+
+// nullifyIfFailing votes Nullify without waiting for the timeout if the leader has failed, an
+// honest node has voted Nullify, or the Notarize votes are split.
+func (e *Engine) nullifyIfFailing(view uint64) {
+	r := e.rounds[view]
+	if r == nil || e.rejoin != nil || view < e.view || view > e.view+nullifyLookahead || r.cast[Nullify] != nil {
+		return
+	}
+	switch {
+	case r.failed:
+		e.castVote(Ballot{Kind: Nullify, View: view})
+	case r.countDissenters() > e.getFaultBound():
+		e.failView(view)
+	case r.voters[Nullify].Count() > e.getFaultBound():
+		if view == e.view {
+			e.failView(view)
+		} else {
+			e.castVote(Ballot{Kind: Nullify, View: view})
+		}
+	}
+}
+
+// countDissenters returns the number of Notarize votes for other blocks than this node's or, if it
+// has not voted, than the block with the most votes.
+func (r *round) countDissenters() int {
+	supportCount := 0
+	for _, t := range r.tallies {
+		if own := r.cast[Notarize]; t.ballot.Kind == Notarize && (own == nil || *own == t.ballot) {
+			supportCount = max(supportCount, t.Count())
+		}
+	}
+	return r.voters[Notarize].Count() - supportCount
+}

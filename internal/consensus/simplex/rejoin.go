@@ -1,0 +1,232 @@
+package simplex
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/consensus/chain"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/wire"
+)
+
+// rejoinRetryDelay is the first interval between rejoin requests.
+const rejoinRetryDelay = 200 * time.Millisecond
+
+// forgottenViews bounds, for each kind, how far beyond rejoinRecord.floor a node may have voted
+// before it lost its disk. The package documentation derives the bounds.
+var forgottenViews = [kindCount]uint64{Finalize: 1, Notarize: nullifyLookahead + 2, Nullify: 2*nullifyLookahead + 2}
+
+// rejoinRecord is stored when a node first joins. A disk without it is empty or old.
+type rejoinRecord struct {
+	// floor is the highest certificate that a quorum reported after the node last lost its disk,
+	// or nil if it never did.
+	floor *Certificate
+}
+
+func (r *rejoinRecord) Code(c *wire.Codec) { wire.Optional(c, &r.floor) }
+
+// mayHaveForgotten reports whether the node may have signed a lost vote of kind in view.
+func (r *rejoinRecord) mayHaveForgotten(kind Kind, view uint64) bool {
+	return r != nil && r.floor != nil && view <= r.floor.View+forgottenViews[kind]
+}
+
+// allows reports whether ballot conflicts with no vote that the node may have forgotten.
+func (r *rejoinRecord) allows(ballot Ballot) bool {
+	return !r.mayHaveForgotten(getConflictingKind(ballot.Kind), ballot.View)
+}
+
+// rejoinState collects the replies to one nonce.
+type rejoinState struct {
+	nonce uint64
+	retry retrier
+	// informed is the part of responders that keeps a history.
+	responders, informed bitmap.Bitmap
+	// highest and finalized are the highest verified certificate and finalization.
+	highest, finalized *Certificate
+	revealedVote       bool
+}
+
+func (e *Engine) startRejoin() {
+	state := e.rejoin
+	state.nonce, state.highest, state.finalized = e.env.Random().Uint64(), e.getHighestCertificate(), e.finalized
+	state.retry.update(e.env, state.nonce, 0, rejoinRetryDelay, func() {
+		recipients := slices.DeleteFunc(slices.Clone(e.others), func(id peer.ID) bool { return state.informed.Has(id.Index) })
+		e.env.Send(&rejoinRequest{Nonce: state.nonce}, recipients...)
+	})
+	// A network of one node needs no reply.
+	e.env.After(0, e.finishRejoinIfDecided)
+}
+
+func (e *Engine) getHighestCertificate() *Certificate {
+	highest := e.notarized
+	if e.record != nil && e.record.floor != nil && e.record.floor.View > highest.View {
+		highest = e.record.floor
+	}
+	for view, r := range e.rounds {
+		if view > highest.View && r.certificates[Nullify] != nil {
+			highest = r.certificates[Nullify]
+		}
+	}
+	return highest
+}
+
+// handleRejoinRequest answers also during this node's own rejoin, so that all can restart at once.
+func (e *Engine) handleRejoinRequest(sender peer.ID, request *rejoinRequest) {
+	if !e.allowRequest(sender) {
+		return
+	}
+	reply := &rejoinReply{Nonce: request.Nonce, Informed: e.record != nil}
+	for _, certificate := range slices.Compact([]*Certificate{e.finalized, e.getHighestCertificate()}) {
+		if certificate.View > 0 {
+			reply.Certificates = append(reply.Certificates, *certificate)
+		}
+	}
+	for _, vote := range e.peers[sender.Index].latestVotes {
+		if vote.View > 0 {
+			reply.Votes = append(reply.Votes, vote)
+		}
+	}
+	e.env.Send(reply, sender)
+}
+
+func (e *Engine) handleRejoinReply(sender peer.ID, reply *rejoinReply) {
+	state := e.rejoin
+	if state == nil || reply.Nonce != state.nonce || state.informed.Has(sender.Index) || e.peers[sender.Index].verifyingRejoin {
+		return
+	}
+	// Only what could change the outcome costs a pairing.
+	votes := slices.DeleteFunc(reply.Votes, func(vote Vote) bool { return state.revealedVote || !e.isMissingVote(vote.Ballot) })
+	certificates := slices.DeleteFunc(reply.Certificates, func(c Certificate) bool {
+		isHigher := c.View > state.highest.View || c.Kind == Finalize && c.View > state.finalized.View
+		return !isHigher && (state.revealedVote || !e.revealsMissingVote(&c))
+	})
+	e.peers[sender.Index].verifyingRejoin = true
+	var valid bool
+	e.env.Go(func() { valid = e.verifyRejoinEvidence(votes, certificates) }, func() {
+		e.peers[sender.Index].verifyingRejoin = false
+		if !valid || e.rejoin == nil {
+			return
+		}
+		state.responders.Set(sender.Index)
+		if reply.Informed {
+			state.informed.Set(sender.Index)
+		}
+		e.addRejoinEvidence(votes, certificates)
+		e.finishRejoinIfDecided()
+	})
+}
+
+// isMissingVote reports whether the disk lacks a record of ballot, should the node have signed it.
+func (e *Engine) isMissingVote(ballot Ballot) bool {
+	if ballot.View <= e.finalized.View || e.record.mayHaveForgotten(ballot.Kind, ballot.View) {
+		return false
+	}
+	r := e.rounds[ballot.View]
+	return r == nil || r.cast[ballot.Kind] == nil || *r.cast[ballot.Kind] != ballot
+}
+
+func (e *Engine) revealsMissingVote(certificate *Certificate) bool {
+	return certificate.Quorum.Signers.Has(e.self) && e.isMissingVote(certificate.Ballot)
+}
+
+// verifyRejoinEvidence runs off the loop.
+func (e *Engine) verifyRejoinEvidence(votes []Vote, certificates []Certificate) bool {
+	for _, vote := range votes {
+		if !bls.Verify(e.Committee.ConsensusKeys[e.self], vote.MakeStatement(e.Committee), vote.Signature) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(certificates, func(c Certificate) bool { return !c.verify(e.Committee) })
+}
+
+func (e *Engine) addRejoinEvidence(missingVotes []Vote, certificates []Certificate) {
+	state := e.rejoin
+	state.revealedVote = state.revealedVote || len(missingVotes) > 0
+	for _, certificate := range certificates {
+		state.revealedVote = state.revealedVote || e.revealsMissingVote(&certificate)
+		if certificate.View > state.highest.View {
+			state.highest = &certificate
+		}
+		if certificate.Kind == Finalize && certificate.View > state.finalized.View {
+			state.finalized = &certificate
+		}
+	}
+	if state.revealedVote && e.record != nil {
+		e.env.Logger().Warn("the disk lacks a vote of this node, so it is treated as empty", "finalized_view", e.finalized.View)
+		e.record = nil
+		var batch storage.Batch
+		batch.Delete([]byte{rejoinTable})
+		e.env.Persist(e.Store, &batch, nil)
+	}
+}
+
+func (e *Engine) finishRejoinIfDecided() {
+	state, quorum := e.rejoin, e.Committee.GetQuorum()
+	switch {
+	case state == nil:
+	case e.record != nil:
+		if state.informed.Count()+1 >= quorum {
+			e.finishRejoin(e.record)
+		}
+	case !state.revealedVote && state.highest.View == 0:
+		if state.responders.Count()+1 >= quorum {
+			e.finishRejoin(&rejoinRecord{})
+		}
+	case state.informed.Count() >= min(quorum, len(e.others)):
+		e.finishRejoin(&rejoinRecord{floor: state.highest})
+	}
+}
+
+// finishRejoin stores record ahead of everything that a catch-up or a vote will write.
+func (e *Engine) finishRejoin(record *rejoinRecord) {
+	state := e.rejoin
+	state.retry.clear()
+	e.rejoin, e.record = nil, record
+	var batch storage.Batch
+	batch.Set([]byte{rejoinTable}, chain.EncodeRecord(record))
+	e.applyBatch(&batch)
+	e.addCertificate(state.finalized)
+	e.addCertificate(state.highest)
+	if e.readyView = e.finalized.View; record.floor != nil {
+		e.readyView = max(e.readyView, record.floor.View+forgottenViews[Finalize])
+	}
+	for index := range e.peers {
+		e.peers[index].heardAt = e.env.Now()
+	}
+	for _, view := range e.listViews() {
+		for _, t := range e.rounds[view].tallies {
+			e.aggregateVotes(t)
+		}
+	}
+	// A crash may have come between the notarization and the vote.
+	e.castVote(Ballot{Kind: Finalize, View: e.notarized.View, BlockID: e.notarized.BlockID})
+	e.advance()
+	e.resendVotes()
+}
+
+// reportReady calls OnReady once the tip has reached readyView. Whatever was finalized before the
+// node lost its disk has a view of at most floor.View+1, and so is not above the first such block.
+func (e *Engine) reportReady() {
+	tip := e.Chain.GetTip()
+	if e.ready || tip.View < e.readyView {
+		return
+	}
+	e.ready = true
+	abstainThroughHeight := 0
+	if floor := e.record.floor; floor != nil {
+		abstainThroughHeight = sort.Search(int(tip.Height), func(height int) bool {
+			block, err := e.Chain.GetBlock(uint64(height))
+			if err != nil {
+				e.env.Fail(err)
+				return false
+			}
+			return block.Header.View >= floor.View+forgottenViews[Finalize]
+		})
+	}
+	e.env.Logger().Info("consensus is ready", "view", e.view, "height", tip.Height, "abstain_through_height", abstainThroughHeight)
+	e.OnReady(uint64(abstainThroughHeight))
+}

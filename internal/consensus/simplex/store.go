@@ -1,0 +1,65 @@
+package simplex
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/remint/remint/internal/consensus/chain"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/wire"
+)
+
+// The key prefixes of the engine's records.
+const (
+	certificateTable = 'c'
+	blockTable       = 'p'
+	rejoinTable      = 'r'
+	voteTable        = 'v'
+)
+
+func makeBallotKey(table byte, ballot Ballot) []byte {
+	return storage.MakeKey(table, ballot.View, uint64(ballot.Kind))
+}
+
+func putBallotRecord(batch *storage.Batch, table byte, ballot Ballot, value wire.Coder) {
+	batch.Set(makeBallotKey(table, ballot), chain.EncodeRecord(value))
+}
+
+// applyBatch writes batch without a sync. It is durable before any later vote is sent.
+func (e *Engine) applyBatch(batch *storage.Batch) {
+	if len(batch.Operations) == 0 {
+		return
+	}
+	if err := e.Store.Apply(batch); err != nil {
+		e.env.Fail(fmt.Errorf("write %d consensus records: %w", len(batch.Operations), err))
+	}
+}
+
+// loadState restores the engine's records. The node's own votes count again, because a quorum that
+// restarts together has no others.
+func (e *Engine) loadState() error {
+	e.rejoin = &rejoinState{}
+	return cmp.Or(
+		scanTable(e.Store, rejoinTable, func(record *rejoinRecord) { e.record = record }),
+		scanTable(e.Store, certificateTable, e.indexCertificate),
+		scanTable(e.Store, voteTable, func(vote *Vote) { e.addOwnVote(*vote) }),
+		scanTable(e.Store, blockTable, func(block *protocol.Block) { e.addBlock(block.Header.ComputeID(), block).stored = true }),
+	)
+}
+
+// scanTable visits the records of table, none of which may alias its encoding.
+func scanTable[T any, P wire.Pointer[T]](store storage.Store, table byte, visit func(record *T)) error {
+	var decodeErr error
+	err := store.Scan([]byte{table}, []byte{table + 1}, func(_, value []byte) bool {
+		record := new(T)
+		if decodeErr = chain.DecodeRecord(value, P(record)); decodeErr == nil {
+			visit(record)
+		}
+		return decodeErr == nil
+	})
+	if err := cmp.Or(err, decodeErr); err != nil {
+		return fmt.Errorf("load consensus table %q: %w", table, err)
+	}
+	return nil
+}

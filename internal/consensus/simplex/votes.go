@@ -1,0 +1,221 @@
+package simplex
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/storage"
+)
+
+// tally collects the unverified votes for one ballot.
+type tally struct {
+	bls.Tally
+	ballot      Ballot
+	aggregating bool
+}
+
+// castVote is the only place where the node decides to sign. It refuses a ballot that conflicts
+// with one that the node has cast, or may have cast before it lost its disk.
+func (e *Engine) castVote(ballot Ballot) {
+	if ballot.View <= e.finalized.View || !e.record.allows(ballot) {
+		return
+	}
+	r := e.getRound(ballot.View)
+	if r.cast[ballot.Kind] != nil || r.cast[getConflictingKind(ballot.Kind)] != nil {
+		return
+	}
+	r.cast[ballot.Kind] = &ballot
+	e.unsigned = append(e.unsigned, ballot)
+}
+
+// getConflictingKind returns the kind of vote that excludes a later one of kind in the same view.
+func getConflictingKind(kind Kind) Kind {
+	return [kindCount]Kind{Notarize: Notarize, Nullify: Finalize, Finalize: Nullify}[kind]
+}
+
+// signVotes signs, syncs and sends the cast ballots, as one message.
+func (e *Engine) signVotes() {
+	if e.signing || len(e.unsigned) == 0 {
+		return
+	}
+	votes := make([]Vote, min(len(e.unsigned), maxMessageVotes))
+	for index := range votes {
+		votes[index].Ballot = e.unsigned[index]
+	}
+	e.unsigned, e.signing = e.unsigned[len(votes):], true
+	e.env.Go(func() {
+		for index := range votes {
+			votes[index].Signature = e.VoteKey.Sign(votes[index].MakeStatement(e.Committee))
+		}
+	}, func() {
+		e.signing = false
+		e.persistVotes(votes)
+		e.signVotes()
+	})
+}
+
+// persistVotes sends votes after a sync, which also covers the certificates and blocks that
+// justify them. A vote in a closed view needs no record, because the finalization is stored.
+func (e *Engine) persistVotes(votes []Vote) {
+	var batch storage.Batch
+	for index := range votes {
+		if vote := &votes[index]; vote.View > e.finalized.View {
+			putBallotRecord(&batch, voteTable, vote.Ballot, vote)
+		}
+	}
+	e.env.Persist(e.Store, &batch, func() {
+		e.env.Send(&Votes{View: e.view, Votes: votes}, e.others...)
+		for _, vote := range votes {
+			e.addOwnVote(vote)
+		}
+		e.signVotes()
+	})
+}
+
+func (e *Engine) addOwnVote(vote Vote) {
+	if vote.View > e.finalized.View {
+		r := e.getRound(vote.View)
+		r.cast[vote.Kind], r.synced[vote.Kind] = &vote.Ballot, &vote
+		e.countVote(e.self, vote)
+	}
+}
+
+// resendVotes repeats the votes that other nodes may still need. It never signs.
+func (e *Engine) resendVotes() {
+	message := &Votes{View: e.view}
+	for _, view := range e.listViews() {
+		for _, vote := range e.rounds[view].synced {
+			if vote != nil && (view == e.notarized.View || view >= e.view) && len(message.Votes) < maxMessageVotes {
+				message.Votes = append(message.Votes, *vote)
+			}
+		}
+	}
+	e.env.Send(message, e.others...)
+}
+
+func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
+	state := &e.peers[sender.Index]
+	if state.sentInvalidVote {
+		return
+	}
+	state.view = max(state.view, message.View)
+	if message.View+nullifyLookahead >= e.view {
+		state.heardAt, state.heardStep = e.env.Now(), e.pacemaker.step
+	}
+	for _, vote := range message.Votes {
+		if vote.View > state.latestVotes[vote.Kind].View {
+			state.latestVotes[vote.Kind] = vote
+		}
+		if e.isInWindow(vote.View, voteWindow) {
+			e.countVote(sender.Index, vote)
+		}
+	}
+	if e.rejoin == nil {
+		e.signVotes()
+		if message.View > e.view {
+			e.requestMissingCertificates()
+		}
+	}
+}
+
+// countVote adds the first vote of each kind that voter sends in a view.
+func (e *Engine) countVote(voter int, vote Vote) {
+	r := e.getRound(vote.View)
+	if r.certificates[vote.Kind] != nil || r.voters[vote.Kind].Has(voter) {
+		return
+	}
+	r.voters[vote.Kind].Set(voter)
+	index := slices.IndexFunc(r.tallies, func(t *tally) bool { return t.ballot == vote.Ballot })
+	if index < 0 {
+		index, r.tallies = len(r.tallies), append(r.tallies, &tally{ballot: vote.Ballot})
+	}
+	r.tallies[index].Add(voter, vote.Signature)
+	if e.rejoin == nil {
+		e.aggregateVotes(r.tallies[index])
+		e.nullifyIfFailing(vote.View)
+	}
+}
+
+// aggregateVotes turns a quorum of votes into a certificate, normally with one pairing.
+func (e *Engine) aggregateVotes(t *tally) {
+	if t.aggregating || t.Count() < e.Committee.GetQuorum() || !e.isNew(t.ballot) {
+		return
+	}
+	t.aggregating = true
+	shares, certificate := t.Shares(), &Certificate{Ballot: t.ballot}
+	var invalid []int
+	e.env.Go(func() {
+		quorum := &certificate.Quorum
+		quorum.Signature, quorum.Signers, invalid = bls.AggregateValid(e.Committee.ConsensusKeys, certificate.MakeStatement(e.Committee), shares)
+	}, func() {
+		t.aggregating = false
+		t.Reject(invalid)
+		for _, index := range invalid {
+			e.peers[index].sentInvalidVote = true
+		}
+		if certificate.Quorum.Signers.Count() < e.Committee.GetQuorum() {
+			e.aggregateVotes(t)
+			return
+		}
+		e.addCertificate(certificate)
+		e.advance()
+	})
+}
+
+// isNew reports whether a certificate for ballot would add to what the node knows.
+func (e *Engine) isNew(ballot Ballot) bool {
+	return ballot.View > e.finalized.View && e.getCertificate(ballot.Kind, ballot.View) == nil
+}
+
+// addCertificate stores a verified certificate and casts the vote that it calls for.
+func (e *Engine) addCertificate(certificate *Certificate) {
+	if !e.isNew(certificate.Ballot) {
+		return
+	}
+	var batch storage.Batch
+	putBallotRecord(&batch, certificateTable, certificate.Ballot, certificate)
+	switch certificate.Kind {
+	case Notarize:
+		e.pacemaker.recordNotarization(e.getRound(certificate.View), e.env.Now())
+		e.castVote(Ballot{Kind: Finalize, View: certificate.View, BlockID: certificate.BlockID})
+	case Nullify:
+		e.metrics.nullifiedViews.Inc()
+	default:
+		e.recordSuccess(certificate.View)
+		e.closeViews(&batch, certificate.View)
+	}
+	e.indexCertificate(certificate)
+	e.applyBatch(&batch)
+}
+
+func (e *Engine) indexCertificate(certificate *Certificate) {
+	if certificate.Kind == Finalize {
+		e.finalized = certificate
+	} else {
+		e.getRound(certificate.View).certificates[certificate.Kind] = certificate
+	}
+	if certificate.Kind != Nullify && certificate.View >= e.notarized.View {
+		e.notarized = certificate
+	}
+}
+
+// closeViews forgets the rounds up to lastView and adds the deletion of their records to batch.
+func (e *Engine) closeViews(batch *storage.Batch, lastView uint64) {
+	batch.Delete(makeBallotKey(certificateTable, e.finalized.Ballot))
+	for _, view := range e.listViews() {
+		if view > lastView {
+			break
+		}
+		r := e.rounds[view]
+		for kind := range kindCount {
+			if r.cast[kind] != nil {
+				batch.Delete(makeBallotKey(voteTable, *r.cast[kind]))
+			}
+			if r.certificates[kind] != nil {
+				batch.Delete(makeBallotKey(certificateTable, r.certificates[kind].Ballot))
+			}
+		}
+		delete(e.rounds, view)
+	}
+}
