@@ -128,6 +128,11 @@ func (c *core) GetBlock(height uint64) (*protocol.SealedBlock, error) {
 	return block, nil
 }
 
+// GetHead is GetBlock without the Effects.
+func (c *core) GetHead(height uint64) (*protocol.SealedBlock, error) {
+	return c.ledger.archive.getHead(height)
+}
+
 // GetChunk is GetBlock for one chunk, without reading the others.
 func (c *core) GetChunk(height uint64, chunkIndex int) (*protocol.SealRecord, *protocol.ChunkEffects, error) {
 	head, err := c.ledger.archive.getHead(height)

@@ -1,0 +1,31 @@
+// Package gateway serves the client API: submissions, receipts and reads with proofs. Clients do not
+// trust a gateway, and a gateway trusts no single node.
+//
+// # Submissions
+//
+// Package admission refuses overload first, before any signature check. The rest is screened off
+// the loop against the sealed state. A transaction that has already executed gets its first
+// receipt, and one that can never execute gets an unproven refusal. One that would now be skipped
+// for its account, key or balance is ordered within a small budget, because an unsealed transaction
+// may fix it. Copies of a pending transaction share it. Package routing has it ordered, and the seal
+// of its block produces the receipt. A congested skip is resubmitted while a client waits.
+//
+// # Messages
+//
+//	SubmitRequest  to collectors     transactions, or an empty probe
+//	SubmitReply    from collectors   the fingerprint of their batch, or a refusal
+//	ChunkRequest   to executors      the data of a sealed chunk, for a client
+//	ChunkReply     from executors    checked against the sealed DataHash
+//
+// Packages replica and follower supply the blocks, seals and state.
+//
+// # Concurrency
+//
+// Submit, GetStatus, FetchChunkData and IsReady run on the loop. ReadValues and FindReceipt are safe
+// for concurrent use. Handler is a shell around these methods.
+//
+// # Persisted state
+//
+// The stores of packages replica and index. Pending submissions are not persisted: after a crash,
+// clients submit again and get the first outcome.
+package gateway

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/remint/remint/internal/gateway/admission"
+	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/gateway/routing"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/state"
+)
+
+// readinessInterval is how often readiness is published while no seal arrives.
+const readinessInterval = 200 * time.Millisecond
+
+// Config configures a gateway.
+type Config struct {
+	Committee *protocol.Committee
+	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
+	LoadGenesis func() (*state.Trie, error)
+}
+
+// Gateway is the state machine of a gateway. Its methods may be called only from the loop, unless
+// documented otherwise.
+type Gateway struct {
+	env       node.Env
+	committee *protocol.Committee
+	replica   *replica.Replica
+	index     *index.Index
+	router    *routing.Router
+	limiter   *admission.Limiter
+	chunks    *chunkFetcher
+	metrics   metrics
+
+	screenQueue    []*submission
+	screenJobCount int
+	doubtfulBudget *rate.Limiter
+	pending        map[protocol.Hash]*pendingTransaction
+
+	// isReady repeats IsReady for other goroutines.
+	isReady atomic.Bool
+	// nextSeal is closed and replaced at each sealed height.
+	nextSeal atomic.Pointer[chan struct{}]
+
+	// alterUpdate and alterValue, if not nil, edit each answer before it leaves.
+	alterUpdate func(*Update)
+	alterValue  func(*ProvenValue)
+}
+
+// Start restores the sealed state and starts to follow the network.
+func Start(env node.Env, config Config) (*Gateway, error) {
+	g := &Gateway{
+		env: env, committee: config.Committee, metrics: newMetrics(env),
+		router:         routing.NewRouter(env, config.Committee),
+		limiter:        admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32))),
+		chunks:         newChunkFetcher(env, config.Committee),
+		doubtfulBudget: rate.NewLimiter(doubtfulPerSecond, doubtfulBurst),
+		pending:        map[protocol.Hash]*pendingTransaction{},
+	}
+	g.nextSeal.Store(new(make(chan struct{})))
+	var err error
+	g.replica, err = replica.Follow(env, replica.Config{
+		Committee: config.Committee, LoadGenesis: config.LoadGenesis, OnSealed: g.handleSealed, OnBlock: g.router.HandleBlock,
+		IsConsumerBusy: func() bool { return g.index.IsBusy() },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start replica: %w", err)
+	}
+	if g.index, err = index.Open(env, g.replica, g.replica.GetSeal().Header.Height); err != nil {
+		return nil, fmt.Errorf("open index: %w", err)
+	}
+	node.Repeat(env, readinessInterval, func() {
+		g.IsReady()
+		g.metrics.inFlight.Set(float64(g.limiter.CountInFlight()))
+		g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit()))
+	})
+	return g, nil
+}
+
+// IsReady reports whether the gateway has caught up, and publishes that to concurrent readers.
+func (g *Gateway) IsReady() bool {
+	isReady := g.replica.IsReady() && g.index.IsCurrent()
+	g.isReady.Store(isReady)
+	return isReady
+}
+
+// Status is a gateway's view of the network.
+type Status struct {
+	IsReady bool
+	// Tip is the latest finalized block.
+	Tip protocol.BlockHeader
+	// Seal is that of the local sealed state.
+	Seal protocol.Seal
+}
+
+// GetStatus returns the current status.
+func (g *Gateway) GetStatus() Status {
+	return Status{IsReady: g.IsReady(), Tip: *g.replica.Follower().GetTip(), Seal: g.replica.GetSeal()}
+}
+
+// GetBlock returns the sealed block at height, or an error that wraps replica.ErrNotFound. It is
+// safe for concurrent use.
+func (g *Gateway) GetBlock(height uint64) (*protocol.SealedBlock, error) {
+	return g.replica.GetBlock(height)
+}

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/merkle"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/wire"
+)
+
+// maxCachedChunks bounds the memory of one proofFinder.
+const maxCachedChunks = 32
+
+// proofFinder builds proofs from the archive, over the heights up to height. It serves one
+// goroutine off the loop, and does no work until it is first used.
+type proofFinder struct {
+	gateway *Gateway
+	height  uint64
+	view    *index.View
+	chunks  map[index.Location]*sealedChunk
+}
+
+func (f *proofFinder) openView() (err error) {
+	if f.view == nil {
+		f.chunks = map[index.Location]*sealedChunk{}
+		f.view, err = f.gateway.index.OpenView(f.height)
+	}
+	return err
+}
+
+func (f *proofFinder) loadChunk(location index.Location) (*sealedChunk, error) {
+	location.Index = 0
+	if chunk := f.chunks[location]; chunk != nil {
+		return chunk, nil
+	}
+	record, effects, err := f.gateway.replica.GetChunk(location.Height, location.ChunkIndex)
+	if err != nil {
+		return nil, err
+	}
+	if len(f.chunks) >= maxCachedChunks {
+		clear(f.chunks)
+	}
+	f.chunks[location] = newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
+	return f.chunks[location], nil
+}
+
+// findReceipt returns the receipt of the executed copy of a transaction, or ErrNotFound.
+func (f *proofFinder) findReceipt(id protocol.Hash) (Update, error) {
+	if err := f.openView(); err != nil {
+		return Update{}, err
+	}
+	location, found, err := f.view.FindTransaction(id)
+	if err != nil {
+		return Update{}, err
+	}
+	if found {
+		chunk, err := f.loadChunk(location)
+		if err == nil && chunk.checked.OutcomeTree == nil {
+			chunk.checked, err = chunk.proof.Chunk.CheckEffects(chunk.effects)
+		}
+		if err != nil {
+			return Update{}, err
+		}
+		if chunk.checked.TransactionIDs[location.Index] == id {
+			return chunk.makeUpdate(location.Index), nil
+		}
+	}
+	return Update{}, fmt.Errorf("%w: transaction %s has not executed up to height %d", ErrNotFound, id, f.height)
+}
+
+// findFirstAnswer is findReceipt for a submission. It returns nil if the transaction has not
+// executed, and a retryable refusal if that cannot be determined.
+func (f *proofFinder) findFirstAnswer(id protocol.Hash) *Update {
+	update, err := f.findReceipt(id)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return &Update{Refusal: RefusalUnavailable, RetryDelay: minRetryDelay}
+	}
+	return &update
+}
+
+// proveOldValue proves the value of key at height by the next write, which must exist (I13).
+func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, error) {
+	if err := f.openView(); err != nil {
+		return ProvenValue{}, err
+	}
+	location, found, err := f.view.FindNextWrite(key, height)
+	if err != nil {
+		return ProvenValue{}, err
+	}
+	if !found {
+		return ProvenValue{}, fmt.Errorf("the index has no write of key %x above height %d", key, height)
+	}
+	chunk, err := f.loadChunk(location)
+	if err != nil {
+		return ProvenValue{}, err
+	}
+	writeIndex, found := index.SearchWrites(chunk.effects.Writes, key)
+	if !found {
+		return ProvenValue{}, fmt.Errorf("chunk %d of height %d has no write of key %x", location.ChunkIndex, location.Height, key)
+	}
+	if chunk.writeTree == nil {
+		chunk.writeTree = merkle.NewTree(protocol.HashWrites(chunk.effects.Writes))
+	}
+	next := &protocol.WriteProof{Chunk: chunk.proof, Write: chunk.effects.Writes[writeIndex], Path: chunk.writeTree.Prove(writeIndex)}
+	return ProvenValue{
+		Value: append([]byte(nil), next.Write.Old.Value...),
+		Proof: wire.Encode(&protocol.ValueProof{Seal: chunk.seal, NextWrite: next}),
+	}, nil
+}

@@ -1,0 +1,207 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/replica"
+)
+
+const (
+	// maxRequestItems bounds the transactions or queries of a request.
+	maxRequestItems = 1024
+	// maxRequestBytes fits maxRequestItems of the largest transactions in JSON.
+	maxRequestBytes = 1536 << 10
+	// transferTimeout bounds the upload of a request and each write of a response, so that a client
+	// that stops reading releases its quotas. deadlineStep is the resolution of the latter.
+	transferTimeout = 60 * time.Second
+	deadlineStep    = 5 * time.Second
+)
+
+// service implements the Connect API on top of a Gateway.
+type service struct {
+	gateway *Gateway
+	// requests counts all calls, items the transactions and queries whose answers may be in memory.
+	requests, items, subscriptions *quota
+	// archiveReads keeps half of the cores free of lookups in old blocks.
+	archiveReads *semaphore.Weighted
+}
+
+// Handler returns the client API, which speaks Connect, gRPC and gRPC-Web. Each handler has its own
+// quotas. It is safe for concurrent use.
+func (g *Gateway) Handler() http.Handler {
+	s := &service{
+		gateway:       g,
+		requests:      newQuota("concurrent requests", 1<<16, 1<<15),
+		items:         newQuota("open transactions and queries", 1<<20, 1<<19),
+		subscriptions: newQuota("block streams", 256, 64),
+		archiveReads:  semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+	}
+	// Proofs are hashes, which compression would spend CPU on without shrinking.
+	_, handler := remintv1connect.NewLedgerServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
+	return allowAnyOrigin(s.limitRequests(handler))
+}
+
+// allowAnyOrigin serves CORS. The API has no cookies or other ambient authority.
+func allowAnyOrigin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if header := writer.Header(); request.Header.Get("Origin") != "" {
+			header.Set("Access-Control-Allow-Origin", "*")
+			header.Set("Access-Control-Expose-Headers", "*")
+			if request.Method == http.MethodOptions {
+				header.Set("Access-Control-Allow-Methods", "POST")
+				header.Set("Access-Control-Allow-Headers", "*")
+				header.Set("Access-Control-Max-Age", "7200")
+				writer.WriteHeader(http.StatusNoContent)
+				return
+			}
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func (s *service) limitRequests(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		release, err := s.requests.acquire(identifyClient(request.RemoteAddr), 1)
+		if err != nil {
+			_ = errorWriter.Write(writer, request, err)
+			return
+		}
+		defer release()
+		controller := http.NewResponseController(writer)
+		_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
+		next.ServeHTTP(&deadlineWriter{ResponseWriter: writer, controller: controller}, request)
+	})
+}
+
+// deadlineWriter renews the write deadline while a response makes progress.
+type deadlineWriter struct {
+	http.ResponseWriter
+	controller *http.ResponseController
+	renewedAt  time.Time
+}
+
+func (w *deadlineWriter) Write(data []byte) (int, error) {
+	if now := time.Now(); now.Sub(w.renewedAt) > deadlineStep {
+		w.renewedAt = now
+		_ = w.controller.SetWriteDeadline(now.Add(transferTimeout))
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+func (w *deadlineWriter) Flush() { _ = w.controller.Flush() }
+
+// identifyClient returns the IPv4 address or the IPv6 /64 network of remoteAddress.
+func identifyClient(remoteAddress string) string {
+	addressPort, err := netip.ParseAddrPort(remoteAddress)
+	if err != nil {
+		return remoteAddress
+	}
+	address := addressPort.Addr().Unmap()
+	if address.Is6() {
+		return netip.PrefixFrom(address, 64).Masked().String()
+	}
+	return address.String()
+}
+
+// quota bounds a resource overall and per client. It is safe for concurrent use.
+type quota struct {
+	name                    string
+	totalLimit, clientLimit int
+
+	mutex        sync.Mutex
+	totalCount   int
+	clientCounts map[string]int
+}
+
+func newQuota(name string, totalLimit, clientLimit int) *quota {
+	return &quota{name: name, totalLimit: totalLimit, clientLimit: clientLimit, clientCounts: map[string]int{}}
+}
+
+// acquire takes count units for client, or returns a resource_exhausted error that names the limit.
+func (q *quota) acquire(client string, count int) (release func(), err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.clientCounts[client]+count > q.clientLimit {
+		return nil, newError(connect.CodeResourceExhausted, "address %s exceeds the limit of %d %s per address", client, q.clientLimit, q.name)
+	}
+	if q.totalCount+count > q.totalLimit {
+		return nil, newError(connect.CodeResourceExhausted, "the gateway is at its limit of %d %s", q.totalLimit, q.name)
+	}
+	q.addCount(client, count)
+	return func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.addCount(client, -count)
+	}, nil
+}
+
+func (q *quota) addCount(client string, count int) {
+	q.totalCount += count
+	if q.clientCounts[client] += count; q.clientCounts[client] == 0 {
+		delete(q.clientCounts, client)
+	}
+}
+
+// acquireItems admits a request whose field holds count items.
+func (s *service) acquireItems(client, field string, count int) (release func(), err error) {
+	if count > maxRequestItems {
+		return nil, newError(connect.CodeInvalidArgument, "%d %s exceed the limit of %d per request", count, field, maxRequestItems)
+	}
+	return s.items.acquire(client, count)
+}
+
+// readArchive runs read when an archive slot is free.
+func (s *service) readArchive(ctx context.Context, read func() error) error {
+	if err := s.archiveReads.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.archiveReads.Release(1)
+	return read()
+}
+
+// callOnLoop runs start on the loop and waits for the one value that it passes to deliver.
+func callOnLoop[T any](ctx context.Context, g *Gateway, start func(deliver func(T))) (value T, err error) {
+	values := make(chan T, 1)
+	g.env.Post(func() { start(func(value T) { values <- value }) })
+	select {
+	case value = <-values:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+func newError(code connect.Code, format string, arguments ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}
+
+// convertError gives an error of the Gateway its Connect code.
+func convertError(err error) error {
+	code := connect.CodeInternal
+	switch {
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return err
+	case errors.Is(err, ErrNotReady), errors.Is(err, index.ErrLagging):
+		code = connect.CodeUnavailable
+	case errors.Is(err, ErrNotSealed):
+		code = connect.CodeOutOfRange
+	case errors.Is(err, ErrNotFound), errors.Is(err, replica.ErrNotFound):
+		code = connect.CodeNotFound
+	case errors.Is(err, ErrRateLimited):
+		code = connect.CodeResourceExhausted
+	}
+	return connect.NewError(code, err)
+}

@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/merkle"
+	"github.com/remint/remint/internal/parallel"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/wire"
+)
+
+// receiptBufferBytes fits the receipt of a large block, so that encoding allocates once.
+const receiptBufferBytes = 1024
+
+// match is a pending transaction at its index in a sealed chunk.
+type match struct {
+	pending *pendingTransaction
+	index   int
+	update  Update
+}
+
+// handleSealed answers the pending transactions of a sealed block. It is on the critical path, so
+// the index is stored only afterwards.
+func (g *Gateway) handleSealed(sealed *replica.Sealed) {
+	g.index.Add(sealed)
+	matches := make([][]match, len(sealed.Checked))
+	// An executed copy takes precedence over a skipped one, wherever each is in the block.
+	hasExecuted := g.collectMatches(sealed, matches, false)
+	hasSkipped := g.collectMatches(sealed, matches, true)
+	if hasExecuted || hasSkipped {
+		g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() {
+			g.answerMatches(slices.Concat(matches...))
+			g.index.Flush()
+		})
+	} else {
+		g.index.Flush()
+	}
+	g.router.HandleSealed(&sealed.Block.Block)
+	g.IsReady()
+	close(*g.nextSeal.Swap(new(make(chan struct{}))))
+}
+
+// collectMatches moves the pending transactions that sealed skipped, or else executed, to matches,
+// which has one list per chunk. It reports whether there were any.
+func (g *Gateway) collectMatches(sealed *replica.Sealed, matches [][]match, isSkipped bool) (hasMatch bool) {
+	for chunkIndex, checked := range sealed.Checked {
+		for index, outcome := range sealed.Block.Effects[chunkIndex].Outcomes {
+			if (outcome.Reason.Status() == protocol.StatusSkipped) != isSkipped {
+				continue
+			}
+			switch p := g.pending[checked.TransactionIDs[index]]; {
+			case p == nil:
+			case outcome.Reason == protocol.CodeCongested:
+				g.retryCongested(p)
+			default:
+				p.attempt.Finish()
+				delete(g.pending, p.id)
+				matches[chunkIndex], hasMatch = append(matches[chunkIndex], match{pending: p, index: index}), true
+			}
+		}
+	}
+	return hasMatch
+}
+
+// buildReceipts fills the update of each match. It runs off the loop.
+func (g *Gateway) buildReceipts(sealed *replica.Sealed, matches [][]match) {
+	record := &sealed.Block.Record
+	chunkTree := record.Approved.Result.BuildChunkTree()
+	parallel.ForEach(len(matches), func(chunkIndex int) {
+		if len(matches[chunkIndex]) == 0 {
+			return
+		}
+		chunk := newSealedChunk(record, chunkTree, chunkIndex, &sealed.Block.Effects[chunkIndex])
+		chunk.checked = sealed.Checked[chunkIndex]
+		finder := proofFinder{gateway: g, height: chunk.seal.Header.Height}
+		for offset := range matches[chunkIndex] {
+			m := &matches[chunkIndex][offset]
+			m.update = chunk.makeUpdate(m.index)
+			// Another copy may have been sealed between the screening and the routing of this one.
+			if m.update.Outcome.Reason.Status() == protocol.StatusSkipped {
+				if first := finder.findFirstAnswer(m.pending.id); first != nil {
+					m.update = *first
+				}
+			}
+		}
+	})
+}
+
+func (g *Gateway) answerMatches(matches []match) {
+	now := g.env.Now()
+	var submissions []*submission
+	for index := range matches {
+		for _, w := range matches[index].pending.waiters {
+			if len(w.submission.unsent) == 0 {
+				submissions = append(submissions, w.submission)
+			}
+			g.addUpdate(w, matches[index].update)
+			g.limiter.Complete(now, w.submission.ticket)
+			g.metrics.receiptTimer.Observe(now.Sub(w.submission.arrivedAt))
+		}
+	}
+	g.sendUpdates(submissions...)
+}
+
+// sealedChunk holds what the proofs of one chunk share.
+type sealedChunk struct {
+	seal    protocol.Seal
+	proof   protocol.ChunkProof
+	effects *protocol.ChunkEffects
+	// checked is needed for receipts and writeTree for value proofs. Each is set on first use.
+	checked   protocol.CheckedEffects
+	writeTree *merkle.Tree
+}
+
+func newSealedChunk(record *protocol.SealRecord, chunkTree *merkle.Tree, chunkIndex int, effects *protocol.ChunkEffects) *sealedChunk {
+	return &sealedChunk{
+		seal: record.GetSeal(), effects: effects,
+		proof: protocol.ChunkProof{Chunk: record.Approved.Result.Chunks[chunkIndex], Path: chunkTree.Prove(chunkIndex)},
+	}
+}
+
+// makeUpdate returns the receipt of the transaction at index.
+func (c *sealedChunk) makeUpdate(index int) Update {
+	receipt := protocol.Receipt{
+		Seal: c.seal, Chunk: c.proof, TransactionID: c.checked.TransactionIDs[index],
+		Outcome: c.effects.Outcomes[index], Path: c.checked.OutcomeTree.Prove(index),
+	}
+	return Update{Receipt: wire.Append(make([]byte, 0, receiptBufferBytes), &receipt), Outcome: receipt.Outcome, Height: c.seal.Header.Height}
+}

@@ -1,0 +1,188 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	maxActiveAuthors = 8
+	probeInterval    = time.Second
+	// maxMissedProbes is the number of consecutive unanswered probes that counts as a failure.
+	maxMissedProbes = 2
+	// A cluster is excluded for minPenalty, doubled for each earlier failure up to maxPenaltyShift.
+	minPenalty      = time.Second
+	maxPenaltyShift = 6
+	// Each failure ranks a cluster as if its round trip were failureCost longer, until it is dropped
+	// after failureMemory.
+	failureCost   = 50 * time.Millisecond
+	failureMemory = 5 * time.Minute
+	// roundTripStep is the resolution of the ranking, so that jitter does not change it.
+	roundTripStep = 20 * time.Millisecond
+	// The bounds of the retry delay that a refusing author may ask for.
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+// author is the gateway's view of one collector.
+type author struct {
+	id               peer.ID
+	cluster          *cluster
+	failureCount     int
+	lastFailedAt     time.Time
+	missedProbeCount int
+	retryAt          time.Time
+	// lastOrderedID is the highest ID among this author's requests that were ordered.
+	lastOrderedID uint64
+}
+
+type cluster struct {
+	members []*author
+	// preferred is the first member with the fewest failures, so gateways tend to share it.
+	preferred    *author
+	penaltyUntil time.Time
+}
+
+func (c *cluster) countFailures() (failureCount int) {
+	for _, member := range c.members {
+		failureCount += member.failureCount
+	}
+	return failureCount
+}
+
+// authorPool selects the authors of requests. It connects only to each cluster's preferred member.
+type authorPool struct {
+	env     node.Env
+	authors []*author
+	// clusters is in a random order, which breaks ties differently on each gateway.
+	clusters  []*cluster
+	active    []*author
+	nextIndex int
+}
+
+func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
+	p := &authorPool{env: env, authors: make([]*author, len(committee.Collectors))}
+	for _, indexes := range committee.Clusters {
+		c := &cluster{}
+		for _, index := range indexes {
+			p.authors[index] = &author{id: peer.ID{Role: peer.Collector, Index: index}, cluster: c}
+			c.members = append(c.members, p.authors[index])
+		}
+		p.clusters = append(p.clusters, c)
+	}
+	env.Random().Shuffle(len(p.clusters), func(i, j int) { p.clusters[i], p.clusters[j] = p.clusters[j], p.clusters[i] })
+	for _, c := range p.clusters {
+		p.selectMember(c)
+	}
+	node.Repeat(env, probeInterval, p.probeAuthors)
+	node.Repeat(env, failureMemory, p.decayFailures)
+	return p
+}
+
+func (p *authorPool) selectMember(c *cluster) {
+	best := slices.MinFunc(c.members, func(a, b *author) int { return cmp.Compare(a.failureCount, b.failureCount) })
+	if best != c.preferred {
+		c.preferred, best.missedProbeCount = best, 0
+		p.env.Connect(best.id)
+		p.env.Send(&protocol.SubmitRequest{}, best.id)
+	}
+}
+
+// probeAuthors makes each preferred collector keep its connections open, and finds silent ones
+// before they get transactions.
+func (p *authorPool) probeAuthors() {
+	recipients := make([]peer.ID, 0, len(p.clusters))
+	for _, c := range p.clusters {
+		if c.preferred.missedProbeCount >= maxMissedProbes {
+			p.penalize(c.preferred)
+		}
+		c.preferred.missedProbeCount++
+		recipients = append(recipients, c.preferred.id)
+	}
+	p.env.Send(&protocol.SubmitRequest{}, recipients...)
+	p.active = nil
+}
+
+func (p *authorPool) decayFailures() {
+	for _, a := range p.authors {
+		a.failureCount /= 2
+	}
+}
+
+// recordReply notes that a is alive, and honours the retry delay of a refusal.
+func (p *authorPool) recordReply(a *author, reply *protocol.SubmitReply) {
+	a.missedProbeCount = 0
+	if reply.Refused {
+		delay := time.Duration(min(reply.RetryDelayMs, uint64(maxRetryDelay.Milliseconds()))) * time.Millisecond
+		a.retryAt = p.env.Now().Add(max(delay, minRetryDelay))
+	}
+}
+
+// penalize excludes the cluster of a for a time, because the fault may be the cluster's.
+func (p *authorPool) penalize(a *author) {
+	now := p.env.Now()
+	a.cluster.penaltyUntil = now.Add(minPenalty << min(a.cluster.countFailures(), maxPenaltyShift))
+	a.failureCount++
+	a.lastFailedAt, a.missedProbeCount = now, 0
+	p.selectMember(a.cluster)
+	p.active = nil
+}
+
+// pickAuthor returns the next active author in turn, or nil while all have asked for a delay.
+func (p *authorPool) pickAuthor() *author {
+	if a := p.pickActive(); a != nil {
+		return a
+	}
+	if p.active = p.rankAuthors(); len(p.active) == 0 {
+		return nil
+	}
+	return cmp.Or(p.pickActive(), p.active[0])
+}
+
+func (p *authorPool) pickActive() *author {
+	for range p.active {
+		p.nextIndex = (p.nextIndex + 1) % len(p.active)
+		if a := p.active[p.nextIndex]; !p.env.Now().Before(a.retryAt) && p.env.GetLink(a.id).Up {
+			return a
+		}
+	}
+	return nil
+}
+
+// rankAuthors returns the nearest authors that are connected and not penalized or, if there is
+// none, the one whose penalty ends first.
+func (p *authorPool) rankAuthors() []*author {
+	now := p.env.Now()
+	var usable []*author
+	var fallback *author
+	costs := map[*author]time.Duration{}
+	for _, c := range p.clusters {
+		a := c.preferred
+		if now.Before(a.retryAt) {
+			continue
+		}
+		if link := p.env.GetLink(a.id); link.Up && !now.Before(c.penaltyUntil) {
+			usable = append(usable, a)
+			costs[a] = link.RoundTrip.Truncate(roundTripStep) + failureCost*time.Duration(c.countFailures())
+		} else if fallback == nil || p.isBetterFallback(a, fallback) {
+			fallback = a
+		}
+	}
+	if len(usable) == 0 && fallback != nil {
+		return []*author{fallback}
+	}
+	slices.SortStableFunc(usable, func(a, b *author) int { return cmp.Compare(costs[a], costs[b]) })
+	return usable[:min(len(usable), maxActiveAuthors)]
+}
+
+func (p *authorPool) isBetterFallback(a, b *author) bool {
+	if isUp := p.env.GetLink(a.id).Up; isUp != p.env.GetLink(b.id).Up {
+		return isUp
+	}
+	return a.cluster.penaltyUntil.Before(b.cluster.penaltyUntil)
+}

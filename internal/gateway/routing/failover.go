@@ -1,0 +1,125 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// checkInterval is the resolution of timeouts. No timer runs while nothing waits.
+	checkInterval = 25 * time.Millisecond
+	// A request is late once it has been overtaken for half the stage's median plus minGrace.
+	minGrace = 150 * time.Millisecond
+	// The medians that apply until there are samples.
+	initialReplyDuration = 100 * time.Millisecond
+	initialOrderDuration = 500 * time.Millisecond
+	sampleCount          = 31
+	// retention is how long a request without transactions is kept, so that its late completion
+	// still lengthens the timeouts.
+	retention = 10 * time.Second
+)
+
+// stage tracks how requests pass one step: the reply or the finalization. It uses the median, which
+// a minority of slow authors cannot raise.
+type stage struct {
+	samples      []time.Duration
+	median       time.Duration
+	lastPassedID uint64
+}
+
+func (s *stage) recordPass(requestID uint64, duration time.Duration) {
+	s.lastPassedID = max(s.lastPassedID, requestID)
+	if s.samples = append(s.samples, duration); len(s.samples) > sampleCount {
+		s.samples = s.samples[1:]
+	}
+	var buffer [sampleCount]time.Duration
+	sorted := append(buffer[:0], s.samples...)
+	slices.Sort(sorted)
+	s.median = sorted[len(sorted)/2]
+}
+
+func (s *stage) getGrace() time.Duration { return s.median/2 + minGrace }
+
+func compareID(q *request, id uint64) int { return cmp.Compare(q.id, id) }
+
+func (q *request) hasUnfinished() bool {
+	return slices.ContainsFunc(q.transactions, func(t *Transaction) bool { return !t.isFinished })
+}
+
+func (r *Router) scheduleCheck() {
+	if r.isCheckScheduled || len(r.unordered) == 0 {
+		return
+	}
+	r.isCheckScheduled = true
+	r.env.After(checkInterval, func() {
+		r.isCheckScheduled = false
+		r.checkRequests()
+		r.flushQueue()
+		r.scheduleCheck()
+	})
+}
+
+func (r *Router) checkRequests() {
+	now := r.env.Now()
+	r.unordered = slices.DeleteFunc(r.unordered, func(q *request) bool {
+		return q.isClosed || now.Sub(q.sentAt) > retention && !q.hasUnfinished()
+	})
+	for _, q := range r.unordered {
+		if q.hasUnfinished() {
+			r.checkRequest(q, now)
+		}
+	}
+}
+
+func (r *Router) checkRequest(q *request, now time.Time) {
+	current := &r.replyStage
+	if q.hasReply {
+		current = &r.orderStage
+	}
+	if q.overtakenAt.IsZero() && current.lastPassedID > q.id {
+		q.overtakenAt = now
+	}
+	link, grace := r.env.GetLink(q.author.id), current.getGrace()
+	timeout := max(current.median, link.RoundTrip) + grace
+	switch {
+	case q.wasLinkUp && !link.Up:
+		r.failRequest(q)
+	case now.Sub(q.sentAt) < timeout:
+	case !q.overtakenAt.IsZero():
+		if now.Sub(q.overtakenAt) >= grace {
+			r.failLateRequest(q)
+		}
+	case now.Sub(r.lastBlindRetryAt) >= timeout:
+		r.lastBlindRetryAt = now
+		r.failRequest(q)
+	}
+}
+
+// failLateRequest also fails the newer requests to the same author, unless one of them was ordered.
+func (r *Router) failLateRequest(late *request) {
+	r.failRequest(late)
+	if late.author.lastOrderedID > late.id {
+		return
+	}
+	for _, q := range r.unordered {
+		if q.author == late.author && q.id > late.id {
+			r.failRequest(q)
+		}
+	}
+}
+
+// failRequest queues the unfinished transactions of q again. If there are any, it penalizes the
+// author, once for all requests that were in flight together.
+func (r *Router) failRequest(q *request) {
+	if q.hasUnfinished() && !q.sentAt.Before(q.author.lastFailedAt) {
+		r.pool.penalize(q.author)
+	}
+	for _, transaction := range q.transactions {
+		if !transaction.isFinished && transaction.ShouldRetry() {
+			r.queue = append(r.queue, transaction)
+			r.retryCounter.Inc()
+		}
+	}
+	q.transactions = nil
+}

@@ -1,0 +1,231 @@
+// Package routing gets a gateway's transactions ordered through collectors, none of which is
+// trusted (I1).
+//
+// Transactions are grouped into requests and spread over a few nearby authors of different
+// clusters. A request moves to another cluster when its author refuses it, loses its link, is late
+// to reply, is late to get the promised batch finalized, or when the height of that batch seals
+// without the transactions. Late means overtaken by a newer request, so a stall of the whole
+// pipeline makes no request late: it causes only one retry per timeout, whose success is the
+// evidence against the rest. A retry may order a transaction twice, which its nonce makes harmless.
+package routing
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// flushInterval is the least time between requests that are not full. Each batch costs every
+// consensus node a certificate check, so 8 gateways must stay near 400 batches per second.
+const flushInterval = 20 * time.Millisecond
+
+// Transaction is one transaction on its way to a block. The router retries it until Finish.
+type Transaction struct {
+	Raw       protocol.RawTransaction
+	ArrivedAt time.Time
+	// ShouldRetry is called before each retry. If it returns false, the router drops the transaction.
+	ShouldRetry func() bool
+	isFinished  bool
+}
+
+// Finish ends the routing of t, because a sealed block contains it.
+func (t *Transaction) Finish() { t.isFinished = true }
+
+// request is one SubmitRequest.
+type request struct {
+	id     uint64
+	author *author
+	// transactions is nil after they have moved to other requests.
+	transactions      []*Transaction
+	arrivedAt, sentAt time.Time
+	wasLinkUp         bool
+
+	hasReply    bool
+	fingerprint protocol.Hash
+	// overtakenAt is when a newer request passed the stage that this one waits for, or zero.
+	overtakenAt time.Time
+
+	// isClosed is set once the request is refused or ordered.
+	isClosed  bool
+	height    uint64
+	orderedAt time.Time
+}
+
+// orderedBatch locates a batch in a finalized block.
+type orderedBatch struct {
+	author int
+	height uint64
+}
+
+// Router routes transactions. Its methods may be called only from the loop.
+type Router struct {
+	env       node.Env
+	batchSize int
+	pool      *authorPool
+
+	queue            []*Transaction
+	lastFlushAt      time.Time
+	isFlushScheduled bool
+
+	lastRequestID uint64
+	// unordered holds the requests that wait for a reply or a block, and ordered those that wait for
+	// a seal. unordered is in ascending order of id.
+	unordered, ordered []*request
+	// unsealedBatches holds the batches of finalized blocks above the sealed height, by fingerprint.
+	unsealedBatches map[protocol.Hash]orderedBatch
+	blockHeight     uint64
+
+	replyStage, orderStage stage
+	lastBlindRetryAt       time.Time
+	isCheckScheduled       bool
+
+	replyTimer, orderTimer, sealTimer node.StageTimer
+	requestCounter, retryCounter      prometheus.Counter
+}
+
+// NewRouter starts a router and connects to collectors.
+func NewRouter(env node.Env, committee *protocol.Committee) *Router {
+	r := &Router{
+		env: env, batchSize: committee.Parameters.ChunkTransactions, pool: newAuthorPool(env, committee),
+		// Replies to an earlier process must not match the requests of this one.
+		lastRequestID:   env.Random().Uint64() >> 16,
+		unsealedBatches: map[protocol.Hash]orderedBatch{},
+		replyStage:      stage{median: initialReplyDuration},
+		orderStage:      stage{median: initialOrderDuration},
+		replyTimer:      node.NewStageTimer(env, "gateway_arrival_to_batch"),
+		orderTimer:      node.NewStageTimer(env, "gateway_arrival_to_ordered"),
+		sealTimer:       node.NewStageTimer(env, "gateway_ordered_to_sealed"),
+		requestCounter:  node.NewCounter(env, "remint_gateway_requests_total", "Groups of transactions sent to collectors."),
+		retryCounter:    node.NewCounter(env, "remint_gateway_rerouted_total", "Transactions resubmitted after a collector failed."),
+	}
+	node.Handle(env, r.handleReply, peer.Collector)
+	return r
+}
+
+// Route sends transactions to collectors. The caller bounds the number of unfinished ones.
+func (r *Router) Route(transactions ...*Transaction) {
+	r.queue = append(r.queue, transactions...)
+	r.flushQueue()
+}
+
+func (r *Router) flushQueue() {
+	for len(r.queue) > 0 {
+		delay := flushInterval - r.env.Now().Sub(r.lastFlushAt)
+		if len(r.queue) < r.batchSize && delay > 0 {
+			r.scheduleFlush(min(delay, flushInterval))
+			return
+		}
+		a := r.pool.pickAuthor()
+		if a == nil {
+			r.scheduleFlush(flushInterval)
+			return
+		}
+		count := min(len(r.queue), r.batchSize)
+		r.sendRequest(a, slices.Clone(r.queue[:count]))
+		clear(r.queue[:count])
+		r.queue = r.queue[count:]
+	}
+}
+
+func (r *Router) scheduleFlush(delay time.Duration) {
+	if r.isFlushScheduled {
+		return
+	}
+	r.isFlushScheduled = true
+	r.env.After(delay, func() {
+		r.isFlushScheduled = false
+		r.flushQueue()
+	})
+}
+
+func (r *Router) sendRequest(a *author, transactions []*Transaction) {
+	if transactions = slices.DeleteFunc(transactions, func(t *Transaction) bool { return t.isFinished }); len(transactions) == 0 {
+		return
+	}
+	r.lastRequestID++
+	r.lastFlushAt = r.env.Now()
+	message := &protocol.SubmitRequest{RequestID: r.lastRequestID, Transactions: make([]protocol.RawTransaction, len(transactions))}
+	for index, transaction := range transactions {
+		message.Transactions[index] = transaction.Raw
+	}
+	r.env.Send(message, a.id)
+	r.requestCounter.Inc()
+	r.unordered = append(r.unordered, &request{
+		id: r.lastRequestID, author: a, transactions: transactions,
+		arrivedAt: transactions[0].ArrivedAt, sentAt: r.lastFlushAt, wasLinkUp: r.env.GetLink(a.id).Up,
+	})
+	r.scheduleCheck()
+}
+
+func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
+	a := r.pool.authors[sender.Index]
+	r.pool.recordReply(a, reply)
+	index, found := slices.BinarySearchFunc(r.unordered, reply.RequestID, compareID)
+	if !found || r.unordered[index].author != a || r.unordered[index].isClosed {
+		return
+	}
+	switch q, now := r.unordered[index], r.env.Now(); {
+	case reply.Refused:
+		q.isClosed = true
+		r.failRequest(q)
+		r.flushQueue()
+	case !q.hasReply:
+		q.hasReply, q.fingerprint, q.overtakenAt = true, reply.Fingerprint, time.Time{}
+		r.replyStage.recordPass(q.id, now.Sub(q.sentAt))
+		r.replyTimer.Observe(now.Sub(q.arrivedAt))
+		r.matchBatch(q)
+	}
+}
+
+// HandleBlock notes the batches of a finalized block. It ignores a height that it has passed.
+func (r *Router) HandleBlock(block *protocol.Block) {
+	if block.Header.Height <= r.blockHeight {
+		return
+	}
+	r.blockHeight = block.Header.Height
+	if len(r.unordered) == 0 {
+		return
+	}
+	for _, header := range block.Payload.Batches {
+		r.unsealedBatches[header.ComputeFingerprint()] = orderedBatch{author: header.Author, height: block.Header.Height}
+	}
+	for _, q := range r.unordered {
+		r.matchBatch(q)
+	}
+}
+
+// matchBatch moves q to ordered if the batch that its author promised is finalized.
+func (r *Router) matchBatch(q *request) {
+	batch, found := r.unsealedBatches[q.fingerprint]
+	if !found || q.isClosed || batch.author != q.author.id.Index {
+		return
+	}
+	q.isClosed, q.height, q.orderedAt = true, batch.height, r.env.Now()
+	q.author.lastOrderedID = max(q.author.lastOrderedID, q.id)
+	r.orderStage.recordPass(q.id, q.orderedAt.Sub(q.sentAt))
+	r.orderTimer.Observe(q.orderedAt.Sub(q.arrivedAt))
+	r.ordered = append(r.ordered, q)
+}
+
+// HandleSealed retries the transactions that block should have contained. The caller has called
+// Finish on those that it does contain.
+func (r *Router) HandleSealed(block *protocol.Block) {
+	height := block.Header.Height
+	r.HandleBlock(block)
+	r.ordered = slices.DeleteFunc(r.ordered, func(q *request) bool {
+		if q.height > height {
+			return false
+		}
+		r.sealTimer.Observe(r.env.Now().Sub(q.orderedAt))
+		r.failRequest(q)
+		return true
+	})
+	maps.DeleteFunc(r.unsealedBatches, func(_ protocol.Hash, batch orderedBatch) bool { return batch.height <= height })
+	r.flushQueue()
+}

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/gateway/routing"
+	"github.com/remint/remint/internal/parallel"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+const (
+	// While maxScreenJobs run, submissions queue and are then screened together, up to about
+	// screenJobTransactions, because signatures cost half as much in a batch.
+	maxScreenJobs         = 4
+	screenJobTransactions = 1024
+	signatureBatchSize    = 64
+	// The budget for transactions that the sealed state would skip but an unsealed one may fix.
+	doubtfulPerSecond = 500
+	doubtfulBurst     = 4000
+)
+
+// verdict is the result of screening one transaction.
+type verdict struct {
+	id protocol.Hash
+	// code is the skip code in the sealed state, or CodeNone.
+	code        protocol.Code
+	isNonceUsed bool
+	// answer is set if isNonceUsed and either the transaction has executed or the lookup failed.
+	answer *Update
+}
+
+func (g *Gateway) startScreening() {
+	for g.screenJobCount < maxScreenJobs && len(g.screenQueue) > 0 {
+		var submissions []*submission
+		var transactions []protocol.RawTransaction
+		for len(g.screenQueue) > 0 && len(transactions) < screenJobTransactions {
+			submissions = append(submissions, g.screenQueue[0])
+			transactions = append(transactions, g.screenQueue[0].transactions...)
+			g.screenQueue[0], g.screenQueue = nil, g.screenQueue[1:]
+		}
+		g.screenJobCount++
+		verdicts := make([]verdict, len(transactions))
+		g.env.Go(func() {
+			parallel.ForEach((len(transactions)+signatureBatchSize-1)/signatureBatchSize, func(batchIndex int) {
+				start := batchIndex * signatureBatchSize
+				end := min(start+signatureBatchSize, len(transactions))
+				g.screenTransactions(transactions[start:end], verdicts[start:end])
+			})
+		}, func() {
+			g.screenJobCount--
+			g.applyVerdicts(submissions, verdicts)
+			g.startScreening()
+		})
+	}
+}
+
+// screenTransactions fills verdicts. It runs off the loop.
+func (g *Gateway) screenTransactions(transactions []protocol.RawTransaction, verdicts []verdict) {
+	checked := protocol.CheckTransactions(g.committee.ChainID, transactions)
+	finder := proofFinder{gateway: g}
+	g.replica.ReadSealed(func(trie *state.Trie, seal *protocol.Seal) {
+		finder.height = seal.Header.Height
+		get := func(key state.Key) []byte { return trie.Get(key).Value }
+		for index := range checked {
+			transaction, v := &checked[index], &verdicts[index]
+			v.id, v.code = transaction.ID, contract.CheckAdmission(get, transaction, seal.Header.TimeMs, g.committee.Parameters.Fee)
+			// An executed transaction may since have expired or lost its key, and those codes come first.
+			v.isNonceUsed = v.code != protocol.CodeNone && transaction.Code == protocol.CodeNone &&
+				contract.IsNonceUsed(get(contract.MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce)
+		}
+	})
+	for index := range verdicts {
+		if v := &verdicts[index]; v.isNonceUsed {
+			v.answer = finder.findFirstAnswer(v.id)
+		}
+	}
+}
+
+// applyVerdicts answers or routes the transactions of submissions, whose verdicts are concatenated.
+func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
+	now := g.env.Now()
+	attempts := make([]*routing.Transaction, 0, len(verdicts))
+	for _, s := range submissions {
+		g.metrics.screenTimer.Observe(now.Sub(s.arrivedAt))
+		for index, raw := range s.transactions {
+			v, w := &verdicts[index], waiter{s, index}
+			p := g.pending[v.id]
+			switch {
+			case v.answer != nil:
+				g.limiter.Cancel(s.ticket)
+				g.addUpdate(w, *v.answer)
+			case p != nil:
+				p.waiters = append(p.waiters, w)
+			case v.code == protocol.CodeNone || v.isDoubtful() && !g.limiter.IsOverloaded() && g.doubtfulBudget.AllowN(now, 1):
+				p = &pendingTransaction{id: v.id, waiters: []waiter{w}}
+				g.pending[v.id] = p
+				attempts = append(attempts, g.startAttempt(p, raw, s.arrivedAt))
+			default:
+				g.limiter.Cancel(s.ticket)
+				g.addUpdate(w, Update{Refusal: v.code.String()})
+			}
+		}
+		verdicts, s.transactions = verdicts[len(s.transactions):], nil
+	}
+	g.router.Route(attempts...)
+	g.sendUpdates(submissions...)
+}
+
+// isDoubtful reports whether the transaction could execute after one that is not sealed yet.
+func (v *verdict) isDoubtful() bool {
+	return !v.isNonceUsed &&
+		slices.Contains([]protocol.Code{protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee}, v.code)
+}

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/state"
+)
+
+func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.ReadRequest]) (*connect.Response[remintv1.ReadResponse], error) {
+	queries := request.Msg.Queries
+	release, err := s.acquireItems(identifyClient(request.Peer().Addr), "queries", len(queries))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	keys := make([]state.Key, 0, len(queries))
+	keyCounts := make([]int, len(queries))
+	for index, query := range queries {
+		previousCount := len(keys)
+		keys = appendKeys(keys, query)
+		if keyCounts[index] = len(keys) - previousCount; keyCounts[index] == 0 {
+			return nil, newError(connect.CodeInvalidArgument, "query %d has no target: expected account, item, drop or nonce", index)
+		}
+	}
+	response := &remintv1.ReadResponse{Answers: make([]*remintv1.Answer, len(queries))}
+	var values []ProvenValue
+	read := func() (err error) {
+		response.Height, values, err = s.gateway.ReadValues(keys, request.Msg.Height)
+		return err
+	}
+	if request.Msg.Height == nil {
+		err = read()
+	} else {
+		err = s.readArchive(ctx, read)
+	}
+	for index := 0; err == nil && index < len(queries); index++ {
+		response.Answers[index], err = makeAnswer(queries[index], values[:keyCounts[index]])
+		values = values[keyCounts[index]:]
+	}
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(response), nil
+}
+
+// appendKeys appends the state keys of query, in the order of its proofs.
+func appendKeys(keys []state.Key, query *remintv1.Query) []state.Key {
+	switch target := query.GetTarget().(type) {
+	case *remintv1.Query_Account:
+		return append(keys, contract.MakeAccountKey(target.Account))
+	case *remintv1.Query_Item:
+		return append(keys, contract.MakeItemKey(target.Item.GetDrop(), target.Item.GetSerial()))
+	case *remintv1.Query_Drop:
+		return append(keys, contract.MakeDropKey(target.Drop), contract.MakeMintedKey(target.Drop))
+	case *remintv1.Query_Nonce:
+		return append(keys, contract.MakeNonceKey(target.Nonce.GetAccount(), target.Nonce.GetNonce()))
+	}
+	return keys
+}
+
+// makeAnswer decodes values, those of the keys of query.
+func makeAnswer(query *remintv1.Query, values []ProvenValue) (*remintv1.Answer, error) {
+	answer := &remintv1.Answer{}
+	for _, value := range values {
+		answer.Proofs = append(answer.Proofs, value.Proof)
+	}
+	value := values[0].Value
+	if nonce := query.GetNonce(); nonce != nil {
+		answer.Value = &remintv1.Answer_NonceUsed{NonceUsed: contract.IsNonceUsed(value, nonce.Nonce)}
+		return answer, nil
+	}
+	if len(value) == 0 {
+		return answer, nil
+	}
+	switch query.Target.(type) {
+	case *remintv1.Query_Account:
+		account, err := contract.DecodeAccount(value)
+		answer.Value = &remintv1.Answer_Account{Account: &remintv1.Account{Balance: account.Balance, PublicKey: account.PublicKey[:]}}
+		return answer, err
+	case *remintv1.Query_Item:
+		item, err := contract.DecodeItem(value)
+		converted := &remintv1.Item{Owner: item.Owner}
+		if item.Listed {
+			converted.Price = &item.Price
+		}
+		answer.Value = &remintv1.Answer_Item{Item: converted}
+		return answer, err
+	default:
+		drop, dropErr := contract.DecodeDrop(value)
+		minted, mintedErr := contract.DecodeCounter(values[1].Value)
+		answer.Value = &remintv1.Answer_Drop{Drop: &remintv1.Drop{
+			Creator: drop.Creator, Supply: drop.Supply, Minted: minted, Price: drop.Price, Limit: drop.Limit,
+			RoyaltyBps: drop.RoyaltyBps, StartTimeMs: drop.StartTimeMs, Metadata: drop.Metadata,
+		}}
+		return answer, errors.Join(dropErr, mintedErr)
+	}
+}

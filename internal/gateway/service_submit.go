@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// keepAliveInterval is the longest silence on a Submit stream, from which a client detects a dead
+// gateway.
+const keepAliveInterval = 500 * time.Millisecond
+
+// updateQueue passes updates from the loop to a stream without blocking. The submission's size
+// bounds it.
+type updateQueue struct {
+	mutex   sync.Mutex
+	updates []Update
+	wake    chan struct{}
+}
+
+func (q *updateQueue) addUpdates(updates []Update) {
+	q.mutex.Lock()
+	if q.updates == nil {
+		q.updates = updates
+	} else {
+		q.updates = append(q.updates, updates...)
+	}
+	q.mutex.Unlock()
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (q *updateQueue) takeUpdates() (updates []Update) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	updates, q.updates = q.updates, nil
+	return updates
+}
+
+func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.SubmitRequest], stream *connect.ServerStream[remintv1.SubmitResponse]) error {
+	client, count := identifyClient(request.Peer().Addr), len(request.Msg.Transactions)
+	release, err := s.acquireItems(client, "transactions", count)
+	if err != nil {
+		return err
+	}
+	defer release()
+	transactions := make([]protocol.RawTransaction, count)
+	for index, raw := range request.Msg.Transactions {
+		transactions[index] = raw
+	}
+	queue := &updateQueue{wake: make(chan struct{}, 1)}
+	// Posted callbacks run in order, so cancel is set before it is called.
+	var cancel func()
+	s.gateway.env.Post(func() { cancel = s.gateway.Submit(client, transactions, queue.addUpdates) })
+	if err = streamUpdates(ctx, stream, queue, count); err != nil {
+		s.gateway.env.Post(func() { cancel() })
+	}
+	return err
+}
+
+// streamUpdates sends count updates as they arrive, and empty responses at once and in between.
+func streamUpdates(ctx context.Context, stream *connect.ServerStream[remintv1.SubmitResponse], queue *updateQueue, count int) error {
+	keepAlive := time.NewTimer(keepAliveInterval)
+	defer keepAlive.Stop()
+	var updates []Update
+	for {
+		if err := stream.Send(convertUpdates(updates)); err != nil {
+			return err
+		}
+		if count -= len(updates); count == 0 {
+			return nil
+		}
+		keepAlive.Reset(keepAliveInterval)
+		select {
+		case <-queue.wake:
+		case <-keepAlive.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		updates = queue.takeUpdates()
+	}
+}
+
+func convertUpdates(updates []Update) *remintv1.SubmitResponse {
+	response := &remintv1.SubmitResponse{Updates: make([]*remintv1.TransactionUpdate, len(updates))}
+	for index := range updates {
+		update := &updates[index]
+		converted := &remintv1.TransactionUpdate{Index: uint32(update.Index)}
+		if update.Receipt != nil {
+			converted.Update = &remintv1.TransactionUpdate_Outcome{Outcome: convertOutcome(update)}
+		} else {
+			converted.Update = &remintv1.TransactionUpdate_Refusal{
+				Refusal: &remintv1.Refusal{Code: update.Refusal, RetryDelayMs: uint32(update.RetryDelay.Milliseconds())},
+			}
+		}
+		response.Updates[index] = converted
+	}
+	return response
+}
+
+func convertOutcome(update *Update) *remintv1.SealedOutcome {
+	return &remintv1.SealedOutcome{
+		Receipt: update.Receipt, Status: string(update.Outcome.Reason.Status()), Code: update.Outcome.Reason.String(),
+		Height: update.Height, Allocated: update.Outcome.Allocated,
+	}
+}
+
+func (s *service) GetReceipt(ctx context.Context, request *connect.Request[remintv1.GetReceiptRequest]) (*connect.Response[remintv1.GetReceiptResponse], error) {
+	id := request.Msg.TransactionId
+	if len(id) != len(protocol.Hash{}) {
+		return nil, newError(connect.CodeInvalidArgument, "transaction_id has %d bytes, expected %d", len(id), len(protocol.Hash{}))
+	}
+	var update Update
+	err := s.readArchive(ctx, func() (err error) {
+		update, err = s.gateway.FindReceipt(protocol.Hash(id))
+		return err
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(&remintv1.GetReceiptResponse{Outcome: convertOutcome(&update)}), nil
+}

@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/gateway/admission"
+	"github.com/remint/remint/internal/gateway/routing"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// The refusals after which the same transaction may be submitted again.
+const (
+	RefusalOverloaded  = "overloaded"
+	RefusalUnavailable = "unavailable"
+)
+
+const (
+	// A retry delay is drawn from minRetryDelay to twice that, so that clients do not return together.
+	minRetryDelay = 500 * time.Millisecond
+	// A congested transaction waits for a random time below a bound that doubles up to the maximum.
+	minCongestionBackoff = 50 * time.Millisecond
+	maxCongestionBackoff = 2 * time.Second
+)
+
+// Update is the final answer to one submitted transaction: a receipt or a refusal.
+type Update struct {
+	// Index is the transaction's index in its submission.
+	Index int
+	// Receipt is an encoded protocol.Receipt of Outcome at Height, or nil. It is read-only.
+	Receipt []byte
+	Outcome protocol.Outcome
+	Height  uint64
+	// Refusal is a Refusal constant, with a RetryDelay, or the name of a skip code.
+	Refusal    string
+	RetryDelay time.Duration
+}
+
+// submission is one call of Submit.
+type submission struct {
+	arrivedAt time.Time
+	ticket    *admission.Ticket
+	// transactions holds the admitted transactions until they are screened.
+	transactions []protocol.RawTransaction
+	// deliver is nil after the client has left.
+	deliver func([]Update)
+	// unsent collects the updates of one event.
+	unsent []Update
+}
+
+// waiter is one admitted copy of a transaction. It keeps its admission slot even if the client
+// leaves, so that disconnecting does not bypass the limit.
+type waiter struct {
+	submission *submission
+	index      int
+}
+
+// pendingTransaction is a screened transaction without an answer.
+type pendingTransaction struct {
+	id      protocol.Hash
+	waiters []waiter
+	attempt *routing.Transaction
+	// congestionBackoff is the bound of the last backoff, and isBackingOff whether it still runs.
+	congestionBackoff time.Duration
+	isBackingOff      bool
+}
+
+// Submit orders transactions for client, the address among which overload is shared fairly. deliver
+// receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
+// must not block or call Submit. cancel stops the deliveries and retries, and is called on the loop.
+func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, deliver func([]Update)) (cancel func()) {
+	s := &submission{arrivedAt: g.env.Now(), deliver: deliver}
+	g.metrics.submitted.Add(float64(len(transactions)))
+	admittedCount, refusal := 0, RefusalUnavailable
+	if g.IsReady() {
+		admittedCount, s.ticket = g.limiter.Admit(s.arrivedAt, client, len(transactions), g.replica.Follower().GetBacklog())
+		refusal = RefusalOverloaded
+	}
+	if admittedCount > 0 {
+		// The copy lets the refused transactions be collected.
+		s.transactions = slices.Clone(transactions[:admittedCount])
+		g.screenQueue = append(g.screenQueue, s)
+		g.startScreening()
+	}
+	if refusedCount := len(transactions) - admittedCount; refusedCount > 0 {
+		retryDelay := minRetryDelay + g.drawDelay(minRetryDelay)
+		s.unsent = make([]Update, refusedCount)
+		for offset := range s.unsent {
+			s.unsent[offset] = Update{Index: admittedCount + offset, Refusal: refusal, RetryDelay: retryDelay}
+		}
+		g.metrics.refused.WithLabelValues(refusal).Add(float64(refusedCount))
+		g.sendUpdates(s)
+	}
+	return func() { s.deliver = nil }
+}
+
+func (g *Gateway) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(g.env.Random().Int64N(int64(limit)))
+}
+
+// sendUpdates delivers what has been collected for each of submissions, which may repeat.
+func (g *Gateway) sendUpdates(submissions ...*submission) {
+	for _, s := range submissions {
+		updates := s.unsent
+		if s.unsent = nil; len(updates) == 0 || s.deliver == nil {
+			continue
+		}
+		for index := 0; g.alterUpdate != nil && index < len(updates); index++ {
+			g.alterUpdate(&updates[index])
+		}
+		s.deliver(updates)
+	}
+}
+
+// addUpdate collects the answer to w, for a later sendUpdates.
+func (g *Gateway) addUpdate(w waiter, update Update) {
+	update.Index = w.index
+	w.submission.unsent = append(w.submission.unsent, update)
+	if update.Receipt == nil {
+		g.metrics.refused.WithLabelValues(update.Refusal).Inc()
+	} else {
+		g.metrics.sealed.Inc()
+	}
+}
+
+// startAttempt returns the next attempt to order p.
+func (g *Gateway) startAttempt(p *pendingTransaction, raw protocol.RawTransaction, arrivedAt time.Time) *routing.Transaction {
+	p.attempt = &routing.Transaction{Raw: raw, ArrivedAt: arrivedAt, ShouldRetry: func() bool { return g.retainIfAwaited(p) }}
+	return p.attempt
+}
+
+// retainIfAwaited reports whether a client still waits for p, and drops p otherwise.
+func (g *Gateway) retainIfAwaited(p *pendingTransaction) bool {
+	if slices.ContainsFunc(p.waiters, func(w waiter) bool { return w.submission.deliver != nil }) {
+		return true
+	}
+	delete(g.pending, p.id)
+	for _, w := range p.waiters {
+		g.limiter.Cancel(w.submission.ticket)
+	}
+	return false
+}
+
+// retryCongested orders p again after a backoff. Past its expiry, that yields an expired skip.
+func (g *Gateway) retryCongested(p *pendingTransaction) {
+	if p.isBackingOff {
+		return
+	}
+	p.attempt.Finish()
+	p.isBackingOff = true
+	p.congestionBackoff = min(max(2*p.congestionBackoff, minCongestionBackoff), maxCongestionBackoff)
+	g.env.After(g.drawDelay(p.congestionBackoff), func() {
+		p.isBackingOff = false
+		if g.pending[p.id] == p && g.retainIfAwaited(p) {
+			g.metrics.congested.Inc()
+			g.router.Route(g.startAttempt(p, p.attempt.Raw, g.env.Now()))
+		}
+	})
+}
