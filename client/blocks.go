@@ -1,0 +1,175 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/parallel"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+// maxStreamRounds is how often each gateway may fail at one height before StreamBlocks does.
+const maxStreamRounds = 3
+
+// SealedBlock is the complete record of one sealed height.
+type SealedBlock = protocol.SealedBlock
+
+// BlockRange selects the heights and checks of StreamBlocks.
+type BlockRange struct {
+	// FromHeight is at least 1, and ToHeight is sealed. Both are inclusive.
+	FromHeight, ToHeight uint64
+	// VerifyEvidence also checks the executor signatures, draw and approvals behind each seal. The
+	// caller must have checked the proofs of possession of the Genesis.
+	VerifyEvidence bool
+}
+
+// StreamBlocks calls visit with each block of heights, in order. It verifies the seal, block,
+// transactions, outcomes and writes on all cores, and resumes at another gateway after a failure.
+// An error of visit ends it.
+func (c *Client) StreamBlocks(ctx context.Context, heights BlockRange, visit func(*SealedBlock) error) error {
+	if heights.FromHeight == 0 {
+		return errors.New("FromHeight=0, expected at least 1")
+	}
+	if len(c.gateways) == 0 {
+		return ErrNoGateways
+	}
+	stream := blockStream{client: c, remaining: heights, visit: visit}
+	var tried gatewaySet
+	var failures []error
+	for roundCount := 1; stream.remaining.FromHeight <= heights.ToHeight; {
+		g := c.selectGateway(tried)
+		if g == nil {
+			if roundCount++; roundCount > maxStreamRounds {
+				return fmt.Errorf("stream height %d: %w", stream.remaining.FromHeight, errors.Join(failures...))
+			}
+			tried, failures = 0, nil
+			_ = sleep(ctx, failureBackoff)
+			continue
+		}
+		startHeight := stream.remaining.FromHeight
+		err := stream.receiveFrom(ctx, g)
+		if stream.visitErr != nil || ctx.Err() != nil {
+			return cmp.Or(stream.visitErr, ctx.Err())
+		}
+		if stream.remaining.FromHeight > startHeight {
+			tried, failures, roundCount = 0, nil, 1
+		}
+		if tried |= g.bit; err != nil {
+			failures = append(failures, g.recordFailure(err))
+		}
+	}
+	return nil
+}
+
+// blockStream is the progress of StreamBlocks across gateways.
+type blockStream struct {
+	client    *Client
+	remaining BlockRange
+	// parentID is the result ID of the last visited height, or zero.
+	parentID Hash
+	visit    func(*SealedBlock) error
+	visitErr error
+}
+
+func (s *blockStream) receiveFrom(ctx context.Context, g *gateway) error {
+	heights := s.remaining
+	receive := func(ctx context.Context, emit func([]byte) bool) error {
+		watchdog := startWatchdog(ctx, maxSilenceFactor*s.client.config.SilenceTimeout)
+		request := &remintv1.StreamBlocksRequest{FromHeight: heights.FromHeight, ToHeight: &heights.ToHeight}
+		responses, err := g.bulkService.StreamBlocks(watchdog.ctx, connect.NewRequest(request))
+		if err != nil {
+			return watchdog.stop(err)
+		}
+		defer responses.Close()
+		for range heights.ToHeight - heights.FromHeight + 1 {
+			if !watchdog.guard(responses.Receive) || !emit(responses.Msg().GetBlock()) {
+				return watchdog.stop(cmp.Or(responses.Err(), errors.New("the stream ended early")))
+			}
+		}
+		return watchdog.stop(nil)
+	}
+	return parallel.MapOrdered(ctx, receive, func(data []byte) (*SealedBlock, error) {
+		return s.client.verifyBlock(data, heights.VerifyEvidence)
+	}, s.visitNext)
+}
+
+func (s *blockStream) visitNext(block *SealedBlock) error {
+	header := &block.Record.Approved.Result.Header
+	if header.Height != s.remaining.FromHeight {
+		return newProofError("block has height %d, expected %d", header.Height, s.remaining.FromHeight)
+	}
+	if s.parentID != (Hash{}) && header.Parent != s.parentID {
+		// Both results are sealed, so another gateway's answer must not conceal the conflict.
+		s.visitErr = newProofError("sealed result at height %d has parent %s, expected %s", header.Height, header.Parent, s.parentID)
+		return s.visitErr
+	}
+	s.parentID = header.ComputeID()
+	s.remaining.FromHeight++
+	s.visitErr = s.visit(block)
+	return s.visitErr
+}
+
+func (c *Client) verifyBlock(data []byte, verifyEvidence bool) (*SealedBlock, error) {
+	var block SealedBlock
+	if err := wire.Decode(data, &block); err != nil {
+		return nil, newProofError("block: %w", err)
+	}
+	seal := block.Record.GetSeal()
+	if err := c.verifySeal(&seal); err != nil {
+		return nil, err
+	}
+	err := checkBlockContent(&block)
+	if err == nil && verifyEvidence {
+		err = c.genesis.VerifyApprovedResult(&block.Record.Approved)
+	}
+	if err != nil {
+		return nil, newProofError("height %d: %w", seal.Header.Height, err)
+	}
+	return &block, nil
+}
+
+// checkBlockContent checks the block and effects against the result header.
+func checkBlockContent(block *SealedBlock) error {
+	result := &block.Record.Approved.Result
+	if blockID := block.Block.Header.ComputeID(); blockID != result.Header.BlockID {
+		return fmt.Errorf("block ID is %s, expected %s", blockID, result.Header.BlockID)
+	}
+	if len(block.Effects) != len(result.Chunks) {
+		return fmt.Errorf("effects of %d chunks, expected %d", len(block.Effects), len(result.Chunks))
+	}
+	if err := cmp.Or(block.Block.CheckPayloadHash(), result.CheckChunksRoot()); err != nil {
+		return err
+	}
+	for index := range result.Chunks {
+		if _, err := result.Chunks[index].CheckEffects(&block.Effects[index]); err != nil {
+			return fmt.Errorf("chunk %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// GetChunkData returns the encoded transactions and state proof of a chunk of the verified block.
+// Gateways keep only recent chunks, so it returns ErrNotFound for old ones.
+func (c *Client) GetChunkData(ctx context.Context, block *SealedBlock, chunkIndex int) ([]byte, error) {
+	result := &block.Record.Approved.Result
+	if chunkIndex < 0 || chunkIndex >= len(result.Chunks) {
+		return nil, fmt.Errorf("chunkIndex=%d, but height %d has %d chunks", chunkIndex, result.Header.Height, len(result.Chunks))
+	}
+	return askInTurn(ctx, c, func(ctx context.Context, g *gateway) ([]byte, error) {
+		request := &remintv1.GetChunkDataRequest{Height: result.Header.Height, ChunkIndex: uint32(chunkIndex)}
+		response, err := g.service.GetChunkData(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		if protocol.HashChunkData(response.Msg.GetData()) != result.Chunks[chunkIndex].DataHash {
+			return nil, newProofError("data of chunk %d at height %d does not match DataHash", chunkIndex, result.Header.Height)
+		}
+		return response.Msg.GetData(), nil
+	})
+}

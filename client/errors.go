@@ -1,0 +1,59 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+var (
+	// ErrClosed reports a call that Close ended.
+	ErrClosed = errors.New("client is closed")
+	// ErrNoGateways reports a network call on a Client without gateways.
+	ErrNoGateways = errors.New("client has no gateways")
+	// ErrInvalidProof reports an answer that does not verify against the genesis file.
+	ErrInvalidProof = errors.New("invalid proof")
+	// ErrStale reports a latest-height answer that is older than Config.MaxStaleness, or below a
+	// height that the Client had already verified.
+	ErrStale = errors.New("stale answer")
+	// ErrNotFound reports that no gateway supplied the requested data. It proves nothing.
+	ErrNotFound = errors.New("not found")
+	// ErrExpired reports a proof that a transaction will never execute: its nonce is unused at a
+	// sealed time past its expiry.
+	ErrExpired = errors.New("transaction expired and will never execute")
+	// ErrNonceUsed reports that a transaction's nonce is used, and that no gateway supplied a
+	// receipt of its execution. Either it or a different transaction used the nonce.
+	ErrNonceUsed = errors.New("nonce is used, by this or another transaction")
+
+	errSilent = errors.New("no response within the silence timeout")
+)
+
+// The codes of a RefusalError, other than skip codes.
+const (
+	RefusalOverloaded  = "overloaded"
+	RefusalRateLimited = "rate_limited"
+	// refusalUnavailable describes the gateway and not the network, so it is always retried.
+	refusalUnavailable = "unavailable"
+)
+
+// RefusalError is the unproven answer of two overloaded gateways, or of all reachable ones, that
+// they did not order a transaction. A Client with MaxPendingCalls also returns it.
+type RefusalError struct {
+	// Code is RefusalOverloaded, RefusalRateLimited or the name of a skip code.
+	Code string
+	// RetryDelay is how long to wait before submitting the transaction again.
+	RetryDelay time.Duration
+}
+
+func (e *RefusalError) Error() string {
+	return fmt.Sprintf("refused with code %q, retry delay %s", e.Code, e.RetryDelay)
+}
+
+// IsTemporary reports whether the refusal is due to load and not to the transaction.
+func (e *RefusalError) IsTemporary() bool {
+	return e.Code == RefusalOverloaded || e.Code == RefusalRateLimited || e.Code == refusalUnavailable
+}
+
+func newProofError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", ErrInvalidProof, fmt.Errorf(format, arguments...))
+}

@@ -1,0 +1,209 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
+)
+
+const (
+	// maxResponseBytes admits 1,024 answers with two proofs each, and maxBlockBytes a full block.
+	maxResponseBytes = 16 << 20
+	maxBlockBytes    = 128 << 20
+	// maxSilenceFactor bounds the growth of Config.SilenceTimeout.
+	maxSilenceFactor = 8
+	// An avoided gateway is probed after a backoff. A misbehaving one passes the probe, so its
+	// backoff is much longer.
+	failureBackoff     = 250 * time.Millisecond
+	misbehaviorBackoff = 10 * time.Second
+	maxBackoffShift    = 4
+	// failureMemory is the time without failures after which backoff and timeout start over.
+	failureMemory = time.Minute
+)
+
+// errWithheld reports a gateway that kept a stream open but omitted a sealed outcome.
+var errWithheld = errors.New("withheld an outcome that another gateway supplied")
+
+// gatewaySet has one bit for each index of Config.Gateways.
+type gatewaySet uint64
+
+func (s gatewaySet) count() int { return bits.OnesCount64(uint64(s)) }
+
+// gateway is one endpoint with its request queues and health.
+type gateway struct {
+	client               *Client
+	address              string
+	bit                  gatewaySet
+	service, bulkService remintv1connect.LedgerServiceClient
+	submissions          coalescer[*submission]
+	reads                coalescer[*read]
+	isAvoided            atomic.Bool
+	// averageWait is a moving average of the nanoseconds from a request to its outcomes.
+	averageWait atomic.Int64
+
+	mutex                      sync.Mutex
+	failureCount, silenceCount int
+	probeTime                  time.Time
+}
+
+func newGateway(c *Client, index int, address string) (*gateway, error) {
+	if parsed, err := url.Parse(address); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return nil, fmt.Errorf("gateway %q, expected a URL such as http://127.0.0.1:9000", address)
+	}
+	// A gateway is untrusted, so it may not redirect requests to another host.
+	httpClient := &http.Client{Transport: c.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	newService := func(maxBytes int) remintv1connect.LedgerServiceClient {
+		return remintv1connect.NewLedgerServiceClient(httpClient, address,
+			connect.WithReadMaxBytes(maxBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	}
+	g := &gateway{client: c, address: address, bit: 1 << index, service: newService(maxResponseBytes), bulkService: newService(maxBlockBytes)}
+	g.submissions.send, g.reads.send = g.sendSubmissions, g.sendReads
+	return g, nil
+}
+
+// selectGateway returns a gateway outside excluded, or nil. It ranks healthy preferred gateways
+// first and avoided ones last, and rotates by time, so that simultaneous calls share a request.
+func (c *Client) selectGateway(excluded gatewaySet) *gateway {
+	var preferred, healthy, avoided gatewaySet
+	for index, g := range c.gateways {
+		switch {
+		case excluded&g.bit != 0:
+		case g.isAvoided.Load():
+			avoided |= g.bit
+		case index < c.config.PreferredCount:
+			preferred |= g.bit
+		default:
+			healthy |= g.bit
+		}
+	}
+	for _, candidates := range [...]gatewaySet{preferred, healthy, avoided} {
+		if candidates != 0 {
+			for range time.Now().UnixNano() / int64(coalesceDelay) % int64(candidates.count()) {
+				candidates &= candidates - 1
+			}
+			return c.gateways[bits.TrailingZeros64(uint64(candidates))]
+		}
+	}
+	return nil
+}
+
+// isRejection reports whether err is a gateway's claim that it cannot serve this particular request.
+func isRejection(err error) bool {
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeOutOfRange, connect.CodeFailedPrecondition:
+		return true
+	}
+	return false
+}
+
+// recordFailure avoids the gateway until a probe succeeds, unless err concerns only one request.
+// It returns err with the gateway's address.
+func (g *gateway) recordFailure(err error) error {
+	isMisbehavior := errors.Is(err, ErrInvalidProof) || errors.Is(err, errWithheld)
+	if !isRejection(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
+		g.avoid(isMisbehavior, errors.Is(err, errSilent))
+	}
+	return fmt.Errorf("gateway %s: %w", g.address, err)
+}
+
+func (g *gateway) avoid(isMisbehavior, isSilent bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(g.probeTime) > failureMemory {
+		g.failureCount, g.silenceCount = 0, 0
+	}
+	backoff := failureBackoff
+	if isMisbehavior {
+		backoff = misbehaviorBackoff
+	}
+	backoff <<= min(g.failureCount, maxBackoffShift)
+	if g.isAvoided.Swap(true) {
+		if isMisbehavior {
+			g.probeTime = now.Add(backoff)
+		}
+		return
+	}
+	g.failureCount++
+	if isSilent {
+		g.silenceCount++
+	}
+	g.probeTime = now.Add(backoff)
+	go g.probeUntilReady()
+}
+
+// probeUntilReady readmits the gateway when it reports a fresh seal. Probing in the background
+// keeps user calls from paying a timeout to learn that the gateway is still down.
+func (g *gateway) probeUntilReady() {
+	for ctx := g.client.ctx; ctx.Err() == nil; {
+		g.mutex.Lock()
+		remaining := time.Until(g.probeTime)
+		g.mutex.Unlock()
+		if remaining <= 0 {
+			if status, err := g.getStatus(ctx); err == nil && status.IsReady {
+				g.isAvoided.Store(false)
+				return
+			}
+		}
+		_ = sleep(ctx, max(remaining, 2*failureBackoff))
+	}
+}
+
+// getSilenceTimeout doubles with each recent silence, so that an overloaded
+// gateway is not flooded with resubmissions.
+func (g *gateway) getSilenceTimeout() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if time.Since(g.probeTime) > failureMemory && !g.isAvoided.Load() {
+		return g.client.config.SilenceTimeout
+	}
+	return g.client.config.SilenceTimeout * time.Duration(min(1<<min(g.silenceCount, maxBackoffShift), maxSilenceFactor))
+}
+
+// watchdog cancels a request whose gateway is silent.
+type watchdog struct {
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func startWatchdog(parent context.Context, timeout time.Duration) *watchdog {
+	ctx, cancel := context.WithCancelCause(parent)
+	return &watchdog{ctx: ctx, cancel: cancel, timeout: timeout, timer: time.AfterFunc(timeout, func() { cancel(errSilent) })}
+}
+
+// guard runs receive under the timeout. Time between calls is the client's own and does not count.
+func (w *watchdog) guard(receive func() bool) bool {
+	w.timer.Reset(w.timeout)
+	defer w.timer.Stop()
+	return receive()
+}
+
+// stop ends the request and returns err, or errSilent if the timeout caused err.
+func (w *watchdog) stop(err error) error {
+	w.timer.Stop()
+	w.cancel(nil)
+	if err != nil && !errors.Is(err, ErrInvalidProof) && errors.Is(context.Cause(w.ctx), errSilent) {
+		return errSilent
+	}
+	return err
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

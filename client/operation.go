@@ -1,0 +1,63 @@
+package client
+
+import "github.com/remint/remint/internal/protocol"
+
+// Operation is the action of a transaction. The functions below construct each kind.
+type Operation = protocol.Operation
+
+// Transfer moves amount to the account to.
+func Transfer(to, amount uint64) Operation {
+	return Operation{Kind: protocol.Transfer, To: to, Amount: amount}
+}
+
+// CreateAccount creates an account with key. Receipt.Allocated is its ID.
+func CreateAccount(key PublicKey) Operation {
+	return Operation{Kind: protocol.CreateAccount, PublicKey: key}
+}
+
+// RotateKey replaces the key of the signing account.
+func RotateKey(key PublicKey) Operation { return Operation{Kind: protocol.RotateKey, PublicKey: key} }
+
+// DropTerms are the fixed properties of a drop.
+type DropTerms struct {
+	Supply uint64 `json:"supply"`
+	Price  uint64 `json:"price"`
+	// Limit bounds the purchases of one account, unless it is 0.
+	Limit uint64 `json:"limit"`
+	// RoyaltyBps is the creator's share of each resale, in units of 0.01%.
+	RoyaltyBps uint64 `json:"royalty_bps"`
+	// StartTimeMs is the Unix time from which the drop sells.
+	StartTimeMs uint64 `json:"start_time_ms,omitempty"`
+	Metadata    string `json:"metadata,omitempty"`
+}
+
+// CreateDrop creates a drop under the unused ID drop.
+func CreateDrop(drop uint64, terms DropTerms) Operation {
+	return Operation{
+		Kind: protocol.CreateDrop, Drop: drop, Supply: terms.Supply, Price: terms.Price, Limit: terms.Limit,
+		RoyaltyBps: terms.RoyaltyBps, StartTimeMs: terms.StartTimeMs, Metadata: []byte(terms.Metadata),
+	}
+}
+
+// BuyDrop mints the next item of drop. Receipt.Allocated is its serial.
+func BuyDrop(drop uint64) Operation { return Operation{Kind: protocol.BuyDrop, Drop: drop} }
+
+// ListItem offers an item for price, or changes its price.
+func ListItem(drop, serial, price uint64) Operation {
+	return Operation{Kind: protocol.ListItem, Drop: drop, Serial: serial, Price: price}
+}
+
+// CancelListing withdraws the offer of an item.
+func CancelListing(drop, serial uint64) Operation {
+	return Operation{Kind: protocol.CancelListing, Drop: drop, Serial: serial}
+}
+
+// BuyItem buys a listed item, unless its price exceeds maxPrice.
+func BuyItem(drop, serial, maxPrice uint64) Operation {
+	return Operation{Kind: protocol.BuyItem, Drop: drop, Serial: serial, MaxPrice: maxPrice}
+}
+
+// TransferItem gives an item to the account to.
+func TransferItem(drop, serial, to uint64) Operation {
+	return Operation{Kind: protocol.TransferItem, Drop: drop, Serial: serial, To: to}
+}

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/state"
+)
+
+// Account is the state of an account.
+type Account struct {
+	Balance   uint64    `json:"balance"`
+	PublicKey PublicKey `json:"-"`
+}
+
+// Item is the state of an item. Price is nil unless the item is listed.
+type Item struct {
+	Owner uint64  `json:"owner"`
+	Price *uint64 `json:"price"`
+}
+
+// Drop is the state of a drop.
+type Drop struct {
+	Creator uint64 `json:"creator"`
+	Minted  uint64 `json:"minted"`
+	DropTerms
+}
+
+// Answer is a verified value. Only the field of the Query's kind is set, and nil is a proven absence.
+type Answer struct {
+	// Height is the sealed height at which the value holds.
+	Height      uint64
+	Account     *Account
+	Item        *Item
+	Drop        *Drop
+	IsNonceUsed bool
+
+	// sealedTime is the time of the block at Height. Only a latest-height read sets it.
+	sealedTime time.Time
+}
+
+// Value returns the account, item or drop of the answer, or nil.
+func (a Answer) Value() any {
+	switch {
+	case a.Account != nil:
+		return a.Account
+	case a.Item != nil:
+		return a.Item
+	case a.Drop != nil:
+		return a.Drop
+	}
+	return nil
+}
+
+type queryKind uint8
+
+const (
+	queryAccount queryKind = iota
+	queryItem
+	queryDrop
+	queryNonce
+)
+
+// Query selects a value, by default at the latest sealed height.
+type Query struct {
+	kind      queryKind
+	id, subID uint64
+	height    queryHeight
+}
+
+// queryHeight is a sealed height. Its zero value is the latest one.
+type queryHeight struct {
+	isFixed bool
+	value   uint64
+}
+
+// QueryAccount selects Answer.Account.
+func QueryAccount(account uint64) Query { return Query{kind: queryAccount, id: account} }
+
+// QueryItem selects Answer.Item.
+func QueryItem(drop, serial uint64) Query { return Query{kind: queryItem, id: drop, subID: serial} }
+
+// QueryDrop selects Answer.Drop.
+func QueryDrop(drop uint64) Query { return Query{kind: queryDrop, id: drop} }
+
+// QueryNonce selects Answer.IsNonceUsed.
+func QueryNonce(account, nonce uint64) Query {
+	return Query{kind: queryNonce, id: account, subID: nonce}
+}
+
+// AtHeight returns q for the state after the sealed block at height. Height 0 is the genesis state.
+func (q Query) AtHeight(height uint64) Query {
+	q.height = queryHeight{isFixed: true, value: height}
+	return q
+}
+
+func (q Query) makeMessage() *remintv1.Query {
+	switch q.kind {
+	case queryItem:
+		return &remintv1.Query{Target: &remintv1.Query_Item{Item: &remintv1.ItemID{Drop: q.id, Serial: q.subID}}}
+	case queryDrop:
+		return &remintv1.Query{Target: &remintv1.Query_Drop{Drop: q.id}}
+	case queryNonce:
+		return &remintv1.Query{Target: &remintv1.Query_Nonce{Nonce: &remintv1.NonceID{Account: q.id, Nonce: q.subID}}}
+	}
+	return &remintv1.Query{Target: &remintv1.Query_Account{Account: q.id}}
+}
+
+// makeKeys returns the state keys of q, in the order of a gateway's proofs.
+func (q Query) makeKeys() []state.Key {
+	switch q.kind {
+	case queryItem:
+		return []state.Key{contract.MakeItemKey(q.id, q.subID)}
+	case queryDrop:
+		return []state.Key{contract.MakeDropKey(q.id), contract.MakeMintedKey(q.id)}
+	case queryNonce:
+		return []state.Key{contract.MakeNonceKey(q.id, q.subID)}
+	}
+	return []state.Key{contract.MakeAccountKey(q.id)}
+}
+
+// decodeValues sets the value of answer from the proven values of makeKeys.
+func (q Query) decodeValues(values [][]byte, answer *Answer) error {
+	switch {
+	case len(values[0]) == 0:
+		return nil
+	case q.kind == queryNonce:
+		answer.IsNonceUsed = contract.IsNonceUsed(values[0], q.subID)
+		return nil
+	case q.kind == queryAccount:
+		account, err := contract.DecodeAccount(values[0])
+		answer.Account = &Account{Balance: account.Balance, PublicKey: account.PublicKey}
+		return err
+	case q.kind == queryItem:
+		item, err := contract.DecodeItem(values[0])
+		if answer.Item = (&Item{Owner: item.Owner}); item.Listed {
+			answer.Item.Price = &item.Price
+		}
+		return err
+	}
+	drop, dropErr := contract.DecodeDrop(values[0])
+	minted, mintedErr := contract.DecodeCounter(values[1])
+	answer.Drop = &Drop{Creator: drop.Creator, Minted: minted, DropTerms: DropTerms{
+		Supply: drop.Supply, Price: drop.Price, Limit: drop.Limit, RoyaltyBps: drop.RoyaltyBps,
+		StartTimeMs: drop.StartTimeMs, Metadata: string(drop.Metadata),
+	}}
+	return errors.Join(dropErr, mintedErr)
+}

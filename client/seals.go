@@ -1,0 +1,58 @@
+package client
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// sealGenerationSize is the number of seals in each of the two generations of a sealCache.
+const sealGenerationSize = 2048
+
+// sealKey includes the signature, so that a forged seal never shares an entry with a genuine one.
+type sealKey struct {
+	resultID  Hash
+	signature bls.Signature
+}
+
+// sealCache makes concurrent and repeated verifications of one seal share one pairing.
+type sealCache struct {
+	maxHeight atomic.Uint64
+
+	mutex             sync.Mutex
+	current, previous map[sealKey]func() error
+}
+
+// verifySeal checks seal and raises SealedHeight to its height.
+func (c *Client) verifySeal(seal *protocol.Seal) error {
+	cache, key := &c.seals, sealKey{seal.Header.ComputeID(), seal.Signature}
+	cache.mutex.Lock()
+	verify := cache.current[key]
+	if verify == nil {
+		if verify = cache.previous[key]; verify == nil {
+			verify = c.makeSealVerifier(*seal)
+		}
+		if cache.current == nil || len(cache.current) == sealGenerationSize {
+			cache.current, cache.previous = map[sealKey]func() error{}, cache.current
+		}
+		cache.current[key] = verify
+	}
+	cache.mutex.Unlock()
+	return verify()
+}
+
+func (c *Client) makeSealVerifier(seal protocol.Seal) func() error {
+	return sync.OnceValue(func() error {
+		if err := c.genesis.VerifySeal(&seal); err != nil {
+			return newProofError("%w", err)
+		}
+		for {
+			height := c.seals.maxHeight.Load()
+			if height >= seal.Header.Height || c.seals.maxHeight.CompareAndSwap(height, seal.Header.Height) {
+				return nil
+			}
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+)
+
+// Submit sends transaction and waits for its verified outcome.
+//
+// A Receipt with StatusSkipped means that a copy was skipped and that the transaction had not
+// executed at a later sealed height. Congested skips and skipped duplicates are retried instead.
+// The errors are *RefusalError, ErrExpired, ErrNonceUsed, ErrClosed and that of ctx.
+func (c *Client) Submit(ctx context.Context, transaction *Transaction) (*Receipt, error) {
+	return await(func(callback func(*Receipt, error)) { c.SubmitAsync(ctx, transaction, 1, callback) })
+}
+
+// SubmitAsync is Submit with a callback, which runs exactly once, on any goroutine, and must not
+// block. It first sends copyCount copies, through different gateways as far as possible.
+func (c *Client) SubmitAsync(ctx context.Context, transaction *Transaction, copyCount int, callback func(*Receipt, error)) {
+	s := &submission{call: call[*Receipt]{client: c, ctx: ctx, callback: callback}, transaction: transaction}
+	s.enqueue = func(g *gateway) { g.submissions.add(s) }
+	s.start(max(copyCount, 1))
+}
+
+// submission decides which answers of gateways end a Submit call.
+type submission struct {
+	call[*Receipt]
+	transaction *Transaction
+	// executedTime is the Unix time in nanoseconds of the first executed receipt, or 0.
+	executedTime atomic.Int64
+
+	// The fields below require mutex. Each set holds the gateways that gave that answer.
+	refused, overloaded, unreachable, nonceUsed gatewaySet
+	refusal                                     *RefusalError
+	// isInDoubt is set once a copy may have been ordered without an answer. A refusal would then
+	// mislead the caller, so the submission continues until it has an outcome.
+	isInDoubt bool
+}
+
+func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
+	switch receipt.reason {
+	case protocol.CodeCongested:
+		s.retry(g, fmt.Errorf("skipped as congested at height %d", receipt.Height), 0)
+	case protocol.CodeNonceUsed:
+		s.handleUsedNonce(g)
+	case protocol.CodeExpired, protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee:
+		// This copy may be the duplicate of an executed one: a second copy of a key rotation, for
+		// example, is skipped as wrong_key.
+		s.readNonce(g, func(time.Time) { s.finish(receipt, nil) })
+	default:
+		s.executedTime.CompareAndSwap(0, time.Now().UnixNano())
+		s.finish(receipt, nil)
+	}
+}
+
+// readNonce reads the nonce at a height no lower than that of any receipt so far. If the nonce is
+// unused, it calls handleUnused with the sealed time.
+func (s *submission) readNonce(g *gateway, handleUnused func(sealedTime time.Time)) {
+	s.client.ReadAsync(s.ctx, QueryNonce(s.transaction.account, s.transaction.nonce), func(answer Answer, err error) {
+		switch {
+		case err != nil:
+			s.retry(g, err, maxRetryDelay)
+		case answer.IsNonceUsed:
+			s.handleUsedNonce(g)
+		default:
+			handleUnused(answer.sealedTime)
+		}
+	})
+}
+
+// handleUsedNonce asks the other gateways for the executed outcome, which g may be hiding.
+func (s *submission) handleUsedNonce(g *gateway) {
+	const minRoundCount = 2
+	s.mutex.Lock()
+	s.isInDoubt = true
+	s.nonceUsed |= g.bit
+	isUnanimous := s.nonceUsed.count() == len(s.client.gateways) && s.roundCount >= minRoundCount
+	s.mutex.Unlock()
+	if isUnanimous {
+		s.fail(ErrNonceUsed)
+	}
+	s.retry(g, ErrNonceUsed, failureBackoff)
+}
+
+func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {
+	if refusal.Code == refusalUnavailable {
+		s.handleFailure(g, g.recordFailure(refusal), false)
+		return
+	}
+	s.mutex.Lock()
+	s.refused |= g.bit
+	s.refusal = refusal
+	if refusal.IsTemporary() {
+		s.overloaded |= g.bit
+	}
+	s.mutex.Unlock()
+	s.continueAfter(g, refusal, max(refusal.RetryDelay, failureBackoff))
+}
+
+// handleFailure handles an attempt that ended without an answer.
+func (s *submission) handleFailure(g *gateway, failure error, mayBeOrdered bool) {
+	s.mutex.Lock()
+	s.unreachable |= g.bit
+	s.isInDoubt = s.isInDoubt || mayBeOrdered
+	s.mutex.Unlock()
+	s.continueAfter(g, failure, 0)
+}
+
+// continueAfter ends the submission if it has provably expired or the refusals suffice, and
+// otherwise retries.
+func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Duration) {
+	decide := func() {
+		if refusal := s.findConclusiveRefusal(g); refusal != nil {
+			s.fail(refusal)
+		}
+		s.retry(g, failure, minDelay)
+	}
+	if s.isDone.Load() || uint64(time.Now().UnixMilli()) <= s.transaction.expiryMs {
+		decide()
+		return
+	}
+	s.readNonce(g, func(sealedTime time.Time) {
+		if uint64(sealedTime.UnixMilli()) > s.transaction.expiryMs {
+			s.fail(ErrExpired)
+		}
+		decide()
+	})
+}
+
+func (s *submission) findConclusiveRefusal(ended *gateway) *RefusalError {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.active &^= ended.bit
+	isUnanimous := (s.refused | s.unreachable).count() == len(s.client.gateways)
+	if s.isInDoubt || s.active != 0 || (s.overloaded.count() < 2 && !isUnanimous) {
+		return nil
+	}
+	return s.refusal
+}

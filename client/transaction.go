@@ -1,0 +1,107 @@
+package client
+
+import (
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// DefaultLifetime is the time from Sign to the expiry of a transaction.
+const DefaultLifetime = 5 * time.Minute
+
+type (
+	// PrivateKey is an Ed25519 signing key. Its Seed method returns the bytes to store.
+	PrivateKey = eddsa.PrivateKey
+	// PublicKey is an Ed25519 public key.
+	PublicKey = eddsa.PublicKey
+	// Hash is a SHA-256 digest, such as a transaction ID.
+	Hash = protocol.Hash
+)
+
+// NewPrivateKey derives a key from an RFC 8032 seed.
+func NewPrivateKey(seed [32]byte) *PrivateKey { return eddsa.NewPrivateKey(seed) }
+
+// GenerateKey returns a random key.
+func GenerateKey() *PrivateKey {
+	var seed [32]byte
+	rand.Read(seed[:])
+	return NewPrivateKey(seed)
+}
+
+// DeriveDevelopmentKey returns the genesis key of account on a development network.
+func (c *Client) DeriveDevelopmentKey(account uint64) (*PrivateKey, error) {
+	if !c.genesis.Development || account >= c.genesis.AccountCount {
+		return nil, fmt.Errorf("account %d has no development key: the genesis has development=%t and account_count=%d",
+			account, c.genesis.Development, c.genesis.AccountCount)
+	}
+	return devkeys.DeriveAccountKey(c.genesis.DevelopmentSeed, account), nil
+}
+
+// Transaction is a signed operation. It is immutable.
+type Transaction struct {
+	raw                      protocol.RawTransaction
+	id                       Hash
+	account, nonce, expiryMs uint64
+}
+
+// ID returns the transaction ID, which covers the signature.
+func (t *Transaction) ID() Hash { return t.id }
+
+// Nonce returns the nonce that the transaction consumes when it executes.
+func (t *Transaction) Nonce() uint64 { return t.nonce }
+
+// Bytes returns the read-only encoding, which ParseTransaction accepts.
+func (t *Transaction) Bytes() []byte { return t.raw }
+
+// ParseTransaction returns the transaction that data encodes, without checking its signature. It
+// retains data.
+func (c *Client) ParseTransaction(data []byte) (*Transaction, error) {
+	parsed := protocol.ParseTransaction(c.genesis.ChainID, data)
+	if parsed.Code != protocol.CodeNone {
+		return nil, fmt.Errorf("parse transaction %s of %d bytes: %s", parsed.ID, len(data), parsed.Code)
+	}
+	return &Transaction{raw: data, id: parsed.ID, account: parsed.Account, nonce: parsed.Nonce, expiryMs: parsed.ExpiryMs}, nil
+}
+
+// Sign signs operation for account, with a new nonce and DefaultLifetime.
+func (c *Client) Sign(account uint64, key *PrivateKey, operation Operation) (*Transaction, error) {
+	return c.SignWithNonce(account, key, operation, c.AllocateNonce(account), time.Now().Add(DefaultLifetime))
+}
+
+// SignWithNonce signs operation for account. Of all transactions with one account and nonce, at
+// most one executes, and it does so in a block whose time is at most expiry.
+func (c *Client) SignWithNonce(account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time) (*Transaction, error) {
+	if operation.Kind < protocol.Transfer || operation.Kind > protocol.TransferItem {
+		return nil, fmt.Errorf("operation has unknown Kind=%d", operation.Kind)
+	}
+	if len(operation.Metadata) > protocol.MaxMetadataBytes {
+		return nil, fmt.Errorf("metadata has %d bytes, expected at most %d", len(operation.Metadata), protocol.MaxMetadataBytes)
+	}
+	unsigned := protocol.Transaction{
+		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, ExpiryMs: uint64(max(expiry.UnixMilli(), 0)), Operation: operation,
+	}
+	raw := unsigned.Sign(key)
+	return &Transaction{raw: raw, id: raw.ComputeID(), account: account, nonce: nonce, expiryMs: unsigned.ExpiryMs}, nil
+}
+
+// AllocateNonce returns a nonce that this Client has not returned for account before. Each Client
+// counts from its own random start, so devices and restarts need no coordination.
+func (c *Client) AllocateNonce(account uint64) uint64 {
+	return c.nonces.start + c.nonces.counters[account%uint64(len(c.nonces.counters))].Add(1) - 1
+}
+
+// nonceSource keeps an account's nonces close together, because each 256 nonces share one state
+// leaf. Accounts share counters to bound memory, which leaves gaps but never repeats a nonce.
+type nonceSource struct {
+	start    uint64
+	counters [1 << 16]atomic.Uint64
+}
+
+// newNonceSource starts at a leaf boundary below 2^52, so that every JSON parser reads nonces exactly.
+func newNonceSource() *nonceSource { return &nonceSource{start: mathrand.Uint64N(1<<44) << 8} }

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/remint/remint/client"
+)
+
+const getTargets = "account ID | item DROP SERIAL | drop ID"
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get (" + getTargets + ")", Short: "Read one value and verify its proof"}
+	connection := addConnectionFlags(command)
+	height := command.Flags().Uint64("height", 0, "the sealed height to read (default: the latest)")
+	timeout := command.Flags().Duration("timeout", 10*time.Second, "how long to retry unavailable or stale gateways")
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		query, err := parseQuery(arguments)
+		if err != nil {
+			return err
+		}
+		if command.Flags().Changed("height") {
+			query = query.AtHeight(*height)
+		}
+		ledger, err := connection.openClient()
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		if !command.Flags().Changed("height") {
+			// The highest seal of all gateways becomes the least height of the answer. If none
+			// responds, Read retries and reports the cause.
+			_, _ = ledger.GetStatus(ctx)
+		}
+		target := strings.Join(arguments, " ")
+		answer, err := ledger.Read(ctx, query)
+		if err != nil {
+			return fmt.Errorf("get %s: %w", target, err)
+		}
+		value, err := json.Marshal(answer.Value())
+		switch {
+		case err != nil:
+		case *isJSON:
+			_, err = fmt.Fprintf(command.OutOrStdout(), `{"height":%d,"value":%s}`+"\n", answer.Height, value)
+		case answer.Value() == nil:
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s does not exist at height %d\n", target, answer.Height)
+		default:
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s at height %d: %s\n", target, answer.Height, value)
+		}
+		return err
+	}
+	return command
+}
+
+func parseQuery(arguments []string) (client.Query, error) {
+	var ids []uint64
+	for _, argument := range arguments[min(1, len(arguments)):] {
+		id, err := strconv.ParseUint(argument, 10, 64)
+		if err != nil {
+			return client.Query{}, fmt.Errorf("argument %q, expected an unsigned 64-bit integer", argument)
+		}
+		ids = append(ids, id)
+	}
+	switch {
+	case len(ids) == 1 && arguments[0] == "account":
+		return client.QueryAccount(ids[0]), nil
+	case len(ids) == 2 && arguments[0] == "item":
+		return client.QueryItem(ids[0], ids[1]), nil
+	case len(ids) == 1 && arguments[0] == "drop":
+		return client.QueryDrop(ids[0]), nil
+	}
+	return client.Query{}, fmt.Errorf("arguments %q, expected %s", arguments, getTargets)
+}

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Print the ordered and sealed heights", Args: cobra.NoArgs}
+	connection := addConnectionFlags(command)
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		ledger, err := connection.openClient()
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		status, err := ledger.GetStatus(command.Context())
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(status)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(),
+			"gateway     %s (ready: %t)\nordered     height %d, %d transactions\nsealed      height %d, %d transactions, %s ago\n"+
+				"state root  %s\nconvicted   executors %v, verifiers %v\ndemoted     verifiers %v\n",
+			status.Gateway, status.IsReady, status.OrderedHeight, status.OrderedTransactions,
+			status.SealedHeight, status.SealedTransactions, time.Since(status.SealedTime).Round(time.Millisecond),
+			status.StateRoot, status.ConvictedExecutors, status.ConvictedVerifiers, status.DemotedVerifiers)
+		return err
+	}
+	return command
+}
