@@ -30,7 +30,7 @@ func VerifyChunk(committee *protocol.Committee, header *protocol.ResultHeader, c
 	}
 	summary, err := executeChunkData(committee, header, chunk, data)
 	if err == nil {
-		err = compareChunks(chunk, &summary.chunk)
+		err = CompareChunks(chunk, &summary.chunk)
 	}
 	if err != nil {
 		return protocol.Hash{}, fmt.Errorf("%w at height %d: %w", ErrWrongChunk, header.Height, err)
@@ -86,8 +86,8 @@ func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data 
 	return &decoded, chunk.CheckBatches(decoded.Batches)
 }
 
-// compareChunks compares the fields that execution yields. The others were checked as its inputs.
-func compareChunks(claimed, expected *protocol.Chunk) error {
+// CompareChunks compares the fields that execution yields. The caller checks the others, its inputs.
+func CompareChunks(claimed, expected *protocol.Chunk) error {
 	for _, field := range []struct {
 		name              string
 		claimed, expected protocol.Hash

@@ -162,3 +162,10 @@ func (w *writeSet) takeEntries() []state.Entry {
 	slices.SortFunc(entries, func(a, b state.Entry) int { return state.CompareKeys(a.Key, b.Key) })
 	return entries
 }
+
+// ApplyWrites writes the effects of the verified block to trie, the state of its parent, without
+// executing it. It returns an error if they do not give the block's state root.
+func ApplyWrites(trie *state.Trie, block *protocol.SealedBlock) error {
+	trie.Update(mergeWrites([]*Sealed{{Block: block}}))
+	return checkRoot(trie, &block.Record.Approved.Result.Header)
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/remint/remint/internal/audit"
+	"github.com/remint/remint/internal/genesisfile"
+)
+
+// auditProgressSeconds is the time between progress lines.
+const auditProgressSeconds = 10
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "audit --dir DIRECTORY [--sample FRACTION]", Args: cobra.NoArgs,
+		Short: "Check every seal from genesis and execute the sealed heights again",
+		Long: "Checks the seal, executor signatures, draw and approvals of every height, and executes the heights again on all cores.\n" +
+			"With --sample it executes a random part of them, from state proofs while the executors still serve those, and\n" +
+			"otherwise from the genesis state and the sealed writes. It exits with status 1 on any mismatch.",
+	}
+	var config audit.Config
+	network, flags := addConnectionFlags(command), command.Flags()
+	flags.Float64Var(&config.SampleFraction, "sample", 1, "the `FRACTION` of the heights to execute again, above 0 and at most 1")
+	flags.StringVar(&config.AccountsPath, "accounts", "", "the accounts `FILE` of the genesis state (default: the one in --dir, or the development accounts)")
+	isJSON := flags.Bool("json", false, "print the report as JSON")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if fraction := config.SampleFraction; !(fraction > 0 && fraction <= 1) {
+			return fmt.Errorf("--sample is %v, expected above 0 and at most 1", fraction)
+		}
+		if config.Client, err = network.openClient(); err != nil {
+			return err
+		}
+		defer config.Client.Close()
+		if config.AccountsPath == "" && network.directory != "" {
+			path := filepath.Join(network.directory, genesisfile.AccountsName)
+			if _, err := os.Stat(path); err == nil {
+				config.AccountsPath = path
+			}
+		}
+		config.OnProgress = makeAuditProgressPrinter(command.ErrOrStderr())
+		report, err := audit.Run(command.Context(), config)
+		if err != nil {
+			return fmt.Errorf("audit failed after %d heights: %w", report.HeightCount, err)
+		}
+		return printAuditReport(command.OutOrStdout(), report, *isJSON)
+	}
+	return command
+}
+
+func makeAuditProgressPrinter(output io.Writer) func(audit.Report) {
+	var printedSeconds float64
+	return func(report audit.Report) {
+		if report.Seconds >= printedSeconds+auditProgressSeconds {
+			printedSeconds = report.Seconds
+			fmt.Fprintf(output, "checked %d of %d heights, %d transactions\n", report.HeightCount, report.SealedHeight, report.TransactionCount)
+		}
+	}
+}
+
+func printAuditReport(output io.Writer, report audit.Report, isJSON bool) error {
+	if isJSON {
+		return json.NewEncoder(output).Encode(report)
+	}
+	_, err := fmt.Fprintf(output, "audit passed: %d heights and %d transactions (%d re-executed) in %.1f s, %.0f tx/s; state root %s\n",
+		report.HeightCount, report.TransactionCount, report.ReexecutedCount, report.Seconds, report.TransactionsPerSecond, report.StateRoot)
+	return err
+}

@@ -1,0 +1,156 @@
+// Package audit checks and exports the sealed history, trusting only the genesis file.
+//
+// An audit verifies, for every height from 1, the seal, the executor signatures, the draw, the
+// approvals, and that the block and the result extend their parents. It then executes all heights
+// again from the genesis state, or a random sample of them from the state proofs of their chunks.
+// Executors keep only recent proofs, so an audit that cannot get one starts over with the same
+// sample and the full state, which it advances by the sealed writes between sampled heights.
+//
+// The set of voided batches is taken from the sealed result. Memory use does not depend on the
+// number of heights.
+package audit
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"time"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// ErrMismatch reports a sealed height that contradicts its parent or its execution.
+var ErrMismatch = errors.New("mismatch")
+
+// Config configures Run.
+type Config struct {
+	Client *client.Client
+	// AccountsPath is the accounts file of the genesis state. It may be empty for a development network.
+	AccountsPath string
+	// SampleFraction is the probability that a height is executed again. 0 selects all, as 1 does.
+	// The first height with transactions is always selected.
+	SampleFraction float64
+	// OnProgress, if not nil, receives the totals after each height.
+	OnProgress func(Report)
+}
+
+// Report describes the heights that passed an audit.
+type Report struct {
+	// SealedHeight is the last height to check, and HeightCount the number that passed.
+	SealedHeight     uint64 `json:"sealed_height"`
+	HeightCount      uint64 `json:"height_count"`
+	TransactionCount uint64 `json:"transaction_count"`
+	ReexecutedCount  uint64 `json:"reexecuted_count"`
+	// StateRoot is the root at height HeightCount.
+	StateRoot protocol.Hash `json:"state_root"`
+	// IsStateless is true if the sample was executed from state proofs alone.
+	IsStateless bool    `json:"stateless"`
+	Seconds     float64 `json:"seconds"`
+	// TransactionsPerSecond is TransactionCount divided by Seconds.
+	TransactionsPerSecond float64 `json:"transactions_per_second"`
+}
+
+// auditor is the state of one Run.
+type auditor struct {
+	Config
+	startTime  time.Time
+	sampleSeed [32]byte
+	report     Report
+}
+
+// Run audits the heights up to the latest seal. An error wraps ErrMismatch for a wrong sealed
+// height, and client.ErrInvalidProof if gateways served a block that does not verify.
+func Run(ctx context.Context, config Config) (Report, error) {
+	if fraction := config.SampleFraction; !(fraction >= 0 && fraction <= 1) {
+		return Report{}, fmt.Errorf("SampleFraction=%v, expected 0 to 1", fraction)
+	}
+	if config.SampleFraction == 0 {
+		config.SampleFraction = 1
+	}
+	a := &auditor{Config: config, startTime: time.Now()}
+	_, _ = rand.Read(a.sampleSeed[:]) // It never returns an error.
+	err := a.checkLedger(ctx)
+	return a.getReport(), err
+}
+
+func (a *auditor) getReport() Report {
+	report := a.report
+	if report.Seconds = time.Since(a.startTime).Seconds(); report.Seconds > 0 {
+		report.TransactionsPerSecond = float64(report.TransactionCount) / report.Seconds
+	}
+	return report
+}
+
+func (a *auditor) checkLedger(ctx context.Context) error {
+	committee := a.Client.Genesis()
+	if err := committee.VerifyPossessions(); err != nil {
+		return fmt.Errorf("genesis: %w", err)
+	}
+	status, err := a.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if a.SampleFraction < 1 {
+		a.report = Report{SealedHeight: status.SealedHeight, IsStateless: true}
+		if err := a.checkHeights(ctx, proofChecker{a.Client}); !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+	a.report = Report{SealedHeight: status.SealedHeight}
+	trie, err := genesisfile.LoadState(a.AccountsPath, committee)
+	if err != nil {
+		return fmt.Errorf("load the genesis state: %w", err)
+	}
+	return a.checkHeights(ctx, stateChecker{committee, trie})
+}
+
+func (a *auditor) checkHeights(ctx context.Context, checker executionChecker) error {
+	committee, report := a.Client.Genesis(), &a.report
+	parent := committee.MakeGenesisResult()
+	report.StateRoot = parent.StateRoot
+	random := mathrand.New(mathrand.NewChaCha8(a.sampleSeed))
+	heights := client.BlockRange{FromHeight: 1, ToHeight: report.SealedHeight, VerifyEvidence: true}
+	return a.Client.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
+		isSampled := random.Float64() < a.SampleFraction || report.ReexecutedCount == 0
+		if err := checkLinks(committee, &parent, block); err != nil {
+			return newMismatchError(block, err)
+		}
+		if err := checker.checkBlock(ctx, &parent, block, isSampled); err != nil {
+			return err
+		}
+		parent = block.Record.Approved.Result.Header
+		report.HeightCount, report.StateRoot = parent.Height, parent.StateRoot
+		for index := range block.Effects {
+			count := uint64(len(block.Effects[index].Outcomes))
+			if report.TransactionCount += count; isSampled {
+				report.ReexecutedCount += count
+			}
+		}
+		if a.OnProgress != nil {
+			a.OnProgress(a.getReport())
+		}
+		return nil
+	})
+}
+
+// checkLinks checks that block extends the block and the result of parent, and that its chunks
+// cover its batches.
+func checkLinks(committee *protocol.Committee, parent *protocol.ResultHeader, block *client.SealedBlock) error {
+	if block.Block.Header.Parent != parent.BlockID {
+		return fmt.Errorf("the block has parent %s, expected %s", block.Block.Header.Parent, parent.BlockID)
+	}
+	for index := range block.Block.Payload.Batches {
+		if err := committee.CheckBatchHeader(&block.Block.Payload.Batches[index]); err != nil {
+			return fmt.Errorf("batch %d: %w", index, err)
+		}
+	}
+	return committee.CheckResult(&block.Record.Approved.Result, parent, &block.Block)
+}
+
+func newMismatchError(block *client.SealedBlock, cause error) error {
+	return fmt.Errorf("%w at height %d: %w", ErrMismatch, block.Record.Approved.Result.Header.Height, cause)
+}
