@@ -129,6 +129,9 @@ func (c *Chain) GetSeal() protocol.Seal {
 	return c.records[len(c.records)-1].GetSeal()
 }
 
+// GetRecord returns the seal record of height, which must be sealed.
+func (c *Chain) GetRecord(height uint64) protocol.SealRecord { return c.records[height-1] }
+
 // FinalizeBlock finalizes and pushes a block with batches, decisions and the latest seal.
 func (c *Chain) FinalizeBlock(batches []protocol.BatchHeader, decisions ...protocol.Decision) *protocol.Block {
 	parent := c.GetTip().Header
