@@ -1,0 +1,120 @@
+// Package contracttest is a sequential, map-based ledger. It is the reference for tests of the
+// contract and of the parallel engine, with which it shares no code.
+package contracttest
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+// Ledger executes one transaction at a time.
+type Ledger struct {
+	Values     map[state.Key][]byte
+	Parameters protocol.Parameters
+	TimeMs     uint64
+	// WriteCounts counts the contract's writes to each key. The caller clears it for each chunk.
+	WriteCounts map[state.Key]int
+}
+
+// NewLedger returns a ledger with a copy of the values of trie.
+func NewLedger(trie *state.Trie, parameters protocol.Parameters) *Ledger {
+	l := &Ledger{Values: map[state.Key][]byte{}, Parameters: parameters, WriteCounts: map[state.Key]int{}}
+	trie.Scan(state.Key{}, func(entry state.Entry) bool {
+		l.Values[entry.Key] = slices.Clone(entry.Leaf.Value)
+		return true
+	})
+	return l
+}
+
+// ExecuteTransaction applies transaction. The digest is zero if the transaction is skipped.
+func (l *Ledger) ExecuteTransaction(transaction *protocol.CheckedTransaction) (protocol.Outcome, protocol.Hash) {
+	h := &host{ledger: l, changes: map[state.Key][]byte{}}
+	if code := contract.CheckAdmission(h.Read, transaction, l.TimeMs, l.Parameters.Fee); code != protocol.CodeNone {
+		return protocol.Outcome{Reason: code}, protocol.Hash{}
+	}
+	for _, input := range contract.AppendInputs(nil, &transaction.Transaction) {
+		if l.WriteCounts[input.Key] >= l.Parameters.CongestionLimit {
+			return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
+		}
+	}
+	nonceKey := contract.MakeNonceKey(transaction.Account, transaction.Nonce)
+	h.changes[nonceKey] = contract.AppendUsedNonce(nil, h.Read(nonceKey), transaction.Nonce)
+	h.Subtract(contract.MakeAccountKey(transaction.Account), l.Parameters.Fee)
+	h.Credit(contract.MakeFeePoolKey(), l.Parameters.Fee)
+	maps.Copy(l.Values, h.changes)
+	code, digest := contract.Run(h, transaction, l.Parameters.Work)
+	if code != protocol.CodeNone {
+		return protocol.Outcome{Reason: code}, digest
+	}
+	maps.Copy(l.Values, h.changes)
+	for _, key := range h.writtenKeys {
+		l.WriteCounts[key]++
+	}
+	return protocol.Outcome{Allocated: h.allocated}, digest
+}
+
+// host is the contract.Host of one transaction. It buffers its changes.
+type host struct {
+	ledger      *Ledger
+	changes     map[state.Key][]byte
+	writtenKeys []state.Key
+	allocated   uint64
+}
+
+func (h *host) Read(key state.Key) []byte {
+	if value, isChanged := h.changes[key]; isChanged {
+		return value
+	}
+	return h.ledger.Values[key]
+}
+
+func (h *host) getCounter(key state.Key) uint64 { return contract.GetCounter(h.Read(key)) }
+
+func (h *host) setCounter(key state.Key, counter uint64) {
+	value := h.Read(key)
+	h.changes[key] = append(contract.EncodeCounter(counter), value[min(len(value), contract.CounterBytes):]...)
+}
+
+func (h *host) Exists(key state.Key) bool { return len(h.Read(key)) > 0 }
+
+func (h *host) HasTimeReached(timeMs uint64) bool { return h.ledger.TimeMs >= timeMs }
+
+func (h *host) Write(key state.Key, value []byte) {
+	h.changes[key], h.writtenKeys = value, append(h.writtenKeys, key)
+}
+
+func (h *host) Subtract(key state.Key, amount uint64) bool {
+	if h.getCounter(key) < amount {
+		return false
+	}
+	h.setCounter(key, h.getCounter(key)-amount)
+	return true
+}
+
+func (h *host) Add(key state.Key, amount, limit uint64) bool {
+	sum := h.getCounter(key) + amount
+	if sum < amount || sum > limit {
+		return false
+	}
+	h.setCounter(key, sum)
+	return true
+}
+
+func (h *host) Credit(key state.Key, amount uint64) { h.setCounter(key, h.getCounter(key)+amount) }
+
+func (h *host) Allocate(counter state.Key, limit uint64, record []byte) bool {
+	if h.allocated = h.getCounter(counter); !h.Add(counter, 1, limit) {
+		return false
+	}
+	h.changes[contract.MakeAllocatedKey(counter, h.allocated)] = record
+	return true
+}
+
+func (h *host) SetPublicKey(key state.Key, publicKey eddsa.PublicKey) {
+	h.changes[key] = contract.Account{PublicKey: publicKey, Balance: h.getCounter(key)}.Encode()
+}

@@ -1,0 +1,186 @@
+package execution_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/simulation"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/worker"
+)
+
+// cluster is a simulated engine with its workers.
+type cluster struct {
+	world    *simulation.World
+	executor *simulation.Node
+	workers  []*simulation.Node
+	engine   *execution.Engine
+	parent   protocol.ResultHeader
+}
+
+func newCluster(t reporter, s *scenario, seed uint64, workerCount int) *cluster {
+	c := &cluster{world: simulation.NewWorld(seed, simulation.Options{})}
+	trie := buildGenesis(t, s.accountCount, s.balance)
+	c.parent.StateRoot = trie.Root()
+	config := execution.Config{Committee: s.committee, State: &lockedState{trie: trie}, CoreCount: 1}
+	for index := range workerCount {
+		id := peer.ID{Role: peer.Worker, Index: index}
+		config.Workers, c.workers = append(config.Workers, id), append(c.workers, c.world.AddNode(id, func(env node.Env) error {
+			_, err := worker.Start(env, worker.Config{Committee: s.committee, CoreCount: 2})
+			return err
+		}))
+	}
+	c.executor = c.world.AddNode(peer.ID{Role: peer.Executor}, nil)
+	c.engine = execution.NewEngine(c.executor.Env(), config)
+	c.world.RunFor(50 * time.Millisecond)
+	return c
+}
+
+func (c *cluster) executeBlock(t reporter, next testBlock) (output *execution.Output) {
+	isDone := false
+	c.engine.Execute(c.parent, next.block, nil, next.batches, func(result *execution.Output) { output, isDone = result, true })
+	if !c.world.RunUntil(func() bool { return isDone }, time.Minute) {
+		t.Fatalf("block %d did not finish within the timeout", next.block.Header.Height)
+	}
+	if output != nil {
+		c.parent = output.Executed.Result.Header
+	}
+	return output
+}
+
+func (c *cluster) speculateBlock(next testBlock) {
+	for index := range next.batches {
+		c.engine.Speculate(&next.batches[index])
+	}
+}
+
+// scheduleFaults crashes, restarts, pauses and resumes workers at random times.
+func (c *cluster) scheduleFaults() {
+	random := c.world.Random()
+	faults := []func(*simulation.Node){(*simulation.Node).Crash, (*simulation.Node).Restart, (*simulation.Node).Pause, (*simulation.Node).Resume}
+	for range 4 * len(c.workers) {
+		c.world.After(time.Duration(random.IntN(200))*time.Millisecond, func() {
+			faults[random.IntN(len(faults))](c.workers[random.IntN(len(c.workers))])
+		})
+	}
+}
+
+func TestExecuteBlockEqualsSequentialExecution(t *testing.T) {
+	seenCodes := map[protocol.Code]bool{}
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			s := generateScenario(seed)
+			reference := s.newReference(t)
+			for index, output := range s.executeBlocks(t) {
+				reference.checkOutput(t, s.blocks[index], output)
+				for _, effects := range output.Executed.Effects {
+					for _, outcome := range effects.Outcomes {
+						seenCodes[outcome.Reason] = true
+					}
+				}
+			}
+		})
+	}
+	for code := range protocol.CodeOverMaxPrice + 1 {
+		if !seenCodes[code] {
+			t.Errorf("no scenario produced code %q", code)
+		}
+	}
+}
+
+func TestEngineEqualsSequentialExecution(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		seed := rapid.Uint64().Draw(t, "seed")
+		s := generateScenario(seed)
+		// The estimated cost of this work exceeds the local credit, so that reruns also go to workers.
+		s.committee.Parameters.Work = rapid.SampledFrom([]uint64{2, 2, 2000}).Draw(t, "work")
+		c := newCluster(t, s, seed, rapid.SampledFrom([]int{0, 1, 3}).Draw(t, "workerCount"))
+		if rapid.Bool().Draw(t, "hasFaults") {
+			c.world.SetNetwork(simulation.Network{Delay: time.Millisecond, Jitter: 20 * time.Millisecond, LossRate: 0.1, DuplicationRate: 0.1, ReorderRate: 0.1})
+			c.scheduleFaults()
+		}
+		if rapid.Bool().Draw(t, "speculates") {
+			for _, next := range s.blocks {
+				for index := range next.batches {
+					for range c.world.Random().IntN(3) {
+						c.world.After(time.Duration(c.world.Random().IntN(60))*time.Millisecond, func() { c.engine.Speculate(&next.batches[index]) })
+					}
+				}
+			}
+			c.world.RunFor(time.Duration(rapid.IntRange(0, 100).Draw(t, "speculationMs")) * time.Millisecond)
+		}
+		reference := s.newReference(t)
+		for index, expected := range s.executeBlocks(t) {
+			output := c.executeBlock(t, s.blocks[index])
+			reference.checkOutput(t, s.blocks[index], output)
+			if !bytes.Equal(wire.Encode(&output.Executed), wire.Encode(&expected.Executed)) {
+				t.Fatalf("height=%d: the output differs from that of ExecuteBlock", index+1)
+			}
+		}
+		c.world.RunFor(time.Minute)
+		if byteCount := getMetric(t, c.executor.Metrics(), "remint_execution_speculation_bytes"); byteCount != 0 {
+			t.Fatalf("speculation_bytes=%v after all deadlines, expected 0", byteCount)
+		}
+	})
+}
+
+func TestEngineRetriesJobsOfCrashedWorker(t *testing.T) {
+	s := generateScenario(1)
+	c := newCluster(t, s, 1, 1)
+	c.workers[0].Crash()
+	reference := s.newReference(t)
+	for _, next := range s.blocks {
+		c.speculateBlock(next)
+		c.world.RunFor(10 * time.Millisecond)
+		reference.checkOutput(t, next, c.executeBlock(t, next))
+	}
+	if getMetric(t, c.executor.Metrics(), "remint_execution_retried_jobs_total") == 0 {
+		t.Error("retried_jobs_total=0, expected at least 1")
+	}
+	c.workers[0].Restart()
+	c.world.RunFor(2 * time.Second)
+	if count := getMetric(t, c.executor.Metrics(), "remint_execution_active_workers"); count != 1 {
+		t.Errorf("active_workers=%v after the restart, expected 1", count)
+	}
+}
+
+func TestEngineRefusesWrongParent(t *testing.T) {
+	s := generateScenario(1)
+	c := newCluster(t, s, 1, 0)
+	c.parent.StateRoot[0] ^= 1
+	if c.executeBlock(t, s.blocks[0]) != nil {
+		t.Fatal("Execute returned an output for a parent with another StateRoot")
+	}
+	c.parent.StateRoot[0] ^= 1
+	s.newReference(t).checkOutput(t, s.blocks[0], c.executeBlock(t, s.blocks[0]))
+}
+
+func FuzzWorkerMessages(f *testing.F) {
+	s := generateScenario(1)
+	c := newCluster(f, s, 1, 1)
+	c.world.AddObserver(func(_, _ peer.ID, message node.Message) { f.Add(wire.Encode(message)) })
+	c.speculateBlock(s.blocks[0])
+	c.world.RunFor(time.Second)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if result := new(execution.JobResult); wire.Decode(data, result) == nil && !bytes.Equal(wire.Encode(result), data) {
+			t.Fatalf("JobResult %x is not canonical", data)
+		}
+		var job execution.Job
+		if wire.Decode(data, &job) != nil {
+			return
+		}
+		world, isDone := simulation.NewWorld(1, simulation.Options{}), false
+		execution.NewRunner(world.AddNode(peer.ID{Role: peer.Worker}, nil).Env(), s.committee, 2).Submit(&job, func(*execution.JobResult) { isDone = true })
+		if !world.RunUntil(func() bool { return isDone }, time.Minute) {
+			t.Fatalf("Job %x was not answered", data)
+		}
+	})
+}

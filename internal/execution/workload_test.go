@@ -1,0 +1,93 @@
+package execution_test
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/remint/remint/internal/parallel"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// traffic generates the blocks of a workload.
+type traffic struct {
+	committee    *protocol.Committee
+	accountCount uint64
+	random       *rand.Rand
+	zipf         *rand.Zipf
+	// offset separates the drops and items of workloads that share a state.
+	offset uint64
+	// index counts the generated transactions.
+	index  uint64
+	nonces map[uint64]uint64
+}
+
+func newTraffic(committee *protocol.Committee, accountCount, offset uint64) *traffic {
+	random := rand.New(rand.NewPCG(offset, 0))
+	return &traffic{committee, accountCount, random, rand.NewZipf(random, 1.1, 10, accountCount-1), offset, 0, map[uint64]uint64{}}
+}
+
+// scatterAccount maps rank to an account that is far from those of the neighbouring ranks.
+func (g *traffic) scatterAccount(rank uint64) uint64 {
+	return (g.offset + rank) * 2_654_435_761 % g.accountCount
+}
+
+func (g *traffic) drawAccount() uint64 { return g.scatterAccount(g.zipf.Uint64()) }
+
+func (g *traffic) makeTransfer(sender uint64) (uint64, protocol.Operation) {
+	return sender, protocol.Operation{Kind: protocol.Transfer, To: g.random.Uint64N(g.accountCount), Amount: 1}
+}
+
+// makeDropTraffic creates a drop every period transactions. 85% of the others buy from the latest one.
+func (g *traffic) makeDropTraffic(period, supply, limit uint64) (uint64, protocol.Operation) {
+	operation := protocol.Operation{Kind: protocol.BuyDrop, Drop: g.offset + 1 + g.index/period, Supply: supply, Price: 10, Limit: limit}
+	if g.index%period == 0 {
+		operation.Kind = protocol.CreateDrop
+	} else if g.random.IntN(100) >= 85 {
+		return g.makeTransfer(g.drawAccount())
+	}
+	return g.drawAccount(), operation
+}
+
+// makeMarketTraffic lists an item and then has buyerCount buyers, lag listings later.
+func (g *traffic) makeMarketTraffic(buyerCount, lag uint64) (uint64, protocol.Operation) {
+	listing := g.index/(buyerCount+1) + lag
+	if g.index%(buyerCount+1) == 0 {
+		return g.scatterAccount(listing), protocol.Operation{Kind: protocol.ListItem, Serial: g.scatterAccount(listing), Price: 10}
+	}
+	return g.drawAccount(), protocol.Operation{Kind: protocol.BuyItem, Serial: g.scatterAccount(listing - lag), MaxPrice: 10}
+}
+
+type workload struct {
+	name          string
+	makeOperation func(*traffic) (sender uint64, operation protocol.Operation)
+}
+
+var workloads = []workload{
+	{"uniform", func(g *traffic) (uint64, protocol.Operation) { return g.makeTransfer(g.random.Uint64N(g.accountCount)) }},
+	{"hot-sender", func(g *traffic) (uint64, protocol.Operation) { return g.makeTransfer(g.scatterAccount(0)) }},
+	{"drop", func(g *traffic) (uint64, protocol.Operation) {
+		return g.makeDropTraffic(math.MaxUint64, math.MaxUint64, 0)
+	}},
+	{"drop-limit", func(g *traffic) (uint64, protocol.Operation) {
+		return g.makeDropTraffic(math.MaxUint64, math.MaxUint64, 2)
+	}},
+	{"sell-out", func(g *traffic) (uint64, protocol.Operation) { return g.makeDropTraffic(math.MaxUint64, 20_000, 0) }},
+	{"moving-drops", func(g *traffic) (uint64, protocol.Operation) { return g.makeDropTraffic(25_000, 10_000, 0) }},
+	{"market", func(g *traffic) (uint64, protocol.Operation) { return g.makeMarketTraffic(1, 500) }},
+	{"contended-listing", func(g *traffic) (uint64, protocol.Operation) { return g.makeMarketTraffic(1000, 1) }},
+}
+
+func (g *traffic) generateBlock(w workload, height uint64, transactionCount, batchSize int) testBlock {
+	transactions := make([]protocol.Transaction, transactionCount)
+	for index := range transactions {
+		sender, operation := w.makeOperation(g)
+		transactions[index] = protocol.Transaction{
+			ChainID: g.committee.ChainID, Account: sender, Nonce: g.offset<<16 + g.nonces[sender], ExpiryMs: 2 * startTimeMs, Operation: operation,
+		}
+		g.nonces[sender]++
+		g.index++
+	}
+	signed := make([]protocol.RawTransaction, transactionCount)
+	parallel.ForEach(transactionCount, func(index int) { signed[index] = transactions[index].Sign(keys[0]) })
+	return makeBlock(height, batchSize, signed)
+}
