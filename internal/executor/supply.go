@@ -84,7 +84,7 @@ func (s *supplier) getLessees() bitmap.Bitmap {
 
 // pushChunks sends each chunk of r, which is drawn, to the lessees in its first sample.
 func (s *supplier) pushChunks(r *result) {
-	lessees, draw, output := s.getLessees(), *r.draw, r.output
+	lessees, draw, output, seal := s.getLessees(), *r.draw, r.output, s.primary.Follower().GetLatestSeal()
 	if lessees.Count() == 0 {
 		return
 	}
@@ -98,7 +98,7 @@ func (s *supplier) pushChunks(r *result) {
 				}
 			}
 			if len(recipients) > 0 {
-				s.env.Send(&protocol.ChunkPush{Ticket: ticket, Data: output.ChunkData[chunkIndex]}, recipients...)
+				s.env.Send(&protocol.ChunkPush{Ticket: ticket, Data: output.ChunkData[chunkIndex], Seal: seal}, recipients...)
 				s.pushCounter.Add(float64(len(recipients) * len(output.ChunkData[chunkIndex])))
 			}
 		}

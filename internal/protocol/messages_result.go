@@ -89,6 +89,8 @@ type ChunkPush struct {
 	Ticket ChunkTicket
 	// Data is an encoded ChunkData.
 	Data []byte
+	// Seal is the executor's latest, which ends the verifier's waiting work up to its height.
+	Seal Seal
 }
 
 // Spec implements node.Message.
@@ -100,6 +102,7 @@ func (*ChunkPush) Spec() node.MessageSpec {
 func (m *ChunkPush) Code(c *wire.Codec) {
 	m.Ticket.Code(c)
 	c.Bytes(&m.Data, MaxChunkDataBytes)
+	m.Seal.Code(c)
 }
 
 // VerifyRequest is an aggregator's request for a verifier's approval: in a wider stage, as a

@@ -6,13 +6,15 @@
 // A verifier leases one nearby executor, its supplier, with SupplyRequest. The supplier sends a
 // ChunkPush for each chunk whose first sample holds the verifier. A consensus node's VerifyRequest
 // names any other chunk, whose data the verifier pulls with ChunkRequest. The answer, an Approval or
-// a Challenge, goes to the first aggregators of the height and to every requester.
+// a Challenge, goes to the first aggregators of the height and to every requester. Each push
+// carries the supplier's latest seal, which removes the waiting chunks of sealed heights.
 //
 // # Faults
 //
 // Any executor may withhold or corrupt data. The verifier uses only data with the committed
-// DataHash, never answers without it, and leaves a supplier that fails to push. Faulty senders can
-// replay valid tickets, so pushes and requests take turns, as do the senders of each.
+// DataHash, never answers without it, and leaves a supplier that fails to push or to answer a
+// probe. Faulty senders can replay valid tickets, so pushes and requests take turns, as do the
+// senders of each.
 //
 // # Persisted state
 //

@@ -106,6 +106,17 @@ func (i *intake) checkData(sender peer.ID, ticket *protocol.ChunkTicket, data []
 	}
 }
 
+// checkSeal calls done with the validity of seal. The caller has checked admits.
+func (i *intake) checkSeal(sender peer.ID, seal *protocol.Seal, done func(isValid bool)) {
+	var err error
+	i.env.Go(func() { err = i.committee.VerifySeal(seal) }, func() {
+		if err != nil {
+			i.banSender(sender, err)
+		}
+		done(err == nil)
+	})
+}
+
 func checkDataHash(ticket *protocol.ChunkTicket, data []byte) error {
 	if protocol.HashChunkData(data) != ticket.Proof.Chunk.DataHash {
 		return fmt.Errorf("%w chunk data at height %d: it does not match DataHash", protocol.ErrInvalid, ticket.Header.Height)
@@ -146,13 +157,17 @@ func (i *intake) runCheck(sender peer.ID, byteCount int, check func() error, acc
 	i.env.Go(func() { err = check() }, func() {
 		if i.pendingBytes[sender] -= cost; err == nil {
 			accept()
-			return
-		}
-		if i.invalidMessages.Inc(); !i.banned[sender] {
-			i.env.Logger().Warn("ignoring a node after an invalid message", "peer", sender, "error", err)
-			i.banned[sender] = true
-			i.env.After(banDuration, func() { delete(i.banned, sender) })
-			i.onInvalid(sender)
+		} else {
+			i.banSender(sender, err)
 		}
 	})
+}
+
+func (i *intake) banSender(sender peer.ID, err error) {
+	if i.invalidMessages.Inc(); !i.banned[sender] {
+		i.env.Logger().Warn("ignoring a node after an invalid message", "peer", sender, "error", err)
+		i.banned[sender] = true
+		i.env.After(banDuration, func() { delete(i.banned, sender) })
+		i.onInvalid(sender)
+	}
 }

@@ -18,10 +18,18 @@ const (
 	renewalTicks = 3
 	// answerTicks is the timeout of a SupplyRequest.
 	answerTicks = 4
-	// The choice of supplier is reviewed at firstReviewTick, when round trips are known, and then
-	// every reviewTicks.
-	firstReviewTick = 6
-	reviewTicks     = 40
+	// The choice of supplier is reviewed every reviewTicks, and the adaptive timeouts halve every
+	// decayTicks.
+	reviewTicks = 6
+	decayTicks  = 40
+
+	// For busyTicks after a push, a supplier that is silent for probeDelay gets a SupplyRequest, which
+	// it must answer within the probe timeout plus its round trip. That finds a dead supplier about a
+	// second before the transport does. The timeout doubles whenever an answer proves it too short.
+	busyTicks       = 10
+	probeDelay      = 150 * time.Millisecond
+	minProbeTimeout = 150 * time.Millisecond
+	maxProbeTimeout = answerTicks * tickInterval
 
 	// An executor is avoided for these numbers of ticks, plus as many again at random, so that its
 	// verifiers do not return together. The penalty for a fault doubles with each one.
@@ -38,6 +46,8 @@ const (
 	maxPushTimeout = 16 * time.Second
 	// maxExpectedAge keeps a replayed request for an old chunk from discrediting the supplier.
 	maxExpectedAge = time.Minute
+	// maxRecordedPushes covers maxExpectedAge at the full load.
+	maxRecordedPushes = 1024
 
 	noExecutor = -1
 )
@@ -50,6 +60,8 @@ type executorState struct {
 	faultCount   int
 	// expectedPush is the last chunk that the executor was found not to have pushed.
 	expectedPush chunkKey
+	// hasMissedProbe is true after an expired probe. A reply during the penalty is then a late answer.
+	hasMissedProbe bool
 }
 
 // lease keeps one executor pushing chunks to the verifier.
@@ -67,6 +79,12 @@ type lease struct {
 	// answeredTick is the tick of the supplier's selection or last acceptance.
 	answeredTick int
 
+	busyUntil    int
+	probeTimeout time.Duration
+	cancelProbe  func()
+
+	// pushedKeys holds the chunks that suppliers pushed, whether or not they were verified.
+	pushedKeys  *fifoCache[chunkKey, bool]
 	pushTimeout time.Duration
 	// cancelPushTimer is nil unless a push is expected.
 	cancelPushTimer func()
@@ -80,6 +98,7 @@ func startLease(env node.Env, committee *protocol.Committee, onFirstAccept func(
 	l := &lease{
 		env: env, executors: make([]executorState, len(committee.Executors)), onFirstAccept: onFirstAccept,
 		supplier: noExecutor, grantor: noExecutor, pushTimeout: minPushTimeout,
+		probeTimeout: minProbeTimeout, cancelProbe: func() {}, pushedKeys: newFIFOCache[chunkKey, bool](maxRecordedPushes),
 		moves: node.NewCounter(env, "remint_verifier_supplier_changes_total", "Selections of another supplier."),
 	}
 	env.Connect(committee.ListIDs(peer.Executor)...)
@@ -102,9 +121,11 @@ func (l *lease) handleTick() {
 	case unansweredTicks >= renewalTicks+answerTicks || l.supplier != l.grantor && unansweredTicks >= answerTicks ||
 		!l.env.GetLink(makeExecutorID(l.supplier)).Up:
 		l.leaveSupplier(unavailablePenaltyTicks)
-	case l.tickCount%reviewTicks == firstReviewTick:
-		l.pushTimeout = max(l.pushTimeout/2, minPushTimeout)
-		l.selectSupplier()
+	case l.tickCount%reviewTicks == 0:
+		l.selectSupplier(l.chooseEvenly)
+	}
+	if l.tickCount%decayTicks == 0 {
+		l.pushTimeout, l.probeTimeout = max(l.pushTimeout/2, minPushTimeout), max(l.probeTimeout/2, minProbeTimeout)
 	}
 	if unansweredTicks = l.tickCount - l.answeredTick; unansweredTicks >= renewalTicks || l.supplier != l.grantor && unansweredTicks > 0 {
 		l.env.Send(&protocol.SupplyRequest{}, makeExecutorID(l.supplier))
@@ -112,9 +133,16 @@ func (l *lease) handleTick() {
 }
 
 func (l *lease) handleReply(sender peer.ID, reply *protocol.SupplyReply) {
+	if e := &l.executors[sender.Index]; e.hasMissedProbe && e.avoidedUntil > l.tickCount {
+		e.hasMissedProbe, l.probeTimeout = false, min(2*l.probeTimeout, maxProbeTimeout)
+	}
 	if sender.Index != l.supplier {
+		if reply.Accepted && sender.Index != l.grantor {
+			l.env.Send(&protocol.SupplyRequest{Cancel: true}, sender)
+		}
 		return
 	}
+	l.postponeProbe()
 	if !reply.Accepted {
 		if l.grantor == l.supplier {
 			l.grantor = noExecutor
@@ -138,6 +166,25 @@ func (l *lease) handleReply(sender peer.ID, reply *protocol.SupplyReply) {
 	}
 }
 
+// postponeProbe is called when the supplier has shown that it is alive.
+func (l *lease) postponeProbe() {
+	if l.cancelProbe(); l.tickCount < l.busyUntil {
+		l.cancelProbe = l.env.After(probeDelay, l.probeSupplier)
+	}
+}
+
+// probeSupplier requests the lease and, if chunks are flowing, leaves a supplier that does not answer.
+func (l *lease) probeSupplier() {
+	l.env.Send(&protocol.SupplyRequest{}, makeExecutorID(l.supplier))
+	if l.cancelProbe(); l.tickCount < l.busyUntil {
+		e := &l.executors[l.supplier]
+		l.cancelProbe = l.env.After(l.probeTimeout+e.link.RoundTrip, func() {
+			e.hasMissedProbe = true
+			l.leaveSupplier(unavailablePenaltyTicks)
+		})
+	}
+}
+
 func (l *lease) avoidExecutor(index, penaltyTicks int) {
 	e := &l.executors[index]
 	e.avoidedUntil = max(e.avoidedUntil, l.tickCount+penaltyTicks+l.env.Random().IntN(penaltyTicks))
@@ -145,12 +192,24 @@ func (l *lease) avoidExecutor(index, penaltyTicks int) {
 
 func (l *lease) leaveSupplier(penaltyTicks int) {
 	l.avoidExecutor(l.supplier, penaltyTicks)
-	l.selectSupplier()
+	l.selectSupplier(l.chooseReplacement)
 }
 
-// selectSupplier moves to the verifier's choice among the nearest usable executors. If all are
+// chooseEvenly gives the executors of near equal shares of the verifiers that see the same list.
+func (l *lease) chooseEvenly(near []int) int { return near[spreadIndex(l.env.Self().Index, len(near))] }
+
+// chooseReplacement prefers the grantor, which still pushes. It does not use spreadIndex, which
+// would send all verifiers of a failed executor to the same neighbor.
+func (l *lease) chooseReplacement(near []int) int {
+	if slices.Contains(near, l.grantor) {
+		return l.grantor
+	}
+	return near[l.env.Random().IntN(len(near))]
+}
+
+// selectSupplier moves to the result of choose among the nearest usable executors. If all are
 // avoided, it takes the reachable one whose penalty ends first, at most once per answerTicks.
-func (l *lease) selectSupplier() {
+func (l *lease) selectSupplier(choose func(near []int) int) {
 	var reachable []int
 	for index := range l.executors {
 		if l.executors[index].link = l.env.GetLink(makeExecutorID(index)); l.executors[index].link.Up {
@@ -168,7 +227,7 @@ func (l *lease) selectSupplier() {
 		e := &l.executors[index]
 		return e.avoidedUntil > max(l.tickCount, best.avoidedUntil) || e.link.RoundTrip > best.link.RoundTrip+roundTripTolerance
 	})
-	l.moveTo(near[spreadIndex(l.env.Self().Index, len(near))])
+	l.moveTo(choose(near))
 }
 
 // compareExecutors orders executors by the end of their penalty, and then by round trip.
@@ -183,8 +242,8 @@ func (l *lease) moveTo(index int) {
 	}
 	l.moves.Inc()
 	l.stopPushTimer()
-	l.supplier, l.answeredTick = index, l.tickCount
-	l.env.Send(&protocol.SupplyRequest{}, makeExecutorID(index))
+	l.supplier, l.answeredTick, l.executors[index].hasMissedProbe = index, l.tickCount, false
+	l.probeSupplier()
 }
 
 // listSources returns all executors in the order in which a pull asks them.
@@ -205,7 +264,8 @@ func (l *lease) listSources() []peer.ID {
 // expectPush notes that the first-stage chunk with key, of a block with blockTime, was requested
 // before it was pushed. The verifier leaves the supplier unless the push follows.
 func (l *lease) expectPush(key chunkKey, blockTime time.Time) {
-	if l.cancelPushTimer != nil || l.grantor != l.supplier || blockTime.Before(l.acceptedAt) || l.env.Now().Sub(blockTime) > maxExpectedAge {
+	if l.cancelPushTimer != nil || l.grantor != l.supplier || l.pushedKeys.get(key) ||
+		blockTime.Before(l.acceptedAt) || l.env.Now().Sub(blockTime) > maxExpectedAge {
 		return
 	}
 	l.executors[l.supplier].expectedPush = key
@@ -218,6 +278,13 @@ func (l *lease) expectPush(key chunkKey, blockTime time.Time) {
 // recordPush notes a push. One that was expected and is late shows a slow executor, whose penalty
 // it shortens.
 func (l *lease) recordPush(sender peer.ID, key chunkKey) {
+	if sender.Index == l.supplier && sender.Index == l.grantor {
+		l.busyUntil = l.tickCount + busyTicks
+		l.postponeProbe()
+	}
+	if (sender.Index == l.supplier || sender.Index == l.grantor) && !l.pushedKeys.get(key) {
+		l.pushedKeys.add(key, true, 1)
+	}
 	e := &l.executors[sender.Index]
 	if e.expectedPush != key {
 		return
@@ -243,6 +310,6 @@ func (l *lease) reportFault(id peer.ID) {
 	e := &l.executors[id.Index]
 	l.avoidExecutor(id.Index, faultPenaltyTicks<<min(e.faultCount, maxPenaltyDoublings))
 	if e.faultCount++; id.Index == l.supplier {
-		l.selectSupplier()
+		l.selectSupplier(l.chooseReplacement)
 	}
 }

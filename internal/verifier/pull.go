@@ -18,7 +18,7 @@ const (
 func (v *Verifier) pullData(t *task) {
 	t.cancelPull()
 	if len(t.sources) == 0 {
-		t.asked = peer.ID{}
+		t.asked, t.isPullExhausted = peer.ID{}, true
 		t.cancelPull = v.env.After(maxPullTimeout, func() {
 			v.queue.remove(t)
 			v.scheduleTasks()
@@ -27,7 +27,7 @@ func (v *Verifier) pullData(t *task) {
 	}
 	t.asked, t.sources = t.sources[0], t.sources[1:]
 	v.pulls.Inc()
-	v.env.Send(&protocol.ChunkRequest{Height: t.ticket.Header.Height, ResultID: t.key.resultID, ChunkIndex: t.key.chunkIndex}, t.asked)
+	v.env.Send(&protocol.ChunkRequest{Height: t.getHeight(), ResultID: t.key.resultID, ChunkIndex: t.key.chunkIndex}, t.asked)
 	t.cancelPull = v.env.After(t.pullTimeout, func() {
 		t.pullTimeout = min(t.pullTimeout*3/2, maxPullTimeout)
 		v.pullData(t)

@@ -34,6 +34,8 @@ type task struct {
 
 	data                          []byte
 	isPulling, hasData, isStarted bool
+	// isPullExhausted is true once every executor was asked, until the next request.
+	isPullExhausted bool
 	// sources holds the executors that the pull has not asked yet, and asked the last one it has.
 	sources     []peer.ID
 	asked       peer.ID
@@ -47,6 +49,8 @@ func (t *task) setData(data []byte, now time.Time) {
 		t.data, t.hasData, t.readyAt = data, true, now
 	}
 }
+
+func (t *task) getHeight() uint64 { return t.ticket.Header.Height }
 
 func (t *task) getCost() int { return len(t.data) + taskOverheadBytes }
 
@@ -66,7 +70,7 @@ type taskQueue struct {
 func newTaskQueue(env node.Env) *taskQueue {
 	return &taskQueue{
 		env: env, senderTurns: map[peer.ID]int{},
-		shedCount: node.NewCounter(env, "remint_verifier_shed_chunks_total", "Chunks dropped from a full or slow queue."),
+		shedCount: node.NewCounter(env, "remint_verifier_shed_chunks_total", "Chunks dropped as sealed, too old or beyond the queue's bound."),
 	}
 }
 
@@ -85,24 +89,53 @@ func (q *taskQueue) get(key chunkKey) *task {
 	return nil
 }
 
-// add records that sender wants the chunk of ticket verified, and returns its new or existing task.
+// add records that sender pushed or requested the chunk of ticket, and returns its new or existing task.
 func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, sender peer.ID) *task {
 	t := q.get(key)
 	if t == nil {
 		t = &task{key: key, ticket: *ticket, pullTimeout: minPullTimeout, cancelPull: func() {}}
 		index := len(q.tasks)
-		for index > 0 && q.tasks[index-1].ticket.Header.Height > ticket.Header.Height {
+		for index > 0 && q.tasks[index-1].getHeight() > ticket.Header.Height {
 			index--
 		}
 		q.tasks = slices.Insert(q.tasks, index, t)
 	}
 	t.senders, t.requestedAt = appendUnique(t.senders, sender), q.env.Now()
+	if t.isPullExhausted {
+		t.isPulling, t.isPullExhausted = false, false
+	}
 	return t
 }
 
 func (q *taskQueue) remove(t *task) {
 	t.cancelPull()
 	q.tasks = slices.DeleteFunc(q.tasks, func(other *task) bool { return other == t })
+}
+
+// dropTasks removes the tasks that have not started and satisfy isObsolete.
+func (q *taskQueue) dropTasks(isObsolete func(*task) bool) {
+	q.tasks = slices.DeleteFunc(q.tasks, func(t *task) bool {
+		if t.isStarted || !isObsolete(t) {
+			return false
+		}
+		t.cancelPull()
+		q.shedCount.Inc()
+		return true
+	})
+}
+
+// hasWaitingTask reports whether a task of at most maxHeight has not started.
+func (q *taskQueue) hasWaitingTask(maxHeight uint64) bool {
+	return slices.ContainsFunc(q.tasks, func(t *task) bool { return !t.isStarted && t.getHeight() <= maxHeight })
+}
+
+func (q *taskQueue) countReady() (readyCount int) {
+	for _, t := range q.tasks {
+		if t.hasData && !t.isStarted {
+			readyCount++
+		}
+	}
+	return readyCount
 }
 
 // takeReady marks a task with data as started and returns it, or returns nil. The role that has
@@ -157,12 +190,7 @@ func (q *taskQueue) takePullable() (pullable []*task) {
 // sender with the most bytes loses its oldest task, which stays if it has other senders.
 func (q *taskQueue) shedTasks() {
 	now := q.env.Now()
-	for _, t := range slices.Clone(q.tasks) {
-		if !t.isStarted && now.Sub(t.requestedAt) > maxTaskAge {
-			q.shedCount.Inc()
-			q.remove(t)
-		}
-	}
+	q.dropTasks(func(t *task) bool { return now.Sub(t.requestedAt) > maxTaskAge })
 	for q.countWaitingBytes() > maxQueueBytes {
 		sender := q.findHeaviestSender()
 		var oldest *task

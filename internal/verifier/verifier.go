@@ -1,6 +1,8 @@
 package verifier
 
 import (
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,8 +15,12 @@ import (
 )
 
 const (
-	// maxRunningTasks is small because one verification already uses several cores.
-	maxRunningTasks = 2
+	// One verification uses all cores, so a second would delay the first and finish no sooner itself.
+	// It starts only behind a backlog of overlapBacklog tasks, to fill the serial phases of the first.
+	overlapBacklog = 4
+	// maxSyncWait is how long the next verification waits for the last answer to be synced and sent.
+	// Each of those steps could otherwise wait for the Go scheduler to preempt the contract work.
+	maxSyncWait = 5 * time.Millisecond
 	// warmupInterval spreads the first connections to consensus nodes, which all verifiers open.
 	warmupInterval = 100 * time.Millisecond
 )
@@ -38,6 +44,8 @@ type Verifier struct {
 	answers *answerLog
 	// runningCount is the number of verifications in progress.
 	runningCount int
+	// isCheckingSeal is true while a seal that would end waiting tasks is verified.
+	isCheckingSeal bool
 
 	chunks, transactions, challenges, pulls prometheus.Counter
 	queueTimer, verifyTimer                 node.StageTimer
@@ -78,12 +86,28 @@ func (v *Verifier) warmConnections(openedCount int) {
 func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 	key := makeChunkKey(&push.Ticket)
 	v.lease.recordPush(sender, key)
+	v.dropSealedTasks(sender, &push.Seal)
 	if t := v.queue.get(key); v.answers.get(key) != nil || t != nil && t.hasData {
 		return
 	}
 	v.intake.checkPush(sender, push, func() {
 		if v.answers.get(key) == nil {
 			v.queue.add(key, &push.Ticket, sender).setData(push.Data, v.env.Now())
+			v.scheduleTasks()
+		}
+	})
+}
+
+// dropSealedTasks removes the waiting tasks that seal makes useless. It costs a pairing only if
+// there are any.
+func (v *Verifier) dropSealedTasks(sender peer.ID, seal *protocol.Seal) {
+	if v.isCheckingSeal || !v.intake.admits(sender) || !v.queue.hasWaitingTask(seal.Header.Height) {
+		return
+	}
+	v.isCheckingSeal = true
+	v.intake.checkSeal(sender, seal, func(isValid bool) {
+		if v.isCheckingSeal = false; isValid {
+			v.queue.dropTasks(func(t *task) bool { return t.getHeight() <= seal.Header.Height })
 			v.scheduleTasks()
 		}
 	})
@@ -117,7 +141,7 @@ func (v *Verifier) repeatAnswer(key chunkKey, requester peer.ID) bool {
 // scheduleTasks enforces the bounds of the queue, and starts the verifications and pulls that fit.
 func (v *Verifier) scheduleTasks() {
 	v.queue.shedTasks()
-	for v.runningCount < maxRunningTasks {
+	for v.runningCount == 0 || v.runningCount == 1 && v.queue.countReady() >= overlapBacklog {
 		t := v.queue.takeReady()
 		if t == nil {
 			break
@@ -134,15 +158,23 @@ func (v *Verifier) runTask(t *task) {
 	v.runningCount++
 	v.queueTimer.Observe(v.env.Now().Sub(t.readyAt))
 	var answer node.Message
-	v.env.Go(func() { answer = v.computeAnswer(t.key, &t.ticket, t.data) }, func() {
-		v.runningCount--
+	v.env.Go(func() {
+		runtime.Gosched() // The writers of the previous answer run first.
+		answer = v.computeAnswer(t.key, &t.ticket, t.data)
+	}, func() {
 		t.data = nil
-		v.answers.add(t.key, answer, func() {
-			v.queue.remove(t)
-			v.env.Send(answer, listRecipients(v.config.Committee, t.ticket.Header.Height, t.senders)...)
+		releaseSlot := sync.OnceFunc(func() {
+			v.runningCount--
 			v.scheduleTasks()
 		})
-		v.scheduleTasks()
+		cancelTimer := v.env.After(maxSyncWait, releaseSlot)
+		v.answers.add(t.key, answer, func() {
+			v.queue.remove(t)
+			v.env.Send(answer, listRecipients(v.config.Committee, t.getHeight(), t.senders)...)
+			cancelTimer()
+			releaseSlot()
+			v.scheduleTasks()
+		})
 	})
 }
 

@@ -1,0 +1,209 @@
+package verifier
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/simulation"
+)
+
+var verifierID = peer.ID{Role: peer.Verifier}
+
+// scriptedExecutor grants leases and serves the fixture's chunks, unless a field says otherwise.
+type scriptedExecutor struct {
+	*simulation.Node
+	declines, withholds, corrupts bool
+	lessees                       map[int]bool
+}
+
+type sentMessage struct {
+	to      peer.ID
+	message node.Message
+}
+
+// fixture has real verifiers with a stand-in for execution, and scripted executors and consensus.
+type fixture struct {
+	*testing.T
+	world      *simulation.World
+	committee  *protocol.Committee
+	identities map[peer.ID]protocol.Identity
+	executors  []*scriptedExecutor
+	consensus  []*simulation.Node
+
+	// The remaining fields describe the verifier with verifierID.
+	verifierNode    *simulation.Node
+	verifier        *Verifier
+	sent            []sentMessage
+	verifiedHeights []uint64
+	chunkData       map[protocol.Hash][]byte
+}
+
+// newFixture registers verifierCount verifiers and starts the first.
+func newFixture(t *testing.T, verifierCount int, options simulation.Options) *fixture {
+	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 4, Executors: 10, Verifiers: verifierCount})
+	committee, err := protocol.NewCommittee(genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{T: t, world: simulation.NewWorld(1, options), committee: committee, identities: identities, chunkData: map[protocol.Hash][]byte{}}
+	for _, id := range committee.ListIDs(peer.Consensus) {
+		f.consensus = append(f.consensus, f.world.AddNode(id, nil))
+	}
+	for _, id := range committee.ListIDs(peer.Executor) {
+		f.addExecutor(id)
+	}
+	f.world.AddObserver(func(from, to peer.ID, message node.Message) {
+		if from == verifierID {
+			f.sent = append(f.sent, sentMessage{to, message})
+		}
+	})
+	f.verifierNode = f.world.AddNode(verifierID, func(env node.Env) (err error) {
+		if f.verifier, err = Start(env, Config{Committee: committee, Identity: identities[verifierID]}); err == nil {
+			f.verifier.verifyChunk = f.verifyChunk
+		}
+		return err
+	})
+	f.runFor(100 * time.Millisecond)
+	return f
+}
+
+// verifyChunk accepts a chunk unless it has a WorkHash. Its work digest is the DataHash.
+func (f *fixture) verifyChunk(_ *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (protocol.Hash, error) {
+	if protocol.HashChunkData(data) != chunk.DataHash {
+		f.Errorf("height %d: verifying data without the committed DataHash", header.Height)
+	}
+	if f.verifiedHeights = append(f.verifiedHeights, header.Height); chunk.WorkHash != (protocol.Hash{}) {
+		return protocol.Hash{}, errors.New("wrong WorkHash")
+	}
+	return chunk.DataHash, nil
+}
+
+func (f *fixture) addExecutor(id peer.ID) {
+	e := &scriptedExecutor{Node: f.world.AddNode(id, nil), lessees: map[int]bool{}}
+	f.executors = append(f.executors, e)
+	node.Handle(e.Env(), func(sender peer.ID, request *protocol.SupplyRequest) {
+		if e.lessees[sender.Index] = !request.Cancel && !e.declines; !request.Cancel {
+			e.Env().Send(&protocol.SupplyReply{Accepted: !e.declines}, sender)
+		}
+	}, peer.Verifier)
+	node.Handle(e.Env(), func(sender peer.ID, request *protocol.ChunkRequest) {
+		reply := &protocol.ChunkReply{ResultID: request.ResultID, ChunkIndex: request.ChunkIndex, Data: f.chunkData[request.ResultID]}
+		if e.corrupts && reply.Data != nil {
+			reply.Data = []byte("corrupt")
+		}
+		if !e.withholds {
+			e.Env().Send(reply, sender)
+		}
+	}, peer.Verifier)
+}
+
+func (f *fixture) runFor(duration time.Duration) {
+	f.Helper()
+	if f.world.RunFor(duration); f.world.Err() != nil {
+		f.Fatal(f.world.Err())
+	}
+}
+
+func (f *fixture) signByThreshold(statement []byte) bls.Signature {
+	var shares []bls.Share
+	for _, id := range f.committee.ListIDs(peer.Consensus)[:f.committee.GetQuorum()] {
+		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].ShareKey.Sign(statement)})
+	}
+	signature, _, _ := bls.CombineValid(f.committee.SealKey, f.committee.ShareKeys, len(shares), statement, shares)
+	return signature
+}
+
+// drawResult draws a result of one chunk that commits to data, and gives data to the executors.
+func (f *fixture) drawResult(height uint64, chunk protocol.Chunk, data []byte) *protocol.ChunkPush {
+	chunk.DataHash = protocol.HashChunkData(data)
+	block := &protocol.BlockHeader{Height: height, TimeMs: uint64(f.world.Now().UnixMilli())}
+	result := protocol.NewResult(&protocol.ResultHeader{}, block, nil, []protocol.Chunk{chunk})
+	resultID := result.Header.ComputeID()
+	f.chunkData[resultID] = data
+	return &protocol.ChunkPush{Ticket: result.MakeTickets(f.signByThreshold(f.committee.MakeDrawStatement(resultID)))[0], Data: data}
+}
+
+// makePush returns a correct chunk at height, whose first sample holds the verifier if isFirstStage.
+func (f *fixture) makePush(height uint64, isFirstStage bool) *protocol.ChunkPush {
+	for attempt := range uint64(1000) {
+		push := f.drawResult(height, protocol.Chunk{}, binary.BigEndian.AppendUint64(nil, attempt))
+		if slices.Contains(f.committee.AssignVerifiers(&push.Ticket.Header, push.Ticket.Draw).GetSample(0, 0), verifierID.Index) == isFirstStage {
+			return push
+		}
+	}
+	f.Fatalf("no draw has isFirstStage=%t", isFirstStage)
+	return nil
+}
+
+func (f *fixture) makeSeal(height uint64) protocol.Seal {
+	header := protocol.ResultHeader{Height: height}
+	return protocol.Seal{Header: header, Signature: f.signByThreshold(f.committee.MakeSealStatement(header.ComputeID()))}
+}
+
+// getSupplier returns the one running executor that holds the verifier's lease.
+func (f *fixture) getSupplier() *scriptedExecutor {
+	f.Helper()
+	holders := slices.DeleteFunc(slices.Clone(f.executors), func(e *scriptedExecutor) bool { return !e.IsRunning() || !e.lessees[verifierID.Index] })
+	if len(holders) != 1 {
+		f.Fatalf("%d running executors hold the lease, expected 1", len(holders))
+	}
+	return holders[0]
+}
+
+func (f *fixture) pushChunk(push *protocol.ChunkPush) { f.getSupplier().Env().Send(push, verifierID) }
+
+func (f *fixture) requestChunk(consensusIndex int, push *protocol.ChunkPush) {
+	f.consensus[consensusIndex].Env().Send(&protocol.VerifyRequest{Ticket: push.Ticket}, verifierID)
+}
+
+// listApprovalRecipients returns the recipient of each approval of push, after checking the approval.
+func (f *fixture) listApprovalRecipients(push *protocol.ChunkPush) (recipients []peer.ID) {
+	f.Helper()
+	resultID := push.Ticket.Header.ComputeID()
+	for _, sent := range f.sent {
+		approval, isApproval := sent.message.(*protocol.Approval)
+		if !isApproval || approval.ResultID != resultID {
+			continue
+		}
+		if !bls.Verify(f.committee.VerifierKeys[verifierID.Index], f.committee.MakeApprovalStatement(resultID, 0), approval.Signature) ||
+			!f.committee.VerifyNodeSignature(verifierID, f.committee.MakeTagStatement(resultID, 0, approval.Tag), approval.TagSignature) ||
+			approval.Tag != protocol.ComputeTag(push.Ticket.Proof.Chunk.DataHash, verifierID.Index) || approval.Height != push.Ticket.Header.Height {
+			f.Fatalf("invalid approval %+v", approval)
+		}
+		recipients = append(recipients, sent.to)
+	}
+	return recipients
+}
+
+func (f *fixture) requireVerified(expectedHeights ...uint64) {
+	f.Helper()
+	if !slices.Equal(f.verifiedHeights, expectedHeights) {
+		f.Fatalf("verified heights %v, expected %v", f.verifiedHeights, expectedHeights)
+	}
+}
+
+// holdVerification keeps tasks waiting until release is called, as a long verification does.
+func (f *fixture) holdVerification() (release func()) {
+	f.verifier.runningCount += 2
+	return func() {
+		f.verifier.runningCount -= 2
+		f.verifier.scheduleTasks()
+	}
+}
+
+func listSent[M node.Message](f *fixture) (messages []M) {
+	for _, sent := range f.sent {
+		if message, isMatch := sent.message.(M); isMatch {
+			messages = append(messages, message)
+		}
+	}
+	return messages
+}

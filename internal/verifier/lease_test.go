@@ -1,0 +1,140 @@
+package verifier
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/simulation"
+)
+
+// dropMessagesFrom silences executors while their links stay up, as a power loss does at first.
+func (f *fixture) dropMessagesFrom(executors ...*scriptedExecutor) {
+	f.world.SetFilter(func(from, _ peer.ID, _ node.Message) bool {
+		return !slices.ContainsFunc(executors, func(e *scriptedExecutor) bool { return e.ID() == from })
+	})
+}
+
+func TestIdleVerifierReplacesFailedSupplier(t *testing.T) {
+	for name, fail := range map[string]func(*fixture, *scriptedExecutor){
+		"crash":   func(_ *fixture, e *scriptedExecutor) { e.Crash() },
+		"decline": func(_ *fixture, e *scriptedExecutor) { e.declines = true },
+		"silence": func(f *fixture, e *scriptedExecutor) { f.dropMessagesFrom(e) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 4, simulation.Options{})
+			failed := f.getSupplier()
+			fail(f, failed)
+			if f.runFor(protocol.SupplyLease); f.getSupplier() == failed {
+				t.Fatal("the verifier kept its supplier")
+			}
+		})
+	}
+}
+
+// All verifiers of two failed executors move before the transport reports the failure, and spread.
+func TestBusyVerifiersFailOverByProbe(t *testing.T) {
+	const verifierCount = 200
+	f := newFixture(t, verifierCount, simulation.Options{})
+	var leases []*lease
+	for _, id := range f.committee.ListIDs(peer.Verifier)[1:] {
+		leases = append(leases, startLease(f.world.AddNode(id, nil).Env(), f.committee, nil))
+	}
+	f.runFor(4 * time.Second)
+	var affected []*lease
+	for _, l := range leases {
+		if l.recordPush(makeExecutorID(l.supplier), chunkKey{chunkIndex: 1}); l.supplier < 2 {
+			affected = append(affected, l)
+		}
+	}
+	f.dropMessagesFrom(f.executors[:2]...)
+	isDone := func() bool { return !slices.ContainsFunc(affected, func(l *lease) bool { return l.grantor < 2 }) }
+	failedAt := f.world.Now()
+	if !f.world.RunUntil(isDone, probeDelay+2*minProbeTimeout+50*time.Millisecond) {
+		t.Fatal("a verifier has no supplier after two probe timeouts")
+	}
+	successors := map[int]bool{}
+	for _, l := range affected {
+		successors[l.grantor] = true
+	}
+	t.Logf("%d verifiers moved to %d executors within %s", len(affected), len(successors), f.world.Now().Sub(failedAt))
+	if len(affected) < verifierCount/6 || len(successors) < 6 {
+		t.Fatalf("%d verifiers moved to %d executors, expected a fifth of %d to spread over at least 6", len(affected), len(successors), verifierCount)
+	}
+}
+
+func TestSlowExecutorsDoNotCauseEndlessMoves(t *testing.T) {
+	f := newFixture(t, 4, simulation.Options{})
+	for _, e := range f.executors {
+		var stall func()
+		stall = func() {
+			e.Pause()
+			f.world.After(400*time.Millisecond, func() {
+				e.Resume()
+				f.world.After(time.Millisecond, stall)
+			})
+		}
+		stall()
+	}
+	l := f.verifier.lease
+	l.busyUntil = 1000
+	l.postponeProbe()
+	f.runFor(5 * time.Second)
+	if l.probeTimeout == minProbeTimeout {
+		t.Fatal("no probe expired")
+	}
+	// The review moves the lease back once the penalty ends, so only new penalties count.
+	penalties := slices.Clone(l.executors)
+	f.runFor(10 * time.Second)
+	for index, e := range l.executors {
+		if e.avoidedUntil != penalties[index].avoidedUntil {
+			t.Fatalf("executor %d missed a probe with probeTimeout=%s", index, l.probeTimeout)
+		}
+	}
+}
+
+func TestVerifierPrefersNearExecutor(t *testing.T) {
+	f := newFixture(t, 4, simulation.Options{})
+	near := f.executors[7]
+	f.world.SetLinkDelay(func(from, to peer.ID) time.Duration {
+		if from == near.ID() || to == near.ID() {
+			return 0
+		}
+		return 40 * time.Millisecond
+	})
+	if f.runFor((reviewTicks + 1) * tickInterval); f.getSupplier() != near {
+		t.Fatalf("supplier %s, expected %s", f.getSupplier().ID(), near.ID())
+	}
+}
+
+func TestSupplierThatWithholdsPushesIsReplaced(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	withholder := f.getSupplier()
+	f.requestChunk(0, f.makePush(1, true))
+	f.runFor(minPushTimeout + 100*time.Millisecond)
+	if f.requireVerified(1); f.getSupplier() == withholder {
+		t.Fatal("the verifier kept its supplier")
+	}
+	if f.runFor(faultPenaltyTicks * tickInterval / 2); f.getSupplier() == withholder {
+		t.Fatal("the verifier returned during the penalty")
+	}
+}
+
+func TestRequestForPushedChunkDoesNotBlameSupplier(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	supplier, dropped, next := f.getSupplier(), f.makePush(1, true), f.makePush(2, true)
+	release := f.holdVerification()
+	f.pushChunk(dropped)
+	f.runFor(50 * time.Millisecond)
+	next.Seal = f.makeSeal(1)
+	f.pushChunk(next)
+	f.runFor(50 * time.Millisecond)
+	release()
+	f.requestChunk(0, dropped)
+	if f.runFor(time.Second); f.getSupplier() != supplier {
+		t.Fatal("the verifier left a supplier that had pushed the chunk")
+	}
+}
