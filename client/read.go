@@ -147,5 +147,6 @@ func (c *Client) verifyAnswer(query Query, latestHeight uint64, proofs [][]byte)
 		return Answer{}, fmt.Errorf("%w: height %d is %s old, expected at most MaxStaleness=%s",
 			ErrStale, answer.Height, age.Round(time.Millisecond), c.config.MaxStaleness)
 	}
-	return answer, query.decodeValues(values, &answer)
+	err := query.decodeValues(values, &answer)
+	return answer, err
 }

@@ -19,12 +19,13 @@ type connection struct {
 	config                 client.Config
 }
 
-// addConnectionFlags adds --dir, --genesis, --gateway and --max-staleness to command.
+// addConnectionFlags adds --dir, --genesis, --gateway, --prefer and --max-staleness to command.
 func addConnectionFlags(command *cobra.Command) *connection {
 	c, flags := &connection{}, command.Flags()
 	flags.StringVar(&c.directory, "dir", "", "the network's `DIRECTORY`, which supplies the genesis file and the gateways")
 	flags.StringVar(&c.genesisPath, "genesis", "", "the genesis `FILE`, instead of the one in --dir")
 	flags.StringSliceVar(&c.config.Gateways, "gateway", nil, "a gateway's `URL`, instead of those in --dir (repeatable)")
+	flags.IntVar(&c.config.PreferredCount, "prefer", 0, "use only the first `N` gateways until they fail (default: all)")
 	flags.DurationVar(&c.config.MaxStaleness, "max-staleness", client.DefaultMaxStaleness, "greatest age of a seal that counts as the latest")
 	return c
 }
