@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"runtime"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -33,7 +31,7 @@ const (
 type service struct {
 	gateway *Gateway
 	// requests counts all calls, items the transactions and queries whose answers may be in memory.
-	requests, items, subscriptions *quota
+	requests, requestBytes, items, subscriptions *quota
 	// archiveReads keeps half of the cores free of lookups in old blocks.
 	archiveReads *semaphore.Weighted
 }
@@ -44,6 +42,7 @@ func (g *Gateway) Handler() http.Handler {
 	s := &service{
 		gateway:       g,
 		requests:      newQuota("concurrent requests", 1<<16, 1<<15),
+		requestBytes:  newQuota("bytes in open requests", 512<<20, 256<<20),
 		items:         newQuota("open transactions and queries", 1<<20, 1<<19),
 		subscriptions: newQuota("block streams", 256, 64),
 		archiveReads:  semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
@@ -74,15 +73,20 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 func (s *service) limitRequests(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		release, err := s.requests.acquire(identifyClient(request.RemoteAddr), 1)
+		client := identifyClient(request.RemoteAddr)
+		release, err := s.requests.acquire(client, 1)
 		if err != nil {
 			_ = errorWriter.Write(writer, request, err)
 			return
 		}
 		defer release()
+		body := &meteredBody{ReadCloser: request.Body, quota: s.requestBytes, client: client}
+		defer func() { s.requestBytes.release(client, body.byteCount) }()
+		metered := *request
+		metered.Body = body
 		controller := http.NewResponseController(writer)
 		_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
-		next.ServeHTTP(&deadlineWriter{ResponseWriter: writer, controller: controller}, request)
+		next.ServeHTTP(&deadlineWriter{ResponseWriter: writer, controller: controller}, &metered)
 	})
 }
 
@@ -102,58 +106,6 @@ func (w *deadlineWriter) Write(data []byte) (int, error) {
 }
 
 func (w *deadlineWriter) Flush() { _ = w.controller.Flush() }
-
-// identifyClient returns the IPv4 address or the IPv6 /64 network of remoteAddress.
-func identifyClient(remoteAddress string) string {
-	addressPort, err := netip.ParseAddrPort(remoteAddress)
-	if err != nil {
-		return remoteAddress
-	}
-	address := addressPort.Addr().Unmap()
-	if address.Is6() {
-		return netip.PrefixFrom(address, 64).Masked().String()
-	}
-	return address.String()
-}
-
-// quota bounds a resource overall and per client. It is safe for concurrent use.
-type quota struct {
-	name                    string
-	totalLimit, clientLimit int
-
-	mutex        sync.Mutex
-	totalCount   int
-	clientCounts map[string]int
-}
-
-func newQuota(name string, totalLimit, clientLimit int) *quota {
-	return &quota{name: name, totalLimit: totalLimit, clientLimit: clientLimit, clientCounts: map[string]int{}}
-}
-
-// acquire takes count units for client, or returns a resource_exhausted error that names the limit.
-func (q *quota) acquire(client string, count int) (release func(), err error) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.clientCounts[client]+count > q.clientLimit {
-		return nil, newError(connect.CodeResourceExhausted, "address %s exceeds the limit of %d %s per address", client, q.clientLimit, q.name)
-	}
-	if q.totalCount+count > q.totalLimit {
-		return nil, newError(connect.CodeResourceExhausted, "the gateway is at its limit of %d %s", q.totalLimit, q.name)
-	}
-	q.addCount(client, count)
-	return func() {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.addCount(client, -count)
-	}, nil
-}
-
-func (q *quota) addCount(client string, count int) {
-	q.totalCount += count
-	if q.clientCounts[client] += count; q.clientCounts[client] == 0 {
-		delete(q.clientCounts, client)
-	}
-}
 
 // acquireItems admits a request whose field holds count items.
 func (s *service) acquireItems(client, field string, count int) (release func(), err error) {

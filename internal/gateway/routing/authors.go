@@ -13,8 +13,10 @@ import (
 const (
 	maxActiveAuthors = 8
 	probeInterval    = time.Second
-	// maxMissedProbes is the number of consecutive unanswered probes that counts as a failure.
-	maxMissedProbes = 2
+	// Another member of the cluster replaces an author that has missed maxMissedProbes consecutive
+	// probes, or has refused for maxRefusalDuration without getting a batch ordered.
+	maxMissedProbes    = 2
+	maxRefusalDuration = 3 * time.Second
 	// A cluster is excluded for minPenalty, doubled for each earlier failure up to maxPenaltyShift.
 	minPenalty      = time.Second
 	maxPenaltyShift = 6
@@ -31,19 +33,24 @@ const (
 
 // author is the gateway's view of one collector.
 type author struct {
-	id               peer.ID
-	cluster          *cluster
-	failureCount     int
-	lastFailedAt     time.Time
+	id      peer.ID
+	cluster *cluster
+	// failureCount counts lost requests. absenceCount counts replacements that lost none, which do not
+	// lower the cluster's rank: a start, an overload or the gateway's own outage causes them everywhere.
+	failureCount, absenceCount int
+	lastFailedAt               time.Time
+	// hasReplied is false from the author's selection to its first reply.
+	hasReplied       bool
 	missedProbeCount int
-	retryAt          time.Time
+	// refusingSince is the start of the current run of refusals, or zero.
+	refusingSince, retryAt time.Time
 	// lastOrderedID is the highest ID among this author's requests that were ordered.
 	lastOrderedID uint64
 }
 
 type cluster struct {
 	members []*author
-	// preferred is the first member with the fewest failures, so gateways tend to share it.
+	// preferred is the first member with the fewest failures and absences, so gateways tend to share it.
 	preferred    *author
 	penaltyUntil time.Time
 }
@@ -85,9 +92,11 @@ func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
 }
 
 func (p *authorPool) selectMember(c *cluster) {
-	best := slices.MinFunc(c.members, func(a, b *author) int { return cmp.Compare(a.failureCount, b.failureCount) })
+	best := slices.MinFunc(c.members, func(a, b *author) int {
+		return cmp.Compare(a.failureCount+a.absenceCount, b.failureCount+b.absenceCount)
+	})
 	if best != c.preferred {
-		c.preferred, best.missedProbeCount = best, 0
+		c.preferred, best.hasReplied, best.missedProbeCount, best.refusingSince = best, false, 0, time.Time{}
 		p.env.Connect(best.id)
 		p.env.Send(&protocol.SubmitRequest{}, best.id)
 	}
@@ -99,7 +108,7 @@ func (p *authorPool) probeAuthors() {
 	recipients := make([]peer.ID, 0, len(p.clusters))
 	for _, c := range p.clusters {
 		if c.preferred.missedProbeCount >= maxMissedProbes {
-			p.penalize(c.preferred)
+			p.replaceAuthor(c.preferred)
 		}
 		c.preferred.missedProbeCount++
 		recipients = append(recipients, c.preferred.id)
@@ -110,17 +119,36 @@ func (p *authorPool) probeAuthors() {
 
 func (p *authorPool) decayFailures() {
 	for _, a := range p.authors {
-		a.failureCount /= 2
+		a.failureCount, a.absenceCount = a.failureCount/2, a.absenceCount/2
 	}
 }
 
 // recordReply notes that a is alive, and honours the retry delay of a refusal.
 func (p *authorPool) recordReply(a *author, reply *protocol.SubmitReply) {
-	a.missedProbeCount = 0
-	if reply.Refused {
-		delay := time.Duration(min(reply.RetryDelayMs, uint64(maxRetryDelay.Milliseconds()))) * time.Millisecond
-		a.retryAt = p.env.Now().Add(max(delay, minRetryDelay))
+	if !a.hasReplied {
+		p.active = nil
 	}
+	a.hasReplied, a.missedProbeCount = true, 0
+	if !reply.Refused {
+		return
+	}
+	now := p.env.Now()
+	if a.refusingSince.IsZero() || now.Sub(a.retryAt) > 2*probeInterval {
+		a.refusingSince = now
+	}
+	delay := time.Duration(min(reply.RetryDelayMs, uint64(maxRetryDelay.Milliseconds()))) * time.Millisecond
+	a.retryAt = now.Add(max(delay, minRetryDelay))
+	if now.Sub(a.refusingSince) >= maxRefusalDuration {
+		p.replaceAuthor(a)
+	}
+}
+
+// replaceAuthor makes the cluster of a prefer another member, without a penalty.
+func (p *authorPool) replaceAuthor(a *author) {
+	a.absenceCount++
+	a.hasReplied, a.missedProbeCount, a.refusingSince = false, 0, time.Time{}
+	p.selectMember(a.cluster)
+	p.active = nil
 }
 
 // penalize excludes the cluster of a for a time, because the fault may be the cluster's.
@@ -154,7 +182,7 @@ func (p *authorPool) pickActive() *author {
 	return nil
 }
 
-// rankAuthors returns the nearest authors that are connected and not penalized or, if there is
+// rankAuthors returns the nearest authors that reply and are not penalized or, if there is
 // none, the one whose penalty ends first.
 func (p *authorPool) rankAuthors() []*author {
 	now := p.env.Now()
@@ -166,7 +194,7 @@ func (p *authorPool) rankAuthors() []*author {
 		if now.Before(a.retryAt) {
 			continue
 		}
-		if link := p.env.GetLink(a.id); link.Up && !now.Before(c.penaltyUntil) {
+		if link := p.env.GetLink(a.id); link.Up && a.hasReplied && !now.Before(c.penaltyUntil) {
 			usable = append(usable, a)
 			costs[a] = link.RoundTrip.Truncate(roundTripStep) + failureCost*time.Duration(c.countFailures())
 		} else if fallback == nil || p.isBetterFallback(a, fallback) {
@@ -183,6 +211,9 @@ func (p *authorPool) rankAuthors() []*author {
 func (p *authorPool) isBetterFallback(a, b *author) bool {
 	if isUp := p.env.GetLink(a.id).Up; isUp != p.env.GetLink(b.id).Up {
 		return isUp
+	}
+	if a.hasReplied != b.hasReplied {
+		return a.hasReplied
 	}
 	return a.cluster.penaltyUntil.Before(b.cluster.penaltyUntil)
 }

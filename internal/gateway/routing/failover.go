@@ -115,6 +115,10 @@ func (r *Router) failRequest(q *request) {
 	if q.hasUnfinished() && !q.sentAt.Before(q.author.lastFailedAt) {
 		r.pool.penalize(q.author)
 	}
+	r.requeueTransactions(q)
+}
+
+func (r *Router) requeueTransactions(q *request) {
 	for _, transaction := range q.transactions {
 		if !transaction.isFinished && transaction.ShouldRetry() {
 			r.queue = append(r.queue, transaction)

@@ -21,10 +21,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// flushInterval is the least time between requests that are not full. Each batch costs every
-// consensus node a certificate check, so 8 gateways must stay near 400 batches per second.
-const flushInterval = 20 * time.Millisecond
-
 // Transaction is one transaction on its way to a block. The router retries it until Finish.
 type Transaction struct {
 	Raw       protocol.RawTransaction
@@ -65,13 +61,13 @@ type orderedBatch struct {
 
 // Router routes transactions. Its methods may be called only from the loop.
 type Router struct {
-	env       node.Env
-	batchSize int
-	pool      *authorPool
+	env  node.Env
+	pool *authorPool
 
-	queue            []*Transaction
-	lastFlushAt      time.Time
-	isFlushScheduled bool
+	queue []*Transaction
+	pacer pacer
+	// cancelFlush stops the timer of the next flushQueue.
+	cancelFlush func()
 
 	lastRequestID uint64
 	// unordered holds the requests that wait for a reply or a block, and ordered those that wait for
@@ -92,7 +88,8 @@ type Router struct {
 // NewRouter starts a router and connects to collectors.
 func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 	r := &Router{
-		env: env, batchSize: committee.Parameters.ChunkTransactions, pool: newAuthorPool(env, committee),
+		env: env, pool: newAuthorPool(env, committee),
+		pacer: pacer{batchSize: committee.Parameters.ChunkTransactions}, cancelFlush: func() {},
 		// Replies to an earlier process must not match the requests of this one.
 		lastRequestID:   env.Random().Uint64() >> 16,
 		unsealedBatches: map[protocol.Hash]orderedBatch{},
@@ -115,33 +112,22 @@ func (r *Router) Route(transactions ...*Transaction) {
 }
 
 func (r *Router) flushQueue() {
+	r.cancelFlush()
 	for len(r.queue) > 0 {
-		delay := flushInterval - r.env.Now().Sub(r.lastFlushAt)
-		if len(r.queue) < r.batchSize && delay > 0 {
-			r.scheduleFlush(min(delay, flushInterval))
+		if delay := r.pacer.getDelay(r.env.Now(), len(r.queue)); delay > 0 {
+			r.cancelFlush = r.env.After(delay, r.flushQueue)
 			return
 		}
 		a := r.pool.pickAuthor()
 		if a == nil {
-			r.scheduleFlush(flushInterval)
+			r.cancelFlush = r.env.After(minFlushInterval, r.flushQueue)
 			return
 		}
-		count := min(len(r.queue), r.batchSize)
+		count := min(len(r.queue), r.pacer.batchSize)
 		r.sendRequest(a, slices.Clone(r.queue[:count]))
 		clear(r.queue[:count])
 		r.queue = r.queue[count:]
 	}
-}
-
-func (r *Router) scheduleFlush(delay time.Duration) {
-	if r.isFlushScheduled {
-		return
-	}
-	r.isFlushScheduled = true
-	r.env.After(delay, func() {
-		r.isFlushScheduled = false
-		r.flushQueue()
-	})
 }
 
 func (r *Router) sendRequest(a *author, transactions []*Transaction) {
@@ -149,7 +135,7 @@ func (r *Router) sendRequest(a *author, transactions []*Transaction) {
 		return
 	}
 	r.lastRequestID++
-	r.lastFlushAt = r.env.Now()
+	r.pacer.lastFlushAt = r.env.Now()
 	message := &protocol.SubmitRequest{RequestID: r.lastRequestID, Transactions: make([]protocol.RawTransaction, len(transactions))}
 	for index, transaction := range transactions {
 		message.Transactions[index] = transaction.Raw
@@ -158,7 +144,7 @@ func (r *Router) sendRequest(a *author, transactions []*Transaction) {
 	r.requestCounter.Inc()
 	r.unordered = append(r.unordered, &request{
 		id: r.lastRequestID, author: a, transactions: transactions,
-		arrivedAt: transactions[0].ArrivedAt, sentAt: r.lastFlushAt, wasLinkUp: r.env.GetLink(a.id).Up,
+		arrivedAt: transactions[0].ArrivedAt, sentAt: r.pacer.lastFlushAt, wasLinkUp: r.env.GetLink(a.id).Up,
 	})
 	r.scheduleCheck()
 }
@@ -173,7 +159,12 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 	switch q, now := r.unordered[index], r.env.Now(); {
 	case reply.Refused:
 		q.isClosed = true
-		r.failRequest(q)
+		// A refusal in place of a batch is backpressure. After a batch, it reports a lost one.
+		if q.hasReply {
+			r.failRequest(q)
+		} else {
+			r.requeueTransactions(q)
+		}
 		r.flushQueue()
 	case !q.hasReply:
 		q.hasReply, q.fingerprint, q.overtakenAt = true, reply.Fingerprint, time.Time{}
@@ -189,6 +180,7 @@ func (r *Router) HandleBlock(block *protocol.Block) {
 		return
 	}
 	r.blockHeight = block.Header.Height
+	r.pacer.recordBlock(&block.Header)
 	if len(r.unordered) == 0 {
 		return
 	}
@@ -207,7 +199,7 @@ func (r *Router) matchBatch(q *request) {
 		return
 	}
 	q.isClosed, q.height, q.orderedAt = true, batch.height, r.env.Now()
-	q.author.lastOrderedID = max(q.author.lastOrderedID, q.id)
+	q.author.lastOrderedID, q.author.refusingSince = max(q.author.lastOrderedID, q.id), time.Time{}
 	r.orderStage.recordPass(q.id, q.orderedAt.Sub(q.sentAt))
 	r.orderTimer.Observe(q.orderedAt.Sub(q.arrivedAt))
 	r.ordered = append(r.ordered, q)

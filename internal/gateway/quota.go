@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"io"
+	"net/netip"
+	"sync"
+
+	"connectrpc.com/connect"
+)
+
+// identifyClient returns the IPv4 address or the IPv6 /64 network of remoteAddress.
+func identifyClient(remoteAddress string) string {
+	addressPort, err := netip.ParseAddrPort(remoteAddress)
+	if err != nil {
+		return remoteAddress
+	}
+	address := addressPort.Addr().Unmap()
+	if address.Is6() {
+		return netip.PrefixFrom(address, 64).Masked().String()
+	}
+	return address.String()
+}
+
+// quota bounds a resource overall and per client. It is safe for concurrent use.
+type quota struct {
+	name                    string
+	totalLimit, clientLimit int
+
+	mutex        sync.Mutex
+	totalCount   int
+	clientCounts map[string]int
+}
+
+func newQuota(name string, totalLimit, clientLimit int) *quota {
+	return &quota{name: name, totalLimit: totalLimit, clientLimit: clientLimit, clientCounts: map[string]int{}}
+}
+
+// acquire takes count units for client, or returns a resource_exhausted error that names the limit.
+func (q *quota) acquire(client string, count int) (release func(), err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.clientCounts[client]+count > q.clientLimit {
+		return nil, newError(connect.CodeResourceExhausted, "address %s exceeds the limit of %d %s per address", client, q.clientLimit, q.name)
+	}
+	if q.totalCount+count > q.totalLimit {
+		return nil, newError(connect.CodeResourceExhausted, "the gateway is at its limit of %d %s", q.totalLimit, q.name)
+	}
+	q.addCount(client, count)
+	return func() { q.release(client, count) }, nil
+}
+
+func (q *quota) release(client string, count int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.addCount(client, -count)
+}
+
+func (q *quota) addCount(client string, count int) {
+	q.totalCount += count
+	if q.clientCounts[client] += count; q.clientCounts[client] == 0 {
+		delete(q.clientCounts, client)
+	}
+}
+
+// meteredBody charges the bytes of a request body to a quota as they arrive, because a request need
+// not declare its length.
+type meteredBody struct {
+	io.ReadCloser
+	quota     *quota
+	client    string
+	byteCount int
+}
+
+func (b *meteredBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if _, quotaErr := b.quota.acquire(b.client, count); quotaErr != nil {
+		return 0, quotaErr
+	}
+	b.byteCount += count
+	return count, err
+}

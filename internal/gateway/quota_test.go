@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+)
+
+func TestQuotaBoundsEachClientAndTheTotal(t *testing.T) {
+	q := newQuota("units", 15, 10)
+	release, err := q.acquire("a", 10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for client, count := range map[string]int{"a": 1, "b": 6} {
+		if _, err := q.acquire(client, count); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Errorf("acquire(%q, %d) has error %v, expected resource_exhausted", client, count, err)
+		}
+	}
+	if release(); q.totalCount != 0 || len(q.clientCounts) != 0 {
+		t.Errorf("totalCount=%d with %d clients after the release, expected 0", q.totalCount, len(q.clientCounts))
+	}
+}
+
+func TestMeteredBodyStopsAtTheQuota(t *testing.T) {
+	body := &meteredBody{ReadCloser: io.NopCloser(strings.NewReader(strings.Repeat("x", 5000))), quota: newQuota("bytes", 4000, 4000)}
+	if data, err := io.ReadAll(body); connect.CodeOf(err) != connect.CodeResourceExhausted || len(data) != body.quota.totalCount {
+		t.Fatalf("read %d bytes with %d charged and error %v, expected resource_exhausted", len(data), body.quota.totalCount, err)
+	}
+}
+
+func TestIdentifyClient(t *testing.T) {
+	for address, expected := range map[string]string{
+		"192.0.2.1:80": "192.0.2.1", "[::ffff:192.0.2.1]:81": "192.0.2.1", "[2001:db8::1:2]:80": "2001:db8::/64",
+	} {
+		if actual := identifyClient(address); actual != expected {
+			t.Errorf("identifyClient(%q)=%q, expected %q", address, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package routing
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// normalWait bounds the wait of a transaction that is sent once.
+const normalWait = maxFlushInterval + 2*regionDelay + orderDelay + blockInterval + sealDelay
+
+func TestBatchRateAndLocality(t *testing.T) {
+	for _, gatewayCount := range []int{1, 4, 8, 16} {
+		t.Run(fmt.Sprintf("gateways=%d", gatewayCount), func(t *testing.T) {
+			const rate, seconds = 25_000, 4
+			n := newNetwork(t, gatewayCount, nil)
+			n.runLoad(rate, 2*time.Second)
+			p99 := n.runLoad(rate, seconds*time.Second)
+			if limit := seconds * targetBatchRate * 5 / 4; n.batchCount > limit {
+				t.Errorf("batchCount=%d, expected at most %d", n.batchCount, limit)
+			}
+			if p99 > normalWait || n.batchedCount != rate*seconds || n.remoteCount != 0 {
+				t.Errorf("p99=%s batchedCount=%d remoteCount=%d, expected each transaction once, in its region", p99, n.batchedCount, n.remoteCount)
+			}
+		})
+	}
+}
+
+func TestIdleRouterSendsAtOnce(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.submitTransaction(n.routers[0])
+	if n.world.RunFor(minFlushInterval / 4); n.batchedCount != 1 {
+		t.Fatalf("batchedCount=%d, expected 1", n.batchedCount)
+	}
+}
+
+func TestPowerLossCostsOneRetry(t *testing.T) {
+	n := newNetwork(t, 3, nil)
+	n.world.After(2*time.Second, func() {
+		for _, router := range n.routers {
+			for _, a := range router.pool.active[:maxActiveAuthors/2] {
+				n.collectors[a.id.Index].Crash()
+			}
+		}
+	})
+	if p99 := n.runLoad(3000, 5*time.Second); p99 > 2*normalWait || n.batchedCount == len(n.waits) {
+		t.Fatalf("p99=%s batchedCount=%d, expected retries within %s", p99, n.batchedCount, 2*normalWait)
+	}
+}
+
+func TestFaultyThirdIsAvoided(t *testing.T) {
+	names := []string{silent: "silent", dropping: "dropping", substituting: "substituting", refusing: "refusing"}
+	for b := silent; b <= refusing; b++ {
+		t.Run(names[b], func(t *testing.T) {
+			// Half of the first members, which gateways try first, and a third of all collectors.
+			n := newNetwork(t, 3, func(index int) behavior {
+				if index%clusterSize < 5 && index/clusterSize%2 == 0 {
+					return b
+				}
+				return honest
+			})
+			if p99 := n.runLoad(3000, 10*time.Second); p99 > 4*time.Second {
+				t.Errorf("initial p99=%s, expected at most 4s", p99)
+			}
+			if p99 := n.runLoad(3000, 10*time.Second); p99 > normalWait {
+				t.Errorf("later p99=%s, expected at most %s", p99, normalWait)
+			}
+		})
+	}
+}
+
+func TestOtherMembersAreTried(t *testing.T) {
+	for b := silent; b <= refusing; b++ {
+		n := newNetwork(t, 1, func(index int) behavior {
+			if index%clusterSize == 0 {
+				return b
+			}
+			return honest
+		})
+		n.runLoad(1000, 2*time.Second)
+	}
+}
+
+func TestStallCausesFewRetries(t *testing.T) {
+	n := newNetwork(t, 3, nil)
+	n.world.After(time.Second, func() { n.isStalled = true })
+	n.world.After(4*time.Second, func() { n.isStalled = false })
+	if n.runLoad(3000, 6*time.Second); n.batchedCount > len(n.waits)*105/100 {
+		t.Fatalf("batchedCount=%d for %d transactions, expected at most 5%% more", n.batchedCount, len(n.waits))
+	}
+}
+
+func TestLocalityReturnsAfterBackpressure(t *testing.T) {
+	n := newNetwork(t, 3, func(int) behavior { return refusing })
+	n.world.After(20*time.Second, func() { clear(n.behaviors) })
+	n.runLoad(1000, 22*time.Second)
+	if p99 := n.runLoad(3000, 2*time.Second); p99 > normalWait || n.remoteCount != 0 {
+		t.Fatalf("p99=%s remoteCount=%d, expected normal waits in the gateways' regions", p99, n.remoteCount)
+	}
+}
+
+func TestLocalityReturnsAfterIsolation(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.gateways[0].Isolate()
+	n.world.RunFor(30 * time.Second)
+	n.world.Heal()
+	n.world.RunFor(2 * probeInterval)
+	if p99 := n.runLoad(3000, 2*time.Second); p99 > normalWait || n.remoteCount != 0 || len(n.routers[0].pool.active) != maxActiveAuthors {
+		t.Fatalf("p99=%s remoteCount=%d, expected normal waits over %d local authors", p99, n.remoteCount, maxActiveAuthors)
+	}
+}
+
+func TestAbandonedTransactionIsDropped(t *testing.T) {
+	n := newNetwork(t, 1, func(int) behavior { return dropping })
+	router := n.routers[0]
+	n.submitTransaction(router).ShouldRetry = func() bool { return false }
+	n.world.RunFor(2 * retention)
+	if n.batchedCount != 1 || len(router.queue)+len(router.unordered)+len(router.ordered) != 0 {
+		t.Fatalf("batchedCount=%d with %d open requests, expected 1 and 0", n.batchedCount, len(router.unordered))
+	}
+}
