@@ -10,7 +10,7 @@
 //	DrawShare      from consensus nodes      combined into the draw; may precede the own result
 //	DrawNotice     to the first aggregators  and to every consensus node with each repeat
 //	SupplyRequest  from verifiers            a lease on their first-stage chunks; see SupplyReply
-//	ChunkPush      to leasing verifiers      right after the draw
+//	ChunkPush      to leasing verifiers      right after the draw, and on a new lease for unsealed results
 //	ChunkRequest   from verifiers, gateways  unsealed or recently sealed chunks; see ChunkReply
 //	MissingBatch   to every consensus node   while nobody serves an ordered batch
 //	WorkReveal     to the first aggregators  after the seal, from two executors per height

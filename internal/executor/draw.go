@@ -1,11 +1,14 @@
 package executor
 
 import (
+	"sync"
+
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/sampling"
 )
 
 const (
@@ -15,6 +18,22 @@ const (
 	// executor does not have.
 	maxOpenedTallies = 3
 )
+
+// drawnSample is the draw of a result, with what follows from it. Its functions compute their value
+// on the first call, and are for use off the loop.
+type drawnSample struct {
+	signature     bls.Signature
+	getAssignment func() *sampling.Assignment
+	getTickets    func() []protocol.ChunkTicket
+}
+
+func newDrawnSample(committee *protocol.Committee, drawn *protocol.Result, signature bls.Signature) *drawnSample {
+	return &drawnSample{
+		signature:     signature,
+		getAssignment: sync.OnceValue(func() *sampling.Assignment { return committee.AssignVerifiers(&drawn.Header, signature) }),
+		getTickets:    sync.OnceValue(func() []protocol.ChunkTicket { return drawn.MakeTickets(signature) }),
+	}
+}
 
 // heightShares holds the shares of one height, which may arrive before the own result.
 type heightShares struct {
@@ -87,7 +106,7 @@ func (d *drawer) combineShares(r *result) {
 		switch {
 		case !d.results.isLive(r):
 		case isValid:
-			r.draw = &draw
+			r.draw = newDrawnSample(d.committee, &r.output.Executed.Result, draw)
 			d.onDraw(r)
 		case len(invalid) > 0:
 			d.combineShares(r)

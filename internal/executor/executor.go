@@ -73,7 +73,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start batch holder: %w", err)
 	}
-	e.supplier = newSupplier(env, config.Committee, e.primary)
+	e.supplier = newSupplier(env, config.Committee, e.primary, &e.results)
 	e.drawer = newDrawer(env, config.Committee, e.primary, &e.results, e.handleDraw)
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
 	env.Connect(config.Committee.ListIDs(peer.Consensus)...)

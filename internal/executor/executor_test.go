@@ -209,3 +209,54 @@ func TestLeasesAreLimitedToAShareOfTheVerifiers(t *testing.T) {
 	n.finalizeBlock(nil, protocol.Decision{Kind: protocol.ConvictWrongResult, Index: 0})
 	checkLease(3, false)
 }
+
+func TestNewLesseeReceivesTheChunksOfUnsealedResultsOnce(t *testing.T) {
+	n := newNetwork(t)
+	n.finalizeBatches(4)
+	n.finalizeBatches(4)
+	n.runFor(100 * time.Millisecond)
+	for _, r := range n.executors[0].results.results {
+		n.sendShares(&r.output.Executed.Result.Header)
+	}
+	n.runFor(100 * time.Millisecond)
+	n.sealNext(nil)
+	n.runFor(100 * time.Millisecond)
+	for _, request := range []*protocol.SupplyRequest{{}, {}, {Cancel: true}, {}} {
+		n.verifier.Env().Send(request, n.nodes[0].ID())
+		n.runFor(50 * time.Millisecond)
+	}
+	header := &n.executeNext(nil).Executed.Result.Header
+	assignment := n.committee.AssignVerifiers(header, n.chain.SignByThreshold(n.committee.MakeDrawStatement(header.ComputeID())))
+	var expectedIndexes, pushedIndexes []int
+	for chunkIndex := range 4 {
+		if slices.Contains(assignment.GetSample(chunkIndex, 0), n.verifier.ID().Index) {
+			expectedIndexes = append(expectedIndexes, chunkIndex)
+		}
+	}
+	for _, push := range listSent[*protocol.ChunkPush](n, 0, n.verifier.ID()) {
+		if push.Ticket.Header.Height != 2 {
+			t.Errorf("pushed a chunk of height %d, expected 2", push.Ticket.Header.Height)
+		}
+		pushedIndexes = append(pushedIndexes, push.Ticket.Proof.Path.Index)
+	}
+	if len(expectedIndexes) == 0 || !slices.Equal(pushedIndexes, expectedIndexes) {
+		t.Errorf("pushed chunks %v, expected %v", pushedIndexes, expectedIndexes)
+	}
+}
+
+func TestRestartedExecutorDeclinesLeasesUntilItKnowsTheChain(t *testing.T) {
+	n := newNetwork(t)
+	n.finalizeBatches(1)
+	n.sealNext(nil)
+	n.runFor(time.Second)
+	for _, isConnected := range []bool{false, true} {
+		n.world.SetFilter(func(from, _ peer.ID, _ node.Message) bool { return isConnected || from.Role != peer.Consensus })
+		n.nodes[0].Restart()
+		n.runFor(time.Second)
+		n.verifier.Env().Send(&protocol.SupplyRequest{}, n.nodes[0].ID())
+		n.runFor(50 * time.Millisecond)
+		if replies := listSent[*protocol.SupplyReply](n, 0, n.verifier.ID()); replies[len(replies)-1].Accepted != isConnected {
+			t.Errorf("Accepted=%t, expected %t", !isConnected, isConnected)
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
@@ -19,7 +18,7 @@ type result struct {
 	finalizedAt, executedAt time.Time
 	// signed is nil until the signature is synced, and draw until the shares are combined.
 	signed      *protocol.SignedResult
-	draw        *bls.Signature
+	draw        *drawnSample
 	isCombining bool
 	repeatAt    time.Time
 	repeatCount int
@@ -36,7 +35,7 @@ func newResult(output *execution.Output, finalizedAt, executedAt time.Time) *res
 func (r *result) getHeight() uint64 { return r.output.Executed.Result.Header.Height }
 
 func (r *result) makeDrawNotice() *protocol.DrawNotice {
-	return &protocol.DrawNotice{Height: r.getHeight(), ResultID: r.id, Draw: *r.draw}
+	return &protocol.DrawNotice{Height: r.getHeight(), ResultID: r.id, Draw: r.draw.signature}
 }
 
 // resultList holds the unsealed results, at consecutive heights.

@@ -12,24 +12,33 @@ import (
 	"github.com/remint/remint/internal/replica"
 )
 
-// maxSupplyLag is the lag above which an executor declines leases, because its pushes come too late.
-const maxSupplyLag = 2
+const (
+	// maxSupplyLag is the lag above which an executor ends leases, because its pushes come too late.
+	// It grants a new one only without any lag.
+	maxSupplyLag = 2
+	// maxBacklogBytes bounds the results from which a new lessee gets its chunks: about a second at
+	// 25,000 tx/s, of which one verifier receives a twentieth. It gets them once per minBacklogInterval.
+	maxBacklogBytes    = 32 << 20
+	minBacklogInterval = 2 * time.Second
+)
 
 // supplier pushes first-stage chunks to the verifiers that lease this executor.
 type supplier struct {
 	env       node.Env
 	committee *protocol.Committee
 	primary   *replica.Primary
-	// leaseEnds is indexed by verifier.
-	leaseEnds []time.Time
+	results   *resultList
+	// leaseEnds and backlogTimes are indexed by verifier.
+	leaseEnds, backlogTimes []time.Time
 
 	leaseGauge  prometheus.Gauge
 	pushCounter prometheus.Counter
 }
 
-func newSupplier(env node.Env, committee *protocol.Committee, primary *replica.Primary) *supplier {
+func newSupplier(env node.Env, committee *protocol.Committee, primary *replica.Primary, results *resultList) *supplier {
 	s := &supplier{
-		env: env, committee: committee, primary: primary, leaseEnds: make([]time.Time, len(committee.Verifiers)),
+		env: env, committee: committee, primary: primary, results: results,
+		leaseEnds: make([]time.Time, len(committee.Verifiers)), backlogTimes: make([]time.Time, len(committee.Verifiers)),
 		leaseGauge:  node.NewGauge(env, "remint_executor_supplied_verifiers", "Verifiers that lease this executor."),
 		pushCounter: node.NewCounter(env, "remint_executor_pushed_bytes_total", "Chunk data pushed to verifiers."),
 	}
@@ -39,7 +48,8 @@ func newSupplier(env node.Env, committee *protocol.Committee, primary *replica.P
 
 func (s *supplier) handleRequest(sender peer.ID, request *protocol.SupplyRequest) {
 	now, leaseEnd := s.env.Now(), &s.leaseEnds[sender.Index]
-	isAccepted := !request.Cancel && s.canSupply() && (now.Before(*leaseEnd) || s.getLessees().Count() < s.getCapacity())
+	isRenewal := now.Before(*leaseEnd)
+	isAccepted := !request.Cancel && s.canSupply() && (isRenewal || s.primary.GetLag() == 0 && s.getLessees().Count() < s.getCapacity())
 	*leaseEnd = time.Time{}
 	if isAccepted {
 		*leaseEnd = now.Add(protocol.SupplyLease)
@@ -47,14 +57,19 @@ func (s *supplier) handleRequest(sender peer.ID, request *protocol.SupplyRequest
 	if !request.Cancel {
 		s.env.Send(&protocol.SupplyReply{Accepted: isAccepted}, sender)
 	}
+	if isAccepted && !isRenewal {
+		s.pushBacklog(sender)
+	}
 }
 
 func (s *supplier) getConvicted() bitmap.Bitmap {
 	return s.primary.Follower().GetTip().Standing.ConvictedExecutors
 }
 
+// canSupply is false after a restart until the chain is known, because the lag is unknown too.
 func (s *supplier) canSupply() bool {
-	return !s.primary.IsCatchingUp() && s.primary.GetLag() <= maxSupplyLag && !s.getConvicted().Has(s.env.Self().Index)
+	isChainKnown := s.primary.Follower().GetTip().Height > 0 || s.primary.GetSealedHeight() == 0
+	return isChainKnown && !s.primary.IsCatchingUp() && s.primary.GetLag() <= maxSupplyLag && !s.getConvicted().Has(s.env.Self().Index)
 }
 
 // getCapacity returns 1.5 times an even share of the verifiers among the usable executors, rounded
@@ -84,13 +99,36 @@ func (s *supplier) getLessees() bitmap.Bitmap {
 
 // pushChunks sends each chunk of r, which is drawn, to the lessees in its first sample.
 func (s *supplier) pushChunks(r *result) {
-	lessees, draw, output, seal := s.getLessees(), *r.draw, r.output, s.primary.Follower().GetLatestSeal()
-	if lessees.Count() == 0 {
+	if lessees := s.getLessees(); lessees.Count() > 0 {
+		s.sendChunks(r, lessees)
+	}
+}
+
+// pushBacklog sends a new lessee its chunks of the lowest drawn, unsealed results. Its previous
+// supplier may have failed before pushing them, and they would otherwise wait for an aggregator's
+// timeout and a pull.
+func (s *supplier) pushBacklog(verifier peer.ID) {
+	now, backlogAt := s.env.Now(), &s.backlogTimes[verifier.Index]
+	if now.Sub(*backlogAt) < minBacklogInterval {
 		return
 	}
+	*backlogAt = now
+	var lessees bitmap.Bitmap
+	lessees.Set(verifier.Index)
+	remainingBytes := maxBacklogBytes
+	for _, r := range s.results.results {
+		if r.draw != nil && r.getHeight() > s.primary.GetNetworkHeight() && remainingBytes > 0 {
+			remainingBytes -= r.byteCount
+			s.sendChunks(r, lessees)
+		}
+	}
+}
+
+func (s *supplier) sendChunks(r *result, lessees bitmap.Bitmap) {
+	output, draw, seal := r.output, r.draw, s.primary.Follower().GetLatestSeal()
 	s.env.Go(func() {
-		assignment := s.committee.AssignVerifiers(&output.Executed.Result.Header, draw)
-		for chunkIndex, ticket := range output.Executed.Result.MakeTickets(draw) {
+		assignment := draw.getAssignment()
+		for chunkIndex, ticket := range draw.getTickets() {
 			var recipients []peer.ID
 			for _, verifier := range assignment.GetSample(chunkIndex, 0) {
 				if lessees.Has(verifier) {
