@@ -124,7 +124,8 @@ func (a *aggregation) combineApprovals() {
 				s.env.Send(&approvedNotice{Approved: *approved}, s.peers...)
 				s.acceptApproved(a.candidate.id, approved)
 			}
-		} else if len(invalid) > 0 {
+		} else if len(invalid) > 0 && s.awaitsApprovals(a.candidate) {
+			a.replaceApprovals()
 			a.combineApprovals()
 		}
 	})
@@ -158,7 +159,7 @@ func (a *aggregation) buildApproved(shares [][]bls.Share) (approved *protocol.Ap
 	return approved, invalid
 }
 
-// removeApprover discards the approvals of verifier. handleTimeout replaces them.
+// removeApprover discards the approvals of verifier.
 func (a *aggregation) removeApprover(verifier int) {
 	for chunkIndex := range a.chunks {
 		chunk := &a.chunks[chunkIndex]

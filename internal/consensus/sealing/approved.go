@@ -81,6 +81,7 @@ func (s *Sealer) acceptApproved(resultID protocol.Hash, approved *protocol.Appro
 	c := state.addCandidate(resultID, &approved.Result)
 	c.approved, c.approvedAt = approved, s.env.Now()
 	s.advanceHeights()
+	s.silence.recordApprovers(approved)
 	// No draw limits the number of results without chunks, so only a live one is kept.
 	if len(c.result.Chunks) == 0 && !c.live && !c.voted {
 		c.approved = nil

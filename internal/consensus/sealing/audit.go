@@ -80,10 +80,11 @@ func selectSignedTags(committee *protocol.Committee, resultID protocol.Hash, chu
 	return selected
 }
 
-// scoreVerifiers scores the first sample and the probes of a chunk. A chunk that did not pass says
-// nothing about the verifiers, because its data may have been wrong or withheld.
+// scoreVerifiers scores the first sample and the probes of a chunk. The chunk must have passed here,
+// or elsewhere with half of the first sample heard here. Otherwise the misses say nothing about the
+// verifiers, because the data may have been wrong or withheld, or this node disconnected.
 func (a *aggregation) scoreVerifiers(chunkIndex int, tags []signedTag) {
-	if !a.chunks[chunkIndex].passed {
+	if !a.chunks[chunkIndex].passed && (a.candidate.approved == nil || 2*len(tags) < a.assignment.Stages()[0].SampleSize) {
 		return
 	}
 	var answered bitmap.Bitmap

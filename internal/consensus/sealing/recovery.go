@@ -60,24 +60,32 @@ func (s *Sealer) retryStuckHeights() {
 	r.retryAt = now.Add(computeBackoff(s.getStuckTimeout(), r.retryCount, maxRetryDelay))
 	r.retryCount++
 	s.env.Send(&sealStatus{Height: s.getSealedHeight()}, s.peers...)
+	// Nobody can vote above a height that lacks approvals, so repeats there would only add load.
+	isVotable := true
 	for _, state := range s.listLowestHeights(retriedHeights) {
-		s.repeatHeight(state)
+		s.repeatAttestations(state)
+		c := state.findApproved()
+		if isVotable = isVotable && c != nil; isVotable {
+			s.repeatVote(state, c)
+		}
 	}
 	if c := lowest.findApproved(); c != nil && s.decisions.hasVoidVotes(lowest.height) {
 		s.decisions.castVote(protocol.Decision{Kind: protocol.KeepHeight, Height: lowest.height, Index: c.result.Header.Voided.Count()})
 	}
 }
 
-// repeatHeight repeats the node's attestations and vote, and forwards the approved result to the
-// peers that have not voted for it.
-func (s *Sealer) repeatHeight(state *heightState) {
+func (s *Sealer) repeatAttestations(state *heightState) {
 	if s.canSign(state.height) {
 		for batchIndex := range state.attested.All() {
 			s.decisions.castVote(protocol.Decision{Kind: protocol.VoidBatch, Height: state.height, Index: batchIndex})
 		}
 	}
-	c := state.findApproved()
-	if c == nil || state.seal != nil || s.env.Now().Sub(c.approvedAt) < s.getStuckTimeout()/2 {
+}
+
+// repeatVote repeats the node's vote for the approved candidate c, and forwards the approved result
+// to the peers that have not voted for it.
+func (s *Sealer) repeatVote(state *heightState, c *candidate) {
+	if state.seal != nil || s.env.Now().Sub(c.approvedAt) < s.getStuckTimeout()/2 {
 		return
 	}
 	if c.vote != nil {

@@ -10,8 +10,12 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// maxExecutorResults bounds the results that one executor can hold in memory at one height.
-const maxExecutorResults = 4
+const (
+	// maxExecutorResults bounds the results that one executor can hold in memory at one height.
+	maxExecutorResults = 4
+	// maxResultLead is the number of heights above the tip at which results wait for their block.
+	maxResultLead = 16
+)
 
 func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResult) {
 	header := &message.Result.Header
@@ -33,7 +37,7 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 		}
 		return
 	}
-	if s.tip.Standing.ConvictedExecutors.Has(sender.Index) || !isSigned() {
+	if s.tip.Standing.ConvictedExecutors.Has(sender.Index) || !s.isPlausible(state, &message.Result) || !isSigned() {
 		return
 	}
 	if state.isProvenWrong(sender.Index, header, resultID) {
@@ -49,6 +53,16 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 		s.advanceHeights()
 		s.aggregator.startAggregations(state)
 	}
+}
+
+// isPlausible bounds the memory of results that nothing has checked: result must be near the tip,
+// or have at most one chunk per batch of its block.
+func (s *Sealer) isPlausible(state *heightState, result *protocol.Result) bool {
+	if state.height > s.tip.Height {
+		return state.height-s.tip.Height <= maxResultLead
+	}
+	block := s.loadBlock(state)
+	return block != nil && len(result.Chunks) <= len(block.Payload.Batches)
 }
 
 // contradictsSeal reports whether header differs from a recently sealed result of the same input.

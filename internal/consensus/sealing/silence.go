@@ -18,7 +18,11 @@ const (
 	silentScore     = 0.45
 	responsiveScore = 0.25
 
-	reportInterval = 2 * time.Second
+	// suspectAbsenceCount is the number of consecutive absences from approved results at which a
+	// verifier is suspected. A slow verifier is absent only if its chunk is among the last to pass.
+	suspectAbsenceCount = 3
+
+	reportInterval = time.Second
 	reportLifetime = 5 * time.Second
 
 	minProbeInterval = time.Second
@@ -30,6 +34,8 @@ const (
 // verifierRecord is this node's view of one verifier.
 type verifierRecord struct {
 	missScore float64
+	// absenceCount is the number of consecutive first samples in which the verifier did not approve.
+	absenceCount int
 	// silentSince is zero unless the verifier counts as silent.
 	silentSince time.Time
 	probeAt     time.Time
@@ -67,13 +73,45 @@ func (t *silenceTracker) isSilent(verifier int) bool {
 	return !t.verifiers[verifier].silentSince.IsZero()
 }
 
+// isSuspected reports whether an aggregator should not count on an approval of verifier.
+func (t *silenceTracker) isSuspected(verifier int) bool {
+	absenceCount := t.verifiers[verifier].absenceCount
+	return absenceCount >= suspectAbsenceCount || (absenceCount > 0 && t.isSilent(verifier)) ||
+		t.sealer.faulty[peer.ID{Role: peer.Verifier, Index: verifier}]
+}
+
+// recordApprovers counts the absences in a verified approved result. A node sees every height this
+// way, but aggregates only a few. Absences alone demote nobody, because they ignore late approvals
+// and a faulty aggregator can cause them.
+func (t *silenceTracker) recordApprovers(approved *protocol.ApprovedResult) {
+	if len(approved.Approvals) == 0 {
+		return
+	}
+	assignment := t.sealer.committee.AssignVerifiers(&approved.Result.Header, approved.Draw)
+	for chunkIndex, approval := range approved.Approvals {
+		for _, verifier := range assignment.GetSample(chunkIndex, 0) {
+			t.verifiers[verifier].absenceCount++
+		}
+		for verifier := range approval.Signers.All() {
+			t.verifiers[verifier].absenceCount = 0
+		}
+	}
+}
+
+// recordOutcome scores an approval that this node awaited. One miss confirms a suspicion.
 func (t *silenceTracker) recordOutcome(verifier int, answered bool) {
 	record := &t.verifiers[verifier]
 	record.missScore *= 1 - missWeight
 	if answered {
 		record.probeAt, record.probeCount = time.Time{}, 0
+		if t.demoted.Has(verifier) {
+			record.absenceCount = 0
+		}
 	} else {
 		record.missScore += missWeight
+		if t.isSuspected(verifier) {
+			record.missScore = max(record.missScore, silentScore)
+		}
 	}
 	if record.missScore <= responsiveScore {
 		record.silentSince = time.Time{}

@@ -56,23 +56,33 @@ func (w *latencyWindow) getTimeout() time.Duration {
 	return w.timeout
 }
 
-// requestInitialStage widens a chunk at the draw if its first stage has too many silent verifiers.
+// requestInitialStage widens a chunk at the draw if its first stage has too many suspected
+// verifiers. It then also asks those, so that one whose supplier has failed pulls the chunk.
 func (a *aggregation) requestInitialStage(chunkIndex int) {
 	chunk, first := &a.chunks[chunkIndex], a.assignment.Stages()[0]
-	silentCount := 0
-	for _, verifier := range a.assignment.GetSample(chunkIndex, 0) {
-		if a.sealer.silence.isSilent(verifier) && !chunk.approvers.Has(verifier) {
-			silentCount++
-		}
-	}
-	if silentCount > first.SampleSize-first.ApprovalCount && a.isAmongLowest() {
+	suspected := slices.DeleteFunc(a.assignment.GetSample(chunkIndex, 0), func(verifier int) bool {
+		return chunk.approvers.Has(verifier) || !a.sealer.silence.isSuspected(verifier)
+	})
+	if len(suspected) > first.SampleSize-first.ApprovalCount && a.isAmongLowest() {
 		a.widenChunk(chunkIndex, 0, maxAnswerRate)
 	}
-	firstRank := 0
-	if a.isFirstRound {
-		firstRank = first.SampleSize
+	if !a.isFirstRound {
+		a.requestApprovals(chunkIndex, 0)
+	} else if chunk.stage > 0 {
+		a.sendRequests(chunkIndex, suspected)
+		a.requestApprovals(chunkIndex, first.SampleSize)
 	}
-	a.requestApprovals(chunkIndex, firstRank)
+}
+
+// replaceApprovals widens, without waiting for a timeout, each chunk that lost invalid approvals.
+func (a *aggregation) replaceApprovals() {
+	answerRate := a.estimateAnswerRate()
+	for chunkIndex := range a.chunks {
+		if !a.chunks[chunkIndex].passed {
+			a.widenChunk(chunkIndex, 0, answerRate)
+			a.requestApprovals(chunkIndex, 0)
+		}
+	}
 }
 
 func (a *aggregation) isAmongLowest() bool {
@@ -124,7 +134,7 @@ func (a *aggregation) retryChunk(chunkIndex int, answerRate float64) {
 }
 
 // estimateAnswerRate returns the share of first-stage approvals that arrived, in all chunks, from
-// verifiers that are not known to be silent.
+// verifiers that are not suspected.
 func (a *aggregation) estimateAnswerRate() float64 {
 	expectedCount, answerCount := 0, 0
 	for chunkIndex, chunk := range a.chunks {
@@ -132,7 +142,7 @@ func (a *aggregation) estimateAnswerRate() float64 {
 			if chunk.approvers.Has(verifier) {
 				answerCount++
 				expectedCount++
-			} else if !a.sealer.silence.isSilent(verifier) {
+			} else if !a.sealer.silence.isSuspected(verifier) {
 				expectedCount++
 			}
 		}
@@ -150,7 +160,7 @@ func (a *aggregation) widenChunk(chunkIndex, overdueRank int, answerRate float64
 		for rank, verifier := range a.assignment.GetSample(chunkIndex, stage) {
 			if chunk.approvers.Has(verifier) {
 				approvalCount++
-			} else if rank >= overdueRank && !a.sealer.silence.isSilent(verifier) {
+			} else if rank >= overdueRank && !a.sealer.silence.isSuspected(verifier) {
 				pendingCount++
 			}
 		}
