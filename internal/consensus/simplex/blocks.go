@@ -21,6 +21,8 @@ type pendingBlock struct {
 	id        protocol.Hash
 	arrivedAt time.Time
 	stored    bool
+	// verified is true once this node found the block valid on top of valid ancestors.
+	verified bool
 }
 
 func (b *pendingBlock) makeKey() []byte {

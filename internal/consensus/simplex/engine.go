@@ -27,7 +27,7 @@ const (
 )
 
 // Application builds and checks the content of blocks. ancestors holds the blocks from the child of
-// the finalized tip to the parent, and is empty if the parent is the tip.
+// the finalized tip to the parent, and is empty if the parent is the tip. All of them are valid.
 type Application interface {
 	// BuildBlock returns a block with its Payload, Standing and totals set, the evidence for its
 	// batches, and whether the block is worth proposing before the idle interval ends.

@@ -61,10 +61,11 @@ func (e *Engine) verifyProposals() {
 
 func (e *Engine) verifyProposal(c *candidate) {
 	ancestors, _, complete := e.listBranch(c.Header.Parent)
-	if !complete {
+	if !complete || !e.hasValidParent(c) {
 		return
 	}
 	finish := func(err error) {
+		c.verified = c.verified || err == nil
 		if c.valid = err == nil; !c.valid && c.Header.View > e.finalized.View {
 			e.env.Logger().Debug("invalid proposal", "view", c.Header.View, "error", err)
 			e.failView(c.Header.View)
@@ -80,6 +81,14 @@ func (e *Engine) verifyProposal(c *candidate) {
 		finish(err)
 		e.advance()
 	})
+}
+
+// hasValidParent reports whether c's parent is final, notarized or verified. Any other parent may
+// have arbitrary heights and totals, which Application must never see.
+func (e *Engine) hasValidParent(c *candidate) bool {
+	parentID, notarization := c.Header.Parent, e.getCertificate(Notarize, c.parentView)
+	return parentID == e.Chain.GetTipID() || parentID == e.finalized.BlockID || e.blocks[parentID].verified ||
+		notarization != nil && notarization.BlockID == parentID
 }
 
 func (e *Engine) checkHeader(c *candidate, parent *protocol.BlockHeader) error {
