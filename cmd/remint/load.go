@@ -70,9 +70,7 @@ func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
 	if o.startUnixTime != 0 {
 		config.StartTime = time.Unix(o.startUnixTime, 0)
 	}
-	if term.IsTerminal(int(os.Stderr.Fd())) {
-		config.Progress = os.Stderr
-	}
+	config.Progress = getProgressOutput()
 	if o.tracePath != "" {
 		trace, err := os.Open(o.tracePath)
 		if err != nil {
@@ -105,6 +103,14 @@ func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
 		return err
 	}
 	return errors.Join(err, o.output.printSummary(command.OutOrStdout(), summary))
+}
+
+// getProgressOutput returns standard error if it is a terminal, and otherwise nil.
+func getProgressOutput() io.Writer {
+	if !term.IsTerminal(int(os.Stderr.Fd())) {
+		return nil
+	}
+	return os.Stderr
 }
 
 // createOutput creates or truncates the file at path, unless it is the trace.

@@ -1,0 +1,58 @@
+//go:build byzantine
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/remint/remint/internal/launch"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/roles"
+)
+
+// addBehaviorFlag adds the flag that makes one node misbehave.
+func addBehaviorFlag(command *cobra.Command, options *launch.Options) {
+	command.Flags().Func("byzantine", "the `BEHAVIOR` of this node", func(behavior string) error {
+		options.Start = func(env node.Env, config roles.Config) (roles.Running, error) {
+			return roles.StartByzantine(env, config, behavior)
+		}
+		return nil
+	})
+}
+
+// addFaultFlag adds the flag that makes nodes of a network misbehave, and returns the function that
+// gives each node its flags. Faulty nodes take the lowest indexes, so collectors form whole clusters.
+func addFaultFlag(command *cobra.Command) func(peer.ID) []string {
+	var behaviors [peer.RoleCount][]string
+	command.Flags().Func("byzantine", "make nodes misbehave: `ROLE:BEHAVIOR:COUNT` (repeatable)", func(value string) error {
+		parts := strings.Split(value, ":")
+		if len(parts) != 3 {
+			return fmt.Errorf("found %d parts, expected ROLE:BEHAVIOR:COUNT", len(parts))
+		}
+		role, err := peer.ParseRole(parts[0])
+		if err != nil {
+			return err
+		}
+		if known := roles.ListBehaviors(role); !slices.Contains(known, parts[1]) {
+			return fmt.Errorf("unknown %s behavior %q: expected one of %v", role, parts[1], known)
+		}
+		count, err := strconv.ParseUint(parts[2], 10, 12)
+		if err != nil {
+			return fmt.Errorf("COUNT is %q, expected 0 to 4095", parts[2])
+		}
+		behaviors[role] = append(behaviors[role], slices.Repeat(parts[1:2], int(count))...)
+		return nil
+	})
+	return func(id peer.ID) []string {
+		if id.Index >= len(behaviors[id.Role]) {
+			return nil
+		}
+		return []string{"--byzantine", behaviors[id.Role][id.Index]}
+	}
+}

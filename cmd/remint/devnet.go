@@ -1,0 +1,59 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/remint/remint/internal/devnet"
+)
+
+func newDevnetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "devnet --dir DIRECTORY", Short: "Run a development network on this machine, one process per node", Args: cobra.NoArgs,
+		Long: "Generates a network in the directory, or resumes the one that is there, and runs it until SIGINT or SIGTERM.\n" +
+			"The flags that describe a network apply only when it is generated.",
+	}
+	directory := addDirectoryFlag(command, "the network's directory")
+	var spec devnet.Spec
+	flags := pflag.NewFlagSet("generate", pflag.ContinueOnError)
+	addSpecFlags(flags, &spec)
+	profileName := flags.String("profile", "small", "small, medium or full")
+	flags.Uint64Var(&spec.AccountCount, "accounts", 0, "genesis accounts (default 100000, 1000000 or 6000000, by profile)")
+	var profile devnet.Profile
+	counts := map[string]*int{
+		"clusters": &profile.Clusters, "cluster-size": &profile.ClusterSize, "consensus": &profile.Consensus,
+		"executors": &profile.Executors, "verifiers": &profile.Verifiers, "gateways": &profile.Gateways, "workers": &profile.Workers,
+	}
+	overrides := map[string]*uint16{}
+	for name := range counts {
+		overrides[name] = flags.Uint16(name, 0, "override the profile's count")
+	}
+	flags.Lookup("workers").Usage = "workers of each executor"
+	command.Flags().AddFlagSet(flags)
+	runNodes := addRunFlags(command)
+
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if profile, err = devnet.GetProfile(*profileName); err != nil {
+			return err
+		}
+		if devnet.IsGenerated(*directory) {
+			fmt.Fprintf(command.ErrOrStderr(), "resuming the network in %s with the size, ports and parameters that it was generated with\n", *directory)
+			return runNodes(*directory, "")
+		}
+		for name, count := range counts {
+			if flags.Changed(name) {
+				*count = int(*overrides[name])
+			}
+		}
+		if spec.Layout = profile.MakeLayout(); !flags.Changed("accounts") {
+			spec.AccountCount = profile.Accounts
+		}
+		if err := devnet.Generate(*directory, spec); err != nil {
+			return err
+		}
+		return runNodes(*directory, "")
+	}
+	return command
+}

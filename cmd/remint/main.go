@@ -1,0 +1,41 @@
+// Command remint runs the nodes of a Remint ledger, and the tools that use and check one.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "remint:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use: "remint", Short: "A Byzantine-fault-tolerant ledger for a collectibles marketplace",
+		SilenceUsage: true, SilenceErrors: true,
+	}
+	root.AddCommand(
+		newDemoCommand(), newDevnetCommand(), newNetworkCommand(), newNodeCommand(), newWorkerCommand(), newStatsCommand(),
+		newLoadCommand(), newGetCommand(), newStatusCommand(), newExportCommand(), newAuditCommand(), newCheckCommand(),
+	)
+	return root
+}
+
+// addDirectoryFlag adds the required --dir flag.
+func addDirectoryFlag(command *cobra.Command, usage string) *string {
+	directory := command.Flags().String("dir", "", usage)
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return directory
+}

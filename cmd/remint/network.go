@@ -1,0 +1,120 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/remint/remint/internal/devnet"
+	"github.com/remint/remint/internal/launch"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+func newNetworkCommand() *cobra.Command {
+	command := &cobra.Command{Use: "network", Short: "Generate and run a development network on several machines"}
+	command.AddCommand(newGenerateCommand(), newStartCommand())
+	return command
+}
+
+// addParameterFlags adds a flag for each genesis parameter that is worth changing.
+func addParameterFlags(flags *pflag.FlagSet, parameters *protocol.Parameters) {
+	*parameters = protocol.GetDefaultParameters()
+	flags.Uint64Var(&parameters.Work, "work", parameters.Work, "SHA-256 iterations per executed transaction")
+	flags.IntVar(&parameters.ChunkTransactions, "chunk-transactions", parameters.ChunkTransactions, "most transactions in a batch or chunk")
+	flags.IntVar(&parameters.SecurityBits, "security-bits", parameters.SecurityBits, "a wrong chunk passes with probability 2^-N at most")
+	flags.Uint64Var(&parameters.WindowTransactions, "window-transactions", parameters.WindowTransactions, "most ordered, unsealed transactions")
+	flags.Uint64Var(&parameters.WindowBytes, "window-bytes", parameters.WindowBytes, "most ordered, unsealed bytes")
+	flags.Uint64Var(&parameters.BlockIntervalMs, "block-interval-ms", parameters.BlockIntervalMs, "least time between blocks")
+}
+
+// addSpecFlags adds the flags that `devnet` and `network generate` share.
+func addSpecFlags(flags *pflag.FlagSet, spec *devnet.Spec) {
+	addParameterFlags(flags, &spec.Parameters)
+	flags.IntVar(&spec.BasePort, "base-port", 9000, "first port on each machine; each node takes two")
+}
+
+func newGenerateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "generate --hosts FILE --dir DIRECTORY", Short: "Write the keys and configuration of every node in a hosts file", Args: cobra.NoArgs,
+		Long: "Each line of the hosts file is an address, ROLE=COUNT fields and optionally site=NAME:\n\n" +
+			"  10.0.0.1 site=east consensus=4 collector=14\n  10.0.0.2 site=east executor=1\n  10.0.0.3 site=east worker=1",
+	}
+	directory := addDirectoryFlag(command, "the directory to create")
+	var spec devnet.Spec
+	flags := command.Flags()
+	addSpecFlags(flags, &spec)
+	hostsPath := flags.String("hosts", "", "the hosts file")
+	cobra.CheckErr(command.MarkFlagRequired("hosts"))
+	flags.IntVar(&spec.Layout.ClusterSize, "cluster-size", 7, "collectors in each cluster")
+	flags.Uint64Var(&spec.AccountCount, "accounts", 6_000_000, "genesis accounts")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if spec.Layout.Hosts, err = devnet.ReadHosts(*hostsPath); err != nil {
+			return err
+		}
+		if err := devnet.Generate(*directory, spec); err != nil {
+			return err
+		}
+		command.Printf("Copy %s to each machine (accounts.bin is optional), and run there: remint network start --dir %[1]s --host ADDRESS\n", *directory)
+		return nil
+	}
+	return command
+}
+
+func newStartCommand() *cobra.Command {
+	command := &cobra.Command{Use: "start --dir DIRECTORY --host ADDRESS", Short: "Run all nodes of one machine", Args: cobra.NoArgs}
+	directory := addDirectoryFlag(command, "this machine's copy of the generated directory")
+	host := command.Flags().String("host", "", "this machine's address in the hosts file")
+	cobra.CheckErr(command.MarkFlagRequired("host"))
+	runNodes := addRunFlags(command)
+	command.RunE = func(*cobra.Command, []string) error { return runNodes(*directory, *host) }
+	return command
+}
+
+// addRunFlags adds the flags for running nodes to command. The returned function starts the nodes
+// of host (all, if it is empty), prints the ready line, and stops them on a signal.
+func addRunFlags(command *cobra.Command) func(directory, host string) error {
+	nodeFlags := newNodeFlags(new(launch.Options))
+	command.Flags().AddFlagSet(nodeFlags)
+	getFaultFlags := addFaultFlag(command)
+	getFlags := func(id peer.ID) []string {
+		arguments := getFaultFlags(id)
+		nodeFlags.VisitAll(func(flag *pflag.Flag) {
+			if flag.Changed {
+				arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
+			}
+		})
+		return arguments
+	}
+	return func(directory, host string) error {
+		ctx := command.Context()
+		network, err := startNetwork(command, directory, devnet.StartOptions{Host: host, GetFlags: getFlags})
+		if err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return err
+		}
+		defer network.Stop()
+		fmt.Fprintf(command.OutOrStdout(), "ready: %d nodes, gateways %v\n", len(network.Manifest.Nodes), network.Manifest.Gateways)
+		<-ctx.Done()
+		return nil
+	}
+}
+
+// startNetwork starts nodes from the running binary and waits until they are ready.
+func startNetwork(command *cobra.Command, directory string, options devnet.StartOptions) (network *devnet.Network, err error) {
+	if options.Executable, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	if network, err = devnet.Start(command.Context(), directory, options); err != nil {
+		return nil, err
+	}
+	if err := network.WaitUntilReady(command.Context()); err != nil {
+		network.Stop()
+		return nil, err
+	}
+	return network, nil
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/remint/remint/internal/launch"
+	"github.com/remint/remint/internal/nodedir"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/roles"
+)
+
+// newNodeFlags returns the flags of `remint node` that the network commands pass on to each node.
+func newNodeFlags(options *launch.Options) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
+	flags.BoolVar(&options.Profiling, "pprof", false, "serve /debug/pprof/ on the monitor address, to loopback clients")
+	flags.TextVar(&options.LogLevel, "log-level", options.LogLevel, "debug, info, warn or error")
+	flags.DurationVar(&options.Emulation.RoundTrip, "emulate-round-trip", 0, "delay messages as if the nodes were in three regions this far apart")
+	return flags
+}
+
+func newNodeCommand() *cobra.Command {
+	return newLaunchCommand("node", "Run one node of any role", func(peer.Role) bool { return true })
+}
+
+func newWorkerCommand() *cobra.Command {
+	return newLaunchCommand("worker", "Run one worker of an executor", func(role peer.Role) bool { return role == peer.Worker })
+}
+
+func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool) *cobra.Command {
+	command := &cobra.Command{Use: name + " --dir DIRECTORY", Short: description, Args: cobra.NoArgs}
+	path := addDirectoryFlag(command, "the node's directory, with config.json and keys.json")
+	options := launch.Options{Start: roles.Start}
+	command.Flags().AddFlagSet(newNodeFlags(&options))
+	addBehaviorFlag(command, &options)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		directory, err := nodedir.Load(*path)
+		if err != nil {
+			return err
+		}
+		if !acceptsRole(directory.Config.Role) {
+			return fmt.Errorf("%s is the directory of a %s: run it with `remint node`", *path, directory.Config.Role)
+		}
+		return launch.Run(command.Context(), directory, options)
+	}
+	return command
+}

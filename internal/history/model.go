@@ -1,0 +1,242 @@
+package history
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+)
+
+const (
+	genesisBalance = 1_000_000
+	maxRoyaltyBps  = 10_000
+)
+
+// Genesis is what the model needs to know about a development genesis.
+type Genesis struct {
+	AccountCount, Fee, TimeMs uint64
+}
+
+type (
+	itemKey     struct{ drop, serial uint64 }
+	nonceKey    struct{ account, nonce uint64 }
+	purchaseKey struct{ drop, account uint64 }
+)
+
+type item struct {
+	owner, price uint64
+	isListed     bool
+}
+
+type drop struct {
+	creator, supply, minted, price, limit, royaltyBps, startTimeMs uint64
+}
+
+// model is the marketplace's state. Funds are conserved, so no balance can overflow.
+type model struct {
+	genesis  Genesis
+	balances []uint64
+	feePool  uint64
+	drops    map[uint64]*drop
+	// items omits the genesis items that have never changed.
+	items          map[itemKey]item
+	purchaseCounts map[purchaseKey]uint64
+	usedNonces     map[nonceKey]struct{}
+	// The current block's time is known to be from minTimeMs to maxTimeMs.
+	minTimeMs, maxTimeMs uint64
+}
+
+func newModel(genesis Genesis) *model {
+	return &model{
+		genesis:  genesis,
+		balances: slices.Repeat([]uint64{genesisBalance}, int(genesis.AccountCount)),
+		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
+		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]struct{}{},
+		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64,
+	}
+}
+
+// startBlock moves to a block whose time is timeMs, or unknown if timeMs is 0.
+func (m *model) startBlock(timeMs uint64) {
+	if m.maxTimeMs = math.MaxUint64; timeMs != 0 {
+		m.minTimeMs, m.maxTimeMs = timeMs, timeMs
+	}
+}
+
+func (m *model) hasAccount(account uint64) bool { return account < uint64(len(m.balances)) }
+
+func (m *model) findItem(key itemKey) (item, bool) {
+	if found, exists := m.items[key]; exists {
+		return found, true
+	}
+	return item{owner: key.serial}, key.drop == 0 && key.serial < m.genesis.AccountCount
+}
+
+func (m *model) sumFunds() uint64 {
+	total := m.feePool
+	for _, balance := range m.balances {
+		total += balance
+	}
+	return total
+}
+
+// findSkipCode returns the first skip code that the state alone gives the transaction, or "".
+func (m *model) findSkipCode(outcome *Outcome) string {
+	if !m.hasAccount(outcome.Account) {
+		return "unknown_account"
+	}
+	if _, isUsed := m.usedNonces[nonceKey{outcome.Account, outcome.Nonce}]; isUsed {
+		return "nonce_used"
+	}
+	if m.balances[outcome.Account] < m.genesis.Fee {
+		return "cannot_pay_fee"
+	}
+	return ""
+}
+
+// isSkipPossible reports whether code can be the first that applies, given findSkipCode's stateCode.
+func isSkipPossible(code, stateCode string) bool {
+	switch code {
+	case "malformed", "bad_signature", "wrong_chain", "expired":
+		return true
+	case "wrong_key":
+		return stateCode != "unknown_account"
+	case "congested":
+		return stateCode == ""
+	}
+	return code != "" && code == stateCode
+}
+
+// executeTransaction applies a transaction that is not skipped, and returns its failure code or "".
+// The claimed code is consulted only where the block's time is not known well enough.
+func (m *model) executeTransaction(outcome *Outcome) string {
+	m.usedNonces[nonceKey{outcome.Account, outcome.Nonce}] = struct{}{}
+	m.balances[outcome.Account] -= m.genesis.Fee
+	m.feePool += m.genesis.Fee
+	operation := &outcome.Operation
+	switch operation.Op {
+	case "transfer":
+		return m.transferFunds(operation)
+	case "create_account":
+		m.balances = append(m.balances, 0)
+		return ""
+	case "rotate_key":
+		return ""
+	case "create_drop":
+		return m.createDrop(operation)
+	case "buy_drop":
+		return m.buyDrop(operation, outcome.Code == "not_started")
+	case "list_item", "cancel_listing", "transfer_item":
+		return m.updateOwnedItem(operation)
+	case "buy_item":
+		return m.buyItem(operation)
+	}
+	return "malformed"
+}
+
+func (m *model) moveFunds(from, to, amount uint64) {
+	m.balances[from] -= amount
+	m.balances[to] += amount
+}
+
+func (m *model) transferFunds(operation *Operation) string {
+	switch {
+	case !m.hasAccount(operation.To):
+		return "unknown_recipient"
+	case m.balances[operation.Account] < operation.Amount:
+		return "insufficient_funds"
+	}
+	m.moveFunds(operation.Account, operation.To, operation.Amount)
+	return ""
+}
+
+func (m *model) createDrop(operation *Operation) string {
+	switch {
+	case operation.Supply == 0 || operation.RoyaltyBps > maxRoyaltyBps:
+		return "invalid_argument"
+	case m.drops[operation.Drop] != nil:
+		return "drop_exists"
+	}
+	m.drops[operation.Drop] = &drop{
+		creator: operation.Account, supply: operation.Supply, price: operation.Price,
+		limit: operation.Limit, royaltyBps: operation.RoyaltyBps, startTimeMs: operation.StartTimeMs,
+	}
+	return ""
+}
+
+// decideStarted reports whether the block's time has reached startTimeMs. If the bounds allow both
+// answers it accepts the claim and narrows them, so that contradictory claims are still found.
+func (m *model) decideStarted(startTimeMs uint64, isClaimedEarly bool) bool {
+	if startTimeMs > m.maxTimeMs || (isClaimedEarly && startTimeMs > m.minTimeMs) {
+		m.maxTimeMs = min(m.maxTimeMs, startTimeMs-1)
+		return false
+	}
+	m.minTimeMs = max(m.minTimeMs, startTimeMs)
+	return true
+}
+
+func (m *model) buyDrop(operation *Operation, isClaimedEarly bool) string {
+	target, purchase := m.drops[operation.Drop], purchaseKey{operation.Drop, operation.Account}
+	switch {
+	case target == nil:
+		return "unknown_drop"
+	case !m.decideStarted(target.startTimeMs, isClaimedEarly):
+		return "not_started"
+	case target.minted >= target.supply:
+		return "sold_out"
+	case target.limit != 0 && m.purchaseCounts[purchase] >= target.limit:
+		return "over_limit"
+	case m.balances[operation.Account] < target.price:
+		return "insufficient_funds"
+	}
+	m.moveFunds(operation.Account, target.creator, target.price)
+	m.items[itemKey{operation.Drop, target.minted}] = item{owner: operation.Account}
+	target.minted++
+	if target.limit != 0 {
+		m.purchaseCounts[purchase]++
+	}
+	return ""
+}
+
+func (m *model) updateOwnedItem(operation *Operation) string {
+	key := itemKey{operation.Drop, operation.Serial}
+	target, exists := m.findItem(key)
+	switch {
+	case !exists:
+		return "unknown_item"
+	case target.owner != operation.Account:
+		return "not_owner"
+	case operation.Op == "list_item":
+		m.items[key] = item{owner: target.owner, price: operation.Price, isListed: true}
+	case operation.Op == "cancel_listing" && !target.isListed:
+		return "not_listed"
+	case operation.Op == "cancel_listing":
+		m.items[key] = item{owner: target.owner}
+	case !m.hasAccount(operation.To):
+		return "unknown_recipient"
+	default:
+		m.items[key] = item{owner: operation.To}
+	}
+	return ""
+}
+
+func (m *model) buyItem(operation *Operation) string {
+	key := itemKey{operation.Drop, operation.Serial}
+	target, exists := m.findItem(key)
+	switch {
+	case !exists:
+		return "unknown_item"
+	case !target.isListed:
+		return "not_listed"
+	case target.price > operation.MaxPrice:
+		return "over_max_price"
+	case m.balances[operation.Account] < target.price:
+		return "insufficient_funds"
+	}
+	source := m.drops[operation.Drop]
+	high, low := bits.Mul64(target.price, source.royaltyBps)
+	royalty, _ := bits.Div64(high, low, maxRoyaltyBps)
+	m.moveFunds(operation.Account, source.creator, royalty)
+	m.moveFunds(operation.Account, target.owner, target.price-royalty)
+	m.items[key] = item{owner: operation.Account}
+	return ""
+}
