@@ -23,13 +23,14 @@ import (
 // executors with one behaviour collude, and they build on them until another result is sealed.
 //
 //	wrong-result    credits forged funds, with consistent writes, roots and chunk data
+//	serve-bribed    does the same, and gives chunks only to the f verifiers with the lowest indexes
 //	wrong-root      does so in the state and the end root only
 //	wrong-writes    does so in the write set only
 //	wrong-outcomes  changes the outcome of a transaction
 //	wrong-coverage  omits a batch that is not voided
 //	withhold        signs batches and results, but serves no batch, chunk or block
 //	slow            executes at most at a quarter of the speed of the chain
-var Behaviors = []string{"wrong-result", "wrong-root", "wrong-writes", "wrong-outcomes", "wrong-coverage", "withhold", "slow"}
+var Behaviors = []string{"wrong-result", "serve-bribed", "wrong-root", "wrong-writes", "wrong-outcomes", "wrong-coverage", "withhold", "slow"}
 
 const (
 	forgedAmount = 1_000_000
@@ -45,6 +46,9 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 	if behavior == "withhold" {
 		_, err := Start(withholdingEnv{env, reportFault}, config)
 		return err
+	}
+	if behavior == "serve-bribed" {
+		env = selectiveEnv{env, config.Committee.GetFaultBound(peer.Verifier)}
 	}
 	e, err := Start(env, config)
 	if err != nil {
@@ -72,6 +76,23 @@ func (w withholdingEnv) Send(message node.Message, recipients ...peer.ID) {
 	default:
 		w.Env.Send(message, recipients...)
 	}
+}
+
+// selectiveEnv sends chunks only to the verifiers with an index below bribedCount, so that no honest
+// one can challenge them.
+type selectiveEnv struct {
+	node.Env
+	bribedCount int
+}
+
+func (s selectiveEnv) Send(message node.Message, recipients ...peer.ID) {
+	switch message.(type) {
+	case *protocol.ChunkPush, *protocol.ChunkReply:
+		recipients = slices.DeleteFunc(slices.Clone(recipients), func(id peer.ID) bool {
+			return id.Role != peer.Verifier || id.Index >= s.bribedCount
+		})
+	}
+	s.Env.Send(message, recipients...)
 }
 
 // slowEngine takes slowFactor times as long as the execution or the block interval, whichever is

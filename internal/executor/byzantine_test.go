@@ -10,6 +10,7 @@ import (
 
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -18,7 +19,7 @@ func makeStart(behavior string) func(node.Env, Config) error {
 }
 
 func TestForgersColludeAreDetectableAndRecover(t *testing.T) {
-	for _, behavior := range []string{"wrong-result", "wrong-root", "wrong-writes", "wrong-outcomes", "wrong-coverage"} {
+	for _, behavior := range []string{"wrong-result", "serve-bribed", "wrong-root", "wrong-writes", "wrong-outcomes", "wrong-coverage"} {
 		t.Run(behavior, func(t *testing.T) {
 			n := newNetwork(t, makeStart(behavior), makeStart(behavior))
 			n.finalizeBatches(2)
@@ -47,6 +48,21 @@ func TestForgersColludeAreDetectableAndRecover(t *testing.T) {
 				t.Error("the forger did not continue from the sealed result")
 			}
 		})
+	}
+}
+
+func TestSelectiveForgerServesOnlyBribedVerifiers(t *testing.T) {
+	n := newNetwork(t, makeStart("serve-bribed"))
+	honest := n.world.AddNode(peer.ID{Role: peer.Verifier, Index: n.committee.GetFaultBound(peer.Verifier)}, nil)
+	n.finalizeBatches(1)
+	n.runFor(200 * time.Millisecond)
+	request := &protocol.ChunkRequest{Height: 1, ResultID: n.listSignedIDs(0, 1)[0]}
+	n.verifier.Env().Send(request, n.nodes[0].ID())
+	honest.Env().Send(request, n.nodes[0].ID())
+	n.runFor(100 * time.Millisecond)
+	bribedCount, honestCount := len(listSent[*protocol.ChunkReply](n, 0, n.verifier.ID())), len(listSent[*protocol.ChunkReply](n, 0, honest.ID()))
+	if bribedCount != 1 || honestCount != 0 {
+		t.Errorf("bribedCount=%d and honestCount=%d, expected 1 and 0", bribedCount, honestCount)
 	}
 }
 
