@@ -59,9 +59,13 @@ func makeBatch(key []byte, value wire.Coder) *storage.Batch {
 	return batch
 }
 
+func makeHeightKey(height, kind uint64, resultID protocol.Hash) []byte {
+	return append(storage.MakeKey(tableHeights, height, kind), resultID[:]...)
+}
+
 // makeHeightBatch returns the write of a value that is kept until state's height is sealed.
 func (s *Sealer) makeHeightBatch(state *heightState, kind uint64, resultID protocol.Hash, value wire.Coder) *storage.Batch {
-	key := append(storage.MakeKey(tableHeights, state.height, kind), resultID[:]...)
+	key := makeHeightKey(state.height, kind, resultID)
 	state.storedKeys = append(state.storedKeys, key)
 	return makeBatch(key, value)
 }
@@ -141,7 +145,7 @@ func (s *Sealer) loadSeal() error {
 }
 
 func (s *Sealer) loadHeightValue(key, value []byte) error {
-	if expected := len(storage.MakeKey(tableHeights, 0, 0)) + len(protocol.Hash{}); len(key) != expected {
+	if expected := len(makeHeightKey(0, 0, protocol.Hash{})); len(key) != expected {
 		return fmt.Errorf("length %d, expected %d", len(key), expected)
 	}
 	height, kind := binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:])

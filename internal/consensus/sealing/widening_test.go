@@ -1,0 +1,119 @@
+package sealing
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// breakVerifiers gives behavior to count random verifiers and returns them.
+func (n *testNetwork) breakVerifiers(behavior verifierBehavior, count int) []int {
+	verifiers := n.world.Random().Perm(len(n.committee.Verifiers))[:count]
+	n.verifiers.setBehavior(behavior, verifiers...)
+	return verifiers
+}
+
+func TestWideningSealsWithThirdFaulty(t *testing.T) {
+	t.Parallel()
+	for _, behavior := range []verifierBehavior{silentVerifier, invalidSignatureVerifier} {
+		n := newTestNetwork(t, networkOptions{verifierCount: 546})
+		broken := makeBitmap(n.breakVerifiers(behavior, 181)...)
+		n.finalizeBlock(2)
+		n.waitUntilSealed()
+		for chunkIndex, approval := range n.records[1].Approved.Approvals {
+			if count := approval.Signers.Count(); count <= 26 || count >= 182 || approval.Signers.Union(broken).Count() != count+181 {
+				t.Errorf("behavior %d: chunk %d has %d approvers, expected only honest ones of an intermediate stage", behavior, chunkIndex, count)
+			}
+		}
+	}
+}
+
+// Withheld data silences the honest verifiers. That must lead to the last stage, not to a seal.
+func TestWithheldWrongChunkIsNeverSealed(t *testing.T) {
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	n.breakVerifiers(silentVerifier, 76)
+	n.breakVerifiers(colludingVerifier, 25)
+	n.executors.honest = nil
+	n.finalizeBlock(1)
+	wrong := n.executors.makeResult(1, 1)
+	n.executors.signResult(wrong, 0, 1, 2, 3)
+	n.world.RunFor(testTimeout)
+	n.expectSealedHeight(0)
+	if chunk := n.sealers[1].aggregator.aggregations[wrong.id].chunks[0]; len(chunk.received) != 25 || chunk.passed {
+		t.Fatalf("%d approvals and passed=%t, expected 25 and false", len(chunk.received), chunk.passed)
+	}
+	n.runBlocks(1, 0)
+	expectSet(t, "Demoted", n.GetTip().Standing.Demoted)
+}
+
+func TestReminderReplacesLostPush(t *testing.T) {
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ChunkPush](message) })
+	n.finalizeBlock(2)
+	n.waitUntilSealed()
+	if count := n.sumCounter("widened_chunks"); count > 0 {
+		t.Fatalf("widened_chunks=%d, expected 0", count)
+	}
+}
+
+func TestAbsentVerifiersCauseWideningAtDraw(t *testing.T) {
+	n := newTestNetwork(t, networkOptions{})
+	n.verifiers.setBehavior(silentVerifier, 0, 1, 2, 3)
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*silenceNotice](message) })
+	// The audit delay has not elapsed when the last block is drawn, so no miss is scored.
+	n.runBlocks(3, 4)
+	n.waitUntilSealed()
+	n.finalizeBlock(8)
+	r := n.executors.getCorrect(4)
+	n.world.RunUntil(func() bool { return n.sealers[0].aggregator.aggregations[r.id] != nil }, testTimeout)
+	if !slices.ContainsFunc(n.sealers[0].aggregator.aggregations[r.id].chunks, func(chunk chunkApprovals) bool { return chunk.stage > 0 }) {
+		t.Fatal("no chunk is widened at the start of the aggregation")
+	}
+	n.waitUntilSealed()
+}
+
+func TestDemotionAndReadmission(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 25})
+	expectDemoted := func(description string, verifiers ...int) {
+		expected := makeBitmap(verifiers...)
+		n.runBlocksUntil(description, 2, func(standing *protocol.Standing) bool { return standing.Demoted.Equal(expected) })
+	}
+	first, second := []int{0, 1, 2, 3, 4, 5, 6, 7}, []int{0, 1, 2, 3, 20, 21, 22, 23}
+	n.verifiers.setBehavior(silentVerifier, first...)
+	expectDemoted("demotion", first...)
+	n.waitUntilSealed()
+	widenedCount := n.sumCounter("widened_chunks")
+	n.runBlocks(5, 2)
+	n.waitUntilSealed()
+	if count := n.sumCounter("widened_chunks"); count != widenedCount {
+		t.Errorf("%d chunks were widened after the demotion, expected 0", count-widenedCount)
+	}
+	n.verifiers.setBehavior(honestVerifier, first...)
+	n.verifiers.setBehavior(silentVerifier, second...)
+	expectDemoted("displacement", second...)
+	n.verifiers.setBehavior(honestVerifier, second...)
+	expectDemoted("readmission")
+}
+
+func TestLateApprovalsPreventDemotion(t *testing.T) {
+	n := newTestNetwork(t, networkOptions{})
+	n.world.SetLinkDelay(func(from, _ peer.ID) time.Duration {
+		if from == (peer.ID{Role: peer.Verifier, Index: 3}) {
+			return time.Second
+		}
+		return 0
+	})
+	var demoted bitmap.Bitmap
+	for range 10 {
+		n.runBlocks(2, 2)
+		n.world.RunFor(time.Second)
+		demoted = demoted.Union(n.GetTip().Standing.Demoted)
+	}
+	expectSet(t, "Demoted", demoted)
+}
