@@ -82,7 +82,7 @@ type Engine struct {
 	// awaitingWork is true while the node, as a leader, delays a block that has no work.
 	awaitingWork bool
 
-	schedule                               leaderSchedule
+	schedule                               *LeaderSchedule
 	pacemaker                              pacemaker
 	viewTimer, proposalTimer, skewTimer    timer
 	certificateRetry, blockRetry, runRetry retrier
@@ -138,7 +138,7 @@ func Start(env node.Env, config Config) (*Engine, error) {
 	e := &Engine{
 		env: env, Config: config, self: env.Self().Index, finalized: genesis, notarized: genesis,
 		rounds: map[uint64]*round{}, blocks: map[protocol.Hash]*pendingBlock{},
-		schedule: leaderSchedule{committee: config.Committee}, pacemaker: newPacemaker(config.Committee),
+		schedule: NewLeaderSchedule(config.Committee), pacemaker: newPacemaker(config.Committee),
 		metrics: metrics{
 			views:          node.NewCounter(env, "remint_consensus_views_total", "Views that this node has left."),
 			nullifiedViews: node.NewCounter(env, "remint_consensus_nullified_views_total", "Views with a nullification."),

@@ -68,7 +68,7 @@ func (e *Engine) requestMissingCertificates() {
 	latency := e.pacemaker.latency
 	e.certificateRetry.update(e.env, [2]uint64{e.view, fromView}, latency, 3*latency, func() {
 		recipients := e.choosePeers(hedgeCount, func(index int) bool {
-			return e.peers[index].view > e.view || fromView < e.view && index == e.schedule.getLeader(e.view)
+			return e.peers[index].view > e.view || fromView < e.view && index == e.schedule.GetLeader(e.view)
 		})
 		for _, id := range recipients {
 			e.peers[id.Index].certificatesRequested = true

@@ -18,9 +18,9 @@ const (
 	maxFailureCount = 4
 )
 
-// leaderSchedule gives each node one view in each cycle of n views, in an order that differs
+// LeaderSchedule gives each node one view in each cycle of n views, in an order that differs
 // between cycles, so that nodes which fail together do not lead consecutive views.
-type leaderSchedule struct {
+type LeaderSchedule struct {
 	committee *protocol.Committee
 	// cache holds the order of cycle c at index c%len(cache).
 	cache [16]leaderOrder
@@ -31,7 +31,13 @@ type leaderOrder struct {
 	leaders []int
 }
 
-func (s *leaderSchedule) getLeader(view uint64) int {
+// NewLeaderSchedule returns the schedule of committee.
+func NewLeaderSchedule(committee *protocol.Committee) *LeaderSchedule {
+	return &LeaderSchedule{committee: committee}
+}
+
+// GetLeader returns the index of the leader of view.
+func (s *LeaderSchedule) GetLeader(view uint64) int {
 	nodeCount := uint64(len(s.committee.Consensus))
 	cycle := view / nodeCount
 	order := &s.cache[cycle%uint64(len(s.cache))]
@@ -42,7 +48,7 @@ func (s *leaderSchedule) getLeader(view uint64) int {
 }
 
 // shuffleLeaders sorts the nodes by SHA-256(genesis hash, cycle, index).
-func (s *leaderSchedule) shuffleLeaders(cycle uint64) []int {
+func (s *LeaderSchedule) shuffleLeaders(cycle uint64) []int {
 	seed := binary.BigEndian.AppendUint64(bytes.Clone(s.committee.GenesisHash[:]), cycle)
 	leaders, ranks := make([]int, len(s.committee.Consensus)), make([][sha256.Size]byte, len(s.committee.Consensus))
 	for index := range leaders {
@@ -80,7 +86,7 @@ func (e *Engine) listSkippedLeaders() bitmap.Bitmap {
 
 // penalizeLeader makes a leader that votes, but fails its views, cost few timeouts.
 func (e *Engine) penalizeLeader(view uint64) {
-	state := &e.peers[e.schedule.getLeader(view)]
+	state := &e.peers[e.schedule.GetLeader(view)]
 	state.failureCount = min(state.failureCount+1, maxFailureCount)
 	state.skipThroughView = view + uint64(len(e.peers))<<(2*state.failureCount)
 }
@@ -89,7 +95,7 @@ func (e *Engine) penalizeLeader(view uint64) {
 func (e *Engine) recordSuccess(view uint64) {
 	e.pacemaker.timeoutCount = 0
 	if r := e.rounds[view]; r != nil && !r.failed {
-		state := &e.peers[e.schedule.getLeader(view)]
+		state := &e.peers[e.schedule.GetLeader(view)]
 		state.failureCount, state.skipThroughView = 0, 0
 	}
 }

@@ -75,7 +75,7 @@ func (e *Engine) enterView() {
 	e.view = view
 	skipped := e.listSkippedLeaders()
 	for ahead := view; ahead <= view+nullifyLookahead; ahead++ {
-		if skipped.Has(e.schedule.getLeader(ahead)) {
+		if skipped.Has(e.schedule.GetLeader(ahead)) {
 			e.castVote(Ballot{Kind: Nullify, View: ahead})
 		}
 		e.nullifyIfFailing(ahead)

@@ -23,7 +23,7 @@ type candidate struct {
 
 func (e *Engine) handleProposal(sender peer.ID, proposal *Proposal) {
 	view := proposal.Block.Header.View
-	if e.isInWindow(view, proposalWindow) && sender.Index == e.schedule.getLeader(view) {
+	if e.isInWindow(view, proposalWindow) && sender.Index == e.schedule.GetLeader(view) {
 		e.addProposal(proposal)
 		e.advance()
 	}
@@ -149,7 +149,7 @@ func (e *Engine) voteForProposal() {
 // optimistically extends the block that it has just voted for.
 func (e *Engine) findProposalSlot() (view uint64, parent protocol.Hash, found bool) {
 	current := e.getRound(e.view)
-	if e.schedule.getLeader(e.view) == e.self && current.cast[Notarize] == nil && e.needsProposal(current, e.notarized.BlockID) {
+	if e.schedule.GetLeader(e.view) == e.self && current.cast[Notarize] == nil && e.needsProposal(current, e.notarized.BlockID) {
 		return e.view, e.notarized.BlockID, true
 	}
 	if current.cast[Notarize] == nil || current.cast[Nullify] != nil {
@@ -160,7 +160,7 @@ func (e *Engine) findProposalSlot() (view uint64, parent protocol.Hash, found bo
 		view++
 	}
 	next := e.getRound(view)
-	return view, current.cast[Notarize].BlockID, e.schedule.getLeader(view) == e.self && len(next.proposals) == 0 && next.cast[Nullify] == nil
+	return view, current.cast[Notarize].BlockID, e.schedule.GetLeader(view) == e.self && len(next.proposals) == 0 && next.cast[Nullify] == nil
 }
 
 // needsProposal reports whether r, which this node leads, lacks a proposal that can win votes.
