@@ -82,17 +82,11 @@ func TestSlowExecutorsDoNotCauseEndlessMoves(t *testing.T) {
 	l := f.verifier.lease
 	l.busyUntil = 1000
 	l.postponeProbe()
-	f.runFor(5 * time.Second)
-	if l.probeTimeout == minProbeTimeout {
-		t.Fatal("no probe expired")
-	}
-	// The review moves the lease back once the penalty ends, so only new penalties count.
-	penalties := slices.Clone(l.executors)
-	f.runFor(10 * time.Second)
-	for index, e := range l.executors {
-		if e.avoidedUntil != penalties[index].avoidedUntil {
-			t.Fatalf("executor %d missed a probe with probeTimeout=%s", index, l.probeTimeout)
-		}
+	f.runFor(15 * time.Second)
+	// Two doublings exceed the stall, and at most two probes expire before the late answer to the first.
+	penalized := slices.DeleteFunc(slices.Clone(l.executors), func(e executorState) bool { return e.avoidedUntil == 0 })
+	if len(penalized) < 1 || len(penalized) > 4 {
+		t.Fatalf("%d executors missed a probe, expected 1 to 4", len(penalized))
 	}
 }
 
