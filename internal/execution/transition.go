@@ -1,9 +1,20 @@
 package execution
 
 import (
+	"runtime"
+
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
+)
+
+const (
+	// minShardTransactions and maxShardCount bound the number of shards, each of which scans all
+	// transactions.
+	minShardTransactions, maxShardCount = 128, 8
+	// loadGroupSize is the number of slots that are loaded together, while they are in the cache.
+	loadGroupSize = 120
 )
 
 // candidate is a distinct transaction of a block. All of its copies share it.
@@ -54,45 +65,74 @@ func newTransition(parameters *protocol.Parameters, height, timeMs uint64, chunk
 	for _, chunk := range chunks {
 		count += len(chunk.candidates)
 	}
+	shardCount := 1
+	for 2*shardCount <= min(count/minShardTransactions, runtime.GOMAXPROCS(0), maxShardCount) {
+		shardCount *= 2
+	}
 	t := &transition{
-		workingSet: workingSet{source: source, slots: make(map[state.Key]*slot, 4*count)},
+		workingSet: workingSet{source: source, shards: make([]*slotShard, shardCount)},
 		parameters: parameters, height: height, timeMs: timeMs, chunks: chunks,
 		positions: make([]position, 0, count), candidates: make(map[protocol.Hash]*candidate, count),
 	}
-	t.feePool = t.declareSlot(contract.MakeFeePoolKey())
 	for chunkIndex, chunk := range chunks {
 		for index := range chunk.candidates {
 			t.positions = append(t.positions, position{t.addCandidate(&chunk.candidates[index]), int32(chunkIndex)})
 		}
 	}
-	t.loadSlots()
+	for index := range t.shards {
+		t.shards[index] = new(slotShard)
+	}
+	parallel.ForEach(shardCount, func(index int) { t.fillShard(t.shards[index]) })
+	t.feePool = t.getSlot(contract.MakeFeePoolKey())
 	return t
 }
 
-// addCandidate returns the first copy of c, and declares the slots of a new transaction.
+// addCandidate returns the first copy of c.
 func (t *transition) addCandidate(c *candidate) *candidate {
 	if first := t.candidates[c.ID]; first != nil {
 		first.copyCount++
 		return first
 	}
 	t.candidates[c.ID], c.copyCount = c, 1
-	if c.Code != protocol.CodeNone {
-		return c
-	}
-	c.nonces = t.declareSlot(contract.MakeNonceKey(c.Account, c.Nonce))
+	return c
+}
+
+// fillShard loads the slots of shard and links the candidates to them. Calls for different shards
+// write different fields.
+func (t *transition) fillShard(shard *slotShard) {
+	shard.slots = make(map[state.Key]*slot, 3*len(t.positions)/len(t.shards))
 	var buffer [contract.MaxInputs]contract.Input
-	for index, input := range contract.AppendInputs(buffer[:0], &c.Transaction) {
-		c.inputs[index] = t.declareSlot(input.Key)
-		switch input.Access {
-		case contract.AccessRead:
-			c.readable = c.inputs[index]
-		case contract.AccessWrite:
-			c.writable = c.inputs[index]
-		case contract.AccessAllocate:
-			c.allocator = c.inputs[index]
+	for _, at := range t.positions {
+		c := at.candidate
+		if c.Code != protocol.CodeNone {
+			continue
+		}
+		if key := contract.MakeNonceKey(c.Account, c.Nonce); t.getShard(&key) == shard {
+			c.nonces = shard.declareSlot(key)
+		}
+		inputs := contract.AppendInputs(buffer[:0], &c.Transaction)
+		for index := range inputs {
+			if input := &inputs[index]; t.getShard(&input.Key) == shard {
+				c.setInput(index, input.Access, shard.declareSlot(input.Key))
+			}
+		}
+		if len(shard.unloaded) >= loadGroupSize {
+			shard.loadSlots(t.source)
 		}
 	}
-	return c
+	shard.loadSlots(t.source)
+}
+
+func (c *candidate) setInput(index int, access contract.Access, input *slot) {
+	c.inputs[index] = input
+	switch access {
+	case contract.AccessRead:
+		c.readable = input
+	case contract.AccessWrite:
+		c.writable = input
+	case contract.AccessAllocate:
+		c.allocator = input
+	}
 }
 
 // getCandidateSlot is getSlot without a map lookup for the keys that c declared.

@@ -8,9 +8,6 @@ import (
 	"github.com/remint/remint/internal/state"
 )
 
-// leafSource sets leaves[i] to the leaf of keys[i], as state.Trie.GetMany does.
-type leafSource func(keys []state.Key, leaves []state.Leaf)
-
 // version is the part of a slot that the journal restores.
 type version struct {
 	value []byte
@@ -48,54 +45,24 @@ type journalEntry struct {
 // workingSet holds the keys that a transition uses. Its journal records each access, so that
 // tentative changes can be undone and committed ones enter the chunk's proof.
 type workingSet struct {
-	source    leafSource
-	slots     map[state.Key]*slot
-	freeSlots []slot
-	unloaded  []*slot
-	journal   []journalEntry
-	accessed  []*slot
-	arena     arena
-	// keys and leaves are the buffers of loadSlots.
-	keys   []state.Key
-	leaves []state.Leaf
+	source leafSource
+	// shards has a power of two as its length.
+	shards   []*slotShard
+	journal  []journalEntry
+	accessed []*slot
+	arena    arena
 }
 
-// declareSlot returns the slot of key, which has no value until loadSlots.
-func (w *workingSet) declareSlot(key state.Key) *slot {
-	declared := w.slots[key]
-	if declared == nil {
-		if len(w.freeSlots) == 0 {
-			w.freeSlots = make([]slot, 128)
-		}
-		declared, w.freeSlots = &w.freeSlots[0], w.freeSlots[1:]
-		declared.key = key
-		w.slots[key], w.unloaded = declared, append(w.unloaded, declared)
-	}
-	return declared
-}
-
-// loadSlots copies the leaves of the declared slots from source.
-func (w *workingSet) loadSlots() {
-	if len(w.unloaded) == 0 {
-		return
-	}
-	w.keys = slices.Grow(w.keys[:0], len(w.unloaded))
-	for _, declared := range w.unloaded {
-		w.keys = append(w.keys, declared.key)
-	}
-	w.leaves = slices.Grow(w.leaves[:0], len(w.keys))[:len(w.keys)]
-	w.source(w.keys, w.leaves)
-	for index, declared := range w.unloaded {
-		declared.value = w.arena.copyValue(w.leaves[index].Value)
-		declared.old = state.Leaf{Value: declared.value, Height: w.leaves[index].Height}
-	}
-	w.unloaded = w.unloaded[:0]
+// getShard returns the shard of key, from the low bytes of its ID and sub-ID.
+func (w *workingSet) getShard(key *state.Key) *slotShard {
+	return w.shards[int(key[8]^key[state.KeySize-1])&(len(w.shards)-1)]
 }
 
 // getSlot returns the loaded slot of key.
 func (w *workingSet) getSlot(key state.Key) *slot {
-	declared := w.declareSlot(key)
-	w.loadSlots()
+	shard := w.getShard(&key)
+	declared := shard.declareSlot(key)
+	shard.loadSlots(w.source)
 	return declared
 }
 
