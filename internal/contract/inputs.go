@@ -10,13 +10,15 @@ type Access uint8
 
 // Only AccessRead and AccessWrite reveal a value, so only they can be congested.
 const (
-	// AccessDeferred allows Exists, Subtract, Add and SetPublicKey.
+	// AccessDeferred allows Exists, Subtract and SetPublicKey.
 	AccessDeferred Access = iota
+	// AccessIncrement allows Add with an amount of 1.
+	AccessIncrement
 	// AccessAllocate allows Allocate.
 	AccessAllocate
-	// AccessRead allows Read and Exists.
+	// AccessRead allows Read, Exists and IsLongerThan.
 	AccessRead
-	// AccessWrite allows Read, Exists and Write. An operation has at most one such input.
+	// AccessWrite allows the calls of AccessRead, and Write. An operation has at most one such input.
 	AccessWrite
 )
 
@@ -43,7 +45,7 @@ func AppendInputs(inputs []Input, transaction *protocol.Transaction) []Input {
 		return append(inputs,
 			Input{MakeDropKey(operation.Drop), AccessRead},
 			Input{MakeMintedKey(operation.Drop), AccessAllocate},
-			Input{MakePurchasesKey(transaction.Account, operation.Drop), AccessDeferred})
+			Input{MakePurchasesKey(transaction.Account, operation.Drop), AccessIncrement})
 	case protocol.ListItem, protocol.CancelListing, protocol.BuyItem, protocol.TransferItem:
 		inputs = append(inputs, Input{MakeItemKey(operation.Drop, operation.Serial), AccessWrite})
 	}

@@ -83,12 +83,17 @@ func buyDrop(host Host, sender uint64, operation *protocol.Operation) protocol.C
 
 func buyItem(host Host, sender uint64, operation *protocol.Operation) protocol.Code {
 	key := MakeItemKey(operation.Drop, operation.Serial)
+	// The buyers who lose a race do not observe the new owner, so their runs are valid for any winner.
+	if !host.IsLongerThan(key, unlistedItemBytes) {
+		if host.Exists(key) {
+			return protocol.CodeNotListed
+		}
+		return protocol.CodeUnknownItem
+	}
 	item, err := DecodeItem(host.Read(key))
 	switch {
-	case err != nil:
+	case err != nil: // Only a forged start state has an invalid item.
 		return protocol.CodeUnknownItem
-	case !item.Listed:
-		return protocol.CodeNotListed
 	case item.Price > operation.MaxPrice:
 		return protocol.CodeOverMaxPrice
 	case !host.Subtract(MakeAccountKey(sender), item.Price):

@@ -19,6 +19,8 @@ type Host interface {
 	Read(key state.Key) []byte
 	// Exists reports whether key is present.
 	Exists(key state.Key) bool
+	// IsLongerThan reports whether the value of key has more than byteCount bytes.
+	IsLongerThan(key state.Key, byteCount uint64) bool
 	// HasTimeReached reports whether the block's time is at least timeMs.
 	HasTimeReached(timeMs uint64) bool
 	// Write replaces the value of key and takes ownership of value.
@@ -71,6 +73,10 @@ func (h *observingHost) Read(key state.Key) []byte {
 }
 
 func (h *observingHost) Exists(key state.Key) bool { return h.observeBool(h.Host.Exists(key)) }
+
+func (h *observingHost) IsLongerThan(key state.Key, byteCount uint64) bool {
+	return h.observeBool(h.Host.IsLongerThan(key, byteCount))
+}
 
 func (h *observingHost) HasTimeReached(timeMs uint64) bool {
 	return h.observeBool(h.Host.HasTimeReached(timeMs))

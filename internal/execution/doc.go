@@ -15,6 +15,12 @@
 // the requests on local cores. An Engine also speculates on batches before they are ordered, and
 // distributes runs and signature checks over local cores and workers.
 //
+// # Speculation
+//
+// A speculative run starts from the latest state, adjusted by a prediction for each key that
+// unexecuted speculations write or increment. Predictions assume that transactions are ordered as
+// they arrived. A wrong one costs a rerun.
+//
 // # Chunks
 //
 // A transaction is congested if a key that it may read was written CongestionLimit times in its

@@ -184,3 +184,34 @@ func FuzzWorkerMessages(f *testing.F) {
 		}
 	})
 }
+
+// TestWorkloadsNeedFewRuns executes blocks that are large enough for a sharded working set, after
+// speculation on all of them in block order.
+func TestWorkloadsNeedFewRuns(t *testing.T) {
+	const blockCount, blockSize = 4, 600
+	for _, w := range workloads {
+		t.Run(w.name, func(t *testing.T) {
+			parameters := protocol.GetDefaultParameters()
+			parameters.Work = 1
+			s := &scenario{committee: newCommittee(parameters), accountCount: 1500, balance: 100_000}
+			c, g, reference := newCluster(t, s, 1, 2), newTraffic(s.committee, uint64(s.accountCount), 0), s.newReference(t)
+			for height := range uint64(blockCount) {
+				next := g.generateBlock(w, height+1, blockSize, 60)
+				for index := range next.batches {
+					c.engine.Speculate(&next.batches[index])
+					c.world.RunFor(3 * time.Millisecond)
+				}
+				s.blocks = append(s.blocks, next)
+			}
+			c.world.RunFor(time.Second)
+			for _, next := range s.blocks {
+				reference.checkOutput(t, next, c.executeBlock(t, next))
+			}
+			runCount := getMetric(t, c.executor.Metrics(), "remint_execution_runs_total")
+			lateCount := runCount - getMetric(t, c.executor.Metrics(), "remint_execution_speculative_runs_total")
+			if limit := 0.02 * blockCount * blockSize; lateCount > limit {
+				t.Errorf("%v of %v runs followed Execute, expected at most %v", lateCount, runCount, limit)
+			}
+		})
+	}
+}

@@ -20,7 +20,7 @@ type callKind uint8
 
 const (
 	callRead callKind = iota
-	callExists
+	callIsLongerThan
 	callHasTimeReached
 	callWrite
 	callSubtract
@@ -66,8 +66,8 @@ func (h *hostCall) evaluate(value []byte, timeMs uint64, values *arena) (answer 
 	switch h.kind {
 	case callRead:
 		return bytes.Equal(value, h.value), value
-	case callExists:
-		return len(value) > 0, value
+	case callIsLongerThan:
+		return uint64(len(value)) > h.amount, value
 	case callHasTimeReached:
 		return timeMs >= h.amount, value
 	case callWrite:
@@ -135,12 +135,22 @@ func (r *contractRun) lacksFunds() bool {
 	return last >= 0 && r.calls[last].kind == callSubtract && !r.calls[last].answer
 }
 
+// findWrite returns the value that the run stores with Write, or nil.
+func (r *contractRun) findWrite() []byte {
+	for index := range r.calls {
+		if r.calls[index].kind == callWrite {
+			return r.calls[index].value
+		}
+	}
+	return nil
+}
+
 // inputValues holds the value of each contract.AppendInputs key, after the fee.
 type inputValues [contract.MaxInputs][]byte
 
 // runContract runs transaction, with the full work, on inputs in a block with timeMs.
 func runContract(transaction *protocol.CheckedTransaction, inputs *inputValues, timeMs, work uint64) *contractRun {
-	host := &recorder{values: *inputs, timeMs: timeMs, calls: make([]hostCall, 0, 6)}
+	host := &recorder{values: *inputs, timeMs: timeMs, calls: make([]hostCall, 0, 7)}
 	host.inputs = contract.AppendInputs(host.inputBuffer[:0], &transaction.Transaction)
 	code, digest := contract.Run(host, transaction, work)
 	return &contractRun{calls: host.calls, code: code, digest: digest}
@@ -189,8 +199,10 @@ func (r *recorder) Read(key state.Key) []byte {
 	return r.calls[len(r.calls)-1].value
 }
 
-func (r *recorder) Exists(key state.Key) bool {
-	return r.recordCall(hostCall{kind: callExists, key: key})
+func (r *recorder) Exists(key state.Key) bool { return r.IsLongerThan(key, 0) }
+
+func (r *recorder) IsLongerThan(key state.Key, byteCount uint64) bool {
+	return r.recordCall(hostCall{kind: callIsLongerThan, key: key, amount: byteCount})
 }
 
 func (r *recorder) HasTimeReached(timeMs uint64) bool {

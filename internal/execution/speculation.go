@@ -1,8 +1,11 @@
 package execution
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
@@ -11,8 +14,8 @@ import (
 const (
 	// maxSpeculationBytes bounds the memory of the speculations.
 	maxSpeculationBytes = 256 << 20
-	// speculationOverheadBytes covers a speculation, its map entry and its run.
-	speculationOverheadBytes = 1024
+	// speculationOverheadBytes covers a speculation, its map entry, its predictions and its run.
+	speculationOverheadBytes = 1536
 	// maxBacklog bounds the transactions that await a speculative job. A batch that is being read
 	// counts as at least minBatchBacklog, which bounds the number of concurrent reads.
 	maxBacklog, minBatchBacklog = 32768, 64
@@ -24,7 +27,9 @@ const (
 type speculationStage uint8
 
 const (
-	stageQueued speculationStage = iota
+	// stageWaiting lasts until the runs that may change the inputs have finished.
+	stageWaiting speculationStage = iota
+	stageQueued
 	stageInFlight
 	stageFinished
 	stageRemoved
@@ -40,9 +45,10 @@ type speculation struct {
 	copyCount  int
 	byteCount  int
 	deadlineMs uint64
-	// writableKey is the key that the run may write, if hasWritableKey.
-	writableKey    state.Key
-	hasWritableKey bool
+	// dependencies is indexed like task.inputs.
+	dependencies [contract.MaxInputs]dependency
+	// isCounted is set while the predictions assume that the run succeeds.
+	isCounted bool
 }
 
 // authorQueue holds the queued speculations of one collector, and its share of the limits.
@@ -57,10 +63,8 @@ type speculator struct {
 	work         uint64
 	metrics      *metrics
 	speculations map[protocol.Hash]*speculation
-	// writers holds, for each key, the one speculation whose run may write it. Other transactions on
-	// that key get only a signature check, since their runs would probably be invalid.
-	writers map[state.Key]*speculation
-	authors []authorQueue
+	predictions  map[state.Key]*prediction
+	authors      []authorQueue
 	// rotation holds the authors with queued speculations, in round-robin order.
 	rotation           []*authorQueue
 	backlog, byteCount int
@@ -70,7 +74,7 @@ type speculator struct {
 func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics) *speculator {
 	return &speculator{
 		env: env, work: committee.Parameters.Work, metrics: metrics, authors: make([]authorQueue, len(committee.Collectors)),
-		speculations: map[protocol.Hash]*speculation{}, writers: map[state.Key]*speculation{},
+		speculations: map[protocol.Hash]*speculation{}, predictions: map[state.Key]*prediction{},
 	}
 }
 
@@ -106,8 +110,9 @@ func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) [
 		}
 		if t.admitTransaction(at) == protocol.CodeNone {
 			next.task.needsRun, next.task.inputs = true, c.getInputs()
-			if next.hasWritableKey = c.writable != nil; next.hasWritableKey {
-				next.writableKey = c.writable.key
+			var buffer [contract.MaxInputs]contract.Input
+			for index, input := range contract.AppendInputs(buffer[:0], &c.Transaction) {
+				next.dependencies[index].Input = input
 			}
 		}
 		for _, value := range next.task.inputs {
@@ -124,20 +129,20 @@ func (s *speculator) add(author *authorQueue, next *speculation) {
 		first.copyCount++
 		return
 	}
-	if next.hasWritableKey {
-		if s.writers[next.writableKey] == nil {
-			s.writers[next.writableKey] = next
-		} else {
-			next.task.needsRun, next.task.inputs = false, inputValues{}
-		}
-	}
+	next.author, s.speculations[next.task.id] = author, next
+	s.addBytes(author, next.byteCount)
+	s.scheduleSweep()
+	s.attachPredictions(next)
+	s.queueOrWait(next)
+}
+
+func (s *speculator) queueSpeculation(next *speculation) {
+	author := next.author
 	if len(author.queued) == 0 {
 		s.rotation = append(s.rotation, author)
 	}
-	next.author, author.queued, s.speculations[next.task.id] = author, append(author.queued, next), next
+	next.stage, author.queued = stageQueued, append(author.queued, next)
 	s.addBacklog(author, 1)
-	s.addBytes(author, next.byteCount)
-	s.scheduleSweep()
 }
 
 func (s *speculator) addBytes(author *authorQueue, count int) {
@@ -172,9 +177,7 @@ func (s *speculator) takeTasks() []task {
 func (s *speculator) acceptResult(id protocol.Hash, result taskResult) {
 	if current := s.speculations[id]; current != nil && current.stage == stageInFlight {
 		current.stage, current.result = stageFinished, result
-		if result.run == nil || result.run.code != protocol.CodeNone {
-			s.releaseKey(current)
-		}
+		s.updatePredictions(current)
 	}
 }
 
@@ -185,7 +188,7 @@ func (s *speculator) lendResults(t *transition) {
 		c := at.candidate
 		switch current := s.speculations[c.ID]; {
 		case current == nil || c.isChecked:
-		case current.stage == stageQueued:
+		case current.stage <= stageQueued:
 			s.remove(current)
 		case current.stage == stageInFlight:
 			c.isInFlight = true
@@ -199,7 +202,7 @@ func (s *speculator) lendResults(t *transition) {
 func (s *speculator) retireTransactions(t *transition) {
 	for _, at := range t.positions {
 		if current := s.speculations[at.candidate.ID]; current != nil {
-			s.releaseKey(current)
+			s.detachPredictions(current)
 			if current.copyCount--; current.copyCount == 0 {
 				s.remove(current)
 			}
@@ -207,14 +210,8 @@ func (s *speculator) retireTransactions(t *transition) {
 	}
 }
 
-func (s *speculator) releaseKey(current *speculation) {
-	if current.hasWritableKey && s.writers[current.writableKey] == current {
-		delete(s.writers, current.writableKey)
-	}
-}
-
 func (s *speculator) remove(current *speculation) {
-	s.releaseKey(current)
+	s.detachPredictions(current)
 	s.addBytes(current.author, -current.byteCount)
 	delete(s.speculations, current.task.id)
 	current.stage = stageRemoved
@@ -228,10 +225,16 @@ func (s *speculator) scheduleSweep() {
 	s.isSweepScheduled = true
 	s.env.After(sweepInterval, func() {
 		nowMs := getTimeMs(s.env)
+		var expired []*speculation
 		for _, current := range s.speculations {
 			if current.deadlineMs < nowMs {
-				s.remove(current)
+				expired = append(expired, current)
 			}
+		}
+		// A removal may queue waiters, so its order must not depend on the map's.
+		slices.SortFunc(expired, func(a, b *speculation) int { return bytes.Compare(a.task.id[:], b.task.id[:]) })
+		for _, current := range expired {
+			s.remove(current)
 		}
 		s.metrics.speculationBytes.Set(float64(s.byteCount))
 		s.isSweepScheduled = false

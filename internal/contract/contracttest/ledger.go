@@ -82,6 +82,10 @@ func (h *host) setCounter(key state.Key, counter uint64) {
 
 func (h *host) Exists(key state.Key) bool { return len(h.Read(key)) > 0 }
 
+func (h *host) IsLongerThan(key state.Key, byteCount uint64) bool {
+	return uint64(len(h.Read(key))) > byteCount
+}
+
 func (h *host) HasTimeReached(timeMs uint64) bool { return h.ledger.TimeMs >= timeMs }
 
 func (h *host) Write(key state.Key, value []byte) {
