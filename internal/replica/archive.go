@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
@@ -117,11 +118,17 @@ func (m *PartRequest) matchesResult(result *protocol.Result) bool {
 	return m.PartIndex < countParts(len(result.Chunks)) && m.ResultID == result.Header.ComputeID()
 }
 
+// archivedChunk is the encoded ChunkEffects of a chunk at height.
+type archivedChunk struct {
+	height uint64
+	data   []byte
+}
+
 // replayWrites applies to trie the writes of all heights above baseHeight. It returns the last
 // height and the replay cost in bytes.
 func (a archive) replayWrites(trie *state.Trie, baseHeight uint64) (lastHeight uint64, byteCount int, err error) {
-	var changes writeSet
-	var decodeErr error
+	var group []archivedChunk
+	var groupErr error
 	lastHeight = baseHeight
 	nextUpdateBytes := replayGroupBytes
 	err = a.store.Scan(makeHeadKey(baseHeight+1), nil, func(key, value []byte) bool {
@@ -130,20 +137,33 @@ func (a archive) replayWrites(trie *state.Trie, baseHeight uint64) (lastHeight u
 			byteCount += heightOverheadBytes
 			return true
 		}
-		var effects protocol.ChunkEffects
-		if decodeErr = wire.Decode(slices.Clone(value), &effects); decodeErr != nil {
-			return false
-		}
-		changes.addChunk(lastHeight, &effects)
+		group = append(group, archivedChunk{lastHeight, slices.Clone(value)})
 		if byteCount += len(value); byteCount >= nextUpdateBytes {
-			trie.Update(changes.takeEntries())
+			group, groupErr = nil, replayGroup(trie, group)
 			nextUpdateBytes = byteCount + replayGroupBytes
 		}
-		return true
+		return groupErr == nil
 	})
-	if err = errors.Join(err, decodeErr); err != nil {
-		return 0, 0, fmt.Errorf("replay the archive at height %d: %w", lastHeight, err)
+	if err = errors.Join(err, groupErr); err == nil {
+		err = replayGroup(trie, group)
 	}
-	trie.Update(changes.takeEntries())
+	if err != nil {
+		return 0, 0, fmt.Errorf("replay the archive up to height %d: %w", lastHeight, err)
+	}
 	return lastHeight, byteCount, nil
+}
+
+// replayGroup applies chunks in one trie update, on all cores.
+func replayGroup(trie *state.Trie, chunks []archivedChunk) error {
+	runs, errs := make([][]state.Entry, len(chunks)), make([]error, len(chunks))
+	parallel.ForEach(len(chunks), func(index int) {
+		var effects protocol.ChunkEffects
+		errs[index] = wire.Decode(chunks[index].data, &effects)
+		runs[index] = listEntries(chunks[index].height, effects.Writes)
+	})
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	trie.Update(mergeRuns(runs))
+	return nil
 }

@@ -140,16 +140,6 @@ func (l *ledger) commitBlocks(blocks []*Sealed, isExecuted bool, done func()) {
 	})
 }
 
-func mergeWrites(blocks []*Sealed) []state.Entry {
-	var changes writeSet
-	for _, sealed := range blocks {
-		for index := range sealed.Block.Effects {
-			changes.addChunk(sealed.Block.Block.Header.Height, &sealed.Block.Effects[index])
-		}
-	}
-	return changes.takeEntries()
-}
-
 func (l *ledger) scheduleSync() {
 	if l.syncScheduled {
 		return

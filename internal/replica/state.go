@@ -81,15 +81,17 @@ func (s *State) rollBack(header *protocol.ResultHeader) error {
 	s.undoLog = slices.Clone(s.undoLog[:keptCount])
 	s.undoMutex.Unlock()
 
-	var changes writeSet
+	var runs [][]state.Entry
 	for _, effects := range slices.Backward(undone) {
 		for _, chunk := range slices.Backward(effects) {
-			for _, write := range chunk.Writes {
-				changes.set(write.Key, write.Old)
+			run := make([]state.Entry, len(chunk.Writes))
+			for index, write := range chunk.Writes {
+				run[index] = state.Entry{Key: write.Key, Leaf: write.Old}
 			}
+			runs = append(runs, run)
 		}
 	}
-	s.trie.Update(changes.takeEntries())
+	s.trie.Update(mergeRuns(runs))
 	return checkRoot(s.trie, header)
 }
 
@@ -128,44 +130,4 @@ func checkRoot(trie *state.Trie, header *protocol.ResultHeader) error {
 		return fmt.Errorf("state root at height %d is %s, expected %s", header.Height, trie.Root(), header.StateRoot)
 	}
 	return nil
-}
-
-// writeSet merges writes into one trie update, in which the last write of a key wins. Merging
-// hashes each shared branch once. The zero value is empty.
-type writeSet struct {
-	entries []state.Entry
-	indexes map[state.Key]int
-}
-
-func (w *writeSet) set(key state.Key, leaf state.Leaf) {
-	if index, found := w.indexes[key]; found {
-		w.entries[index].Leaf = leaf
-		return
-	}
-	if w.indexes == nil {
-		w.indexes = map[state.Key]int{}
-	}
-	w.indexes[key] = len(w.entries)
-	w.entries = append(w.entries, state.Entry{Key: key, Leaf: leaf})
-}
-
-func (w *writeSet) addChunk(height uint64, effects *protocol.ChunkEffects) {
-	for _, write := range effects.Writes {
-		w.set(write.Key, state.Leaf{Value: write.Value, Height: height})
-	}
-}
-
-// takeEntries returns the entries in ascending order and empties the set.
-func (w *writeSet) takeEntries() []state.Entry {
-	entries := w.entries
-	*w = writeSet{}
-	slices.SortFunc(entries, func(a, b state.Entry) int { return state.CompareKeys(a.Key, b.Key) })
-	return entries
-}
-
-// ApplyWrites writes the effects of the verified block to trie, the state of its parent, without
-// executing it. It returns an error if they do not give the block's state root.
-func ApplyWrites(trie *state.Trie, block *protocol.SealedBlock) error {
-	trie.Update(mergeWrites([]*Sealed{{Block: block}}))
-	return checkRoot(trie, &block.Record.Approved.Result.Header)
 }
