@@ -1,7 +1,8 @@
 // Package index locates executed transactions and state writes in the archive of sealed blocks.
 //
-// The store "index" is derived data and is never synced. Each batch records the height that it
-// reaches, so a start continues from the archive wherever a crash left it.
+// The store "index" is derived data and is never synced. Each flush ends by recording the height
+// that it reached, so a start continues from the archive wherever a crash left it. Entries above that
+// height are correct but may be incomplete.
 //
 //	'h'                      the last indexed height
 //	't' transactionID[:16]   height, chunk index and index in the chunk of the executed copy
@@ -11,11 +12,13 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/state"
@@ -30,10 +33,13 @@ const (
 	// idPrefixBytes leaves a second preimage at 2^128 work. A collision, at 2^64, can only hide a
 	// transaction of whoever made it, because readers compare the whole ID.
 	idPrefixBytes = 16
-	// maxRecentChunks bounds the sealed data that waits in memory, and maxFlushChunks one batch. A
+	// maxRecentChunks bounds the sealed data that waits in memory, and maxFlushChunks one flush. A
 	// height counts as one more chunk.
 	maxRecentChunks = 2048
 	maxFlushChunks  = 256
+	// The bounds of the concurrent parts of one flush.
+	maxPartCount   = 4
+	minPartEntries = 2048
 )
 
 // Archive is the source of sealed blocks. It must be safe for concurrent use.
@@ -136,7 +142,7 @@ func (x *Index) Flush() {
 	})
 }
 
-// storeHeights applies one batch of heights above storedHeight and returns the last of them.
+// storeHeights stores some heights above storedHeight and returns the last of them.
 func (x *Index) storeHeights(storedHeight, sealedHeight uint64, recent []*replica.Sealed) (height uint64, err error) {
 	var batch storage.Batch
 	height = storedHeight
@@ -151,10 +157,24 @@ func (x *Index) storeHeights(storedHeight, sealedHeight uint64, recent []*replic
 		addEntries(&batch, sealed)
 		chunkCount += len(sealed.Checked) + 1
 	}
-	batch.Set([]byte{heightTable}, wire.Encode(&Location{Height: height}))
-	// The store's skip list inserts ascending keys faster than random ones.
-	slices.SortFunc(batch.Operations, func(a, b storage.Operation) int { return bytes.Compare(a.Key, b.Key) })
-	return height, x.store.Apply(&batch)
+	if err := x.applyEntries(batch.Operations); err != nil {
+		return height, err
+	}
+	var marker storage.Batch
+	marker.Set([]byte{heightTable}, wire.Encode(&Location{Height: height}))
+	return height, x.store.Apply(&marker)
+}
+
+// applyEntries applies entries in concurrent parts, because the store inserts a batch on one core.
+func (x *Index) applyEntries(entries []storage.Operation) error {
+	parts := slices.Collect(slices.Chunk(entries, max(len(entries)/maxPartCount+1, minPartEntries)))
+	partErrors := make([]error, len(parts))
+	parallel.ForEach(len(parts), func(index int) {
+		// The store's skip list inserts ascending keys faster than random ones.
+		slices.SortFunc(parts[index], func(a, b storage.Operation) int { return bytes.Compare(a.Key, b.Key) })
+		partErrors[index] = x.store.Apply(&storage.Batch{Operations: parts[index]})
+	})
+	return errors.Join(partErrors...)
 }
 
 func (x *Index) loadSealed(height uint64) (*replica.Sealed, error) {

@@ -150,6 +150,17 @@ func TestIndexAheadOfArchiveHidesLaterHeights(t *testing.T) {
 	f.checkView(14)
 }
 
+func TestPartialFlushDoesNotHideAWrite(t *testing.T) {
+	f := newFixture(t)
+	f.sealBlocks(6)
+	var batch storage.Batch
+	addEntries(&batch, f.archive[3])
+	if err := f.index.applyEntries(batch.Operations); err != nil {
+		t.Fatal(err)
+	}
+	f.checkView(6)
+}
+
 func TestUnstoredHeightsAreBounded(t *testing.T) {
 	f := newFixture(t)
 	if f.sealBlocks(maxRecentChunks/3 + 1); !f.index.IsBusy() {

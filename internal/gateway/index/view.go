@@ -24,6 +24,8 @@ var ErrLagging = errors.New("the index is catching up")
 type View struct {
 	store  storage.Store
 	height uint64
+	// storedHeight is the highest height of the view up to which the store is complete.
+	storedHeight uint64
 	// recent holds the heights that the store may lack, in ascending order.
 	recent []*replica.Sealed
 }
@@ -37,7 +39,7 @@ func (x *Index) OpenView(height uint64) (*View, error) {
 		return nil, fmt.Errorf("%w: it is at height %d of %d", ErrLagging, coveredHeight, height)
 	}
 	recentCount := min(max(height, storedHeight), coveredHeight) - storedHeight
-	view := &View{store: x.store, height: height, recent: slices.Clip(recent[:recentCount])}
+	view := &View{store: x.store, height: height, storedHeight: min(storedHeight, height), recent: slices.Clip(recent[:recentCount])}
 	for next := coveredHeight + 1; next <= height; next++ {
 		sealed, err := x.loadSealed(next)
 		if err != nil {
@@ -75,7 +77,7 @@ func (v *View) FindTransaction(id protocol.Hash) (location Location, found bool,
 // FindNextWrite returns the first chunk above height that wrote key.
 func (v *View) FindNextWrite(key state.Key, height uint64) (location Location, found bool, err error) {
 	var decodeErr error
-	err = v.store.Scan(appendWriteKey(nil, key, height+1), appendWriteKey(nil, key, max(v.height, height)+1), func(_, value []byte) bool {
+	err = v.store.Scan(appendWriteKey(nil, key, height+1), appendWriteKey(nil, key, max(v.storedHeight, height)+1), func(_, value []byte) bool {
 		found, decodeErr = true, wire.Decode(value, &location)
 		return false
 	})
