@@ -48,6 +48,11 @@ type author struct {
 	lastOrderedID uint64
 }
 
+// revokeFailure turns a failure into an absence, because the request was only a little late.
+func (a *author) revokeFailure() {
+	a.failureCount, a.absenceCount = max(a.failureCount-1, 0), a.absenceCount+1
+}
+
 type cluster struct {
 	members []*author
 	// preferred is the first member with the fewest failures and absences, so gateways tend to share it.

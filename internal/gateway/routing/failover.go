@@ -9,8 +9,12 @@ import (
 const (
 	// checkInterval is the resolution of timeouts. No timer runs while nothing waits.
 	checkInterval = 25 * time.Millisecond
-	// A request is late once it has been overtaken for half the stage's median plus minGrace.
-	minGrace = 150 * time.Millisecond
+	// A request is late once it has been overtaken for half the stage's median plus minGrace, and for
+	// longer than recent requests that passed after all. maxReordering bounds what slow authors can add.
+	minGrace      = 150 * time.Millisecond
+	maxReordering = 750 * time.Millisecond
+	// reorderingMemory is the number of passes over which an observed reordering decays by a factor e.
+	reorderingMemory = 512
 	// The medians that apply until there are samples.
 	initialReplyDuration = 100 * time.Millisecond
 	initialOrderDuration = 500 * time.Millisecond
@@ -26,11 +30,16 @@ type stage struct {
 	samples      []time.Duration
 	median       time.Duration
 	lastPassedID uint64
+	// reordering is the decaying maximum of the time from being overtaken to passing.
+	reordering time.Duration
 }
 
-func (s *stage) recordPass(requestID uint64, duration time.Duration) {
-	s.lastPassedID = max(s.lastPassedID, requestID)
-	if s.samples = append(s.samples, duration); len(s.samples) > sampleCount {
+func (s *stage) recordPass(q *request, now time.Time) {
+	s.lastPassedID = max(s.lastPassedID, q.id)
+	if s.reordering -= s.reordering / reorderingMemory; !q.overtakenAt.IsZero() {
+		s.reordering = max(s.reordering, min(now.Sub(q.overtakenAt)*5/4, maxReordering))
+	}
+	if s.samples = append(s.samples, now.Sub(q.sentAt)); len(s.samples) > sampleCount {
 		s.samples = s.samples[1:]
 	}
 	var buffer [sampleCount]time.Duration
@@ -39,7 +48,7 @@ func (s *stage) recordPass(requestID uint64, duration time.Duration) {
 	s.median = sorted[len(sorted)/2]
 }
 
-func (s *stage) getGrace() time.Duration { return s.median/2 + minGrace }
+func (s *stage) getGrace() time.Duration { return max(s.median/2+minGrace, s.reordering) }
 
 func compareID(q *request, id uint64) int { return cmp.Compare(q.id, id) }
 
@@ -114,6 +123,7 @@ func (r *Router) failLateRequest(late *request) {
 func (r *Router) failRequest(q *request) {
 	if q.hasUnfinished() && !q.sentAt.Before(q.author.lastFailedAt) {
 		r.pool.penalize(q.author)
+		q.hasPenalized = true
 	}
 	r.requeueTransactions(q)
 }

@@ -46,6 +46,8 @@ type request struct {
 	fingerprint protocol.Hash
 	// overtakenAt is when a newer request passed the stage that this one waits for, or zero.
 	overtakenAt time.Time
+	// hasPenalized is set if the failure of this request counted against its author.
+	hasPenalized bool
 
 	// isClosed is set once the request is refused or ordered.
 	isClosed  bool
@@ -167,8 +169,8 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 		}
 		r.flushQueue()
 	case !q.hasReply:
+		r.replyStage.recordPass(q, now)
 		q.hasReply, q.fingerprint, q.overtakenAt = true, reply.Fingerprint, time.Time{}
-		r.replyStage.recordPass(q.id, now.Sub(q.sentAt))
 		r.replyTimer.Observe(now.Sub(q.arrivedAt))
 		r.matchBatch(q)
 	}
@@ -200,7 +202,10 @@ func (r *Router) matchBatch(q *request) {
 	}
 	q.isClosed, q.height, q.orderedAt = true, batch.height, r.env.Now()
 	q.author.lastOrderedID, q.author.refusingSince = max(q.author.lastOrderedID, q.id), time.Time{}
-	r.orderStage.recordPass(q.id, q.orderedAt.Sub(q.sentAt))
+	r.orderStage.recordPass(q, q.orderedAt)
+	if q.hasPenalized && q.orderedAt.Sub(q.sentAt) < r.orderStage.median+maxReordering {
+		q.author.revokeFailure()
+	}
 	r.orderTimer.Observe(q.orderedAt.Sub(q.arrivedAt))
 	r.ordered = append(r.ordered, q)
 }

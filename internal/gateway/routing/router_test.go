@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/remint/remint/internal/simulation"
 )
 
 // normalWait bounds the wait of a transaction that is sent once.
@@ -87,6 +89,14 @@ func TestStallCausesFewRetries(t *testing.T) {
 	n.world.After(4*time.Second, func() { n.isStalled = false })
 	if n.runLoad(3000, 6*time.Second); n.batchedCount > len(n.waits)*105/100 {
 		t.Fatalf("batchedCount=%d for %d transactions, expected at most 5%% more", n.batchedCount, len(n.waits))
+	}
+}
+
+func TestJitterCausesFewRetries(t *testing.T) {
+	n := newNetwork(t, 3, nil)
+	n.world.SetNetwork(simulation.Network{Delay: time.Millisecond, Jitter: 500 * time.Millisecond})
+	if n.runLoad(3000, 20*time.Second); n.batchedCount > len(n.waits)*102/100 || n.remoteCount > n.batchedCount/10 {
+		t.Fatalf("batchedCount=%d remoteCount=%d for %d transactions, expected 2%% retries and 10%% remote at most", n.batchedCount, n.remoteCount, len(n.waits))
 	}
 }
 
