@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/eddsa"
@@ -92,6 +93,9 @@ func ParseGenesis(data []byte) (*Committee, error) {
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&genesis); err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("decode genesis: unexpected data after byte %d", decoder.InputOffset())
 	}
 	return NewCommittee(&genesis)
 }

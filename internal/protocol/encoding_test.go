@@ -1,0 +1,188 @@
+package protocol_test
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/node"
+	. "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/wire"
+)
+
+// codedValues has every message, and every other type that is decoded on its own.
+var codedValues = []wire.Coder{
+	&SubmitRequest{}, &SubmitReply{}, &BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
+	&MissingBatch{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
+	&SignedResult{}, &DrawShare{}, &DrawNotice{}, &SupplyRequest{}, &SupplyReply{}, &ChunkPush{}, &VerifyRequest{},
+	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{},
+	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{},
+}
+
+func allocateValue(typeIndex int) wire.Coder {
+	return reflect.New(reflect.TypeOf(codedValues[typeIndex]).Elem()).Interface().(wire.Coder)
+}
+
+// fillValue sets value at random, within the values that have an encoding.
+func fillValue(random *rand.Rand, value reflect.Value) {
+	switch value.Kind() {
+	case reflect.Bool:
+		value.SetBool(random.IntN(2) == 1)
+	case reflect.Int:
+		value.SetInt(random.Int64() >> random.IntN(64))
+	case reflect.Uint8, reflect.Uint64:
+		value.SetUint(random.Uint64() >> random.IntN(64))
+	case reflect.Pointer:
+		if random.IntN(2) == 1 {
+			value.Set(reflect.New(value.Type().Elem()))
+			fillValue(random, value.Elem())
+		}
+	case reflect.Slice, reflect.Array:
+		if length := random.IntN(3); value.Kind() == reflect.Slice && length > 0 {
+			value.Set(reflect.MakeSlice(value.Type(), length, length))
+		}
+		for index := range value.Len() {
+			fillValue(random, value.Index(index))
+		}
+	case reflect.Struct:
+		for index := range value.NumField() {
+			fillValue(random, value.Field(index))
+		}
+	}
+	restrictValue(random, value.Addr().Interface())
+}
+
+func restrictValue(random *rand.Rand, pointer any) {
+	switch value := pointer.(type) {
+	case *bitmap.Bitmap:
+		*value = nil
+		for range random.IntN(3) {
+			value.Set(random.IntN(MaxBlockBatches))
+		}
+	case *Code:
+		*value %= CodeOverMaxPrice + 1
+	case *DecisionKind:
+		*value %= ConvictWrongApproval + 1
+	case *state.Leaf:
+		if !value.Exists() {
+			*value = state.Leaf{}
+		}
+	case *ValueProof:
+		if value.NextWrite != nil {
+			value.StateProof = nil
+		}
+	case *Operation:
+		restricted := Operation{Kind: value.Kind%TransferItem + 1}
+		restricted.VisitFields(func(_ string, field *uint64) { *field = random.Uint64() })
+		switch restricted.Kind {
+		case CreateAccount, RotateKey:
+			restricted.PublicKey = value.PublicKey
+		case CreateDrop:
+			restricted.Metadata = value.Metadata
+		}
+		*value = restricted
+	}
+}
+
+func makeRandomValue(typeIndex int, seed uint64) wire.Coder {
+	value := allocateValue(typeIndex)
+	fillValue(rand.New(rand.NewPCG(seed, 0)), reflect.ValueOf(value).Elem())
+	return value
+}
+
+// checkCanonical requires that data is malformed or the one encoding of its value.
+func checkCanonical(t rapid.TB, typeIndex int, data []byte) {
+	value := allocateValue(typeIndex)
+	if err := wire.Decode(data, value); err != nil && !errors.Is(err, wire.ErrMalformed) {
+		t.Fatalf("%T: error %v, expected ErrMalformed", value, err)
+	} else if err == nil && !bytes.Equal(wire.Encode(value), data) {
+		t.Fatalf("%T: %x decodes but encodes as %x", value, data, wire.Encode(value))
+	}
+}
+
+// A field that Code omits fails this test, as does a MaxBytes below a small value.
+func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
+	for typeIndex := range codedValues {
+		for seed := range uint64(100) {
+			expected, actual := makeRandomValue(typeIndex, seed), allocateValue(typeIndex)
+			data := wire.Encode(expected)
+			if err := wire.Decode(data, actual); err != nil || !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("seed=%d: decoded %+v with error %v, expected %+v", seed, actual, err, expected)
+			}
+			if message, isMessage := expected.(node.Message); isMessage && len(data) > message.Spec().MaxBytes {
+				t.Fatalf("seed=%d: %T has %d bytes, above MaxBytes=%d", seed, message, len(data), message.Spec().MaxBytes)
+			}
+			if wire.Decode(data[:len(data)-1], allocateValue(typeIndex)) == nil || wire.Decode(append(data, 0), allocateValue(typeIndex)) == nil {
+				t.Fatalf("seed=%d: %T decodes from a truncated or extended encoding", seed, expected)
+			}
+		}
+	}
+}
+
+func TestAlteredEncodingIsCanonicalOrMalformed(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		seed, offset, replacement := rapid.Uint64().Draw(t, "seed"), rapid.IntMin(0).Draw(t, "offset"), rapid.Byte().Draw(t, "replacement")
+		for typeIndex := range codedValues {
+			data := wire.Encode(makeRandomValue(typeIndex, seed))
+			data[offset%len(data)] = replacement
+			checkCanonical(t, typeIndex, data)
+		}
+	})
+}
+
+func TestMessageTypesAreDistinct(t *testing.T) {
+	owners := map[node.MessageType]node.Message{}
+	for _, value := range codedValues {
+		if message, isMessage := value.(node.Message); isMessage {
+			if owner := owners[message.Spec().Type]; owner != nil {
+				t.Errorf("%T and %T share type %d", owner, message, message.Spec().Type)
+			}
+			owners[message.Spec().Type] = message
+		}
+	}
+}
+
+func TestLargestMessagesFitMaxBytes(t *testing.T) {
+	var all bitmap.Bitmap
+	for index := range MaxRoleSize {
+		all.Set(index)
+	}
+	header := ResultHeader{Height: 1 << 63, TimeMs: 1 << 63, Voided: all[:MaxBlockBatches/8], Demoted: all}
+	result := Result{Header: header, Chunks: make([]Chunk, MaxBlockBatches)}
+	ticket, data := result.MakeTickets([48]byte{})[0], make([]byte, MaxChunkDataBytes)
+	transactions := make([]RawTransaction, MaxBatchTransactions)
+	for index := range transactions {
+		transactions[index] = make([]byte, MaxTransactionBytes)
+	}
+	standing := Standing{Demoted: all, ConvictedExecutors: all, ConvictedVerifiers: all}
+	for range MaxVoids {
+		standing.Voids = append(standing.Voids, Void{Height: 1 << 63, BatchIndex: MaxBlockBatches - 1})
+	}
+	for _, message := range []node.Message{
+		&SubmitRequest{Transactions: transactions}, &BatchOffer{Batch: NewBatch(0, 0, transactions)}, &BatchReply{Batch: NewBatch(0, 0, transactions)},
+		&SignedResult{Result: result}, &VerifyRequest{Ticket: ticket}, &ChunkPush{Ticket: ticket, Data: data, Seal: Seal{Header: header}},
+		&ChunkReply{Data: data}, &Challenge{Ticket: ticket, Data: data}, &WorkReveal{WorkDigests: make([]Hash, MaxBlockBatches)},
+		&ChainStatus{Tip: BlockHeader{Standing: standing}, Finalization: QuorumSignature{Signers: all}, Seal: Seal{Header: header}},
+	} {
+		if size := len(wire.Encode(message)); size > message.Spec().MaxBytes {
+			t.Errorf("%T has %d bytes, above MaxBytes=%d", message, size, message.Spec().MaxBytes)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for typeIndex := range codedValues {
+		for seed := range uint64(3) {
+			f.Add(uint8(typeIndex), wire.Encode(makeRandomValue(typeIndex, seed)))
+		}
+	}
+	f.Fuzz(func(t *testing.T, typeIndex uint8, data []byte) {
+		checkCanonical(t, int(typeIndex)%len(codedValues), data)
+	})
+}

@@ -1,0 +1,254 @@
+package protocol_test
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/peer"
+	. "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+func makeBitmap(indexes ...int) (set bitmap.Bitmap) {
+	for _, index := range indexes {
+		set.Set(index)
+	}
+	return set
+}
+
+func checkCertificate(certificate *Certificate) error {
+	return cmp.Or(committee.CheckHolders(certificate, &Standing{}), committee.VerifyCertificateSignatures(certificate))
+}
+
+func TestTransactionCodes(t *testing.T) {
+	transaction := makeTransaction(Transfer)
+	valid := transaction.Sign(accountKey)
+	transaction.Nonce++
+	forged := wire.Encode(&transaction)
+	transaction.ChainID[0]++
+	forgedForOtherChain := wire.Encode(&transaction)
+	transactions := []RawTransaction{valid, nil, append(slices.Clone(valid), 0), forged, forgedForOtherChain, transaction.Sign(accountKey)}
+	expected := []Code{CodeNone, CodeMalformed, CodeMalformed, CodeBadSignature, CodeBadSignature, CodeWrongChain}
+	for index, checked := range CheckTransactions(committee.ChainID, transactions) {
+		if checked.Code != expected[index] {
+			t.Errorf("transaction %d has code %q, expected %q", index, checked.Code, expected[index])
+		}
+	}
+}
+
+func TestCertificateRules(t *testing.T) {
+	header, majority, quorum := makeSample().Block.Payload.Batches[0], []int{0, 1, 2, 6}, []int{0, 1, 2, 3, 9}
+	replaceSigners := func(collectors, executors []int) func(*Certificate) {
+		return func(c *Certificate) { *c = *makeCertificate(header, collectors, executors) }
+	}
+	checkAlterations(t, makeCertificate(header, majority, quorum), checkCertificate, map[string]func(*Certificate){
+		"no cluster majority": replaceSigners(majority[1:], quorum),
+		"other cluster":       replaceSigners([]int{0, 1, 2, 7}, quorum),
+		"repeated collector":  replaceSigners([]int{0, 1, 2, 2}, quorum),
+		"f+1 executors":       replaceSigners(majority, quorum[1:]),
+		"repeated executor":   replaceSigners(majority, []int{0, 1, 2, 3, 3}),
+		"unknown executor":    func(c *Certificate) { c.Executors[4].Index = 10 },
+		"unknown author":      func(c *Certificate) { c.Header.Author = 14 },
+		"oversized batch": func(c *Certificate) {
+			*c = *makeCertificate(BatchHeader{TransactionCount: committee.Parameters.ChunkTransactions + 1}, majority, quorum)
+		},
+	})
+}
+
+func TestConvictionsLowerExecutorQuorumToTwo(t *testing.T) {
+	header := makeSample().Block.Payload.Batches[0]
+	for _, test := range []struct {
+		convicted, signers []int
+		isValid            bool
+	}{
+		{[]int{9}, []int{0, 1, 2, 3}, true},
+		{[]int{3}, []int{0, 1, 2, 3}, false},
+		{[]int{4, 5, 6, 7, 8}, []int{0, 1}, true},
+		{[]int{4, 5, 6, 7, 8}, []int{0, 4}, false},
+	} {
+		err := committee.CheckHolders(makeCertificate(header, []int{0, 1, 2, 3}, test.signers), &Standing{ConvictedExecutors: makeBitmap(test.convicted...)})
+		if (err == nil) != test.isValid {
+			t.Errorf("%+v: error %v", test, err)
+		}
+	}
+}
+
+func TestApprovedResultNeedsBothDefences(t *testing.T) {
+	valid := makeSample().Record.Approved
+	resultID, assignment := valid.Result.Header.ComputeID(), committee.AssignVerifiers(&valid.Result.Header, valid.Draw)
+	sample, approvalCount := assignment.GetSample(0, 0), assignment.Stages()[0].ApprovalCount
+	replaceApprovers := func(chunkIndex int, approvers ...int) func(*ApprovedResult) {
+		return func(a *ApprovedResult) {
+			a.Approvals[0] = signByVotes(peer.Verifier, committee.MakeApprovalStatement(resultID, chunkIndex), approvers...)
+		}
+	}
+	checkAlterations(t, &valid, committee.VerifyApprovedResult, map[string]func(*ApprovedResult){
+		"f executors":             func(a *ApprovedResult) { a.Executors = a.Executors[1:] },
+		"repeated executor":       func(a *ApprovedResult) { a.Executors[1] = a.Executors[0] },
+		"unapproved chunk":        func(a *ApprovedResult) { a.Approvals = a.Approvals[:2] },
+		"omitted chunk":           func(a *ApprovedResult) { a.Approvals, a.Result.Chunks = a.Approvals[:2], a.Result.Chunks[:2] },
+		"seal as draw":            func(a *ApprovedResult) { a.Draw = signByThreshold(committee.MakeSealStatement(resultID)) },
+		"too few approvals":       replaceApprovers(0, sample[:approvalCount-1]...),
+		"unsampled approver":      replaceApprovers(0, append(slices.Clone(sample[:approvalCount-1]), assignment.GetSample(0, 1)[len(sample)])...),
+		"approval of other chunk": replaceApprovers(1, sample...),
+		"unknown verifier":        func(a *ApprovedResult) { a.Approvals[0].Signers.Set(len(committee.Verifiers)) },
+		"unknown demoted verifier": func(a *ApprovedResult) {
+			a.Result.Header.Demoted = makeBitmap(len(committee.Verifiers))
+			*a = approveResult(a.Result)
+		},
+	})
+}
+
+func TestResultMustCoverBlockAndChainRoots(t *testing.T) {
+	s := makeSample()
+	rebuild := func(voided bitmap.Bitmap, alter func([]Chunk) []Chunk) func(*Result) {
+		return func(r *Result) { *r = NewResult(&s.parent, &s.Block.Header, voided, alter(r.Chunks)) }
+	}
+	checkAlterations(t, &s.Record.Approved.Result, func(r *Result) error { return committee.CheckResult(r, &s.parent, &s.Block) }, map[string]func(*Result){
+		"other state root": func(r *Result) { r.Header.StateRoot[0]++ },
+		"other parent":     func(r *Result) { r.Header.Parent[0]++ },
+		"other time":       func(r *Result) { r.Header.TimeMs++ },
+		"other demoted":    func(r *Result) { r.Header.Demoted.Set(1) },
+		"omitted chunk":    rebuild(nil, func(chunks []Chunk) []Chunk { return chunks[:2] }),
+		"voided batch run": rebuild(makeBitmap(2), slices.Clone),
+		"root gap":         rebuild(nil, func(chunks []Chunk) []Chunk { chunks[1].StartRoot[0]++; return chunks }),
+		"repeated batch":   rebuild(nil, func(chunks []Chunk) []Chunk { chunks[1].BatchesHash = chunks[0].BatchesHash; return chunks }),
+	})
+}
+
+func TestChunksAreLongestRunsOfLiveBatches(t *testing.T) {
+	var block Block
+	for _, count := range []int{1, 3, 2, 4, 2, 1} {
+		block.Payload.Batches = append(block.Payload.Batches, BatchHeader{TransactionCount: count})
+	}
+	var counts [][]int
+	for _, headers := range committee.SplitChunks(&block, makeBitmap(3)) {
+		counts = append(counts, nil)
+		for _, header := range headers {
+			counts[len(counts)-1] = append(counts[len(counts)-1], header.TransactionCount)
+		}
+	}
+	if actual, expected := fmt.Sprint(counts), "[[1 3] [2 2] [1]]"; actual != expected {
+		t.Fatalf("chunks %s, expected %s", actual, expected)
+	}
+}
+
+func certifyDecision(kind DecisionKind, height uint64, index int) CertifiedDecision {
+	decision := Decision{Kind: kind, Height: height, Index: index}
+	return CertifiedDecision{Decision: decision, Quorum: signByVotes(peer.Consensus, committee.MakeDecisionStatement(decision), 0, 1, 2)}
+}
+
+func makeReport(signer int, height uint64, silent ...int) SilenceReport {
+	report := SilenceReport{Height: height, Silent: makeBitmap(silent...)}
+	report.Signer = signByNodes(peer.Consensus, committee.MakeSilenceStatement(&report), signer)[0]
+	return report
+}
+
+func TestPayloadRules(t *testing.T) {
+	parent := &BlockHeader{Height: 300, Standing: Standing{SealedHeight: 10, KeptHeight: 10, Voids: []Void{{Height: 11}, {Height: 13}}}}
+	parentEncoding := wire.Encode(parent)
+	valid := &Payload{
+		Seal: &Seal{Header: ResultHeader{Height: 12}},
+		Decisions: []CertifiedDecision{
+			certifyDecision(VoidBatch, 13, 1), certifyDecision(KeepHeight, 13, 2), certifyDecision(ConvictWrongResult, 0, 4), certifyDecision(ConvictWrongApproval, 0, 9),
+		},
+		SilenceReports: []SilenceReport{makeReport(0, 300, 1, 2), makeReport(1, 300-MaxReportAge, 2), makeReport(3, 300)},
+	}
+	expected := Standing{
+		SealedHeight: 12, KeptHeight: 13, Voids: []Void{{Height: 13}, {Height: 13, BatchIndex: 1}},
+		Demoted: makeBitmap(2, 9), ConvictedExecutors: makeBitmap(4), ConvictedVerifiers: makeBitmap(9),
+	}
+	if actual, err := committee.ComputeStanding(parent, valid); err != nil || !slices.Equal(wire.Encode(&actual), wire.Encode(&expected)) {
+		t.Fatalf("standing %+v with error %v, expected %+v", actual, err, expected)
+	}
+	addDecision := func(kind DecisionKind, height uint64, index int) func(*Payload) {
+		return func(p *Payload) { p.Decisions = append(p.Decisions, certifyDecision(kind, height, index)) }
+	}
+	checkAlterations(t, valid, func(payload *Payload) error {
+		_, err := committee.ComputeStanding(parent, payload)
+		return cmp.Or(err, committee.VerifyPayloadSignatures(payload))
+	}, map[string]func(*Payload){
+		"old seal":            func(p *Payload) { p.Seal.Header.Height = 10 },
+		"seal above parent":   func(p *Payload) { p.Seal.Header.Height, p.Decisions = 301, nil },
+		"void after seal":     func(p *Payload) { p.Decisions = []CertifiedDecision{certifyDecision(VoidBatch, 12, 0)} },
+		"repeated void":       func(p *Payload) { p.Decisions = []CertifiedDecision{certifyDecision(VoidBatch, 13, 0)} },
+		"void after keep":     addDecision(VoidBatch, 13, 2),
+		"void above parent":   addDecision(VoidBatch, 301, 0),
+		"keep after void":     func(p *Payload) { p.Decisions[1] = certifyDecision(KeepHeight, 13, 1) },
+		"repeated conviction": addDecision(ConvictFalseChallenge, 0, 9),
+		"unsigned decision":   func(p *Payload) { p.Decisions[2].Decision.Index++ },
+		"decision without quorum": func(p *Payload) {
+			p.Decisions[0].Quorum = signByVotes(peer.Consensus, committee.MakeDecisionStatement(p.Decisions[0].Decision), 0, 1)
+		},
+		"too few reports": func(p *Payload) { p.SilenceReports = p.SilenceReports[1:] },
+		"repeated report": func(p *Payload) { p.SilenceReports[1] = p.SilenceReports[0] },
+		"old report":      func(p *Payload) { p.SilenceReports[1] = makeReport(1, 299-MaxReportAge) },
+		"future report":   func(p *Payload) { p.SilenceReports[1] = makeReport(1, 301) },
+		"altered report":  func(p *Payload) { p.SilenceReports[2].Silent.Set(1) },
+	})
+	if !slices.Equal(wire.Encode(parent), parentEncoding) {
+		t.Fatal("ComputeStanding modified the parent")
+	}
+}
+
+func TestAtMostFVerifiersAreDemoted(t *testing.T) {
+	all := make([]int, len(committee.Verifiers))
+	for index := range all {
+		all[index] = index
+	}
+	demoted := committee.ComputeDemoted([]SilenceReport{makeReport(0, 0, all...), makeReport(1, 0, all...), makeReport(2, 0, 62)}, makeBitmap(63))
+	if demoted.Count() != committee.GetFaultBound(peer.Verifier) || !demoted.Has(62) || !demoted.Has(63) {
+		t.Fatalf("demoted %v, expected f verifiers that include the convicted and the most reported", slices.Collect(demoted.All()))
+	}
+}
+
+func TestOnlyGenesisResultNeedsNoSealSignature(t *testing.T) {
+	checkAlterations(t, &Seal{Header: committee.MakeGenesisResult()}, committee.VerifySeal, map[string]func(*Seal){
+		"other root":   func(s *Seal) { s.Header.StateRoot[0]++ },
+		"other height": func(s *Seal) { s.Header.Height++ },
+		"draw as seal": func(s *Seal) { s.Signature = signByThreshold(committee.MakeDrawStatement(s.Header.ComputeID())) },
+	})
+}
+
+func TestInvalidGenesisIsRejected(t *testing.T) {
+	for name, alter := range map[string]func(*Genesis){
+		"version":            func(g *Genesis) { g.Version++ },
+		"no seal key":        func(g *Genesis) { g.SealKey = nil },
+		"no executors":       func(g *Genesis) { g.Executors = nil },
+		"shared node key":    func(g *Genesis) { g.Executors[0].NodeKey = g.Verifiers[0].NodeKey },
+		"no vote key":        func(g *Genesis) { g.Verifiers[1].VoteKey = nil },
+		"cluster gap":        func(g *Genesis) { g.Collectors[0].Cluster = 1 },
+		"chunk size":         func(g *Genesis) { g.Parameters.ChunkTransactions = MaxBatchTransactions + 1 },
+		"window":             func(g *Genesis) { g.Parameters.WindowBytes = 1 },
+		"foreign possession": func(g *Genesis) { g.Consensus[0].Possession = g.Consensus[1].Possession },
+	} {
+		genesis, _ := dealGenesis()
+		alter(genesis)
+		if parsed, err := NewCommittee(genesis); err == nil && parsed.VerifyPossessions() == nil {
+			t.Errorf("%s: the genesis is accepted", name)
+		}
+	}
+	data, err := json.Marshal(&committee.Genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if parsed, err := ParseGenesis(append(data, '\n')); err != nil || parsed.GenesisHash != committee.GenesisHash || parsed.VerifyPossessions() != nil {
+		t.Fatalf("the valid genesis is rejected or changed: %v", err)
+	}
+	if _, err := ParseGenesis(append(data, "{}"...)); err == nil {
+		t.Error("a genesis with trailing data is accepted")
+	}
+}
+
+// These hashes cover the encodings of the genesis, transactions, batches, blocks, results and
+// statements. A change breaks existing networks and needs a new Version.
+func TestFormatsArePinned(t *testing.T) {
+	actual := fmt.Sprint(committee.GenesisHash, " ", HashValue(DomainChunkData, &makeSample().SealedBlock))
+	if expected := "5fe9e330c286c05a687528472f6dc6cb3eb94ff49c1f6f83b78d0464031e3aaf a90ff94e83a3843bfef57fc9303821a2bf53ec5dc0d39a6296c6e63004a44056"; actual != expected {
+		t.Fatalf("hashes %s, expected %s", actual, expected)
+	}
+}
