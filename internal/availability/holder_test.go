@@ -144,8 +144,11 @@ func TestInvalidOffersGetNoVote(t *testing.T) {
 	if f.offerBatch(4, f.makeBatch(4, 50, 1)) {
 		t.Error("a collector voted for a batch of another cluster")
 	}
-	if valid := f.makeBatch(0, 11, 1); !f.offerBatch(0, valid) || !f.offerBatch(0, valid) || f.announcedCount != 1 {
-		t.Errorf("a repeated valid offer lacks a vote, or OnBatch ran %d times, expected 1", f.announcedCount)
+	valid := f.makeBatch(0, 11, 1)
+	for attempt := range 2 {
+		if !f.offerBatch(0, valid) || f.announcedCount != 1 {
+			t.Errorf("valid offer %d lacks a vote, or OnBatch ran %d times, expected 1", attempt, f.announcedCount)
+		}
 	}
 }
 

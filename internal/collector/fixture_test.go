@@ -65,7 +65,7 @@ func newFixture(t *testing.T) *fixture {
 			f.replies[reply.RequestID] = append(f.replies[reply.RequestID], *reply)
 		}, peer.Collector)
 	}
-	world.AddNode(authorID, func(env node.Env) (err error) {
+	f.nodes[authorID] = world.AddNode(authorID, func(env node.Env) (err error) {
 		f.collector, err = Start(env, Config{Committee: committee, Identity: identities[authorID]})
 		return err
 	})

@@ -21,6 +21,7 @@ var verifierID = peer.ID{Role: peer.Verifier}
 type scriptedExecutor struct {
 	*simulation.Node
 	declines, withholds, corrupts bool
+	replyDelay                    time.Duration
 	lessees                       map[int]bool
 }
 
@@ -91,7 +92,7 @@ func (f *fixture) addExecutor(id peer.ID) {
 	f.executors = append(f.executors, e)
 	node.Handle(e.Env(), func(sender peer.ID, request *protocol.SupplyRequest) {
 		if e.lessees[sender.Index] = !request.Cancel && !e.declines; !request.Cancel {
-			e.Env().Send(&protocol.SupplyReply{Accepted: !e.declines}, sender)
+			e.Env().After(e.replyDelay, func() { e.Env().Send(&protocol.SupplyReply{Accepted: !e.declines}, sender) })
 		}
 	}, peer.Verifier)
 	node.Handle(e.Env(), func(sender peer.ID, request *protocol.ChunkRequest) {

@@ -69,21 +69,13 @@ func TestBusyVerifiersFailOverByProbe(t *testing.T) {
 func TestSlowExecutorsDoNotCauseEndlessMoves(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
 	for _, e := range f.executors {
-		var stall func()
-		stall = func() {
-			e.Pause()
-			f.world.After(400*time.Millisecond, func() {
-				e.Resume()
-				f.world.After(time.Millisecond, stall)
-			})
-		}
-		stall()
+		e.replyDelay = 400 * time.Millisecond
 	}
 	l := f.verifier.lease
 	l.busyUntil = 1000
 	l.postponeProbe()
 	f.runFor(15 * time.Second)
-	// Two doublings exceed the stall, and at most two probes expire before the late answer to the first.
+	// Two doublings exceed replyDelay, and at most three probes expire before the first late answer.
 	penalized := slices.DeleteFunc(slices.Clone(l.executors), func(e executorState) bool { return e.avoidedUntil == 0 })
 	if len(penalized) < 1 || len(penalized) > 4 {
 		t.Fatalf("%d executors missed a probe, expected 1 to 4", len(penalized))

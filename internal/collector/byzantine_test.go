@@ -1,0 +1,39 @@
+//go:build byzantine
+
+package collector
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+func TestByzantineAuthors(t *testing.T) {
+	type effects struct{ replyCount, executorOfferCount, certifiedCount int }
+	for behavior, expected := range map[string]effects{"withhold": {1, 5, 1}, "garbage": {1, 10, 5}, "drop": {1, 0, 0}, "silent": {}} {
+		f := newFixture(t)
+		f.nodes[authorID].Crash()
+		f.world.AddNode(authorID, func(env node.Env) error {
+			return StartByzantine(env, Config{Committee: f.committee, Identity: f.identities[authorID]}, behavior)
+		})
+		var actual effects
+		f.world.AddObserver(func(_, to peer.ID, message node.Message) {
+			if _, isOffer := message.(*protocol.BatchOffer); isOffer && to.Role == peer.Executor {
+				actual.executorOfferCount++
+			}
+		})
+		f.runFor(100 * time.Millisecond)
+		id := f.sendRequest(0, f.makeTransactions(1))
+		f.runFor(5 * time.Second)
+		actual.replyCount = len(f.replies[id])
+		for _, certificate := range f.certificates {
+			actual.certifiedCount += certificate.Header.TransactionCount
+		}
+		if actual != expected {
+			t.Errorf("%s: effects %+v, expected %+v", behavior, actual, expected)
+		}
+	}
+}
