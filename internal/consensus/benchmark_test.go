@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,6 +26,14 @@ func getRegionDelay(from, to peer.ID) time.Duration {
 		return 0
 	}
 	return 38 * time.Millisecond
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // measureOrdering reports, in virtual time, the wait from the sending of a certificate to the first
@@ -62,7 +71,7 @@ func measureOrdering(b *testing.B, options networkOptions, duration time.Duratio
 		}
 	})
 	injectFault(n)
-	b.ResetTimer()
+	startCPU := getCPUTime(b)
 	for isLoaded, end := true, n.Now().Add(duration); isLoaded || len(sentAt) > 0; n.RunFor(certificateInterval) {
 		if header := n.submitBatch(); isLoaded {
 			sentAt[header], isLoaded = n.Now(), n.Now().Before(end)
@@ -75,7 +84,7 @@ func measureOrdering(b *testing.B, options networkOptions, duration time.Duratio
 	b.ReportMetric(float64(maxGap.Milliseconds()), "max-gap-ms")
 	b.ReportMetric(float64(n.tipHeight-firstHeight), "blocks")
 	b.ReportMetric(float64(messageCount)/nodeBlocks, "sends/node/block")
-	b.ReportMetric(float64(b.Elapsed().Milliseconds())/nodeBlocks, "cpu-ms/node/block")
+	b.ReportMetric(float64((getCPUTime(b)-startCPU).Milliseconds())/nodeBlocks, "cpu-ms/node/block")
 }
 
 func BenchmarkSteadyLoad(b *testing.B) {

@@ -126,6 +126,14 @@ func TestChildOfInvalidBlockIsNotVerified(t *testing.T) {
 	}
 }
 
+func TestNullifyVotesDoNotPenalizeLeader(t *testing.T) {
+	f := newFixture(t)
+	f.sendQuorum(Ballot{Kind: Nullify, View: 1})
+	if count := f.engine.peers[f.engine.schedule.GetLeader(1)].failureCount; count != 0 || !f.hasSent(Nullify, 1) {
+		t.Fatalf("failureCount=%d and sentVotes=%v, expected 0 and Nullify in view 1", count, f.sentVotes)
+	}
+}
+
 func TestNoFinalizeAfterNullifyAndRestart(t *testing.T) {
 	f := newFixture(t)
 	f.RunFor(time.Second)

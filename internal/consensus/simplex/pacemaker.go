@@ -113,23 +113,18 @@ func (e *Engine) failView(view uint64) {
 }
 
 // nullifyIfFailing votes Nullify without waiting for the timeout if the leader has failed, an
-// honest node has voted Nullify, or the Notarize votes are split.
+// honest node has voted Nullify, or the Notarize votes are split. Nullify votes never penalize the
+// leader: f faulty votes and one honest node's penalty would then renew that penalty forever.
 func (e *Engine) nullifyIfFailing(view uint64) {
 	r := e.rounds[view]
 	if r == nil || e.rejoin != nil || view < e.view || view > e.view+nullifyLookahead || r.cast[Nullify] != nil {
 		return
 	}
 	switch {
-	case r.failed:
+	case r.failed || r.voters[Nullify].Count() > e.getFaultBound():
 		e.castVote(Ballot{Kind: Nullify, View: view})
 	case r.countDissenters() > e.getFaultBound():
 		e.failView(view)
-	case r.voters[Nullify].Count() > e.getFaultBound():
-		if view == e.view {
-			e.failView(view)
-		} else {
-			e.castVote(Ballot{Kind: Nullify, View: view})
-		}
 	}
 }
 
