@@ -14,6 +14,9 @@ const (
 	// minJobCost and maxJobCost bound the core time of a job. A job takes at least minJobCost of
 	// credit, which bounds the number of outstanding jobs.
 	minJobCost, maxJobCost = 4 * time.Millisecond, 16 * time.Millisecond
+	// maxSpeculativeJobCost is larger, because the executor pays for each message and a worker spreads
+	// a job over its cores. It fits 64 transactions with the default work.
+	maxSpeculativeJobCost = 34 * time.Millisecond
 	// localCoreCredit is the work per local core that finishes within one round trip to a worker.
 	localCoreCredit = 4 * time.Millisecond
 	// maxRemoteAttempts is the number of timeouts after which a job runs only locally.

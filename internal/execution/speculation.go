@@ -154,7 +154,7 @@ func (s *speculator) addBytes(author *authorQueue, count int) {
 func (s *speculator) takeTasks() []task {
 	var tasks []task
 	var cost time.Duration
-	hasSpace := func() bool { return cost < maxJobCost && len(tasks) < maxJobTasks }
+	hasSpace := func() bool { return cost < maxSpeculativeJobCost && len(tasks) < maxJobTasks }
 	for len(s.rotation) > 0 && hasSpace() {
 		author := s.rotation[0]
 		for len(author.queued) > 0 && hasSpace() {
