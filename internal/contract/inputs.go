@@ -16,9 +16,9 @@ const (
 	AccessIncrement
 	// AccessAllocate allows Allocate.
 	AccessAllocate
-	// AccessRead allows Read, Exists and IsLongerThan.
+	// AccessRead allows Read, Exists, IsLongerThan and HasPrefix.
 	AccessRead
-	// AccessWrite allows the calls of AccessRead, and Write. An operation has at most one such input.
+	// AccessWrite allows the calls of AccessRead, Write and Amend. An operation has at most one such input.
 	AccessWrite
 )
 

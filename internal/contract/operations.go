@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
 )
 
 // applyOperation returns the first failure code of operation, or CodeNone.
@@ -84,7 +85,7 @@ func buyDrop(host Host, sender uint64, operation *protocol.Operation) protocol.C
 func buyItem(host Host, sender uint64, operation *protocol.Operation) protocol.Code {
 	key := MakeItemKey(operation.Drop, operation.Serial)
 	// The buyers who lose a race do not observe the new owner, so their runs are valid for any winner.
-	if !host.IsLongerThan(key, unlistedItemBytes) {
+	if !isListed(host, key) {
 		if host.Exists(key) {
 			return protocol.CodeNotListed
 		}
@@ -112,22 +113,25 @@ func buyItem(host Host, sender uint64, operation *protocol.Operation) protocol.C
 	return protocol.CodeNone
 }
 
-// updateOwnItem applies ListItem, CancelListing or TransferItem.
+// updateOwnItem applies ListItem, CancelListing or TransferItem. It never observes the price, so
+// its run stays valid when the item is repriced.
 func updateOwnItem(host Host, sender uint64, operation *protocol.Operation) protocol.Code {
 	key := MakeItemKey(operation.Drop, operation.Serial)
-	item, err := DecodeItem(host.Read(key))
+	updated := Item{Owner: sender}
 	switch {
-	case err != nil:
+	case !host.Exists(key):
 		return protocol.CodeUnknownItem
-	case item.Owner != sender:
+	case !host.HasPrefix(key, updated.Encode()):
 		return protocol.CodeNotOwner
 	}
-	updated := Item{Owner: sender}
 	switch operation.Kind {
 	case protocol.ListItem:
-		updated.Listed, updated.Price = true, operation.Price
+		if updated.Listed, updated.Price = true, operation.Price; isListed(host, key) {
+			host.Amend(key, updated.Encode())
+			return protocol.CodeNone
+		}
 	case protocol.CancelListing:
-		if !item.Listed {
+		if !isListed(host, key) {
 			return protocol.CodeNotListed
 		}
 	case protocol.TransferItem:
@@ -139,3 +143,5 @@ func updateOwnItem(host Host, sender uint64, operation *protocol.Operation) prot
 	host.Write(key, updated.Encode())
 	return protocol.CodeNone
 }
+
+func isListed(host Host, key state.Key) bool { return host.IsLongerThan(key, unlistedItemBytes) }

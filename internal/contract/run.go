@@ -21,10 +21,15 @@ type Host interface {
 	Exists(key state.Key) bool
 	// IsLongerThan reports whether the value of key has more than byteCount bytes.
 	IsLongerThan(key state.Key, byteCount uint64) bool
+	// HasPrefix reports whether the value of key starts with prefix, and takes ownership of prefix.
+	HasPrefix(key state.Key, prefix []byte) bool
 	// HasTimeReached reports whether the block's time is at least timeMs.
 	HasTimeReached(timeMs uint64) bool
 	// Write replaces the value of key and takes ownership of value.
 	Write(key state.Key, value []byte)
+	// Amend is a Write that does not count towards congestion. It must not change what a run that
+	// calls Amend observes of key, so that consecutive calls do not form a dependency chain.
+	Amend(key state.Key, value []byte)
 	// Subtract lowers the counter of key by amount, unless it would become negative.
 	Subtract(key state.Key, amount uint64) bool
 	// Add raises the counter of key by amount, unless it would exceed limit.
@@ -76,6 +81,10 @@ func (h *observingHost) Exists(key state.Key) bool { return h.observeBool(h.Host
 
 func (h *observingHost) IsLongerThan(key state.Key, byteCount uint64) bool {
 	return h.observeBool(h.Host.IsLongerThan(key, byteCount))
+}
+
+func (h *observingHost) HasPrefix(key state.Key, prefix []byte) bool {
+	return h.observeBool(h.Host.HasPrefix(key, prefix))
 }
 
 func (h *observingHost) HasTimeReached(timeMs uint64) bool {

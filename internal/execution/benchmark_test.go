@@ -106,13 +106,7 @@ func benchmarkEngine(b *testing.B, w workload, size int) {
 		next, start := blocks[index-blocksInFlight], time.Now()
 		engine.Execute(parent, next.block, nil, next.batches, func(output *execution.Output) {
 			latencies, parent = append(latencies, time.Since(start)), output.Executed.Result.Header
-			for _, effects := range output.Executed.Effects {
-				for _, outcome := range effects.Outcomes {
-					if outcome.Reason == protocol.CodeCongested {
-						congestedCount++
-					}
-				}
-			}
+			congestedCount += countCongested(output)
 		})
 		env.runUntilIdle()
 		runtime.ReadMemStats(&after)

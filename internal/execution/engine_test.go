@@ -205,11 +205,19 @@ func TestWorkloadsNeedFewRuns(t *testing.T) {
 			}
 			c.world.RunFor(time.Second)
 			for _, next := range s.blocks {
-				reference.checkOutput(t, next, c.executeBlock(t, next))
+				output := c.executeBlock(t, next)
+				reference.checkOutput(t, next, output)
+				if count := countCongested(output); count > 0 {
+					t.Errorf("height=%d: %d congested transactions, expected 0", next.block.Header.Height, count)
+				}
 			}
 			runCount := getMetric(t, c.executor.Metrics(), "remint_execution_runs_total")
 			lateCount := runCount - getMetric(t, c.executor.Metrics(), "remint_execution_speculative_runs_total")
-			if limit := 0.02 * blockCount * blockSize; lateCount > limit {
+			lateFraction := 0.02
+			if w.name == "repricing" { // Each offer observes a price that concurrent runs amend.
+				lateFraction = 1.0 / 8
+			}
+			if limit := lateFraction * blockCount * blockSize; lateCount > limit {
 				t.Errorf("%v of %v runs followed Execute, expected at most %v", lateCount, runCount, limit)
 			}
 		})

@@ -198,3 +198,14 @@ func (s *scenario) executeBlocks(t reporter) (outputs []*execution.Output) {
 	}
 	return outputs
 }
+
+func countCongested(output *execution.Output) (count uint64) {
+	for _, effects := range output.Executed.Effects {
+		for _, outcome := range effects.Outcomes {
+			if outcome.Reason == protocol.CodeCongested {
+				count++
+			}
+		}
+	}
+	return count
+}

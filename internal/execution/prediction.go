@@ -13,7 +13,7 @@ type prediction struct {
 	// incrementCount counts the speculations that are assumed to increment the key's counter.
 	incrementCount uint64
 	// runningCount counts the unfinished runs that may write the key, and unchangedCount the runs
-	// since the last write that did not.
+	// since the last contract.Host.Write.
 	runningCount, unchangedCount int
 	waiters                      []*speculation
 	referenceCount               int
@@ -88,18 +88,19 @@ func (s *speculator) queueOrWait(next *speculation) {
 
 // updatePredictions replaces the assumptions about current with its result.
 func (s *speculator) updatePredictions(current *speculation) {
-	var written []byte
+	var write *hostCall
 	if run := current.result.run; run != nil && run.code == protocol.CodeNone {
-		written = run.findWrite()
+		write = run.findWrite()
 	} else {
 		current.withdrawIncrements()
 	}
 	for index := range current.dependencies {
 		if d := &current.dependencies[index]; d.isRunning {
-			if p := d.prediction; written != nil {
-				p.value, p.writer, p.unchangedCount = written, current, 0
-			} else {
-				p.unchangedCount++
+			p := d.prediction
+			if p.unchangedCount++; write != nil {
+				if p.value, p.writer = write.value, current; write.kind == callWrite {
+					p.unchangedCount = 0
+				}
 			}
 			s.releaseWaiters(d)
 		}

@@ -21,8 +21,10 @@ type callKind uint8
 const (
 	callRead callKind = iota
 	callIsLongerThan
+	callHasPrefix
 	callHasTimeReached
 	callWrite
+	callAmend
 	callSubtract
 	callAdd
 	callCredit
@@ -37,7 +39,7 @@ type hostCall struct {
 	answer        bool
 	key           state.Key
 	amount, limit uint64
-	// value is the value that was read, or the one to store.
+	// value is the value that was read, the prefix, or the value to store.
 	value []byte
 }
 
@@ -54,7 +56,7 @@ func (h *hostCall) Code(c *wire.Codec) {
 	wire.Uint(c, &h.amount)
 	wire.Uint(c, &h.limit)
 	c.Bytes(&h.value, state.MaxValueBytes-contract.CounterBytes)
-	if len(h.value) == 0 && (h.kind == callWrite || h.kind == callAllocate) {
+	if len(h.value) == 0 && (h.kind == callWrite || h.kind == callAmend || h.kind == callAllocate) {
 		c.Reject("host call %d stores an empty value", h.kind)
 	}
 }
@@ -70,7 +72,9 @@ func (h *hostCall) evaluate(value []byte, timeMs uint64, values *arena) (answer 
 		return uint64(len(value)) > h.amount, value
 	case callHasTimeReached:
 		return timeMs >= h.amount, value
-	case callWrite:
+	case callHasPrefix:
+		return bytes.HasPrefix(value, h.value), value
+	case callWrite, callAmend:
 		return true, h.value
 	case callSetPublicKey:
 		return true, values.joinValue(counter, h.value)
@@ -135,11 +139,11 @@ func (r *contractRun) lacksFunds() bool {
 	return last >= 0 && r.calls[last].kind == callSubtract && !r.calls[last].answer
 }
 
-// findWrite returns the value that the run stores with Write, or nil.
-func (r *contractRun) findWrite() []byte {
+// findWrite returns the run's call of Write or Amend, or nil.
+func (r *contractRun) findWrite() *hostCall {
 	for index := range r.calls {
-		if r.calls[index].kind == callWrite {
-			return r.calls[index].value
+		if call := &r.calls[index]; call.kind == callWrite || call.kind == callAmend {
+			return call
 		}
 	}
 	return nil
@@ -205,12 +209,20 @@ func (r *recorder) IsLongerThan(key state.Key, byteCount uint64) bool {
 	return r.recordCall(hostCall{kind: callIsLongerThan, key: key, amount: byteCount})
 }
 
+func (r *recorder) HasPrefix(key state.Key, prefix []byte) bool {
+	return r.recordCall(hostCall{kind: callHasPrefix, key: key, value: prefix})
+}
+
 func (r *recorder) HasTimeReached(timeMs uint64) bool {
 	return r.recordCall(hostCall{kind: callHasTimeReached, amount: timeMs})
 }
 
 func (r *recorder) Write(key state.Key, value []byte) {
 	r.recordCall(hostCall{kind: callWrite, key: key, value: value})
+}
+
+func (r *recorder) Amend(key state.Key, value []byte) {
+	r.recordCall(hostCall{kind: callAmend, key: key, value: value})
 }
 
 func (r *recorder) Subtract(key state.Key, amount uint64) bool {

@@ -245,6 +245,8 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 			return 0, false
 		case call.kind == callWrite:
 			target.countWrite(at.chunk)
+		case call.kind == callAmend:
+			target.unchangedCount++
 		case call.kind == callAllocate && run.code == protocol.CodeNone:
 			allocated = contract.GetCounter(target.value)
 			t.access(t.getSlot(contract.MakeAllocatedKey(call.key, allocated))).value = call.value

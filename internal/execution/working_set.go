@@ -14,7 +14,7 @@ type version struct {
 	// writeCount counts the contract's writes in the chunk with index writeChunk.
 	writeChunk, writeCount int32
 	// unchangedCount counts the executed transactions since the last write that may have written
-	// the key and did not.
+	// the key and did not, or only amended it.
 	unchangedCount int32
 }
 

@@ -57,6 +57,19 @@ func (g *traffic) makeMarketTraffic(buyerCount, lag uint64) (uint64, protocol.Op
 	return g.drawAccount(), protocol.Operation{Kind: protocol.BuyItem, Serial: g.scatterAccount(listing - lag), MaxPrice: 10}
 }
 
+// makeRepricingTraffic has owners list their genesis items, half of them one of 4 hot items. One
+// transaction in 8 offers less than the price.
+func (g *traffic) makeRepricingTraffic() (uint64, protocol.Operation) {
+	owner := g.drawAccount()
+	if g.random.IntN(2) == 0 {
+		owner = g.scatterAccount(g.random.Uint64N(4))
+	}
+	if g.random.IntN(8) == 0 {
+		return g.drawAccount(), protocol.Operation{Kind: protocol.BuyItem, Serial: owner}
+	}
+	return owner, protocol.Operation{Kind: protocol.ListItem, Serial: owner, Price: 1 + g.random.Uint64N(100)}
+}
+
 type workload struct {
 	name          string
 	makeOperation func(*traffic) (sender uint64, operation protocol.Operation)
@@ -74,6 +87,7 @@ var workloads = []workload{
 	{"sell-out", func(g *traffic) (uint64, protocol.Operation) { return g.makeDropTraffic(math.MaxUint64, 20_000, 0) }},
 	{"moving-drops", func(g *traffic) (uint64, protocol.Operation) { return g.makeDropTraffic(25_000, 10_000, 0) }},
 	{"market", func(g *traffic) (uint64, protocol.Operation) { return g.makeMarketTraffic(1, 500) }},
+	{"repricing", (*traffic).makeRepricingTraffic},
 	{"contended-listing", func(g *traffic) (uint64, protocol.Operation) { return g.makeMarketTraffic(1000, 1) }},
 }
 

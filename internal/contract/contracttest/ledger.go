@@ -3,6 +3,7 @@
 package contracttest
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -17,7 +18,7 @@ type Ledger struct {
 	Values     map[state.Key][]byte
 	Parameters protocol.Parameters
 	TimeMs     uint64
-	// WriteCounts counts the contract's writes to each key. The caller clears it for each chunk.
+	// WriteCounts counts the calls of Host.Write for each key. The caller clears it for each chunk.
 	WriteCounts map[state.Key]int
 }
 
@@ -86,11 +87,17 @@ func (h *host) IsLongerThan(key state.Key, byteCount uint64) bool {
 	return uint64(len(h.Read(key))) > byteCount
 }
 
+func (h *host) HasPrefix(key state.Key, prefix []byte) bool {
+	return bytes.HasPrefix(h.Read(key), prefix)
+}
+
 func (h *host) HasTimeReached(timeMs uint64) bool { return h.ledger.TimeMs >= timeMs }
 
 func (h *host) Write(key state.Key, value []byte) {
 	h.changes[key], h.writtenKeys = value, append(h.writtenKeys, key)
 }
+
+func (h *host) Amend(key state.Key, value []byte) { h.changes[key] = value }
 
 func (h *host) Subtract(key state.Key, amount uint64) bool {
 	if h.getCounter(key) < amount {
