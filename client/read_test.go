@@ -1,0 +1,118 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+func TestReadReturnsProvenValues(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	purchase := signOperation(t, c, 2, client.BuyDrop(7))
+	ledger.Seal(signOperation(t, c, 1, client.CreateDrop(7, client.DropTerms{Supply: 9, Price: 10, Limit: 2, RoyaltyBps: 500})).Bytes(),
+		purchase.Bytes(), signOperation(t, c, 2, client.ListItem(7, 0, 0)).Bytes())
+	for query, expected := range map[client.Query]string{
+		client.QueryAccount(2):                       `{"balance":999988}`,
+		client.QueryAccount(3).AtHeight(0):           `{"balance":1000000}`,
+		client.QueryAccount(ledgertest.AccountCount): `null`,
+		client.QueryItem(0, 5):                       `{"owner":5,"price":null}`,
+		client.QueryItem(7, 0):                       `{"owner":2,"price":0}`,
+		client.QueryItem(7, 1):                       `null`,
+		client.QueryDrop(7):                          `{"creator":1,"minted":1,"supply":9,"price":10,"limit":2,"royalty_bps":500}`,
+		client.QueryDrop(8).AtHeight(1):              `null`,
+	} {
+		answer, err := c.Read(makeContext(t), query)
+		if actual, _ := json.Marshal(answer.Value()); err != nil || string(actual) != expected {
+			t.Errorf("Read(%+v) = %s, %v, expected %s", query, actual, err, expected)
+		}
+	}
+	for nonce, expected := range map[uint64]bool{purchase.Nonce(): true, purchase.Nonce() + 2: false, 0: false} {
+		if answer, err := c.Read(makeContext(t), client.QueryNonce(2, nonce)); err != nil || answer.IsNonceUsed != expected {
+			t.Errorf("nonce %d: IsNonceUsed = %t, %v, expected %t", nonce, answer.IsNonceUsed, err, expected)
+		}
+	}
+	if _, err := c.Read(makeContext(t), client.QueryAccount(2).AtHeight(3)); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("Read at an unsealed height = %v, expected ErrNotFound", err)
+	}
+	// The test gateway offers the current value, which was written after height 1.
+	if _, err := c.Read(makeContext(t), client.QueryAccount(2).AtHeight(1)); !errors.Is(err, client.ErrInvalidProof) {
+		t.Errorf("Read of a later value = %v, expected ErrInvalidProof", err)
+	}
+}
+
+func TestReadRejectsForgeries(t *testing.T) {
+	alterProof := func(alter func(*protocol.ValueProof)) func(*remintv1.ReadResponse) {
+		return func(response *remintv1.ReadResponse) {
+			var proof protocol.ValueProof
+			if err := wire.Decode(response.Answers[0].Proofs[0], &proof); err != nil {
+				t.Error(err)
+			}
+			alter(&proof)
+			response.Answers[0].Proofs[0] = wire.Encode(&proof)
+		}
+	}
+	ledger := ledgertest.New()
+	honest := startGateway(t, ledger, ledgertest.Faults{})
+	for name, forge := range map[string]func(*remintv1.ReadResponse){
+		"no answer":      func(r *remintv1.ReadResponse) { r.Answers = nil },
+		"no proof":       func(r *remintv1.ReadResponse) { r.Answers[0].Proofs = nil },
+		"later height":   func(r *remintv1.ReadResponse) { r.Height++ },
+		"earlier height": func(r *remintv1.ReadResponse) { r.Height-- },
+		"seal time":      alterProof(func(p *protocol.ValueProof) { p.Seal.Header.TimeMs++ }),
+		"balance": alterProof(func(p *protocol.ValueProof) {
+			p.StateProof = bytes.Replace(p.StateProof, []byte{0x0f, 0x42, 0x40}, []byte{0x0f, 0x42, 0x41}, 1)
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			lying := startGateway(t, ledger, ledgertest.Faults{AlterRead: forge})
+			if _, err := openClient(t, ledger, lying).Read(makeContext(t), client.QueryAccount(1)); !errors.Is(err, client.ErrInvalidProof) {
+				t.Errorf("Read = %v, expected ErrInvalidProof", err)
+			}
+			checkBalance(t, openClient(t, ledger, lying, honest), 1, 1_000_000)
+		})
+	}
+}
+
+func TestReadReflectsEarlierReceipt(t *testing.T) {
+	current, lagging := ledgertest.New(), ledgertest.New()
+	c := openClient(t, current, startGateway(t, lagging, ledgertest.Faults{}), startGateway(t, current, ledgertest.Faults{}))
+	transaction := signOperation(t, c, 1, client.Transfer(2, 10))
+	if _, err := c.VerifyReceipt(transaction.ID(), current.Seal(transaction.Bytes())[0]); err != nil {
+		t.Fatal(err)
+	}
+	checkBalance(t, c, 2, 1_000_010)
+}
+
+func TestReadRejectsOldSeal(t *testing.T) {
+	ledger := ledgertest.New()
+	ledger.SetClockOffset(-2 * client.DefaultMaxStaleness)
+	ledger.Seal()
+	ctx, cancel := context.WithCancel(makeContext(t))
+	defer cancel()
+	var readCount atomic.Int64
+	cancelOnRetry := func(*remintv1.ReadResponse) {
+		if readCount.Add(1) == 3 {
+			cancel()
+		}
+	}
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{AlterRead: cancelOnRetry}))
+	if _, err := c.Read(ctx, client.QueryAccount(1)); !errors.Is(err, client.ErrStale) {
+		t.Errorf("Read = %v, expected ErrStale", err)
+	}
+	if status, err := c.GetStatus(makeContext(t)); err != nil || status.IsReady || status.SealedHeight != 2 {
+		t.Errorf("GetStatus = %+v, %v, expected height 2 and not ready", status, err)
+	}
+	if _, err := c.Read(makeContext(t), client.QueryAccount(1).AtHeight(2)); err != nil {
+		t.Errorf("Read at a fixed height = %v, expected an answer", err)
+	}
+}

@@ -1,0 +1,170 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+func TestSubmitReportsEachStatus(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	transaction := signOperation(t, c, 1, client.Transfer(2, 999_999))
+	first := submitExpecting(t, c, transaction, client.StatusOK, "")
+	submitExpecting(t, c, signOperation(t, c, 3, client.BuyDrop(0)), client.StatusFailed, "sold_out")
+	submitExpecting(t, c, signOperation(t, c, 1, client.Transfer(2, 0)), client.StatusSkipped, "cannot_pay_fee")
+
+	if again := submitExpecting(t, c, transaction, client.StatusOK, ""); again.Height != first.Height {
+		t.Errorf("resubmission has height %d, expected %d", again.Height, first.Height)
+	}
+	if found, err := c.GetReceipt(makeContext(t), transaction.ID()); err != nil || found.Height != first.Height {
+		t.Errorf("GetReceipt = %+v, %v, expected height %d", found, err, first.Height)
+	}
+	if _, err := c.GetReceipt(makeContext(t), client.Hash{1}); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("GetReceipt of an unknown ID = %v, expected ErrNotFound", err)
+	}
+}
+
+func TestVerifyReceiptRejectsForgeries(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger)
+	transaction, other := signOperation(t, c, 1, client.BuyDrop(0)), signOperation(t, c, 2, client.Transfer(1, 1))
+	receipts := ledger.Seal(transaction.Bytes(), other.Bytes())
+	var later protocol.Receipt
+	if err := wire.Decode(ledger.Seal(other.Bytes())[0], &later); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.VerifyReceipt(transaction.ID(), receipts[0]); err != nil {
+		t.Fatal(err)
+	}
+	for name, forge := range map[string]func(*protocol.Receipt){
+		"outcome":        func(r *protocol.Receipt) { r.Outcome.Reason = protocol.CodeNone },
+		"allocated":      func(r *protocol.Receipt) { r.Outcome.Allocated++ },
+		"transaction ID": func(r *protocol.Receipt) { r.TransactionID = other.ID() },
+		"chunk":          func(r *protocol.Receipt) { r.Chunk = later.Chunk },
+		"height":         func(r *protocol.Receipt) { r.Seal.Header.Height += 100 },
+		"seal":           func(r *protocol.Receipt) { r.Seal = later.Seal },
+		"signature":      func(r *protocol.Receipt) { r.Seal.Signature = later.Seal.Signature },
+	} {
+		var receipt protocol.Receipt
+		if err := wire.Decode(receipts[0], &receipt); err != nil {
+			t.Fatal(err)
+		}
+		forge(&receipt)
+		if _, err := c.VerifyReceipt(transaction.ID(), wire.Encode(&receipt)); !errors.Is(err, client.ErrInvalidProof) {
+			t.Errorf("forged %s: error is %v, expected ErrInvalidProof", name, err)
+		}
+	}
+	if _, err := c.VerifyReceipt(transaction.ID(), receipts[1]); !errors.Is(err, client.ErrInvalidProof) {
+		t.Errorf("receipt of another transaction: error is %v, expected ErrInvalidProof", err)
+	}
+	if c.SealedHeight() != 2 {
+		t.Errorf("SealedHeight = %d after forgeries, expected 2", c.SealedHeight())
+	}
+}
+
+func FuzzVerifyReceipt(f *testing.F) {
+	ledger := ledgertest.New()
+	c := openClient(f, ledger)
+	transaction := signOperation(f, c, 1, client.BuyDrop(0))
+	f.Add(ledger.Seal(transaction.Bytes())[0])
+	f.Fuzz(func(t *testing.T, proof []byte) {
+		if receipt, err := c.VerifyReceipt(transaction.ID(), proof); err == nil && (receipt.Code != "sold_out" || receipt.Height != 2) {
+			t.Fatalf("accepted %+v, expected sold_out at height 2", receipt)
+		}
+	})
+}
+
+func TestSubmitFailsOverAndExecutesOnce(t *testing.T) {
+	for name, faults := range map[string]ledgertest.Faults{
+		"forged receipt": {AlterReceipt: func(r *protocol.Receipt) { r.Outcome.Reason = protocol.CodeSoldOut }},
+		"lost answer":    {DropsAnswers: true},
+		"overloaded":     {RefusalCode: client.RefusalOverloaded},
+		"false refusal":  {RefusalCode: "bad_signature"},
+		"unavailable":    {RefusalCode: "unavailable"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ledger := ledgertest.New()
+			c := openClient(t, ledger, startGateway(t, ledger, faults), startGateway(t, ledger, ledgertest.Faults{}))
+			submitExpecting(t, c, signOperation(t, c, 1, client.Transfer(2, 10)), client.StatusOK, "")
+			checkBalance(t, c, 2, 1_000_010)
+		})
+	}
+}
+
+func TestCallsFailOverFromStoppedGateway(t *testing.T) {
+	ledger := ledgertest.New()
+	first := ledger.StartGateway(ledgertest.Faults{})
+	c := openClient(t, ledger, first.URL, startGateway(t, ledger, ledgertest.Faults{}))
+	checkBalance(t, c, 2, 1_000_000)
+	first.CloseClientConnections()
+	first.Close()
+	submitExpecting(t, c, signOperation(t, c, 1, client.Transfer(2, 10)), client.StatusOK, "")
+	checkBalance(t, c, 2, 1_000_010)
+}
+
+func TestSkippedDuplicateIsNotAnAnswer(t *testing.T) {
+	// The second copy of a transfer is skipped as nonce_used, and that of a rotation as wrong_key.
+	for _, operation := range []client.Operation{client.Transfer(2, 1), client.RotateKey(client.GenerateKey().Public())} {
+		ledger := ledgertest.New()
+		hiding := startGateway(t, ledger, ledgertest.Faults{HidesExecution: true})
+		c := openClient(t, ledger, hiding, startGateway(t, ledger, ledgertest.Faults{}))
+		transaction := signOperation(t, c, 1, operation)
+		ledger.Seal(transaction.Bytes())
+		submitExpecting(t, c, transaction, client.StatusOK, "")
+		if receipt, err := openClient(t, ledger, hiding).Submit(makeContext(t), transaction); !errors.Is(err, client.ErrNonceUsed) {
+			t.Errorf("%s through the hiding gateway = %+v, %v, expected ErrNonceUsed", operation.Kind, receipt, err)
+		}
+	}
+}
+
+func TestSubmitReportsRefusal(t *testing.T) {
+	ledger := ledgertest.New()
+	faults := ledgertest.Faults{RefusalCode: client.RefusalOverloaded}
+	c := openClient(t, ledger, startGateway(t, ledger, faults), startGateway(t, ledger, faults))
+	_, err := c.Submit(makeContext(t), signOperation(t, c, 1, client.Transfer(2, 1)))
+	if refusal, isRefusal := errors.AsType[*client.RefusalError](err); !isRefusal || !refusal.IsTemporary() {
+		t.Fatalf("Submit = %v, expected a temporary RefusalError", err)
+	}
+}
+
+func TestExpiryNeedsProof(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{RefusalCode: "expired"}))
+	expiry := time.Now().Add(-time.Second)
+	executed, unsent := signUntil(t, c, 1, client.Transfer(2, 1), expiry), signUntil(t, c, 1, client.Transfer(2, 1), expiry)
+	ledger.SetClockOffset(-5 * time.Second)
+	ledger.Seal(executed.Bytes())
+	if _, err := c.Submit(makeContext(t), unsent); err == nil || errors.Is(err, client.ErrExpired) {
+		t.Errorf("Submit before a seal past the expiry = %v, expected a refusal", err)
+	}
+	ledger.SetClockOffset(0)
+	ledger.Seal()
+	if _, err := c.Submit(makeContext(t), unsent); !errors.Is(err, client.ErrExpired) {
+		t.Errorf("Submit after a seal past the expiry = %v, expected ErrExpired", err)
+	}
+	if _, err := c.Submit(makeContext(t), executed); !errors.Is(err, client.ErrNonceUsed) {
+		t.Errorf("Submit of an executed transaction = %v, expected ErrNonceUsed", err)
+	}
+}
+
+func TestSubmitEndsWithContextOrClient(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{DropsAnswers: true}))
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := c.Submit(ctx, signOperation(t, c, 1, client.Transfer(2, 1))); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("Submit = %v, expected DeadlineExceeded", err)
+	}
+	time.AfterFunc(50*time.Millisecond, c.Close)
+	if _, err := c.Submit(makeContext(t), signOperation(t, c, 1, client.Transfer(2, 1))); !errors.Is(err, client.ErrClosed) {
+		t.Errorf("Submit = %v, expected ErrClosed", err)
+	}
+}

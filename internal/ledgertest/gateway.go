@@ -1,0 +1,129 @@
+package ledgertest
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/wire"
+)
+
+// Faults are the misbehaviours of a gateway. The zero value is honest.
+type Faults struct {
+	// RefusalCode, if set, refuses every transaction.
+	RefusalCode string
+	// DropsAnswers orders transactions but never answers them.
+	DropsAnswers bool
+	// HidesExecution answers a duplicate with its own skip and not with the first outcome.
+	HidesExecution bool
+	// AlterReceipt and AlterRead forge answers.
+	AlterReceipt func(*protocol.Receipt)
+	AlterRead    func(*remintv1.ReadResponse)
+}
+
+// StartGateway serves l on a loopback port until the caller closes the server. It proves a past
+// value only if that value is still current.
+func (l *Ledger) StartGateway(faults Faults) *httptest.Server {
+	_, handler := remintv1connect.NewLedgerServiceHandler(&gateway{ledger: l, faults: faults})
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = &http.Protocols{}
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	return server
+}
+
+type gateway struct {
+	remintv1connect.UnimplementedLedgerServiceHandler
+	ledger *Ledger
+	faults Faults
+}
+
+func (g *gateway) Submit(ctx context.Context, request *connect.Request[remintv1.SubmitRequest], stream *connect.ServerStream[remintv1.SubmitResponse]) error {
+	response := &remintv1.SubmitResponse{}
+	var transactions []protocol.RawTransaction
+	for index, raw := range request.Msg.Transactions {
+		transactions = append(transactions, raw)
+		refusal := &remintv1.TransactionUpdate_Refusal{Refusal: &remintv1.Refusal{Code: g.faults.RefusalCode}}
+		response.Updates = append(response.Updates, &remintv1.TransactionUpdate{Index: uint32(index), Update: refusal})
+	}
+	if g.faults.RefusalCode != "" {
+		return stream.Send(response)
+	}
+	for index, receipt := range g.ledger.Seal(transactions...) {
+		if first := g.ledger.findReceipt(transactions[index].ComputeID()); first != nil && !g.faults.HidesExecution {
+			receipt = first
+		}
+		response.Updates[index].Update = &remintv1.TransactionUpdate_Outcome{Outcome: g.makeOutcome(receipt)}
+	}
+	if g.faults.DropsAnswers {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return stream.Send(response)
+}
+
+func (g *gateway) makeOutcome(receipt []byte) *remintv1.SealedOutcome {
+	if g.faults.AlterReceipt != nil {
+		var decoded protocol.Receipt
+		checkError(wire.Decode(receipt, &decoded))
+		g.faults.AlterReceipt(&decoded)
+		receipt = wire.Encode(&decoded)
+	}
+	return &remintv1.SealedOutcome{Receipt: receipt}
+}
+
+func (g *gateway) GetReceipt(_ context.Context, request *connect.Request[remintv1.GetReceiptRequest]) (*connect.Response[remintv1.GetReceiptResponse], error) {
+	receipt := g.ledger.findReceipt(protocol.Hash(request.Msg.TransactionId))
+	if receipt == nil {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("the transaction has not executed"))
+	}
+	return connect.NewResponse(&remintv1.GetReceiptResponse{Outcome: g.makeOutcome(receipt)}), nil
+}
+
+func (g *gateway) Read(_ context.Context, request *connect.Request[remintv1.ReadRequest]) (*connect.Response[remintv1.ReadResponse], error) {
+	l := g.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	response := &remintv1.ReadResponse{Height: l.seal.Header.Height}
+	if request.Msg.GetHeight() > response.Height {
+		return nil, connect.NewError(connect.CodeOutOfRange, errors.New("height is not sealed"))
+	}
+	for _, query := range request.Msg.Queries {
+		answer := &remintv1.Answer{}
+		for _, key := range listKeys(query) {
+			answer.Proofs = append(answer.Proofs, wire.Encode(&protocol.ValueProof{Seal: l.seal, StateProof: l.trie.Prove([]state.Key{key})}))
+		}
+		response.Answers = append(response.Answers, answer)
+	}
+	if g.faults.AlterRead != nil {
+		g.faults.AlterRead(response)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func listKeys(query *remintv1.Query) []state.Key {
+	switch target := query.GetTarget().(type) {
+	case *remintv1.Query_Item:
+		return []state.Key{contract.MakeItemKey(target.Item.Drop, target.Item.Serial)}
+	case *remintv1.Query_Drop:
+		return []state.Key{contract.MakeDropKey(target.Drop), contract.MakeMintedKey(target.Drop)}
+	case *remintv1.Query_Nonce:
+		return []state.Key{contract.MakeNonceKey(target.Nonce.Account, target.Nonce.Nonce)}
+	}
+	return []state.Key{contract.MakeAccountKey(query.GetAccount())}
+}
+
+func (g *gateway) GetStatus(context.Context, *connect.Request[remintv1.GetStatusRequest]) (*connect.Response[remintv1.GetStatusResponse], error) {
+	l := g.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return connect.NewResponse(&remintv1.GetStatusResponse{GenesisHash: l.chain.Committee.GenesisHash[:], Ready: true, Seal: wire.Encode(&l.seal)}), nil
+}

@@ -1,0 +1,111 @@
+// Package ledgertest is an in-process ledger for tests of clients. It executes transactions with the
+// real contract, seals each request at once with real signatures, and serves the client API.
+package ledgertest
+
+import (
+	"encoding/json"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica/chaintest"
+	"github.com/remint/remint/internal/simulation"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/wire"
+)
+
+// AccountCount is the number of genesis accounts.
+const AccountCount = 1000
+
+// Ledger is a development network without consensus. It is safe for concurrent use.
+type Ledger struct {
+	// GenesisFile is the content of the genesis file.
+	GenesisFile []byte
+	chain       *chaintest.Chain
+
+	mutex       sync.Mutex
+	trie        *state.Trie
+	seal        protocol.Seal
+	clockOffset time.Duration
+	// executed holds the receipt of each executed transaction.
+	executed   map[protocol.Hash][]byte
+	copyCounts map[protocol.Hash]int
+}
+
+// New returns a ledger that has sealed height 1. All ledgers have the same keys.
+func New() *Ledger {
+	l := &Ledger{executed: map[protocol.Hash][]byte{}, copyCounts: map[protocol.Hash]int{}}
+	var err error
+	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{}), func(genesis *protocol.Genesis) {
+		genesis.AccountCount, genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = AccountCount, 1, protocol.MaxBatchTransactions
+		l.trie, err = contract.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true)
+		checkError(err)
+		genesis.StateRoot = l.trie.Root()
+	})
+	checkError(err)
+	l.GenesisFile, err = json.Marshal(&l.chain.Committee.Genesis)
+	checkError(err)
+	l.seal = l.chain.GetSeal()
+	l.Seal()
+	return l
+}
+
+func checkError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// SetClockOffset shifts the time of later blocks from the local clock.
+func (l *Ledger) SetClockOffset(offset time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.clockOffset = offset
+}
+
+// CountCopies returns how often each transaction was ordered.
+func (l *Ledger) CountCopies() map[protocol.Hash]int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return maps.Clone(l.copyCounts)
+}
+
+// Seal seals one height with transactions, and returns the receipt of each of these copies.
+func (l *Ledger) Seal(transactions ...protocol.RawTransaction) (receipts [][]byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	parent := l.seal.Header
+	block := protocol.Block{Header: protocol.BlockHeader{Height: parent.Height + 1, TimeMs: uint64(time.Now().Add(l.clockOffset).UnixMilli())}}
+	var batches []protocol.Batch
+	for _, transaction := range transactions {
+		batches = append(batches, protocol.NewBatch(0, block.Header.Height+1, []protocol.RawTransaction{transaction}))
+		block.Payload.Batches = append(block.Payload.Batches, batches[len(batches)-1].Header)
+	}
+	executed := execution.ExecuteBlock(l.chain.Committee, l.trie, &parent, &block, nil, batches).Executed
+	result := &executed.Result
+	l.seal = protocol.Seal{Header: result.Header, Signature: l.chain.SignByThreshold(l.chain.Committee.MakeSealStatement(result.Header.ComputeID()))}
+	for chunkIndex, chunk := range result.Chunks {
+		checked, err := chunk.CheckEffects(&executed.Effects[chunkIndex])
+		checkError(err)
+		chunkProof := protocol.ChunkProof{Chunk: chunk, Path: result.BuildChunkTree().Prove(chunkIndex)}
+		for index, outcome := range executed.Effects[chunkIndex].Outcomes {
+			id := checked.TransactionIDs[index]
+			receipt := wire.Encode(&protocol.Receipt{Seal: l.seal, Chunk: chunkProof, TransactionID: id, Outcome: outcome, Path: checked.OutcomeTree.Prove(index)})
+			receipts = append(receipts, receipt)
+			if l.copyCounts[id]++; outcome.Reason.Status() != protocol.StatusSkipped {
+				l.executed[id] = receipt
+			}
+		}
+	}
+	return receipts
+}
+
+func (l *Ledger) findReceipt(id protocol.Hash) []byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.executed[id]
+}

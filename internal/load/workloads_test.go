@@ -1,0 +1,63 @@
+package load
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+)
+
+func generateSchedule(config Config) (*generator, []event) {
+	g := newGenerator(&config, 6_000_000)
+	events, _ := collectEvents(g.generateEvents) // A workload yields no errors.
+	return g, events
+}
+
+func TestShardsShareOneSteppedSchedule(t *testing.T) {
+	config := Config{Workload: "drop", Seed: 1, Warmup: 2 * time.Second, WarmupRate: 300, Rate: 2500, Duration: 4 * time.Second}
+	dueTimes, drops, hotCount := map[time.Duration]bool{}, map[uint64]bool{}, 0
+	var secondCounts [6]int
+	for index := range uint64(3) {
+		config.Shard = Shard{index, 3}
+		g, events := generateSchedule(config)
+		for _, e := range events {
+			dueTimes[e.dueTime] = true
+			secondCounts[e.dueTime/time.Second]++
+			if !e.isOutsideDrop {
+				drops[e.operation.Drop] = true
+				hotCount++
+			} else if e.operation.Drop == g.firstDrop {
+				t.Fatalf("background event %+v names the hot drop", e)
+			}
+		}
+	}
+	if expected := [...]int{300, 300, 2500, 2500, 2500, 2500}; secondCounts != expected || len(dueTimes) != 10_600 {
+		t.Errorf("counts per second = %v at %d times, expected %v at 10600", secondCounts, len(dueTimes), expected)
+	}
+	if percent := 100 * hotCount / len(dueTimes); len(drops) != 1 || percent < 84 || percent > 85 {
+		t.Errorf("%d%% of the transactions buy from %d drops, expected 85%% and 1", percent, len(drops))
+	}
+}
+
+func TestContestedListingsPrecedeTheirBuyers(t *testing.T) {
+	g, events := generateSchedule(Config{Workload: "contested", Seed: 1, Rate: 5005, Duration: 10 * time.Second})
+	listingTimes, buyerCounts := map[uint64]time.Duration{}, map[uint64]int{}
+	for _, e := range g.makeFirstListings() {
+		listingTimes[e.operation.Serial] = -dependencyDelay
+	}
+	for _, e := range events {
+		serial := e.operation.Serial
+		if e.operation.Kind == protocol.ListItem {
+			listingTimes[serial] = e.dueTime
+		} else if listingTime, isListed := listingTimes[serial]; !isListed || e.dueTime-listingTime < dependencyDelay {
+			t.Fatalf("item %d is bought at %s, expected a listing %s earlier", serial, e.dueTime, dependencyDelay)
+		} else {
+			buyerCounts[serial]++
+		}
+	}
+	for serial, count := range buyerCounts {
+		if count != buyersPerListing || len(buyerCounts) != 50 {
+			t.Fatalf("item %d of %d has %d buyers, expected 50 items with %d", serial, len(buyerCounts), count, buyersPerListing)
+		}
+	}
+}
