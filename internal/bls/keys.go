@@ -1,8 +1,5 @@
-// Package bls provides BLS12-381 signatures with aggregation and threshold combination.
-//
-// Signatures are in G1 and keys in G2, with the proof-of-possession ciphersuite. Aggregation is
-// secure only over keys that have passed VerifyPossession. Every function accepts arbitrary
-// signature bytes. Keys are immutable and safe for concurrent use.
+//go:build !fakecrypto
+
 package bls
 
 import (
@@ -24,23 +21,6 @@ func init() {
 	// blst splits one multi-scalar multiplication over all cores, which costs more CPU in total
 	// at committee sizes. This package parallelises explicitly where that pays.
 	blst.SetMaxProcs(1)
-}
-
-// Signature is a compressed G1 point. It is validated by each verification, not by decoding.
-type Signature [blst.BLST_P1_COMPRESS_BYTES]byte
-
-// Code implements wire.Coder.
-func (s *Signature) Code(c *wire.Codec) { c.Fixed(s[:]) }
-
-// String returns the signature in hexadecimal.
-func (s Signature) String() string { return hex.EncodeToString(s[:]) }
-
-// MarshalText returns the signature in hexadecimal.
-func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
-
-// UnmarshalText parses the output of MarshalText.
-func (s *Signature) UnmarshalText(text []byte) error {
-	return wire.DecodeHex("BLS signature", s[:], text)
 }
 
 // decompress returns the curve point, which may be outside G1, or nil for an invalid encoding.

@@ -1,3 +1,5 @@
+//go:build !fakecrypto
+
 package bls
 
 import (
@@ -7,7 +9,6 @@ import (
 
 	blst "github.com/supranational/blst/bindings/go"
 
-	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/parallel"
 )
 
@@ -48,23 +49,6 @@ func Verify(key *PublicKey, message []byte, signature Signature) bool {
 // VerifyPossession reports whether proof shows that its author knows the private key of key.
 func VerifyPossession(key *PublicKey, proof Signature) bool {
 	return key != nil && verifyPoint(&key.point, hashMessage(key.Bytes(), possessionDomain), proof.decompress())
-}
-
-// VerifyAggregate reports whether signature is the aggregate for message of exactly the keys
-// that signers indexes. It returns false if signers is empty or exceeds keys.
-func VerifyAggregate(keys []*PublicKey, signers bitmap.Bitmap, message []byte, signature Signature) bool {
-	signerKeys := make([]*PublicKey, 0, signers.Count())
-	for index := range signers.All() {
-		if !hasKey(keys, index) {
-			return false
-		}
-		signerKeys = append(signerKeys, keys[index])
-	}
-	return Verify(AggregateKeys(signerKeys), message, signature)
-}
-
-func hasKey(keys []*PublicKey, index int) bool {
-	return index >= 0 && index < len(keys) && keys[index] != nil
 }
 
 // VerifyMany reports whether Verify holds at every index, with one randomised multi-pairing that

@@ -27,6 +27,8 @@ type Config struct {
 
 // Running is what a started role offers to the process around it.
 type Running struct {
+	// Role is the state machine, for a simulation. It is nil for some Byzantine behaviours.
+	Role any
 	// IsReady, if not nil, reports on the event loop whether the role has caught up.
 	IsReady func() bool
 	// Handler is a gateway's client API.
@@ -74,10 +76,10 @@ func Start(env node.Env, config Config) (Running, error) {
 }
 
 func describeRole(role any, err error) (Running, error) {
-	var running Running
 	if err != nil {
-		return running, err
+		return Running{}, err
 	}
+	running := Running{Role: role}
 	if reporter, ok := role.(interface{ IsReady() bool }); ok {
 		running.IsReady = reporter.IsReady
 	}
