@@ -40,6 +40,18 @@ func TestEveryNetworkSizeOrdersBatches(t *testing.T) {
 	forEachSeed(t, 5, func(t *testing.T, seed uint64) { startNetwork(t, seed, int(seed)).requireProgress() })
 }
 
+// A node that abstained could not complete the quorum that remains after the crash.
+func TestSlowStarterDoesNotAbstain(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, networkOptions{size: makeSize(4)})
+	n.machines[0].Crash()
+	n.RunFor(time.Second)
+	n.machines[0].Restart()
+	n.requireProgress()
+	n.machines[1].Crash()
+	n.requireProgress()
+}
+
 func TestRunIsDeterministic(t *testing.T) {
 	t.Parallel()
 	computeTrace := func() uint64 {

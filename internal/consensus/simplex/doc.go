@@ -45,8 +45,9 @@
 //
 //   - Intact disk: it resumes after q-1 informed replies. Nodes reply during their own rejoin, so this
 //     succeeds with f others silent or with all restarting at once.
-//   - Empty disk, and no reply shows a certificate or a vote of the node: the network is new, and it
-//     starts after q-1 replies.
+//   - Empty disk, and no reply shows a certificate or a vote of the node: the network is new. After
+//     q-1 replies it writes a record and continues as with an intact disk, but waits up to launchTimeout
+//     for all nodes to be informed, so that nodes which start together need not abstain.
 //   - Any other empty disk: it waits for q informed replies from other nodes, and records the view C
 //     of the highest certificate. It then abstains from Nullify through view C+1, from Notarize through
 //     C+L+2 and from Finalize through C+2L+2.

@@ -40,6 +40,7 @@ func newFixture(t testing.TB) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{World: simulation.NewWorld(1, simulation.Options{}), committee: committee, identities: identities, peers: map[int]node.Env{}}
+	f.reply.Informed = true
 	for _, id := range committee.ListIDs(peer.Consensus) {
 		if id.Index == NewLeaderSchedule(committee).GetLeader(3) {
 			f.subject = f.AddNode(id, f.startEngine)
@@ -137,7 +138,6 @@ func TestNullifyVotesDoNotPenalizeLeader(t *testing.T) {
 func TestNoFinalizeAfterNullifyAndRestart(t *testing.T) {
 	f := newFixture(t)
 	f.RunFor(time.Second)
-	f.reply.Informed = true
 	f.subject.Restart()
 	f.RunFor(50 * time.Millisecond)
 	f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}})

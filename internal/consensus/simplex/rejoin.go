@@ -13,8 +13,13 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// rejoinRetryDelay is the first interval between rejoin requests.
-const rejoinRetryDelay = 200 * time.Millisecond
+const (
+	// rejoinRetryDelay is the first interval between rejoin requests.
+	rejoinRetryDelay = 200 * time.Millisecond
+	// launchTimeout is how long a quorum waits for the other nodes of a new network. A node that
+	// first starts after the first certificate cannot tell that from a lost disk, and must abstain.
+	launchTimeout = 3 * time.Second
+)
 
 // forgottenViews bounds, for each kind, how far beyond rejoinRecord.floor a node may have voted
 // before it lost its disk. The package documentation derives the bounds.
@@ -48,17 +53,25 @@ type rejoinState struct {
 	// highest and finalized are the highest verified certificate and finalization.
 	highest, finalized *Certificate
 	revealedVote       bool
+	// awaitingLaunch is true for launchTimeout after the node found the network to be new.
+	awaitingLaunch bool
 }
 
 func (e *Engine) startRejoin() {
 	state := e.rejoin
 	state.nonce, state.highest, state.finalized = e.env.Random().Uint64(), e.getHighestCertificate(), e.finalized
+	e.sendRejoinRequests()
+	// A network of one node needs no reply.
+	e.env.After(0, e.finishRejoinIfDecided)
+}
+
+// sendRejoinRequests asks each node repeatedly, until it gives an informed reply.
+func (e *Engine) sendRejoinRequests() {
+	state := e.rejoin
 	state.retry.update(e.env, state.nonce, 0, rejoinRetryDelay, func() {
 		recipients := slices.DeleteFunc(slices.Clone(e.others), func(id peer.ID) bool { return state.informed.Has(id.Index) })
 		e.env.Send(&rejoinRequest{Nonce: state.nonce}, recipients...)
 	})
-	// A network of one node needs no reply.
-	e.env.After(0, e.finishRejoinIfDecided)
 }
 
 func (e *Engine) getHighestCertificate() *Certificate {
@@ -169,26 +182,46 @@ func (e *Engine) finishRejoinIfDecided() {
 	switch {
 	case state == nil:
 	case e.record != nil:
-		if state.informed.Count()+1 >= quorum {
+		isDelayed := state.awaitingLaunch && state.highest.View == 0 && state.informed.Count() < len(e.others)
+		if state.informed.Count()+1 >= quorum && !isDelayed {
 			e.finishRejoin(e.record)
 		}
 	case !state.revealedVote && state.highest.View == 0:
 		if state.responders.Count()+1 >= quorum {
-			e.finishRejoin(&rejoinRecord{})
+			e.awaitLaunch()
 		}
 	case state.informed.Count() >= min(quorum, len(e.others)):
 		e.finishRejoin(&rejoinRecord{floor: state.highest})
 	}
 }
 
+// awaitLaunch makes the node informed with an empty history, and delays its first vote.
+func (e *Engine) awaitLaunch() {
+	state := e.rejoin
+	e.storeRecord(&rejoinRecord{})
+	state.awaitingLaunch = true
+	e.env.After(launchTimeout, func() {
+		state.awaitingLaunch = false
+		e.finishRejoinIfDecided()
+	})
+	state.retry.clear()
+	e.sendRejoinRequests()
+	e.finishRejoinIfDecided()
+}
+
+func (e *Engine) storeRecord(record *rejoinRecord) {
+	e.record = record
+	var batch storage.Batch
+	batch.Set([]byte{rejoinTable}, chain.EncodeRecord(record))
+	e.applyBatch(&batch)
+}
+
 // finishRejoin stores record ahead of everything that a catch-up or a vote will write.
 func (e *Engine) finishRejoin(record *rejoinRecord) {
 	state := e.rejoin
 	state.retry.clear()
-	e.rejoin, e.record = nil, record
-	var batch storage.Batch
-	batch.Set([]byte{rejoinTable}, chain.EncodeRecord(record))
-	e.applyBatch(&batch)
+	e.rejoin = nil
+	e.storeRecord(record)
 	e.addCertificate(state.finalized)
 	e.addCertificate(state.highest)
 	if e.readyView = e.finalized.View; record.floor != nil {
