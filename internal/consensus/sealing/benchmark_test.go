@@ -9,6 +9,7 @@ import (
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
 )
 
 var fullSize = networkOptions{consensusCount: 64, executorCount: 10, verifierCount: 546}
@@ -74,7 +75,7 @@ func BenchmarkHeight(b *testing.B) {
 				n.world.RunFor(2 * minAuditDelay)
 				for _, env := range envs {
 					role := "voter"
-					if slices.Contains(n.committee.ListAggregators(n.GetTip().Height, 0), env.Self()) {
+					if slices.Contains(n.committee.ListAggregators(n.getTip().Height, 0), env.Self()) {
 						role = "aggregator"
 					}
 					samples[role+"-ms"] = append(samples[role+"-ms"], 1000*env.busyTime.Seconds())
@@ -91,17 +92,23 @@ func BenchmarkHeight(b *testing.B) {
 }
 
 // BenchmarkOutage logs, for each second of virtual time at full size and 200 chunks/s, how sealing
-// responds when a fraction of the verifiers and consensus nodes stops. Run it with -benchtime 1x.
+// responds when 1/divisor of the verifiers and consensus nodes stops, and unsuppliedCount verifiers
+// get no pushes for a second, as after the loss of their executors. Run it with -benchtime 1x.
 func BenchmarkOutage(b *testing.B) {
-	const chunkCount, blocksPerSecond, warmupSeconds, outageSeconds = 20, int(time.Second / blockInterval), 3, 8
-	for _, divisor := range []int{10, 3} {
-		b.Run(fmt.Sprintf("divisor=%d", divisor), func(b *testing.B) {
+	const chunkCount, blocksPerSecond, warmupSeconds, outageSeconds = 20, int(time.Second / blockInterval), 3, 6
+	for _, outage := range []struct{ divisor, unsuppliedCount int }{{10, 0}, {10, 110}, {3, 0}} {
+		divisor := outage.divisor
+		b.Run(fmt.Sprintf("divisor=%d,unsupplied=%d", divisor, outage.unsuppliedCount), func(b *testing.B) {
 			n := newTestNetwork(b, fullSize)
 			n.runBlocks(warmupSeconds*blocksPerSecond, chunkCount)
 			n.breakVerifiers(silentVerifier, (len(n.committee.Verifiers)-1)/divisor)
 			for _, index := range n.world.Random().Perm(len(n.nodes))[:len(n.nodes)/divisor] {
 				n.nodes[index].Crash()
 			}
+			n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+				return !isType[*protocol.ChunkPush](message) || to.Index >= outage.unsuppliedCount
+			})
+			n.world.After(time.Second, func() { n.world.SetFilter(nil) })
 			var executionCounts []int
 			for range outageSeconds {
 				n.verifiers.executionCount = 0
@@ -114,7 +121,11 @@ func BenchmarkOutage(b *testing.B) {
 				firstHeight := (warmupSeconds+second)*blocksPerSecond + 1
 				for height := firstHeight; height < firstHeight+blocksPerSecond; height++ {
 					maxLatency = max(maxLatency, n.sealTimes[height].Sub(time.UnixMilli(int64(n.blocks[height].Header.TimeMs))))
-					maxGap = max(maxGap, n.sealTimes[height].Sub(n.sealTimes[height-1]))
+				}
+				for height := 2; height < len(n.sealTimes); height++ {
+					if int(n.sealTimes[height].Sub(n.sealTimes[0])/time.Second) == warmupSeconds+second {
+						maxGap = max(maxGap, n.sealTimes[height].Sub(n.sealTimes[height-1]))
+					}
 				}
 				b.Logf("second %d: finalized to sealed <= %d ms, gap <= %d ms, %d executions per chunk, %d demoted at its end", second+1,
 					maxLatency.Milliseconds(), maxGap.Milliseconds(), executionCount/blocksPerSecond/chunkCount,

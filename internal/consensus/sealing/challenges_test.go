@@ -10,6 +10,7 @@ import (
 )
 
 func TestValidChallengeConvictsSignersAndApprovers(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(colludingVerifier, 0, 1, 2, 3)
 	n.executors.honest = nil
@@ -28,7 +29,7 @@ func TestValidChallengeConvictsSignersAndApprovers(t *testing.T) {
 	n.executors.signResult(n.executors.getCorrect(1), 2, 3)
 	n.runBlocks(3, 1)
 	n.waitUntilSealed()
-	standing := n.GetTip().Standing
+	standing := n.getTip().Standing
 	expectSet(t, "ConvictedExecutors", standing.ConvictedExecutors, 0, 1)
 	if approvers.Count() == 0 || !standing.ConvictedVerifiers.Equal(approvers) {
 		t.Fatalf("ConvictedVerifiers=%08b, expected the approvers of the wrong chunk, %08b", standing.ConvictedVerifiers, approvers)
@@ -36,15 +37,17 @@ func TestValidChallengeConvictsSignersAndApprovers(t *testing.T) {
 }
 
 func TestFalseChallengesConvictChallengers(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(falseChallengeVerifier, 2, 5, 7, 11)
 	n.runBlocksUntil("4 convictions", 2, func(standing *protocol.Standing) bool { return standing.ConvictedVerifiers.Count() >= 4 })
 	n.waitUntilSealed()
-	expectSet(t, "ConvictedVerifiers", n.GetTip().Standing.ConvictedVerifiers, 2, 5, 7, 11)
-	expectSet(t, "ConvictedExecutors", n.GetTip().Standing.ConvictedExecutors)
+	expectSet(t, "ConvictedVerifiers", n.getTip().Standing.ConvictedVerifiers, 2, 5, 7, 11)
+	expectSet(t, "ConvictedExecutors", n.getTip().Standing.ConvictedExecutors)
 }
 
 func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
+	t.Parallel()
 	const challengerCount = 4
 	n := newTestNetwork(t, networkOptions{})
 	n.finalizeBlock(8)
@@ -65,7 +68,7 @@ func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
 	n.waitUntilSealed()
 	n.world.RunFor(3 * time.Second)
 	n.runBlocks(1, 0)
-	expectSet(t, "ConvictedVerifiers", n.GetTip().Standing.ConvictedVerifiers, 0, 1, 2, 3)
+	expectSet(t, "ConvictedVerifiers", n.getTip().Standing.ConvictedVerifiers, 0, 1, 2, 3)
 	if count, limit := n.sumCounter("executed_challenges"), challengerCount*len(n.nodes); count > limit {
 		t.Errorf("executed_challenges=%d, expected at most %d", count, limit)
 	}
@@ -76,6 +79,7 @@ func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
 
 // A faulty consensus node must not be able to frame a verifier or an executor.
 func TestForgedEvidenceConvictsNobody(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{consensusCount: 10})
 	n.finalizeBlock(2)
 	n.waitUntilSealed()
@@ -107,10 +111,11 @@ func TestForgedEvidenceConvictsNobody(t *testing.T) {
 }
 
 func TestWrongTagConvictsAndDemotes(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(wrongTagVerifier, 4, 9)
 	n.runBlocksUntil("2 demotions", 2, func(standing *protocol.Standing) bool { return standing.Demoted.Count() >= 2 })
 	n.waitUntilSealed()
-	expectSet(t, "ConvictedVerifiers", n.GetTip().Standing.ConvictedVerifiers, 4, 9)
-	expectSet(t, "Demoted", n.GetTip().Standing.Demoted, 4, 9)
+	expectSet(t, "ConvictedVerifiers", n.getTip().Standing.ConvictedVerifiers, 4, 9)
+	expectSet(t, "Demoted", n.getTip().Standing.Demoted, 4, 9)
 }

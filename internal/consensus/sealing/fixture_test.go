@@ -2,6 +2,7 @@ package sealing
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -40,6 +41,7 @@ type testNetwork struct {
 
 	nodes   []*simulation.Node
 	sealers []*Sealer
+	chains  []*chainPrefix
 	// abstentions holds the argument of each node's next Start.
 	abstentions []uint64
 	executors   *scriptedExecutors
@@ -73,6 +75,7 @@ func newTestNetwork(t testing.TB, options networkOptions) *testNetwork {
 	n.sealTimes = []time.Time{n.world.Now()}
 	n.sealers, n.abstentions = make([]*Sealer, len(n.committee.Consensus)), make([]uint64, len(n.committee.Consensus))
 	for _, id := range n.committee.ListIDs(peer.Consensus) {
+		n.chains = append(n.chains, &chainPrefix{network: n})
 		n.nodes = append(n.nodes, n.world.AddNode(id, n.startSealer))
 	}
 	n.executors, n.verifiers = newScriptedExecutors(n), newScriptedVerifiers(n)
@@ -83,7 +86,7 @@ func (n *testNetwork) startSealer(env node.Env) error {
 	if n.options.wrapEnv != nil {
 		env = n.options.wrapEnv(env)
 	}
-	sealer, err := New(env, Config{Committee: n.committee, Identity: n.identities[env.Self()], Chain: n, OnSeal: n.checkSeal})
+	sealer, err := New(env, Config{Committee: n.committee, Identity: n.identities[env.Self()], Chain: n.chains[env.Self().Index], OnSeal: n.checkSeal})
 	if err != nil {
 		return err
 	}
@@ -93,11 +96,36 @@ func (n *testNetwork) startSealer(env node.Env) error {
 	return nil
 }
 
+// chainPrefix is the part of the finalized chain that one node has.
+type chainPrefix struct {
+	network *testNetwork
+	height  uint64
+	// isFrozen withholds new blocks from the node.
+	isFrozen bool
+}
+
 // GetTip implements Chain.
-func (n *testNetwork) GetTip() *protocol.BlockHeader { return &n.blocks[len(n.blocks)-1].Header }
+func (c *chainPrefix) GetTip() *protocol.BlockHeader { return &c.network.blocks[c.height].Header }
 
 // GetBlock implements Chain.
-func (n *testNetwork) GetBlock(height uint64) (*protocol.Block, error) { return n.blocks[height], nil }
+func (c *chainPrefix) GetBlock(height uint64) (*protocol.Block, error) {
+	if height > c.height {
+		return nil, fmt.Errorf("height=%d exceeds the tip at %d", height, c.height)
+	}
+	return c.network.blocks[height], nil
+}
+
+func (n *testNetwork) deliverBlocks() {
+	for index, chain := range n.chains {
+		for !chain.isFrozen && chain.height < n.getTip().Height {
+			if chain.height++; n.nodes[index].IsRunning() {
+				n.sealers[index].HandleFinalized(n.blocks[chain.height])
+			}
+		}
+	}
+}
+
+func (n *testNetwork) getTip() *protocol.BlockHeader { return &n.blocks[len(n.blocks)-1].Header }
 
 func (n *testNetwork) getSealedHeight() uint64 { return uint64(len(n.records) - 1) }
 
@@ -124,7 +152,7 @@ func (n *testNetwork) checkSeal(record *protocol.SealRecord) {
 // finalizeBlock finalizes a block of chunkCount full batches, with what the next running leader
 // proposes.
 func (n *testNetwork) finalizeBlock(chunkCount int) {
-	parent := n.GetTip()
+	parent := n.getTip()
 	block := &protocol.Block{Header: protocol.BlockHeader{Height: parent.Height + 1, Parent: parent.ComputeID(), TimeMs: uint64(n.world.Now().UnixMilli())}}
 	for offset := range n.nodes {
 		if leader := (len(n.blocks) + offset) % len(n.nodes); n.nodes[leader].IsRunning() {
@@ -148,11 +176,7 @@ func (n *testNetwork) finalizeBlock(chunkCount int) {
 		}
 	}
 	n.blocks = append(n.blocks, block)
-	for index, sealer := range n.sealers {
-		if n.nodes[index].IsRunning() {
-			sealer.HandleFinalized(block)
-		}
-	}
+	n.deliverBlocks()
 	n.executors.executeBlocks()
 }
 
@@ -185,9 +209,9 @@ func (n *testNetwork) runBlocks(blockCount, chunkCount int) {
 // runBlocksUntil finalizes a block every three blockIntervals until condition holds for the tip.
 func (n *testNetwork) runBlocksUntil(description string, chunkCount int, condition func(*protocol.Standing) bool) {
 	n.t.Helper()
-	for deadline := n.world.Now().Add(testTimeout); !condition(&n.GetTip().Standing); {
+	for deadline := n.world.Now().Add(testTimeout); !condition(&n.getTip().Standing); {
 		if n.world.Now().After(deadline) || n.world.Err() != nil {
-			n.t.Fatalf("timeout before %s: standing %+v, node error %v", description, n.GetTip().Standing, n.world.Err())
+			n.t.Fatalf("timeout before %s: standing %+v, node error %v", description, n.getTip().Standing, n.world.Err())
 		}
 		n.finalizeBlock(chunkCount)
 		n.world.RunFor(3 * blockInterval)
@@ -199,11 +223,11 @@ func (n *testNetwork) waitUntilSealed() {
 	n.t.Helper()
 	isSealed := func() bool {
 		return !slices.ContainsFunc(n.nodes, func(member *simulation.Node) bool {
-			return member.IsRunning() && n.sealers[member.ID().Index].getSealedHeight() < n.GetTip().Height
+			return member.IsRunning() && n.sealers[member.ID().Index].getSealedHeight() < n.getTip().Height
 		})
 	}
 	if !n.world.RunUntil(isSealed, testTimeout) || n.world.Err() != nil {
-		n.t.Fatalf("seed %d: sealed height %d, expected %d on every node; node error %v", n.options.seed, n.getSealedHeight(), n.GetTip().Height, n.world.Err())
+		n.t.Fatalf("seed %d: sealed height %d, expected %d on every node; node error %v", n.options.seed, n.getSealedHeight(), n.getTip().Height, n.world.Err())
 	}
 }
 

@@ -17,6 +17,7 @@ func (n *testNetwork) reportMissing(height uint64, batchIndex int, nodeIndexes .
 }
 
 func TestAvailableBatchIsForwarded(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.executors.honest = nil
 	n.runBlocks(1, 2)
@@ -38,7 +39,7 @@ func TestAvailableBatchIsForwarded(t *testing.T) {
 	}
 }
 
-// The split tests let attestingCount nodes attest at height 1 before the approvals of heights 1
+// splitVotes lets attestingCount nodes attest at height 1 before the approvals of heights 1
 // and 2 arrive. The other nodes then vote for both seals.
 func splitVotes(t *testing.T, attestingCount int) *testNetwork {
 	n := newTestNetwork(t, networkOptions{})
@@ -62,9 +63,10 @@ func splitVotes(t *testing.T, attestingCount int) *testNetwork {
 }
 
 func TestKeepReleasesAttestingNodes(t *testing.T) {
+	t.Parallel()
 	n := splitVotes(t, 2)
 	n.runBlocks(1, 0)
-	if standing := n.GetTip().Standing; standing.KeptHeight != 1 || len(standing.Voids) > 0 {
+	if standing := n.getTip().Standing; standing.KeptHeight != 1 || len(standing.Voids) > 0 {
 		t.Fatalf("standing %+v, expected KeptHeight=1 and no void", standing)
 	}
 	n.waitUntilSealed()
@@ -72,15 +74,17 @@ func TestKeepReleasesAttestingNodes(t *testing.T) {
 }
 
 func TestVoidReleasesVotingNodes(t *testing.T) {
+	t.Parallel()
 	n := splitVotes(t, 3)
 	n.nodes[0].Crash() // Each quorum now needs node 3, which voted for the old input.
 	n.runBlocks(1, 0)
 	n.waitUntilSealed()
 	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided, 1)
-	expectSet(t, "ConvictedExecutors", n.GetTip().Standing.ConvictedExecutors)
+	expectSet(t, "ConvictedExecutors", n.getTip().Standing.ConvictedExecutors)
 }
 
 func TestSealVoteExcludesAttestation(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*sealVote](message) })
 	n.runBlocks(1, 2)
@@ -92,4 +96,18 @@ func TestSealVoteExcludesAttestation(t *testing.T) {
 	if len(*requests) == 0 || len(*votes) > 0 {
 		t.Fatalf("%d batch requests and %d decision votes, expected some and 0", len(*requests), len(*votes))
 	}
+}
+
+func TestNodeBehindVoidSealsAfterCatchingUp(t *testing.T) {
+	t.Parallel()
+	n := splitVotes(t, 3)
+	n.chains[3].isFrozen = true
+	n.runBlocks(10, 0)
+	if n.getTip().Standing.SealedHeight < 2 {
+		t.Fatalf("standing %+v, expected SealedHeight of at least 2", n.getTip().Standing)
+	}
+	n.chains[3].isFrozen = false
+	n.deliverBlocks()
+	n.waitUntilSealed()
+	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided, 1)
 }

@@ -10,6 +10,7 @@ import (
 )
 
 func TestEachExecutorHasOneAttempt(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		n := newTestNetwork(t, networkOptions{executorCount: 10})
 		n.executors.honest = nil
@@ -42,6 +43,7 @@ func TestEachExecutorHasOneAttempt(t *testing.T) {
 }
 
 func TestShareWaitsForSync(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	shareCount := 0
 	n.world.AddObserver(func(from, to peer.ID, message node.Message) {
@@ -63,6 +65,7 @@ func TestShareWaitsForSync(t *testing.T) {
 }
 
 func TestMalformedResultGetsNoShare(t *testing.T) {
+	t.Parallel()
 	for name, alter := range map[string]func(*protocol.Result){
 		"omitted chunk":   func(r *protocol.Result) { r.Chunks = r.Chunks[:1]; r.Header.StateRoot = r.Chunks[0].EndRoot },
 		"broken roots":    func(r *protocol.Result) { r.Chunks[1].StartRoot[0] ^= 1 },
@@ -88,6 +91,7 @@ func TestMalformedResultGetsNoShare(t *testing.T) {
 }
 
 func TestContradictingSealConvictsExecutor(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, time.Second} {
 		n := newTestNetwork(t, networkOptions{})
 		n.executors.honest = []int{1, 2, 3}
@@ -96,6 +100,6 @@ func TestContradictingSealConvictsExecutor(t *testing.T) {
 		n.executors.signResult(n.executors.makeResult(1, 1), 0)
 		n.runBlocksUntil("a conviction", 1, func(standing *protocol.Standing) bool { return standing.ConvictedExecutors.Count() > 0 })
 		n.waitUntilSealed()
-		expectSet(t, "ConvictedExecutors", n.GetTip().Standing.ConvictedExecutors, 0)
+		expectSet(t, "ConvictedExecutors", n.getTip().Standing.ConvictedExecutors, 0)
 	}
 }

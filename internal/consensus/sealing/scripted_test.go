@@ -92,7 +92,7 @@ func (e *scriptedExecutors) makeResult(height uint64, variant int) *scriptedResu
 	if height > 1 {
 		parent = e.correct[height-1].result.Header
 	}
-	r := makeScriptedResult(n.committee, &parent, n.blocks[height], n.GetTip().Standing.GetVoided(height), variant)
+	r := makeScriptedResult(n.committee, &parent, n.blocks[height], n.getTip().Standing.GetVoided(height), variant)
 	if e.byID[r.id] == nil {
 		e.byID[r.id] = r
 	}
@@ -101,7 +101,7 @@ func (e *scriptedExecutors) makeResult(height uint64, variant int) *scriptedResu
 
 // executeBlocks signs the correct result of each unsealed input that is new.
 func (e *scriptedExecutors) executeBlocks() {
-	for height := e.network.getSealedHeight() + 1; height <= e.network.GetTip().Height; height++ {
+	for height := e.network.getSealedHeight() + 1; height <= e.network.getTip().Height; height++ {
 		if r := e.makeResult(height, 0); e.correct[height] != r {
 			e.correct[height] = r
 			e.signResult(r, e.honest...)

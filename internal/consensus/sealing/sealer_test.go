@@ -11,6 +11,7 @@ import (
 )
 
 func TestNormalPathNeedsNoRetry(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	statuses := recordMessages[*sealStatus](n)
 	for _, chunkCount := range []int{1, 3, 0, 0, 2, 1, 0, 4} {
@@ -27,7 +28,7 @@ func TestNormalPathNeedsNoRetry(t *testing.T) {
 	if len(*statuses) > 0 {
 		t.Errorf("%d sealStatus messages, expected 0", len(*statuses))
 	}
-	standing := n.GetTip().Standing
+	standing := n.getTip().Standing
 	expectSet(t, "demoted or convicted nodes", standing.Demoted.Union(standing.ConvictedExecutors).Union(standing.ConvictedVerifiers))
 	for index, sealer := range n.sealers {
 		if len(sealer.heights) > 1 || len(sealer.aggregator.aggregations) > 0 || len(sealer.offers.waiting) > 0 {
@@ -37,6 +38,7 @@ func TestNormalPathNeedsNoRetry(t *testing.T) {
 }
 
 func TestLaterRoundReplacesAggregators(t *testing.T) {
+	t.Parallel()
 	for _, isCrashed := range []bool{true, false} {
 		n := newTestNetwork(t, networkOptions{consensusCount: 10})
 		aggregators := n.committee.ListAggregators(1, 0)
@@ -57,6 +59,7 @@ func TestLaterRoundReplacesAggregators(t *testing.T) {
 }
 
 func TestOneHolderOfApprovalsSuffices(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	aggregators, holder := n.committee.ListAggregators(1, 0), peer.ID{Role: peer.Consensus, Index: 0}
 	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
@@ -72,7 +75,27 @@ func TestOneHolderOfApprovalsSuffices(t *testing.T) {
 	n.waitUntilSealed()
 }
 
+func TestChildWaitsForVoteOnParent(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		approval, isApproval := message.(*protocol.Approval)
+		return !isApproval || approval.Height != 1
+	})
+	n.runBlocks(3, 1)
+	votes := recordMessages[*sealVote](n)
+	n.world.RunFor(time.Second)
+	notices := recordMessages[*approvedNotice](n)
+	n.world.RunFor(5 * time.Second)
+	if n.sealers[0].heights[3].findApproved() == nil || len(*votes) > 0 || len(*notices) > 0 {
+		t.Fatalf("%d votes and %d repeated notices, expected an approved height 3 with neither", len(*votes), len(*notices))
+	}
+	n.world.SetFilter(nil)
+	n.waitUntilSealed()
+}
+
 func TestInvalidApprovedResultGetsNoVote(t *testing.T) {
+	t.Parallel()
 	for name, alter := range map[string]func(*protocol.ApprovedResult){
 		"executor quorum":    func(a *protocol.ApprovedResult) { a.Executors = a.Executors[:1] },
 		"draw":               func(a *protocol.ApprovedResult) { a.Draw = a.Approvals[0].Signature },
@@ -101,6 +124,7 @@ func TestInvalidApprovedResultGetsNoVote(t *testing.T) {
 }
 
 func TestInvalidSharesAndDrawsAreExcluded(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	voter, executor := n.nodes[0], n.executors.nodes[0]
 	n.world.SetFilter(func(from, _ peer.ID, message node.Message) bool {
@@ -117,6 +141,7 @@ func TestInvalidSharesAndDrawsAreExcluded(t *testing.T) {
 }
 
 func TestVotesSurviveRestartOfAllNodes(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*sealVote](message) })
 	n.runBlocks(3, 2)
@@ -130,6 +155,7 @@ func TestVotesSurviveRestartOfAllNodes(t *testing.T) {
 }
 
 func TestLostDiskAbstains(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*sealVote](message) })
 	n.runBlocks(2, 1)
@@ -157,6 +183,7 @@ func TestLostDiskAbstains(t *testing.T) {
 }
 
 func TestCatchUpRejectsInvalidRecords(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	lagging, faulty := n.nodes[0], n.nodes[1]
 	lagging.Crash()
@@ -190,7 +217,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	n.verifiers.setBehavior(falseChallengeVerifier, 3)
 	for range 20 {
 		n.finalizeBlock(random.IntN(3))
-		switch target := n.nodes[random.IntN(len(n.nodes))]; random.IntN(6) {
+		switch target := n.nodes[random.IntN(len(n.nodes))]; random.IntN(7) {
 		case 0:
 			target.Restart()
 		case 1:
@@ -198,17 +225,23 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 		case 2:
 			n.world.Heal()
 		case 3:
-			n.reportMissing(n.GetTip().Height, 0, random.Perm(4)[:1+random.IntN(4)]...)
+			n.reportMissing(n.getTip().Height, 0, random.Perm(4)[:1+random.IntN(4)]...)
 		case 4:
-			n.executors.signResult(n.executors.makeResult(n.GetTip().Height, 1), 0)
+			n.executors.signResult(n.executors.makeResult(n.getTip().Height, 1), 0)
+		case 5:
+			chain := n.chains[target.ID().Index]
+			chain.isFrozen = !chain.isFrozen
 		}
 		n.world.RunFor(time.Duration(random.IntN(600)) * time.Millisecond)
+	}
+	for _, chain := range n.chains {
+		chain.isFrozen = false
 	}
 	n.world.Heal()
 	n.world.SetNetwork(simulation.Network{Delay: oneWayDelay})
 	n.runBlocksUntil("the seal of height 20", 0, func(standing *protocol.Standing) bool { return standing.SealedHeight >= 20 })
 	n.waitUntilSealed()
-	standing := n.GetTip().Standing
+	standing := n.getTip().Standing
 	if !isSubset(standing.ConvictedExecutors, makeBitmap(0)) || !isSubset(standing.ConvictedVerifiers, makeBitmap(3)) {
 		t.Fatalf("seed %d: standing %+v convicts an honest node", seed, standing)
 	}

@@ -22,6 +22,9 @@ const (
 	maxDeferCount = 3
 	// maxAnswerRate is the assumed probability that a verifier which is not silent answers.
 	maxAnswerRate = 0.97
+	// maxFirstTimeoutStage is the widest stage at a first timeout, about twice the first sample. The
+	// overdue verifiers may only lack a supplier, in which case they answer the reminder.
+	maxFirstTimeoutStage = 2
 	// deviationMargin is the number of standard deviations by which a chosen stage should pass.
 	deviationMargin = 1.5
 )
@@ -64,7 +67,7 @@ func (a *aggregation) requestInitialStage(chunkIndex int) {
 		return chunk.approvers.Has(verifier) || !a.sealer.silence.isSuspected(verifier)
 	})
 	if len(suspected) > first.SampleSize-first.ApprovalCount && a.isAmongLowest() {
-		a.widenChunk(chunkIndex, 0, maxAnswerRate)
+		a.setStage(chunkIndex, a.selectStage(chunkIndex, 0, maxAnswerRate))
 	}
 	if !a.isFirstRound {
 		a.requestApprovals(chunkIndex, 0)
@@ -79,7 +82,7 @@ func (a *aggregation) replaceApprovals() {
 	answerRate := a.estimateAnswerRate()
 	for chunkIndex := range a.chunks {
 		if !a.chunks[chunkIndex].passed {
-			a.widenChunk(chunkIndex, 0, answerRate)
+			a.setStage(chunkIndex, a.selectStage(chunkIndex, 0, answerRate))
 			a.requestApprovals(chunkIndex, 0)
 		}
 	}
@@ -126,7 +129,11 @@ func (a *aggregation) retryChunk(chunkIndex int, answerRate float64) {
 	chunk := &a.chunks[chunkIndex]
 	sampleSize := a.assignment.Stages()[chunk.stage].SampleSize
 	if answerRate >= 0.5 && 3*len(chunk.received) >= sampleSize {
-		a.widenChunk(chunkIndex, sampleSize, answerRate)
+		stage := a.selectStage(chunkIndex, sampleSize, answerRate)
+		if a.timeoutCount == 0 {
+			stage = min(stage, max(maxFirstTimeoutStage, chunk.stage+1))
+		}
+		a.setStage(chunkIndex, stage)
 	} else if a.timeoutCount >= reminderOnlyTimeouts {
 		a.setStage(chunkIndex, min(chunk.stage+1, len(a.assignment.Stages())-1))
 	}
@@ -150,9 +157,9 @@ func (a *aggregation) estimateAnswerRate() float64 {
 	return min(float64(answerCount)/float64(max(expectedCount, 1)), maxAnswerRate)
 }
 
-// widenChunk moves a chunk to the first wider stage that is likely to pass, if the missing
+// selectStage returns the first wider stage of a chunk that is likely to pass, if the missing
 // approvals below overdueRank never come and the other verifiers answer at answerRate.
-func (a *aggregation) widenChunk(chunkIndex, overdueRank int, answerRate float64) {
+func (a *aggregation) selectStage(chunkIndex, overdueRank int, answerRate float64) int {
 	chunk, stages := &a.chunks[chunkIndex], a.assignment.Stages()
 	lastStage := len(stages) - 1
 	for stage := chunk.stage + 1; stage < lastStage; stage++ {
@@ -166,11 +173,10 @@ func (a *aggregation) widenChunk(chunkIndex, overdueRank int, answerRate float64
 		}
 		deviation := math.Sqrt(pendingCount * answerRate * (1 - answerRate))
 		if approvalCount+pendingCount*answerRate-deviationMargin*deviation >= float64(stages[stage].ApprovalCount) {
-			a.setStage(chunkIndex, stage)
-			return
+			return stage
 		}
 	}
-	a.setStage(chunkIndex, lastStage)
+	return lastStage
 }
 
 func (a *aggregation) setStage(chunkIndex, stage int) {

@@ -35,6 +35,7 @@ func TestWideningSealsWithThirdFaulty(t *testing.T) {
 
 // Withheld data silences the honest verifiers. That must lead to the last stage, not to a seal.
 func TestWithheldWrongChunkIsNeverSealed(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{verifierCount: 76})
 	n.breakVerifiers(silentVerifier, 76)
 	n.breakVerifiers(colludingVerifier, 25)
@@ -48,10 +49,11 @@ func TestWithheldWrongChunkIsNeverSealed(t *testing.T) {
 		t.Fatalf("%d approvals and passed=%t, expected 25 and false", len(chunk.received), chunk.passed)
 	}
 	n.runBlocks(1, 0)
-	expectSet(t, "Demoted", n.GetTip().Standing.Demoted)
+	expectSet(t, "Demoted", n.getTip().Standing.Demoted)
 }
 
 func TestReminderReplacesLostPush(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{verifierCount: 76})
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ChunkPush](message) })
 	n.finalizeBlock(2)
@@ -62,6 +64,7 @@ func TestReminderReplacesLostPush(t *testing.T) {
 }
 
 func TestAbsentVerifiersCauseWideningAtDraw(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(silentVerifier, 0, 1, 2, 3)
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*silenceNotice](message) })
@@ -102,6 +105,7 @@ func TestDemotionAndReadmission(t *testing.T) {
 }
 
 func TestLateApprovalsPreventDemotion(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.world.SetLinkDelay(func(from, _ peer.ID) time.Duration {
 		if from == (peer.ID{Role: peer.Verifier, Index: 3}) {
@@ -113,7 +117,7 @@ func TestLateApprovalsPreventDemotion(t *testing.T) {
 	for range 10 {
 		n.runBlocks(2, 2)
 		n.world.RunFor(time.Second)
-		demoted = demoted.Union(n.GetTip().Standing.Demoted)
+		demoted = demoted.Union(n.getTip().Standing.Demoted)
 	}
 	expectSet(t, "Demoted", demoted)
 }
