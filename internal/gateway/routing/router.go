@@ -101,7 +101,7 @@ func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 		orderTimer:      node.NewStageTimer(env, "gateway_arrival_to_ordered"),
 		sealTimer:       node.NewStageTimer(env, "gateway_ordered_to_sealed"),
 		requestCounter:  node.NewCounter(env, "remint_gateway_requests_total", "Groups of transactions sent to collectors."),
-		retryCounter:    node.NewCounter(env, "remint_gateway_rerouted_total", "Transactions resubmitted after a collector failed."),
+		retryCounter:    node.NewCounter(env, "remint_gateway_rerouted_total", "Transactions resubmitted after a collector refused or failed."),
 	}
 	node.Handle(env, r.handleReply, peer.Collector)
 	return r

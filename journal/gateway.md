@@ -1,0 +1,89 @@
+# Gateway: pacing, failover, admission and the index
+
+## Problem
+
+A gateway must get 25,000 tx/s ordered through collectors of which a third may be faulty, without
+adding wait, without more than about 400 batches/s over all gateways, and without refusing a load
+step that the network can carry.
+
+Figures marked *scripted* come from `go test -v ./internal/gateway/routing`: virtual time, 40
+clusters of 7 in three regions, and a scripted pipeline in which a transaction sent once waits about
+660 ms. *Model* figures come from the FIFO model in the tests of `admission`. *Devnet* figures are
+single runs of the `small` profile with an emulated 80 ms round trip, on a shared 32-core machine at a
+load average of 60 to 110. They show behaviour, not capacity.
+
+## Pacing
+
+The first version sent a partial request at most every 20 ms. That is 50 requests/s per gateway, so
+it passes 400/s beyond 8 gateways (reasoned: 800/s with 16).
+
+| Option | Result |
+|---|---|
+| A configured gateway count | Reasoned. Gateways are anonymous and any number may run. |
+| Feedback on the observed batch rate | Reasoned. All gateways scale alike, so unequal intervals never converge. |
+| **Fill to the network's tx/s divided by 400, within 20 to 50 ms** | Scripted, at 25,000 tx/s: 196, 209, 393 and 471 batches/s with 1, 4, 8 and 16 gateways. p99 654, 666, 668 and 684 ms. |
+
+The rate comes from block headers. Measured over 1 s it lagged a step and gave 509 batches/s with 16
+gateways, so it is measured over 250 ms. A floor of 10 ms would save up to 10 ms with 4 gateways and
+double their certificates. That trade was not measured.
+
+## Failover
+
+A fixed timeout cannot tell a faulty author from a stalled leader, and in a stall it would resubmit
+everything. A request is therefore late only when a newer one has overtaken it. Scripted, at 3,000 tx/s:
+
+| Fault | p99 | Transactions batched again |
+|---|---|---|
+| Half of the active authors lose power | 882 ms | 3.2% |
+| Ordering stalls for 3 s | 3.6 s | 1.7% |
+| 36% of collectors reply and then drop: first 10 s, next 10 s | 1,334 and 704 ms | 16% and 0.4% |
+| The same share order a batch without the transactions | 2,592 and 704 ms | 20% and 0 |
+| Every cluster's first member drops | 11.8 s | 122% |
+
+The last row is the weak case. With no request that succeeds there is no evidence, so only one
+request per timeout is retried.
+
+Two first choices were wrong:
+
+- **Counting refusals and missed probes as failures** (found by reading). Overload, start-up and the
+  gateway's own outage hit every cluster at once. Each failure ranks a cluster 50 ms further away for
+  5 minutes, which erases the 80 ms between regions. They now only rotate the cluster's member.
+- **A grace of half the median plus 150 ms.** On a starved devnet 27% of the transactions were
+  resubmitted with no faulty node, which adds load exactly when there is none to spare. The grace now
+  also covers the recently observed reordering, up to 750 ms, and a request that was only a little
+  late revokes its penalty. Scripted, with 500 ms of jitter and both changes together: resubmissions
+  fell from 5.6% to 0.5% and remote routing from 12% to 0. The p99 figures in the table did not change.
+
+Devnet, at 2,000 tx/s for 10 s, with every transaction sealed: p99 1,564 ms while the first member of
+both clusters and one executor were killed, and 1,320 ms with 5 of 16 collectors dropping and one of
+two gateways lying.
+
+## Admission
+
+A limiter that grows from the current rate would refuse a step from 3,000 to 25,000 tx/s, and a fixed
+limit fits only one capacity (both reasoned). The limiter instead admits up to three quarters of the
+window until the oldest transaction is 3 s old and the backlog far exceeds the seal rate, and then
+limits to 3 s of that rate. Model, with 4 gateways:
+
+- Steps to 25,000 and 100,000 tx/s at 91% of capacity, and a 2 s stall: no refusal.
+- At 4 times a capacity of 2,000, 30,000 and 100,000 tx/s: all of the capacity is sealed, and the
+  steady wait is at most 3.3 s. The cost is the onset, where the worst wait is 12.0, 8.3 and 3.1 s.
+
+## Cost of receipts, reads and the index
+
+Benchmarks on the same machine, at a load average above 75:
+
+| Benchmark | Result |
+|---|---|
+| `BenchmarkReceipts`, one core | 3.6, 3.6 and 3.7 µs per receipt, protobuf included; 799 bytes |
+| `BenchmarkReadValues`, one core, 1M accounts | 9.5, 9.1 and 12.0 µs per proven key |
+| `BenchmarkStoreHeights`, 8 cores, 2.56M transactions, one writer | 93,000 tx/s (one run) |
+| The same with up to 4 concurrent parts | 130,000 tx/s (one run, under a lower load) |
+
+Every gateway indexes every transaction, so the index does not scale with gateways. Two thirds of
+the single writer's time was skip-list insertion. Parts make a flush non-atomic, so a lookup of the
+next write scans the store only up to the recorded height. Compaction cost grows with the store, and
+runs longer than 30 s were not measured.
+
+On the devnet one gateway answered 25,000 verified reads/s and 1,000 tx/s with 0.82 cores. The read
+p99 was 260 ms on that machine, against a target of 100 ms.
