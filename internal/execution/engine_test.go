@@ -3,6 +3,8 @@ package execution_test
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -221,5 +223,44 @@ func TestWorkloadsNeedFewRuns(t *testing.T) {
 				t.Errorf("%v of %v runs followed Execute, expected at most %v", lateCount, runCount, limit)
 			}
 		})
+	}
+}
+
+// TestDependencyChainIsBounded passes one item back and forth.
+func TestDependencyChainIsBounded(t *testing.T) {
+	s := &scenario{committee: newCommittee(protocol.Parameters{Work: 1, Fee: 1, ChunkTransactions: 128, CongestionLimit: 4}), accountCount: 2, balance: 1000}
+	var transactions []protocol.RawTransaction
+	for nonce := range uint64(512) {
+		transaction := protocol.Transaction{
+			ChainID: s.committee.ChainID, Account: nonce % 2, Nonce: nonce, ExpiryMs: 2 * startTimeMs,
+			Operation: protocol.Operation{Kind: protocol.TransferItem, To: 1 - nonce%2},
+		}
+		transactions = append(transactions, transaction.Sign(keys[0]))
+	}
+	c, next := newCluster(t, s, 1, 1), makeBlock(1, 64, transactions)
+	output := c.executeBlock(t, next)
+	s.newReference(t).checkOutput(t, next, output)
+	if count := countCongested(output); count != 512-4*4 {
+		t.Errorf("%d congested transactions, expected all but 4 in each of 4 chunks", count)
+	}
+	if count := getMetric(t, c.executor.Metrics(), "remint_execution_runs_total"); count != 4*4 {
+		t.Errorf("runs_total=%v, expected 16: a skipped transaction costs no contract work", count)
+	}
+}
+
+func TestNonceIsUsedAtMostOnce(t *testing.T) {
+	s := newTransferChunk(t).scenario
+	first := s.blocks[0].batches[0].Transactions[0]
+	failing := protocol.Transaction{ChainID: s.committee.ChainID, Account: 10, Nonce: math.MaxUint64, ExpiryMs: 2 * startTimeMs, Operation: protocol.Operation{Kind: protocol.BuyDrop}}
+	transactions := []protocol.RawTransaction{first, first, failing.Sign(keys[0])}
+	failing.Operation.Drop++
+	transactions = append(transactions, failing.Sign(keys[0]))
+	s.blocks = []testBlock{makeBlock(1, 4, transactions), makeBlock(2, 4, transactions)}
+	used := protocol.Outcome{Reason: protocol.CodeNonceUsed}
+	expected := [][]protocol.Outcome{{{}, used, {Reason: protocol.CodeSoldOut}, used}, {used, used, used, used}}
+	for index, output := range s.executeBlocks(t) {
+		if outcomes := output.Executed.Effects[0].Outcomes; !slices.Equal(outcomes, expected[index]) {
+			t.Errorf("height=%d: outcomes=%v, expected %v", index+1, outcomes, expected[index])
+		}
 	}
 }

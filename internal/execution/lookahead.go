@@ -2,6 +2,7 @@ package execution
 
 import (
 	"math"
+	"slices"
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/protocol"
@@ -10,6 +11,9 @@ import (
 // hedgeThreshold is the number of plans that must find a wrongly refused transaction before the
 // lookahead assumes a chain of payments or key changes, which congestion does not bound.
 const hedgeThreshold = 4
+
+// typicalAccessCount covers the journal entries of most transactions.
+const typicalAccessCount = 11
 
 // lookahead is the state that planRequests keeps between plans. It never affects a result.
 type lookahead struct {
@@ -60,7 +64,9 @@ func (t *transition) planRequests(horizon int, strategy strategy) []request {
 	isHedging := strategy.allowsHedging && t.lookahead.refutedPlanCount >= hedgeThreshold
 	isRefuted := false
 	var requests []request
-	for _, at := range t.positions[t.committedCount:min(t.committedCount+horizon, len(t.positions))] {
+	positions := t.positions[t.committedCount:min(t.committedCount+horizon, len(t.positions))]
+	t.journal = slices.Grow(t.journal, typicalAccessCount*len(positions))
+	for _, at := range positions {
 		c := at.candidate
 		next := request{candidate: c}
 		forecast := t.forecastTransaction(at, strategy)

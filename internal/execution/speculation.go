@@ -115,6 +115,7 @@ func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) [
 				next.dependencies[index].Input = input
 			}
 		}
+		t.commitJournal()
 		for _, value := range next.task.inputs {
 			next.byteCount += len(value)
 		}
