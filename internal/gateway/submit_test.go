@@ -91,7 +91,7 @@ func TestCongestedTransactionsAreRetried(t *testing.T) {
 	g := n.addGateway(gateway.Start)
 	var transactions []protocol.RawTransaction
 	for nonce := range uint64(3 * n.committee.Parameters.CongestionLimit) {
-		transactions = append(transactions, n.signTransaction(1, nonce, protocol.Operation{Kind: protocol.ListItem, Serial: 1, Price: nonce + 1}))
+		transactions = append(transactions, n.signTransaction(1, nonce, protocol.Operation{Kind: protocol.TransferItem, Serial: 1, To: 1}))
 	}
 	heights := map[uint64]bool{}
 	for index, update := range n.submitAndWait(g, transactions...) {
