@@ -109,3 +109,8 @@ func BenchmarkPowerLoss(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkWithholdingLeaders(b *testing.B) {
+	options := networkOptions{size: makeSize(referenceSize.Consensus), faultyCount: 21, startFaulty: startWithholding}
+	measureOrdering(b, options, 16*time.Second, func(*network) {})
+}

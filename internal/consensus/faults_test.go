@@ -156,6 +156,50 @@ func TestRejoinWithOldOrEmptyDisk(t *testing.T) {
 	})
 }
 
+// withholdingEnv votes but sends no proposal, so each of its views needs a timeout.
+type withholdingEnv struct{ node.Env }
+
+func (e withholdingEnv) Send(message node.Message, recipients ...peer.ID) {
+	if _, isProposal := message.(*simplex.Proposal); !isProposal {
+		e.Env.Send(message, recipients...)
+	}
+}
+
+func startWithholding(env node.Env, config Config) error {
+	_, err := Start(withholdingEnv{env}, config)
+	return err
+}
+
+func TestProgressWithWithholdingLeaders(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, networkOptions{size: makeSize(7), faultyCount: 2, startFaulty: startWithholding})
+	n.runLoad(loadInterval, 4*time.Second)
+	n.requireProgress()
+}
+
+// Two unmodified nodes share the key of node 0, and each partition puts them on different sides.
+func TestSafetyWithTwins(t *testing.T) {
+	forEachSeed(t, 4, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, seed, networkOptions{size: makeSize(4), faultyCount: 1, startFaulty: func(env node.Env, config Config) error {
+			_, err := Start(env, config)
+			return err
+		}})
+		twin := n.AddNode(n.machines[0].ID(), n.startNode)
+		n.requireProgress()
+		for range 12 {
+			sides := [][]*simulation.Node{{n.machines[0]}, {twin}}
+			for _, machine := range n.machines[1:] {
+				side := n.Random().IntN(len(sides))
+				sides[side] = append(sides[side], machine)
+			}
+			n.Partition(sides...)
+			n.runLoad(loadInterval, time.Duration(1+n.Random().IntN(4))*loadInterval)
+			n.Heal()
+		}
+		n.requireProgress()
+	})
+}
+
 func TestRandomFaults(t *testing.T) {
 	forEachSeed(t, 8, func(t *testing.T, seed uint64) {
 		n := startNetwork(t, seed, 4+int(seed%2)*3)
