@@ -20,6 +20,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -52,6 +53,13 @@ type Report struct {
 	Seconds     float64 `json:"seconds"`
 	// TransactionsPerSecond is TransactionCount divided by Seconds.
 	TransactionsPerSecond float64 `json:"transactions_per_second"`
+}
+
+// linkedHeight is a verified block that extends parent.
+type linkedHeight struct {
+	parent    protocol.ResultHeader
+	block     *client.SealedBlock
+	isSampled bool
 }
 
 // auditor is the state of one Run.
@@ -96,7 +104,7 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 	}
 	if a.SampleFraction < 1 {
 		a.report = Report{SealedHeight: status.SealedHeight, IsStateless: true}
-		if err := a.checkHeights(ctx, proofChecker{a.Client}); !errors.Is(err, client.ErrNotFound) {
+		if err := a.checkHeights(ctx, newProofChecker(a.Client), nil); !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
 	}
@@ -105,36 +113,60 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("load the genesis state: %w", err)
 	}
-	return a.checkHeights(ctx, stateChecker{committee, trie})
+	return a.checkHeights(ctx, nil, &stateChecker{committee, trie})
 }
 
-func (a *auditor) checkHeights(ctx context.Context, checker executionChecker) error {
-	committee, report := a.Client.Genesis(), &a.report
-	parent := committee.MakeGenesisResult()
-	report.StateRoot = parent.StateRoot
+// checkHeights checks the heights in three overlapping stages: links, proofs and state. Exactly one
+// of proofs and states is not nil.
+func (a *auditor) checkHeights(ctx context.Context, proofs *proofChecker, states *stateChecker) error {
+	a.report.StateRoot = a.Client.Genesis().StateRoot
+	checkProofs := func(height linkedHeight) (linkedHeight, error) {
+		if proofs == nil || !height.isSampled {
+			return height, nil
+		}
+		return height, proofs.checkBlock(ctx, height.block)
+	}
+	return parallel.MapOrdered(ctx, a.streamHeights, checkProofs, func(height linkedHeight) error {
+		if states != nil {
+			if err := states.checkHeight(height); err != nil {
+				return newMismatchError(height.block, err)
+			}
+		}
+		a.recordHeight(height)
+		return nil
+	})
+}
+
+// streamHeights emits each height whose evidence and links are valid.
+func (a *auditor) streamHeights(ctx context.Context, emit func(linkedHeight) bool) error {
+	committee := a.Client.Genesis()
+	parent, hasSample := committee.MakeGenesisResult(), false
 	random := mathrand.New(mathrand.NewChaCha8(a.sampleSeed))
-	heights := client.BlockRange{FromHeight: 1, ToHeight: report.SealedHeight, VerifyEvidence: true}
+	heights := client.BlockRange{FromHeight: 1, ToHeight: a.report.SealedHeight, VerifyEvidence: true}
 	return a.Client.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
-		isSampled := random.Float64() < a.SampleFraction || report.ReexecutedCount == 0
 		if err := checkLinks(committee, &parent, block); err != nil {
 			return newMismatchError(block, err)
 		}
-		if err := checker.checkBlock(ctx, &parent, block, isSampled); err != nil {
-			return err
+		if !emit(linkedHeight{parent: parent, block: block, isSampled: random.Float64() < a.SampleFraction || !hasSample}) {
+			return ctx.Err()
 		}
-		parent = block.Record.Approved.Result.Header
-		report.HeightCount, report.StateRoot = parent.Height, parent.StateRoot
-		for index := range block.Effects {
-			count := uint64(len(block.Effects[index].Outcomes))
-			if report.TransactionCount += count; isSampled {
-				report.ReexecutedCount += count
-			}
-		}
-		if a.OnProgress != nil {
-			a.OnProgress(a.getReport())
-		}
+		parent, hasSample = block.Record.Approved.Result.Header, hasSample || len(block.Effects) > 0
 		return nil
 	})
+}
+
+func (a *auditor) recordHeight(height linkedHeight) {
+	report, header := &a.report, &height.block.Record.Approved.Result.Header
+	report.HeightCount, report.StateRoot = header.Height, header.StateRoot
+	for _, effects := range height.block.Effects {
+		count := uint64(len(effects.Outcomes))
+		if report.TransactionCount += count; height.isSampled {
+			report.ReexecutedCount += count
+		}
+	}
+	if a.OnProgress != nil {
+		a.OnProgress(a.getReport())
+	}
 }
 
 // checkLinks checks that block extends the block and the result of parent, and that its chunks

@@ -3,9 +3,10 @@ package audit
 import (
 	"context"
 	"fmt"
-	"runtime"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/execution"
@@ -14,13 +15,11 @@ import (
 	"github.com/remint/remint/internal/state"
 )
 
-// maxChunkFetches bounds the chunks in progress, below the limit of a gateway.
-const maxChunkFetches = 16
-
-// executionChecker receives each block in order, after checkLinks, and executes the sampled ones.
-type executionChecker interface {
-	checkBlock(ctx context.Context, parent *protocol.ResultHeader, block *client.SealedBlock, isSampled bool) error
-}
+// The chunks in progress and their rate stay below the limits of one gateway.
+const (
+	maxChunkFetches       = 16
+	chunkFetchesPerSecond = 40
+)
 
 // stateChecker holds the full state.
 type stateChecker struct {
@@ -28,19 +27,15 @@ type stateChecker struct {
 	trie      *state.Trie
 }
 
-func (s stateChecker) checkBlock(_ context.Context, parent *protocol.ResultHeader, block *client.SealedBlock, isSampled bool) (err error) {
-	if isSampled {
-		err = s.executeBlock(parent, block)
-	} else {
-		err = replica.ApplyWrites(s.trie, block)
+// checkHeight advances the state by execution if height is sampled, and otherwise by its writes.
+func (s *stateChecker) checkHeight(height linkedHeight) error {
+	if height.isSampled {
+		return s.executeBlock(&height.parent, height.block)
 	}
-	if err != nil {
-		return newMismatchError(block, err)
-	}
-	return nil
+	return replica.ApplyWrites(s.trie, height.block)
 }
 
-func (s stateChecker) executeBlock(parent *protocol.ResultHeader, block *client.SealedBlock) error {
+func (s *stateChecker) executeBlock(parent *protocol.ResultHeader, block *client.SealedBlock) error {
 	var batches []protocol.Batch
 	for index := range block.Effects {
 		batches = append(batches, block.Effects[index].Batches...)
@@ -59,28 +54,42 @@ func (s stateChecker) executeBlock(parent *protocol.ResultHeader, block *client.
 	return nil
 }
 
-// proofChecker executes each chunk from its state proof, as a verifier does. It returns
-// client.ErrNotFound if no gateway serves a chunk.
-type proofChecker struct{ client *client.Client }
+// proofChecker executes chunks from their state proofs, as a verifier does. It is safe for
+// concurrent use.
+type proofChecker struct {
+	client     *client.Client
+	fetchSlots *semaphore.Weighted
+	fetchRate  *rate.Limiter
+}
 
-func (p proofChecker) checkBlock(ctx context.Context, _ *protocol.ResultHeader, block *client.SealedBlock, isSampled bool) error {
-	if !isSampled {
-		return nil
-	}
-	result := &block.Record.Approved.Result
+func newProofChecker(ledger *client.Client) *proofChecker {
+	return &proofChecker{ledger, semaphore.NewWeighted(maxChunkFetches), rate.NewLimiter(chunkFetchesPerSecond, maxChunkFetches)}
+}
+
+// checkBlock returns client.ErrNotFound if no gateway serves one of the chunks.
+func (p *proofChecker) checkBlock(ctx context.Context, block *client.SealedBlock) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0), maxChunkFetches))
-	for index := range result.Chunks {
-		group.Go(func() error {
-			data, err := p.client.GetChunkData(ctx, block, index)
-			if err != nil {
-				return err
-			}
-			if _, err := execution.VerifyChunk(p.client.Genesis(), &result.Header, &result.Chunks[index], data); err != nil {
-				return newMismatchError(block, fmt.Errorf("chunk %d: %w", index, err))
-			}
-			return nil
-		})
+	for index := range block.Effects {
+		group.Go(func() error { return p.checkChunk(ctx, block, index) })
 	}
 	return group.Wait()
+}
+
+func (p *proofChecker) checkChunk(ctx context.Context, block *client.SealedBlock, index int) error {
+	if err := p.fetchSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.fetchSlots.Release(1)
+	if err := p.fetchRate.Wait(ctx); err != nil {
+		return err
+	}
+	data, err := p.client.GetChunkData(ctx, block, index)
+	if err != nil {
+		return err
+	}
+	result := &block.Record.Approved.Result
+	if _, err := execution.VerifyChunk(p.client.Genesis(), &result.Header, &result.Chunks[index], data); err != nil {
+		return newMismatchError(block, fmt.Errorf("chunk %d: %w", index, err))
+	}
+	return nil
 }
