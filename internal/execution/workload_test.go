@@ -19,11 +19,13 @@ type traffic struct {
 	// index counts the generated transactions.
 	index  uint64
 	nonces map[uint64]uint64
+	// blockSize is the transaction count of the block being generated.
+	blockSize uint64
 }
 
 func newTraffic(committee *protocol.Committee, accountCount, offset uint64) *traffic {
 	random := rand.New(rand.NewPCG(offset, 0))
-	return &traffic{committee, accountCount, random, rand.NewZipf(random, 1.1, 10, accountCount-1), offset, 0, map[uint64]uint64{}}
+	return &traffic{committee, accountCount, random, rand.NewZipf(random, 1.1, 10, accountCount-1), offset, 0, map[uint64]uint64{}, 0}
 }
 
 // scatterAccount maps rank to an account that is far from those of the neighbouring ranks.
@@ -84,14 +86,19 @@ var workloads = []workload{
 	{"drop-limit", func(g *traffic) (uint64, protocol.Operation) {
 		return g.makeDropTraffic(math.MaxUint64, math.MaxUint64, 2)
 	}},
-	{"sell-out", func(g *traffic) (uint64, protocol.Operation) { return g.makeDropTraffic(math.MaxUint64, 20_000, 0) }},
-	{"moving-drops", func(g *traffic) (uint64, protocol.Operation) { return g.makeDropTraffic(25_000, 10_000, 0) }},
+	{"sell-out", func(g *traffic) (uint64, protocol.Operation) {
+		return g.makeDropTraffic(math.MaxUint64, 2*g.blockSize, 0)
+	}},
+	{"moving-drops", func(g *traffic) (uint64, protocol.Operation) {
+		return g.makeDropTraffic(5*g.blockSize/2, g.blockSize, 0)
+	}},
 	{"market", func(g *traffic) (uint64, protocol.Operation) { return g.makeMarketTraffic(1, 500) }},
 	{"repricing", (*traffic).makeRepricingTraffic},
 	{"contended-listing", func(g *traffic) (uint64, protocol.Operation) { return g.makeMarketTraffic(1000, 1) }},
 }
 
 func (g *traffic) generateBlock(w workload, height uint64, transactionCount, batchSize int) testBlock {
+	g.blockSize = uint64(transactionCount)
 	transactions := make([]protocol.Transaction, transactionCount)
 	for index := range transactions {
 		sender, operation := w.makeOperation(g)
