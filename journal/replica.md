@@ -7,7 +7,7 @@ that may lie or fail. An executor that returns after 5,000 blocks must catch up 
 live rate in constant memory (I7). Execution cannot do that: 25,000 tx/s already takes 13 cores.
 Test machines write 200 MB/s and have 8 GiB of disk for about 8,000,000 transactions.
 
-All measurements below come from one network on one shared 32-core machine: 4 executors, 1 gateway,
+Except for the benchmarks, the measurements below come from one network on one shared 32-core machine: 4 executors, 1 gateway,
 6,000,000 accounts, work 10, 85% `buy_drop` and 15% `transfer` from uniformly random accounts. Other
 jobs kept the load average between 50 and 390, so rates are lower bounds.
 
@@ -61,8 +61,9 @@ replaced it, and a restart now also decodes the archive on all cores. With `GOMA
 |---|---|---|
 | `BenchmarkMergeWrites`, 128 chunks | 103, 102, 99 ms | 41, 36, 41 ms |
 | Restart: genesis state and 2,040,000 archived transactions | 21.3, 20.2 s | 10.4, 10.5 s |
+| `BenchmarkCatchUp`, simulated network, one simultaneous run each | 71,000 tx/s | 113,000 tx/s |
 
-The catch-up run preceded this change and was not repeated.
+The catch-up on the real network preceded this change and was not repeated.
 
 ## Snapshot sync (reasoned, not built)
 
