@@ -130,7 +130,8 @@ func planNetwork(directory string, spec Spec) (*protocol.Genesis, []*plannedNode
 			node := newPlannedNode(directory, id, host)
 			node.directory.Config.Listen, node.address = takeAddresses(host)
 			if role < peer.Gateway {
-				node.directory.Identity, genesis.GetMembers(role)[index].Address = identities[id], node.address
+				member := &genesis.GetMembers(role)[index]
+				node.directory.Identity, member.Address, member.Site = identities[id], node.address, host.Site
 			} else {
 				node.directory.Identity.NodeKey = devkeys.DeriveNodeKey(secret, id)
 			}

@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
@@ -32,6 +34,8 @@ type Committee struct {
 	Clusters [][]int
 	// The BLS keys, by node index.
 	ConsensusKeys, ShareKeys, VerifierKeys []*bls.PublicKey
+	// consensusBySite lists the consensus nodes with those of each site adjacent.
+	consensusBySite []peer.ID
 }
 
 // Identity holds the private keys of a node. VoteKey and ShareKey are nil in roles without them.
@@ -69,6 +73,8 @@ func NewCommittee(genesis *Genesis) (*Committee, error) {
 			}
 		}
 	}
+	c.consensusBySite = peer.ListIDs(peer.Consensus, len(c.Consensus))
+	slices.SortStableFunc(c.consensusBySite, func(a, b peer.ID) int { return cmp.Compare(c.Consensus[a.Index].Site, c.Consensus[b.Index].Site) })
 	c.GenesisHash = genesis.computeHash()
 	c.ChainID = ChainID(c.GenesisHash[:])
 	return c, nil
@@ -142,15 +148,15 @@ func (c *Committee) GetResultQuorum() int { return c.GetFaultBound(peer.Executor
 const aggregatorCount = 3
 
 // ListAggregators returns the consensus nodes that collect the approvals of height. Round 0 starts
-// at the draw, and later rounds join after timeouts. The stride separates the aggregators of a
-// round in the registry, where adjacent nodes tend to share a region.
+// at the draw, and later rounds join after timeouts. The stride spreads a round over the sites, so
+// that the approved result reaches each consensus node without a wide-area delay.
 func (c *Committee) ListAggregators(height uint64, round int) []peer.ID {
 	nodeCount := len(c.Consensus)
 	count := min(aggregatorCount, c.GetFaultBound(peer.Consensus)+1)
 	first := int(height%uint64(nodeCount)) + round
 	aggregators := make([]peer.ID, count)
 	for index := range aggregators {
-		aggregators[index] = peer.ID{Role: peer.Consensus, Index: (first + index*nodeCount/count) % nodeCount}
+		aggregators[index] = c.consensusBySite[(first+index*nodeCount/count)%nodeCount]
 	}
 	return aggregators
 }

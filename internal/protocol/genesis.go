@@ -56,6 +56,8 @@ func GetDefaultParameters() Parameters {
 // Member is the registration of one node.
 type Member struct {
 	Address string `json:"address"`
+	// Site is an optional label that nearby nodes share. It affects only speed.
+	Site string `json:"site,omitempty"`
 	// NodeKey authenticates connections and verifies the node's Ed25519 signatures.
 	NodeKey eddsa.PublicKey `json:"node_key"`
 	// Cluster is a collector's cluster, numbered from 0.
@@ -144,6 +146,7 @@ func (g *Genesis) computeHash() Hash {
 		for _, members := range [][]Member{g.Collectors, g.Consensus, g.Executors, g.Verifiers} {
 			wire.ListFunc(c, &members, MaxRoleSize, func(c *wire.Codec, member *Member) {
 				codeText(member.Address)
+				codeText(member.Site)
 				member.NodeKey.Code(c)
 				wire.Uint(c, &member.Cluster)
 				codeKey(member.VoteKey)

@@ -248,7 +248,7 @@ func TestInvalidGenesisIsRejected(t *testing.T) {
 // statements. A change breaks existing networks and needs a new Version.
 func TestFormatsArePinned(t *testing.T) {
 	actual := fmt.Sprint(committee.GenesisHash, " ", HashValue(DomainChunkData, &makeSample().SealedBlock))
-	if expected := "5fe9e330c286c05a687528472f6dc6cb3eb94ff49c1f6f83b78d0464031e3aaf a90ff94e83a3843bfef57fc9303821a2bf53ec5dc0d39a6296c6e63004a44056"; actual != expected {
+	if expected := "b74638597788e685098ad74e8db1fa7e737df1af10fe8eacaa15c3890c46dff3 b7d1df62ebb0329588aae1e6f1d426520bbfa4fd5c61383728fecee5e6c54e30"; actual != expected {
 		t.Fatalf("hashes %s, expected %s", actual, expected)
 	}
 }
