@@ -11,7 +11,13 @@ import (
 )
 
 const (
+	// Beyond the first minActiveAuthors, an author is used only if it costs at most maxExtraCost more
+	// than the best, because the round trip adds to the wait of its transactions. That rule is
+	// suspended for searchDuration after two failures in that time, to find working authors sooner.
+	minActiveAuthors = 2
 	maxActiveAuthors = 8
+	maxExtraCost     = roundTripStep
+	searchDuration   = 3 * time.Second
 	probeInterval    = time.Second
 	// Another member of the cluster replaces an author that has missed maxMissedProbes consecutive
 	// probes, or has refused for maxRefusalDuration without getting a batch ordered.
@@ -72,9 +78,10 @@ type authorPool struct {
 	env     node.Env
 	authors []*author
 	// clusters is in a random order, which breaks ties differently on each gateway.
-	clusters  []*cluster
-	active    []*author
-	nextIndex int
+	clusters                  []*cluster
+	active                    []*author
+	nextIndex                 int
+	lastFailedAt, searchUntil time.Time
 }
 
 func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
@@ -161,6 +168,10 @@ func (p *authorPool) penalize(a *author) {
 	now := p.env.Now()
 	a.cluster.penaltyUntil = now.Add(minPenalty << min(a.cluster.countFailures(), maxPenaltyShift))
 	a.failureCount++
+	if now.Sub(p.lastFailedAt) < searchDuration {
+		p.searchUntil = now.Add(searchDuration)
+	}
+	p.lastFailedAt = now
 	a.lastFailedAt, a.missedProbeCount = now, 0
 	p.selectMember(a.cluster)
 	p.active = nil
@@ -210,7 +221,11 @@ func (p *authorPool) rankAuthors() []*author {
 		return []*author{fallback}
 	}
 	slices.SortStableFunc(usable, func(a, b *author) int { return cmp.Compare(costs[a], costs[b]) })
-	return usable[:min(len(usable), maxActiveAuthors)]
+	activeCount := min(len(usable), maxActiveAuthors)
+	for now.After(p.searchUntil) && activeCount > minActiveAuthors && costs[usable[activeCount-1]] > costs[usable[0]]+maxExtraCost {
+		activeCount--
+	}
+	return usable[:activeCount]
 }
 
 func (p *authorPool) isBetterFallback(a, b *author) bool {
