@@ -13,7 +13,7 @@ Every run that starts after finalization adds to the wait of the whole block.
 |---|---|
 | Locks on declared keys | Serializes a drop: 2,000 tx/s |
 | Multi-version memory shared by threads | Needs one address space, so it stops at 8 cores and cannot start before ordering |
-| Runs as records of host calls, replayed in block order (chosen) | A run needs only its inputs, so any machine can make it at any time; the replay is serial, about 1 µs per transaction |
+| Runs as records of host calls, replayed in block order (chosen) | A run needs only its inputs, so any machine can make it at any time; the replay is serial, 1 to 2 µs per transaction |
 
 A run stays valid while every answer that it observed stays the same. Counters answer only success
 or failure. The less the contract observes, the fewer runs are repeated.
@@ -25,7 +25,7 @@ or failure. The less the contract observes, the fewer runs are repeated.
 speculated in a random order, which is pessimistic. A *late* run starts after `Execute`. The work is
 100 iterations, so times show the engine's own cost and not that of late runs.
 
-The 32-core machine was shared, with a load average of 45 to 120. Run counts and sizes barely depend
+The 32-core machine was shared, with a load average of 13 to 120. Run counts and sizes barely depend
 on that. **The times are inflated by an unknown factor and serve only for comparison.** No time was
 measured on an idle machine or with remote workers.
 
@@ -104,6 +104,13 @@ That is about 35 µs, or a bound of 230,000 tx/s on 8 such cores with nothing el
 chunk while the next ones are replayed, and applying one block while the next is validated.
 `Execute` allocates 4.8 to 5.5 kB per transaction without reruns. Sizing the lookahead's journal in
 advance changed that by less than 1%.
+
+The drop workload is no faster, although it touches fewer keys. Timing each phase of a block of
+10,000 gave about 2 ms to parse, 7 to read keys, 5 to attach speculative results, 20 to replay, 5 to
+hash, 20 for the trie and 1.5 to encode. Attaching now runs in parallel: 1.1, 1.1 and 1.2 ms against
+4.9, 5.4 and 5.2 ms, with block medians of 64.2, 65.3 and 66.2 ms against 67.9, 70.7 and 65.7 ms. The
+replay is the largest serial part and is open: about a quarter of it is the lookup of each minted
+item's key, which is known only then.
 
 ## Worker messages (measured)
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 )
@@ -185,17 +186,25 @@ func (s *speculator) acceptResult(id protocol.Hash, result taskResult) {
 // lendResults gives t the finished speculations of its transactions, marks those in flight, whose
 // results the caller must forward, and cancels those that have not started.
 func (s *speculator) lendResults(t *transition) {
-	for _, at := range t.positions {
-		c := at.candidate
-		switch current := s.speculations[c.ID]; {
-		case current == nil || c.isChecked:
-		case current.stage <= stageQueued:
-			s.remove(current)
-		case current.stage == stageInFlight:
-			c.isInFlight = true
-		default:
-			t.acceptResult(c, current.result)
+	// Nearly all of the time is cache misses, so the chunks are read in parallel.
+	canceled := make([][]*speculation, len(t.chunks))
+	parallel.ForEach(len(t.chunks), func(chunkIndex int) {
+		candidates := t.chunks[chunkIndex].candidates
+		for index := range candidates {
+			c := &candidates[index]
+			switch current := s.speculations[c.ID]; {
+			case current == nil || c.isChecked || c.copyCount == 0:
+			case current.stage <= stageQueued:
+				canceled[chunkIndex] = append(canceled[chunkIndex], current)
+			case current.stage == stageInFlight:
+				c.isInFlight = true
+			default:
+				t.acceptResult(c, current.result)
+			}
 		}
+	})
+	for _, current := range slices.Concat(canceled...) {
+		s.remove(current)
 	}
 }
 

@@ -20,7 +20,8 @@ const (
 // candidate is a distinct transaction of a block. All of its copies share it.
 type candidate struct {
 	protocol.CheckedTransaction
-	raw       protocol.RawTransaction
+	raw protocol.RawTransaction
+	// copyCount is 0 in every copy but the first, which stands for all of them.
 	copyCount int
 	// isChecked is set once Code covers the signature. Only a checked transaction has runs.
 	isChecked bool
