@@ -1,9 +1,11 @@
 package system
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/remint/remint/internal/consensus"
@@ -54,6 +56,9 @@ type observedEnv struct {
 func (e observedEnv) Send(message node.Message, recipients ...peer.ID) {
 	if e.member.Node == nil || e.member.IsRunning() {
 		e.checker.observeMessage(e.Self(), e.member, message)
+	}
+	if logger := e.Logger(); logger.Enabled(context.Background(), slog.LevelDebug) {
+		logger.Debug("sending", "to", recipients, "message", fmt.Sprintf("%T %.200s", message, fmt.Sprint(message)))
 	}
 	e.Env.Send(message, recipients...)
 }

@@ -49,8 +49,8 @@ type run struct {
 	report      Report
 }
 
-// Run simulates seed and returns the first violation. log, if not nil, receives the faults and
-// the logs of all nodes.
+// Run simulates seed and returns the first violation. log, if not nil, receives the faults, the
+// messages and the logs of all nodes.
 func Run(seed uint64, log io.Writer) (report Report, err error) {
 	r := &run{random: rand.New(rand.NewPCG(seed, 1)), report: Report{Counts: map[string]int{}}}
 	r.createWorld(seed, log)
@@ -74,7 +74,7 @@ func Run(seed uint64, log io.Writer) (report Report, err error) {
 func (r *run) createWorld(seed uint64, log io.Writer) {
 	r.logger = slog.New(slog.DiscardHandler)
 	if log != nil {
-		r.logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		r.logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.String(slog.TimeKey, r.world.Now().Format("04:05.000"))
 			}

@@ -13,4 +13,4 @@ go test -c -tags byzantine,fakecrypto -o "$directory/system.test"
 
 for ((seed = first_seed; seed < end_seed; seed += shard_size)); do
   echo "-first-seed=$seed -seed-count=$((end_seed - seed < shard_size ? end_seed - seed : shard_size))"
-done | xargs -L 1 -P "$process_count" "$directory/system.test" -test.run '^TestSeeds$' -test.v -max-failures "$shard_size"
+done | xargs -L 1 -P "$process_count" "$directory/system.test" -test.run '^TestSeeds$' -test.v -stop-at '^$'

@@ -4,16 +4,17 @@ import (
 	"flag"
 	"io"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"testing"
 )
 
 var (
-	firstSeed       = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount       = flag.Uint64("seed-count", 2, "number of seeds of TestSeeds")
-	maxFailureCount = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
-	logsNodes       = flag.Bool("log", false, "print the faults and the logs of all nodes")
+	firstSeed   = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
+	seedCount   = flag.Uint64("seed-count", 2, "number of seeds of TestSeeds")
+	stopPattern = flag.String("stop-at", "", "TestSeeds stops after the first violation that matches this regular expression")
+	logsNodes   = flag.Bool("log", false, "print the faults, the messages and the logs of all nodes")
 )
 
 func TestMain(m *testing.M) {
@@ -28,14 +29,16 @@ func TestSeeds(t *testing.T) {
 	if *logsNodes {
 		log = os.Stdout
 	}
-	counts, failureCount := map[string]int{}, 0
+	counts, stop := map[string]int{}, regexp.MustCompile(*stopPattern)
 	var slowest Report
 	var slowestSeed uint64
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && failureCount < *maxFailureCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		report, err := Run(seed, log)
 		if err != nil {
-			failureCount++
 			t.Errorf("%v\nreplay with the same build tags and: -run TestSeeds -first-seed %d -seed-count 1 -log", err, seed)
+			if stop.MatchString(err.Error()) {
+				return
+			}
 		}
 		counts["seed"]++
 		for name, count := range report.Counts {

@@ -1,0 +1,111 @@
+//go:build byzantine && !fakecrypto
+
+package system
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// mutation is a planted bug: a replacement in one file under internal/, applied by a build overlay.
+type mutation struct {
+	name, file, original, replacement string
+	// expected matches the violation that some seed must report.
+	expected string
+}
+
+var mutations = []mutation{
+	{
+		name: "lowered quorum", file: "protocol/committee.go",
+		original:    "len(c.Consensus) - c.GetFaultBound(peer.Consensus)",
+		replacement: "c.GetFaultBound(peer.Consensus) + 1",
+		expected:    "fork: |node failure: .* has parent",
+	},
+	{
+		name: "skipped sync", file: "consensus/simplex/votes.go",
+		original:    "e.env.Persist(e.Store, &batch, func() {",
+		replacement: "e.applyBatch(&batch)\n\te.env.After(0, func() {",
+		expected:    "conflicting signatures: |fork: ",
+	},
+	{
+		name: "no nonce check", file: "contract/admission.go",
+		original:    "case IsNonceUsed(",
+		replacement: "case false && IsNonceUsed(",
+		expected:    "nonce reuse: ",
+	},
+	{
+		name: "one-for-one replacement of silent verifiers", file: "sampling/assignment.go",
+		original:    "approvalCount >= stage.ApprovalCount",
+		replacement: "approvalCount >= a.stages[0].ApprovalCount",
+		expected:    "wrong result: ",
+	},
+}
+
+// runWithFakeCrypto runs this package's tests with the signature double and the given arguments.
+func runWithFakeCrypto(t *testing.T, arguments ...string) (output string, err error) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the test compiles the package again")
+	}
+	t.Parallel()
+	arguments = append([]string{"test", "-tags=byzantine,fakecrypto", "-vet=off", "-count=1", "-v"}, arguments...)
+	data, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+	return string(data), err
+}
+
+func TestQuickSet(t *testing.T) {
+	output, err := runWithFakeCrypto(t, "-seed-count=60")
+	if err != nil {
+		t.Fatalf("%v:\n%s", err, output)
+	}
+	names := []string{"twin", "collusion", "void_batch", "wrong_result", "demotion", "full window"}
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	for _, name := range names {
+		if !strings.Contains(output, name+":") {
+			t.Errorf("no seed had %q:\n%s", name, output)
+		}
+	}
+}
+
+func TestPlantedBugIsCaught(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			output, _ := runWithFakeCrypto(t, "-overlay="+writeOverlay(t, m), "-run=TestSeeds", "-seed-count=1000", "-stop-at="+m.expected)
+			violation := regexp.MustCompile(`seed \d+ at \S+: (` + m.expected + `).{0,120}`).FindString(output)
+			if violation == "" {
+				t.Fatalf("no seed reported %q:\n%s", m.expected, output)
+			}
+			t.Log(violation)
+		})
+	}
+}
+
+// writeOverlay returns the path of an overlay file that applies m.
+func writeOverlay(t *testing.T, m mutation) string {
+	t.Helper()
+	requireNoError := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	path, err := filepath.Abs(filepath.Join("..", "..", m.file))
+	requireNoError(err)
+	source, err := os.ReadFile(path)
+	requireNoError(err)
+	if count := strings.Count(string(source), m.original); count != 1 {
+		t.Fatalf("%s has %d occurrences of %q, expected 1", m.file, count, m.original)
+	}
+	mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+	requireNoError(os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+	requireNoError(err)
+	requireNoError(os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
