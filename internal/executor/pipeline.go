@@ -80,7 +80,7 @@ func (e *Executor) handleBlock(block *protocol.Block) {
 
 // advancePipeline starts whatever has become possible. It is idempotent.
 func (e *Executor) advancePipeline() {
-	if e.primary.GetLag() <= distantLag {
+	if e.primary.GetLag() <= distantLag || !e.primary.IsCatchingUp() {
 		e.updateBlockRange()
 	}
 	if !e.primary.IsCatchingUp() {

@@ -8,7 +8,7 @@
 // BlockPart repeats the block and the result, so it is checked against the result's commitments on
 // arrival, and is used once that result is sealed.
 //
-//	StreamRequest  gateway to executor        push each executed block, for 3 s
+//	StreamRequest  gateway to executor        push each executed, finalized block, for 3 s
 //	BlockPart      executor to either         pushed before the seal, or requested
 //	PartRequest    either to executor         one part of a sealed block
 //	PartRefusal    executor to either         the part is absent or the sender is over its rate
@@ -18,7 +18,8 @@
 // pull, over a bounded window of heights and spread over all executors (I7).
 //
 // A Primary also holds unsealed writes, which it reverses from their Old leaves. It takes sealed
-// blocks from its own results, and pulls them only while it is catching up.
+// blocks from its own results, and pulls them only while it is catching up. If nobody serves
+// the next height, it executes that height from its batches.
 //
 // # Faults
 //

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -18,6 +19,8 @@ const (
 	rejoinLag       = 6
 	// loggedLag is the least lag whose catch-up is logged.
 	loggedLag = 4 * maxExecutionLag
+	// catchUpTimeout is the least time without progress after which a catch-up yields to execution.
+	catchUpTimeout = 2 * time.Second
 )
 
 // PrimaryConfig configures a Primary. All of its own callbacks are required.
@@ -45,6 +48,12 @@ type Primary struct {
 	isCatchingUp             bool
 	// catchUpHeight is the least height that the current catch-up must reach.
 	catchUpHeight uint64
+	// fallbackHeight is the height up to which blocks are executed at any lag, after a stalled catch-up.
+	fallbackHeight uint64
+	// cancelCatchUpTimer stops the timeout of the last catch-up.
+	cancelCatchUpTimer func()
+	// abandonedHeight is 0, or the lowest height whose result awaits a rollback for AbandonResults.
+	abandonedHeight uint64
 
 	catchUpCounter, rollbackCounter prometheus.Counter
 }
@@ -114,11 +123,22 @@ func (p *Primary) BeginExecution() bool {
 	return true
 }
 
-// FinishExecution records executed, which must not change afterwards, and pushes it to gateways.
+// FinishExecution records executed, which must not change afterwards.
 func (p *Primary) FinishExecution(executed *protocol.ExecutedBlock) {
 	p.isExecuting = false
 	p.unsealed = append(p.unsealed, executed)
-	p.server.pushBlock(executed)
+	p.advancePrimary()
+}
+
+// PushBlock sends executed, whose block must be finalized, to the gateways that hold a lease.
+func (p *Primary) PushBlock(executed *protocol.ExecutedBlock) { p.server.pushBlock(executed) }
+
+// AbandonResults rolls back the results from height, at which another block was finalized. The
+// result at height must be unsealed or be the execution in progress.
+func (p *Primary) AbandonResults(height uint64) {
+	if p.abandonedHeight == 0 || height < p.abandonedHeight {
+		p.abandonedHeight = height
+	}
 	p.advancePrimary()
 }
 
@@ -135,10 +155,13 @@ func (p *Primary) getUnsealed(height uint64) *protocol.ExecutedBlock {
 	return nil
 }
 
-// countValid returns the number of leading unsealed results that no seal or void contradicts.
+// countValid returns the number of leading unsealed results that the chain does not contradict.
 func (p *Primary) countValid() int {
 	for index, executed := range p.unsealed {
 		header := &executed.Result.Header
+		if header.Height == p.abandonedHeight {
+			return index
+		}
 		if p.window.getRecord(header.Height) != nil {
 			if p.window.slots[header.Height].resultID != header.ComputeID() {
 				return index
@@ -151,10 +174,11 @@ func (p *Primary) countValid() int {
 }
 
 func (p *Primary) advancePrimary() {
-	if lag := p.GetLag(); lag > maxExecutionLag {
+	if lag := p.GetLag(); lag > maxExecutionLag && p.GetHead().Height >= p.fallbackHeight {
 		p.startCatchUp(0)
 	} else if p.isCatchingUp && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUpHeight {
 		p.isCatchingUp = false
+		p.cancelCatchUpTimer()
 	}
 	if !p.isCommitting {
 		p.startNextChange()
@@ -172,9 +196,24 @@ func (p *Primary) startCatchUp(height uint64) {
 	}
 	p.isCatchingUp = true
 	p.catchUpCounter.Inc()
+	p.startCatchUpTimer()
 	if lag := p.GetLag(); lag >= loggedLag {
 		p.env.Logger().Info("catching up from sealed write sets", "sealed_height", p.GetSealedHeight(), "lag", lag)
 	}
+}
+
+// startCatchUpTimer ends a catch-up that makes no progress. If all executors restart before they
+// archive a sealed height, none can serve it, and they must execute it again from its batches.
+func (p *Primary) startCatchUpTimer() {
+	sealedHeight := p.GetSealedHeight()
+	p.cancelCatchUpTimer = p.env.After(catchUpTimeout, func() {
+		if p.isCommitting || p.GetSealedHeight() > sealedHeight {
+			p.startCatchUpTimer()
+			return
+		}
+		p.isCatchingUp, p.catchUpHeight, p.fallbackHeight = false, 0, p.GetHead().Height+maxExecutionLag
+		p.advancePrimary()
+	})
 }
 
 // startNextChange starts a rollback, a commit of own results or a commit of pulled blocks.
@@ -219,7 +258,7 @@ func (p *Primary) rollBack(keptCount int) {
 	p.env.Logger().Info("rolling back unsealed results", "from_height", own.Height, "count", len(p.unsealed)-keptCount)
 	p.rollbackCounter.Inc()
 	p.unsealed = slices.Delete(p.unsealed, keptCount, len(p.unsealed))
-	p.isCommitting, p.isRewriting = true, true
+	p.isCommitting, p.isRewriting, p.abandonedHeight = true, true, 0
 	p.callbacks.OnRollback(kept.Height)
 	var err error
 	p.env.Go(func() { err = p.ledger.state.rollBack(kept) }, func() {
