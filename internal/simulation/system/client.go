@@ -39,11 +39,14 @@ type submission struct {
 
 // startClient submits groups of transactions for duration.
 func startClient(r *run, duration time.Duration) *client {
-	c := &client{run: r, gateways: r.members[len(r.members)-gatewayCount:], maxGroupSize: pickOne(r.random, 2, 2, 2, 6, 6, 40)}
+	c := &client{run: r, gateways: r.members[len(r.members)-gatewayCount:], maxGroupSize: pickOne(r.random, 1, 2, 2, 6, 6, 40)}
 	for account := range uint64(accountCount) {
 		c.keys = append(c.keys, devkeys.DeriveAccountKey(r.committee.DevelopmentSeed, account))
 	}
 	meanInterval := pickOne(r.random, 200*time.Millisecond, 600*time.Millisecond)
+	if c.maxGroupSize == 1 {
+		meanInterval = 60 * time.Millisecond
+	}
 	for delay := meanInterval; delay < duration; delay += r.drawDuration(0, 2*meanInterval) {
 		r.world.After(delay, c.submitNew)
 	}
@@ -63,6 +66,7 @@ func (c *client) submitNew() {
 	}
 	c.pendingCount += len(group)
 	c.submitGroup(group)
+	c.readValue()
 }
 
 func (c *client) drawOperation() protocol.Operation {

@@ -14,7 +14,7 @@
 //   - each sealed result equals a sequential execution that shares only the contract with the engine;
 //   - each batch is ordered once, inside the window, and each nonce executes once;
 //   - no honest node signs conflicting messages, is convicted or stops with an error;
-//   - an honest gateway answers only with valid receipts, and with the first outcome.
+//   - an honest gateway answers only with valid receipts and value proofs, and with the first outcome.
 //
 // After the faults end, every transaction must be answered and every honest node must catch up.
 //

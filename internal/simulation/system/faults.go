@@ -22,6 +22,7 @@ var faults = []fault{
 	{"one-way partition", (*run).partitionOneWay},
 	{"dropped message types", (*run).dropMessageTypes},
 	{"withheld batches", (*run).withholdBatches},
+	{"lost seals", (*run).loseSeals},
 	{"pause", (*run).pauseMembers},
 	{"crash", func(r *run) func() { return crashMembers(r.drawTargets()) }},
 	{"power loss", func(r *run) func() { return crashMembers(r.members) }},
@@ -75,6 +76,12 @@ func applyToMembers(targets []*member, begin, end func(*member)) func() {
 func (m *member) restartIfStopped() {
 	if !m.IsRunning() {
 		m.Restart()
+	}
+}
+
+func (r *run) restartStopped() {
+	for _, m := range r.members {
+		m.restartIfStopped()
 	}
 }
 
@@ -215,6 +222,23 @@ func (r *run) withholdBatches() func() {
 		_, isResult := message.(*protocol.SignedResult)
 		return to.Index < uninformedCount && (isResult || message.Spec().Type == approvedNoticeType)
 	})
+}
+
+// loseSeals keeps seal records from all executors and then restarts them, so that none has
+// archived the heights that were sealed meanwhile.
+func (r *run) loseSeals() func() {
+	removeFilter := r.addFilter(func(to peer.ID, message node.Message) bool {
+		_, isSeal := message.(*protocol.SealRecords)
+		return isSeal && to.Role == peer.Executor
+	})
+	return func() {
+		removeFilter()
+		for _, m := range r.members {
+			if m.ID().Role == peer.Executor {
+				m.Restart()
+			}
+		}
+	}
 }
 
 // startCollusion keeps chunk data from honest verifiers, so that none can challenge.

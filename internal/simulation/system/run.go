@@ -41,12 +41,12 @@ type run struct {
 	network   simulation.Network
 	members   []*member
 	// spareFaults is the part of each role's fault bound that no member uses yet.
-	spareFaults [peer.RoleCount]int
-	isCollusion bool
-	filters     []*messageFilter
-	checker     *checker
-	client      *client
-	report      Report
+	spareFaults           [peer.RoleCount]int
+	isCollusion, isHealed bool
+	filters               []*messageFilter
+	checker               *checker
+	client                *client
+	report                Report
 }
 
 // Run simulates seed and returns the first violation. log, if not nil, receives the faults, the
@@ -95,7 +95,7 @@ func (r *run) runPhases() error {
 	faultDuration := r.drawDuration(2*time.Second, 6*time.Second)
 	if r.isCollusion {
 		faultDuration = collusionDuration
-	} else if r.random.IntN(50) == 0 {
+	} else if r.random.IntN(25) == 0 {
 		faultDuration *= 6 // Long enough for catch-ups, pruning and the expiry of batches.
 	}
 	r.client = startClient(r, warmUpDuration+faultDuration)
@@ -119,6 +119,9 @@ func (r *run) runUntil(condition func() bool, timeout time.Duration) (isSatisfie
 		if err := r.world.Err(); err != nil {
 			if r.world.ClearErr(); !errors.Is(err, simulation.ErrDiskFull) && !errors.Is(err, errByzantineStop) {
 				r.checker.reportViolation("node failure: %w", err)
+			} else if r.isHealed {
+				// A write that failed off the loop can stop its node after the fault has ended.
+				r.restartStopped()
 			}
 		}
 		return r.checker.err != nil || condition()
@@ -131,6 +134,8 @@ func (r *run) runUntil(condition func() bool, timeout time.Duration) (isSatisfie
 func (r *run) checkLiveness() error {
 	r.logger.Info("all faults have ended")
 	healedAt := r.world.Now()
+	r.isHealed = true
+	r.restartStopped()
 	r.client.submitNew()
 	isAnswered, err := r.runUntil(func() bool { return r.client.pendingCount == 0 }, livenessTimeout)
 	if err != nil {
