@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -66,19 +67,48 @@ func TestBusyVerifiersFailOverByProbe(t *testing.T) {
 	}
 }
 
-func TestSlowExecutorsDoNotCauseEndlessMoves(t *testing.T) {
-	f := newFixture(t, 4, simulation.Options{})
-	for _, e := range f.executors {
-		e.replyDelay = 400 * time.Millisecond
+// countExpiredProbes runs for duration and returns the number of penalties. Unlike the number of
+// penalized executors, it grows if the verifier alternates among a few of them.
+func (f *fixture) countExpiredProbes(duration time.Duration) (count int) {
+	for range duration / (minProbeTimeout / 2) {
+		previous := slices.Clone(f.verifier.lease.executors)
+		f.runFor(minProbeTimeout / 2)
+		for index, e := range f.verifier.lease.executors {
+			if e.avoidedUntil != previous[index].avoidedUntil {
+				count++
+			}
+		}
 	}
-	l := f.verifier.lease
-	l.busyUntil = 1000
-	l.postponeProbe()
-	f.runFor(15 * time.Second)
-	// Two doublings exceed replyDelay, and at most three probes expire before the first late answer.
-	penalized := slices.DeleteFunc(slices.Clone(l.executors), func(e executorState) bool { return e.avoidedUntil == 0 })
-	if len(penalized) < 1 || len(penalized) > 4 {
-		t.Fatalf("%d executors missed a probe, expected 1 to 4", len(penalized))
+	return count
+}
+
+func TestSlowExecutorsDoNotCauseEndlessMoves(t *testing.T) {
+	// Two doublings of minProbeTimeout exceed delay.
+	const delay, decayPeriod, decayCount = 400 * time.Millisecond, decayTicks * tickInterval, 6
+	for name, getReplyDelay := range map[string]func(now time.Time) time.Duration{
+		"constant delay": func(time.Time) time.Duration { return delay },
+		// Pause would also take the links down, which leaves the verifier nowhere to move.
+		"periodic stalls": func(now time.Time) time.Duration { return now.Truncate(delay).Add(delay).Sub(now) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 4, simulation.Options{})
+			for _, e := range f.executors {
+				node.Repeat(e.Env(), 10*time.Millisecond, func() { e.replyDelay = getReplyDelay(f.world.Now()) })
+			}
+			l := f.verifier.lease
+			l.busyUntil = math.MaxInt
+			l.postponeProbe()
+			if count := f.countExpiredProbes(5 * time.Second); count < 1 || count > 4 || l.probeTimeout == minProbeTimeout {
+				t.Fatalf("%d probes expired and probeTimeout=%s, expected 1 to 4 and a longer timeout", count, l.probeTimeout)
+			}
+			if count := f.countExpiredProbes(10 * time.Second); count > 0 {
+				t.Fatalf("%d probes expired with the adapted probeTimeout=%s, expected 0", count, l.probeTimeout)
+			}
+			// Each decay halves the timeout once, and one late answer restores it.
+			if count := f.countExpiredProbes(decayCount * decayPeriod); count > decayCount {
+				t.Fatalf("%d probes expired in %d decay periods, expected at most one in each", count, decayCount)
+			}
+		})
 	}
 }
 
