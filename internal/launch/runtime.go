@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"github.com/remint/remint/internal/peer"
 )
@@ -12,17 +13,22 @@ import (
 type runtimeBudget struct {
 	maxProcs, gcPercent int
 	memoryLimit         int64
+	// maxGarbageBytes lowers gcPercent as the live heap grows, to bound the garbage between collections.
+	maxGarbageBytes uint64
 }
+
+// minGCPercent keeps collections rare however large the state is, which a memory limit would not.
+const minGCPercent = 10
 
 // Light roles have small heaps, so they trade memory for fewer collections, up to a soft limit.
 // They also use few threads, because hundreds of them may share a machine. Executors and gateways
-// hold the state, which the collector need not scan, so they collect early at little cost.
+// hold the state, which the collector need not scan, so their garbage need not grow with it.
 var runtimeBudgets = [peer.RoleCount]runtimeBudget{
 	peer.Collector: {maxProcs: 2, gcPercent: 200, memoryLimit: 90 << 20},
 	peer.Consensus: {maxProcs: 4, gcPercent: 200, memoryLimit: 200 << 20},
 	peer.Verifier:  {maxProcs: 4, gcPercent: 300, memoryLimit: 90 << 20},
-	peer.Executor:  {gcPercent: 50},
-	peer.Gateway:   {gcPercent: 50},
+	peer.Executor:  {gcPercent: 100, maxGarbageBytes: 1 << 30},
+	peer.Gateway:   {gcPercent: 100, maxGarbageBytes: 1 << 30},
 	peer.Worker:    {gcPercent: 800, memoryLimit: 512 << 20},
 }
 
@@ -34,8 +40,28 @@ func configureRuntime(role peer.Role) {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(budget.gcPercent)
+		if budget.maxGarbageBytes != 0 {
+			budget.adjustGCPercent(budget.gcPercent)
+		}
 	}
 	if budget.memoryLimit != 0 && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budget.memoryLimit)
 	}
+}
+
+// computeGCPercent returns the GOGC value for a live heap of liveBytes.
+func (b runtimeBudget) computeGCPercent(liveBytes uint64) int {
+	return max(minGCPercent, int(min(100*b.maxGarbageBytes/max(liveBytes, 1), uint64(b.gcPercent))))
+}
+
+// adjustGCPercent replaces currentPercent, now and after every collection.
+func (b runtimeBudget) adjustGCPercent(currentPercent int) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	percent := b.computeGCPercent(samples[0].Value.Uint64())
+	if percent != currentPercent { // SetGCPercent stops the world.
+		debug.SetGCPercent(percent)
+	}
+	// samples is unreachable after this call, so the next collection runs the cleanup.
+	runtime.AddCleanup(&samples[0], b.adjustGCPercent, percent)
 }

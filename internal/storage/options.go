@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
@@ -30,6 +32,8 @@ func makeOptions(profile Profile) *pebble.Options {
 		options.TargetFileSizes[0] = 16 * mebibyte
 		options.LBaseMaxBytes = 512 * mebibyte
 		options.Levels[0].BlockSize = 32 << 10
+		// A deleted range frees its files only after a flush, which an idle store would never make.
+		options.FlushDelayDeleteRange = 10 * time.Second
 		separateLargeValues(options)
 	case Index:
 		options.MemTableSize, options.CacheSize = 32*mebibyte, 256*mebibyte

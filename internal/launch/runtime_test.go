@@ -1,0 +1,15 @@
+package launch
+
+import (
+	"testing"
+
+	"github.com/remint/remint/internal/peer"
+)
+
+func TestGCPercentBoundsGarbage(t *testing.T) {
+	for liveBytes, expected := range map[uint64]int{0: 100, 1 << 30: 100, 2 << 30: 50, 4 << 30: 25, 64 << 30: minGCPercent} {
+		if actual := runtimeBudgets[peer.Executor].computeGCPercent(liveBytes); actual != expected {
+			t.Errorf("computeGCPercent(%d)=%d, expected %d", liveBytes, actual, expected)
+		}
+	}
+}
