@@ -51,7 +51,12 @@ type run struct {
 
 // Run simulates seed and returns the first violation. log, if not nil, receives the faults, the
 // messages and the logs of all nodes.
-func Run(seed uint64, log io.Writer) (report Report, err error) {
+func Run(seed uint64, log io.Writer) (Report, error) {
+	return runScenario(seed, log, (*run).runPhases)
+}
+
+// runScenario starts the network of seed and passes it to scenario.
+func runScenario(seed uint64, log io.Writer, scenario func(*run) error) (report Report, err error) {
 	r := &run{random: rand.New(rand.NewPCG(seed, 1)), report: Report{Counts: map[string]int{}}}
 	r.createWorld(seed, log)
 	startedAt := r.world.Now()
@@ -68,7 +73,7 @@ func Run(seed uint64, log io.Writer) (report Report, err error) {
 	if err := r.startMembers(seed); err != nil {
 		return report, err
 	}
-	return report, r.runPhases()
+	return report, scenario(r)
 }
 
 func (r *run) createWorld(seed uint64, log io.Writer) {

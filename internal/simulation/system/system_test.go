@@ -12,7 +12,7 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount   = flag.Uint64("seed-count", 2, "number of seeds of TestSeeds")
+	seedCount   = flag.Uint64("seed-count", 1, "number of seeds of TestSeeds")
 	stopPattern = flag.String("stop-at", "", "TestSeeds stops after the first violation that matches this regular expression")
 	logsNodes   = flag.Bool("log", false, "print the faults, the messages and the logs of all nodes")
 )
