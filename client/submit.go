@@ -22,7 +22,10 @@ func (c *Client) Submit(ctx context.Context, transaction *Transaction) (*Receipt
 // block. It first sends copyCount copies, through different gateways as far as possible.
 func (c *Client) SubmitAsync(ctx context.Context, transaction *Transaction, copyCount int, callback func(*Receipt, error)) {
 	s := &submission{call: call[*Receipt]{client: c, ctx: ctx, callback: callback}, transaction: transaction}
-	s.enqueue = func(g *gateway) { g.submissions.add(s) }
+	s.enqueue = func(g *gateway) {
+		s.openCopyCount++
+		g.submissions.add(s)
+	}
 	s.start(max(copyCount, 1))
 }
 
@@ -36,6 +39,9 @@ type submission struct {
 	// The fields below require mutex. Each set holds the gateways that gave that answer.
 	refused, overloaded, unreachable, nonceUsed gatewaySet
 	refusal                                     *RefusalError
+	// openCopyCount is the number of copies that are not known to be refused, congested or failed. A
+	// gateway can hold several, and refuse one while it orders another.
+	openCopyCount int
 	// isInDoubt is set once a copy may have been ordered without an answer. A refusal would then
 	// mislead the caller, so the submission continues until it has an outcome.
 	isInDoubt bool
@@ -44,6 +50,9 @@ type submission struct {
 func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
 	switch receipt.reason {
 	case protocol.CodeCongested:
+		s.mutex.Lock()
+		s.openCopyCount--
+		s.mutex.Unlock()
 		s.retry(g, fmt.Errorf("skipped as congested at height %d", receipt.Height), 0)
 	case protocol.CodeNonceUsed:
 		s.handleUsedNonce(g)
@@ -92,6 +101,7 @@ func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {
 		return
 	}
 	s.mutex.Lock()
+	s.openCopyCount--
 	s.refused |= g.bit
 	s.refusal = refusal
 	if refusal.IsTemporary() {
@@ -104,6 +114,7 @@ func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {
 // handleFailure handles an attempt that ended without an answer.
 func (s *submission) handleFailure(g *gateway, failure error, mayBeOrdered bool) {
 	s.mutex.Lock()
+	s.openCopyCount--
 	s.unreachable |= g.bit
 	s.isInDoubt = s.isInDoubt || mayBeOrdered
 	s.mutex.Unlock()
@@ -114,7 +125,7 @@ func (s *submission) handleFailure(g *gateway, failure error, mayBeOrdered bool)
 // otherwise retries.
 func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Duration) {
 	decide := func() {
-		if refusal := s.findConclusiveRefusal(g); refusal != nil {
+		if refusal := s.findConclusiveRefusal(); refusal != nil {
 			s.fail(refusal)
 		}
 		s.retry(g, failure, minDelay)
@@ -131,12 +142,11 @@ func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Dura
 	})
 }
 
-func (s *submission) findConclusiveRefusal(ended *gateway) *RefusalError {
+func (s *submission) findConclusiveRefusal() *RefusalError {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.active &^= ended.bit
 	isUnanimous := (s.refused | s.unreachable).count() == len(s.client.gateways)
-	if s.isInDoubt || s.active != 0 || (s.overloaded.count() < 2 && !isUnanimous) {
+	if s.isInDoubt || s.openCopyCount > 0 || (s.overloaded.count() < 2 && !isUnanimous) {
 		return nil
 	}
 	return s.refusal

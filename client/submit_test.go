@@ -135,6 +135,22 @@ func TestSubmitReportsRefusal(t *testing.T) {
 	}
 }
 
+// A caller that is told of a refusal may sign the operation again, and would then pay twice.
+func TestRefusalCoversEveryCopy(t *testing.T) {
+	submitCopies := func(faults ledgertest.Faults) error {
+		ledger, result := ledgertest.New(), make(chan error, 1)
+		c := openClient(t, ledger, startGateway(t, ledger, faults))
+		c.SubmitAsync(makeContext(t), signOperation(t, c, 1, client.Transfer(2, 1)), 3, func(_ *client.Receipt, err error) { result <- err })
+		return <-result
+	}
+	if err := submitCopies(ledgertest.Faults{RefusesLastCopy: true}); err != nil {
+		t.Errorf("Submit with one refused copy = %v, expected a receipt", err)
+	}
+	if err := submitCopies(ledgertest.Faults{RefusalCode: client.RefusalOverloaded}); !errors.As(err, new(*client.RefusalError)) {
+		t.Errorf("Submit with every copy refused = %v, expected a RefusalError", err)
+	}
+}
+
 func TestExpiryNeedsProof(t *testing.T) {
 	ledger := ledgertest.New()
 	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{RefusalCode: "expired"}))

@@ -20,6 +20,8 @@ import (
 type Faults struct {
 	// RefusalCode, if set, refuses every transaction.
 	RefusalCode string
+	// RefusesLastCopy refuses the last of several transactions in a request before it answers the others.
+	RefusesLastCopy bool
 	// DropsAnswers orders transactions but never answers them.
 	DropsAnswers bool
 	// HidesExecution answers a duplicate with its own skip and not with the first outcome.
@@ -56,6 +58,13 @@ func (g *gateway) Submit(ctx context.Context, request *connect.Request[remintv1.
 	}
 	if g.faults.RefusalCode != "" {
 		return stream.Send(response)
+	}
+	if last := len(transactions) - 1; g.faults.RefusesLastCopy && last > 0 {
+		response.Updates[last].GetRefusal().Code = "overloaded"
+		if err := stream.Send(&remintv1.SubmitResponse{Updates: response.Updates[last:]}); err != nil {
+			return err
+		}
+		transactions, response.Updates = transactions[:last], response.Updates[:last]
 	}
 	for index, receipt := range g.ledger.Seal(transactions...) {
 		if first := g.ledger.findReceipt(transactions[index].ComputeID()); first != nil && !g.faults.HidesExecution {
