@@ -60,6 +60,12 @@ func (h *Holder) Fetch(header protocol.BatchHeader, done func(*protocol.Batch)) 
 	}
 }
 
+// GetCached returns the batch with header if it is in memory, or nil. header may be untrusted. The
+// batch is shared and read-only.
+func (h *Holder) GetCached(header *protocol.BatchHeader) *protocol.Batch {
+	return h.cache.get(header.ComputeFingerprint())
+}
+
 func (h *Holder) startFetch(f *fetch) {
 	switch batch := h.cache.get(f.fingerprint); {
 	case batch != nil:

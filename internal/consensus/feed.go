@@ -90,6 +90,14 @@ func (f *feed) pushBlocks(blocks []*protocol.Block, finalization protocol.Quorum
 	}
 }
 
+// pushVotedBlock lets the subscribed executors execute block while it is being finalized.
+func (f *feed) pushVotedBlock(block *protocol.Block) {
+	subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Blocks })
+	if executors := slices.DeleteFunc(subscribers, func(id peer.ID) bool { return id.Role != peer.Executor }); len(executors) > 0 {
+		f.env.Send(&protocol.VotedBlock{Block: *block}, executors...)
+	}
+}
+
 func (f *feed) pushSeal(record *protocol.SealRecord) {
 	if subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Seals }); len(subscribers) > 0 {
 		f.env.Send(&protocol.SealRecords{Records: []protocol.SealRecord{*record}}, subscribers...)

@@ -44,6 +44,9 @@ type blockExecution struct {
 	inbox         []delivery
 	// horizonCredit belongs to the pass.
 	horizonCredit int
+	// retainsRuns is true between Engine.RetainRuns and its release. isApplied is true once done has
+	// returned from a successful execution.
+	retainsRuns, isApplied bool
 }
 
 // passResult is the tasks that a pass requests or, if isFinished, the argument of done.
@@ -193,7 +196,8 @@ func (b *blockExecution) finish(output *Output) {
 	b.done(output)
 	if output != nil {
 		e.metrics.reruns.Add(float64(b.transition.countReruns()))
-		e.speculator.retireTransactions(b.transition)
+		e.speculator.retireTransactions(b.transition, b.retainsRuns)
+		b.isApplied = true
 	}
 	e.pool.dispatchJobs()
 }

@@ -86,6 +86,19 @@ func (e *Engine) Execute(parent protocol.ResultHeader, block *protocol.Block, vo
 	e.current.start()
 }
 
+// RetainRuns keeps the speculative runs of the block that is being executed until release is called,
+// so that another block can use them if this one is rolled back. Without a call of release, they
+// last until that block or until they expire. release may be called at most once.
+func (e *Engine) RetainRuns() (release func()) {
+	b := e.current
+	b.retainsRuns = true
+	return func() {
+		if b.retainsRuns = false; b.isApplied {
+			e.speculator.retireTransactions(b.transition, false)
+		}
+	}
+}
+
 // deliverResults passes each result to the speculator and to the current block, by transaction ID.
 func (e *Engine) deliverResults(job *Job, results []taskResult) {
 	runCount := 0

@@ -208,11 +208,14 @@ func (s *speculator) lendResults(t *transition) {
 	}
 }
 
-// retireTransactions forgets the transactions of the executed t that have no further copy.
-func (s *speculator) retireTransactions(t *transition) {
+// retireTransactions removes the transactions of the executed t from the predictions and, unless
+// retainsRuns is true, forgets those that have no further copy.
+func (s *speculator) retireTransactions(t *transition, retainsRuns bool) {
 	for _, at := range t.positions {
 		if current := s.speculations[at.candidate.ID]; current != nil {
-			s.detachPredictions(current)
+			if s.detachPredictions(current); retainsRuns {
+				continue
+			}
 			if current.copyCount--; current.copyCount == 0 {
 				s.remove(current)
 			}

@@ -3,9 +3,10 @@
 // # Protocol
 //
 // An executor holds batches (package availability) and runs each speculatively on arrival. It
-// executes finalized blocks in order, at most 128 heights above the seal, and keeps the state and
+// executes blocks in order, at most 128 heights above the seal, and keeps the state and
 // the archive in a replica.Primary, which also streams results to gateways.
 //
+//	VotedBlock     from consensus nodes      a block to execute and sign before its finalization
 //	SignedResult   to every consensus node   after each block; repeated until the seal
 //	DrawShare      from consensus nodes      combined into the draw; may precede the own result
 //	DrawNotice     to the first aggregators  and to every consensus node with each repeat
@@ -14,6 +15,16 @@
 //	ChunkRequest   from verifiers, gateways  unsealed or recently sealed chunks; see ChunkReply
 //	MissingBatch   to every consensus node   while nobody serves an ordered batch
 //	WorkReveal     to the first aggregators  after the seal, from two executors per height
+//
+// # Early execution
+//
+// A VotedBlock arrives about two message delays before the finalization, which hides the execution
+// and the result's way to consensus. It is unproven, so its cost is bounded instead: the executor
+// takes one per height, only from the follower's sources, and executes it only if all its batches are
+// in memory and within maxEarlyHeights and maxEarlyTransactions. If another block is finalized, the
+// executor rolls back, keeps the speculative runs, and ignores the sender for abandonmentPenalty.
+// The block ID is part of a result's input, so the abandoned signature spends no attempt and
+// convicts nobody. Gateways get a result only after its block is finalized.
 //
 // # Faults
 //

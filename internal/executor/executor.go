@@ -2,6 +2,7 @@ package executor
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/remint/remint/internal/availability"
 	"github.com/remint/remint/internal/bitmap"
@@ -31,6 +32,7 @@ type Config struct {
 type engine interface {
 	Speculate(batch *protocol.Batch)
 	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
+	RetainRuns() (release func())
 }
 
 // Executor is a running executor. Its methods may be called only from the loop.
@@ -44,6 +46,7 @@ type Executor struct {
 	reportConflict func(error)
 
 	blocks   blockQueue
+	early    earlyQueue
 	results  resultList
 	signer   *signer
 	drawer   *drawer
@@ -76,6 +79,8 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	e.supplier = newSupplier(env, config.Committee, e.primary, &e.results)
 	e.drawer = newDrawer(env, config.Committee, e.primary, &e.results, e.handleDraw)
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
+	e.early = earlyQueue{blocks: map[uint64]*earlyBlock{}, penaltyEnds: make([]time.Time, len(config.Committee.Consensus))}
+	node.Handle(env, e.handleVotedBlock, peer.Consensus)
 	env.Connect(config.Committee.ListIDs(peer.Consensus)...)
 	e.updateBlockRange()
 	return e, nil
@@ -99,11 +104,13 @@ func (c durableChain) GetTip() *protocol.BlockHeader {
 func (e *Executor) handleBatch(batch *protocol.Batch) {
 	if e.primary.GetLag() <= distantLag {
 		e.engine.Speculate(batch)
+		// An early block may lack only this batch.
+		e.executeNext()
 	}
 }
 
 func (e *Executor) handleDraw(r *result) {
-	e.metrics.drawTimer.Observe(e.env.Now().Sub(r.executedAt))
+	e.metrics.drawTimer.Observe(e.env.Now().Sub(r.readyAt))
 	e.env.Send(r.makeDrawNotice(), e.config.Committee.ListAggregators(r.getHeight(), 0)...)
 	e.supplier.pushChunks(r)
 }

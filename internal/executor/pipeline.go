@@ -28,6 +28,7 @@ const (
 // void may repeat.
 type pendingBlock struct {
 	block       *protocol.Block
+	id          protocol.Hash
 	finalizedAt time.Time
 	// batches is nil until fetching starts, and then has a nil element for each absent batch.
 	batches []*protocol.Batch
@@ -37,9 +38,9 @@ type pendingBlock struct {
 }
 
 // listMissing returns the indexes of the absent batches that are not voided.
-func (p *pendingBlock) listMissing(voided bitmap.Bitmap) []int {
+func listMissing(batches []*protocol.Batch, voided bitmap.Bitmap) []int {
 	var indexes []int
-	for index, batch := range p.batches {
+	for index, batch := range batches {
 		if batch == nil && !voided.Has(index) {
 			indexes = append(indexes, index)
 		}
@@ -73,7 +74,10 @@ func (q *blockQueue) removeBlock(height uint64) {
 func (e *Executor) handleBlock(block *protocol.Block) {
 	e.blocks.nextHeight = block.Header.Height + 1
 	if block.Header.Height > e.primary.GetSealedHeight() {
-		e.blocks.addBlock(&pendingBlock{block: block, finalizedAt: e.env.Now(), cancelTimer: func() {}})
+		pending := &pendingBlock{block: block, id: block.Header.ComputeID(), finalizedAt: e.env.Now(), cancelTimer: func() {}}
+		e.blocks.addBlock(pending)
+		e.resolveEarlyBlock(pending)
+		e.confirmResult(block.Header.Height)
 	}
 	e.advancePipeline()
 }
@@ -124,7 +128,7 @@ func (e *Executor) fetchBatches(pending *pendingBlock) {
 func (e *Executor) challengeMissing(pending *pendingBlock) {
 	height := pending.block.Header.Height
 	voided, _ := e.primary.GetVoided(height)
-	missing := pending.listMissing(voided)
+	missing := listMissing(pending.batches, voided)
 	if len(missing) == 0 {
 		return
 	}
@@ -141,28 +145,38 @@ func (e *Executor) challengeMissing(pending *pendingBlock) {
 
 // executeNext executes the block after the latest result, if its batches are here.
 func (e *Executor) executeNext() {
+	if len(e.results.results) >= maxUnsealedHeights || e.results.byteCount >= maxUnsealedBytes {
+		return
+	}
 	parent := e.primary.GetHead()
-	pending := e.blocks.blocks[parent.Height+1]
-	if pending == nil || pending.batches == nil || len(e.results.results) >= maxUnsealedHeights || e.results.byteCount >= maxUnsealedBytes {
-		return
+	if pending := e.blocks.blocks[parent.Height+1]; pending == nil {
+		e.executeEarly(parent)
+	} else if pending.batches != nil {
+		e.startExecution(parent, pending.block, pending.batches)
 	}
-	voided, isKnown := e.primary.GetVoided(parent.Height + 1)
-	if !isKnown || len(pending.listMissing(voided)) > 0 || !e.primary.BeginExecution() {
-		return
+}
+
+// startExecution reports whether it has started to execute block. held has an element for each of
+// the block's batches, which is nil if the batch is absent.
+func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol.Block, held []*protocol.Batch) bool {
+	voided, isKnown := e.primary.GetVoided(block.Header.Height)
+	if !isKnown || len(listMissing(held, voided)) > 0 || !e.primary.BeginExecution() {
+		return false
 	}
-	batches := make([]protocol.Batch, 0, len(pending.batches))
-	for index, batch := range pending.batches {
+	batches := make([]protocol.Batch, 0, len(held))
+	for index, batch := range held {
 		if !voided.Has(index) {
 			batches = append(batches, *batch)
 		}
 	}
-	e.engine.Execute(*parent, pending.block, voided, batches, func(output *execution.Output) {
+	e.engine.Execute(*parent, block, voided, batches, func(output *execution.Output) {
 		if output == nil {
-			e.env.Fail(fmt.Errorf("execute block %d: the state root is not the parent's, %s", parent.Height+1, parent.StateRoot))
+			e.env.Fail(fmt.Errorf("execute block %d: the state root is not the parent's, %s", block.Header.Height, parent.StateRoot))
 			return
 		}
-		e.finishExecution(newResult(output, pending.finalizedAt, e.env.Now()))
+		e.finishExecution(newResult(output, e.env.Now()))
 	})
+	return true
 }
 
 func (e *Executor) finishExecution(r *result) {
@@ -171,13 +185,31 @@ func (e *Executor) finishExecution(r *result) {
 		e.signer.signResult(r)
 	}
 	e.metrics.executedHeight.Set(float64(r.getHeight()))
-	if effects := r.output.Executed.Effects; len(effects) > 0 {
-		e.metrics.resultTimer.Observe(r.executedAt.Sub(r.finalizedAt))
-		for index := range effects {
-			e.metrics.transactions.Add(float64(len(effects[index].Outcomes)))
-		}
-	}
 	e.drawer.combineShares(r)
 	e.chunks.answerWaiting(r.getHeight())
+	// An abandoned result must be known as such before FinishExecution lets the next block start.
+	e.confirmResult(r.getHeight())
 	e.primary.FinishExecution(&r.output.Executed)
+}
+
+// confirmResult acts once height is both executed and finalized, in either order: it pushes the
+// result to gateways, or rolls it back if it is of another block.
+func (e *Executor) confirmResult(height uint64) {
+	r, pending := e.results.getResult(height), e.blocks.blocks[height]
+	if r == nil || pending == nil {
+		return
+	}
+	executed := &r.output.Executed
+	if executed.Result.Header.BlockID != pending.id {
+		e.primary.AbandonResults(height)
+		return
+	}
+	e.primary.PushBlock(executed)
+	r.finalizedAt, r.readyAt = pending.finalizedAt, e.env.Now()
+	if len(executed.Effects) > 0 {
+		e.metrics.resultTimer.Observe(r.readyAt.Sub(r.finalizedAt))
+	}
+	for index := range executed.Effects {
+		e.metrics.transactions.Add(float64(len(executed.Effects[index].Outcomes)))
+	}
 }

@@ -12,10 +12,12 @@ import (
 // result is one of the executor's own results, from its execution until its seal or rollback.
 type result struct {
 	// output and id are immutable.
-	output                  *execution.Output
-	id                      protocol.Hash
-	byteCount               int
-	finalizedAt, executedAt time.Time
+	output    *execution.Output
+	id        protocol.Hash
+	byteCount int
+	// readyAt is the later of the execution's end and finalizedAt. Both hold the execution's end until
+	// the block is finalized.
+	finalizedAt, readyAt time.Time
 	// signed is nil until the signature is synced, and draw until the shares are combined.
 	signed      *protocol.SignedResult
 	draw        *drawnSample
@@ -24,8 +26,8 @@ type result struct {
 	repeatCount int
 }
 
-func newResult(output *execution.Output, finalizedAt, executedAt time.Time) *result {
-	r := &result{output: output, id: output.Executed.Result.Header.ComputeID(), finalizedAt: finalizedAt, executedAt: executedAt}
+func newResult(output *execution.Output, executedAt time.Time) *result {
+	r := &result{output: output, id: output.Executed.Result.Header.ComputeID(), finalizedAt: executedAt, readyAt: executedAt}
 	for index, data := range output.ChunkData {
 		r.byteCount += len(data) + replica.EstimateEffectsBytes(&output.Executed.Effects[index])
 	}

@@ -112,7 +112,7 @@ func (s *signer) repeatResults() {
 // recordSeal adapts the repeat delay to the time that r took to be sealed.
 func (s *signer) recordSeal(r *result) {
 	if r.signed != nil {
-		s.sealDelay += (min(s.env.Now().Sub(r.executedAt), maxRepeatDelay) - s.sealDelay) / 8
+		s.sealDelay += (min(s.env.Now().Sub(r.readyAt), maxRepeatDelay) - s.sealDelay) / 8
 	}
 }
 

@@ -103,6 +103,9 @@ func (f *Follower) GetTip() *protocol.BlockHeader { return f.tip }
 // GetLatestSeal returns the highest verified seal.
 func (f *Follower) GetLatestSeal() protocol.Seal { return f.seal }
 
+// IsSource reports whether the follower subscribes to the consensus node with id.
+func (f *Follower) IsSource(id peer.ID) bool { return f.findSource(id) >= 0 }
+
 // IsCurrent reports whether a source has recently confirmed the tip, and the tip is recent too.
 func (f *Follower) IsCurrent() bool {
 	return f.tickCount < f.currentUntil && f.getTipAge() < maxTipAge

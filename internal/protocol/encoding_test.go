@@ -20,9 +20,9 @@ import (
 var codedValues = []wire.Coder{
 	&SubmitRequest{}, &SubmitReply{}, &BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
 	&MissingBatch{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
-	&SignedResult{}, &DrawShare{}, &DrawNotice{}, &SupplyRequest{}, &SupplyReply{}, &ChunkPush{}, &VerifyRequest{},
+	&SignedResult{}, &DrawShare{}, &DrawNotice{}, &SupplyRequest{}, &SupplyReply{}, &ChunkPush{}, &VerifyRequest{}, &VerifyAcknowledgement{},
 	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{},
-	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{},
+	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{},
 }
 
 func allocateValue(typeIndex int) wire.Coder {

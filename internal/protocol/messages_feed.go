@@ -76,6 +76,20 @@ func (m *FinalizedBlocks) Code(c *wire.Codec) {
 	m.Finalization.Code(c)
 }
 
+// VotedBlock carries a block that the sender has just voted to notarize, to the executors that
+// subscribe to its blocks. It proves nothing: the block may be invalid or never be finalized.
+type VotedBlock struct {
+	Block Block
+}
+
+// Spec implements node.Message.
+func (*VotedBlock) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 38, Bulk: true, MaxBytes: 2 << 20}
+}
+
+// Code implements wire.Coder.
+func (m *VotedBlock) Code(c *wire.Codec) { m.Block.Code(c) }
+
 // SealRequest asks a consensus node for the seal records from FromHeight.
 type SealRequest struct {
 	FromHeight uint64

@@ -172,7 +172,10 @@ func (n *network) executeNext(e *testExecutor, env node.Env) {
 			executed = n.executeBlock(trie, parent, n.blocks[parent.Height+1], voided)
 			return executed
 		})
-	}, func() { primary.FinishExecution(executed) })
+	}, func() {
+		primary.PushBlock(executed)
+		primary.FinishExecution(executed)
+	})
 }
 
 func (n *network) addGateway(index int) *testGateway {

@@ -8,7 +8,8 @@
 // All heights are pipelined, up to 256 above the sealed one.
 //
 //  1. With f+1 SignedResult messages for a result that follows from its parent and block, the node
-//     syncs the signers' attempts and sends the executors its DrawShare.
+//     syncs the signers' attempts and sends the executors its DrawShare. Results usually precede
+//     their block's finalization and wait for it (I9), up to 16 heights above the tip.
 //  2. An aggregator that has the DrawNotice collects Approval messages until every chunk passes a
 //     stage, verifies their sums with one multi-pairing and broadcasts an approvedNotice.
 //  3. Each node verifies one notice, syncs it and broadcasts a sealVote. A quorum of votes

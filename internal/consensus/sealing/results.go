@@ -56,13 +56,19 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 }
 
 // isPlausible bounds the memory of results that nothing has checked: result must be near the tip,
-// or have at most one chunk per batch of its block.
+// or be of the finalized block and have at most one chunk per batch.
 func (s *Sealer) isPlausible(state *heightState, result *protocol.Result) bool {
 	if state.height > s.tip.Height {
 		return state.height-s.tip.Height <= maxResultLead
 	}
 	block := s.loadBlock(state)
-	return block != nil && len(result.Chunks) <= len(block.Payload.Batches)
+	return block != nil && result.Header.BlockID == block.Header.ComputeID() && len(result.Chunks) <= len(block.Payload.Batches)
+}
+
+// dropAbandoned removes the results of other blocks than the finalized one with blockID. Honest
+// executors sign before finalization, so such a result is no fault and must not use their quota.
+func (h *heightState) dropAbandoned(blockID protocol.Hash) {
+	h.candidates = slices.DeleteFunc(h.candidates, func(c *candidate) bool { return c.result.Header.BlockID != blockID })
 }
 
 // contradictsSeal reports whether header differs from a recently sealed result of the same input.

@@ -103,3 +103,44 @@ func TestContradictingSealConvictsExecutor(t *testing.T) {
 		expectSet(t, "ConvictedExecutors", n.getTip().Standing.ConvictedExecutors, 0)
 	}
 }
+
+func TestEarlyResultIsSharedAtFinalizationAndAbandonedOnesAreDropped(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	shares := recordMessages[*protocol.DrawShare](n)
+	n.executors.honest = nil
+	for _, chain := range n.chains {
+		chain.isFrozen = true
+	}
+	n.finalizeBlock(1)
+	finalized, parent := n.executors.getCorrect(1), n.committee.MakeGenesisResult()
+	signAbandoned := func() {
+		for view := range uint64(maxExecutorResults + 1) {
+			block := *n.blocks[1]
+			block.Header.View = view + 1
+			n.executors.signResult(makeScriptedResult(n.committee, &parent, &block, nil, 0), 0, 1, 2, 3)
+			n.world.RunFor(100 * time.Millisecond)
+		}
+	}
+	signAbandoned()
+	n.executors.signResult(finalized, 0, 1, 2, 3)
+	if n.world.RunFor(200 * time.Millisecond); len(*shares) > 0 {
+		t.Fatalf("%d shares before the finalization, expected 0", len(*shares))
+	}
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ChunkPush](message) })
+	for _, chain := range n.chains {
+		chain.isFrozen = false
+	}
+	n.deliverBlocks()
+	// The timeout is below resultRepeatInterval, so the draw must come from the stored signatures.
+	if !n.world.RunUntil(func() bool { return finalized.draw != nil }, 200*time.Millisecond) {
+		t.Fatal("the early result was not drawn after the finalization")
+	}
+	if count := len(n.sealers[0].getHeight(1).candidates); count != 1 {
+		t.Errorf("found %d candidates, expected 1", count)
+	}
+	n.world.SetFilter(nil)
+	signAbandoned()
+	n.runBlocks(5, 0)
+	expectSet(t, "ConvictedExecutors", n.getTip().Standing.ConvictedExecutors)
+}

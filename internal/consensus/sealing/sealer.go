@@ -122,6 +122,7 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 	s.tip = block.Header
 	if state := s.getHeight(s.tip.Height); state != nil {
 		state.block, state.finalizedAt = block, s.env.Now()
+		state.dropAbandoned(block.Header.ComputeID())
 	}
 	s.decisions.pruneBallots()
 	s.silence.handleFinalized(block)

@@ -44,6 +44,8 @@ type Config struct {
 	Store       storage.Store
 	Chain       *chain.Chain
 	Application Application
+	// OnVote, if not nil, is called with each block that the node votes to notarize.
+	OnVote func(block *protocol.Block)
 	// OnFinalized is called after blocks were appended to Chain.
 	OnFinalized func(blocks []*protocol.Block)
 	// OnReady is called once, when the node has rejoined and caught up. abstainThroughHeight is 0

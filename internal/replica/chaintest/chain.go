@@ -132,10 +132,9 @@ func (c *Chain) GetSeal() protocol.Seal {
 // GetRecord returns the seal record of height, which must be sealed.
 func (c *Chain) GetRecord(height uint64) protocol.SealRecord { return c.records[height-1] }
 
-// FinalizeBlock finalizes and pushes a block with batches, decisions and the latest seal.
-func (c *Chain) FinalizeBlock(batches []protocol.BatchHeader, decisions ...protocol.Decision) *protocol.Block {
-	parent := c.GetTip().Header
-	block := protocol.Block{Payload: protocol.Payload{Batches: batches}, Header: protocol.BlockHeader{
+// MakeBlock returns a child of parent with batches, decisions and the latest seal.
+func (c *Chain) MakeBlock(parent *protocol.BlockHeader, batches []protocol.BatchHeader, decisions ...protocol.Decision) *protocol.Block {
+	block := &protocol.Block{Payload: protocol.Payload{Batches: batches}, Header: protocol.BlockHeader{
 		View: parent.View + 1, Height: parent.Height + 1, Parent: parent.ComputeID(),
 		TimeMs: uint64(c.world.Now().UnixMilli()), Standing: parent.Standing,
 	}}
@@ -146,13 +145,24 @@ func (c *Chain) FinalizeBlock(batches []protocol.BatchHeader, decisions ...proto
 		block.Header.Standing = block.Header.Standing.ApplyDecision(decision)
 	}
 	block.Header.PayloadHash = block.Payload.ComputeHash()
+	return block
+}
+
+// FinalizeBlock appends the block that MakeBlock returns for the tip.
+func (c *Chain) FinalizeBlock(batches []protocol.BatchHeader, decisions ...protocol.Decision) *protocol.Block {
+	block := c.MakeBlock(&c.GetTip().Header, batches, decisions...)
+	c.AppendBlock(block)
+	return block
+}
+
+// AppendBlock finalizes and pushes block, which must be a child of the tip.
+func (c *Chain) AppendBlock(block *protocol.Block) {
 	statement := c.Committee.MakeFinalizeStatement(block.Header.View, block.Header.ComputeID())
-	c.blocks = append(c.blocks, block)
+	c.blocks = append(c.blocks, *block)
 	c.finalizations = append(c.finalizations, c.signByAll(peer.Consensus, c.Committee.ConsensusKeys, statement))
 	for _, n := range c.Nodes {
 		c.pushMessage(n.Env(), c.makeBlocks(block.Header.Height))
 	}
-	return &block
 }
 
 // SealResult seals and pushes result, which must be at the next height, with complete evidence.

@@ -1,0 +1,106 @@
+package executor
+
+import (
+	"maps"
+	"time"
+
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// maxEarlyHeights and maxEarlyTransactions bound the blocks that are executed above the finalized
+	// ones, and so the work that a false VotedBlock can waste.
+	maxEarlyHeights      = 8
+	maxEarlyTransactions = 16384
+	// abandonmentPenalty is the time for which the sender of an abandoned block is ignored.
+	abandonmentPenalty = 10 * time.Second
+)
+
+// earlyBlock is the first block that a source voted for at a height that is not finalized yet.
+type earlyBlock struct {
+	block            *protocol.Block
+	sender           peer.ID
+	transactionCount int
+	// batches has a nil element for each batch that was not found in memory.
+	batches []*protocol.Batch
+	// releaseRuns is nil until the block is executed.
+	releaseRuns func()
+}
+
+// earlyQueue holds the blocks that may be executed before their finalization.
+type earlyQueue struct {
+	blocks map[uint64]*earlyBlock
+	// penaltyEnds is indexed by consensus node.
+	penaltyEnds []time.Time
+}
+
+func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock) {
+	block, nextHeight := &message.Block, e.blocks.nextHeight
+	height := block.Header.Height
+	if height < nextHeight || height-nextHeight >= maxEarlyHeights || e.early.blocks[height] != nil ||
+		!e.primary.Follower().IsSource(sender) || e.env.Now().Before(e.early.penaltyEnds[sender.Index]) {
+		return
+	}
+	if block.CheckPayloadHash() != nil {
+		e.penalizeSource(sender)
+		return
+	}
+	// A catch-up skips heights without delivering their blocks.
+	maps.DeleteFunc(e.early.blocks, func(other uint64, _ *earlyBlock) bool { return other < nextHeight })
+	early := &earlyBlock{block: block, sender: sender, batches: make([]*protocol.Batch, len(block.Payload.Batches))}
+	for _, header := range block.Payload.Batches {
+		early.transactionCount += min(header.TransactionCount, maxEarlyTransactions+1)
+	}
+	e.early.blocks[height] = early
+	e.executeNext()
+}
+
+func (e *Executor) penalizeSource(sender peer.ID) {
+	e.early.penaltyEnds[sender.Index] = e.env.Now().Add(abandonmentPenalty)
+}
+
+// executeEarly executes the unfinalized block on top of parent, if there is one and all its batches
+// are in memory. It never fetches or challenges a batch, because the block may be forged.
+func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
+	height := parent.Height + 1
+	early := e.early.blocks[height]
+	if early == nil || early.block.Header.Parent != parent.BlockID || height <= e.primary.GetNetworkHeight() {
+		return
+	}
+	transactionCount := 0
+	for ancestor := height; e.early.blocks[ancestor] != nil; ancestor-- {
+		transactionCount += e.early.blocks[ancestor].transactionCount
+	}
+	if transactionCount > maxEarlyTransactions {
+		return
+	}
+	for index := range early.batches {
+		if early.batches[index] == nil {
+			if early.batches[index] = e.holder.GetCached(&early.block.Payload.Batches[index]); early.batches[index] == nil {
+				return
+			}
+		}
+	}
+	if e.startExecution(parent, early.block, early.batches) {
+		e.metrics.earlyBlocks.Inc()
+		early.releaseRuns = e.engine.RetainRuns()
+	}
+}
+
+// resolveEarlyBlock removes the early block at the height of the finalized pending. If it is another
+// block, its speculative runs are kept for the block that orders its batches instead.
+func (e *Executor) resolveEarlyBlock(pending *pendingBlock) {
+	height := pending.block.Header.Height
+	early := e.early.blocks[height]
+	delete(e.early.blocks, height)
+	switch {
+	case early == nil:
+	case early.block.Header.ComputeID() != pending.id:
+		e.metrics.abandonedBlocks.Inc()
+		e.penalizeSource(early.sender)
+	case early.releaseRuns != nil:
+		early.releaseRuns()
+		pending.batches = early.batches
+	}
+}
