@@ -1,0 +1,12 @@
+// Package test runs networks of real processes under load and injects faults. It imports no other
+// package of the module: it uses only the remint binary, its files and its monitor endpoints.
+//
+// Each scenario asserts that its fault happened, and then that the promises of docs/guarantees.md
+// held. No scenario asserts a speed. The tests need Linux, and loopback ports 16000 to 23999.
+//
+//	go test ./test                             crashes, pauses, disks and overload; runs on 2 cores
+//	go test -tags byzantine ./test             also Byzantine nodes; runs on 2 cores
+//	go test -tags byzantine,multicore ./test   also networks of 132 processes; needs about 16 cores
+//
+// A failed scenario keeps its directory, with the logs, histories and exports, and prints its path.
+package test

@@ -1,0 +1,143 @@
+//go:build linux
+
+package test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// waitTimeout bounds every wait. It is far above any expected duration, so it detects only a stall.
+	waitTimeout  = 90 * time.Second
+	pollInterval = 100 * time.Millisecond
+	maxSlotCount = 5
+
+	// The ports below the ephemeral range are divided into one block for each running network.
+	firstPort, blockPortCount, portBlockCount = 16000, 400, 20
+)
+
+var (
+	binaryPath string
+	// slotCount is the number of small networks that run at once. Each uses about 1.5 cores.
+	slotCount = int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxSlotCount))
+	slots     = semaphore.NewWeighted(slotCount)
+	basePorts = make(chan int, portBlockCount)
+)
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "remint-binary-")
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	defer os.RemoveAll(directory)
+	binaryPath = filepath.Join(directory, "remint")
+	for index := range portBlockCount {
+		basePorts <- firstPort + index*blockPortCount
+	}
+	m.Run()
+}
+
+// buildTags selects the binary under test. Package variables of tagged files extend it.
+var buildTags []string
+
+var buildBinary = sync.OnceValue(func() error {
+	// The test cache depends on the files that the test process inspects, and not on the compiler's.
+	for _, directory := range []string{"../api", "../client", "../cmd", "../internal"} {
+		if err := filepath.Walk(directory, func(_ string, _ fs.FileInfo, err error) error { return err }); err != nil {
+			return err
+		}
+	}
+	build := exec.Command("go", "build", "-tags", strings.Join(buildTags, ","), "-o", binaryPath, "../cmd/remint")
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("build remint: %w\n%s", err, output)
+	}
+	return nil
+})
+
+// reserveResources makes t parallel, and waits for requestedSlots and a block of ports.
+func reserveResources(t *testing.T, requestedSlots int64) (directory string, basePort int) {
+	t.Helper()
+	t.Parallel()
+	requireNoError(t, buildBinary())
+	requestedSlots = min(requestedSlots, slotCount)
+	requireNoError(t, slots.Acquire(t.Context(), requestedSlots))
+	basePort, startTime := <-basePorts, time.Now()
+	directory, err := os.MkdirTemp("", "remint-test-")
+	t.Cleanup(func() {
+		basePorts <- basePort
+		slots.Release(requestedSlots)
+		if t.Logf("ran for %.1f s", time.Since(startTime).Seconds()); t.Failed() {
+			t.Logf("kept %s", directory)
+		} else {
+			requireNoError(t, os.RemoveAll(directory))
+		}
+	})
+	requireNoError(t, err)
+	return directory, basePort
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newCommand returns a remint command that cannot outlive ctx or the test process.
+func newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, binaryPath, arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+// tryCommand runs remint and returns its standard output.
+func tryCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*waitTimeout)
+	defer cancel()
+	var stderr bytes.Buffer
+	command := newCommand(ctx, arguments...)
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("remint %s: %w\n%.2000s%s", strings.Join(arguments, " "), err, output, &stderr)
+	}
+	return output, err
+}
+
+func runCommand(t *testing.T, arguments ...string) []byte {
+	t.Helper()
+	output, err := tryCommand(t.Context(), arguments...)
+	requireNoError(t, err)
+	return output
+}
+
+func decodeJSON[T any](t *testing.T, text []byte) (value T) {
+	t.Helper()
+	if err := json.Unmarshal(text, &value); err != nil {
+		t.Fatalf("decode %.200q: %v", text, err)
+	}
+	return value
+}
+
+func readFile(t *testing.T, path string) []byte {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	requireNoError(t, err)
+	return text
+}
