@@ -28,6 +28,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newDemoCommand(), newDevnetCommand(), newNetworkCommand(), newNodeCommand(), newWorkerCommand(), newStatsCommand(),
+		newKeygenCommand(), newGenesisCommand(),
 		newLoadCommand(), newGetCommand(), newStatusCommand(), newExportCommand(), newAuditCommand(), newCheckCommand(),
 	)
 	return root

@@ -17,6 +17,7 @@ func newNodeFlags(options *launch.Options) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
 	flags.BoolVar(&options.Profiling, "pprof", false, "serve /debug/pprof/ on the monitor address, to loopback clients")
 	flags.TextVar(&options.LogLevel, "log-level", options.LogLevel, "debug, info, warn or error")
+	flags.BoolVar(&options.LogJSON, "log-json", false, "log one JSON object per line")
 	flags.DurationVar(&options.Emulation.RoundTrip, "emulate-round-trip", 0, "delay messages as if the nodes were in three regions this far apart")
 	return flags
 }

@@ -4,6 +4,7 @@ package fileio
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -16,6 +17,15 @@ import (
 // the old or the new content.
 func WriteAtomically(path string, data []byte, mode fs.FileMode) error {
 	return renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+// SyncDirectory makes the names in the directory at path durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // WriteJSON writes value as indented JSON, atomically.
@@ -39,6 +49,11 @@ func ReadJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
+	return DecodeJSON(path, data, value)
+}
+
+// DecodeJSON decodes data, the content of the file at path, and rejects unknown fields.
+func DecodeJSON(path string, data []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {

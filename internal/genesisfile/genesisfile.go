@@ -60,7 +60,8 @@ func WriteAccounts(path string, accounts []contract.Account) error {
 	return fileio.WriteAtomically(path, data, 0o644)
 }
 
-func readAccounts(path string) ([]contract.Account, error) {
+// ReadAccounts reads the accounts file at path.
+func ReadAccounts(path string) ([]contract.Account, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read accounts: %w", err)
@@ -83,7 +84,7 @@ func LoadState(path string, committee *protocol.Committee) (trie *state.Trie, er
 	var accounts []contract.Account
 	if path == "" && committee.Development {
 		accounts = DeriveAccounts(&committee.Genesis)
-	} else if accounts, err = readAccounts(path); err != nil {
+	} else if accounts, err = ReadAccounts(path); err != nil {
 		return nil, err
 	}
 	if trie, err = contract.BuildGenesisState(accounts, committee.Development); err != nil {

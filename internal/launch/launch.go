@@ -29,9 +29,18 @@ type Options struct {
 	// Profiling serves /debug/pprof/ on the monitor address, to loopback clients only.
 	Profiling bool
 	LogLevel  slog.Level
+	LogJSON   bool
 	Emulation Emulation
 	// Start constructs the role. It is roles.Start, except in Byzantine test builds.
 	Start func(env node.Env, config roles.Config) (roles.Running, error)
+}
+
+func (o Options) newLogger() *slog.Logger {
+	handlerOptions := &slog.HandlerOptions{Level: o.LogLevel}
+	if o.LogJSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, handlerOptions))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, handlerOptions))
 }
 
 // runningNode is the role after its constructor has returned.
@@ -44,7 +53,7 @@ type runningNode struct {
 func Run(ctx context.Context, directory *nodedir.Directory, options Options) error {
 	config := &directory.Config
 	configureRuntime(config.Role)
-	committee, err := genesisfile.Load(directory.ResolvePath(config.GenesisFile))
+	committee, err := directory.LoadGenesis()
 	if err != nil {
 		return err
 	}
@@ -52,7 +61,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 	if err != nil {
 		return err
 	}
-	hostConfig.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: options.LogLevel})).With("node", hostConfig.Self.String())
+	hostConfig.Logger = options.newLogger().With("node", hostConfig.Self.String())
 	hostConfig.Registry = prometheus.NewRegistry()
 	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
@@ -65,6 +74,9 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 	}
 	group.Go(func() error {
 		return host.Run(ctx, hostConfig, func(env node.Env) error {
+			if err := directory.ClaimData(committee.GenesisHash); err != nil {
+				return err
+			}
 			role, err := options.Start(env, roleConfig)
 			if err != nil {
 				return err

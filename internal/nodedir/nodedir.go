@@ -32,6 +32,8 @@ type Config struct {
 	// GenesisFile is required. AccountsFile is read by executors and gateways.
 	GenesisFile  string `json:"genesis_file"`
 	AccountsFile string `json:"accounts_file,omitempty"`
+	// GenesisHash, if set, is the only genesis that the node accepts.
+	GenesisHash protocol.Hash `json:"genesis_hash,omitzero"`
 	// Listen is the address for peers or, on a gateway, for clients.
 	Listen string `json:"listen"`
 	// TLSCertificateFile and TLSKeyFile make a gateway serve HTTPS.
@@ -45,6 +47,7 @@ type Config struct {
 // keysFile is the content of keys.json.
 type keysFile struct {
 	Version  int             `json:"version"`
+	Network  string          `json:"network,omitempty"`
 	NodeSeed protocol.Hash   `json:"node_seed"`
 	VoteKey  *bls.PrivateKey `json:"vote_key,omitempty"`
 	ShareKey *bls.PrivateKey `json:"share_key,omitempty"`
@@ -55,6 +58,8 @@ type Directory struct {
 	Path     string
 	Config   Config
 	Identity protocol.Identity
+	// Network names the network that the keys were made for. It is empty for development keys.
+	Network string
 }
 
 // Write creates or replaces the configuration and keys. Only the owner can read them.
@@ -62,12 +67,15 @@ func (d *Directory) Write() error {
 	if err := os.MkdirAll(d.Path, 0o700); err != nil {
 		return err
 	}
-	keys := keysFile{Version: formatVersion, NodeSeed: d.Identity.NodeKey.Seed(), VoteKey: d.Identity.VoteKey, ShareKey: d.Identity.ShareKey}
+	keys := keysFile{Version: formatVersion, Network: d.Network, NodeSeed: d.Identity.NodeKey.Seed(), VoteKey: d.Identity.VoteKey, ShareKey: d.Identity.ShareKey}
 	if err := fileio.WriteJSON(d.ResolvePath(keysName), keys, 0o600); err != nil {
 		return err
 	}
 	d.Config.Version = formatVersion
-	return fileio.WriteJSON(d.ResolvePath(configName), d.Config, 0o600)
+	if err := fileio.WriteJSON(d.ResolvePath(configName), d.Config, 0o600); err != nil {
+		return err
+	}
+	return fileio.SyncDirectory(d.Path)
 }
 
 // Load reads the node directory at path.
@@ -84,6 +92,7 @@ func Load(path string) (*Directory, error) {
 		return nil, fmt.Errorf("%s: %s has version %d and %s version %d, expected %d",
 			path, configName, d.Config.Version, keysName, keys.Version, formatVersion)
 	}
+	d.Network = keys.Network
 	d.Identity = protocol.Identity{NodeKey: eddsa.NewPrivateKey(keys.NodeSeed), VoteKey: keys.VoteKey, ShareKey: keys.ShareKey}
 	return d, nil
 }
