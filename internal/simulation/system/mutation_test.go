@@ -63,7 +63,7 @@ func TestQuickSet(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}
-	names := []string{"twin", "collusion", "void_batch", "wrong_result", "demotion", "full window"}
+	names := []string{"twin", "collusion", "wrong_result", "demotion", "full window"}
 	for _, f := range faults {
 		names = append(names, f.name)
 	}

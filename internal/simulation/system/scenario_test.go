@@ -28,3 +28,33 @@ func TestExecutorsRecoverHeightsThatNoneArchived(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestVoidedTransactionsExecuteAfterResubmission(t *testing.T) {
+	// A void needs a quorum of attestations, which only some draws of the fault allow.
+	const maxSeedCount = 40
+	for seed := range uint64(maxSeedCount) {
+		report, err := runScenario(seed, nil, func(r *run) error {
+			if r.isCollusion {
+				return nil
+			}
+			r.client = startClient(r, 3*time.Second)
+			endFault := r.withholdBatches()
+			if _, err := r.runUntil(func() bool { return false }, 6*time.Second); err != nil {
+				return err
+			}
+			endFault()
+			if err := r.checkLiveness(); err != nil {
+				return err
+			}
+			r.checker.checkVoids()
+			return r.checker.err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if report.Counts["void_batch"] > 0 {
+			return
+		}
+	}
+	t.Fatalf("no batch was voided in %d seeds", maxSeedCount)
+}

@@ -1,0 +1,66 @@
+# Whole-system simulation
+
+## Problem
+
+Each role was tested against scripted neighbours, and no test ran them together under faults. The defects that matter
+most need several rare events in one order, so the tool has to try about 100,000 schedules and replay any one of them.
+
+## Signatures
+
+Two seeds with real signatures took 20 s, and the first 40 seeds with a double took 0.145 s each (both measured, on one
+core of a busy machine, on different mixes of seeds). The first rate needs days for 100,000 seeds.
+
+| Option | Verdict |
+|---|---|
+| Memoise pairings across the nodes of a run | Reasoned only. Each vote is still signed once, at 0.16 ms, and each distinct aggregate verified once, at 1 ms. It also puts a cache into production code. |
+| A signer interface in the configuration | Reasoned only. It would put forgeable signatures one option away from a real node. |
+| A double behind the `fakecrypto` build tag | Chosen. It panics outside a test binary, and the roles compile unchanged. |
+
+The double keeps what the protocol relies on: signatures are unique and aggregate, and a wrong key or message fails. It
+has no curve encodings and no real secret sharing, so `go test` also runs a seed with real signatures. With the double the
+profile is flat: allocation is 23%, and SHA-256 and encoding are about 8% each.
+
+Executors size their jobs by `GOMAXPROCS`, so a run sets it to 1 and a sweep uses one process per core.
+
+## The checker
+
+It sees only messages and client answers, and no private state of a role. It executes each sealed block again with its own
+sequential `contract.Host`, so it shares the contract, the admission rules and the trie with production, but not the
+engine. Nonces are also counted apart from the state, which is what catches a defect in the shared admission rules.
+
+## Planted bugs
+
+A build overlay applies each one, so production code has no switch. These are the first seeds that reported them, which
+move when the roles change.
+
+| Bug | Seed | Violation |
+|---|---|---|
+| Quorum of f+1 | 0 | Two blocks finalized at one height |
+| No nonce check | 0 | One nonce executed at two heights |
+| Votes sent without a sync | 0 | A node signed both Finalize and Nullify in one view |
+| Silent verifiers replaced one for one | 32 | A forged result sealed |
+
+The skipped sync first showed as a stall, on an earlier version, so the test continues until a safety violation. One-for-one replacement
+is harmless in a small network, where the first stage already needs f+1 approvals. Collusion runs therefore have 49
+verifiers, and withhold chunk data from the honest ones so that no challenge hides the defect.
+
+## What it found
+
+- **Sealing stopped for good after all executors restarted more than 32 heights above their archives.** Each switched to
+  catching up from write sets, which none had. 15,500 seeds of the generic faults missed it. It was suspected from reading
+  the catch-up rule, and a fault made for it (drop seal records, then restart the executors) hit it in 7 of about 2,500
+  seeds. A catch-up without progress for 2 s now yields to execution, from the batches that holders keep until their own
+  archive is synced. Random faults rarely last long enough and end in the right crash, so read for such pairs.
+- **Two stalls were the harness's fault.** A write that failed off the event loop stopped its node after the full disk had
+  ended, and nothing restarted it.
+- **Wrong guess:** that roles which had never run together would fail at once. The first 40 seeds passed.
+
+## Sweep
+
+With the `byzantine` and `fakecrypto` tags, and after that fix, 18,500 seeds passed. A seed costs about 0.2 s of CPU, so
+100,000 should take about 21 minutes on 16 cores (extrapolated).
+
+## Not covered
+
+Workers, checkpoints (runs archive far less than their threshold), the HTTP layer, torn writes inside a storage batch,
+faults in the first 1.5 s of a network, and successive disk losses of more than f nodes of one role.
