@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,7 +37,6 @@ var (
 	// slotCount is the number of small networks that run at once. Each uses about 1.5 cores.
 	slotCount = int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxSlotCount))
 	slots     = semaphore.NewWeighted(slotCount)
-	basePorts = make(chan int, portBlockCount)
 )
 
 func TestMain(m *testing.M) {
@@ -47,9 +47,6 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(directory)
 	binaryPath = filepath.Join(directory, "remint")
-	for index := range portBlockCount {
-		basePorts <- firstPort + index*blockPortCount
-	}
 	m.Run()
 }
 
@@ -77,10 +74,9 @@ func reserveResources(t *testing.T, requestedSlots int64) (directory string, bas
 	requireNoError(t, buildBinary())
 	requestedSlots = min(requestedSlots, slotCount)
 	requireNoError(t, slots.Acquire(t.Context(), requestedSlots))
-	basePort, startTime := <-basePorts, time.Now()
+	startTime := time.Now()
 	directory, err := os.MkdirTemp("", "remint-test-")
 	t.Cleanup(func() {
-		basePorts <- basePort
 		slots.Release(requestedSlots)
 		if t.Logf("ran for %.1f s", time.Since(startTime).Seconds()); t.Failed() {
 			t.Logf("kept %s", directory)
@@ -89,7 +85,21 @@ func reserveResources(t *testing.T, requestedSlots int64) (directory string, bas
 		}
 	})
 	requireNoError(t, err)
-	return directory, basePort
+	return directory, reservePorts(t)
+}
+
+// reservePorts returns the first free port of a block. Listening on the port before it locks the
+// block, also against other runs of these tests.
+func reservePorts(t *testing.T) (basePort int) {
+	for index := range portBlockCount {
+		port := firstPort + index*blockPortCount
+		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
+			t.Cleanup(func() { _ = listener.Close() })
+			return port + 1
+		}
+	}
+	t.Fatalf("all %d blocks of ports from %d are in use", portBlockCount, firstPort)
+	return 0
 }
 
 func requireNoError(t *testing.T, err error) {

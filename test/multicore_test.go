@@ -62,8 +62,12 @@ func TestMediumByzantineNodesInEveryRole(t *testing.T) {
 	n.checkPromisesAllowingRefusals()
 }
 
-// lagHeightCount is how far executors fall behind.
-const lagHeightCount = 5000
+const (
+	// lagHeightCount is how far one executor falls behind.
+	lagHeightCount = 5000
+	// outageHeightCount exceeds a batch's lifetime, and the heights that any role holds above the seal.
+	outageHeightCount = 500
+)
 
 // startFastNetwork returns a small network under a load that fills about 100 blocks each second.
 func startFastNetwork(t *testing.T) *network {
@@ -75,11 +79,11 @@ func startFastNetwork(t *testing.T) *network {
 	return n
 }
 
-// waitForHeights waits until getHeight has grown by count, with a timeout for each 500.
+// waitForHeights waits until getHeight has grown by count, with a timeout for each 100.
 func (n *network) waitForHeights(count int, getHeight func(networkStatus) int) {
 	n.Helper()
 	first := getHeight(n.getStatus())
-	for height := first + 500; height <= first+count; height += 500 {
+	for height := first + 100; height <= first+count; height += 100 {
 		n.waitForStatus(fmt.Sprintf("height %d", height), func(status networkStatus) bool { return getHeight(status) >= height })
 	}
 }
@@ -98,5 +102,16 @@ func TestNodesCatchUpFromFarBehind(t *testing.T) {
 		t.Errorf("executor-0 has %s=%v, expected at most twice the %v of executor-1", metric, actual, usual)
 	}
 	n.requireParticipation()
+	n.checkPromisesAllowingRefusals()
+}
+
+// The default window admits the whole backlog, so every executor falls behind the ordered height.
+func TestSealingCatchesUpFromFarBehind(t *testing.T) {
+	n := startFastNetwork(t)
+	n.killNodes(n.listNodes("verifier")...)
+	// Gateways refuse their clients during the outage, so most of these blocks are empty and slow.
+	n.waitForHeights(outageHeightCount, func(status networkStatus) int { return status.OrderedHeight })
+	n.startNodes(n.listNodes("verifier")...)
+	n.requireSealing()
 	n.checkPromisesAllowingRefusals()
 }

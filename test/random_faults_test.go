@@ -24,7 +24,9 @@ func TestRandomFaults(t *testing.T) {
 	const stepCount, maxStepDelay = 20, 600 * time.Millisecond
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			n, random := startLoadedNetwork(t), rand.New(rand.NewPCG(seed, 1))
+			// Small chunks give a light load the blocks of many chunks that a heavy one has.
+			n := startLoadedNetwork(t, "--chunk-transactions", []string{"128", "2"}[seed%2])
+			random := rand.New(rand.NewPCG(seed, 1))
 			for range stepCount {
 				n.injectRandomFault(random)
 				time.Sleep(time.Duration(random.Int64N(int64(maxStepDelay))))
