@@ -29,7 +29,10 @@ func GenerateSubmissions(config Config, accountCount uint64) (setup, scheduled [
 			setup = append(setup, Submission{Account: e.account, Operation: e.operation})
 		}
 	}
-	for e := range g.generateEvents {
+	for e, err := range g.generateEvents {
+		if err != nil {
+			return nil, nil, err
+		}
 		if !e.isRead() {
 			scheduled = append(scheduled, Submission{DueTime: e.dueTime, Account: e.account, Operation: e.operation})
 		}
