@@ -117,6 +117,23 @@ func (*VerifyRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 22
 // Code implements wire.Coder.
 func (m *VerifyRequest) Code(c *wire.Codec) { m.Ticket.Code(c) }
 
+// VerifyAcknowledgement answers a VerifyRequest for a chunk that the verifier has not finished.
+type VerifyAcknowledgement struct {
+	ResultID   Hash
+	ChunkIndex int
+}
+
+// Spec implements node.Message.
+func (*VerifyAcknowledgement) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 28, MaxBytes: 64}
+}
+
+// Code implements wire.Coder.
+func (m *VerifyAcknowledgement) Code(c *wire.Codec) {
+	m.ResultID.Code(c)
+	wire.Uint(c, &m.ChunkIndex)
+}
+
 // ChunkRequest asks an executor for chunk data. Verifiers send it for unsealed results, and
 // gateways for recently sealed ones.
 type ChunkRequest struct {

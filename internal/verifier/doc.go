@@ -5,7 +5,8 @@
 //
 // A verifier leases one nearby executor, its supplier, with SupplyRequest. The supplier sends a
 // ChunkPush for each chunk whose first sample holds the verifier. A consensus node's VerifyRequest
-// names any other chunk, whose data the verifier pulls with ChunkRequest. The answer, an Approval or
+// names any other chunk, whose data the verifier pulls with ChunkRequest, and is acknowledged at once,
+// so that a busy verifier is not replaced. The answer, an Approval or
 // a Challenge, goes to the first aggregators of the height and to every requester. Each push
 // carries the supplier's latest seal, which removes the waiting chunks of sealed heights.
 //

@@ -118,6 +118,7 @@ func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest
 	if v.repeatAnswer(key, sender) {
 		return
 	}
+	v.env.Send(&protocol.VerifyAcknowledgement{ResultID: key.resultID, ChunkIndex: key.chunkIndex}, sender)
 	v.intake.checkRequest(sender, &request.Ticket, func(isFirstStage bool) {
 		if v.repeatAnswer(key, sender) {
 			return

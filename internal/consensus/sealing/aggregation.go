@@ -24,12 +24,14 @@ type aggregation struct {
 	// probes holds the demoted verifiers that were asked for the chunk given by getProbeChunk.
 	probes bitmap.Bitmap
 
-	isFirstRound              bool
-	startedAt, lastApprovalAt time.Time
-	timeoutCount, deferCount  int
-	combining                 bool
-	auditScheduled            bool
-	workDigests               []protocol.Hash // Nil until revealed.
+	isFirstRound bool
+	startedAt    time.Time
+	// medianTime is the age at which firstStageCount reached half of the first samples, or 0.
+	medianTime, roundTrip time.Duration
+	firstStageCount       int
+	combining             bool
+	auditScheduled        bool
+	workDigests           []protocol.Hash // Nil until revealed.
 }
 
 // chunkApprovals holds the unverified approvals of one chunk.
@@ -39,6 +41,7 @@ type chunkApprovals struct {
 	received  []receivedApproval
 	approvers bitmap.Bitmap
 	passed    bool
+	requests  map[int]*request
 }
 
 // newAggregation reads only the immutable fields of c, so it can run off the event loop.
@@ -55,7 +58,7 @@ func newAggregation(s *Sealer, c *candidate, executors []protocol.NodeSignature,
 // on request.
 func (a *aggregation) start(isFirstRound bool, drawnAt time.Time, early []receivedApproval) {
 	s := a.sealer
-	a.isFirstRound, a.startedAt = isFirstRound, drawnAt
+	a.isFirstRound, a.startedAt, a.roundTrip = isFirstRound, drawnAt, s.estimateRoundTrip()
 	if !isFirstRound {
 		a.startedAt = s.env.Now()
 		s.metrics.laterRounds.Inc()
@@ -66,13 +69,11 @@ func (a *aggregation) start(isFirstRound bool, drawnAt time.Time, early []receiv
 	if !s.awaitsApprovals(a.candidate) {
 		return
 	}
-	for chunkIndex := range a.chunks {
-		a.requestInitialStage(chunkIndex)
-	}
+	a.reviewChunks()
 	if isFirstRound {
 		a.probeDemoted()
 	}
-	s.env.After(s.aggregator.latencies.getTimeout(), a.handleTimeout)
+	a.scheduleReview()
 }
 
 func (a *aggregation) addApproval(verifier int, approval *protocol.Approval) {
@@ -87,13 +88,22 @@ func (a *aggregation) addApproval(verifier int, approval *protocol.Approval) {
 	}
 	chunk.received = append(chunk.received, receivedApproval{verifier: verifier, approval: approval})
 	chunk.approvers.Set(verifier)
-	a.lastApprovalAt = now
-	if a.isFirstRound && rank < stages[0].SampleSize {
-		a.sealer.aggregator.latencies.addSample(now.Sub(a.startedAt))
+	if rank < stages[0].SampleSize {
+		a.recordLatency(now.Sub(a.startedAt))
 	}
 	if !chunk.passed && len(chunk.received) >= stages[0].ApprovalCount && a.assignment.IsApproved(chunkIndex, chunk.approvers) {
 		chunk.passed = true
 		a.combineApprovals()
+	}
+}
+
+// recordLatency notes the time of a first-stage approval.
+func (a *aggregation) recordLatency(latency time.Duration) {
+	if a.isFirstRound {
+		a.sealer.aggregator.latencies.addSample(latency)
+	}
+	if a.firstStageCount++; a.medianTime == 0 && 2*a.firstStageCount >= len(a.chunks)*a.assignment.Stages()[0].SampleSize {
+		a.medianTime = max(latency, time.Millisecond)
 	}
 }
 
@@ -125,7 +135,7 @@ func (a *aggregation) combineApprovals() {
 				s.acceptApproved(a.candidate.id, approved)
 			}
 		} else if len(invalid) > 0 && s.awaitsApprovals(a.candidate) {
-			a.replaceApprovals()
+			a.reviewChunks()
 			a.combineApprovals()
 		}
 	})

@@ -52,6 +52,7 @@ func newAggregator(s *Sealer) *aggregator {
 	a := &aggregator{sealer: s, aggregations: map[protocol.Hash]*aggregation{}, earlyCounts: map[int]int{}}
 	node.Handle(s.env, a.handleDrawNotice, peer.Executor)
 	node.Handle(s.env, a.handleApproval, peer.Verifier)
+	node.Handle(s.env, a.handleAcknowledgement, peer.Verifier)
 	node.Handle(s.env, a.handleWorkReveal, peer.Executor)
 	return a
 }

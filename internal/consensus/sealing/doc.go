@@ -17,8 +17,8 @@
 //
 // # Timeouts
 //
-// An aggregator reminds and widens with VerifyRequest after about twice the recent approval
-// latency, or at the draw if too many of a sample were absent from recent approved results. Later
+// An aggregator reminds late verifiers with VerifyRequest. It widens a chunk only for those that do
+// not acknowledge, stay late, or were absent from recent approved results. Later
 // rounds of aggregators join at the lowest unsealed heights. While the sealed height does not rise,
 // a node repeats its votes, forwards its approved results and broadcasts a sealStatus to find a
 // peer for its SealRequest, so one honest holder of the evidence suffices.

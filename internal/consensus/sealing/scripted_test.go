@@ -17,6 +17,7 @@ const (
 	resultRepeatInterval = 1500 * time.Millisecond
 	// A verification takes verifyTime plus a uniform part of verifyTime.
 	verifyTime = 70 * time.Millisecond
+	busyTime   = 500 * time.Millisecond
 )
 
 // scriptedResult is a result whose chunks are correct if the first byte of their data is 0.
@@ -175,6 +176,9 @@ const (
 	// colludingVerifier approves wrong chunks too.
 	colludingVerifier
 	falseChallengeVerifier
+	// busyVerifier answers busyTime late, and stallingVerifier only acknowledges.
+	busyVerifier
+	stallingVerifier
 )
 
 // scriptedVerifiers plays all verifiers, which have unlimited cores.
@@ -227,6 +231,7 @@ func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTa
 		if isRequest {
 			delay += 2 * oneWayDelay // The verifier pulls the data.
 		}
+		delay += map[verifierBehavior]time.Duration{busyVerifier: busyTime, stallingVerifier: time.Hour}[v.behaviors[env.Self().Index]]
 		env.After(delay, func() {
 			task.answer = v.computeAnswer(env.Self().Index, ticket)
 			for index := range task.recipients.All() {
@@ -238,6 +243,7 @@ func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTa
 		env.Send(task.answer, sender)
 	} else if isRequest {
 		task.recipients.Set(sender.Index)
+		env.Send(&protocol.VerifyAcknowledgement{ResultID: key.resultID, ChunkIndex: key.chunkIndex}, sender)
 	}
 }
 

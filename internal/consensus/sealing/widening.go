@@ -5,211 +5,132 @@ import (
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/protocol"
 )
 
 const (
-	latencySampleCount = 512
-	initialTimeout     = 500 * time.Millisecond
-	minTimeout         = 150 * time.Millisecond
-	maxTimeout         = 10 * time.Second
 	// widenedHeights is the number of lowest unsealed heights at which timeouts act. Under overload
 	// the backlog above them causes no requests.
 	widenedHeights = 32
-	// maxDeferCount bounds the postponements of a timeout, which faulty verifiers can provoke.
-	maxDeferCount = 3
-	// maxAnswerRate is the assumed probability that a verifier which is not silent answers.
-	maxAnswerRate = 0.97
-	// maxFirstTimeoutStage is the widest stage at a first timeout, about twice the first sample. The
-	// overdue verifiers may only lack a supplier, in which case they answer the reminder.
-	maxFirstTimeoutStage = 2
+	// The interval between reviews grows with the age of an aggregation, between these bounds.
+	minReviewInterval = 20 * time.Millisecond
+	maxReviewInterval = time.Second
+	// minAnswerRate is the rate with a faulty third. A lower one is not the verifiers' doing.
+	minAnswerRate = 2.0 / 3
 	// deviationMargin is the number of standard deviations by which a chosen stage should pass.
 	deviationMargin = 1.5
+	// spareApprovals is the number of approvals requested beyond a stage's threshold, so that the
+	// slowest verifiers do not delay the chunk.
+	spareApprovals = 2
 )
 
-// latencyWindow holds the latest times from a draw to a first-stage approval, late ones included.
-type latencyWindow struct {
-	samples   []time.Duration
-	nextIndex int
-	timeout   time.Duration // Zero if samples changed.
-}
-
-func (w *latencyWindow) addSample(latency time.Duration) {
-	if len(w.samples) < latencySampleCount {
-		w.samples = append(w.samples, latency)
-	} else {
-		w.samples[w.nextIndex] = latency
-	}
-	w.nextIndex, w.timeout = (w.nextIndex+1)%latencySampleCount, 0
-}
-
-// getTimeout returns the time after which an approval is overdue. It follows the 60th percentile,
-// because a third of the verifiers could raise a higher one by answering just in time.
-func (w *latencyWindow) getTimeout() time.Duration {
-	if len(w.samples) == 0 {
-		return initialTimeout
-	}
-	if w.timeout == 0 {
-		sorted := slices.Clone(w.samples)
-		slices.Sort(sorted)
-		w.timeout = min(max(2*sorted[len(sorted)*6/10]+minTimeout/3, minTimeout), maxTimeout)
-	}
-	return w.timeout
-}
-
-// requestInitialStage widens a chunk at the draw if its first stage has too many suspected
-// verifiers. It then also asks those, so that one whose supplier has failed pulls the chunk.
-func (a *aggregation) requestInitialStage(chunkIndex int) {
-	chunk, first := &a.chunks[chunkIndex], a.assignment.Stages()[0]
-	suspected := slices.DeleteFunc(a.assignment.GetSample(chunkIndex, 0), func(verifier int) bool {
-		return chunk.approvers.Has(verifier) || !a.sealer.silence.isSuspected(verifier)
+// scheduleReview runs reviewChunks for as long as the result awaits approvals, because a passed
+// chunk can still lose an invalid approval.
+func (a *aggregation) scheduleReview() {
+	age := a.sealer.env.Now().Sub(a.startedAt)
+	a.sealer.env.After(min(max(age/16, minReviewInterval), maxReviewInterval), func() {
+		if a.sealer.awaitsApprovals(a.candidate) {
+			a.reviewChunks()
+			a.scheduleReview()
+		}
 	})
-	if len(suspected) > first.SampleSize-first.ApprovalCount && a.isAmongLowest() {
-		a.setStage(chunkIndex, a.selectStage(chunkIndex, 0, maxAnswerRate))
-	}
-	if !a.isFirstRound {
-		a.requestApprovals(chunkIndex, 0)
-	} else if chunk.stage > 0 {
-		a.sendRequests(chunkIndex, suspected)
-		a.requestApprovals(chunkIndex, first.SampleSize)
-	}
 }
 
-// replaceApprovals widens, without waiting for a timeout, each chunk that lost invalid approvals.
-func (a *aggregation) replaceApprovals() {
-	answerRate := a.estimateAnswerRate()
+// reviewChunks sends the due reminders, and widens each chunk that cannot pass otherwise. A verifier
+// that acknowledges a reminder is busy or lacks data, and replacing it would only add load.
+func (a *aggregation) reviewChunks() {
+	if a.candidate.result.Header.Height > a.sealer.getSealedHeight()+widenedHeights {
+		return
+	}
+	isReminderDue, timeouts := a.isReminderDue(), a.computeTimeouts()
 	for chunkIndex := range a.chunks {
-		if !a.chunks[chunkIndex].passed {
-			a.setStage(chunkIndex, a.selectStage(chunkIndex, 0, answerRate))
-			a.requestApprovals(chunkIndex, 0)
+		if a.chunks[chunkIndex].passed {
+			continue
+		}
+		if isReminderDue {
+			a.remindVerifiers(chunkIndex)
+		}
+		if !a.canPass(chunkIndex, timeouts) {
+			a.widenChunk(chunkIndex, timeouts)
 		}
 	}
 }
 
-func (a *aggregation) isAmongLowest() bool {
-	return a.candidate.result.Header.Height <= a.sealer.getSealedHeight()+widenedHeights
-}
-
-// handleTimeout reminds or widens every chunk that has not passed. It stays scheduled for as long
-// as the result awaits approvals, because a passed chunk can still lose an invalid approval.
-func (a *aggregation) handleTimeout() {
-	s := a.sealer
-	if !s.awaitsApprovals(a.candidate) {
-		return
-	}
-	timeout := s.aggregator.latencies.getTimeout()
-	if !a.isAmongLowest() {
-		s.env.After(minTimeout, a.handleTimeout)
-		return
-	}
-	// Approvals that are still arriving mean that the verifiers are slow rather than silent.
-	if a.deferCount < maxDeferCount && s.env.Now().Sub(a.lastApprovalAt) < timeout/6 {
-		a.deferCount++
-		s.env.After(timeout/6, a.handleTimeout)
-		return
-	}
-	answerRate := a.estimateAnswerRate()
-	for chunkIndex := range a.chunks {
-		if chunk := &a.chunks[chunkIndex]; !chunk.passed {
-			a.retryChunk(chunkIndex, answerRate)
+// splitSample returns the number of approvals in a stage that have arrived or are still expected,
+// and the verifiers of the stage that have not been asked.
+func (a *aggregation) splitSample(chunkIndex, stage int, timeouts requestTimeouts) (expectedCount int, unasked []int) {
+	chunk, now := &a.chunks[chunkIndex], a.sealer.env.Now()
+	for rank, verifier := range a.assignment.GetSample(chunkIndex, stage) {
+		switch r := chunk.requests[verifier]; {
+		case chunk.approvers.Has(verifier):
+			expectedCount++
+		case r == nil && rank >= a.assignment.Stages()[0].SampleSize:
+			unasked = append(unasked, verifier)
+		case !a.sealer.silence.isSuspected(verifier) && !r.isOverdue(now, timeouts):
+			expectedCount++
 		}
 	}
-	a.timeoutCount, a.deferCount = a.timeoutCount+1, 0
-	// A requested verifier must also pull the chunk, so it gets more time than a supplied one.
-	s.env.After(computeBackoff(timeout*3/2, a.timeoutCount-1, maxRetryDelay), a.handleTimeout)
+	return expectedCount, unasked
 }
 
-// retryChunk widens a chunk if most of its sample has answered. Otherwise the cause is probably
-// overload or missing data, which more verifiers would worsen, so the first timeouts only remind
-// and later ones add one stage each.
-func (a *aggregation) retryChunk(chunkIndex int, answerRate float64) {
-	const reminderOnlyTimeouts = 2
-	chunk := &a.chunks[chunkIndex]
-	sampleSize := a.assignment.Stages()[chunk.stage].SampleSize
-	if answerRate >= 0.5 && 3*len(chunk.received) >= sampleSize {
-		stage := a.selectStage(chunkIndex, sampleSize, answerRate)
-		if a.timeoutCount == 0 {
-			stage = min(stage, max(maxFirstTimeoutStage, chunk.stage+1))
+// canPass reports whether the expected approvals satisfy one of the stages reached so far.
+func (a *aggregation) canPass(chunkIndex int, timeouts requestTimeouts) bool {
+	for stage := range a.chunks[chunkIndex].stage + 1 {
+		if expectedCount, _ := a.splitSample(chunkIndex, stage, timeouts); expectedCount >= a.assignment.Stages()[stage].ApprovalCount {
+			return true
+		}
+	}
+	return false
+}
+
+// widenChunk moves a chunk to the first stage that is likely to pass, and asks only as many of its
+// verifiers as that takes. If no stage is, it asks all.
+func (a *aggregation) widenChunk(chunkIndex int, timeouts requestTimeouts) {
+	stages, answerRate := a.assignment.Stages(), a.estimateAnswerRate(timeouts)
+	for stage := a.chunks[chunkIndex].stage; stage < len(stages); stage++ {
+		expectedCount, unasked := a.splitSample(chunkIndex, stage, timeouts)
+		missingCount := stages[stage].ApprovalCount - expectedCount
+		usable := slices.DeleteFunc(slices.Clone(unasked), a.sealer.silence.isSuspected)
+		if computeRequestCount(missingCount, answerRate) <= len(usable) {
+			unasked = usable[:min(len(usable), computeRequestCount(missingCount+spareApprovals, answerRate))]
+		} else if stage < len(stages)-1 {
+			continue
 		}
 		a.setStage(chunkIndex, stage)
-	} else if a.timeoutCount >= reminderOnlyTimeouts {
-		a.setStage(chunkIndex, min(chunk.stage+1, len(a.assignment.Stages())-1))
+		a.sendRequests(chunkIndex, unasked)
+		return
 	}
-	a.requestApprovals(chunkIndex, 0)
 }
 
-// estimateAnswerRate returns the share of first-stage approvals that arrived, in all chunks, from
-// verifiers that are not suspected.
-func (a *aggregation) estimateAnswerRate() float64 {
-	expectedCount, answerCount := 0, 0
+// computeRequestCount returns the number of requests that very likely yield approvalCount approvals.
+func computeRequestCount(approvalCount int, answerRate float64) int {
+	for requestCount := max(approvalCount, 0); ; requestCount++ {
+		mean := float64(requestCount) * answerRate
+		if mean-deviationMargin*math.Sqrt(mean*(1-answerRate)) >= float64(approvalCount) {
+			return requestCount
+		}
+	}
+}
+
+// estimateAnswerRate returns the share of the unsuspected first-stage verifiers, in all chunks,
+// that are not overdue.
+func (a *aggregation) estimateAnswerRate(timeouts requestTimeouts) float64 {
+	verifierCount, overdueCount, now := 0, 0, a.sealer.env.Now()
 	for chunkIndex, chunk := range a.chunks {
 		for _, verifier := range a.assignment.GetSample(chunkIndex, 0) {
-			if chunk.approvers.Has(verifier) {
-				answerCount++
-				expectedCount++
-			} else if !a.sealer.silence.isSuspected(verifier) {
-				expectedCount++
+			if a.sealer.silence.isSuspected(verifier) {
+				continue
+			}
+			if verifierCount++; !chunk.approvers.Has(verifier) && chunk.requests[verifier].isOverdue(now, timeouts) {
+				overdueCount++
 			}
 		}
 	}
-	return min(float64(answerCount)/float64(max(expectedCount, 1)), maxAnswerRate)
-}
-
-// selectStage returns the first wider stage of a chunk that is likely to pass, if the missing
-// approvals below overdueRank never come and the other verifiers answer at answerRate.
-func (a *aggregation) selectStage(chunkIndex, overdueRank int, answerRate float64) int {
-	chunk, stages := &a.chunks[chunkIndex], a.assignment.Stages()
-	lastStage := len(stages) - 1
-	for stage := chunk.stage + 1; stage < lastStage; stage++ {
-		var approvalCount, pendingCount float64
-		for rank, verifier := range a.assignment.GetSample(chunkIndex, stage) {
-			if chunk.approvers.Has(verifier) {
-				approvalCount++
-			} else if rank >= overdueRank && !a.sealer.silence.isSuspected(verifier) {
-				pendingCount++
-			}
-		}
-		deviation := math.Sqrt(pendingCount * answerRate * (1 - answerRate))
-		if approvalCount+pendingCount*answerRate-deviationMargin*deviation >= float64(stages[stage].ApprovalCount) {
-			return stage
-		}
-	}
-	return lastStage
+	return max(1-float64(overdueCount)/float64(max(verifierCount, 1)), minAnswerRate)
 }
 
 func (a *aggregation) setStage(chunkIndex, stage int) {
 	if chunk := &a.chunks[chunkIndex]; stage > chunk.stage {
 		chunk.stage = stage
 		a.sealer.metrics.widenedChunks.WithLabelValues(strconv.Itoa(stage)).Inc()
-	}
-}
-
-// requestApprovals asks the chunk's sample, from firstRank on, for the approvals that are missing.
-func (a *aggregation) requestApprovals(chunkIndex, firstRank int) {
-	chunk := &a.chunks[chunkIndex]
-	a.sendRequests(chunkIndex, slices.DeleteFunc(a.assignment.GetSample(chunkIndex, chunk.stage)[firstRank:], chunk.approvers.Has))
-}
-
-func (a *aggregation) sendRequests(chunkIndex int, verifiers []int) {
-	if len(verifiers) == 0 {
-		return
-	}
-	recipients := make([]peer.ID, len(verifiers))
-	for index, verifier := range verifiers {
-		recipients[index] = peer.ID{Role: peer.Verifier, Index: verifier}
-	}
-	a.sealer.metrics.verifyRequests.Add(float64(len(recipients)))
-	a.sealer.env.Send(&protocol.VerifyRequest{Ticket: a.tickets[chunkIndex]}, recipients...)
-}
-
-// getProbeChunk is the same on every aggregator, so that their probes cost one execution.
-func (a *aggregation) getProbeChunk(verifier int) int { return verifier % len(a.chunks) }
-
-func (a *aggregation) probeDemoted() {
-	for _, verifier := range a.sealer.silence.takeDueProbes(a.candidate.result.Header.Demoted) {
-		a.probes.Set(verifier)
-		a.sendRequests(a.getProbeChunk(verifier), []int{verifier})
 	}
 }

@@ -20,7 +20,7 @@ func (n *testNetwork) breakVerifiers(behavior verifierBehavior, count int) []int
 
 func TestWideningSealsWithThirdFaulty(t *testing.T) {
 	t.Parallel()
-	for _, behavior := range []verifierBehavior{silentVerifier, invalidSignatureVerifier} {
+	for _, behavior := range []verifierBehavior{silentVerifier, stallingVerifier, invalidSignatureVerifier} {
 		n := newTestNetwork(t, networkOptions{verifierCount: 546})
 		broken := makeBitmap(n.breakVerifiers(behavior, 181)...)
 		n.finalizeBlock(2)
@@ -60,6 +60,17 @@ func TestReminderReplacesLostPush(t *testing.T) {
 	n.waitUntilSealed()
 	if count := n.sumCounter("widened_chunks"); count > 0 {
 		t.Fatalf("widened_chunks=%d, expected 0", count)
+	}
+}
+
+func TestBusyVerifiersAreNotReplaced(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	n.breakVerifiers(busyVerifier, 25)
+	n.finalizeBlock(4)
+	n.waitUntilSealed()
+	if count := n.sumCounter("widened_chunks"); count > 0 || n.sumCounter("verify_requests") == 0 {
+		t.Fatalf("widened_chunks=%d, expected reminders only", count)
 	}
 }
 
