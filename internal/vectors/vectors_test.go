@@ -1,0 +1,143 @@
+package vectors
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"math"
+	"os"
+	"testing"
+
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/wire"
+)
+
+const vectorsPath = "../../sdk/testdata/vectors.json"
+
+var update = flag.Bool("update", false, "regenerate "+vectorsPath)
+
+type vectorFile struct {
+	Genesis      *protocol.Genesis   `json:"genesis"`
+	GenesisHash  protocol.Hash       `json:"genesisHash"`
+	OutcomeCodes []string            `json:"outcomeCodes"`
+	Seals        []string            `json:"seals"`
+	Transactions []transactionVector `json:"transactions"`
+	Reads        []readVector        `json:"reads"`
+}
+
+type transactionVector struct {
+	Account   uint64            `json:"account,string"`
+	Nonce     uint64            `json:"nonce,string"`
+	ExpiryMs  uint64            `json:"expiryMs,string"`
+	Op        string            `json:"op"`
+	Integers  map[string]string `json:"integers"`
+	PublicKey string            `json:"publicKey,omitempty"`
+	Metadata  string            `json:"metadata,omitempty"`
+	Bytes     string            `json:"bytes"`
+	ID        protocol.Hash     `json:"id"`
+	Receipt   string            `json:"receipt"`
+	Height    uint64            `json:"height"`
+	Status    protocol.Status   `json:"status"`
+	Code      string            `json:"code"`
+	Allocated uint64            `json:"allocated"`
+}
+
+// readVector holds the proofs of a query, and the values of its keys at each height from 0. A nil
+// element is a height that the proofs do not cover.
+type readVector struct {
+	Query  string     `json:"query"`
+	IDs    []uint64   `json:"ids"`
+	Proofs []string   `json:"proofs"`
+	Values [][]string `json:"values"`
+}
+
+func listBlocks(c *chain) [][]request {
+	key := devkeys.DeriveAccountKey(c.committee.DevelopmentSeed, 9).Public()
+	purchase := protocol.Operation{Kind: protocol.BuyDrop, Drop: 7}
+	return [][]request{
+		{
+			{1, 0, protocol.Operation{
+				Kind: protocol.CreateDrop, Drop: 7, Supply: 2, Price: 300, Limit: 1, RoyaltyBps: 500, StartTimeMs: 9, Metadata: []byte("<b>é🎴</b>"),
+			}},
+			{2, 300, protocol.Operation{Kind: protocol.Transfer, To: 3, Amount: 128}},
+			{3, math.MaxUint64, protocol.Operation{Kind: protocol.CreateAccount, PublicKey: key}},
+		},
+		{
+			{2, 1, purchase}, {3, 1, purchase}, {4, 1, purchase}, {2, 1, purchase},
+			{2, 2, protocol.Operation{Kind: protocol.ListItem, Drop: 7, Price: 1000}},
+			{5, 1, protocol.Operation{Kind: protocol.Transfer, To: 1, Amount: math.MaxUint64}},
+			{6, 1, protocol.Operation{Kind: protocol.RotateKey, PublicKey: key}},
+		},
+		{
+			{4, 2, protocol.Operation{Kind: protocol.BuyItem, Drop: 7, MaxPrice: 1001}},
+			{3, 2, protocol.Operation{Kind: protocol.TransferItem, Drop: 7, Serial: 1, To: 8}},
+			{5, 2, protocol.Operation{Kind: protocol.CancelListing, Serial: 5}},
+		},
+	}
+}
+
+// addReads adds a vector for each set of proofs of keys.
+func (v *vectorFile) addReads(c *chain, query string, ids []uint64, keys ...state.Key) {
+	for _, proofs := range c.listValueProofs(keys) {
+		vector := readVector{Query: query, IDs: ids, Values: make([][]string, len(c.seals)+1)}
+		for _, proof := range proofs {
+			vector.Proofs = append(vector.Proofs, hex.EncodeToString(wire.Encode(&proof)))
+		}
+		for height := range vector.Values {
+			for index, proof := range proofs {
+				value, err := proof.GetValue(keys[index], uint64(height))
+				if err != nil {
+					vector.Values[height] = nil
+					break
+				}
+				vector.Values[height] = append(vector.Values[height], hex.EncodeToString(value))
+			}
+		}
+		v.Reads = append(v.Reads, vector)
+	}
+}
+
+func generateVectors(t *testing.T) *vectorFile {
+	c := newChain(t)
+	v := &vectorFile{Genesis: &c.committee.Genesis, GenesisHash: c.committee.GenesisHash}
+	for code := range protocol.CodeOverMaxPrice + 1 {
+		v.OutcomeCodes = append(v.OutcomeCodes, code.String())
+	}
+	for _, requests := range listBlocks(c) {
+		v.Transactions = append(v.Transactions, c.sealBlock(t, requests)...)
+	}
+	for _, seal := range c.seals {
+		v.Seals = append(v.Seals, hex.EncodeToString(wire.Encode(&seal)))
+	}
+	for _, account := range []uint64{2, 7, 8, 99} {
+		v.addReads(c, "account", []uint64{account}, contract.MakeAccountKey(account))
+	}
+	for _, serial := range []uint64{0, 2} {
+		v.addReads(c, "item", []uint64{7, serial}, contract.MakeItemKey(7, serial))
+	}
+	for _, drop := range []uint64{0, 7, 8} {
+		v.addReads(c, "drop", []uint64{drop}, contract.MakeDropKey(drop), contract.MakeMintedKey(drop))
+	}
+	for _, nonce := range []uint64{300, 301} {
+		v.addReads(c, "nonce", []uint64{2, nonce}, contract.MakeNonceKey(2, nonce))
+	}
+	return v
+}
+
+func TestVectorsAreCurrent(t *testing.T) {
+	expected, err := json.MarshalIndent(generateVectors(t), "", "  ")
+	checkError(t, err)
+	expected = append(expected, '\n')
+	if *update {
+		checkError(t, os.WriteFile(vectorsPath, expected, 0o644))
+	}
+	actual, err := os.ReadFile(vectorsPath)
+	checkError(t, err)
+	if !bytes.Equal(actual, expected) {
+		t.Fatalf("%s is out of date: run `go test ./internal/vectors -update`, then `npm test` in sdk", vectorsPath)
+	}
+}

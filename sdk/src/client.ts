@@ -1,0 +1,140 @@
+import { StaleAnswerError } from "./errors.js";
+import { Session, type CallOptions, type NetworkOptions } from "./network/session.js";
+import { fetchReceipt, Submission } from "./network/submission.js";
+import { NonceAllocator } from "./nonces.js";
+import { parseGenesis, type Genesis } from "./protocol/genesis.js";
+import type { PrivateKey } from "./protocol/key.js";
+import type { Operation } from "./protocol/operation.js";
+import {
+  queryAccount,
+  queryDrop,
+  queryItem,
+  type Account,
+  type Drop,
+  type Item,
+  type Query,
+} from "./protocol/query.js";
+import type { Receipt } from "./protocol/receipt.js";
+import type { Seal } from "./protocol/seal.js";
+import { signTransaction, type Transaction } from "./protocol/transaction.js";
+import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
+import { Storefront } from "./storefront.js";
+import type { Answer, Verifier } from "./verifier.js";
+
+const DEFAULT_LIFETIME_MS = 5 * 60_000;
+
+export interface ClientOptions extends NetworkOptions {
+  /** The text of the genesis file, from a trusted source. */
+  genesis: string;
+}
+
+export interface SignOptions {
+  /** The default is a nonce that this Client has not used. */
+  nonce?: Uint64;
+  /** The expiry in Unix milliseconds. The default is 5 minutes from now. */
+  expiryMs?: Uint64;
+}
+
+export interface ReadOptions extends CallOptions {
+  /** The sealed height to read, where 0 is the genesis state. The default is the latest. */
+  height?: Uint64 | undefined;
+}
+
+/** One gateway's view of the network. Only seal is proven. */
+export interface NetworkStatus {
+  readonly gateway: string;
+  readonly seal: Seal;
+  readonly orderedHeight: bigint;
+}
+
+/**
+ * A connection to one network. It trusts only the genesis file, and treats errors, silence and forged answers
+ * of a gateway alike: it asks another one. Concurrent calls share requests, so one Client serves a process.
+ */
+export class Client {
+  readonly genesis: Genesis;
+  readonly verifier: Verifier;
+  readonly storefront: Storefront;
+  private readonly session: Session;
+  private readonly nonces = new NonceAllocator();
+
+  constructor(options: ClientOptions) {
+    this.genesis = parseGenesis(options.genesis);
+    this.session = new Session(this.genesis, options);
+    this.verifier = this.session.verifier;
+    this.storefront = new Storefront(
+      this.session,
+      async (callOptions) => (await this.getStatus(callOptions)).seal.height,
+    );
+  }
+
+  /** Signs operation for account, without network access. Each call yields a transaction that can execute. */
+  signOperation(account: Uint64, key: PrivateKey, operation: Operation, options: SignOptions = {}): Transaction {
+    const nonce = options.nonce ?? this.nonces.allocateNonce(convertUint64("account", account));
+    return signTransaction(this.genesis, key, {
+      account,
+      nonce,
+      expiryMs: options.expiryMs ?? Date.now() + DEFAULT_LIFETIME_MS,
+      operation,
+    });
+  }
+
+  /**
+   * Returns the verified receipt of the transaction's execution, with status ok or failed.
+   *
+   * Only ExpiredError proves that the transaction will never execute. After any other error, submitting the same
+   * transaction again is safe, whereas signing its operation again may execute it twice.
+   */
+  async submitTransaction(transaction: Transaction, options: CallOptions = {}): Promise<Receipt> {
+    if (transaction.chainId !== this.genesis.chainId) {
+      throw new RangeError(
+        `transaction ${transaction.id} has chainId=${transaction.chainId}, expected ${this.genesis.chainId}`,
+      );
+    }
+    return this.session.runCall(options, (deadline) =>
+      new Submission(this.session, deadline, transaction).waitForReceipt(),
+    );
+  }
+
+  /** Returns the receipt of an executed transaction, or throws NotFoundError. */
+  async getReceipt(transactionId: string, options: CallOptions = {}): Promise<Receipt> {
+    decodeHex("transactionId", transactionId, HASH_BYTES);
+    return this.session.runCall(options, (deadline) => fetchReceipt(this.session, deadline, transactionId));
+  }
+
+  /**
+   * Returns the verified answer to query. A latest-height answer is no older than maxStalenessMs, and reflects
+   * every receipt and answer that this Client returned before the call. If only stale answers arrive, the cause
+   * of the TimeoutError is a StaleAnswerError.
+   */
+  async readValue<T>(query: Query<T>, options: ReadOptions = {}): Promise<Answer<T>> {
+    const height = options.height === undefined ? undefined : convertUint64("height", options.height);
+    return this.session.runCall(options, (deadline) => this.session.readValue(deadline, query, height));
+  }
+
+  async getAccount(account: Uint64, options?: ReadOptions): Promise<Answer<Account | null>> {
+    return this.readValue(queryAccount(account), options);
+  }
+
+  async getItem(drop: Uint64, serial: Uint64, options?: ReadOptions): Promise<Answer<Item | null>> {
+    return this.readValue(queryItem(drop, serial), options);
+  }
+
+  async getDrop(drop: Uint64, options?: ReadOptions): Promise<Answer<Drop | null>> {
+    return this.readValue(queryDrop(drop), options);
+  }
+
+  /** Returns the status of the first gateway that is ready and has a recent seal. */
+  async getStatus(options: CallOptions = {}): Promise<NetworkStatus> {
+    const minHeight = this.verifier.sealedHeight;
+    return this.session.runCall(options, (deadline) =>
+      this.session.requestWithFailover(deadline, async (gateway, signal) => {
+        const status = await gateway.ledger.getStatus({}, { signal });
+        if (!status.ready) throw new StaleAnswerError(`the gateway is catching up at height ${status.sealedHeight}`);
+        const seal = this.verifier.verifySeal(status.seal);
+        this.session.checkFreshness(seal, seal.height, minHeight);
+        return { gateway: gateway.url, seal, orderedHeight: status.orderedHeight };
+      }),
+    );
+  }
+}

@@ -1,0 +1,55 @@
+/** The base class of the errors that describe a ledger answer. Bad arguments throw RangeError or TypeError. */
+export class RemintError extends Error {
+  override name = "RemintError";
+}
+
+/** Bytes that are malformed or do not verify against the genesis file. */
+export class InvalidProofError extends RemintError {
+  override name = "InvalidProofError";
+}
+
+/** A latest-height answer that is older than maxStalenessMs, or below an already verified height. */
+export class StaleAnswerError extends RemintError {
+  override name = "StaleAnswerError";
+}
+
+/** Every gateway rejected the request or forged its answer. This proves nothing about the ledger. */
+export class NotFoundError extends RemintError {
+  override name = "NotFoundError";
+}
+
+/** No verified answer arrived within timeoutMs. The outcome of a submission stays open. */
+export class TimeoutError extends RemintError {
+  override name = "TimeoutError";
+}
+
+/** A proof that a transaction will never execute: its nonce is unused at a sealed time past its expiry. */
+export class ExpiredError extends RemintError {
+  override name = "ExpiredError";
+}
+
+/** The nonce is provably used, by this or another transaction, and no gateway supplied a receipt. */
+export class NonceUsedError extends RemintError {
+  override name = "NonceUsedError";
+}
+
+/**
+ * A proof that the transaction had not executed at height, and that its account could not send it.
+ * A copy may still execute until the expiry if the account changes.
+ */
+export class RefusalError extends RemintError {
+  override name = "RefusalError";
+
+  constructor(
+    readonly code: "unknown_account" | "wrong_key" | "cannot_pay_fee",
+    readonly height: bigint,
+    reason: string,
+  ) {
+    super(`transaction refused with code ${code} at height ${height}: ${reason}`);
+  }
+}
+
+/** Returns the message of a thrown value. */
+export function describeError(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}

@@ -1,0 +1,37 @@
+export { Client, type ClientOptions, type NetworkStatus, type ReadOptions, type SignOptions } from "./client.js";
+export {
+  ExpiredError,
+  InvalidProofError,
+  NonceUsedError,
+  NotFoundError,
+  RefusalError,
+  RemintError,
+  StaleAnswerError,
+  TimeoutError,
+} from "./errors.js";
+export type { LedgerEvent } from "./network/events.js";
+export type { CallOptions } from "./network/session.js";
+export { parseGenesis, type Genesis } from "./protocol/genesis.js";
+export { deriveDevelopmentKey, PrivateKey } from "./protocol/key.js";
+export type { Operation } from "./protocol/operation.js";
+export {
+  queryAccount,
+  queryDrop,
+  queryItem,
+  queryNonce,
+  type Account,
+  type Drop,
+  type Item,
+  type Query,
+} from "./protocol/query.js";
+export type { OutcomeCode, Receipt } from "./protocol/receipt.js";
+export type { Seal } from "./protocol/seal.js";
+export {
+  parseTransaction,
+  signTransaction,
+  type Transaction,
+  type UnsignedTransaction,
+} from "./protocol/transaction.js";
+export type { Uint64 } from "./protocol/wire.js";
+export type { ItemRow, Page, PageOptions, Storefront, StreamOptions } from "./storefront.js";
+export { Verifier, type Answer } from "./verifier.js";

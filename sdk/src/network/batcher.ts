@@ -1,0 +1,58 @@
+/** The API's limit on the transactions or queries of a request. */
+const MAX_BATCH_SIZE = 1024;
+/** The longest time that a call waits for others to share its request. */
+const COALESCE_DELAY_MS = 2;
+
+/** One call in a batch. Only the first of resolve and reject has an effect. */
+export interface BatchEntry<Input, Output> {
+  readonly input: Input;
+  /** Aborted once the caller no longer needs the output. */
+  readonly signal: AbortSignal;
+  readonly resolve: (output: Output) => void;
+  readonly reject: (error: unknown) => void;
+}
+
+/** Coalesces concurrent calls into at most maxRequestCount open requests. */
+export class Batcher<Input, Output> {
+  private queue: BatchEntry<Input, Output>[] = [];
+  private requestCount = 0;
+  private isScheduled = false;
+
+  /** The entries that sendBatch does not settle fail with its error. */
+  constructor(
+    private readonly maxRequestCount: number,
+    private readonly sendBatch: (entries: BatchEntry<Input, Output>[]) => Promise<void>,
+  ) {}
+
+  addEntry(input: Input, signal: AbortSignal): Promise<Output> {
+    return new Promise((resolve, reject) => {
+      this.queue.push({ input, signal, resolve, reject });
+      if (this.isScheduled) return;
+      this.isScheduled = true;
+      setTimeout(() => {
+        this.isScheduled = false;
+        this.flushQueue();
+      }, COALESCE_DELAY_MS);
+    });
+  }
+
+  private flushQueue(): void {
+    this.queue = this.queue.filter((entry) => !entry.signal.aborted);
+    while (this.queue.length > 0 && this.requestCount < this.maxRequestCount) {
+      void this.runRequest(this.queue.splice(0, MAX_BATCH_SIZE));
+    }
+  }
+
+  private async runRequest(entries: BatchEntry<Input, Output>[]): Promise<void> {
+    this.requestCount++;
+    let failure: unknown = new Error("the response omitted an answer");
+    try {
+      await this.sendBatch(entries);
+    } catch (error) {
+      failure = error;
+    }
+    for (const entry of entries) entry.reject(failure);
+    this.requestCount--;
+    this.flushQueue();
+  }
+}

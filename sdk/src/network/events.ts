@@ -1,0 +1,109 @@
+import { InvalidProofError, StaleAnswerError } from "../errors.js";
+import type { Event as EventMessage } from "../generated/remint/v1/storefront_pb.js";
+import type { Receipt } from "../protocol/receipt.js";
+import { decodeTransaction, type Transaction } from "../protocol/transaction.js";
+import type { Verifier } from "../verifier.js";
+import { ARCHIVE_TIMEOUT_FACTOR, isRejection } from "./gateway.js";
+import type { Session } from "./session.js";
+import { computeRetryDelay, receiveMessages, waitForDelay } from "./timing.js";
+
+/** An executed transaction. Every field except sale is proven. */
+export interface LedgerEvent {
+  /** The position "HEIGHT.CHUNK.INDEX", after which streamEvents can resume on any gateway. */
+  readonly cursor: string;
+  readonly transaction: Transaction;
+  readonly receipt: Receipt;
+  /** The gateway's claim about a successful buy_item. */
+  readonly sale: { seller: bigint; price: bigint } | undefined;
+}
+
+export interface EventFilter {
+  account: bigint | undefined;
+  drop: bigint | undefined;
+}
+
+/** Reports whether event may match filter. The seller of an item is taken from the gateway's claim. */
+function matchesFilter({ transaction, receipt, sale }: LedgerEvent, { account, drop }: EventFilter): boolean {
+  const { operation } = transaction;
+  if (drop !== undefined && !("drop" in operation && operation.drop === drop)) return false;
+  if (account === undefined || transaction.account === account) return true;
+  if (receipt.status !== "ok") return false;
+  if (operation.op === "create_account") return receipt.allocated === account;
+  return "to" in operation ? operation.to === account : operation.op === "buy_item" && sale?.seller === account;
+}
+
+/** Derives an event from the signed bytes and the receipt in message, and checks it against filter. */
+export function verifyEvent(verifier: Verifier, message: EventMessage | undefined, filter?: EventFilter): LedgerEvent {
+  const transaction = decodeTransaction(message?.transaction ?? new Uint8Array());
+  const receipt = verifier.verifyReceipt(transaction.id, message?.outcome?.receipt ?? new Uint8Array());
+  const sale = message?.sale && { seller: message.sale.seller, price: message.sale.price };
+  const event = {
+    cursor: `${receipt.height}.${receipt.chunkIndex}.${receipt.transactionIndex}`,
+    transaction,
+    receipt,
+    sale,
+  };
+  if (receipt.status === "skipped" || (filter && !matchesFilter(event, filter))) {
+    throw new InvalidProofError(`event ${event.cursor} was skipped or does not match the filter`);
+  }
+  return event;
+}
+
+/** Returns an integer in the ledger order of cursor. A height alone follows all of its events. */
+export function parseCursor(cursor: string): bigint {
+  const [, height, chunkIndex = 2 ** 20 - 1, index = 2 ** 20 - 1] =
+    /^(\d{1,20})(?:\.(\d{1,6})\.(\d{1,6}))?$/.exec(cursor) ?? [];
+  if (height === undefined)
+    throw new RangeError(`cursor="${cursor.slice(0, 40)}", expected "HEIGHT" or "HEIGHT.CHUNK.INDEX"`);
+  return (BigInt(height) << 40n) | (BigInt(chunkIndex) << 20n) | BigInt(index);
+}
+
+/** Yields the events after startCursor in strictly ascending order, and reconnects until signal aborts. */
+export async function* followEvents(
+  session: Session,
+  startCursor: string,
+  filter: EventFilter,
+  signal: AbortSignal,
+  handleFailure: (failure: Error) => void,
+): AsyncGenerator<LedgerEvent, never, undefined> {
+  // claimedCursor also advances over filtered events, but only provenCursor is verified.
+  let provenCursor = startCursor;
+  let claimedCursor = startCursor;
+  const timeoutMs = ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs;
+  for (let failureCount = 0; ;) {
+    for (const gateway of session.rankGateways()) {
+      const request = { ...filter, cursor: claimedCursor, withReceipts: true };
+      try {
+        let progressTimeMs = Date.now();
+        for await (const response of receiveMessages(timeoutMs, signal, (streamSignal) =>
+          gateway.storefront.streamEvents(request, { signal: streamSignal }),
+        )) {
+          const startPosition = parseCursor(claimedCursor);
+          for (const message of response.events) {
+            const event = verifyEvent(session.verifier, message, filter);
+            if (parseCursor(event.cursor) <= parseCursor(claimedCursor)) {
+              throw new InvalidProofError(`event ${event.cursor} does not follow cursor ${claimedCursor}`);
+            }
+            claimedCursor = provenCursor = event.cursor;
+            yield event;
+            signal.throwIfAborted();
+          }
+          if (parseCursor(response.cursor) > parseCursor(claimedCursor)) claimedCursor = response.cursor;
+          if (parseCursor(claimedCursor) > startPosition) [progressTimeMs, failureCount] = [Date.now(), 0];
+          if (Date.now() - progressTimeMs > session.maxStalenessMs) {
+            throw new StaleAnswerError(
+              `the stream stayed at cursor ${claimedCursor} for maxStalenessMs=${session.maxStalenessMs}`,
+            );
+          }
+        }
+        throw new Error("the event stream ended");
+      } catch (error) {
+        signal.throwIfAborted();
+        if (error instanceof InvalidProofError || error instanceof StaleAnswerError || isRejection(error))
+          claimedCursor = provenCursor;
+        handleFailure(gateway.recordFailure(error));
+        await waitForDelay(computeRetryDelay(failureCount++), signal);
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+import { Code, ConnectError, createClient, type Client, type Transport } from "@connectrpc/connect";
+import { describeError, InvalidProofError } from "../errors.js";
+import { LedgerService, type TransactionUpdate } from "../generated/remint/v1/ledger_pb.js";
+import { StorefrontService } from "../generated/remint/v1/storefront_pb.js";
+import type { Query } from "../protocol/query.js";
+import { Batcher, type BatchEntry } from "./batcher.js";
+import { receiveMessages, runWithDeadline } from "./timing.js";
+
+const FAILURE_BACKOFF_MS = 2000;
+const FORGERY_BACKOFF_MS = 60_000;
+/** A browser opens at most 6 HTTP/1.1 connections to a host, and a queued request would appear silent. */
+const IS_BROWSER = "document" in globalThis || "WorkerGlobalScope" in globalThis;
+const MAX_SUBMIT_REQUESTS = IS_BROWSER ? 3 : 64;
+const MAX_READ_REQUESTS = IS_BROWSER ? 1 : 16;
+/** Scales the silence timeout for an answer that comes from a gateway's disk. */
+export const ARCHIVE_TIMEOUT_FACTOR = 4;
+
+const REJECTION_CODES = [
+  Code.InvalidArgument,
+  Code.NotFound,
+  Code.OutOfRange,
+  Code.FailedPrecondition,
+  Code.Unimplemented,
+];
+
+/** Reports whether error is a gateway's claim that it cannot serve this particular request. */
+export function isRejection(error: unknown): boolean {
+  return error instanceof ConnectError && REJECTION_CODES.includes(error.code);
+}
+
+/** height is undefined for the latest sealed height. */
+interface ReadInput {
+  query: Query<unknown>;
+  height: bigint | undefined;
+}
+
+interface UnverifiedAnswer {
+  height: bigint;
+  proofs: Uint8Array[];
+}
+
+/** One untrusted endpoint with its request queues and health. It verifies nothing. */
+export class Gateway {
+  readonly ledger: Client<typeof LedgerService>;
+  readonly storefront: Client<typeof StorefrontService>;
+  readonly submissions = new Batcher<Uint8Array, TransactionUpdate["update"]>(MAX_SUBMIT_REQUESTS, (entries) =>
+    this.sendSubmissions(entries),
+  );
+  readonly reads = new Batcher<ReadInput, UnverifiedAnswer>(MAX_READ_REQUESTS, (entries) => this.sendReads(entries));
+  /** The Unix time in milliseconds until which other gateways take precedence. */
+  avoidedUntilMs = 0;
+
+  constructor(
+    readonly url: string,
+    transport: Transport,
+    private readonly silenceTimeoutMs: number,
+  ) {
+    this.ledger = createClient(LedgerService, transport);
+    this.storefront = createClient(StorefrontService, transport);
+  }
+
+  /** Avoids the gateway, unless error concerns only one request. Returns error with the gateway's URL. */
+  recordFailure(error: unknown): Error {
+    if (!isRejection(error)) {
+      const backoffMs =
+        error instanceof InvalidProofError ? FORGERY_BACKOFF_MS : FAILURE_BACKOFF_MS + this.silenceTimeoutMs;
+      this.avoidedUntilMs = Math.max(this.avoidedUntilMs, Date.now() + backoffMs);
+    }
+    return new Error(`gateway ${this.url}: ${describeError(error)}`, { cause: error });
+  }
+
+  private async sendSubmissions(entries: BatchEntry<Uint8Array, TransactionUpdate["update"]>[]): Promise<void> {
+    const request = { transactions: entries.map((entry) => entry.input) };
+    const pending = new Map(entries.entries());
+    for await (const response of receiveMessages(this.silenceTimeoutMs, undefined, (signal) =>
+      this.ledger.submit(request, { signal }),
+    )) {
+      for (const { index, update } of response.updates) {
+        const entry = pending.get(index);
+        if (!entry) throw new InvalidProofError(`update for index ${index}, which is not pending`);
+        pending.delete(index);
+        entry.resolve(update);
+      }
+      // A complete stream is read to its end, which keeps the connection reusable.
+      const isComplete = pending.size === 0 && response.updates.length > 0;
+      if (!isComplete && [...pending.values()].every((entry) => entry.signal.aborted)) return;
+    }
+  }
+
+  /** Makes one request for each height among entries. */
+  private async sendReads(entries: BatchEntry<ReadInput, UnverifiedAnswer>[]): Promise<void> {
+    const readAtHeight = async (height: bigint | undefined) => {
+      const group = entries.filter((entry) => entry.input.height === height);
+      const request = { queries: group.map((entry) => entry.input.query.message), height };
+      const timeoutMs = this.silenceTimeoutMs * (height === undefined ? 1 : ARCHIVE_TIMEOUT_FACTOR);
+      try {
+        const response = await runWithDeadline(timeoutMs, undefined, ({ signal }) =>
+          this.ledger.read(request, { signal }),
+        );
+        for (const [index, entry] of group.entries()) {
+          entry.resolve({ height: height ?? response.height, proofs: response.answers[index]?.proofs ?? [] });
+        }
+      } catch (error) {
+        for (const entry of group) entry.reject(error);
+      }
+    };
+    await Promise.all([...new Set(entries.map((entry) => entry.input.height))].map(readAtHeight));
+  }
+}

@@ -1,0 +1,150 @@
+import { Code, ConnectError } from "@connectrpc/connect";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { ExpiredError, InvalidProofError, NonceUsedError, NotFoundError, RefusalError } from "../errors.js";
+import { queryAccount, queryNonce, type Account } from "../protocol/query.js";
+import type { Receipt } from "../protocol/receipt.js";
+import type { Transaction } from "../protocol/transaction.js";
+import type { Answer } from "../verifier.js";
+import type { Gateway } from "./gateway.js";
+import type { Session } from "./session.js";
+import { computeRetryDelay, MAX_RETRY_DELAY_MS, waitForDelay, waitForFirst, type Deadline } from "./timing.js";
+
+/** The codes that describe load and not the transaction. */
+const TEMPORARY_CODES = ["overloaded", "rate_limited", "unavailable", "congested"];
+/** How often the receipt behind a used nonce is requested, since a gateway's index may lag its seal. */
+const MAX_RECEIPT_LOOKUPS = 5;
+
+/** The result of sending one copy: an executed receipt, a skip or refusal code, or an error. */
+type Attempt = { gateway: Gateway } & (
+  { receipt: Receipt } | { code: string; retryDelayMs: number } | { error: unknown }
+);
+
+/** Returns the receipt of the execution of the transaction with transactionId, or throws NotFoundError. */
+export function fetchReceipt(session: Session, deadline: Deadline, transactionId: string): Promise<Receipt> {
+  return session.requestWithFailover(deadline, async (gateway, signal) => {
+    const { outcome } = await gateway.ledger.getReceipt({ transactionId: hexToBytes(transactionId) }, { signal });
+    const receipt = session.verifier.verifyReceipt(transactionId, outcome?.receipt ?? new Uint8Array());
+    if (receipt.status === "skipped") throw new ConnectError(`only a copy skipped as ${receipt.code}`, Code.NotFound);
+    return receipt;
+  });
+}
+
+/**
+ * Sends copies of one signed transaction until proofs decide its outcome. The copies share a nonce, so at most
+ * one executes. A gateway's refusal, and the receipt of a skipped copy, only prompt verified reads.
+ */
+export class Submission {
+  private readonly attempts = new Map<Gateway, Promise<Attempt>>();
+  private lookupCount = 0;
+
+  constructor(
+    private readonly session: Session,
+    private readonly deadline: Deadline,
+    private readonly transaction: Transaction,
+  ) {}
+
+  async waitForReceipt(): Promise<Receipt> {
+    const { session, deadline, attempts } = this;
+    for (let roundCount = 0; ; roundCount++) {
+      const tried = new Set(attempts.keys());
+      let delayMs = computeRetryDelay(roundCount);
+      // A round ends with one more wait for the open attempts once every gateway has been tried.
+      for (let isLast = false; !isLast;) {
+        const gateway = session.rankGateways().find((candidate) => !tried.has(candidate));
+        isLast = !gateway;
+        if (gateway) {
+          tried.add(gateway);
+          attempts.set(gateway, this.sendCopy(gateway));
+        } else if (attempts.size === 0) {
+          await waitForDelay(delayMs, deadline.signal);
+          break;
+        }
+        const attempt = await waitForFirst(attempts.values(), session.hedgeDelayMs * (roundCount + 1), deadline.signal);
+        if (attempt) attempts.delete(attempt.gateway);
+        if (attempt && "code" in attempt)
+          delayMs = Math.max(delayMs, Math.min(attempt.retryDelayMs, MAX_RETRY_DELAY_MS));
+        const receipt = await this.evaluateAttempt(attempt);
+        if (!receipt) continue;
+        for (const slowGateway of [...tried].slice(0, attempt ? [...tried].indexOf(attempt.gateway) : 0)) {
+          if (attempts.has(slowGateway)) slowGateway.recordFailure(new Error("a later copy was answered first"));
+        }
+        return receipt;
+      }
+    }
+  }
+
+  private async sendCopy(gateway: Gateway): Promise<Attempt> {
+    try {
+      const update = await gateway.submissions.addEntry(this.transaction.bytes, this.deadline.signal);
+      if (update.case === "refusal")
+        return { gateway, code: update.value.code.slice(0, 32), retryDelayMs: update.value.retryDelayMs };
+      if (update.case !== "outcome") throw new InvalidProofError("the update has neither an outcome nor a refusal");
+      const receipt = this.session.verifier.verifyReceipt(this.transaction.id, update.value.receipt);
+      return receipt.status === "skipped" ? { gateway, code: receipt.code, retryDelayMs: 0 } : { gateway, receipt };
+    } catch (error) {
+      return { gateway, error };
+    }
+  }
+
+  /** Returns the receipt, throws a proven failure, or returns undefined to continue. attempt is undefined after hedgeDelayMs. */
+  private async evaluateAttempt(attempt: Attempt | undefined): Promise<Receipt | undefined> {
+    if (attempt && "receipt" in attempt) return attempt.receipt;
+    let isRefused = false;
+    if (attempt) {
+      isRefused = "code" in attempt && !TEMPORARY_CODES.includes(attempt.code);
+      const error = "code" in attempt ? new Error(`answered with code ${attempt.code}`) : attempt.error;
+      const isCongested = "code" in attempt && attempt.code === "congested";
+      this.deadline.lastFailure = isCongested ? error : attempt.gateway.recordFailure(error);
+    }
+    if (!isRefused && Date.now() <= this.transaction.expiryMs) return undefined;
+    try {
+      return await this.checkState();
+    } catch (error) {
+      if (!(error instanceof NotFoundError)) throw error;
+      this.deadline.lastFailure = error;
+      if (this.lookupCount < MAX_RECEIPT_LOOKUPS) return undefined;
+      const { account, nonce, id } = this.transaction;
+      throw new NonceUsedError(
+        `nonce ${nonce} of account ${account} is used, and no gateway has a receipt of transaction ${id}`,
+        { cause: error },
+      );
+    }
+  }
+
+  /** Reads the nonce after the account, so that an unused nonce shows that this transaction did not change the account. */
+  private async checkState(): Promise<Receipt | undefined> {
+    const { session, deadline, transaction } = this;
+    const account = await session.readValue(deadline, queryAccount(transaction.account));
+    const nonce = await session.readValue(deadline, queryNonce(transaction.account, transaction.nonce));
+    if (nonce.value) {
+      this.lookupCount++;
+      return fetchReceipt(session, deadline, transaction.id);
+    }
+    if (nonce.seal.timeMs > transaction.expiryMs) {
+      throw new ExpiredError(
+        `transaction ${transaction.id} will never execute: expiryMs=${transaction.expiryMs} precedes the sealed time ${nonce.seal.timeMs}`,
+      );
+    }
+    this.checkAccount(account);
+    return undefined;
+  }
+
+  private checkAccount({ value, height }: Answer<Account | null>): void {
+    const { account, publicKey } = this.transaction;
+    const { fee } = this.session.verifier.genesis;
+    if (!value) throw new RefusalError("unknown_account", height, `account ${account} does not exist`);
+    if (value.publicKey !== publicKey) {
+      throw new RefusalError(
+        "wrong_key",
+        height,
+        `account ${account} has public key ${value.publicKey}, but the signer has ${publicKey}`,
+      );
+    }
+    if (value.balance < fee)
+      throw new RefusalError(
+        "cannot_pay_fee",
+        height,
+        `account ${account} has balance ${value.balance}, but the fee is ${fee}`,
+      );
+  }
+}

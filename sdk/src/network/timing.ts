@@ -1,0 +1,120 @@
+import { describeError, TimeoutError } from "../errors.js";
+
+const MIN_RETRY_DELAY_MS = 25;
+export const MAX_RETRY_DELAY_MS = 1000;
+const MAX_TIMER_MS = 2 ** 31 - 1;
+
+/** Returns durationMs, or throws a RangeError that includes name if a timer cannot represent it. */
+export function checkDuration(name: string, durationMs: number): number {
+  if (durationMs > 0 && durationMs <= MAX_TIMER_MS) return durationMs;
+  throw new RangeError(`${name}=${durationMs}, expected more than 0 and at most ${MAX_TIMER_MS}`);
+}
+
+/** Returns the delay after roundCount failed rounds over the gateways: exponential, with jitter. */
+export function computeRetryDelay(roundCount: number): number {
+  return Math.min(MIN_RETRY_DELAY_MS * 2 ** roundCount, MAX_RETRY_DELAY_MS) * (0.5 + Math.random() / 2);
+}
+
+/** Returns the first result among promises, or undefined after timeoutMs. Throws the reason of signal. */
+export async function waitForFirst<T>(
+  promises: Iterable<Promise<T>>,
+  timeoutMs: number,
+  signal: AbortSignal,
+): Promise<T | undefined> {
+  signal.throwIfAborted();
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  let interrupt!: () => void;
+  const interruption = new Promise<undefined>((resolve) => {
+    interrupt = () => {
+      resolve(undefined);
+    };
+    timer = setTimeout(interrupt, Math.min(timeoutMs, MAX_TIMER_MS));
+  });
+  signal.addEventListener("abort", interrupt);
+  try {
+    const result = await Promise.race([...promises, interruption]);
+    signal.throwIfAborted();
+    return result;
+  } finally {
+    clearTimeout(timer);
+    signal.removeEventListener("abort", interrupt);
+  }
+}
+
+export async function waitForDelay(delayMs: number, signal: AbortSignal): Promise<void> {
+  await waitForFirst([], delayMs, signal);
+}
+
+/** An abort signal that follows a parent signal and a restartable timer. */
+export class Deadline {
+  /** The latest reason for a retry, which the TimeoutError reports. */
+  lastFailure: unknown;
+  private readonly controller = new AbortController();
+  readonly signal = this.controller.signal;
+  private timer: ReturnType<typeof setTimeout> | undefined;
+  private readonly followParent = () => {
+    this.controller.abort(this.parent?.reason);
+  };
+
+  constructor(
+    private readonly timeoutMs: number,
+    private readonly parent?: AbortSignal,
+  ) {
+    if (parent?.aborted) this.followParent();
+    parent?.addEventListener("abort", this.followParent);
+    this.restartTimer();
+  }
+
+  restartTimer(): void {
+    this.stopTimer();
+    this.timer = setTimeout(() => {
+      const suffix = this.lastFailure === undefined ? "" : ` (last failure: ${describeError(this.lastFailure)})`;
+      this.controller.abort(
+        new TimeoutError(`no verified answer within ${this.timeoutMs} ms${suffix}`, { cause: this.lastFailure }),
+      );
+    }, this.timeoutMs);
+  }
+
+  stopTimer(): void {
+    clearTimeout(this.timer);
+  }
+
+  /** Aborts the remaining work and releases the timer and the listener. */
+  releaseResources(): void {
+    this.stopTimer();
+    this.parent?.removeEventListener("abort", this.followParent);
+    this.controller.abort(null);
+  }
+}
+
+/** Runs task under a new Deadline. */
+export async function runWithDeadline<T>(
+  timeoutMs: number,
+  parent: AbortSignal | undefined,
+  task: (deadline: Deadline) => Promise<T>,
+): Promise<T> {
+  const deadline = new Deadline(timeoutMs, parent);
+  try {
+    return await task(deadline);
+  } finally {
+    deadline.releaseResources();
+  }
+}
+
+/** Yields the messages of a stream, and aborts it after timeoutMs of silence. The consumer's time does not count. */
+export async function* receiveMessages<T>(
+  timeoutMs: number,
+  parent: AbortSignal | undefined,
+  openStream: (signal: AbortSignal) => AsyncIterable<T>,
+): AsyncGenerator<T, void, undefined> {
+  const deadline = new Deadline(timeoutMs, parent);
+  try {
+    for await (const message of openStream(deadline.signal)) {
+      deadline.stopTimer();
+      yield message;
+      deadline.restartTimer();
+    }
+  } finally {
+    deadline.releaseResources();
+  }
+}

@@ -1,0 +1,56 @@
+import type { Transport } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-web";
+
+/** Admits 1,024 answers with two proofs each. */
+const MAX_MESSAGE_BYTES = 16 << 20;
+
+/**
+ * Returns a stream that fails when more than MAX_MESSAGE_BYTES arrive without a call of resetCount, so that a
+ * gateway cannot exhaust memory with one endless message.
+ */
+function limitBody(body: ReadableStream<Uint8Array>): { body: ReadableStream<Uint8Array>; resetCount: () => void } {
+  let byteCount = 0;
+  const limiter = new TransformStream<Uint8Array, Uint8Array>({
+    transform(chunk, controller) {
+      byteCount += chunk.length;
+      if (byteCount > MAX_MESSAGE_BYTES) throw new RangeError(`a response message exceeds ${MAX_MESSAGE_BYTES} bytes`);
+      controller.enqueue(chunk);
+    },
+  });
+  return { body: body.pipeThrough(limiter), resetCount: () => (byteCount = 0) };
+}
+
+/** Returns a Connect transport over fetch that follows no redirect and bounds each response message. */
+export function createGatewayTransport(baseUrl: string): Transport {
+  const createForCall = () => {
+    const call = {
+      resetCount: (): void => undefined,
+      transport: createConnectTransport({
+        baseUrl,
+        useBinaryFormat: true,
+        fetch: async (input, init) => {
+          const response = await fetch(input, { ...init, redirect: "error", credentials: "omit" });
+          if (!response.body) return response;
+          const limited = limitBody(response.body);
+          call.resetCount = limited.resetCount;
+          return new Response(limited.body, { status: response.status, headers: response.headers });
+        },
+      }),
+    };
+    return call;
+  };
+  return {
+    unary: (...parameters) => createForCall().transport.unary(...parameters),
+    async stream(...parameters) {
+      const call = createForCall();
+      const response = await call.transport.stream(...parameters);
+      async function* countMessages() {
+        for await (const message of response.message) {
+          call.resetCount();
+          yield message;
+        }
+      }
+      return { ...response, message: countMessages() };
+    },
+  };
+}

@@ -1,0 +1,112 @@
+import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { describeError } from "../errors.js";
+import { hashInDomain } from "./hash.js";
+import { convertUint64, decodeHex, encodeBytes, encodeVarint, FORMAT_VERSION, HASH_BYTES } from "./wire.js";
+
+export const CHAIN_ID_BYTES = 16;
+const BLS_KEY_BYTES = 96;
+const ROLES = ["collectors", "consensus", "executors", "verifiers"] as const;
+/** The parameters in the order in which the genesis hash covers them. */
+const PARAMETERS = [
+  "work",
+  "fee",
+  "chunk_transactions",
+  "congestion_limit",
+  "security_bits",
+  "window_transactions",
+  "window_bytes",
+  "block_interval_ms",
+  "clock_skew_ms",
+];
+
+/** The root of trust of a network. Hashes and keys are hexadecimal. */
+export interface Genesis {
+  readonly name: string;
+  readonly hash: string;
+  readonly chainId: string;
+  readonly timeMs: bigint;
+  readonly fee: bigint;
+  readonly accountCount: bigint;
+  readonly stateRoot: string;
+  /** The threshold key of the consensus nodes. */
+  readonly sealKey: string;
+  /** The public seed of the account keys. Only a development network has one. */
+  readonly developmentSeed: string | undefined;
+  readonly nodeCounts: Readonly<Record<(typeof ROLES)[number], number>>;
+}
+
+type JsonObject = Partial<Record<string, unknown>>;
+
+function convertObject(name: string, value: unknown): JsonObject {
+  if (typeof value !== "object" || value === null) throw new TypeError(`${name} is not an object`);
+  return value;
+}
+
+function convertText(name: string, value: unknown = ""): string {
+  if (typeof value !== "string") throw new TypeError(`${name} is not a string`);
+  return value;
+}
+
+function encodeMember(value: unknown): Uint8Array {
+  const member = convertObject("a member", value);
+  return concatBytes(
+    ...["address", "site"].map((name) => encodeBytes(utf8ToBytes(convertText(name, member[name])))),
+    decodeHex("node_key", member.node_key, 32),
+    encodeVarint(convertUint64("cluster", member.cluster ?? 0)),
+    ...["vote_key", "share_key"]
+      .filter((name) => member[name])
+      .map((name) => decodeHex(name, member[name], BLS_KEY_BYTES)),
+  );
+}
+
+function convertGenesis(file: JsonObject): Genesis {
+  if (file.version !== FORMAT_VERSION)
+    throw new RangeError(`version=${String(file.version)}, expected ${FORMAT_VERSION}`);
+  const parameters = convertObject("parameters", file.parameters);
+  const name = convertText("name", file.name);
+  const timeMs = convertUint64("time_ms", file.time_ms);
+  const accountCount = convertUint64("account_count", file.account_count);
+  const isDevelopment = file.development === true;
+  const seed = decodeHex("development_seed", file.development_seed ?? "00".repeat(HASH_BYTES), HASH_BYTES);
+  const stateRoot = decodeHex("state_root", file.state_root, HASH_BYTES);
+  const sealKey = decodeHex("seal_key", file.seal_key, BLS_KEY_BYTES);
+  const nodeCounts = { collectors: 0, consensus: 0, executors: 0, verifiers: 0 };
+  const hash = hashInDomain(
+    "genesis",
+    ...[timeMs, accountCount, ...PARAMETERS.map((field) => convertUint64(field, parameters[field] ?? 0))].map(
+      encodeVarint,
+    ),
+    encodeBytes(utf8ToBytes(name)),
+    Uint8Array.of(Number(isDevelopment)),
+    seed,
+    stateRoot,
+    sealKey,
+    ...ROLES.map((role) => {
+      const members = file[role];
+      if (!Array.isArray(members)) throw new TypeError(`${role} is not an array`);
+      nodeCounts[role] = members.length;
+      return concatBytes(encodeVarint(members.length), ...members.map(encodeMember));
+    }),
+  );
+  return {
+    name,
+    hash: bytesToHex(hash),
+    chainId: bytesToHex(hash.subarray(0, CHAIN_ID_BYTES)),
+    timeMs,
+    fee: convertUint64("fee", parameters.fee ?? 0),
+    accountCount,
+    stateRoot: bytesToHex(stateRoot),
+    sealKey: bytesToHex(sealKey),
+    developmentSeed: isDevelopment ? bytesToHex(seed) : undefined,
+    nodeCounts,
+  };
+}
+
+/** Parses the text of a genesis file, which must come from a trusted source. */
+export function parseGenesis(text: string): Genesis {
+  try {
+    return convertGenesis(convertObject("the content", JSON.parse(text.replace(/^\uFEFF/, ""))));
+  } catch (cause) {
+    throw new TypeError(`invalid genesis file: ${describeError(cause)}`, { cause });
+  }
+}

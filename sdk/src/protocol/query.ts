@@ -1,0 +1,109 @@
+// The state keys and records of the marketplace contract.
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import type { QuerySchema } from "../generated/remint/v1/ledger_pb.js";
+import { PUBLIC_KEY_BYTES } from "./key.js";
+import { readMetadata } from "./operation.js";
+import { convertUint64, encodeBigEndian, Reader, type Uint64 } from "./wire.js";
+
+export const NONCES_PER_WORD = 256n;
+const ACCOUNT_TABLE = 1;
+const DROP_TABLE = 2;
+const FIELDS = { record: 0, nonces: 1, minted: 1, item: 2 };
+
+export interface Account {
+  readonly balance: bigint;
+  readonly publicKey: string;
+}
+
+export interface Item {
+  readonly owner: bigint;
+  /** null unless the item is listed. */
+  readonly price: bigint | null;
+}
+
+export interface Drop {
+  readonly creator: bigint;
+  readonly supply: bigint;
+  readonly price: bigint;
+  /** The most purchases of one account, or 0 for no limit. */
+  readonly limit: bigint;
+  readonly royaltyBps: bigint;
+  readonly startTimeMs: bigint;
+  /** Untrusted text from the creator. Never insert it as HTML. */
+  readonly metadata: string;
+  readonly minted: bigint;
+}
+
+/** Selects a value of type T. */
+export interface Query<T> {
+  readonly message: MessageInitShape<typeof QuerySchema>;
+  /** The state keys, in the order of a gateway's proofs. */
+  readonly keys: Uint8Array[];
+  /** Converts the proven values of keys, each of which is empty if its key is absent. */
+  decodeValues(...values: Uint8Array[]): T;
+}
+
+function makeKey(table: number, id: bigint, field: number, subId = 0n): Uint8Array {
+  return concatBytes(Uint8Array.of(table), encodeBigEndian(id), Uint8Array.of(field), encodeBigEndian(subId));
+}
+
+function decodeRecord<T>(format: string, value: Uint8Array, read: (reader: Reader) => T): T | null {
+  return value.length === 0 ? null : Reader.decodeAll(format, value, read);
+}
+
+export function queryAccount(account: Uint64): Query<Account | null> {
+  const id = convertUint64("account", account);
+  return {
+    message: { target: { case: "account", value: id } },
+    keys: [makeKey(ACCOUNT_TABLE, id, FIELDS.record)],
+    decodeValues: (value) =>
+      decodeRecord("account", value, (reader) => ({
+        balance: reader.readBigEndian(),
+        publicKey: bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES)),
+      })),
+  };
+}
+
+export function queryItem(drop: Uint64, serial: Uint64): Query<Item | null> {
+  const id = { drop: convertUint64("drop", drop), serial: convertUint64("serial", serial) };
+  return {
+    message: { target: { case: "item", value: id } },
+    keys: [makeKey(DROP_TABLE, id.drop, FIELDS.item, id.serial)],
+    decodeValues: (value) =>
+      decodeRecord("item", value, (reader) => ({
+        owner: reader.readBigEndian(),
+        price: value.length > 8 ? reader.readBigEndian() : null,
+      })),
+  };
+}
+
+export function queryDrop(drop: Uint64): Query<Drop | null> {
+  const id = convertUint64("drop", drop);
+  return {
+    message: { target: { case: "drop", value: id } },
+    keys: [makeKey(DROP_TABLE, id, FIELDS.record), makeKey(DROP_TABLE, id, FIELDS.minted)],
+    decodeValues: (value, counter) =>
+      decodeRecord("drop", value, (reader) => ({
+        creator: reader.readVarint(),
+        supply: reader.readVarint(),
+        price: reader.readVarint(),
+        limit: reader.readVarint(),
+        royaltyBps: reader.readVarint(),
+        startTimeMs: reader.readVarint(),
+        metadata: readMetadata(reader),
+        minted: decodeRecord("counter", counter, (counterReader) => counterReader.readBigEndian()) ?? 0n,
+      })),
+  };
+}
+
+/** Selects whether an executed transaction of account has consumed nonce. */
+export function queryNonce(account: Uint64, nonce: Uint64): Query<boolean> {
+  const id = { account: convertUint64("account", account), nonce: convertUint64("nonce", nonce) };
+  const bit = Number(id.nonce % NONCES_PER_WORD);
+  return {
+    message: { target: { case: "nonce", value: id } },
+    keys: [makeKey(ACCOUNT_TABLE, id.account, FIELDS.nonces, id.nonce / NONCES_PER_WORD)],
+    decodeValues: (word) => ((word[bit >> 3] ?? 0) & (1 << (bit & 7))) !== 0,
+  };
+}

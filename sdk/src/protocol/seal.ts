@@ -1,0 +1,126 @@
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { InvalidProofError } from "../errors.js";
+import type { Genesis } from "./genesis.js";
+import { hashInDomain, makeStatement } from "./hash.js";
+import { hashRoot, verifyPath } from "./merkle.js";
+import { encodeBigEndian, encodeVarint, FORMAT_VERSION, HASH_BYTES, type Reader } from "./wire.js";
+
+const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const SIGNATURE_BYTES = 48;
+const MAX_BITMAP_BYTES = 512;
+const EPOCH = 0n;
+const MAX_CACHED_SEALS = 4096;
+
+/** The consensus nodes' threshold signature on the result of a height. Hashes are hexadecimal. */
+export interface Seal {
+  readonly height: bigint;
+  /** The time of the block, in Unix milliseconds. */
+  readonly timeMs: bigint;
+  readonly resultId: string;
+  readonly blockId: string;
+  readonly stateRoot: string;
+  readonly chunksRoot: string;
+  readonly signature: string;
+}
+
+/** Reads a seal without verifying it. */
+export function readSeal(reader: Reader): Seal {
+  const [fields, header] = reader.captureBytes(() => {
+    reader.readVersion();
+    const height = reader.readVarint();
+    reader.readHash(); // The parent result.
+    const blockId = bytesToHex(reader.readHash());
+    reader.readBytes(MAX_BITMAP_BYTES); // The voided batches.
+    const timeMs = reader.readVarint();
+    reader.readBytes(MAX_BITMAP_BYTES); // The demoted verifiers.
+    return {
+      height,
+      blockId,
+      timeMs,
+      stateRoot: bytesToHex(reader.readHash()),
+      chunksRoot: bytesToHex(reader.readHash()),
+    };
+  });
+  const resultId = bytesToHex(hashInDomain("resultHeader", header));
+  return { ...fields, resultId, signature: bytesToHex(reader.readFixed(SIGNATURE_BYTES)) };
+}
+
+/** Reads a chunk with its path, and checks that it belongs to the result of seal. */
+export function verifyChunk(
+  reader: Reader,
+  seal: Seal,
+): { index: number; outcomesRoot: Uint8Array; writesRoot: Uint8Array } {
+  const chunk = reader.readFixed(7 * HASH_BYTES);
+  const getField = (index: number) => chunk.subarray(index * HASH_BYTES, (index + 1) * HASH_BYTES);
+  const index = verifyPath(reader, "chunk", chunk, hexToBytes(seal.chunksRoot));
+  return { index, outcomesRoot: getField(3), writesRoot: getField(4) };
+}
+
+/** Returns the ID of the result of height 0, which follows from the empty genesis block. */
+function computeGenesisResultId(genesis: Genesis): string {
+  const makeZeros = (count: number) => new Uint8Array(count);
+  const encodeResult = (parent: Uint8Array, blockId: Uint8Array, time: Uint8Array, chunksRoot: Uint8Array) =>
+    concatBytes(
+      Uint8Array.of(FORMAT_VERSION, 0),
+      parent,
+      blockId,
+      makeZeros(1),
+      time,
+      makeZeros(1),
+      hexToBytes(genesis.stateRoot),
+      chunksRoot,
+    );
+  const time = encodeVarint(genesis.timeMs);
+  const zeroHash = makeZeros(HASH_BYTES);
+  // The zeros are the view and height, the two totals with the six fields of the standing, and the payload.
+  const payloadHash = hashInDomain("blockPayload", makeZeros(4));
+  const blockId = hashInDomain("blockHeader", makeZeros(2), hexToBytes(genesis.hash), time, makeZeros(8), payloadHash);
+  const parent = hashInDomain("resultHeader", encodeResult(zeroHash, zeroHash, makeZeros(1), zeroHash));
+  return bytesToHex(hashInDomain("resultHeader", encodeResult(parent, blockId, time, hashRoot(0, zeroHash))));
+}
+
+/** Verifies seals, at the cost of one pairing for each seal that is not among the recent ones. */
+export class SealVerifier {
+  /** The highest verified height. */
+  maxHeight = 0n;
+  private readonly key: typeof bls12_381.G2.Point.BASE;
+  private readonly genesisEntry: string;
+  /** Each entry includes the signature, so that a forged seal never matches a genuine one. */
+  private readonly verifiedEntries = new Set<string>();
+
+  constructor(private readonly genesis: Genesis) {
+    this.key = bls12_381.G2.Point.fromHex(genesis.sealKey);
+    if (this.key.is0()) throw new TypeError("invalid genesis file: seal_key is the point at infinity");
+    this.genesisEntry = computeGenesisResultId(genesis) + "00".repeat(SIGNATURE_BYTES);
+  }
+
+  /** Throws InvalidProofError unless seal is genuine. */
+  verifySeal(seal: Seal): void {
+    const entry = seal.resultId + seal.signature;
+    if (entry === this.genesisEntry || this.verifiedEntries.has(entry)) return;
+    if (!this.hasValidSignature(seal)) {
+      throw new InvalidProofError(
+        `the seal at height ${seal.height} is not signed by the seal_key of genesis ${this.genesis.hash}`,
+      );
+    }
+    if (this.verifiedEntries.size === MAX_CACHED_SEALS) this.verifiedEntries.clear();
+    this.verifiedEntries.add(entry);
+    if (seal.height > this.maxHeight) this.maxHeight = seal.height;
+  }
+
+  private hasValidSignature(seal: Seal): boolean {
+    const scheme = bls12_381.shortSignatures;
+    const statement = makeStatement(
+      "seal",
+      hexToBytes(this.genesis.hash),
+      encodeBigEndian(EPOCH),
+      hexToBytes(seal.resultId),
+    );
+    try {
+      return scheme.verify(hexToBytes(seal.signature), scheme.hash(statement, CIPHERSUITE), this.key);
+    } catch {
+      return false; // The signature is not a finite point of G1.
+    }
+  }
+}

@@ -1,0 +1,115 @@
+// The canonical encoding: shortest-form unsigned LEB128 integers, and length-prefixed byte strings.
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { InvalidProofError } from "../errors.js";
+
+/** The version of every signed and hashed format. */
+export const FORMAT_VERSION = 1;
+export const HASH_BYTES = 32;
+const MAX_UINT64 = 2n ** 64n - 1n;
+
+/** An unsigned 64-bit argument. A number must be a safe integer. */
+export type Uint64 = bigint | number;
+
+/** Returns value as a bigint, or throws a RangeError that includes name. */
+export function convertUint64(name: string, value: unknown): bigint {
+  const converted = Number.isSafeInteger(value) ? BigInt(value as number) : value;
+  if (typeof converted !== "bigint" || converted < 0n || converted > MAX_UINT64) {
+    throw new RangeError(`${name}=${String(value)}, expected a safe integer or a bigint from 0 to 2^64-1`);
+  }
+  return converted;
+}
+
+/** Returns the byteCount bytes of the hexadecimal text, or throws a RangeError that includes name. */
+export function decodeHex(name: string, text: unknown, byteCount: number): Uint8Array {
+  if (typeof text !== "string" || text.length !== 2 * byteCount || !/^[0-9a-f]*$/i.test(text)) {
+    throw new RangeError(`${name} is not a string of ${2 * byteCount} hexadecimal digits`);
+  }
+  return hexToBytes(text);
+}
+
+export function encodeVarint(value: Uint64): Uint8Array {
+  const bytes = [];
+  let remaining = BigInt(value);
+  for (; remaining >= 0x80n; remaining >>= 7n) bytes.push(Number(remaining & 0x7fn) | 0x80);
+  return Uint8Array.of(...bytes, Number(remaining));
+}
+
+export function encodeBytes(bytes: Uint8Array): Uint8Array {
+  return concatBytes(encodeVarint(bytes.length), bytes);
+}
+
+export function encodeBigEndian(value: bigint): Uint8Array {
+  const bytes = new Uint8Array(8);
+  new DataView(bytes.buffer).setBigUint64(0, value);
+  return bytes;
+}
+
+/** Decodes untrusted bytes. Every method throws InvalidProofError on a malformed encoding. */
+export class Reader {
+  private offset = 0;
+
+  private constructor(
+    private readonly format: string,
+    private readonly data: Uint8Array,
+  ) {}
+
+  /** Returns the result of read, which must consume all of data. format names the data in errors. */
+  static decodeAll<T>(format: string, data: Uint8Array, read: (reader: Reader) => T): T {
+    const reader = new Reader(format, data);
+    const value = read(reader);
+    if (reader.offset < data.length) reader.rejectInput(`${data.length - reader.offset} trailing bytes`);
+    return value;
+  }
+
+  rejectInput(reason: string): never {
+    throw new InvalidProofError(`malformed ${this.format} at byte ${this.offset}: ${reason}`);
+  }
+
+  /** Returns the result of read with the bytes that it consumed. */
+  captureBytes<T>(read: () => T): [T, Uint8Array] {
+    const start = this.offset;
+    return [read(), this.data.subarray(start, this.offset)];
+  }
+
+  readByte(): number {
+    return this.data[this.offset++] ?? this.rejectInput("unexpected end");
+  }
+
+  readFixed(byteCount: number): Uint8Array {
+    if (byteCount > this.data.length - this.offset) this.rejectInput(`expected ${byteCount} more bytes`);
+    return this.data.subarray(this.offset, (this.offset += byteCount));
+  }
+
+  readHash(): Uint8Array {
+    return this.readFixed(HASH_BYTES);
+  }
+
+  readBigEndian(): bigint {
+    return this.readFixed(8).reduce((value, byte) => (value << 8n) | BigInt(byte), 0n);
+  }
+
+  readVarint(): bigint {
+    for (let value = 0n, shift = 0n; shift < 64n; shift += 7n) {
+      const byte = this.readByte();
+      value |= BigInt(byte & 0x7f) << shift;
+      if (byte >= 0x80) continue;
+      if (value <= MAX_UINT64 && (byte > 0 || shift === 0n)) return value;
+      break;
+    }
+    return this.rejectInput("non-canonical integer");
+  }
+
+  readNumber(limit: number): number {
+    const value = this.readVarint();
+    return value <= limit ? Number(value) : this.rejectInput(`integer ${value} exceeds ${limit}`);
+  }
+
+  readBytes(maxLength: number): Uint8Array {
+    return this.readFixed(this.readNumber(maxLength));
+  }
+
+  readVersion(): void {
+    const version = this.readByte();
+    if (version !== FORMAT_VERSION) this.rejectInput(`version ${version}, expected ${FORMAT_VERSION}`);
+  }
+}

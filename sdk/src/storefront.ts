@@ -1,0 +1,176 @@
+import { InvalidProofError } from "./errors.js";
+import type { ItemRow as ItemRowMessage } from "./generated/remint/v1/storefront_pb.js";
+import { followEvents, parseCursor, verifyEvent, type LedgerEvent } from "./network/events.js";
+import type { Gateway } from "./network/gateway.js";
+import type { CallOptions, Session } from "./network/session.js";
+import { queryItem, type Item } from "./protocol/query.js";
+import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
+
+const MAX_PAGE_LIMIT = 256;
+
+export interface PageOptions extends CallOptions {
+  /** The nextCursor of the previous page. */
+  cursor?: string | undefined;
+  /** The most rows, from 1 to 256. The default is 50. */
+  limit?: number;
+}
+
+/** Part of a list. No proof shows that the gateway omitted nothing. */
+export interface Page<Row> {
+  readonly rows: Row[];
+  /** undefined at the end of the list. A page may be short or empty before the end. */
+  readonly nextCursor: string | undefined;
+  /** The gateway's claim. Rows that appeared above this height may be missing. */
+  readonly indexedHeight: bigint;
+}
+
+/** An item whose owner and price are proven at height. */
+export interface ItemRow extends Item {
+  readonly drop: bigint;
+  readonly serial: bigint;
+  readonly height: bigint;
+}
+
+export interface StreamOptions {
+  /** The cursor of the last processed event, or a height: "0" precedes every event. The default is the latest height. */
+  cursor?: string | undefined;
+  /** Selects the transactions that involve this account. */
+  account?: Uint64;
+  /** Selects the operations on this drop and its items. */
+  drop?: Uint64;
+  /** Makes the stream throw the signal's reason. */
+  signal?: AbortSignal;
+  /** Receives the cause of each reconnection. */
+  onFailure?: (failure: Error) => void;
+}
+
+interface PageResponse {
+  nextCursor: string;
+  indexedHeight: bigint;
+}
+
+type PageRequest<Row> = (
+  gateway: Gateway,
+  page: { cursor: string; limit: number },
+  signal: AbortSignal,
+) => Promise<[PageResponse, Row[]]>;
+
+/** Lists and events from the indexes of gateways. Each item and event is verified. */
+export class Storefront {
+  constructor(
+    private readonly session: Session,
+    private readonly getSealedHeight: (options: CallOptions) => Promise<bigint>,
+  ) {}
+
+  /** Returns the items of account, in ascending order of drop and serial. */
+  async listItems(account: Uint64, options: PageOptions = {}): Promise<Page<ItemRow>> {
+    const id = convertUint64("account", account);
+    const minHeight = this.session.verifier.sealedHeight;
+    return this.requestPage(options, async (gateway, page, signal) => {
+      const response = await gateway.storefront.listItems({ account: id, page, withProofs: true }, { signal });
+      const rows = this.verifyItems(response, minHeight, (row) =>
+        row.owner === id ? (row.drop << 64n) | row.serial : undefined,
+      );
+      return [response, rows];
+    });
+  }
+
+  /** Returns the listed items of drop, in ascending order of price and serial. */
+  async listListings(drop: Uint64, options: PageOptions = {}): Promise<Page<ItemRow>> {
+    const id = convertUint64("drop", drop);
+    const minHeight = this.session.verifier.sealedHeight;
+    return this.requestPage(options, async (gateway, page, signal) => {
+      const response = await gateway.storefront.listListings({ drop: id, page, withProofs: true }, { signal });
+      const rows = this.verifyItems(response, minHeight, (row) =>
+        row.drop === id && row.price !== null ? (row.price << 64n) | row.serial : undefined,
+      );
+      return [response, rows];
+    });
+  }
+
+  /** Returns unproven drop IDs in ascending order. Client.getDrop proves each. */
+  async listDrops(options: PageOptions = {}): Promise<Page<bigint>> {
+    return this.requestPage(options, async (gateway, page, signal) => {
+      const response = await gateway.storefront.listDrops({ page }, { signal });
+      return [response, response.drops];
+    });
+  }
+
+  /** Returns the executed transactions that involve account, newest first. */
+  async listTransactions(account: Uint64, options: PageOptions = {}): Promise<Page<LedgerEvent>> {
+    const filter = { account: convertUint64("account", account), drop: undefined };
+    return this.requestPage(options, async (gateway, page, signal) => {
+      const response = await gateway.storefront.listTransactions(
+        { account: filter.account, page, withReceipts: true },
+        { signal },
+      );
+      const events = response.events.map((message) => verifyEvent(this.session.verifier, message, filter));
+      checkOrder(events.map((event) => -parseCursor(event.cursor)));
+      return [response, events];
+    });
+  }
+
+  /** Returns the executed transaction with transactionId, or throws NotFoundError. */
+  async getTransaction(transactionId: string, options: CallOptions = {}): Promise<LedgerEvent> {
+    const request = { transactionId: decodeHex("transactionId", transactionId, HASH_BYTES) };
+    return this.session.runCall(options, (deadline) =>
+      this.session.requestWithFailover(deadline, async (gateway, signal) => {
+        const event = verifyEvent(
+          this.session.verifier,
+          (await gateway.storefront.getTransaction(request, { signal })).event,
+        );
+        if (event.transaction.id === transactionId.toLowerCase()) return event;
+        throw new InvalidProofError(`the event is for transaction ${event.transaction.id}, expected ${transactionId}`);
+      }),
+    );
+  }
+
+  /** Yields executed transactions in ledger order without repeats, and resumes on another gateway after a failure. */
+  async *streamEvents(options: StreamOptions = {}): AsyncGenerator<LedgerEvent, void, undefined> {
+    const { account, drop, signal = new AbortController().signal, onFailure = () => undefined } = options;
+    const filter = {
+      account: account === undefined ? undefined : convertUint64("account", account),
+      drop: drop === undefined ? undefined : convertUint64("drop", drop),
+    };
+    const cursor = options.cursor ?? String(await this.getSealedHeight({ signal }));
+    parseCursor(cursor);
+    yield* followEvents(this.session, cursor, filter, signal, onFailure);
+  }
+
+  private requestPage<Row>(options: PageOptions, request: PageRequest<Row>): Promise<Page<Row>> {
+    const { cursor = "", limit = 50 } = options;
+    if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_LIMIT)
+      throw new RangeError(`limit=${limit}, expected 1 to ${MAX_PAGE_LIMIT}`);
+    return this.session.runCall(options, (deadline) =>
+      this.session.requestWithFailover(deadline, async (gateway, signal) => {
+        const [{ nextCursor, indexedHeight }, rows] = await request(gateway, { cursor, limit }, signal);
+        return { rows, nextCursor: nextCursor || undefined, indexedHeight };
+      }),
+    );
+  }
+
+  /** getSortKey returns undefined for a row that does not belong to the list. */
+  private verifyItems(
+    { items, height }: { items: ItemRowMessage[]; height: bigint },
+    minHeight: bigint,
+    getSortKey: (row: ItemRow) => bigint | undefined,
+  ): ItemRow[] {
+    const rows = items.map(({ drop, serial, proof }) => {
+      const { value, seal } = this.session.verifier.verifyAnswer(queryItem(drop, serial), height, [proof]);
+      this.session.checkFreshness(seal, height, minHeight);
+      if (!value) throw new InvalidProofError(`item ${serial} of drop ${drop} does not exist at height ${height}`);
+      return { drop, serial, height, ...value };
+    });
+    checkOrder(rows.map(getSortKey));
+    return rows;
+  }
+}
+
+function checkOrder(sortKeys: (bigint | undefined)[]): void {
+  for (const [index, key] of sortKeys.entries()) {
+    const previous = sortKeys[index - 1];
+    if (key === undefined || (previous !== undefined && key <= previous)) {
+      throw new InvalidProofError(`row ${index} is out of order or does not belong to the list`);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+import { InvalidProofError } from "./errors.js";
+import type { Genesis } from "./protocol/genesis.js";
+import type { Query } from "./protocol/query.js";
+import { openReceipt, type Receipt } from "./protocol/receipt.js";
+import { readSeal, SealVerifier, type Seal } from "./protocol/seal.js";
+import { openValueProof } from "./protocol/value.js";
+import { Reader } from "./protocol/wire.js";
+
+/** A verified value. A value of null is a proven absence. */
+export interface Answer<T> {
+  readonly value: T;
+  /** The sealed height at which value holds. */
+  readonly height: bigint;
+  /** The earliest seal that the proofs use. Its height is at least height. */
+  readonly seal: Seal;
+  /** The encodings that Verifier.verifyAnswer accepts. */
+  readonly proofs: Uint8Array[];
+}
+
+/** Verifies proofs against a genesis, without network access. Each method throws InvalidProofError. */
+export class Verifier {
+  private readonly seals: SealVerifier;
+
+  constructor(readonly genesis: Genesis) {
+    this.seals = new SealVerifier(genesis);
+  }
+
+  /** The highest height whose seal this Verifier has verified. */
+  get sealedHeight(): bigint {
+    return this.seals.maxHeight;
+  }
+
+  verifySeal(encoding: Uint8Array): Seal {
+    const seal = Reader.decodeAll("seal", encoding, readSeal);
+    this.seals.verifySeal(seal);
+    return seal;
+  }
+
+  /** Returns the outcome that proof shows for the transaction with transactionId. */
+  verifyReceipt(transactionId: string, proof: Uint8Array): Receipt {
+    const receipt = openReceipt(Uint8Array.from(proof));
+    if (receipt.transactionId !== transactionId.toLowerCase()) {
+      throw new InvalidProofError(`the receipt is for transaction ${receipt.transactionId}, expected ${transactionId}`);
+    }
+    this.seals.verifySeal(receipt.seal);
+    return receipt;
+  }
+
+  /** Returns the answer that proofs show for query at height. It does not check that height is recent. */
+  verifyAnswer<T>(query: Query<T>, height: bigint, proofs: Uint8Array[]): Answer<T> {
+    if (proofs.length !== query.keys.length) {
+      throw new InvalidProofError(`the answer has ${proofs.length} value proofs, expected ${query.keys.length}`);
+    }
+    const opened = query.keys.map((key, index) => openValueProof(proofs[index] ?? new Uint8Array(), key, height));
+    const seals = opened.map(({ seal }) => seal);
+    for (const seal of seals) this.seals.verifySeal(seal);
+    return {
+      value: query.decodeValues(...opened.map(({ value }) => value)),
+      height,
+      seal: seals.reduce((earliest, seal) => (seal.height < earliest.height ? seal : earliest)),
+      proofs,
+    };
+  }
+}

@@ -1,0 +1,44 @@
+import { readFileSync } from "node:fs";
+import { parseGenesis } from "../src/index.js";
+
+/** The content of testdata/vectors.json, which the Go package internal/vectors generates. */
+interface Vectors {
+  genesis: object;
+  genesisHash: string;
+  outcomeCodes: string[];
+  seals: string[];
+  transactions: {
+    account: string;
+    nonce: string;
+    expiryMs: string;
+    op: string;
+    integers: Record<string, string>;
+    publicKey?: string;
+    metadata?: string;
+    bytes: string;
+    id: string;
+    receipt: string;
+    height: number;
+    status: string;
+    code: string;
+    allocated: number;
+  }[];
+  reads: {
+    query: "account" | "item" | "drop" | "nonce";
+    ids: [number, number];
+    proofs: string[];
+    values: (string[] | null)[];
+  }[];
+}
+
+export const vectors = JSON.parse(
+  readFileSync(new URL("../testdata/vectors.json", import.meta.url), "utf8"),
+) as Vectors;
+export const genesisText = JSON.stringify(vectors.genesis);
+export const genesis = parseGenesis(genesisText);
+
+/** Returns value, which a test expects to exist. */
+export function requireValue<T>(value: T | undefined): T {
+  if (value === undefined) throw new Error("the value is undefined, expected it to exist");
+  return value;
+}
