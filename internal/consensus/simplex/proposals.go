@@ -141,9 +141,6 @@ func (e *Engine) voteForProposal() {
 		e.storeBranch(c.id)
 		r.votedAt = now
 		e.castVote(ballot)
-		if e.OnVote != nil {
-			e.OnVote(c.Block)
-		}
 	}
 }
 
