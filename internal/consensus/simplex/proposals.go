@@ -141,6 +141,9 @@ func (e *Engine) voteForProposal() {
 		e.storeBranch(c.id)
 		r.votedAt = now
 		e.castVote(ballot)
+		if e.OnVote != nil {
+			e.OnVote(c.Block)
+		}
 	}
 }
 

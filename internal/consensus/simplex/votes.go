@@ -179,9 +179,6 @@ func (e *Engine) addCertificate(certificate *Certificate) {
 	case Notarize:
 		e.pacemaker.recordNotarization(e.getRound(certificate.View), e.env.Now())
 		e.castVote(Ballot{Kind: Finalize, View: certificate.View, BlockID: certificate.BlockID})
-		if pending := e.blocks[certificate.BlockID]; pending != nil && e.OnVote != nil {
-			e.OnVote(pending.Block)
-		}
 	case Nullify:
 		e.metrics.nullifiedViews.Inc()
 	default:
