@@ -63,7 +63,7 @@ and 5. E is a few milliseconds at this rate, so these runs do not separate the t
 Two earlier attempts failed. The unreduced medium profile at 2,000 tx/s overloaded the machine in every
 variant. Running the variants one after another showed the result quorum falling from 33-47 ms to 0.5 ms,
 but the machine's load changed the wait by more than the trigger did, and the vote trigger had the higher
-median wait in four of five rounds.
+median wait in four of six rounds.
 
 ## Choice
 
