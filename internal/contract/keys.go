@@ -60,6 +60,11 @@ func MakeMintedKey(drop uint64) state.Key { return makeKey(tableDrop, drop, fiel
 // MakeItemKey returns the key of an Item.
 func MakeItemKey(drop, serial uint64) state.Key { return makeKey(tableDrop, drop, fieldItem, serial) }
 
+// ParseItemKey is the inverse of MakeItemKey. isItem is false for any other key.
+func ParseItemKey(key state.Key) (drop, serial uint64, isItem bool) {
+	return binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[10:]), key[0] == tableDrop && key[9] == fieldItem
+}
+
 // MakeAllocatedKey returns the key of the record with index in the sequence of counter, which is
 // MakeAccountCountKey or a MakeMintedKey.
 func MakeAllocatedKey(counter state.Key, index uint64) state.Key {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -43,6 +44,7 @@ type Gateway struct {
 	screenJobCount int
 	doubtfulBudget *rate.Limiter
 	pending        map[protocol.Hash]*pendingTransaction
+	clients        cache[string, *clientLimits]
 
 	// isReady repeats IsReady for other goroutines.
 	isReady atomic.Bool
@@ -62,6 +64,7 @@ func Start(env node.Env, config Config) (*Gateway, error) {
 		limiter:        admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32))),
 		chunks:         newChunkFetcher(env, config.Committee),
 		doubtfulBudget: rate.NewLimiter(doubtfulPerSecond, doubtfulBurst),
+		clients:        cache[string, *clientLimits]{generationSize: clientGenerationSize},
 		pending:        map[protocol.Hash]*pendingTransaction{},
 	}
 	g.nextSeal.Store(new(make(chan struct{})))
@@ -103,6 +106,29 @@ type Status struct {
 // GetStatus returns the current status.
 func (g *Gateway) GetStatus() Status {
 	return Status{IsReady: g.IsReady(), Tip: *g.replica.Follower().GetTip(), Seal: g.replica.GetSeal()}
+}
+
+func (g *Gateway) getSealedHeight() uint64 { return g.replica.GetSeal().Header.Height }
+
+// waitForSeal returns once height is sealed or ctx ends. It is safe for concurrent use.
+func (g *Gateway) waitForSeal(ctx context.Context, height uint64) error {
+	// The channel is loaded before the height, so a seal between the two still closes it.
+	for next := g.nextSeal.Load(); g.getSealedHeight() < height; next = g.nextSeal.Load() {
+		select {
+		case <-*next:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// getSealedHead returns the block at height without its effects. It is safe for concurrent use.
+func (g *Gateway) getSealedHead(height uint64) (*protocol.SealedBlock, error) {
+	if err := g.checkSealed(height, g.getSealedHeight()); err != nil {
+		return nil, err
+	}
+	return g.replica.GetHead(height)
 }
 
 // GetBlock returns the sealed block at height, or an error that wraps replica.ErrNotFound. It is

@@ -49,26 +49,29 @@ func (f *proofFinder) loadChunk(location index.Location) (*sealedChunk, error) {
 
 // findReceipt returns the receipt of the executed copy of a transaction, or ErrNotFound.
 func (f *proofFinder) findReceipt(id protocol.Hash) (Update, error) {
-	if err := f.openView(); err != nil {
-		return Update{}, err
-	}
-	location, found, err := f.view.FindTransaction(id)
+	chunk, location, err := f.findTransaction(id)
 	if err != nil {
 		return Update{}, err
 	}
-	if found {
-		chunk, err := f.loadChunk(location)
-		if err == nil && chunk.checked.OutcomeTree == nil {
+	return chunk.makeUpdate(location.Index), nil
+}
+
+// findTransaction returns the executed copy of a transaction and its checked chunk, or ErrNotFound.
+func (f *proofFinder) findTransaction(id protocol.Hash) (chunk *sealedChunk, location index.Location, err error) {
+	if err := f.openView(); err != nil {
+		return nil, location, err
+	}
+	found, err := f.view.FindTransaction(id, func(candidate index.Location) (_ bool, err error) {
+		location = candidate
+		if chunk, err = f.loadChunk(location); err == nil && chunk.checked.OutcomeTree == nil {
 			chunk.checked, err = chunk.proof.Chunk.CheckEffects(chunk.effects)
 		}
-		if err != nil {
-			return Update{}, err
-		}
-		if chunk.checked.TransactionIDs[location.Index] == id {
-			return chunk.makeUpdate(location.Index), nil
-		}
+		return err == nil && chunk.checked.TransactionIDs[location.Index] == id, err
+	})
+	if err == nil && !found {
+		err = fmt.Errorf("%w: transaction %s has not executed up to height %d", ErrNotFound, id, f.height)
 	}
-	return Update{}, fmt.Errorf("%w: transaction %s has not executed up to height %d", ErrNotFound, id, f.height)
+	return chunk, location, err
 }
 
 // findFirstAnswer is findReceipt for a submission. It returns nil if the transaction has not
@@ -89,20 +92,20 @@ func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, 
 	if err := f.openView(); err != nil {
 		return ProvenValue{}, err
 	}
-	location, found, err := f.view.FindNextWrite(key, height)
+	var chunk *sealedChunk
+	var writeIndex int
+	found, err := f.view.FindNextWrite(key, height, func(location index.Location) (found bool, err error) {
+		if chunk, err = f.loadChunk(location); err == nil {
+			writeIndex, found = index.SearchWrites(chunk.effects.Writes, key)
+		}
+		// A later chunk of the same height also has the key, but not its value at height.
+		return found && chunk.effects.Writes[writeIndex].Old.Height <= height, err
+	})
 	if err != nil {
 		return ProvenValue{}, err
 	}
 	if !found {
 		return ProvenValue{}, fmt.Errorf("the index has no write of key %x above height %d", key, height)
-	}
-	chunk, err := f.loadChunk(location)
-	if err != nil {
-		return ProvenValue{}, err
-	}
-	writeIndex, found := index.SearchWrites(chunk.effects.Writes, key)
-	if !found {
-		return ProvenValue{}, fmt.Errorf("chunk %d of height %d has no write of key %x", location.ChunkIndex, location.Height, key)
 	}
 	if chunk.writeTree == nil {
 		chunk.writeTree = merkle.NewTree(protocol.HashWrites(chunk.effects.Writes))

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/gateway/index"
@@ -21,6 +19,8 @@ const (
 	maxRequestItems = 1024
 	// maxRequestBytes fits maxRequestItems of the largest transactions in JSON.
 	maxRequestBytes = 1536 << 10
+	// maxQueryBytes bounds the requests of the storefront and explorer services.
+	maxQueryBytes = 4 << 10
 	// transferTimeout bounds the upload of a request and each write of a response, so that a client
 	// that stops reading releases its quotas. deadlineStep is the resolution of the latter.
 	transferTimeout = 60 * time.Second
@@ -31,25 +31,34 @@ const (
 type service struct {
 	gateway *Gateway
 	// requests counts all calls, items the transactions and queries whose answers may be in memory.
-	requests, requestBytes, items, subscriptions *quota
-	// archiveReads keeps half of the cores free of lookups in old blocks.
-	archiveReads *semaphore.Weighted
+	requests, requestBytes, items, blockStreams, eventStreams *quota
+	slots                                                     workSlots
+	// The values of these caches load on first use.
+	chunks      cache[index.Location, func() (*eventChunk, error)]
+	chunkCounts cache[uint64, func() (int, error)]
+	pipeline    pipelineMonitor
 }
 
 // Handler returns the client API, which speaks Connect, gRPC and gRPC-Web. Each handler has its own
 // quotas. It is safe for concurrent use.
 func (g *Gateway) Handler() http.Handler {
 	s := &service{
-		gateway:       g,
-		requests:      newQuota("concurrent requests", 1<<16, 1<<15),
-		requestBytes:  newQuota("bytes in open requests", 512<<20, 256<<20),
-		items:         newQuota("open transactions and queries", 1<<20, 1<<19),
-		subscriptions: newQuota("block streams", 256, 64),
-		archiveReads:  semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		gateway:      g,
+		requests:     newQuota("concurrent requests", 1<<16, 1<<15),
+		requestBytes: newQuota("bytes in open requests", 512<<20, 256<<20),
+		items:        newQuota("open transactions and queries", 1<<20, 1<<19),
+		blockStreams: newQuota("block streams", 256, 64),
+		eventStreams: newQuota("event streams", 1024, 64),
+		slots:        newWorkSlots(),
 	}
+	s.chunks.generationSize, s.chunkCounts.generationSize = chunkGenerationSize, chunkGenerationSize
 	// Proofs are hashes, which compression would spend CPU on without shrinking.
-	_, handler := remintv1connect.NewLedgerServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
-	return allowAnyOrigin(s.limitRequests(handler))
+	uncompressed, smallRequests := connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxQueryBytes)
+	mux := http.NewServeMux()
+	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, uncompressed, connect.WithReadMaxBytes(maxRequestBytes)))
+	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, uncompressed, smallRequests))
+	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, uncompressed, smallRequests))
+	return allowAnyOrigin(s.limitRequests(mux))
 }
 
 // allowAnyOrigin serves CORS. The API has no cookies or other ambient authority.
@@ -74,6 +83,11 @@ func (s *service) limitRequests(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		client := identifyClient(request.RemoteAddr)
+		if !s.gateway.getClientLimits(client).requests.AllowN(s.gateway.env.Now(), 1) {
+			_ = errorWriter.Write(writer, request, newError(connect.CodeResourceExhausted,
+				"address %s exceeds the limit of %d requests per second: send several transactions or queries per request", client, requestsPerSecond))
+			return
+		}
 		release, err := s.requests.acquire(client, 1)
 		if err != nil {
 			_ = errorWriter.Write(writer, request, err)
@@ -113,15 +127,6 @@ func (s *service) acquireItems(client, field string, count int) (release func(),
 		return nil, newError(connect.CodeInvalidArgument, "%d %s exceed the limit of %d per request", count, field, maxRequestItems)
 	}
 	return s.items.acquire(client, count)
-}
-
-// readArchive runs read when an archive slot is free.
-func (s *service) readArchive(ctx context.Context, read func() error) error {
-	if err := s.archiveReads.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.archiveReads.Release(1)
-	return read()
 }
 
 // callOnLoop runs start on the loop and waits for the one value that it passes to deliver.

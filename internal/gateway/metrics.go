@@ -7,7 +7,17 @@ import (
 	"github.com/remint/remint/internal/node"
 )
 
+// The metrics that GetPipeline reports.
+const (
+	submittedMetric     = "remint_gateway_submitted_total"
+	refusedMetric       = "remint_gateway_refused_total"
+	inFlightMetric      = "remint_gateway_in_flight"
+	inFlightLimitMetric = "remint_gateway_in_flight_limit"
+	stageMetric         = "remint_stage_seconds"
+)
+
 type metrics struct {
+	gatherer                            prometheus.Gatherer
 	submitted, sealed, congested, reads prometheus.Counter
 	refused                             *prometheus.CounterVec
 	inFlight, inFlightLimit             prometheus.Gauge
@@ -15,15 +25,20 @@ type metrics struct {
 }
 
 func newMetrics(env node.Env) metrics {
+	gatherer, isGatherer := env.Metrics().(prometheus.Gatherer)
+	if !isGatherer {
+		gatherer = prometheus.Gatherers{}
+	}
 	return metrics{
-		submitted: node.NewCounter(env, "remint_gateway_submitted_total", "Transactions received from clients."),
+		gatherer:  gatherer,
+		submitted: node.NewCounter(env, submittedMetric, "Transactions received from clients."),
 		sealed:    node.NewCounter(env, "remint_gateway_sealed_total", "Submitted transactions answered with a receipt."),
 		congested: node.NewCounter(env, "remint_gateway_congested_total", "Transactions resubmitted after a congested skip."),
 		reads:     node.NewCounter(env, "remint_gateway_reads_total", "State keys read with a proof."),
 		refused: promauto.With(env.Metrics()).NewCounterVec(prometheus.CounterOpts{
-			Name: "remint_gateway_refused_total", Help: "Submitted transactions answered with a refusal."}, []string{"code"}),
-		inFlight:      node.NewGauge(env, "remint_gateway_in_flight", "Admitted transactions without an answer."),
-		inFlightLimit: node.NewGauge(env, "remint_gateway_in_flight_limit", "Current limit on admitted transactions."),
+			Name: refusedMetric, Help: "Submitted transactions answered with a refusal."}, []string{"code"}),
+		inFlight:      node.NewGauge(env, inFlightMetric, "Admitted transactions without an answer."),
+		inFlightLimit: node.NewGauge(env, inFlightLimitMetric, "Current limit on admitted transactions."),
 		screenTimer:   node.NewStageTimer(env, "gateway_arrival_to_screened"),
 		receiptTimer:  node.NewStageTimer(env, "gateway_arrival_to_receipt"),
 	}

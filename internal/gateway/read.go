@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/remint/remint/internal/gateway/index"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -90,14 +91,24 @@ func proveCurrentValues(trie *state.Trie, keys []state.Key, height uint64, value
 // FindReceipt returns the receipt of an executed transaction, or ErrNotFound, or ErrNotReady if the
 // gateway cannot tell. It is safe for concurrent use.
 func (g *Gateway) FindReceipt(id protocol.Hash) (Update, error) {
-	isReady := g.isReady.Load()
-	finder := proofFinder{gateway: g, height: g.replica.GetSeal().Header.Height}
-	update, err := finder.findReceipt(id)
-	if errors.Is(err, ErrNotFound) && !isReady {
-		return update, ErrNotReady
+	chunk, location, err := g.findTransaction(id)
+	if err != nil {
+		return Update{}, err
 	}
-	if err == nil && g.alterUpdate != nil {
+	update := chunk.makeUpdate(location.Index)
+	if g.alterUpdate != nil {
 		g.alterUpdate(&update)
 	}
-	return update, err
+	return update, nil
+}
+
+// findTransaction locates an executed transaction, with the errors of FindReceipt.
+func (g *Gateway) findTransaction(id protocol.Hash) (*sealedChunk, index.Location, error) {
+	isReady := g.isReady.Load()
+	finder := proofFinder{gateway: g, height: g.getSealedHeight()}
+	chunk, location, err := finder.findTransaction(id)
+	if errors.Is(err, ErrNotFound) && !isReady {
+		err = ErrNotReady
+	}
+	return chunk, location, err
 }

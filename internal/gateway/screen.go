@@ -16,7 +16,8 @@ const (
 	maxScreenJobs         = 4
 	screenJobTransactions = 1024
 	signatureBatchSize    = 64
-	// The budget for transactions that the sealed state would skip but an unsealed one may fix.
+	// The budget for transactions that the sealed state would skip but an unsealed one may fix. One
+	// address may use half of it.
 	doubtfulPerSecond = 500
 	doubtfulBurst     = 4000
 )
@@ -58,10 +59,19 @@ func (g *Gateway) startScreening() {
 
 // screenTransactions fills verdicts. It runs off the loop.
 func (g *Gateway) screenTransactions(transactions []protocol.RawTransaction, verdicts []verdict) {
-	checked := protocol.CheckTransactions(g.committee.ChainID, transactions)
-	finder := proofFinder{gateway: g}
+	finder := proofFinder{gateway: g, height: g.checkAgainstState(protocol.CheckTransactions(g.committee.ChainID, transactions), verdicts)}
+	for index := range verdicts {
+		if v := &verdicts[index]; v.isNonceUsed {
+			v.answer = finder.findFirstAnswer(v.id)
+		}
+	}
+}
+
+// checkAgainstState fills verdicts, except for their answers, from the sealed state. It returns the
+// height of that state, and is safe for concurrent use.
+func (g *Gateway) checkAgainstState(checked []protocol.CheckedTransaction, verdicts []verdict) (height uint64) {
 	g.replica.ReadSealed(func(trie *state.Trie, seal *protocol.Seal) {
-		finder.height = seal.Header.Height
+		height = seal.Header.Height
 		get := func(key state.Key) []byte { return trie.Get(key).Value }
 		for index := range checked {
 			transaction, v := &checked[index], &verdicts[index]
@@ -71,11 +81,7 @@ func (g *Gateway) screenTransactions(transactions []protocol.RawTransaction, ver
 				contract.IsNonceUsed(get(contract.MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce)
 		}
 	})
-	for index := range verdicts {
-		if v := &verdicts[index]; v.isNonceUsed {
-			v.answer = finder.findFirstAnswer(v.id)
-		}
-	}
+	return height
 }
 
 // applyVerdicts answers or routes the transactions of submissions, whose verdicts are concatenated.
@@ -87,13 +93,19 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 		for index, raw := range s.transactions {
 			v, w := &verdicts[index], waiter{s, index}
 			p := g.pending[v.id]
+			if v.code != protocol.CodeNone {
+				chargeBudget(s.limits.unpaid, now)
+			}
+			if v.code == protocol.CodeBadSignature {
+				chargeBudget(s.limits.forgeries, now)
+			}
 			switch {
 			case v.answer != nil:
 				g.limiter.Cancel(s.ticket)
 				g.addUpdate(w, *v.answer)
 			case p != nil:
 				p.waiters = append(p.waiters, w)
-			case v.code == protocol.CodeNone || v.isDoubtful() && !g.limiter.IsOverloaded() && g.doubtfulBudget.AllowN(now, 1):
+			case v.code == protocol.CodeNone || v.isDoubtful() && s.limits.doubtful.AllowN(now, 1) && !g.limiter.IsOverloaded() && g.doubtfulBudget.AllowN(now, 1):
 				p = &pendingTransaction{id: v.id, waiters: []waiter{w}}
 				g.pending[v.id] = p
 				attempts = append(attempts, g.startAttempt(p, raw, s.arrivedAt))

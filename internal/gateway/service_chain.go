@@ -34,17 +34,15 @@ func (s *service) GetStatus(ctx context.Context, _ *connect.Request[remintv1.Get
 		GenesisHash: g.committee.GenesisHash[:], Ready: status.IsReady, Seal: wire.Encode(&status.Seal),
 		OrderedHeight: tip.Height, OrderedTransactions: tip.OrderedTransactions,
 		SealedHeight: sealed.Height, SealedTransactions: sealed.OrderedTransactions,
-		ConvictedExecutors: listMembers(tip.Standing.ConvictedExecutors, len(g.committee.Executors)),
-		ConvictedVerifiers: listMembers(tip.Standing.ConvictedVerifiers, len(g.committee.Verifiers)),
-		DemotedVerifiers:   listMembers(tip.Standing.Demoted, len(g.committee.Verifiers)),
+		ConvictedExecutors: listMembers(tip.Standing.ConvictedExecutors),
+		ConvictedVerifiers: listMembers(tip.Standing.ConvictedVerifiers),
+		DemotedVerifiers:   listMembers(tip.Standing.Demoted),
 	}), nil
 }
 
-func listMembers(members bitmap.Bitmap, roleSize int) (indexes []uint32) {
-	for index := range roleSize {
-		if members.Has(index) {
-			indexes = append(indexes, uint32(index))
-		}
+func listMembers(members bitmap.Bitmap) (indexes []uint32) {
+	for index := range members.All() {
+		indexes = append(indexes, uint32(index))
 	}
 	return indexes
 }
@@ -56,17 +54,18 @@ func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[rem
 	}
 	if request.Msg.ToHeight != nil {
 		lastHeight = *request.Msg.ToHeight
-		if err := s.gateway.checkSealed(lastHeight, s.gateway.replica.GetSeal().Header.Height); err != nil {
+		if err := s.gateway.checkSealed(lastHeight, s.gateway.getSealedHeight()); err != nil {
 			return convertError(err)
 		}
 	}
-	release, err := s.subscriptions.acquire(identifyClient(request.Peer().Addr), 1)
+	client := identifyClient(request.Peer().Addr)
+	release, err := s.blockStreams.acquire(client, 1)
 	if err != nil {
 		return err
 	}
 	defer release()
 	for height := request.Msg.FromHeight; height <= lastHeight; height++ {
-		data, err := s.waitForBlock(ctx, height)
+		data, err := s.waitForBlock(ctx, client, height)
 		if err != nil {
 			return convertError(err)
 		}
@@ -78,16 +77,11 @@ func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[rem
 }
 
 // waitForBlock returns the encoded block at height once it is sealed.
-func (s *service) waitForBlock(ctx context.Context, height uint64) (data []byte, err error) {
-	// The channel is loaded before the height, so a seal between the two still closes it.
-	for next := s.gateway.nextSeal.Load(); s.gateway.replica.GetSeal().Header.Height < height; next = s.gateway.nextSeal.Load() {
-		select {
-		case <-*next:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+func (s *service) waitForBlock(ctx context.Context, client string, height uint64) (data []byte, err error) {
+	if err := s.gateway.waitForSeal(ctx, height); err != nil {
+		return nil, err
 	}
-	err = s.readArchive(ctx, func() error {
+	err = s.runWork(ctx, client, archiveWork, func() error {
 		block, err := s.gateway.GetBlock(height)
 		if err == nil {
 			data = wire.Encode(block)
@@ -100,13 +94,10 @@ func (s *service) waitForBlock(ctx context.Context, height uint64) (data []byte,
 func (s *service) GetChunkData(ctx context.Context, request *connect.Request[remintv1.GetChunkDataRequest]) (*connect.Response[remintv1.GetChunkDataResponse], error) {
 	g := s.gateway
 	var head *protocol.SealedBlock
-	err := g.checkSealed(request.Msg.Height, g.replica.GetSeal().Header.Height)
-	if err == nil {
-		err = s.readArchive(ctx, func() (err error) {
-			head, err = g.replica.GetHead(request.Msg.Height)
-			return err
-		})
-	}
+	err := s.runWork(ctx, identifyClient(request.Peer().Addr), archiveWork, func() (err error) {
+		head, err = g.getSealedHead(request.Msg.Height)
+		return err
+	})
 	if err != nil {
 		return nil, convertError(err)
 	}

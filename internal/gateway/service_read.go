@@ -12,8 +12,8 @@ import (
 )
 
 func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.ReadRequest]) (*connect.Response[remintv1.ReadResponse], error) {
-	queries := request.Msg.Queries
-	release, err := s.acquireItems(identifyClient(request.Peer().Addr), "queries", len(queries))
+	client, queries := identifyClient(request.Peer().Addr), request.Msg.Queries
+	release, err := s.acquireItems(client, "queries", len(queries))
 	if err != nil {
 		return nil, err
 	}
@@ -29,15 +29,14 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 	}
 	response := &remintv1.ReadResponse{Answers: make([]*remintv1.Answer, len(queries))}
 	var values []ProvenValue
-	read := func() (err error) {
+	class := stateWork
+	if request.Msg.Height != nil {
+		class = archiveWork
+	}
+	err = s.runWork(ctx, client, class, func() (err error) {
 		response.Height, values, err = s.gateway.ReadValues(keys, request.Msg.Height)
 		return err
-	}
-	if request.Msg.Height == nil {
-		err = read()
-	} else {
-		err = s.readArchive(ctx, read)
-	}
+	})
 	for index := 0; err == nil && index < len(queries); index++ {
 		response.Answers[index], err = makeAnswer(queries[index], values[:keyCounts[index]])
 		values = values[keyCounts[index]:]

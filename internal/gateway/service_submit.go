@@ -56,9 +56,28 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.
 		transactions[index] = raw
 	}
 	queue := &updateQueue{wake: make(chan struct{}, 1)}
+	deliver := queue.addUpdates
+	if s.gateway.needsPrefilter(client, s.gateway.env.Now()) {
+		remaining, err := s.prefilter(ctx, client, transactions, queue.addUpdates)
+		if err != nil {
+			return err
+		}
+		for offset, index := range remaining {
+			transactions[offset] = transactions[index]
+		}
+		transactions, deliver = transactions[:len(remaining)], func(updates []Update) {
+			for offset := range updates {
+				updates[offset].Index = remaining[updates[offset].Index]
+			}
+			queue.addUpdates(updates)
+		}
+		if len(remaining) == 0 {
+			return streamUpdates(ctx, stream, queue, count)
+		}
+	}
 	// Posted callbacks run in order, so cancel is set before it is called.
 	var cancel func()
-	s.gateway.env.Post(func() { cancel = s.gateway.Submit(client, transactions, queue.addUpdates) })
+	s.gateway.env.Post(func() { cancel = s.gateway.Submit(client, transactions, deliver) })
 	if err = streamUpdates(ctx, stream, queue, count); err != nil {
 		s.gateway.env.Post(func() { cancel() })
 	}
@@ -113,17 +132,19 @@ func convertOutcome(update *Update) *remintv1.SealedOutcome {
 }
 
 func (s *service) GetReceipt(ctx context.Context, request *connect.Request[remintv1.GetReceiptRequest]) (*connect.Response[remintv1.GetReceiptResponse], error) {
-	id := request.Msg.TransactionId
-	if len(id) != len(protocol.Hash{}) {
-		return nil, newError(connect.CodeInvalidArgument, "transaction_id has %d bytes, expected %d", len(id), len(protocol.Hash{}))
-	}
-	var update Update
-	err := s.readArchive(ctx, func() (err error) {
-		update, err = s.gateway.FindReceipt(protocol.Hash(id))
-		return err
-	})
+	id, err := parseTransactionID(request.Msg.TransactionId)
 	if err != nil {
-		return nil, convertError(err)
+		return nil, err
 	}
-	return connect.NewResponse(&remintv1.GetReceiptResponse{Outcome: convertOutcome(&update)}), nil
+	return answerFromArchive(ctx, s, request, func() (*remintv1.GetReceiptResponse, error) {
+		update, err := s.gateway.FindReceipt(id)
+		return &remintv1.GetReceiptResponse{Outcome: convertOutcome(&update)}, err
+	})
+}
+
+func parseTransactionID(data []byte) (id protocol.Hash, err error) {
+	if len(data) != len(id) {
+		return id, newError(connect.CodeInvalidArgument, "transaction_id has %d bytes, expected %d (base64 in JSON)", len(data), len(id))
+	}
+	return protocol.Hash(data), nil
 }

@@ -12,6 +12,7 @@ import (
 // The refusals after which the same transaction may be submitted again.
 const (
 	RefusalOverloaded  = "overloaded"
+	RefusalRateLimited = "rate_limited"
 	RefusalUnavailable = "unavailable"
 )
 
@@ -40,6 +41,7 @@ type Update struct {
 type submission struct {
 	arrivedAt time.Time
 	ticket    *admission.Ticket
+	limits    *clientLimits
 	// transactions holds the admitted transactions until they are screened.
 	transactions []protocol.RawTransaction
 	// deliver is nil after the client has left.
@@ -69,10 +71,12 @@ type pendingTransaction struct {
 // receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
 // must not block or call Submit. cancel stops the deliveries and retries, and is called on the loop.
 func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, deliver func([]Update)) (cancel func()) {
-	s := &submission{arrivedAt: g.env.Now(), deliver: deliver}
+	s := &submission{arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client)}
 	g.metrics.submitted.Add(float64(len(transactions)))
 	admittedCount, refusal := 0, RefusalUnavailable
-	if g.IsReady() {
+	if s.limits.forgeries.TokensAt(s.arrivedAt) < 0 {
+		refusal = RefusalRateLimited
+	} else if g.IsReady() {
 		admittedCount, s.ticket = g.limiter.Admit(s.arrivedAt, client, len(transactions), g.replica.Follower().GetBacklog())
 		refusal = RefusalOverloaded
 	}
@@ -116,6 +120,10 @@ func (g *Gateway) sendUpdates(submissions ...*submission) {
 func (g *Gateway) addUpdate(w waiter, update Update) {
 	update.Index = w.index
 	w.submission.unsent = append(w.submission.unsent, update)
+	g.countUpdate(&update)
+}
+
+func (g *Gateway) countUpdate(update *Update) {
 	if update.Receipt == nil {
 		g.metrics.refused.WithLabelValues(update.Refusal).Inc()
 	} else {

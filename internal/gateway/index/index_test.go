@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -16,6 +17,7 @@ import (
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/wire"
 )
 
 // testArchive holds blocks from height 1. Both chunks of a block contain the transaction of its
@@ -96,11 +98,16 @@ func (f *fixture) checkView(viewHeight uint64) {
 		f.Fatal(err)
 	}
 	for height := uint64(1); height <= viewHeight+2; height++ {
-		location, found, err := view.FindTransaction(makeTransaction(height).ComputeID())
+		var location Location
+		acceptLocation := func(candidate Location) (bool, error) {
+			location = candidate
+			return true, nil
+		}
+		found, err := view.FindTransaction(makeTransaction(height).ComputeID(), acceptLocation)
 		if expected := (Location{Height: height, ChunkIndex: 1}); err != nil || found != (height <= viewHeight) || found && location != expected {
 			f.Fatalf("view %d: transaction %d has location %+v, found=%t, error %v", viewHeight, height, location, found, err)
 		}
-		location, found, err = view.FindNextWrite(hotKey, height-1)
+		found, err = view.FindNextWrite(hotKey, height-1, acceptLocation)
 		if expected := (Location{Height: height + height%2}); err != nil || found != (expected.Height <= viewHeight) || found && location != expected {
 			f.Fatalf("view %d: the write above height %d has location %+v, found=%t, error %v", viewHeight, height-1, location, found, err)
 		}
@@ -135,30 +142,74 @@ func TestLostIndexIsRebuilt(t *testing.T) {
 	f.checkView(301)
 }
 
-func TestIndexAheadOfArchiveHidesLaterHeights(t *testing.T) {
-	f := newFixture(t)
-	f.sealBlocks(10)
-	f.flushIndex()
+// storeSegment seals heights until a segment is stored and synced.
+func (f *fixture) storeSegment() {
+	for baseHeight := f.index.segment.baseHeight; f.index.segment.baseHeight == baseHeight; {
+		f.sealBlocks(256)
+		f.flushIndex()
+	}
 	f.node.Env().Persist(f.index.store, &storage.Batch{}, nil)
 	f.world.RunFor(time.Second)
-	f.archive = f.archive[:4]
-	if f.node.Restart(); f.index.storedHeight != 10 {
-		t.Fatalf("storedHeight=%d, expected 10", f.index.storedHeight)
-	}
-	f.checkView(4)
+}
+
+func TestLookupsSpanSegmentsAndRestarts(t *testing.T) {
+	f := newFixture(t)
+	f.storeSegment()
 	f.sealBlocks(10)
-	f.checkView(14)
+	f.flushIndex()
+	lists := f.index.OpenLists()
+	f.storeSegment()
+	// The undecodable transactions of testArchive count for account 0.
+	locations, err := lists.ListHistory(0, MakeEndLocation(MaxHeight), 1<<20)
+	if err != nil || uint64(len(locations)) != lists.Height || locations[0].Height != lists.Height {
+		t.Fatalf("%d locations after the segment was stored, expected %d; error: %v", len(locations), lists.Height, err)
+	}
+	f.sealBlocks(10)
+	f.node.Restart()
+	if f.index.indexedHeight != 2*maxSegmentHeights+10 {
+		t.Fatalf("indexedHeight=%d after the restart, expected the end of the second segment", f.index.indexedHeight)
+	}
+	f.flushIndex()
+	f.checkView(uint64(len(f.archive)))
+}
+
+func TestIndexAheadOfArchiveHidesLaterHeights(t *testing.T) {
+	f := newFixture(t)
+	f.storeSegment()
+	f.archive = f.archive[:maxSegmentHeights-6]
+	if f.node.Restart(); f.index.indexedHeight != maxSegmentHeights {
+		t.Fatalf("indexedHeight=%d, expected %d", f.index.indexedHeight, maxSegmentHeights)
+	}
+	f.checkView(maxSegmentHeights - 6)
+	f.sealBlocks(10)
+	f.checkView(maxSegmentHeights + 4)
 }
 
 func TestPartialFlushDoesNotHideAWrite(t *testing.T) {
 	f := newFixture(t)
 	f.sealBlocks(6)
-	var batch storage.Batch
-	addEntries(&batch, f.archive[3])
-	if err := f.index.applyEntries(batch.Operations); err != nil {
+	(&entryWriter{segment: f.index.segment}).addBlock(f.archive[3])
+	f.checkView(6)
+}
+
+func TestLookupContinuesAfterAFalseMatch(t *testing.T) {
+	f := newFixture(t)
+	f.sealBlocks(6)
+	id, expected := makeTransaction(2).ComputeID(), Location{Height: 2, ChunkIndex: 1}
+	f.flushIndex()
+	f.index.segment.addPosting(transactionPostings, id[:], Location{Height: 5}.pack())
+	view, err := f.index.OpenView(6)
+	if err != nil {
 		t.Fatal(err)
 	}
-	f.checkView(6)
+	var candidates []Location
+	found, err := view.FindTransaction(id, func(location Location) (bool, error) {
+		candidates = append(candidates, location)
+		return location == expected, nil
+	})
+	if !found || err != nil || len(candidates) != 2 {
+		t.Fatalf("found=%t with candidates %v, expected a false and a true match; error: %v", found, candidates, err)
+	}
 }
 
 func TestUnstoredHeightsAreBounded(t *testing.T) {
@@ -169,7 +220,8 @@ func TestUnstoredHeightsAreBounded(t *testing.T) {
 	f.flushIndex()
 }
 
-// BenchmarkStoreHeights indexes blocks of 10 full chunks on disk, with 3 random writes per transaction.
+// BenchmarkStoreHeights indexes blocks of 10 full chunks of purchases on disk. Each writes a new item
+// and 2 random keys.
 func BenchmarkStoreHeights(b *testing.B) {
 	const chunkCount, chunkSize = 10, protocol.MaxBatchTransactions
 	store, err := storage.Open(b.TempDir(), storage.Index, slog.New(slog.DiscardHandler))
@@ -177,20 +229,29 @@ func BenchmarkStoreHeights(b *testing.B) {
 		b.Fatal(err)
 	}
 	b.Cleanup(func() { _ = store.Close() })
-	x, random := &Index{store: store}, rand.NewChaCha8([32]byte{})
+	x, current, random := &Index{store: store}, &segment{}, rand.NewChaCha8([32]byte{})
+	var serial uint64
 	for height := uint64(1); b.Loop(); height++ {
 		sealed := &replica.Sealed{Block: &protocol.SealedBlock{Block: protocol.Block{Header: protocol.BlockHeader{Height: height}}}}
 		for range chunkCount {
-			ids, writes := make([]protocol.Hash, chunkSize), make([]protocol.Write, 3*chunkSize)
-			for index := range writes {
-				_, _ = random.Read(ids[index/3][:])
-				writes[index].Key = state.Key{1}
-				binary.BigEndian.PutUint64(writes[index].Key[1:], random.Uint64()%6_000_000)
+			ids, writes := make([]protocol.Hash, chunkSize), make([]protocol.Write, 0, 3*chunkSize)
+			batch := protocol.Batch{Transactions: make([]protocol.RawTransaction, chunkSize)}
+			for index := range ids {
+				_, _ = random.Read(ids[index][:])
+				account := random.Uint64() % 6_000_000
+				batch.Transactions[index] = wire.Encode(&protocol.Transaction{Account: account, Operation: protocol.Operation{Kind: protocol.BuyDrop}})
+				serial++
+				writes = append(writes, protocol.Write{Key: contract.MakeAccountKey(account)}, protocol.Write{Key: contract.MakeNonceKey(account, 0)},
+					protocol.Write{Key: contract.MakeItemKey(0, serial), Value: contract.Item{Owner: account}.Encode()})
 			}
 			sealed.Checked = append(sealed.Checked, protocol.CheckedEffects{TransactionIDs: ids})
-			sealed.Block.Effects = append(sealed.Block.Effects, protocol.ChunkEffects{Outcomes: make([]protocol.Outcome, chunkSize), Writes: writes})
+			sealed.Block.Effects = append(sealed.Block.Effects,
+				protocol.ChunkEffects{Batches: []protocol.Batch{batch}, Outcomes: make([]protocol.Outcome, chunkSize), Writes: writes})
 		}
-		if _, err := x.storeHeights(height-1, height, []*replica.Sealed{sealed}); err != nil {
+		if _, err = x.indexHeights(current, height-1, height, []*replica.Sealed{sealed}); err == nil {
+			current, err = x.storeFullSegment(current, height)
+		}
+		if err != nil {
 			b.Fatal(err)
 		}
 	}

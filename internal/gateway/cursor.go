@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/gateway/index"
+)
+
+const (
+	defaultPageRows = 50
+	maxPageRows     = 256
+	// maxCursorBytes fits three numbers.
+	maxCursorBytes = 64
+)
+
+// formatCursor joins numbers with dots.
+func formatCursor(numbers ...uint64) string {
+	var text []byte
+	for _, number := range numbers {
+		text = append(strconv.AppendUint(text, number, 10), '.')
+	}
+	return string(text[:len(text)-1])
+}
+
+// parseCursor is the inverse of formatCursor. An empty cursor leaves numbers unchanged.
+func parseCursor(cursor string, numbers ...*uint64) (err error) {
+	if cursor == "" {
+		return nil
+	}
+	parts := strings.SplitN(cursor, ".", len(numbers)+1)
+	isValid := len(parts) == len(numbers) && len(cursor) <= maxCursorBytes
+	for offset := 0; isValid && offset < len(parts); offset++ {
+		*numbers[offset], err = strconv.ParseUint(parts[offset], 10, 64)
+		isValid = err == nil
+	}
+	if !isValid {
+		return newCursorError(cursor)
+	}
+	return nil
+}
+
+func newCursorError(cursor string) error {
+	return newError(connect.CodeInvalidArgument, "cursor=%.64q is invalid: expected a cursor that this method returned, or none", cursor)
+}
+
+// formatLocation returns "HEIGHT" for the end of a height, and otherwise "HEIGHT.CHUNK.INDEX".
+func formatLocation(location index.Location) string {
+	if location == index.MakeEndLocation(location.Height) {
+		return formatCursor(location.Height)
+	}
+	return formatCursor(location.Height, uint64(location.ChunkIndex), uint64(location.Index))
+}
+
+// parseLocation is the inverse of formatLocation. An empty cursor is the end of defaultHeight.
+func parseLocation(cursor string, defaultHeight uint64) (index.Location, error) {
+	numbers := []*uint64{&defaultHeight, new(uint64(index.MaxIndex)), new(uint64(index.MaxIndex))}
+	err := parseCursor(cursor, numbers[:1+2*min(strings.Count(cursor, "."), 1)]...)
+	if err != nil || *numbers[0] > index.MaxHeight || max(*numbers[1], *numbers[2]) > index.MaxIndex {
+		return index.Location{}, newCursorError(cursor)
+	}
+	return index.Location{Height: *numbers[0], ChunkIndex: int(*numbers[1]), Index: int(*numbers[2])}, nil
+}
+
+// getPageLimit returns the number of rows that page asks for.
+func getPageLimit(page *remintv1.Page) (int, error) {
+	switch limit := page.GetLimit(); {
+	case limit > maxPageRows:
+		return 0, newError(connect.CodeInvalidArgument, "page.limit=%d, expected at most %d", limit, maxPageRows)
+	case limit > 0:
+		return int(limit), nil
+	}
+	return defaultPageRows, nil
+}
+
+// parsePage returns the limit of page, and stores its cursor in numbers.
+func parsePage(page *remintv1.Page, numbers ...*uint64) (limit int, err error) {
+	if err := parseCursor(page.GetCursor(), numbers...); err != nil {
+		return 0, err
+	}
+	return getPageLimit(page)
+}
+
+// splitPage returns the first limit of rows, and the cursor of the next row if there is one.
+func splitPage[T any](rows []T, limit int, format func(T) string) (page []T, nextCursor string) {
+	if len(rows) <= limit {
+		return rows, ""
+	}
+	return rows[:limit], format(rows[limit])
+}
+
+func formatNumber(number uint64) string { return formatCursor(number) }

@@ -1,0 +1,139 @@
+package index
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/remint/remint/internal/storage"
+)
+
+// postingTable is an append-only multimap from a hashed key to values of a fixed size.
+type postingTable uint8
+
+const (
+	// transactionPostings maps a transaction ID to the Location of its executed copy.
+	transactionPostings postingTable = iota
+	// writePostings maps a state key to the first chunk that wrote it in each height (I13).
+	writePostings
+	// historyPostings maps an account to the Location of each Event that involves it.
+	historyPostings
+	// itemPostings maps an account to the drop and serial of each item that it acquired.
+	itemPostings
+	postingTableCount
+)
+
+const (
+	// A lookup reads one bucket, so it reads 1/bucketCount of a table.
+	bucketCount      = 1 << 14
+	fingerprintBytes = 4
+)
+
+func (t postingTable) getPostingBytes() int {
+	if t == itemPostings {
+		return fingerprintBytes + 16
+	}
+	return fingerprintBytes + 8
+}
+
+// hashKey returns the bucket and fingerprint of key. The secret seed keeps clients from choosing
+// keys that share a bucket.
+func hashKey(seed uint64, key []byte) (bucket uint16, fingerprint uint32) {
+	var buffer [48]byte
+	hash := xxhash.Sum64(append(binary.LittleEndian.AppendUint64(buffer[:0], seed), key...))
+	return uint16(hash % bucketCount), uint32(hash >> 32)
+}
+
+func makeBucketKey(table postingTable, bucket uint16, lastHeight uint64) []byte {
+	key := append(make([]byte, 0, 12), segmentTable, byte(table))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(key, bucket), lastHeight)
+}
+
+// segment holds in memory the postings of the heights above baseHeight, in ledger order. The store
+// gets one row per bucket of a full segment, because its cost is per row and hardly per byte.
+type segment struct {
+	seed, baseHeight uint64
+	// byteCount belongs to the writer.
+	byteCount int
+
+	// mutex guards buckets, whose existing bytes never change.
+	mutex   sync.RWMutex
+	buckets [postingTableCount][][]byte
+}
+
+// addPosting requires mutex.
+func (s *segment) addPosting(table postingTable, key []byte, values ...uint64) {
+	if s.buckets[table] == nil {
+		s.buckets[table] = make([][]byte, bucketCount)
+	}
+	bucket, fingerprint := hashKey(s.seed, key)
+	postings := binary.LittleEndian.AppendUint32(s.buckets[table][bucket], fingerprint)
+	for _, value := range values {
+		postings = binary.BigEndian.AppendUint64(postings, value)
+	}
+	s.buckets[table][bucket] = postings
+	s.byteCount += table.getPostingBytes()
+}
+
+func (s *segment) getBucket(table postingTable, bucket uint16) []byte {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.buckets[table] == nil {
+		return nil
+	}
+	return s.buckets[table][bucket]
+}
+
+// addRows adds the segment, which ends at lastHeight, to batch.
+func (s *segment) addRows(batch *storage.Batch, lastHeight uint64) {
+	for table := range postingTableCount {
+		for bucket, postings := range s.buckets[table] {
+			if len(postings) > 0 {
+				batch.Set(makeBucketKey(table, uint16(bucket), lastHeight), postings)
+			}
+		}
+	}
+}
+
+// postingQuery selects the postings of one key. Those of another key match with probability 2^-46
+// each, so the caller checks every value against the archive or the state.
+type postingQuery struct {
+	table postingTable
+	key   []byte
+	// Stored segments that end below minHeight are skipped.
+	minHeight     uint64
+	isNewestFirst bool
+}
+
+// scanPostings visits the values that match query in store and in s, until visit returns false.
+func (s *segment) scanPostings(store storage.Store, query postingQuery, visit func(value []byte) bool) error {
+	bucket, fingerprint := hashKey(s.seed, query.key)
+	postingBytes, shouldContinue := query.table.getPostingBytes(), true
+	visitBucket := func(_, postings []byte) bool {
+		offset, step := 0, postingBytes
+		if query.isNewestFirst {
+			offset, step = len(postings)-postingBytes, -postingBytes
+		}
+		for ; shouldContinue && offset >= 0 && offset+postingBytes <= len(postings); offset += step {
+			if binary.LittleEndian.Uint32(postings[offset:]) == fingerprint {
+				shouldContinue = visit(postings[offset+fingerprintBytes : offset+postingBytes])
+			}
+		}
+		return shouldContinue
+	}
+	// The end excludes s itself, which may have been stored since the caller obtained it.
+	start, end := makeBucketKey(query.table, bucket, query.minHeight), makeBucketKey(query.table, bucket, s.baseHeight+1)
+	unstored := s.getBucket(query.table, bucket)
+	if query.isNewestFirst {
+		if !visitBucket(nil, unstored) {
+			return nil
+		}
+		return store.ScanReverse(start, end, visitBucket)
+	}
+	err := store.Scan(start, end, visitBucket)
+	if err == nil {
+		visitBucket(nil, unstored)
+	}
+	return err
+}

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/gateway/index"
+)
+
+const (
+	// A response of an event stream ends with the chunk that reaches either bound.
+	maxResponseEvents = 512
+	maxResponseChunks = 32
+)
+
+func (s *service) ListTransactions(ctx context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
+	message := request.Msg
+	newest, cursorErr := parseLocation(message.Page.GetCursor(), index.MaxHeight)
+	limit, limitErr := getPageLimit(message.Page)
+	if err := cmp.Or(cursorErr, limitErr); err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
+		response := &remintv1.ListTransactionsResponse{IndexedHeight: lists.Height}
+		locations, err := lists.ListHistory(message.Account, newest, limit+1)
+		locations, response.NextCursor = splitPage(locations, limit, formatLocation)
+		for _, expected := range locations {
+			if err == nil {
+				response.Events, err = s.listEvents(response.Events, expected, message.WithReceipts, func(location index.Location, event *index.Event) bool {
+					return location == expected && event.InvolvesAccount(message.Account)
+				})
+			}
+		}
+		return response, err
+	})
+}
+
+func (s *service) GetTransaction(ctx context.Context, request *connect.Request[remintv1.GetTransactionRequest]) (*connect.Response[remintv1.GetTransactionResponse], error) {
+	id, err := parseTransactionID(request.Msg.TransactionId)
+	if err != nil {
+		return nil, err
+	}
+	return answerFromArchive(ctx, s, request, func() (*remintv1.GetTransactionResponse, error) {
+		_, expected, err := s.gateway.findTransaction(id)
+		if err != nil {
+			return nil, err
+		}
+		events, err := s.listEvents(nil, expected, true, func(location index.Location, _ *index.Event) bool { return location == expected })
+		if err != nil {
+			return nil, err
+		}
+		return &remintv1.GetTransactionResponse{Event: events[0]}, nil
+	})
+}
+
+func (s *service) StreamEvents(ctx context.Context, request *connect.Request[remintv1.StreamEventsRequest], stream *connect.ServerStream[remintv1.StreamEventsResponse]) error {
+	if request.Msg.Cursor == "" && !s.gateway.isReady.Load() {
+		return convertError(ErrNotReady)
+	}
+	cursor, err := parseLocation(request.Msg.Cursor, s.gateway.getSealedHeight())
+	if err != nil {
+		return err
+	}
+	client := identifyClient(request.Peer().Addr)
+	release, err := s.eventStreams.acquire(client, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	var events []*remintv1.Event
+	var sentAt time.Time
+	for {
+		if len(events) > 0 || time.Since(sentAt) >= keepAliveInterval {
+			if err := stream.Send(&remintv1.StreamEventsResponse{Events: events, Cursor: formatLocation(cursor)}); err != nil {
+				return err
+			}
+			events, sentAt = nil, time.Now()
+		}
+		waitCtx, cancel := context.WithDeadline(ctx, sentAt.Add(keepAliveInterval))
+		err := s.gateway.waitForSeal(waitCtx, getNextChunk(cursor).Height)
+		if cancel(); err == nil {
+			err = s.runWork(ctx, client, archiveWork, func() (err error) {
+				events, cursor, err = s.readEvents(request.Msg, cursor)
+				return err
+			})
+		} else if errors.Is(err, context.DeadlineExceeded) {
+			err = ctx.Err()
+		}
+		if err != nil {
+			return convertError(err)
+		}
+	}
+}
+
+// getNextChunk returns the first chunk that may hold an event after cursor.
+func getNextChunk(cursor index.Location) index.Location {
+	switch {
+	case cursor.Index < index.MaxIndex:
+		return cursor
+	case cursor.ChunkIndex < index.MaxIndex:
+		return index.Location{Height: cursor.Height, ChunkIndex: cursor.ChunkIndex + 1}
+	}
+	return index.Location{Height: cursor.Height + 1}
+}
+
+// readEvents returns the events after cursor that request selects, from one sealed height, and the
+// cursor up to which it has read.
+func (s *service) readEvents(request *remintv1.StreamEventsRequest, cursor index.Location) (events []*remintv1.Event, _ index.Location, err error) {
+	next := getNextChunk(cursor)
+	chunkCount, err := s.countChunks(next.Height)
+	isSelected := func(location index.Location, event *index.Event) bool {
+		return cursor.IsBefore(location) &&
+			(request.Account == nil || event.InvolvesAccount(*request.Account)) && (request.Drop == nil || event.InvolvesDrop(*request.Drop))
+	}
+	for firstIndex := next.ChunkIndex; err == nil && next.ChunkIndex < chunkCount; next.ChunkIndex++ {
+		if len(events) >= maxResponseEvents || next.ChunkIndex-firstIndex == maxResponseChunks {
+			return events, index.Location{Height: next.Height, ChunkIndex: next.ChunkIndex - 1, Index: index.MaxIndex}, nil
+		}
+		events, err = s.listEvents(events, next, request.WithReceipts, isSelected)
+	}
+	return events, index.MakeEndLocation(next.Height), err
+}
+
+// countChunks returns the number of chunks of a sealed height.
+func (s *service) countChunks(height uint64) (int, error) {
+	if height == 0 {
+		return 0, nil
+	}
+	return s.chunkCounts.getOrCreate(height, func() func() (int, error) {
+		return sync.OnceValues(func() (int, error) {
+			head, err := s.gateway.replica.GetHead(height)
+			if err != nil {
+				return 0, err
+			}
+			return len(head.Record.Approved.Result.Chunks), nil
+		})
+	})()
+}

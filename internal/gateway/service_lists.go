@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+const (
+	// A list waits up to maxIndexWait for the index, so that it includes what a receipt just showed.
+	maxIndexWait      = 300 * time.Millisecond
+	indexPollInterval = 2 * time.Millisecond
+	// maxItemCandidates bounds the formerly owned items that one page skips.
+	maxItemCandidates = 1024
+)
+
+// answerFromArchive returns the response of answer, which runs in an archive slot.
+func answerFromArchive[T any](ctx context.Context, s *service, request connect.AnyRequest, answer func() (*T, error)) (*connect.Response[T], error) {
+	var response *T
+	err := s.runWork(ctx, identifyClient(request.Peer().Addr), archiveWork, func() (err error) {
+		response, err = answer()
+		return err
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(response), nil
+}
+
+// answerList is answerFromArchive for an answer from the index.
+func answerList[T any](ctx context.Context, s *service, request connect.AnyRequest, answer func(index.Lists) (*T, error)) (*connect.Response[T], error) {
+	g := s.gateway
+	if !g.isReady.Load() {
+		return nil, convertError(ErrNotReady)
+	}
+	sealedHeight, deadline := g.getSealedHeight(), time.Now().Add(maxIndexWait)
+	for g.index.OpenLists().Height < sealedHeight && time.Now().Before(deadline) {
+		time.Sleep(indexPollInterval)
+	}
+	return answerFromArchive(ctx, s, request, func() (*T, error) {
+		lists := g.index.OpenLists()
+		// After a crash, the index may be ahead of the archive.
+		lists.Height = min(lists.Height, g.getSealedHeight())
+		return answer(lists)
+	})
+}
+
+func (s *service) ListItems(ctx context.Context, request *connect.Request[remintv1.ListItemsRequest]) (*connect.Response[remintv1.ListItemsResponse], error) {
+	account := request.Msg.Account
+	var first index.ItemID
+	limit, err := parsePage(request.Msg.Page, &first.Drop, &first.Serial)
+	if err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, func(lists index.Lists) (*remintv1.ListItemsResponse, error) {
+		candidates, err := lists.ListAcquiredItems(account, first, maxItemCandidates+1)
+		if err != nil {
+			return nil, err
+		}
+		// A development genesis gives each account this item, which the index does not hold.
+		genesisItem := index.ItemID{Serial: account}
+		if offset, found := slices.BinarySearchFunc(candidates, genesisItem, index.CompareItems); !found && index.CompareItems(genesisItem, first) >= 0 {
+			candidates = slices.Insert(candidates, offset, genesisItem)
+		}
+		formatItem := func(item index.ItemID) string { return formatCursor(item.Drop, item.Serial) }
+		candidates, nextCursor := splitPage(candidates, maxItemCandidates, formatItem)
+		owned, ownedCursor := splitPage(s.gateway.selectOwnedItems(account, candidates), limit, formatItem)
+		response := &remintv1.ListItemsResponse{NextCursor: cmp.Or(ownedCursor, nextCursor), IndexedHeight: lists.Height}
+		response.Height, response.Items, err = s.gateway.readItemRows(owned, request.Msg.WithProofs, func(_ int, item contract.Item) bool { return item.Owner == account })
+		return response, err
+	})
+}
+
+func (s *service) ListListings(ctx context.Context, request *connect.Request[remintv1.ListListingsRequest]) (*connect.Response[remintv1.ListListingsResponse], error) {
+	var first index.Listing
+	limit, err := parsePage(request.Msg.Page, &first.Price, &first.Serial)
+	if err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, func(lists index.Lists) (*remintv1.ListListingsResponse, error) {
+		listings, err := lists.ListListings(request.Msg.Drop, first, limit+1)
+		if err != nil {
+			return nil, err
+		}
+		response := &remintv1.ListListingsResponse{IndexedHeight: lists.Height}
+		listings, response.NextCursor = splitPage(listings, limit, func(listing index.Listing) string { return formatCursor(listing.Price, listing.Serial) })
+		items := make([]index.ItemID, len(listings))
+		for offset, listing := range listings {
+			items[offset] = index.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
+		}
+		response.Height, response.Items, err = s.gateway.readItemRows(items, request.Msg.WithProofs, func(offset int, item contract.Item) bool {
+			return item.Listed && item.Price == listings[offset].Price
+		})
+		return response, err
+	})
+}
+
+func (s *service) ListDrops(ctx context.Context, request *connect.Request[remintv1.ListDropsRequest]) (*connect.Response[remintv1.ListDropsResponse], error) {
+	var first uint64
+	limit, err := parsePage(request.Msg.Page, &first)
+	if err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, func(lists index.Lists) (*remintv1.ListDropsResponse, error) {
+		drops, err := lists.ListDrops(first, limit+1)
+		if first == 0 && s.gateway.committee.Development {
+			drops = slices.Insert(drops, 0, 0)
+		}
+		response := &remintv1.ListDropsResponse{IndexedHeight: lists.Height}
+		response.Drops, response.NextCursor = splitPage(drops, limit, formatNumber)
+		return response, err
+	})
+}
+
+func makeItemKeys(items []index.ItemID) []state.Key {
+	keys := make([]state.Key, len(items))
+	for offset, item := range items {
+		keys[offset] = contract.MakeItemKey(item.Drop, item.Serial)
+	}
+	return keys
+}
+
+// selectOwnedItems returns those of items that account owns in the sealed state.
+func (g *Gateway) selectOwnedItems(account uint64, items []index.ItemID) (owned []index.ItemID) {
+	keys, leaves := makeItemKeys(items), make([]state.Leaf, len(items))
+	g.replica.ReadSealed(func(trie *state.Trie, _ *protocol.Seal) {
+		trie.GetMany(keys, leaves)
+		for offset, leaf := range leaves {
+			if item, err := contract.DecodeItem(leaf.Value); err == nil && item.Owner == account {
+				owned = append(owned, items[offset])
+			}
+		}
+	})
+	return owned
+}
+
+// readItemRows returns the items that isCurrent accepts at the latest sealed height, which it also
+// returns. A lagging index can therefore omit a row, but cannot return an outdated one.
+func (g *Gateway) readItemRows(items []index.ItemID, withProofs bool, isCurrent func(offset int, item contract.Item) bool) (height uint64, rows []*remintv1.ItemRow, err error) {
+	height, values, err := g.ReadValues(makeItemKeys(items), nil)
+	for offset, value := range values {
+		item, decodeErr := contract.DecodeItem(value.Value)
+		if decodeErr != nil || !isCurrent(offset, item) {
+			continue
+		}
+		row := &remintv1.ItemRow{Drop: items[offset].Drop, Serial: items[offset].Serial, Owner: item.Owner}
+		if item.Listed {
+			row.Price = &item.Price
+		}
+		if withProofs {
+			row.Proof = value.Proof
+		}
+		rows = append(rows, row)
+	}
+	return height, rows, err
+}
