@@ -89,15 +89,26 @@ func isSecureKey(key eddsa.PublicKey) bool {
 
 func newTableReader(source io.Reader, delimiter rune) *csv.Reader {
 	reader := csv.NewReader(source)
-	reader.Comma, reader.Comment, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, '#', -1, true
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
 	reader.TrimLeadingSpace = delimiter != '\t'
 	return reader
+}
+
+// trimFields removes the space around each field, and the empty fields at the end.
+func trimFields(record []string) []string {
+	fieldCount := 0
+	for index, field := range record {
+		if record[index] = strings.TrimSpace(field); record[index] != "" {
+			fieldCount = index + 1
+		}
+	}
+	return record[:fieldCount]
 }
 
 // findHeader consumes text up to the first line that has all of columnNames under some delimiter.
 func findHeader(text *bufio.Reader) (tableLayout, error) {
 	normalizer := strings.NewReplacer(" ", "", "_", "", "-", "")
-	normalizeName := func(name string) string { return normalizer.Replace(strings.ToLower(strings.TrimSpace(name))) }
+	normalizeName := func(name string) string { return normalizer.Replace(strings.ToLower(name)) }
 	const maxTitleLines = 100
 	for number := 1; number <= maxTitleLines; number++ {
 		line, err := text.ReadString('\n')
@@ -106,6 +117,7 @@ func findHeader(text *bufio.Reader) (tableLayout, error) {
 		}
 		for _, delimiter := range ",;\t|" {
 			names, _ := newTableReader(strings.NewReader(line), delimiter).Read() // A title need not be valid CSV.
+			names = trimFields(names)
 			for index, name := range names {
 				names[index] = normalizeName(name)
 			}
@@ -122,7 +134,7 @@ func findHeader(text *bufio.Reader) (tableLayout, error) {
 			}
 		}
 	}
-	return tableLayout{}, fmt.Errorf("no header row, expected a line with the columns %s", strings.Join(columnNames[:], ","))
+	return tableLayout{}, fmt.Errorf("no header row, expected a line with the columns %s that ends with LF or CRLF", strings.Join(columnNames[:], ","))
 }
 
 func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
@@ -137,14 +149,8 @@ func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 		} else if err != nil {
 			return nil, err
 		}
-		for index, field := range record {
-			record[index] = strings.TrimSpace(field)
-		}
 		line, _ := reader.FieldPos(0)
-		for len(record) > 0 && record[len(record)-1] == "" {
-			record = record[:len(record)-1]
-		}
-		if len(record) == 0 {
+		if record = trimFields(record); len(record) == 0 {
 			continue
 		}
 		row, err := l.parseRow(record)

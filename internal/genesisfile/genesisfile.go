@@ -84,6 +84,8 @@ func LoadState(path string, committee *protocol.Committee) (trie *state.Trie, er
 	var accounts []contract.Account
 	if path == "" && committee.Development {
 		accounts = DeriveAccounts(&committee.Genesis)
+	} else if path == "" {
+		return nil, fmt.Errorf("network %q needs its accounts file, %s, but no path is set", committee.Name, AccountsName)
 	} else if accounts, err = ReadAccounts(path); err != nil {
 		return nil, err
 	}

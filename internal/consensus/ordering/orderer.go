@@ -57,8 +57,9 @@ type Orderer struct {
 	// convictionCount is the number of convicted executors when the pool was last checked.
 	convictionCount int
 	// verifiedSeals holds the seal of height h at index h%recentSealCount.
-	verifiedSeals [recentSealCount]sealKey
-	proposalTimer node.StageTimer
+	verifiedSeals  [recentSealCount]sealKey
+	proposalTimer  node.StageTimer
+	standingGauges standingGauges
 }
 
 // New returns an Orderer that accepts CertificateNotice.
@@ -69,7 +70,7 @@ func New(env node.Env, config Config) (*Orderer, error) {
 			env: env, committee: config.Committee, onWork: config.OnWork,
 			entries: map[protocol.BatchHeader]*entry{}, authors: make([]authorState, len(config.Committee.Collectors)),
 		},
-		proposalTimer: node.NewStageTimer(env, "certificate_to_proposal"),
+		proposalTimer: node.NewStageTimer(env, "certificate_to_proposal"), standingGauges: newStandingGauges(env),
 	}
 	tipHeight := config.Chain.GetTip().Height
 	for height := tipHeight - min(tipHeight, protocol.MaxBatchLifetime); height <= tipHeight; height++ {
@@ -112,6 +113,7 @@ func (o *Orderer) HandleFinalized(block *protocol.Block) {
 	}
 	height, standing := block.Header.Height, &block.Header.Standing
 	delete(o.ordered, height)
+	o.standingGauges.update(standing)
 	hasNewConviction := standing.ConvictedExecutors.Count() != o.convictionCount
 	o.convictionCount = standing.ConvictedExecutors.Count()
 	o.pool.removeEntries(func(e *entry) bool {
