@@ -1,0 +1,51 @@
+# Prometheus alert rules for nodes scraped under the job name "remint".
+# docs/operations.md says what to do after each alert.
+groups:
+  - name: remint
+    rules:
+      - alert: RemintNodeDown
+        expr: up{job="remint"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} does not serve /metrics"}
+
+      - alert: RemintNodeRestarting
+        expr: changes(process_start_time_seconds{job="remint"}[15m]) > 3
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} restarted {{ $value }} times in 15 minutes"}
+
+      # An idle network also seals blocks, so a constant height is always a fault.
+      - alert: RemintSealingStalled
+        expr: changes(remint_sealing_height[1m]) == 0 or changes(remint_replica_sealed_height[1m]) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The sealed height of {{ $labels.instance }} is not rising"}
+
+      # 100 blocks are 5 s at the default least block interval.
+      - alert: RemintSealLag
+        expr: remint_consensus_finalized_height - remint_sealing_height > 100
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} finalized blocks are not sealed on {{ $labels.instance }}"}
+
+      - alert: RemintExecutorConvicted
+        expr: delta(remint_consensus_convicted_executors[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Consensus convicted an executor"}
+
+      - alert: RemintVerifierConvicted
+        expr: delta(remint_consensus_convicted_verifiers[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Consensus convicted a verifier"}
+
+      - alert: RemintVerifiersDemoted
+        expr: remint_consensus_demoted_verifiers > 0
+        for: 30m
+        labels: {severity: info}
+        annotations: {summary: "{{ $value }} verifiers are demoted for silence"}
+
+      - alert: RemintGatewayRefusing
+        expr: sum without (code) (rate(remint_gateway_refused_total[5m])) > 0.05 * rate(remint_gateway_submitted_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses more than 5% of the transactions"}
