@@ -2,6 +2,7 @@ package executor
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/availability"
@@ -17,6 +18,10 @@ import (
 // distantLag is the lag, in heights, above which new batches and blocks will be sealed before this
 // executor can execute them.
 const distantLag = 64
+
+// notifiedRoundCount is the number of aggregator rounds that get a draw at once, so that a failed
+// first round is replaced without waiting for the result's repeat.
+const notifiedRoundCount = 3
 
 // Config configures an executor.
 type Config struct {
@@ -111,7 +116,12 @@ func (e *Executor) handleBatch(batch *protocol.Batch) {
 
 func (e *Executor) handleDraw(r *result) {
 	e.metrics.drawTimer.Observe(e.env.Now().Sub(r.readyAt))
-	e.env.Send(r.makeDrawNotice(), e.config.Committee.ListAggregators(r.getHeight(), 0)...)
+	var aggregators []peer.ID
+	for round := range notifiedRoundCount {
+		aggregators = append(aggregators, e.config.Committee.ListAggregators(r.getHeight(), round)...)
+	}
+	slices.SortFunc(aggregators, func(a, b peer.ID) int { return a.Index - b.Index })
+	e.env.Send(r.makeDrawNotice(), slices.Compact(aggregators)...)
 	e.supplier.pushChunks(r)
 }
 

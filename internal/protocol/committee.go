@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/remint/remint/internal/bitmap"
@@ -144,19 +145,26 @@ func (c *Committee) GetQuorum() int { return len(c.Consensus) - c.GetFaultBound(
 // GetResultQuorum returns the number of executors that must sign a result (I8).
 func (c *Committee) GetResultQuorum() int { return c.GetFaultBound(peer.Executor) + 1 }
 
-// aggregatorCount is the number of aggregators in each round.
-const aggregatorCount = 3
+const (
+	// aggregatorCount is the number of aggregators in each round.
+	aggregatorCount = 3
+	// roundStride is a prime above MaxRoleSize, so it is coprime to the size of every part.
+	roundStride = 4111
+)
 
 // ListAggregators returns the consensus nodes that collect the approvals of height. Round 0 starts
-// at the draw, and later rounds join after timeouts. The stride spreads a round over the sites, so
-// that the approved result reaches each consensus node without a wide-area delay.
+// at the draw, and later rounds join after timeouts.
+//
+// A round takes one node from each part of the list by site, so that the approved result reaches
+// every consensus node without a wide-area delay. The choices are independent, so that a faulty
+// third holds a whole round at only 1 height in 27. Successive rounds reach every node.
 func (c *Committee) ListAggregators(height uint64, round int) []peer.ID {
 	nodeCount := len(c.Consensus)
-	count := min(aggregatorCount, c.GetFaultBound(peer.Consensus)+1)
-	first := int(height%uint64(nodeCount)) + round
-	aggregators := make([]peer.ID, count)
+	aggregators := make([]peer.ID, min(aggregatorCount, c.GetFaultBound(peer.Consensus)+1))
+	source := rand.NewPCG(height, height)
 	for index := range aggregators {
-		aggregators[index] = c.consensusBySite[(first+index*nodeCount/count)%nodeCount]
+		part := c.consensusBySite[index*nodeCount/len(aggregators) : (index+1)*nodeCount/len(aggregators)]
+		aggregators[index] = part[(source.Uint64()>>32+uint64(round)*roundStride)%uint64(len(part))]
 	}
 	return aggregators
 }
