@@ -40,6 +40,12 @@ func (n *network) checkPromisesAllowingRefusals() checkReport {
 		if summary.TimeoutCount+summary.UnansweredReadCount > 0 {
 			n.Errorf("%s: %+v, expected an answer to every transaction and read", l.historyPath, summary)
 		}
+		// The model accepts skips that depend on signatures or times, but a load has no reason for one.
+		for _, record := range l.readHistory() {
+			if record.Status == "skipped" && record.Expected == "" {
+				n.Errorf("%s: %+v, expected no skip", l.historyPath, record)
+			}
+		}
 		sealedCount, readCount = sealedCount+summary.SealedCount, readCount+summary.ReadCount
 	}
 	report := n.checkSafety()
