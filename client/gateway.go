@@ -45,6 +45,7 @@ type gateway struct {
 	address              string
 	bit                  gatewaySet
 	service, bulkService remintv1connect.LedgerServiceClient
+	storefront           remintv1connect.StorefrontServiceClient
 	submissions          coalescer[*submission]
 	reads                coalescer[*read]
 	isAvoided            atomic.Bool
@@ -67,6 +68,8 @@ func newGateway(c *Client, index int, address string) (*gateway, error) {
 			connect.WithReadMaxBytes(maxBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	}
 	g := &gateway{client: c, address: address, bit: 1 << index, service: newService(maxResponseBytes), bulkService: newService(maxBlockBytes)}
+	g.storefront = remintv1connect.NewStorefrontServiceClient(httpClient, address,
+		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	g.submissions.send, g.reads.send = g.sendSubmissions, g.sendReads
 	return g, nil
 }

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -38,7 +39,8 @@ type Receipt struct {
 	// Proof is the encoding that VerifyReceipt accepts.
 	Proof []byte
 
-	reason protocol.Code
+	reason   protocol.Code
+	location events.Location
 }
 
 // VerifyReceipt checks, without network access, that proof shows an outcome of the transaction
@@ -61,6 +63,7 @@ func (c *Client) VerifyReceipt(transactionID Hash, proof []byte) (*Receipt, erro
 	return &Receipt{
 		TransactionID: transactionID, Status: reason.Status(), Code: reason.String(), Allocated: receipt.Outcome.Allocated,
 		Height: header.Height, Time: time.UnixMilli(int64(header.TimeMs)), Proof: proof, reason: reason,
+		location: events.Location{Height: header.Height, ChunkIndex: int(receipt.Chunk.Path.Index), Index: int(receipt.Path.Index)},
 	}, nil
 }
 

@@ -66,7 +66,11 @@ func (c *Client) ParseTransaction(data []byte) (*Transaction, error) {
 	if parsed.Code != protocol.CodeNone {
 		return nil, fmt.Errorf("parse transaction %s of %d bytes: %s", parsed.ID, len(data), parsed.Code)
 	}
-	return &Transaction{raw: data, id: parsed.ID, account: parsed.Account, nonce: parsed.Nonce, expiryMs: parsed.ExpiryMs}, nil
+	return newTransaction(data, &parsed), nil
+}
+
+func newTransaction(data []byte, parsed *protocol.CheckedTransaction) *Transaction {
+	return &Transaction{raw: data, id: parsed.ID, account: parsed.Account, nonce: parsed.Nonce, expiryMs: parsed.ExpiryMs}
 }
 
 // Sign signs operation for account, with a new nonce and DefaultLifetime.

@@ -7,7 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/events"
 )
 
 const (
@@ -38,31 +38,21 @@ func parseCursor(cursor string, numbers ...*uint64) (err error) {
 		isValid = err == nil
 	}
 	if !isValid {
-		return newCursorError(cursor)
+		return newError(connect.CodeInvalidArgument, "cursor=%.64q, expected a next_cursor of this method", cursor)
 	}
 	return nil
 }
 
-func newCursorError(cursor string) error {
-	return newError(connect.CodeInvalidArgument, "cursor=%.64q is invalid: expected a cursor that this method returned, or none", cursor)
-}
-
-// formatLocation returns "HEIGHT" for the end of a height, and otherwise "HEIGHT.CHUNK.INDEX".
-func formatLocation(location index.Location) string {
-	if location == index.MakeEndLocation(location.Height) {
-		return formatCursor(location.Height)
+// parseLocation returns the location of an event cursor. An empty one is the end of defaultHeight.
+func parseLocation(cursor string, defaultHeight uint64) (events.Location, error) {
+	if cursor == "" {
+		return events.MakeEndLocation(defaultHeight), nil
 	}
-	return formatCursor(location.Height, uint64(location.ChunkIndex), uint64(location.Index))
-}
-
-// parseLocation is the inverse of formatLocation. An empty cursor is the end of defaultHeight.
-func parseLocation(cursor string, defaultHeight uint64) (index.Location, error) {
-	numbers := []*uint64{&defaultHeight, new(uint64(index.MaxIndex)), new(uint64(index.MaxIndex))}
-	err := parseCursor(cursor, numbers[:1+2*min(strings.Count(cursor, "."), 1)]...)
-	if err != nil || *numbers[0] > index.MaxHeight || max(*numbers[1], *numbers[2]) > index.MaxIndex {
-		return index.Location{}, newCursorError(cursor)
+	location, err := events.ParseCursor(cursor)
+	if err != nil {
+		return location, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return index.Location{Height: *numbers[0], ChunkIndex: int(*numbers[1]), Index: int(*numbers[2])}, nil
+	return location, nil
 }
 
 // getPageLimit returns the number of rows that page asks for.

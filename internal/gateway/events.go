@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -13,16 +13,16 @@ const chunkGenerationSize = 256
 
 // eventChunk is a decoded chunk, which the streams that follow the seal share. It is immutable.
 type eventChunk struct {
-	location index.Location
+	location events.Location
 	timeMs   uint64
-	events   []index.Event
+	events   []events.Event
 	// getProver hashes the chunk on first use.
 	getProver func() (*sealedChunk, error)
 }
 
 // loadEvents returns the chunk of location. The caller has checked that its height is sealed,
 // because an error is cached too.
-func (s *service) loadEvents(location index.Location) (*eventChunk, error) {
+func (s *service) loadEvents(location events.Location) (*eventChunk, error) {
 	location.Index = 0
 	return s.chunks.getOrCreate(location, func() func() (*eventChunk, error) {
 		return sync.OnceValues(func() (*eventChunk, error) {
@@ -31,7 +31,7 @@ func (s *service) loadEvents(location index.Location) (*eventChunk, error) {
 				return nil, err
 			}
 			return &eventChunk{
-				location: location, timeMs: record.Approved.Result.Header.TimeMs, events: index.AppendEvents(nil, effects),
+				location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events.Append(nil, effects),
 				getProver: sync.OnceValues(func() (chunk *sealedChunk, err error) {
 					chunk = newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
 					chunk.checked, err = chunk.proof.Chunk.CheckEffects(effects)
@@ -42,12 +42,12 @@ func (s *service) loadEvents(location index.Location) (*eventChunk, error) {
 	})()
 }
 
-func (c *eventChunk) getLocation(event *index.Event) index.Location {
-	return index.Location{Height: c.location.Height, ChunkIndex: c.location.ChunkIndex, Index: event.Index}
+func (c *eventChunk) getLocation(event *events.Event) events.Location {
+	return events.Location{Height: c.location.Height, ChunkIndex: c.location.ChunkIndex, Index: event.Index}
 }
 
 // listEvents appends to messages the events of the chunk of location that isSelected accepts.
-func (s *service) listEvents(messages []*remintv1.Event, location index.Location, withReceipts bool, isSelected func(index.Location, *index.Event) bool) ([]*remintv1.Event, error) {
+func (s *service) listEvents(messages []*remintv1.Event, location events.Location, withReceipts bool, isSelected func(events.Location, *events.Event) bool) ([]*remintv1.Event, error) {
 	chunk, err := s.loadEvents(location)
 	if err != nil {
 		return nil, err
@@ -72,10 +72,10 @@ func (s *service) listEvents(messages []*remintv1.Event, location index.Location
 	return messages, nil
 }
 
-func (c *eventChunk) convertEvent(event *index.Event, update *Update) *remintv1.Event {
+func (c *eventChunk) convertEvent(event *events.Event, update *Update) *remintv1.Event {
 	id := event.Raw.ComputeID()
 	message := &remintv1.Event{
-		Cursor: formatLocation(c.getLocation(event)), TransactionId: id[:], Transaction: event.Raw, Account: event.Account,
+		Cursor: c.getLocation(event).FormatCursor(), TransactionId: id[:], Transaction: event.Raw, Account: event.Account,
 		Nonce: event.Nonce, Operation: convertOperation(event.Operation), Outcome: convertOutcome(update), TimeMs: c.timeMs,
 	}
 	if event.Sold.Listed {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/gateway/index"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/protocol"
@@ -20,18 +21,18 @@ type proofFinder struct {
 	gateway *Gateway
 	height  uint64
 	view    *index.View
-	chunks  map[index.Location]*sealedChunk
+	chunks  map[events.Location]*sealedChunk
 }
 
 func (f *proofFinder) openView() (err error) {
 	if f.view == nil {
-		f.chunks = map[index.Location]*sealedChunk{}
+		f.chunks = map[events.Location]*sealedChunk{}
 		f.view, err = f.gateway.index.OpenView(f.height)
 	}
 	return err
 }
 
-func (f *proofFinder) loadChunk(location index.Location) (*sealedChunk, error) {
+func (f *proofFinder) loadChunk(location events.Location) (*sealedChunk, error) {
 	location.Index = 0
 	if chunk := f.chunks[location]; chunk != nil {
 		return chunk, nil
@@ -57,11 +58,11 @@ func (f *proofFinder) findReceipt(id protocol.Hash) (Update, error) {
 }
 
 // findTransaction returns the executed copy of a transaction and its checked chunk, or ErrNotFound.
-func (f *proofFinder) findTransaction(id protocol.Hash) (chunk *sealedChunk, location index.Location, err error) {
+func (f *proofFinder) findTransaction(id protocol.Hash) (chunk *sealedChunk, location events.Location, err error) {
 	if err := f.openView(); err != nil {
 		return nil, location, err
 	}
-	found, err := f.view.FindTransaction(id, func(candidate index.Location) (_ bool, err error) {
+	found, err := f.view.FindTransaction(id, func(candidate events.Location) (_ bool, err error) {
 		location = candidate
 		if chunk, err = f.loadChunk(location); err == nil && chunk.checked.OutcomeTree == nil {
 			chunk.checked, err = chunk.proof.Chunk.CheckEffects(chunk.effects)
@@ -94,9 +95,9 @@ func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, 
 	}
 	var chunk *sealedChunk
 	var writeIndex int
-	found, err := f.view.FindNextWrite(key, height, func(location index.Location) (found bool, err error) {
+	found, err := f.view.FindNextWrite(key, height, func(location events.Location) (found bool, err error) {
 		if chunk, err = f.loadChunk(location); err == nil {
-			writeIndex, found = index.SearchWrites(chunk.effects.Writes, key)
+			writeIndex, found = events.SearchWrites(chunk.effects.Writes, key)
 		}
 		// A later chunk of the same height also has the key, but not its value at height.
 		return found && chunk.effects.Writes[writeIndex].Old.Height <= height, err

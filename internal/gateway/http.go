@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/gateway/index"
 	"github.com/remint/remint/internal/replica"
 )
@@ -34,7 +35,7 @@ type service struct {
 	requests, requestBytes, items, blockStreams, eventStreams *quota
 	slots                                                     workSlots
 	// The values of these caches load on first use.
-	chunks      cache[index.Location, func() (*eventChunk, error)]
+	chunks      cache[events.Location, func() (*eventChunk, error)]
 	chunkCounts cache[uint64, func() (int, error)]
 	pipeline    pipelineMonitor
 }

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/gateway/index"
 )
 
@@ -21,7 +22,7 @@ const (
 
 func (s *service) ListTransactions(ctx context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
 	message := request.Msg
-	newest, cursorErr := parseLocation(message.Page.GetCursor(), index.MaxHeight)
+	newest, cursorErr := parseLocation(message.Page.GetCursor(), events.MaxHeight)
 	limit, limitErr := getPageLimit(message.Page)
 	if err := cmp.Or(cursorErr, limitErr); err != nil {
 		return nil, err
@@ -29,11 +30,11 @@ func (s *service) ListTransactions(ctx context.Context, request *connect.Request
 	return answerList(ctx, s, request, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
 		response := &remintv1.ListTransactionsResponse{IndexedHeight: lists.Height}
 		locations, err := lists.ListHistory(message.Account, newest, limit+1)
-		locations, response.NextCursor = splitPage(locations, limit, formatLocation)
+		locations, response.NextCursor = splitPage(locations, limit, events.Location.FormatCursor)
 		for _, expected := range locations {
 			if err == nil {
-				response.Events, err = s.listEvents(response.Events, expected, message.WithReceipts, func(location index.Location, event *index.Event) bool {
-					return location == expected && event.InvolvesAccount(message.Account)
+				response.Events, err = s.listEvents(response.Events, expected, message.WithReceipts, func(location events.Location, event *events.Event) bool {
+					return location == expected && event.MatchesFilter(&message.Account, nil)
 				})
 			}
 		}
@@ -51,11 +52,11 @@ func (s *service) GetTransaction(ctx context.Context, request *connect.Request[r
 		if err != nil {
 			return nil, err
 		}
-		events, err := s.listEvents(nil, expected, true, func(location index.Location, _ *index.Event) bool { return location == expected })
+		messages, err := s.listEvents(nil, expected, true, func(location events.Location, _ *events.Event) bool { return location == expected })
 		if err != nil {
 			return nil, err
 		}
-		return &remintv1.GetTransactionResponse{Event: events[0]}, nil
+		return &remintv1.GetTransactionResponse{Event: messages[0]}, nil
 	})
 }
 
@@ -73,20 +74,20 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 		return err
 	}
 	defer release()
-	var events []*remintv1.Event
+	var messages []*remintv1.Event
 	var sentAt time.Time
 	for {
-		if len(events) > 0 || time.Since(sentAt) >= keepAliveInterval {
-			if err := stream.Send(&remintv1.StreamEventsResponse{Events: events, Cursor: formatLocation(cursor)}); err != nil {
+		if len(messages) > 0 || time.Since(sentAt) >= keepAliveInterval {
+			if err := stream.Send(&remintv1.StreamEventsResponse{Events: messages, Cursor: cursor.FormatCursor()}); err != nil {
 				return err
 			}
-			events, sentAt = nil, time.Now()
+			messages, sentAt = nil, time.Now()
 		}
 		waitCtx, cancel := context.WithDeadline(ctx, sentAt.Add(keepAliveInterval))
 		err := s.gateway.waitForSeal(waitCtx, getNextChunk(cursor).Height)
 		if cancel(); err == nil {
 			err = s.runWork(ctx, client, archiveWork, func() (err error) {
-				events, cursor, err = s.readEvents(request.Msg, cursor)
+				messages, cursor, err = s.readEvents(request.Msg, cursor)
 				return err
 			})
 		} else if errors.Is(err, context.DeadlineExceeded) {
@@ -99,32 +100,31 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 }
 
 // getNextChunk returns the first chunk that may hold an event after cursor.
-func getNextChunk(cursor index.Location) index.Location {
+func getNextChunk(cursor events.Location) events.Location {
 	switch {
-	case cursor.Index < index.MaxIndex:
+	case cursor.Index < events.MaxIndex:
 		return cursor
-	case cursor.ChunkIndex < index.MaxIndex:
-		return index.Location{Height: cursor.Height, ChunkIndex: cursor.ChunkIndex + 1}
+	case cursor.ChunkIndex < events.MaxIndex:
+		return events.Location{Height: cursor.Height, ChunkIndex: cursor.ChunkIndex + 1}
 	}
-	return index.Location{Height: cursor.Height + 1}
+	return events.Location{Height: cursor.Height + 1}
 }
 
 // readEvents returns the events after cursor that request selects, from one sealed height, and the
 // cursor up to which it has read.
-func (s *service) readEvents(request *remintv1.StreamEventsRequest, cursor index.Location) (events []*remintv1.Event, _ index.Location, err error) {
+func (s *service) readEvents(request *remintv1.StreamEventsRequest, cursor events.Location) (messages []*remintv1.Event, _ events.Location, err error) {
 	next := getNextChunk(cursor)
 	chunkCount, err := s.countChunks(next.Height)
-	isSelected := func(location index.Location, event *index.Event) bool {
-		return cursor.IsBefore(location) &&
-			(request.Account == nil || event.InvolvesAccount(*request.Account)) && (request.Drop == nil || event.InvolvesDrop(*request.Drop))
+	isSelected := func(location events.Location, event *events.Event) bool {
+		return cursor.IsBefore(location) && event.MatchesFilter(request.Account, request.Drop)
 	}
 	for firstIndex := next.ChunkIndex; err == nil && next.ChunkIndex < chunkCount; next.ChunkIndex++ {
-		if len(events) >= maxResponseEvents || next.ChunkIndex-firstIndex == maxResponseChunks {
-			return events, index.Location{Height: next.Height, ChunkIndex: next.ChunkIndex - 1, Index: index.MaxIndex}, nil
+		if len(messages) >= maxResponseEvents || next.ChunkIndex-firstIndex == maxResponseChunks {
+			return messages, events.Location{Height: next.Height, ChunkIndex: next.ChunkIndex - 1, Index: events.MaxIndex}, nil
 		}
-		events, err = s.listEvents(events, next, request.WithReceipts, isSelected)
+		messages, err = s.listEvents(messages, next, request.WithReceipts, isSelected)
 	}
-	return events, index.MakeEndLocation(next.Height), err
+	return messages, events.MakeEndLocation(next.Height), err
 }
 
 // countChunks returns the number of chunks of a sealed height.

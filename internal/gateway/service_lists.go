@@ -10,6 +10,7 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/gateway/index"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
@@ -56,7 +57,7 @@ func answerList[T any](ctx context.Context, s *service, request connect.AnyReque
 
 func (s *service) ListItems(ctx context.Context, request *connect.Request[remintv1.ListItemsRequest]) (*connect.Response[remintv1.ListItemsResponse], error) {
 	account := request.Msg.Account
-	var first index.ItemID
+	var first events.ItemID
 	limit, err := parsePage(request.Msg.Page, &first.Drop, &first.Serial)
 	if err != nil {
 		return nil, err
@@ -67,11 +68,11 @@ func (s *service) ListItems(ctx context.Context, request *connect.Request[remint
 			return nil, err
 		}
 		// A development genesis gives each account this item, which the index does not hold.
-		genesisItem := index.ItemID{Serial: account}
+		genesisItem := events.ItemID{Serial: account}
 		if offset, found := slices.BinarySearchFunc(candidates, genesisItem, index.CompareItems); !found && index.CompareItems(genesisItem, first) >= 0 {
 			candidates = slices.Insert(candidates, offset, genesisItem)
 		}
-		formatItem := func(item index.ItemID) string { return formatCursor(item.Drop, item.Serial) }
+		formatItem := func(item events.ItemID) string { return formatCursor(item.Drop, item.Serial) }
 		candidates, nextCursor := splitPage(candidates, maxItemCandidates, formatItem)
 		owned, ownedCursor := splitPage(s.gateway.selectOwnedItems(account, candidates), limit, formatItem)
 		response := &remintv1.ListItemsResponse{NextCursor: cmp.Or(ownedCursor, nextCursor), IndexedHeight: lists.Height}
@@ -93,9 +94,9 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 		}
 		response := &remintv1.ListListingsResponse{IndexedHeight: lists.Height}
 		listings, response.NextCursor = splitPage(listings, limit, func(listing index.Listing) string { return formatCursor(listing.Price, listing.Serial) })
-		items := make([]index.ItemID, len(listings))
+		items := make([]events.ItemID, len(listings))
 		for offset, listing := range listings {
-			items[offset] = index.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
+			items[offset] = events.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
 		}
 		response.Height, response.Items, err = s.gateway.readItemRows(items, request.Msg.WithProofs, func(offset int, item contract.Item) bool {
 			return item.Listed && item.Price == listings[offset].Price
@@ -121,7 +122,7 @@ func (s *service) ListDrops(ctx context.Context, request *connect.Request[remint
 	})
 }
 
-func makeItemKeys(items []index.ItemID) []state.Key {
+func makeItemKeys(items []events.ItemID) []state.Key {
 	keys := make([]state.Key, len(items))
 	for offset, item := range items {
 		keys[offset] = contract.MakeItemKey(item.Drop, item.Serial)
@@ -130,7 +131,7 @@ func makeItemKeys(items []index.ItemID) []state.Key {
 }
 
 // selectOwnedItems returns those of items that account owns in the sealed state.
-func (g *Gateway) selectOwnedItems(account uint64, items []index.ItemID) (owned []index.ItemID) {
+func (g *Gateway) selectOwnedItems(account uint64, items []events.ItemID) (owned []events.ItemID) {
 	keys, leaves := makeItemKeys(items), make([]state.Leaf, len(items))
 	g.replica.ReadSealed(func(trie *state.Trie, _ *protocol.Seal) {
 		trie.GetMany(keys, leaves)
@@ -145,7 +146,7 @@ func (g *Gateway) selectOwnedItems(account uint64, items []index.ItemID) (owned 
 
 // readItemRows returns the items that isCurrent accepts at the latest sealed height, which it also
 // returns. A lagging index can therefore omit a row, but cannot return an outdated one.
-func (g *Gateway) readItemRows(items []index.ItemID, withProofs bool, isCurrent func(offset int, item contract.Item) bool) (height uint64, rows []*remintv1.ItemRow, err error) {
+func (g *Gateway) readItemRows(items []events.ItemID, withProofs bool, isCurrent func(offset int, item contract.Item) bool) (height uint64, rows []*remintv1.ItemRow, err error) {
 	height, values, err := g.ReadValues(makeItemKeys(items), nil)
 	for offset, value := range values {
 		item, decodeErr := contract.DecodeItem(value.Value)

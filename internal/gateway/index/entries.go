@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/storage"
@@ -20,7 +21,7 @@ type entryWriter struct {
 	segment *segment
 	// rows holds the changes to the ordered tables.
 	rows   storage.Batch
-	events []Event
+	events []events.Event
 }
 
 func (w *entryWriter) addBlock(sealed *replica.Sealed) {
@@ -30,33 +31,33 @@ func (w *entryWriter) addBlock(sealed *replica.Sealed) {
 	}
 	for chunkIndex := range sealed.Block.Effects {
 		effects := &sealed.Block.Effects[chunkIndex]
-		w.events = AppendEvents(w.events[:0], effects)
+		w.events = events.Append(w.events[:0], effects)
 		w.segment.mutex.Lock()
 		for offset := range w.events {
 			event := &w.events[offset]
-			w.addEvent(event, sealed.Checked[chunkIndex].TransactionIDs[event.Index], Location{height, chunkIndex, event.Index})
+			w.addEvent(event, sealed.Checked[chunkIndex].TransactionIDs[event.Index], events.Location{Height: height, ChunkIndex: chunkIndex, Index: event.Index})
 		}
 		for offset := range effects.Writes {
-			w.addWrite(&effects.Writes[offset], Location{Height: height, ChunkIndex: chunkIndex})
+			w.addWrite(&effects.Writes[offset], events.Location{Height: height, ChunkIndex: chunkIndex})
 		}
 		w.segment.mutex.Unlock()
 	}
 }
 
-func (w *entryWriter) addEvent(event *Event, id protocol.Hash, location Location) {
-	w.segment.addPosting(transactionPostings, id[:], location.pack())
-	w.segment.addPosting(historyPostings, makeAccountKey(event.Account), location.pack())
-	if counterparty := event.getCounterparty(); counterparty != event.Account {
-		w.segment.addPosting(historyPostings, makeAccountKey(counterparty), location.pack())
+func (w *entryWriter) addEvent(event *events.Event, id protocol.Hash, location events.Location) {
+	w.segment.addPosting(transactionPostings, id[:], location.Pack())
+	w.segment.addPosting(historyPostings, makeAccountKey(event.Account), location.Pack())
+	if counterparty := event.GetCounterparty(); counterparty != event.Account {
+		w.segment.addPosting(historyPostings, makeAccountKey(counterparty), location.Pack())
 	}
 	if event.Operation.Kind == protocol.CreateDrop && event.Outcome.Reason == protocol.CodeNone {
 		w.rows.Set(storage.MakeKey(dropTable, event.Operation.Drop), nil)
 	}
 }
 
-func (w *entryWriter) addWrite(write *protocol.Write, location Location) {
+func (w *entryWriter) addWrite(write *protocol.Write, location events.Location) {
 	if write.Old.Height != location.Height {
-		w.segment.addPosting(writePostings, write.Key[:], location.pack())
+		w.segment.addPosting(writePostings, write.Key[:], location.Pack())
 	}
 	drop, serial, isItem := contract.ParseItemKey(write.Key)
 	if !isItem {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -98,17 +99,17 @@ func (f *fixture) checkView(viewHeight uint64) {
 		f.Fatal(err)
 	}
 	for height := uint64(1); height <= viewHeight+2; height++ {
-		var location Location
-		acceptLocation := func(candidate Location) (bool, error) {
+		var location events.Location
+		acceptLocation := func(candidate events.Location) (bool, error) {
 			location = candidate
 			return true, nil
 		}
 		found, err := view.FindTransaction(makeTransaction(height).ComputeID(), acceptLocation)
-		if expected := (Location{Height: height, ChunkIndex: 1}); err != nil || found != (height <= viewHeight) || found && location != expected {
+		if expected := (events.Location{Height: height, ChunkIndex: 1}); err != nil || found != (height <= viewHeight) || found && location != expected {
 			f.Fatalf("view %d: transaction %d has location %+v, found=%t, error %v", viewHeight, height, location, found, err)
 		}
 		found, err = view.FindNextWrite(hotKey, height-1, acceptLocation)
-		if expected := (Location{Height: height + height%2}); err != nil || found != (expected.Height <= viewHeight) || found && location != expected {
+		if expected := (events.Location{Height: height + height%2}); err != nil || found != (expected.Height <= viewHeight) || found && location != expected {
 			f.Fatalf("view %d: the write above height %d has location %+v, found=%t, error %v", viewHeight, height-1, location, found, err)
 		}
 	}
@@ -160,7 +161,7 @@ func TestLookupsSpanSegmentsAndRestarts(t *testing.T) {
 	lists := f.index.OpenLists()
 	f.storeSegment()
 	// The undecodable transactions of testArchive count for account 0.
-	locations, err := lists.ListHistory(0, MakeEndLocation(MaxHeight), 1<<20)
+	locations, err := lists.ListHistory(0, events.MakeEndLocation(events.MaxHeight), 1<<20)
 	if err != nil || uint64(len(locations)) != lists.Height || locations[0].Height != lists.Height {
 		t.Fatalf("%d locations after the segment was stored, expected %d; error: %v", len(locations), lists.Height, err)
 	}
@@ -195,15 +196,15 @@ func TestPartialFlushDoesNotHideAWrite(t *testing.T) {
 func TestLookupContinuesAfterAFalseMatch(t *testing.T) {
 	f := newFixture(t)
 	f.sealBlocks(6)
-	id, expected := makeTransaction(2).ComputeID(), Location{Height: 2, ChunkIndex: 1}
+	id, expected := makeTransaction(2).ComputeID(), events.Location{Height: 2, ChunkIndex: 1}
 	f.flushIndex()
-	f.index.segment.addPosting(transactionPostings, id[:], Location{Height: 5}.pack())
+	f.index.segment.addPosting(transactionPostings, id[:], events.Location{Height: 5}.Pack())
 	view, err := f.index.OpenView(6)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var candidates []Location
-	found, err := view.FindTransaction(id, func(location Location) (bool, error) {
+	var candidates []events.Location
+	found, err := view.FindTransaction(id, func(location events.Location) (bool, error) {
 		candidates = append(candidates, location)
 		return location == expected, nil
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/storage"
 )
 
@@ -27,15 +28,15 @@ func (x *Index) OpenLists() Lists {
 }
 
 // CompareItems orders items by drop and serial.
-func CompareItems(a, b ItemID) int {
+func CompareItems(a, b events.ItemID) int {
 	return cmp.Or(cmp.Compare(a.Drop, b.Drop), cmp.Compare(a.Serial, b.Serial))
 }
 
 // ListAcquiredItems returns, in order, the first limit items from first on that account acquired
 // after genesis. The caller checks in the state which of them it still owns.
-func (l Lists) ListAcquiredItems(account uint64, first ItemID, limit int) ([]ItemID, error) {
-	var items []ItemID
-	var cutoff *ItemID
+func (l Lists) ListAcquiredItems(account uint64, first events.ItemID, limit int) ([]events.ItemID, error) {
+	var items []events.ItemID
+	var cutoff *events.ItemID
 	truncateItems := func() {
 		slices.SortFunc(items, CompareItems)
 		if items = slices.Compact(items); len(items) > limit {
@@ -43,7 +44,7 @@ func (l Lists) ListAcquiredItems(account uint64, first ItemID, limit int) ([]Ite
 		}
 	}
 	err := l.segment.scanPostings(l.store, postingQuery{table: itemPostings, key: makeAccountKey(account)}, func(value []byte) bool {
-		item := ItemID{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:])}
+		item := events.ItemID{Drop: binary.BigEndian.Uint64(value), Serial: binary.BigEndian.Uint64(value[8:])}
 		if CompareItems(item, first) >= 0 && (cutoff == nil || CompareItems(item, *cutoff) < 0) {
 			if items = append(items, item); len(items) > 2*limit {
 				truncateItems()
@@ -56,8 +57,8 @@ func (l Lists) ListAcquiredItems(account uint64, first ItemID, limit int) ([]Ite
 }
 
 // ListHistory returns, newest first, at most limit locations up to newest that may involve account.
-// The caller checks each with Event.InvolvesAccount.
-func (l Lists) ListHistory(account uint64, newest Location, limit int) (locations []Location, err error) {
+// The caller checks each with Event.MatchesFilter.
+func (l Lists) ListHistory(account uint64, newest events.Location, limit int) (locations []events.Location, err error) {
 	query := postingQuery{table: historyPostings, key: makeAccountKey(account), isNewestFirst: true}
 	err = l.segment.scanPostings(l.store, query, func(value []byte) bool {
 		if location := decodeLocation(value); location.Height <= l.Height && !newest.IsBefore(location) {

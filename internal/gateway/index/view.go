@@ -1,10 +1,12 @@
 package index
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/state"
@@ -51,7 +53,11 @@ func (x *Index) OpenView(height uint64) (*View, error) {
 
 // Matcher reports whether the archive holds the sought entry at location. The postings may name
 // locations of other keys, and a lookup ends at the first location that its Matcher accepts.
-type Matcher func(location Location) (bool, error)
+type Matcher func(location events.Location) (bool, error)
+
+func decodeLocation(value []byte) events.Location {
+	return events.UnpackLocation(binary.BigEndian.Uint64(value))
+}
 
 // findPosting reports whether isMatch accepts a location of query, from its minHeight on.
 func (v *View) findPosting(query postingQuery, isMatch Matcher) (found bool, err error) {
@@ -76,7 +82,7 @@ func (v *View) FindTransaction(id protocol.Hash, isMatch Matcher) (found bool, e
 			outcomes := sealed.Block.Effects[chunkIndex].Outcomes
 			for index := range checked.TransactionIDs {
 				if checked.TransactionIDs[index] == id && outcomes[index].Reason.Status() != protocol.StatusSkipped {
-					return isMatch(Location{Height: sealed.Block.Block.Header.Height, ChunkIndex: chunkIndex, Index: index})
+					return isMatch(events.Location{Height: sealed.Block.Block.Header.Height, ChunkIndex: chunkIndex, Index: index})
 				}
 			}
 		}
@@ -91,22 +97,15 @@ func (v *View) FindNextWrite(key state.Key, height uint64, isMatch Matcher) (fou
 		return found, err
 	}
 	for _, sealed := range v.recent {
-		location := Location{Height: sealed.Block.Block.Header.Height}
+		location := events.Location{Height: sealed.Block.Block.Header.Height}
 		if location.Height <= height {
 			continue
 		}
 		for location.ChunkIndex = range sealed.Block.Effects {
-			if _, found := SearchWrites(sealed.Block.Effects[location.ChunkIndex].Writes, key); found {
+			if _, found := events.SearchWrites(sealed.Block.Effects[location.ChunkIndex].Writes, key); found {
 				return isMatch(location)
 			}
 		}
 	}
 	return false, nil
-}
-
-// SearchWrites returns the index of the write of key among the writes of one chunk.
-func SearchWrites(writes []protocol.Write, key state.Key) (index int, found bool) {
-	return slices.BinarySearchFunc(writes, key, func(write protocol.Write, key state.Key) int {
-		return state.CompareKeys(write.Key, key)
-	})
 }

@@ -1,10 +1,12 @@
-package index
+// Package events describes executed transactions and their positions, for gateways and clients.
+package events
 
 import (
 	"slices"
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -22,8 +24,8 @@ type Event struct {
 	Sold contract.Item
 }
 
-// AppendEvents appends the events of a sealed chunk to events. They alias effects.
-func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
+// Append appends the events of a sealed chunk to events. They alias effects.
+func Append(events []Event, effects *protocol.ChunkEffects) []Event {
 	events = slices.Grow(events, len(effects.Outcomes))
 	// A purchase takes the latest listing in the chunk, or else the one from before the chunk.
 	listings := map[ItemID]contract.Item{}
@@ -53,9 +55,9 @@ func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
 	return events
 }
 
-// getCounterparty returns the recipient, the seller or the created account of a successful
+// GetCounterparty returns the recipient, the seller or the created account of a successful
 // operation, and otherwise the sender.
-func (e *Event) getCounterparty() uint64 {
+func (e *Event) GetCounterparty() uint64 {
 	if e.Outcome.Reason == protocol.CodeNone {
 		switch e.Operation.Kind {
 		case protocol.Transfer, protocol.TransferItem:
@@ -69,13 +71,19 @@ func (e *Event) getCounterparty() uint64 {
 	return e.Account
 }
 
-// InvolvesAccount reports whether e belongs to the history of account.
-func (e *Event) InvolvesAccount(account uint64) bool {
-	return e.Account == account || e.getCounterparty() == account
+// MatchesFilter reports whether e belongs to the history of account, and operates on drop or one of
+// its items. A nil argument matches every event.
+func (e *Event) MatchesFilter(account, drop *uint64) bool {
+	if account != nil && e.Account != *account && e.GetCounterparty() != *account {
+		return false
+	}
+	kind := e.Operation.Kind
+	return drop == nil || e.Operation.Drop == *drop && kind != protocol.Transfer && kind != protocol.CreateAccount && kind != protocol.RotateKey
 }
 
-// InvolvesDrop reports whether e operates on drop or on one of its items.
-func (e *Event) InvolvesDrop(drop uint64) bool {
-	kind := e.Operation.Kind
-	return e.Operation.Drop == drop && kind != protocol.Transfer && kind != protocol.CreateAccount && kind != protocol.RotateKey
+// SearchWrites returns the index of the write of key among the writes of one chunk.
+func SearchWrites(writes []protocol.Write, key state.Key) (index int, found bool) {
+	return slices.BinarySearchFunc(writes, key, func(write protocol.Write, key state.Key) int {
+		return state.CompareKeys(write.Key, key)
+	})
 }

@@ -1,0 +1,185 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// Event is an executed transaction. Its Receipt proves every field except Sale.
+type Event struct {
+	// Cursor resumes StreamEvents after this event, on any gateway.
+	Cursor         string
+	Account, Nonce uint64
+	Operation      Operation
+	Transaction    *Transaction
+	Receipt        *Receipt
+	// Sale is the gateway's unproven claim about a successful BuyItem, and otherwise nil.
+	Sale *Sale
+
+	location events.Location
+}
+
+// Sale is the seller and the price of a BuyItem.
+type Sale struct {
+	Seller uint64 `json:"seller"`
+	Price  uint64 `json:"price"`
+}
+
+// EventFilter selects events. Its zero value selects all.
+type EventFilter struct {
+	// Account selects the transactions that ListTransactions returns for it.
+	Account *uint64
+	// Drop selects the operations on a drop and its items.
+	Drop *uint64
+}
+
+// GetTransaction asks each gateway once for an executed transaction. It returns ErrNotFound if none
+// supplies it.
+func (c *Client) GetTransaction(ctx context.Context, transactionID Hash) (Event, error) {
+	return askInTurn(ctx, c, func(ctx context.Context, g *gateway) (Event, error) {
+		response, err := g.storefront.GetTransaction(ctx, connect.NewRequest(&remintv1.GetTransactionRequest{TransactionId: transactionID[:]}))
+		if err != nil {
+			return Event{}, err
+		}
+		event, err := c.verifyEvent(response.Msg.Event, EventFilter{})
+		if err == nil && event.Transaction.id != transactionID {
+			return Event{}, newProofError("transaction %s, expected %s", event.Transaction.id, transactionID)
+		}
+		return event, err
+	})
+}
+
+// VerifyTransaction checks, without network access, that proof is the receipt of the signed
+// transaction. Otherwise it returns ErrInvalidProof. The receipt may show a skipped copy.
+func (c *Client) VerifyTransaction(transaction, proof []byte) (Event, error) {
+	parsed := protocol.ParseTransaction(c.genesis.ChainID, transaction)
+	if parsed.Code != protocol.CodeNone {
+		return Event{}, newProofError("transaction %s: %s", parsed.ID, parsed.Code)
+	}
+	receipt, err := c.VerifyReceipt(parsed.ID, proof)
+	if err != nil {
+		return Event{}, err
+	}
+	return Event{
+		Cursor: receipt.location.FormatCursor(), Account: parsed.Account, Nonce: parsed.Nonce, Operation: parsed.Operation,
+		Transaction: newTransaction(transaction, &parsed), Receipt: receipt, location: receipt.location,
+	}, nil
+}
+
+func (c *Client) verifyEvent(message *remintv1.Event, filter EventFilter) (Event, error) {
+	event, err := c.VerifyTransaction(message.GetTransaction(), message.GetOutcome().GetReceipt())
+	if err != nil {
+		return event, err
+	}
+	claim := events.Event{
+		Transaction: protocol.Transaction{Account: event.Account, Operation: event.Operation},
+		Outcome:     protocol.Outcome{Reason: event.Receipt.reason, Allocated: event.Receipt.Allocated},
+	}
+	if event.Operation.Kind == protocol.BuyItem && event.Receipt.Status == StatusOK {
+		event.Sale = &Sale{Seller: message.Sale.GetSeller(), Price: message.Sale.GetPrice()}
+		claim.Sold = contract.Item{Owner: event.Sale.Seller}
+	}
+	if event.Receipt.Status == StatusSkipped || !claim.MatchesFilter(filter.Account, filter.Drop) {
+		return Event{}, newProofError("transaction %s was skipped or does not match the filter", event.Transaction.id)
+	}
+	return event, nil
+}
+
+func (c *Client) verifyEvents(messages []*remintv1.Event, filter EventFilter) (verified []Event, err error) {
+	verified = make([]Event, len(messages))
+	for index, message := range messages {
+		if verified[index], err = c.verifyEvent(message, filter); err != nil {
+			return nil, err
+		}
+	}
+	return verified, nil
+}
+
+// StreamEvents calls visit with each event of filter after cursor, in ledger order, until ctx ends
+// or visit returns an error. cursor is an Event.Cursor, "0" for all events, or "" for those above
+// the latest sealed height. After a failure it resumes at another gateway.
+//
+// No event is forged, repeated or out of order. An honest gateway also leaves no gap, but only
+// StreamBlocks proves that.
+func (c *Client) StreamEvents(ctx context.Context, cursor string, filter EventFilter, visit func(Event) error) error {
+	if len(c.gateways) == 0 {
+		return ErrNoGateways
+	}
+	if cursor == "" {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		cursor = events.MakeEndLocation(status.SealedHeight).FormatCursor()
+	}
+	location, err := events.ParseCursor(cursor)
+	if err != nil {
+		return err
+	}
+	stream := eventStream{client: c, filter: filter, visit: visit, last: location}
+	var tried gatewaySet
+	for {
+		g := c.selectGateway(tried)
+		if g == nil {
+			tried, _ = 0, sleep(ctx, failureBackoff)
+			continue
+		}
+		tried |= g.bit
+		failure := stream.receiveFrom(ctx, g)
+		switch {
+		case stream.visitErr != nil:
+			return stream.visitErr
+		case c.ctx.Err() != nil:
+			return ErrClosed
+		case ctx.Err() != nil:
+			return ctx.Err()
+		}
+		_ = g.recordFailure(failure)
+	}
+}
+
+// eventStream is the progress of StreamEvents across gateways. It resumes from the last verified
+// event and not from a gateway's cursor, so that a faulty gateway cannot make the next one skip.
+type eventStream struct {
+	client   *Client
+	filter   EventFilter
+	last     events.Location
+	visit    func(Event) error
+	visitErr error
+}
+
+func (s *eventStream) receiveFrom(ctx context.Context, g *gateway) error {
+	watchdog := startWatchdog(ctx, maxSilenceFactor*s.client.config.SilenceTimeout)
+	defer context.AfterFunc(s.client.ctx, func() { watchdog.cancel(ErrClosed) })()
+	request := &remintv1.StreamEventsRequest{Cursor: s.last.FormatCursor(), Account: s.filter.Account, Drop: s.filter.Drop, WithReceipts: true}
+	responses, err := g.storefront.StreamEvents(watchdog.ctx, connect.NewRequest(request))
+	if err != nil {
+		return watchdog.stop(err)
+	}
+	defer responses.Close()
+	for err == nil && watchdog.guard(responses.Receive) {
+		err = s.visitEvents(responses.Msg().Events)
+	}
+	return watchdog.stop(cmp.Or(err, responses.Err(), errors.New("the stream ended")))
+}
+
+func (s *eventStream) visitEvents(messages []*remintv1.Event) error {
+	verified, err := s.client.verifyEvents(messages, s.filter)
+	for _, event := range verified {
+		if !s.last.IsBefore(event.location) {
+			return newProofError("event %s is not after cursor %s", event.Cursor, s.last.FormatCursor())
+		}
+		if s.last, s.visitErr = event.location, s.visit(event); s.visitErr != nil {
+			return s.visitErr
+		}
+	}
+	return err
+}

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+)
+
+// PageRequest selects part of a list. Its zero value is the first 50 rows.
+type PageRequest struct {
+	// Cursor is the NextCursor of the previous page.
+	Cursor string
+	// Limit is at most 256.
+	Limit uint32
+}
+
+func (p PageRequest) makeMessage() *remintv1.Page {
+	return &remintv1.Page{Cursor: p.Cursor, Limit: p.Limit}
+}
+
+// Page is part of a list. Each row is verified, but no proof shows that the gateway omitted none.
+type Page[T any] struct {
+	Rows []T `json:"rows"`
+	// NextCursor is empty at the end of the list. An earlier page may be short or empty.
+	NextCursor string `json:"next_cursor"`
+	// IndexedHeight is the gateway's claim that only rows from later heights are missing.
+	IndexedHeight uint64 `json:"indexed_height"`
+}
+
+// ItemRow is an item and its verified state at the sealed Height.
+type ItemRow struct {
+	Drop   uint64 `json:"drop"`
+	Serial uint64 `json:"serial"`
+	Item
+	Height uint64 `json:"height"`
+}
+
+// ListItems returns the items of account, in ascending order of drop and serial.
+func (c *Client) ListItems(ctx context.Context, account uint64, page PageRequest) (Page[ItemRow], error) {
+	request := &remintv1.ListItemsRequest{Account: account, Page: page.makeMessage(), WithProofs: true}
+	return askForPage(ctx, c, func(ctx context.Context, g *gateway) (Page[ItemRow], error) {
+		response, err := g.storefront.ListItems(ctx, connect.NewRequest(request))
+		if err != nil {
+			return Page[ItemRow]{}, err
+		}
+		return c.verifyItemPage(response.Msg, func(previous, row *ItemRow) bool {
+			return row.Owner == account && (previous == nil || previous.Drop < row.Drop || previous.Drop == row.Drop && previous.Serial < row.Serial)
+		})
+	})
+}
+
+// ListListings returns the listed items of drop, in ascending order of price and serial.
+func (c *Client) ListListings(ctx context.Context, drop uint64, page PageRequest) (Page[ItemRow], error) {
+	request := &remintv1.ListListingsRequest{Drop: drop, Page: page.makeMessage(), WithProofs: true}
+	return askForPage(ctx, c, func(ctx context.Context, g *gateway) (Page[ItemRow], error) {
+		response, err := g.storefront.ListListings(ctx, connect.NewRequest(request))
+		if err != nil {
+			return Page[ItemRow]{}, err
+		}
+		return c.verifyItemPage(response.Msg, func(previous, row *ItemRow) bool {
+			return row.Drop == drop && row.Price != nil &&
+				(previous == nil || *previous.Price < *row.Price || *previous.Price == *row.Price && previous.Serial < row.Serial)
+		})
+	})
+}
+
+// ListDrops returns unproven drop IDs in ascending order. Read proves each drop.
+func (c *Client) ListDrops(ctx context.Context, page PageRequest) (Page[uint64], error) {
+	return askForPage(ctx, c, func(ctx context.Context, g *gateway) (Page[uint64], error) {
+		response, err := g.storefront.ListDrops(ctx, connect.NewRequest(&remintv1.ListDropsRequest{Page: page.makeMessage()}))
+		if err != nil {
+			return Page[uint64]{}, err
+		}
+		return Page[uint64]{Rows: response.Msg.Drops, NextCursor: response.Msg.NextCursor, IndexedHeight: response.Msg.IndexedHeight}, nil
+	})
+}
+
+// ListTransactions returns, newest first, the executed transactions that account sent, and the
+// successful ones that created it, paid it, gave it an item or bought its item.
+func (c *Client) ListTransactions(ctx context.Context, account uint64, page PageRequest) (Page[Event], error) {
+	request := &remintv1.ListTransactionsRequest{Account: account, Page: page.makeMessage(), WithReceipts: true}
+	return askForPage(ctx, c, func(ctx context.Context, g *gateway) (Page[Event], error) {
+		response, err := g.storefront.ListTransactions(ctx, connect.NewRequest(request))
+		if err != nil {
+			return Page[Event]{}, err
+		}
+		rows, err := c.verifyEvents(response.Msg.Events, EventFilter{Account: &account})
+		for index := 1; err == nil && index < len(rows); index++ {
+			if !rows[index].location.IsBefore(rows[index-1].location) {
+				err = newProofError("event %s follows %s, expected descending order", rows[index].Cursor, rows[index-1].Cursor)
+			}
+		}
+		return Page[Event]{Rows: rows, NextCursor: response.Msg.NextCursor, IndexedHeight: response.Msg.IndexedHeight}, err
+	})
+}
+
+// askForPage returns the first page whose index covers every seal that c had verified before.
+func askForPage[T any](ctx context.Context, c *Client, ask func(context.Context, *gateway) (Page[T], error)) (Page[T], error) {
+	minHeight := c.SealedHeight()
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		page, err := askInTurn(ctx, c, ask)
+		if err != nil {
+			return Page[T]{}, err
+		}
+		if page.IndexedHeight >= minHeight {
+			return page, nil
+		}
+		if err := sleep(ctx, delay); err != nil {
+			return Page[T]{}, fmt.Errorf("%w: %w: indexed height %d, expected at least %d", err, ErrStale, page.IndexedHeight, minHeight)
+		}
+	}
+}
+
+// itemResponse is a ListItemsResponse or a ListListingsResponse.
+type itemResponse interface {
+	GetItems() []*remintv1.ItemRow
+	GetNextCursor() string
+	GetHeight() uint64
+	GetIndexedHeight() uint64
+}
+
+// verifyItemPage derives each row from its proof. previous is nil for the first row.
+func (c *Client) verifyItemPage(response itemResponse, isExpected func(previous, row *ItemRow) bool) (Page[ItemRow], error) {
+	page := Page[ItemRow]{Rows: []ItemRow{}, NextCursor: response.GetNextCursor(), IndexedHeight: min(response.GetIndexedHeight(), response.GetHeight())}
+	var previous *ItemRow
+	for _, message := range response.GetItems() {
+		answer, err := c.verifyAnswer(QueryItem(message.Drop, message.Serial), response.GetHeight(), [][]byte{message.Proof})
+		if err != nil {
+			return page, err
+		}
+		if answer.Item == nil {
+			return page, newProofError("item %d of drop %d does not exist", message.Serial, message.Drop)
+		}
+		row := ItemRow{Drop: message.Drop, Serial: message.Serial, Item: *answer.Item, Height: answer.Height}
+		if !isExpected(previous, &row) {
+			return page, newProofError("item %d of drop %d is out of order or not part of the list", row.Serial, row.Drop)
+		}
+		page.Rows, previous = append(page.Rows, row), &row
+	}
+	return page, nil
+}

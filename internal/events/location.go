@@ -1,0 +1,63 @@
+package events
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/remint/remint/internal/protocol"
+)
+
+// A packed Location has indexBits for each index and the rest for the height.
+const (
+	indexBits = 12
+	// MaxIndex exceeds every chunk index and every index in a chunk.
+	MaxIndex = 1<<indexBits - 1
+	// MaxHeight is the highest height of a Location.
+	MaxHeight = 1<<(64-2*indexBits) - 1
+
+	_ = uint(MaxIndex - max(protocol.MaxBlockBatches, protocol.MaxBatchTransactions))
+)
+
+// Location is the position of a transaction. Index is 0 for a write.
+type Location struct {
+	Height            uint64
+	ChunkIndex, Index int
+}
+
+// MakeEndLocation returns the location that follows every transaction of height.
+func MakeEndLocation(height uint64) Location { return Location{height, MaxIndex, MaxIndex} }
+
+// IsBefore reports whether l precedes other in ledger order.
+func (l Location) IsBefore(other Location) bool { return l.Pack() < other.Pack() }
+
+// Pack returns l as a number that ascends in ledger order.
+func (l Location) Pack() uint64 {
+	return l.Height<<(2*indexBits) | uint64(l.ChunkIndex)<<indexBits | uint64(l.Index)
+}
+
+// UnpackLocation is the inverse of Pack.
+func UnpackLocation(packed uint64) Location {
+	return Location{packed >> (2 * indexBits), int(packed >> indexBits & MaxIndex), int(packed & MaxIndex)}
+}
+
+// FormatCursor returns "HEIGHT" for the end of a height, and otherwise "HEIGHT.CHUNK.INDEX".
+func (l Location) FormatCursor() string {
+	if l == MakeEndLocation(l.Height) {
+		return strconv.FormatUint(l.Height, 10)
+	}
+	return fmt.Sprintf("%d.%d.%d", l.Height, l.ChunkIndex, l.Index)
+}
+
+// ParseCursor is the inverse of FormatCursor.
+func ParseCursor(cursor string) (Location, error) {
+	numbers, parts := [...]uint64{MaxHeight, MaxIndex, MaxIndex}, strings.SplitN(cursor, ".", 3)
+	for index, part := range parts {
+		number, err := strconv.ParseUint(part, 10, 64)
+		if err != nil || number > numbers[index] || len(parts) == 2 {
+			return Location{}, fmt.Errorf("cursor=%.64q, expected HEIGHT or HEIGHT.CHUNK.INDEX", cursor)
+		}
+		numbers[index] = number
+	}
+	return Location{numbers[0], int(numbers[1]), int(numbers[2])}, nil
+}
