@@ -57,8 +57,10 @@ verifiers, and withhold chunk data from the honest ones so that no challenge hid
 
 ## Sweep
 
-With the `byzantine` and `fakecrypto` tags, and after that fix, 18,500 seeds passed. A seed costs about 0.2 s of CPU, so
-100,000 should take about 21 minutes on 16 cores (extrapolated).
+With the `byzantine` and `fakecrypto` tags, and after that fix, 29,500 seeds passed, on three successive versions of the
+roles. The slowest recovery took 34 s of virtual time. Of four slow ones that were examined, each kept sealing while it
+drained a backlog through the window of 128 transactions. A seed costs about 0.2 s of CPU, so 100,000 should take about
+21 minutes on 16 cores (extrapolated, not run).
 
 ## Not covered
 
