@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
@@ -64,9 +63,9 @@ func newGetCommand() *cobra.Command {
 func parseQuery(arguments []string) (client.Query, error) {
 	var ids []uint64
 	for _, argument := range arguments[min(1, len(arguments)):] {
-		id, err := strconv.ParseUint(argument, 10, 64)
+		id, err := parseID(argument)
 		if err != nil {
-			return client.Query{}, fmt.Errorf("argument %q, expected an unsigned 64-bit integer", argument)
+			return client.Query{}, err
 		}
 		ids = append(ids, id)
 	}

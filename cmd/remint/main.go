@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDemoCommand(), newDevnetCommand(), newNetworkCommand(), newNodeCommand(), newWorkerCommand(), newStatsCommand(),
 		newKeygenCommand(), newGenesisCommand(),
-		newLoadCommand(), newGetCommand(), newStatusCommand(), newExportCommand(), newAuditCommand(), newCheckCommand(),
+		newWalletCommand(), newLoadCommand(), newGetCommand(), newStatusCommand(), newExportCommand(), newAuditCommand(), newCheckCommand(),
 	)
 	return root
 }

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/genesisfile"
+)
+
+const receiptFileVersion = 1
+
+// receiptFile holds only what is verified, so that no edited field can mislead a reader.
+type receiptFile struct {
+	Version     int    `json:"version"`
+	Transaction []byte `json:"transaction"`
+	Receipt     []byte `json:"receipt"`
+}
+
+func addReceiptFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "receipt", "", "save the transaction and its proof to the new `FILE`")
+}
+
+// checkReceiptPath rejects a path before anything is sent. An existing file may be a key.
+func checkReceiptPath(path string) error {
+	if path == "" {
+		return nil
+	}
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("--receipt %s exists or is not accessible: choose another file name", path)
+	}
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("--receipt %s: %w: create that directory first", path, err)
+	}
+	return nil
+}
+
+// writeReceiptFile saves event, unless path is empty.
+func writeReceiptFile(path string, event client.Event) error {
+	err := checkReceiptPath(path)
+	if err == nil && path != "" {
+		err = fileio.WriteJSON(path, receiptFile{receiptFileVersion, event.Transaction.Bytes(), event.Receipt.Proof}, 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("save the receipt: %w; fetch it again with `remint wallet lookup %s --receipt FILE`", err, event.Transaction.ID())
+	}
+	return nil
+}
+
+func newWalletLookupCommand() *cobra.Command {
+	command := &cobra.Command{Use: "lookup TRANSACTION_ID", Short: "Fetch and verify the outcome of an earlier transaction", Args: cobra.ExactArgs(1)}
+	var receiptPath string
+	addReceiptFlag(command, &receiptPath)
+	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, arguments []string) error {
+		var id client.Hash
+		if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
+			return fmt.Errorf("transaction ID %q: %w", arguments[0], err)
+		}
+		event, err := session.ledger.GetTransaction(ctx, id)
+		if err != nil {
+			return fmt.Errorf("%w\nThat is no proof: a transaction may execute up to %s after it was signed. Check `remint status` and look again", err, client.DefaultLifetime)
+		}
+		return errors.Join(session.printLine(formatEvent(event, session.isJSON)), writeReceiptFile(receiptPath, event))
+	})
+	return command
+}
+
+func newWalletVerifyCommand() *cobra.Command {
+	command := &cobra.Command{Use: "verify FILE", Short: "Verify a saved receipt offline, from the genesis file alone", Args: cobra.ExactArgs(1)}
+	genesisPath := command.Flags().String("genesis", "", "the genesis `FILE`")
+	directory := command.Flags().String("dir", "", "the network's `DIRECTORY`, which supplies the genesis file")
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.MarkFlagsOneRequired("genesis", "dir")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *genesisPath == "" {
+			*genesisPath = filepath.Join(*directory, genesisfile.GenesisName)
+		}
+		event, err := verifyReceiptFile(*genesisPath, arguments[0])
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), formatEvent(event, *isJSON))
+		}
+		return err
+	}
+	return command
+}
+
+func verifyReceiptFile(genesisPath, path string) (event client.Event, err error) {
+	genesis, err := os.ReadFile(genesisPath)
+	if err != nil {
+		return event, fmt.Errorf("read genesis: %w", err)
+	}
+	ledger, err := client.New(genesis, client.Config{})
+	if err != nil {
+		return event, fmt.Errorf("%s: %w", genesisPath, err)
+	}
+	defer ledger.Close()
+	var saved receiptFile
+	if err := fileio.ReadJSON(path, &saved); err != nil {
+		return event, fmt.Errorf("%w: expected a file that --receipt saved", err)
+	}
+	if saved.Version != receiptFileVersion {
+		return event, fmt.Errorf("receipt file %s has version=%d, expected %d", path, saved.Version, receiptFileVersion)
+	}
+	if event, err = ledger.VerifyTransaction(saved.Transaction, saved.Receipt); err != nil {
+		return event, fmt.Errorf("%s: %w: the file was altered, or %s belongs to another network", path, err, genesisPath)
+	}
+	return event, nil
+}

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
+)
+
+var operationSummaries = map[protocol.OperationKind]string{
+	protocol.Transfer:      "Pay another account",
+	protocol.CreateAccount: "Create an account for a new key, at the signer's expense",
+	protocol.RotateKey:     "Replace the signer's key",
+	protocol.CreateDrop:    "Create a drop",
+	protocol.BuyDrop:       "Mint the next item of a drop",
+	protocol.ListItem:      "Offer an item for sale, or change its price",
+	protocol.CancelListing: "Withdraw the offer of an item",
+	protocol.BuyItem:       "Buy a listed item",
+	protocol.TransferItem:  "Give an item to another account",
+}
+
+var operationFields = map[string]struct {
+	usage      string
+	isOptional bool
+}{
+	"to":            {usage: "the recipient's account"},
+	"amount":        {usage: "the funds to move"},
+	"drop":          {usage: "the drop's ID"},
+	"serial":        {usage: "the item's serial in its drop"},
+	"price":         {usage: "the price of one item"},
+	"max_price":     {usage: "the highest price to accept"},
+	"supply":        {usage: "the number of items"},
+	"limit":         {"the purchases per account (default: no limit)", true},
+	"royalty_bps":   {"the creator's share of each resale, in units of 0.01%", true},
+	"start_time_ms": {"the Unix time in milliseconds from which the drop sells", true},
+}
+
+// codeAdvice says what to do after each failure, skip or refusal.
+var codeAdvice = map[protocol.Code]string{
+	protocol.CodeWrongChain:        "check that --genesis and --gateway belong to the same network",
+	protocol.CodeExpired:           "check this machine's clock, then send it again",
+	protocol.CodeUnknownAccount:    "check --account, or create the account with `remint wallet create-account`",
+	protocol.CodeWrongKey:          "use the account's current key file, which rotate-key may have replaced",
+	protocol.CodeCannotPayFee:      "fund the account with `remint wallet transfer`",
+	protocol.CodeUnknownRecipient:  "check --to with `remint get account ID`",
+	protocol.CodeInsufficientFunds: "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`",
+	protocol.CodeInvalidArgument:   "use a --supply of at least 1 and a --royalty-bps of at most 10000",
+	protocol.CodeDropExists:        "choose another --drop",
+	protocol.CodeUnknownDrop:       "check --drop with `remint get drop ID`",
+	protocol.CodeNotStarted:        "wait for the start time that `remint get drop ID` shows",
+	protocol.CodeSoldOut:           "look for a resale with `remint wallet listings DROP`",
+	protocol.CodeOverLimit:         "this account has reached the drop's limit; look for a resale with `remint wallet listings DROP`",
+	protocol.CodeUnknownItem:       "check --drop and --serial with `remint get item DROP SERIAL`",
+	protocol.CodeNotOwner:          "see the account's items with `remint wallet items ACCOUNT`",
+	protocol.CodeNotListed:         "see the current offers with `remint wallet listings DROP`",
+	protocol.CodeOverMaxPrice:      "see the price with `remint get item DROP SERIAL`, and raise --max-price if you accept it",
+}
+
+func getAdvice(codeName string) string {
+	for code, advice := range codeAdvice {
+		if code.String() == codeName {
+			return advice
+		}
+	}
+	return "send it again later"
+}
+
+// walletSend is one command that sends an operation.
+type walletSend struct {
+	operation                                    client.Operation
+	signer                                       *signerFlags
+	receiptPath, newKeyPath, publicKey, metadata string
+}
+
+func newWalletSendCommand(kind protocol.OperationKind) *cobra.Command {
+	command := &cobra.Command{Use: strings.ReplaceAll(kind.String(), "_", "-"), Short: operationSummaries[kind], Args: cobra.NoArgs}
+	send, flags := &walletSend{operation: client.Operation{Kind: kind}, signer: addSignerFlags(command)}, command.Flags()
+	addReceiptFlag(command, &send.receiptPath)
+	send.operation.VisitFields(func(name string, value *uint64) {
+		flagName := strings.ReplaceAll(name, "_", "-")
+		if flags.Uint64Var(value, flagName, 0, operationFields[name].usage); !operationFields[name].isOptional {
+			cobra.CheckErr(command.MarkFlagRequired(flagName))
+		}
+	})
+	switch kind {
+	case protocol.CreateAccount, protocol.RotateKey:
+		flags.StringVar(&send.newKeyPath, "new-key", "", "the new key's `FILE`, which is created if missing and then records the account")
+		flags.StringVar(&send.publicKey, "public-key", "", "the new public key in `HEX`, if its key file is elsewhere")
+		command.MarkFlagsOneRequired("new-key", "public-key")
+		command.MarkFlagsMutuallyExclusive("new-key", "public-key")
+	case protocol.CreateDrop:
+		flags.StringVar(&send.metadata, "metadata", "", "the drop's description, at most 512 bytes of `TEXT`")
+	}
+	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, _ []string) error {
+		return send.sendOperation(ctx, session)
+	})
+	return command
+}
+
+func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) error {
+	account, key, err := s.signer.loadSigner(session)
+	if err = cmp.Or(err, checkReceiptPath(s.receiptPath)); err != nil {
+		return err
+	}
+	newKey, err := s.completeOperation()
+	if err != nil {
+		return err
+	}
+	expiry := time.Now().Add(client.DefaultLifetime)
+	transaction, err := session.ledger.SignWithNonce(account, key, s.operation, session.ledger.AllocateNonce(account), expiry)
+	if err != nil {
+		return err
+	}
+	// The ID is printed first, so that it survives an interruption.
+	fmt.Fprintln(session.ErrOrStderr(), "Sending transaction", transaction.ID())
+	receipt, err := session.ledger.Submit(ctx, transaction)
+	if err != nil {
+		return explainSubmitError(err, transaction.ID(), expiry)
+	}
+	event, err := session.ledger.VerifyTransaction(transaction.Bytes(), receipt.Proof)
+	if err != nil {
+		return err
+	}
+	err = session.printLine(formatEvent(event, session.isJSON))
+	if newKey != nil && receipt.Status == client.StatusOK {
+		if newKey.Account = &account; s.operation.Kind == protocol.CreateAccount {
+			newKey.Account = &receipt.Allocated
+		}
+		err = errors.Join(err, newKey.writeFile(s.newKeyPath))
+	}
+	if receipt.Status != client.StatusOK {
+		err = errors.Join(err, fmt.Errorf("transaction %s with %s: %s", receipt.Status, receipt.Code, getAdvice(receipt.Code)))
+	}
+	return errors.Join(err, writeReceiptFile(s.receiptPath, event))
+}
+
+// completeOperation sets the fields that are not integers, and returns the key of --new-key or nil.
+func (s *walletSend) completeOperation() (newKey *walletKey, err error) {
+	s.operation.Metadata = []byte(s.metadata)
+	switch kind := s.operation.Kind; {
+	case s.newKeyPath != "":
+		if newKey, err = openUnusedWalletKey(s.newKeyPath); err == nil {
+			s.operation.PublicKey = newKey.PublicKey
+		}
+	case kind == protocol.CreateAccount || kind == protocol.RotateKey:
+		if err = s.operation.PublicKey.UnmarshalText([]byte(s.publicKey)); err != nil {
+			err = fmt.Errorf("--public-key: %w: use the output of `remint wallet new-key`", err)
+		}
+	}
+	return newKey, err
+}
+
+func explainSubmitError(err error, id client.Hash, expiry time.Time) error {
+	var refusal *client.RefusalError
+	switch {
+	case errors.As(err, &refusal):
+		return fmt.Errorf("the gateways refused the transaction with %s: %s", refusal.Code, getAdvice(refusal.Code))
+	case errors.Is(err, client.ErrExpired):
+		return fmt.Errorf("%w: %s", err, codeAdvice[protocol.CodeExpired])
+	}
+	return fmt.Errorf("the outcome is unknown: %w\nThe transaction may execute until %s, so a repeated command could take effect twice.\n"+
+		"Check the network with `remint status`, then run `remint wallet lookup %s`", err, expiry.Format(time.RFC3339), id)
+}
