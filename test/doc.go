@@ -1,8 +1,9 @@
-// Package test runs networks of real processes under load and injects faults. It imports no other
-// package of the module: it uses only the remint binary, its files and its monitor endpoints.
+// Package test runs networks of real processes under load and injects faults. It imports no internal
+// package: it uses only the remint binary, its files, its monitor endpoints and the public client.
 //
 // Each scenario asserts that its fault happened, and then that the promises of docs/guarantees.md
-// held. No scenario asserts a speed. The tests need Linux, and loopback ports 16000 to 23999.
+// held. No scenario asserts a speed. The tests need Linux, and loopback ports 16000 to 23999
+// and 26000 to 26099.
 //
 //	go test ./test                             crashes, pauses, disks and overload; runs on 2 cores
 //	go test -tags byzantine ./test             also Byzantine nodes; runs on 2 cores
