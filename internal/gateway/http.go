@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/gateway/explorer"
 	"github.com/remint/remint/internal/gateway/index"
 	"github.com/remint/remint/internal/replica"
 )
@@ -59,7 +60,7 @@ func (g *Gateway) Handler() http.Handler {
 	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, uncompressed, connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, uncompressed, smallRequests))
 	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, uncompressed, smallRequests))
-	return allowAnyOrigin(s.limitRequests(mux))
+	return allowAnyOrigin(s.limitRequests(explorer.Mount(mux)))
 }
 
 // allowAnyOrigin serves CORS. The API has no cookies or other ambient authority.

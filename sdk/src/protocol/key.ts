@@ -14,7 +14,7 @@ export class PrivateKey {
   readonly #seed: Uint8Array;
 
   /** seed is the 32-byte seed of RFC 8032 in hexadecimal. The default is random. */
-  constructor(seed: string = bytesToHex(randomBytes(SEED_BYTES))) {
+  constructor(seed = bytesToHex(randomBytes(SEED_BYTES))) {
     this.#seed = decodeHex("seed", seed, SEED_BYTES);
     this.publicKey = bytesToHex(ed25519.getPublicKey(this.#seed));
   }

@@ -1,0 +1,44 @@
+// Package explorer serves the embedded block explorer.
+//
+// assets/explorer.js is generated from sdk/explorer by `npm run bundle` in sdk. It is committed, so
+// that building the binary needs no Node.js.
+package explorer
+
+import (
+	"embed"
+	"net/http"
+	"path"
+	"strings"
+)
+
+const pathPrefix = "/explorer/"
+
+// contentSecurityPolicy allows only the embedded files and the gateway's own API. Trusted Types
+// without any policy make the browser reject every conversion of a string to markup.
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+//go:embed assets
+var assets embed.FS
+
+// Mount returns a handler that serves the explorer under /explorer/, redirects / there, and passes
+// every other request to api.
+func Mount(api http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		name, isAsset := strings.CutPrefix(request.URL.Path, pathPrefix)
+		switch {
+		case request.Method != http.MethodGet && request.Method != http.MethodHead:
+			api.ServeHTTP(writer, request)
+		case isAsset:
+			header := writer.Header()
+			header.Set("Content-Security-Policy", contentSecurityPolicy)
+			header.Set("X-Content-Type-Options", "nosniff")
+			header.Set("Cache-Control", "no-cache")
+			http.ServeFileFS(writer, request, assets, path.Join("assets", name))
+		case name == "/" || name+"/" == pathPrefix:
+			http.Redirect(writer, request, pathPrefix, http.StatusFound)
+		default:
+			api.ServeHTTP(writer, request)
+		}
+	})
+}

@@ -1,0 +1,35 @@
+/** A string always becomes a text node, never markup. */
+export type Content = Node | string;
+
+/** Returns an element for a selector of the form "tag.class.class". */
+export function createElement(selector: string, ...children: Content[]): HTMLElement {
+  const [tag = "div", ...classNames] = selector.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classNames);
+  element.append(...children);
+  return element;
+}
+
+export function createSvgElement(
+  tag: string,
+  attributes: Record<string, string | number>,
+  ...children: Content[]
+): SVGElement {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.append(...children);
+  return element;
+}
+
+export function getElement(selector: string): HTMLElement {
+  const element = document.querySelector<HTMLElement>(selector);
+  if (!element) throw new Error(`the page has no element "${selector}"`);
+  return element;
+}
+
+/** Returns a link to a route of the explorer, such as "height/12". */
+export function createLink(route: string, ...children: Content[]): HTMLElement {
+  const link = createElement("a", ...children);
+  link.setAttribute("href", `#/${route}`);
+  return link;
+}
