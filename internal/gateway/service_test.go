@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -21,7 +22,17 @@ import (
 // serveAPI runs the simulator in another goroutine until the test ends, and returns a client of g.
 // The caller must not use the simulator afterwards.
 func (n *network) serveAPI(g *testGateway) (context.Context, remintv1connect.LedgerServiceClient) {
-	server := httptest.NewServer(g.Handler())
+	ctx, server := n.startServer(g)
+	return ctx, remintv1connect.NewLedgerServiceClient(server.Client(), server.URL)
+}
+
+// startServer is serveAPI for a caller that makes its own clients.
+func (n *network) startServer(g *testGateway) (context.Context, *httptest.Server) {
+	server := httptest.NewUnstartedServer(g.Handler())
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
 	stop, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -45,7 +56,7 @@ func (n *network) serveAPI(g *testGateway) (context.Context, remintv1connect.Led
 	})
 	ctx, cancel := context.WithTimeout(n.Context(), time.Minute)
 	n.Cleanup(cancel)
-	return ctx, remintv1connect.NewLedgerServiceClient(server.Client(), server.URL)
+	return ctx, server
 }
 
 // collectStream returns all messages of a stream and its final error.

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/ledgertest"
+)
+
+type walletFixture struct {
+	*testing.T
+	gatewayURL string
+}
+
+func newWalletFixture(t *testing.T, faults ledgertest.Faults) walletFixture {
+	t.Chdir(t.TempDir())
+	ledger := ledgertest.New()
+	server := ledger.StartGateway(faults)
+	t.Cleanup(server.Close)
+	if err := os.WriteFile("genesis.json", ledger.GenesisFile, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	return walletFixture{t, server.URL}
+}
+
+// runWallet checks that the output of a command line, or its error if isFailure, contains expected.
+func (f walletFixture) runWallet(line string, isFailure bool, expected string) {
+	f.Helper()
+	arguments := strings.Fields("wallet " + line)
+	if arguments[1] != "new-key" {
+		arguments = append(arguments, "--genesis", "genesis.json")
+	}
+	if arguments[1] != "new-key" && arguments[1] != "verify" {
+		arguments = append(arguments, "--gateway", f.gatewayURL)
+	}
+	var output bytes.Buffer
+	command := newRootCommand()
+	command.SetArgs(arguments)
+	command.SetOut(&output)
+	command.SetErr(io.Discard)
+	err := command.ExecuteContext(f.Context())
+	if err != nil {
+		output.WriteString(err.Error())
+	}
+	if (err != nil) != isFailure || !strings.Contains(output.String(), expected) {
+		f.Fatalf("%s: output %q, expected %q with isFailure=%t", line, output.String(), expected, isFailure)
+	}
+}
+
+func TestWalletSendsEveryOperation(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("create-account --dev-account 1 --new-key a.key", false, "new_account=1000")
+	f.runWallet("buy-drop --key a.key --drop 7", true, "fund the account")
+	f.runWallet("transfer --dev-account 1 --to 1000 --amount 500", false, "ok: transfer")
+	f.runWallet("create-drop --dev-account 2 --drop 7 --supply 1 --price 10 --metadata cards", false, `metadata="cards"`)
+	f.runWallet("buy-drop --key a.key --drop 7 --json", false, `"serial":0}`)
+	f.runWallet("buy-drop --key a.key --drop 7", true, "sold_out: look for a resale")
+	f.runWallet("rotate-key --key a.key --new-key b.key", false, "ok: rotate_key")
+	f.runWallet("list-item --key a.key --drop 7 --serial 0 --price 20", true, "wrong_key")
+	f.runWallet("list-item --key b.key --drop 7 --serial 0 --price 20", false, "ok: list_item")
+	f.runWallet("cancel-listing --key b.key --drop 7 --serial 0", false, "ok: cancel_listing")
+	f.runWallet("list-item --key b.key --drop 7 --serial 0 --price 30", false, "ok: list_item")
+	f.runWallet("buy-item --dev-account 3 --drop 7 --serial 0 --max-price 30", false, "ok: buy_item")
+	f.runWallet("transfer-item --dev-account 3 --drop 7 --serial 0 --to 4", false, "ok: transfer_item")
+}
+
+func TestWalletProtectsKeyFiles(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("new-key a.key", false, "")
+	if info, err := os.Stat("a.key"); err != nil || info.Mode().Perm() != privateFileMode {
+		t.Fatalf("key file %v, expected mode 0600; error: %v", info, err)
+	}
+	f.runWallet("new-key a.key", true, "choose another file name")
+	f.runWallet("buy-drop --dev-account 1 --drop 7 --receipt a.key", true, "choose another file name")
+	f.runWallet("buy-drop --key a.key --drop 7", true, "names no account")
+	f.runWallet("buy-drop --drop 7", true, "no signer")
+	if err := os.Chmod("a.key", 0o644); err != nil {
+		t.Fatal(err)
+	}
+	f.runWallet("buy-drop --key a.key --account 1 --drop 7", true, "chmod 600")
+}
+
+func TestWalletVerifiesOnlyUnalteredReceipts(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("transfer --dev-account 1 --to 2 --amount 5 --receipt r.json", false, "ok")
+	f.runWallet("verify r.json", false, "ok: transfer account=1 to=2 amount=5")
+	var saved receiptFile
+	if err := fileio.ReadJSON("r.json", &saved); err != nil {
+		t.Fatal(err)
+	}
+	for _, data := range [][]byte{saved.Transaction, saved.Receipt} {
+		data[len(data)/2] ^= 1
+		if err := fileio.WriteJSON("r.json", saved, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		f.runWallet("verify r.json", true, "the file was altered")
+		data[len(data)/2] ^= 1
+	}
+}
+
+func TestWalletExplainsAnUnknownOutcome(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{DropsAnswers: true})
+	f.runWallet("transfer --dev-account 1 --to 2 --amount 5 --timeout 100ms", true, "remint wallet lookup")
+}
