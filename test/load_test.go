@@ -47,8 +47,10 @@ type load struct {
 // startLoad offers random operations at rate until stop is called.
 func (n *network) startLoad(rate int, flags ...string) *load {
 	n.Helper()
-	seed := uint64(len(n.loads))
-	return n.startTrace(func(ctx context.Context, trace io.Writer) { writeRandomTrace(ctx, trace, seed, rate) }, flags...)
+	random := rand.New(rand.NewPCG(uint64(len(n.loads)), 0))
+	return n.startTrace(func(ctx context.Context, trace io.Writer) {
+		writeTimedTrace(ctx, trace, rate, func(index int) []traceLine { return makeRandomLines(random, index) })
+	}, flags...)
 }
 
 // runTrace offers lines and waits for all of their answers.
@@ -114,26 +116,30 @@ func (l *load) readHistory() (records []historyRecord) {
 	return records
 }
 
-// writeRandomTrace writes each line when it is due, until ctx ends or the reader exits.
-func writeRandomTrace(ctx context.Context, trace io.Writer, seed uint64, rate int) {
-	random, encoder, startTime := rand.New(rand.NewPCG(seed, 0)), json.NewEncoder(trace), time.Now()
+// writeTimedTrace writes the lines of each index when it is due, until ctx ends or the reader exits.
+func writeTimedTrace(ctx context.Context, trace io.Writer, rate int, makeLines func(index int) []traceLine) {
+	encoder, startTime := json.NewEncoder(trace), time.Now()
 	for index := 0; ctx.Err() == nil; index++ {
 		dueTime := time.Duration(index) * time.Second / time.Duration(rate)
 		time.Sleep(time.Until(startTime.Add(dueTime)))
-		drop := 1 + index/dropPeriod
-		lines := []traceLine{makeRandomTransaction(random, drop)}
-		if index%dropPeriod == 0 {
-			lines[0] = traceLine{"op": "create_drop", "account": random.IntN(accountCount), "drop": drop + 1, "supply": 10, "price": 70, "limit": 1, "royalty_bps": 500}
-		}
-		if index%2 == 0 {
-			lines = append(lines, makeRandomRead(random, drop))
-		}
-		for _, line := range lines {
+		for _, line := range makeLines(index) {
 			if line["at_ms"] = dueTime.Milliseconds(); encoder.Encode(line) != nil {
 				return
 			}
 		}
 	}
+}
+
+func makeRandomLines(random *rand.Rand, index int) []traceLine {
+	drop := 1 + index/dropPeriod
+	lines := []traceLine{makeRandomTransaction(random, drop)}
+	if index%dropPeriod == 0 {
+		lines[0] = traceLine{"op": "create_drop", "account": random.IntN(accountCount), "drop": drop, "supply": 10, "price": 70, "limit": 1, "royalty_bps": 500}
+	}
+	if index%2 == 0 {
+		lines = append(lines, makeRandomRead(random, drop))
+	}
+	return lines
 }
 
 // makeRandomTransaction returns operations whose outcomes depend on their order: drop sells out,

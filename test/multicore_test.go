@@ -3,8 +3,12 @@
 package test
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -113,5 +117,33 @@ func TestSealingCatchesUpFromFarBehind(t *testing.T) {
 	n.waitForHeights(outageHeightCount, func(status networkStatus) int { return status.OrderedHeight })
 	n.startNodes(n.listNodes("verifier")...)
 	n.requireSealing()
+	n.checkPromisesAllowingRefusals()
+}
+
+// A checkpoint follows 256 MiB of archived data. Drops with long metadata produce that soonest.
+func TestRestartFromCheckpointsUnderHeavyLoad(t *testing.T) {
+	size := small
+	size.slotCount = maxSlotCount
+	n := startNetwork(t, size, nil, "--work", "0", "--block-interval-ms", "50")
+	n.startLoad(defaultRate)
+	drops := n.startTrace(func(ctx context.Context, trace io.Writer) {
+		const firstDrop, rate = 1 << 32, 4000
+		writeTimedTrace(ctx, trace, rate, func(index int) []traceLine {
+			return []traceLine{{
+				"op": "create_drop", "account": index % accountCount, "drop": firstDrop + index,
+				"supply": 1, "price": 1, "limit": 0, "royalty_bps": 0, "metadata": strings.Repeat("m", 512),
+			}}
+		})
+	})
+	replicas := n.listNodes("executor", "gateway")
+	for sealedCount := 0; slices.ContainsFunc(replicas, func(name string) bool { return n.countLogLines("wrote checkpoint", name) == 0 }); {
+		sealedCount = n.waitForStatus("more drops are sealed", func(status networkStatus) bool { return status.SealedTransactions > sealedCount+2000 }).SealedTransactions
+	}
+	n.killNodes(n.listNodes()...)
+	requireNoError(t, os.RemoveAll(n.getDataPath("executor-0")))
+	n.startNodes(n.listNodes()...)
+	n.requireSealing()
+	drops.stop()
+	n.requireParticipation()
 	n.checkPromisesAllowingRefusals()
 }

@@ -14,19 +14,27 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", 2, "number of seeds of TestRandomFaults")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of the random faults")
+	seedCount = flag.Uint64("seed-count", 2, "number of seeds of the random faults")
 )
 
 // TestRandomFaults overlaps kills and pauses of any number of nodes, so that nodes also fail while
 // they or their peers recover. Only firstNodes lose disks. A seed fixes the faults, but not the timing.
 func TestRandomFaults(t *testing.T) {
+	testRandomFaults(t, func(*rand.Rand) []fault { return nil })
+}
+
+func testRandomFaults(t *testing.T, drawByzantineNodes func(*rand.Rand) []fault) {
 	const stepCount, maxStepDelay = 20, 600 * time.Millisecond
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			// Small chunks give a light load the blocks of many chunks that a heavy one has.
-			n := startLoadedNetwork(t, "--chunk-transactions", []string{"128", "2"}[seed%2])
 			random := rand.New(rand.NewPCG(seed, 1))
+			faults := drawByzantineNodes(random)
+			t.Logf("Byzantine nodes %v", faults)
+			// Small chunks give a light load the blocks of many chunks that a heavy one has.
+			n := startNetwork(t, small, faults, "--chunk-transactions", []string{"128", "2"}[seed%2])
+			n.startLoad(defaultRate)
+			n.requireSealing()
 			for range stepCount {
 				n.injectRandomFault(random)
 				time.Sleep(time.Duration(random.Int64N(int64(maxStepDelay))))
