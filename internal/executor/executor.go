@@ -29,6 +29,8 @@ type Config struct {
 	Identity  protocol.Identity
 	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
 	LoadGenesis func() (*state.Trie, error)
+	// RetainedHeights is the least number of recent sealed heights to keep. 0 keeps all.
+	RetainedHeights uint64
 	// Workers are the stateless nodes that share this executor's computation.
 	Workers []peer.ID
 }
@@ -65,7 +67,10 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	e := &Executor{env: env, config: config, reportConflict: env.Fail, metrics: newMetrics(env)}
 	var err error
 	e.primary, err = replica.OpenPrimary(env, replica.PrimaryConfig{
-		Config:   replica.Config{Committee: config.Committee, LoadGenesis: config.LoadGenesis, OnSealed: e.handleSealed, OnBlock: e.handleBlock},
+		Config: replica.Config{
+			Committee: config.Committee, LoadGenesis: config.LoadGenesis, RetainedHeights: config.RetainedHeights,
+			OnSealed: e.handleSealed, OnSkipped: e.releaseHeight, OnBlock: e.handleBlock,
+		},
 		OnChange: e.advancePipeline, OnRollback: e.handleRollback, OnConflict: e.handleConflict,
 	})
 	if err != nil {
@@ -126,7 +131,11 @@ func (e *Executor) handleDraw(r *result) {
 }
 
 func (e *Executor) handleSealed(sealed *replica.Sealed) {
-	height := sealed.Block.Block.Header.Height
+	e.releaseHeight(sealed.Block.Block.Header.Height)
+}
+
+// releaseHeight drops what is kept for height, which the sealed state now includes.
+func (e *Executor) releaseHeight(height uint64) {
 	e.blocks.removeBlock(height)
 	e.drawer.releaseHeight(height)
 	if r := e.results.takeSealed(height); r != nil {

@@ -26,6 +26,8 @@ type Config struct {
 	Committee *protocol.Committee
 	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
 	LoadGenesis func() (*state.Trie, error)
+	// RetainedHeights is the least number of recent sealed heights to keep. 0 keeps all.
+	RetainedHeights uint64
 }
 
 // Gateway is the state machine of a gateway. Its methods may be called only from the loop, unless
@@ -71,7 +73,7 @@ func Start(env node.Env, config Config) (*Gateway, error) {
 	var err error
 	g.replica, err = replica.Follow(env, replica.Config{
 		Committee: config.Committee, LoadGenesis: config.LoadGenesis, OnSealed: g.handleSealed, OnBlock: g.router.HandleBlock,
-		IsConsumerBusy: func() bool { return g.index.IsBusy() },
+		RetainedHeights: config.RetainedHeights, IsConsumerBusy: func() bool { return g.index.IsBusy() },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start replica: %w", err)

@@ -153,8 +153,10 @@ func convertError(err error) error {
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return err
-	case errors.Is(err, ErrNotReady), errors.Is(err, index.ErrLagging):
+	case errors.Is(err, ErrNotReady), errors.Is(err, index.ErrLagging), errors.Is(err, replica.ErrIncomplete):
 		code = connect.CodeUnavailable
+	case errors.Is(err, replica.ErrNotRetained):
+		code = connect.CodeFailedPrecondition
 	case errors.Is(err, ErrNotSealed):
 		code = connect.CodeOutOfRange
 	case errors.Is(err, ErrNotFound), errors.Is(err, replica.ErrNotFound):

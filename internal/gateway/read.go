@@ -36,7 +36,7 @@ func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height 
 	}
 	values = make([]ProvenValue, len(keys))
 	var seal protocol.Seal
-	g.replica.ReadSealed(func(trie *state.Trie, latest *protocol.Seal) {
+	err = g.replica.ReadSealed(func(trie *state.Trie, latest *protocol.Seal) {
 		if seal, height = *latest, latest.Header.Height; requestedHeight != nil {
 			height = *requestedHeight
 		}
@@ -44,6 +44,9 @@ func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height 
 			proveCurrentValues(trie, keys, height, values)
 		}
 	})
+	if err != nil {
+		return 0, nil, err
+	}
 	if err := g.checkSealed(height, seal.Header.Height); err != nil {
 		return 0, nil, err
 	}

@@ -28,7 +28,7 @@ type verdict struct {
 	// code is the skip code in the sealed state, or CodeNone.
 	code        protocol.Code
 	isNonceUsed bool
-	// answer is set if isNonceUsed and either the transaction has executed or the lookup failed.
+	// answer is set if the transaction has executed, or if the gateway cannot tell.
 	answer *Update
 }
 
@@ -67,10 +67,10 @@ func (g *Gateway) screenTransactions(transactions []protocol.RawTransaction, ver
 	}
 }
 
-// checkAgainstState fills verdicts, except for their answers, from the sealed state. It returns the
-// height of that state, and is safe for concurrent use.
+// checkAgainstState fills verdicts from the sealed state, and sets their answers only if a snapshot
+// makes it unreadable. It returns the height of that state, and is safe for concurrent use.
 func (g *Gateway) checkAgainstState(checked []protocol.CheckedTransaction, verdicts []verdict) (height uint64) {
-	g.replica.ReadSealed(func(trie *state.Trie, seal *protocol.Seal) {
+	err := g.replica.ReadSealed(func(trie *state.Trie, seal *protocol.Seal) {
 		height = seal.Header.Height
 		get := func(key state.Key) []byte { return trie.Get(key).Value }
 		for index := range checked {
@@ -81,6 +81,9 @@ func (g *Gateway) checkAgainstState(checked []protocol.CheckedTransaction, verdi
 				contract.IsNonceUsed(get(contract.MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce)
 		}
 	})
+	for index := 0; err != nil && index < len(verdicts); index++ {
+		verdicts[index].answer = &Update{Refusal: RefusalUnavailable, RetryDelay: minRetryDelay}
+	}
 	return height
 }
 

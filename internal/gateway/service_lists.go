@@ -43,6 +43,9 @@ func answerList[T any](ctx context.Context, s *service, request connect.AnyReque
 	if !g.isReady.Load() {
 		return nil, convertError(ErrNotReady)
 	}
+	if err := g.index.CheckLists(); err != nil {
+		return nil, convertError(err)
+	}
 	sealedHeight, deadline := g.getSealedHeight(), time.Now().Add(maxIndexWait)
 	for g.index.OpenLists().Height < sealedHeight && time.Now().Before(deadline) {
 		time.Sleep(indexPollInterval)
@@ -74,7 +77,11 @@ func (s *service) ListItems(ctx context.Context, request *connect.Request[remint
 		}
 		formatItem := func(item events.ItemID) string { return formatCursor(item.Drop, item.Serial) }
 		candidates, nextCursor := splitPage(candidates, maxItemCandidates, formatItem)
-		owned, ownedCursor := splitPage(s.gateway.selectOwnedItems(account, candidates), limit, formatItem)
+		owned, err := s.gateway.selectOwnedItems(account, candidates)
+		if err != nil {
+			return nil, err
+		}
+		owned, ownedCursor := splitPage(owned, limit, formatItem)
 		response := &remintv1.ListItemsResponse{NextCursor: cmp.Or(ownedCursor, nextCursor), IndexedHeight: lists.Height}
 		response.Height, response.Items, err = s.gateway.readItemRows(owned, request.Msg.WithProofs, func(_ int, item contract.Item) bool { return item.Owner == account })
 		return response, err
@@ -131,9 +138,9 @@ func makeItemKeys(items []events.ItemID) []state.Key {
 }
 
 // selectOwnedItems returns those of items that account owns in the sealed state.
-func (g *Gateway) selectOwnedItems(account uint64, items []events.ItemID) (owned []events.ItemID) {
+func (g *Gateway) selectOwnedItems(account uint64, items []events.ItemID) (owned []events.ItemID, err error) {
 	keys, leaves := makeItemKeys(items), make([]state.Leaf, len(items))
-	g.replica.ReadSealed(func(trie *state.Trie, _ *protocol.Seal) {
+	err = g.replica.ReadSealed(func(trie *state.Trie, _ *protocol.Seal) {
 		trie.GetMany(keys, leaves)
 		for offset, leaf := range leaves {
 			if item, err := contract.DecodeItem(leaf.Value); err == nil && item.Owner == account {
@@ -141,7 +148,7 @@ func (g *Gateway) selectOwnedItems(account uint64, items []events.ItemID) (owned
 			}
 		}
 	})
-	return owned
+	return owned, err
 }
 
 // readItemRows returns the items that isCurrent accepts at the latest sealed height, which it also

@@ -24,6 +24,10 @@ import (
 	"github.com/remint/remint/internal/transport"
 )
 
+// minRetainedHeights covers the heights that are sealed while a peer fetches a snapshot, which it
+// must then replay: about 8 minutes at the default block interval.
+const minRetainedHeights = 10_000
+
 // Options are the choices of one run that are not in the node's configuration.
 type Options struct {
 	// Profiling serves /debug/pprof/ on the monitor address, to loopback clients only.
@@ -105,6 +109,10 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity, LoadGenesis: func() (*state.Trie, error) {
 		return genesisfile.LoadState(directory.ResolvePath(config.AccountsFile), committee)
 	}}
+	roleConfig.RetainedHeights = config.RetainedHeights
+	if err := checkRetention(config); err != nil {
+		return hostConfig, roleConfig, err
+	}
 	if config.Role != peer.Gateway {
 		hostConfig.ListenAddress = config.Listen
 	}
@@ -129,4 +137,16 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 		hostConfig.Peers = append(hostConfig.Peers, transport.Peer{ID: peer.ID{Role: partnerRole, Index: index}, Address: partner.Address, Key: partner.NodeKey})
 	}
 	return hostConfig, roleConfig, nil
+}
+
+func checkRetention(config *nodedir.Config) error {
+	switch {
+	case config.RetainedHeights == 0:
+		return nil
+	case config.Role != peer.Executor && config.Role != peer.Gateway:
+		return fmt.Errorf("retained_heights=%d on a %s, but only executors and gateways prune", config.RetainedHeights, config.Role)
+	case config.RetainedHeights < minRetainedHeights:
+		return fmt.Errorf("retained_heights=%d, expected 0 or at least %d", config.RetainedHeights, minRetainedHeights)
+	}
+	return nil
 }

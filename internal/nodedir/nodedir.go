@@ -34,6 +34,9 @@ type Config struct {
 	AccountsFile string `json:"accounts_file,omitempty"`
 	// GenesisHash, if set, is the only genesis that the node accepts.
 	GenesisHash protocol.Hash `json:"genesis_hash,omitzero"`
+	// RetainedHeights is the least number of recent sealed heights that an executor or a gateway
+	// keeps. 0 keeps all.
+	RetainedHeights uint64 `json:"retained_heights,omitempty"`
 	// Listen is the address for peers or, on a gateway, for clients.
 	Listen string `json:"listen"`
 	// TLSCertificateFile and TLSKeyFile make a gateway serve HTTPS.

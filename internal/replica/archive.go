@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
@@ -13,22 +14,32 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// ErrNotFound reports a height or chunk that the archive does not hold.
-var ErrNotFound = errors.New("not in the archive")
+var (
+	// ErrNotFound reports a height that is not archived yet, or a chunk that does not exist.
+	ErrNotFound = errors.New("not in the archive")
+	// ErrNotRetained reports a sealed height that another node may have.
+	ErrNotRetained = errors.New("this node has pruned the height or has not backfilled it yet")
+)
 
 const (
-	// archiveTable is the only table of the archive, so that keys are written in ascending order.
+	// archiveTable holds all blocks, so that keys are written in ascending order.
 	// The key (height, 0) holds a SealedBlock without effects, and (height, 1+i) the ChunkEffects of
 	// chunk i.
 	archiveTable = 'a'
+	// extentTable has one key, which is absent if the archive has always been complete.
+	extentTable = 'A'
 	// replayGroupBytes is the amount of archived effects that a replay merges into one trie update.
 	replayGroupBytes = 32 << 20
 	// heightOverheadBytes is what a height costs a replay, in addition to its effects.
 	heightOverheadBytes = 1 << 10
 )
 
-// archive holds every sealed block. It is safe for concurrent use.
-type archive struct{ store storage.Store }
+// archive holds the sealed blocks. It is safe for concurrent use.
+type archive struct {
+	store storage.Store
+	// firstHeight is the height from which no block is missing. It rises before a deletion.
+	firstHeight *atomic.Uint64
+}
 
 func makeHeadKey(height uint64) []byte { return storage.MakeKey(archiveTable, height, 0) }
 
@@ -58,10 +69,13 @@ func (a archive) appendBlocks(blocks []*Sealed) (byteCount int, err error) {
 
 func (a archive) getValue(key []byte) ([]byte, error) {
 	data, found, err := a.store.Get(key)
-	if err == nil && !found {
-		err = ErrNotFound
+	if err != nil || found {
+		return data, err
 	}
-	return data, err
+	if height, firstHeight := binary.BigEndian.Uint64(key[1:]), a.firstHeight.Load(); height > 0 && height < firstHeight {
+		return nil, fmt.Errorf("%w: first_height=%d", ErrNotRetained, firstHeight)
+	}
+	return nil, ErrNotFound
 }
 
 func (a archive) decodeValue(key []byte, value wire.Coder) error {

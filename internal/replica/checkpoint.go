@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"
@@ -14,7 +15,9 @@ import (
 const (
 	checkpointVersion = 1
 	manifestTable     = 'm'
-	// pageTable holds the pages of entries, under (generation, page index).
+	// snapshotTable has one key, if the checkpoint was fetched from executors.
+	snapshotTable = 's'
+	// pageTable holds the pages of entries, under their generation and the start of their key range.
 	pageTable = 'p'
 
 	// A page holds the trie's read lock for about a millisecond. With pageInterval, a checkpoint
@@ -41,8 +44,44 @@ func (m *manifest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.BaseHeight)
 }
 
-func makePageKey(generation, pageIndex uint64) []byte {
-	return storage.MakeKey(pageTable, generation, pageIndex)
+// snapshotRecord accompanies the manifest of a fetched checkpoint, whose archive may still be empty.
+type snapshotRecord struct {
+	// Seal is that of the manifest's BaseHeight, and CompleteHeight the highest height of any page.
+	Seal           protocol.Seal
+	CompleteHeight uint64
+	// OrderedTransactions approximates the count of the block at Seal.
+	OrderedTransactions uint64
+}
+
+// Code implements wire.Coder.
+func (r *snapshotRecord) Code(c *wire.Codec) {
+	c.Version("snapshot", checkpointVersion)
+	r.Seal.Code(c)
+	wire.Uint(c, &r.CompleteHeight)
+	wire.Uint(c, &r.OrderedTransactions)
+}
+
+// loadRecord decodes the only key of table into value, which is unchanged if the key is absent.
+func loadRecord(store storage.Store, table byte, value wire.Coder) (found bool, err error) {
+	data, found, err := store.Get(storage.MakeKey(table))
+	if err != nil || !found {
+		return false, err
+	}
+	return true, wire.Decode(data, value)
+}
+
+func makeGenerationKey(generation uint64) []byte { return storage.MakeKey(pageTable, generation) }
+
+func makePageKey(generation uint64, start state.Key) []byte {
+	return append(makeGenerationKey(generation), start[:]...)
+}
+
+func makePageCoder(entries *[]state.Entry) wire.Coder {
+	return wire.Func(func(c *wire.Codec) { wire.List(c, entries, pageBytes) })
+}
+
+func encodePage(entries []state.Entry) []byte {
+	return wire.Append(make([]byte, 0, pageBytes), makePageCoder(&entries))
 }
 
 // checkpointer copies the sealed state to disk while sealing continues.
@@ -60,16 +99,13 @@ type checkpointer struct {
 
 // loadTrie returns the entries of the latest checkpoint, or nil if there is none.
 func (c *checkpointer) loadTrie() (*state.Trie, error) {
-	data, found, err := c.store.Get(storage.MakeKey(manifestTable))
+	found, err := loadRecord(c.store, manifestTable, &c.latest)
 	if err != nil || !found {
-		return nil, err
-	}
-	if err := wire.Decode(data, &c.latest); err != nil {
 		return nil, err
 	}
 	builder := state.NewBuilder()
 	var pageErr error
-	err = c.store.Scan(makePageKey(c.latest.Generation, 0), makePageKey(c.latest.Generation+1, 0), func(_, page []byte) bool {
+	err = c.store.Scan(makeGenerationKey(c.latest.Generation), makeGenerationKey(c.latest.Generation+1), func(_, page []byte) bool {
 		pageErr = addPage(builder, page)
 		return pageErr == nil
 	})
@@ -82,7 +118,7 @@ func (c *checkpointer) loadTrie() (*state.Trie, error) {
 // addPage adds the entries of page, which are encoded as a list.
 func addPage(builder *state.Builder, page []byte) error {
 	var entries []state.Entry
-	if err := wire.Decode(page, wire.Func(func(c *wire.Codec) { wire.List(c, &entries, pageBytes) })); err != nil {
+	if err := wire.Decode(page, makePageCoder(&entries)); err != nil {
 		return err
 	}
 	for _, entry := range entries {
@@ -94,25 +130,32 @@ func addPage(builder *state.Builder, page []byte) error {
 }
 
 // scheduleNext sets dueBytes, with jitter so that the executors do not all load their disks at once.
-func (c *checkpointer) scheduleNext(entryCount int) {
-	interval := max(c.minBytes, entryCount*checkpointBytesPerEntry)
+func (c *checkpointer) scheduleNext() {
+	interval := max(c.minBytes, int(c.state.entryCount.Load())*checkpointBytesPerEntry)
 	c.dueBytes = interval + c.env.Random().IntN(interval/2+1)
 }
 
 // addArchivedBytes begins a checkpoint if one is due.
 func (c *checkpointer) addArchivedBytes(byteCount int) {
-	if c.replayBytes += byteCount; c.running || c.replayBytes < c.dueBytes {
+	if c.replayBytes += byteCount; c.running || c.replayBytes < c.dueBytes || !c.state.isComplete() {
 		return
 	}
 	c.running, c.replayBytes = true, 0
-	c.writePage(&checkpointScan{manifest: manifest{c.latest.Generation + 1, c.state.seal.Load().Header.Height}})
+	scan := &checkpointScan{manifest: manifest{c.latest.Generation + 1, c.state.seal.Load().Header.Height}}
+	c.env.Persist(c.store, c.makeCleanupBatch(), func() { c.writePage(scan) })
+}
+
+// makeCleanupBatch deletes the pages that an interrupted attempt left in the next generation.
+func (c *checkpointer) makeCleanupBatch() *storage.Batch {
+	var batch storage.Batch
+	batch.DeleteRange(makeGenerationKey(c.latest.Generation+1), makeGenerationKey(c.latest.Generation+2))
+	return &batch
 }
 
 // checkpointScan is the progress of one checkpoint.
 type checkpointScan struct {
 	manifest   manifest
 	nextKey    state.Key
-	pageIndex  uint64
 	entryCount int
 	finished   bool
 }
@@ -141,36 +184,42 @@ func (s *checkpointScan) readPage(source *State) []byte {
 func (c *checkpointer) writePage(scan *checkpointScan) {
 	var batch storage.Batch
 	generation := scan.manifest.Generation
-	if scan.pageIndex == 0 {
-		// A crash may have left pages of this generation.
-		batch.DeleteRange(makePageKey(generation, 0), makePageKey(generation+1, 0))
-	}
+	key := makePageKey(generation, scan.nextKey)
 	var err error
 	c.env.Go(func() {
-		batch.Set(makePageKey(generation, scan.pageIndex), scan.readPage(c.state))
+		batch.Set(key, scan.readPage(c.state))
 		// Syncing each page keeps the backlog of dirty data, which delays other syncs, small.
 		err = errors.Join(c.store.Apply(&batch), c.store.Sync())
 	}, func() {
-		scan.pageIndex++
 		switch {
 		case err != nil:
 			c.env.Fail(fmt.Errorf("write checkpoint %d: %w", generation, err))
 		case scan.finished:
 			// The archive must durably reach the height of the last page before the manifest exists.
-			c.env.Persist(c.archive.store, &storage.Batch{}, func() { c.writeManifest(scan) })
+			c.env.Persist(c.archive.store, &storage.Batch{}, func() {
+				c.writeManifest(scan.manifest, nil, func() {
+					c.env.Logger().Info("wrote checkpoint", "base_height", c.latest.BaseHeight, "entry_count", scan.entryCount)
+				})
+			})
 		default:
 			c.env.After(pageInterval, func() { c.writePage(scan) })
 		}
 	})
 }
 
-func (c *checkpointer) writeManifest(scan *checkpointScan) {
+// writeManifest replaces the latest checkpoint with next. snapshot is nil unless next was fetched.
+func (c *checkpointer) writeManifest(next manifest, snapshot *snapshotRecord, done func()) {
 	var batch storage.Batch
-	batch.Set(storage.MakeKey(manifestTable), wire.Encode(&scan.manifest))
-	batch.DeleteRange(makePageKey(0, 0), makePageKey(scan.manifest.Generation, 0))
+	batch.Set(storage.MakeKey(manifestTable), wire.Encode(&next))
+	if snapshot == nil {
+		batch.Delete(storage.MakeKey(snapshotTable))
+	} else {
+		batch.Set(storage.MakeKey(snapshotTable), wire.Encode(snapshot))
+	}
+	batch.DeleteRange(makeGenerationKey(0), makeGenerationKey(next.Generation))
 	c.env.Persist(c.store, &batch, func() {
-		c.latest, c.running = scan.manifest, false
-		c.scheduleNext(scan.entryCount)
-		c.env.Logger().Info("wrote checkpoint", "base_height", c.latest.BaseHeight, "entry_count", scan.entryCount)
+		c.latest, c.running = next, false
+		c.scheduleNext()
+		done()
 	})
 }

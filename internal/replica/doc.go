@@ -12,6 +12,8 @@
 //	BlockPart      executor to either         pushed before the seal, or requested
 //	PartRequest    either to executor         one part of a sealed block
 //	PartRefusal    executor to either         the part is absent or the sender is over its rate
+//	PageRequest    either to executor         the first entries of a key range
+//	StatePage      executor to either         their range proof with a seal, or a refusal
 //
 // A gateway leases one nearby executor. A part that is missing at the seal is requested at once
 // from another executor, and a source that misses several heights is replaced. Catch-up is the same
@@ -21,6 +23,16 @@
 // blocks from its own results, and pulls them only while it is catching up. If nobody serves
 // the next height, it executes that height from its batches.
 //
+// # Snapshots and retention
+//
+// A node fetches a snapshot if that is cheaper than replay, or if f+1 executors have pruned its next
+// height. It takes the latest seal as its base and overwrites its trie with pages, each proven
+// against a seal from the base on. The state is incomplete, and is neither read nor executed on,
+// until replay from the base reaches the highest of those seals and the root matches.
+//
+// The skipped heights are then backfilled in the background, down to Config.RetainedHeights. Until
+// then, and after pruning, a lookup returns ErrNotRetained.
+//
 // # Faults
 //
 // No executor is trusted: one that is silent, refuses or sends a wrong part is skipped for a time.
@@ -29,8 +41,9 @@
 //
 // # Persisted state
 //
-// The store "archive" holds every sealed block, with each chunk under its own key. It is synced
+// The store "archive" holds the sealed blocks, with each chunk under its own key. It is synced
 // within 200 ms, and a lost suffix is fetched again. The store "checkpoint" holds a copy of the
-// sealed state, read page by page while sealing continues. A start loads that copy, or genesis,
-// replays the archived writes from the height at which the copy began, and checks the state root.
+// sealed state, read page by page while sealing continues, or fetched as a snapshot. A start loads
+// that copy, or genesis, replays the archived writes from the height at which the copy began, and
+// checks the state root.
 package replica

@@ -47,6 +47,7 @@ func newEvidenceChecker(env node.Env, committee *protocol.Committee, w *window) 
 
 // startChecks checks the new records in order of height.
 func (e *evidenceChecker) startChecks() {
+	e.nextHeight = max(e.nextHeight, e.window.baseHeight+1)
 	for ; e.checkCount < maxEvidenceChecks && e.window.getRecord(e.nextHeight) != nil; e.nextHeight++ {
 		s := e.window.slots[e.nextHeight]
 		e.checkEvidence(s, &s.record.Approved)
@@ -89,10 +90,10 @@ func (e *evidenceChecker) checkNextCopy(s *slot) {
 // requestCopies asks one random node after another until s has valid evidence. Only the lowest
 // such height asks, because a reply covers the following ones too.
 func (e *evidenceChecker) requestCopies(s *slot) {
-	if s.evidence.isValid {
+	height := s.record.Approved.Result.Header.Height
+	if s.evidence.isValid || height <= e.window.baseHeight {
 		return
 	}
-	height := s.record.Approved.Result.Header.Height
 	if previous := e.window.slots[height-1]; previous == nil || !previous.evidence.hasFailed {
 		target := peer.ID{Role: peer.Consensus, Index: e.env.Random().IntN(len(e.committee.Consensus))}
 		e.env.Send(&protocol.SealRequest{FromHeight: height}, target)

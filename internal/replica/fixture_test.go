@@ -184,6 +184,7 @@ func (n *network) addGateway(index int) *testGateway {
 		var lastHeight uint64
 		config := n.template
 		config.LoadGenesis, config.IsConsumerBusy = n.loadGenesis, func() bool { return g.isBusy }
+		config.OnSkipped = func(height uint64) { lastHeight = height }
 		config.OnSealed = func(sealed *Sealed) {
 			lastHeight++
 			if height := sealed.Block.Block.Header.Height; height != lastHeight || g.replica.GetSeal().Header.Height < height ||

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,7 +27,12 @@ type ledger struct {
 	// seal is the latest seal whose commit has completed, and durableSeal the latest that is synced.
 	seal, durableSeal protocol.Seal
 	syncScheduled     bool
-	sealedHeightGauge prometheus.Gauge
+	// orderedTransactions is the count of the block at seal.
+	orderedTransactions uint64
+	extent              extent
+	retainedHeights     uint64
+
+	sealedHeightGauge, firstHeightGauge prometheus.Gauge
 }
 
 // openLedger restores the state from the latest checkpoint, or from genesis, and the archive.
@@ -40,60 +46,85 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 		return nil, err
 	}
 	l := &ledger{
-		env: env, archive: archive{archiveStore},
+		env: env, archive: archive{archiveStore, new(atomic.Uint64)}, retainedHeights: config.RetainedHeights,
 		sealedHeightGauge: node.NewGauge(env, "remint_replica_sealed_height", "Highest sealed height in the local state."),
+		firstHeightGauge:  node.NewGauge(env, "remint_replica_first_height", "Height from which the archive is complete."),
 	}
 	l.checkpointer = &checkpointer{
 		env: env, store: checkpointStore, archive: l.archive, minBytes: cmp.Or(config.checkpointBytes, defaultCheckpointBytes),
 	}
-	trie, err := l.restoreTrie(config)
-	if err != nil {
+	if err := l.restoreState(config); err != nil {
+		return nil, err
+	}
+	if err := l.loadExtent(); err != nil {
 		return nil, err
 	}
 	// After a process crash, the archive can hold data that is not synced yet.
 	if err := archiveStore.Sync(); err != nil {
 		return nil, fmt.Errorf("sync the archive: %w", err)
 	}
-	l.state, l.durableSeal = newState(trie, l.seal), l.seal
-	l.checkpointer.state = l.state
-	l.checkpointer.scheduleNext(trie.Len())
+	l.durableSeal, l.checkpointer.state = l.seal, l.state
+	l.checkpointer.scheduleNext()
 	l.sealedHeightGauge.Set(float64(l.getHeight()))
 	env.Logger().Info("restored state", "sealed_height", l.getHeight(),
-		"checkpoint_height", l.checkpointer.latest.BaseHeight, "entry_count", trie.Len())
+		"checkpoint_height", l.checkpointer.latest.BaseHeight, "entry_count", l.state.entryCount.Load())
 	return l, nil
 }
 
-// restoreTrie returns the state at the last archived height, and sets l.seal.
-func (l *ledger) restoreTrie(config *Config) (*state.Trie, error) {
-	l.seal = protocol.Seal{Header: config.Committee.MakeGenesisResult()}
+// restoreState sets the state and the seal to the last archived height.
+func (l *ledger) restoreState(config *Config) error {
+	base := snapshotRecord{Seal: protocol.Seal{Header: config.Committee.MakeGenesisResult()}}
 	trie, err := l.checkpointer.loadTrie()
+	if err == nil {
+		_, err = loadRecord(l.checkpointer.store, snapshotTable, &base)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("load checkpoint: %w", err)
+		return fmt.Errorf("load checkpoint: %w", err)
 	}
 	if trie == nil {
 		if trie, err = config.LoadGenesis(); err == nil {
-			err = checkRoot(trie, &l.seal.Header)
+			err = checkRoot(trie, &base.Seal.Header)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("load genesis state: %w", err)
+			return fmt.Errorf("load genesis state: %w", err)
 		}
 	}
 	height, byteCount, err := l.archive.replayWrites(trie, l.checkpointer.latest.BaseHeight)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	l.checkpointer.replayBytes = byteCount
-	if height > 0 {
+	l.seal, l.orderedTransactions = base.Seal, base.OrderedTransactions
+	if height > base.Seal.Header.Height {
 		head, err := l.archive.getHead(height)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		l.seal = head.Record.GetSeal()
+		l.seal, l.orderedTransactions = head.Record.GetSeal(), head.Block.Header.OrderedTransactions
 	}
-	if err := checkRoot(trie, &l.seal.Header); err != nil {
-		return nil, fmt.Errorf("restore state: %w", err)
+	l.state = newState(trie, l.seal, base.CompleteHeight)
+	if err := checkRoot(trie, &l.seal.Header); err != nil && l.state.isComplete() {
+		return fmt.Errorf("restore state: %w", err)
 	}
-	return trie, nil
+	return nil
+}
+
+// installSnapshot makes the fetched pages the latest checkpoint, moves the ledger to the seal of
+// record and calls done. The manifest is the commit point: until then a restart uses the old state.
+func (l *ledger) installSnapshot(record snapshotRecord, done func()) {
+	baseHeight := record.Seal.Header.Height
+	next := extent{FirstHeight: baseHeight + 1, OldFirstHeight: l.extent.FirstHeight, OldLastHeight: l.getHeight()}
+	l.storeExtent(next, &storage.Batch{}, func() {
+		l.checkpointer.writeManifest(manifest{l.checkpointer.latest.Generation + 1, baseHeight}, &record, func() {
+			l.seal, l.durableSeal, l.orderedTransactions = record.Seal, record.Seal, record.OrderedTransactions
+			l.checkpointer.replayBytes = 0
+			// The seal comes first, so that no reader pairs a complete trie with the old one.
+			l.state.seal.Store(&record.Seal)
+			l.state.completeHeight.Store(record.CompleteHeight)
+			l.sealedHeightGauge.Set(float64(baseHeight))
+			done()
+		})
+	})
 }
 
 func (l *ledger) getHeight() uint64 { return l.seal.Header.Height }
@@ -132,11 +163,12 @@ func (l *ledger) commitBlocks(blocks []*Sealed, isExecuted bool, done func()) {
 		if isExecuted {
 			l.state.confirmSeal(seal)
 		}
-		l.seal = seal
+		l.seal, l.orderedTransactions = seal, blocks[len(blocks)-1].Block.Block.Header.OrderedTransactions
 		l.sealedHeightGauge.Set(float64(l.getHeight()))
 		l.scheduleSync()
 		l.checkpointer.addArchivedBytes(byteCount)
 		done()
+		l.pruneArchive()
 	})
 }
 
@@ -148,6 +180,10 @@ func (l *ledger) scheduleSync() {
 	l.env.After(archiveSyncDelay, func() {
 		seal := l.seal
 		l.syncScheduled = false
-		l.env.Persist(l.archive.store, &storage.Batch{}, func() { l.durableSeal = seal })
+		l.env.Persist(l.archive.store, &storage.Batch{}, func() {
+			if seal.Header.Height > l.durableSeal.Header.Height {
+				l.durableSeal = seal
+			}
+		})
 	})
 }

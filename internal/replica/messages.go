@@ -5,6 +5,7 @@ import (
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -15,6 +16,10 @@ const (
 	maxPartBytes   = 16 << 20
 	// streamLease is the time for which a StreamRequest holds.
 	streamLease = 3 * time.Second
+	// pageLeafCount is the number of leaves in a StatePage, usually about 120 kB.
+	pageLeafCount = 4096
+	// maxPageProofBytes allows 64 bytes per leaf for its key, height and branch, and two paths.
+	maxPageProofBytes = pageLeafCount*(state.MaxValueBytes+64) + 16<<10
 )
 
 // countParts returns the number of parts of a block. A block without chunks has one.
@@ -57,13 +62,18 @@ func (m *PartRequest) Code(c *wire.Codec) {
 // PartRefusal answers a PartRequest that the executor cannot serve now.
 type PartRefusal struct {
 	Request PartRequest
+	// FirstHeight is the height from which the executor's archive is complete.
+	FirstHeight uint64
 }
 
 // Spec implements node.Message.
-func (*PartRefusal) Spec() node.MessageSpec { return node.MessageSpec{Type: 146, MaxBytes: 64} }
+func (*PartRefusal) Spec() node.MessageSpec { return node.MessageSpec{Type: 146, MaxBytes: 80} }
 
 // Code implements wire.Coder.
-func (m *PartRefusal) Code(c *wire.Codec) { m.Request.Code(c) }
+func (m *PartRefusal) Code(c *wire.Codec) {
+	m.Request.Code(c)
+	wire.Uint(c, &m.FirstHeight)
+}
 
 // BlockPart carries the effects of consecutive chunks, pushed or requested. It repeats the block
 // and the result, so that it can be checked alone and before the seal.
@@ -86,4 +96,42 @@ func (m *BlockPart) Code(c *wire.Codec) {
 	m.Result.Code(c)
 	wire.Uint(c, &m.PartIndex)
 	wire.ListFunc(c, &m.Effects, partChunkCount, func(c *wire.Codec, data *[]byte) { c.Bytes(data, maxPartBytes) })
+}
+
+// PageRequest asks an executor for the first entries of Keys, at a sealed height from MinHeight on.
+type PageRequest struct {
+	Keys      state.KeyRange
+	MinHeight uint64
+}
+
+// Spec implements node.Message.
+func (*PageRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 148, MaxBytes: 64} }
+
+// Code implements wire.Coder.
+func (m *PageRequest) Code(c *wire.Codec) {
+	m.Keys.Start.Code(c)
+	m.Keys.End.Code(c)
+	wire.Uint(c, &m.MinHeight)
+}
+
+// StatePage answers a PageRequest with a range proof against the state root of Seal. It is a
+// refusal if Seal is nil.
+type StatePage struct {
+	Keys  state.KeyRange
+	Seal  *protocol.Seal
+	Proof []byte
+}
+
+// Spec implements node.Message.
+func (*StatePage) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 149, Bulk: true, MaxBytes: maxPageProofBytes + 16<<10}
+}
+
+// Code implements wire.Coder.
+func (m *StatePage) Code(c *wire.Codec) {
+	m.Keys.Start.Code(c)
+	m.Keys.End.Code(c)
+	if wire.Optional(c, &m.Seal); m.Seal != nil {
+		c.Bytes(&m.Proof, maxPageProofBytes)
+	}
 }

@@ -66,10 +66,19 @@ func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 		catchUpCounter:  node.NewCounter(env, "remint_replica_catch_ups_total", "Times that the executor switched to sealed write sets."),
 		rollbackCounter: node.NewCounter(env, "remint_replica_rollbacks_total", "Times that unsealed results were discarded."),
 	}
+	var pages *snapshotServer
+	onSealed := config.OnSealed
+	config.OnSealed = func(sealed *Sealed) {
+		pages.sendSealedPages(sealed.Block.Record.GetSeal())
+		if onSealed != nil {
+			onSealed(sealed)
+		}
+	}
 	if err := p.open(env, config.Config, p.advancePrimary, config.OnBlock, nil); err != nil {
 		return nil, err
 	}
 	p.server = newServer(env, p.ledger.archive, p.getUnsealed)
+	pages = newSnapshotServer(env, p.ledger.state)
 	return p, nil
 }
 
@@ -116,7 +125,7 @@ func (p *Primary) GetVoided(height uint64) (voided bitmap.Bitmap, isKnown bool) 
 // BeginExecution reports whether the block after GetHead may be executed now. If so, the caller
 // advances State once and then calls FinishExecution.
 func (p *Primary) BeginExecution() bool {
-	if p.isExecuting || p.isRewriting || p.isCatchingUp || p.countValid() < len(p.unsealed) {
+	if p.isExecuting || p.isRewriting || p.isCatchingUp || !p.ledger.state.isComplete() || p.countValid() < len(p.unsealed) {
 		return false
 	}
 	p.isExecuting = true
@@ -174,7 +183,7 @@ func (p *Primary) countValid() int {
 }
 
 func (p *Primary) advancePrimary() {
-	if lag := p.GetLag(); lag > maxExecutionLag && p.GetHead().Height >= p.fallbackHeight {
+	if lag := p.GetLag(); lag > maxExecutionLag && p.GetHead().Height >= p.fallbackHeight || !p.ledger.state.isComplete() {
 		p.startCatchUp(0)
 	} else if p.isCatchingUp && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUpHeight {
 		p.isCatchingUp = false
@@ -227,7 +236,7 @@ func (p *Primary) startNextChange() {
 		p.commitBlocks(blocks, true, func() { p.unsealed = slices.Delete(p.unsealed, 0, len(blocks)) })
 		return
 	}
-	if p.isCatchingUp && !p.isExecuting && len(p.unsealed) == 0 {
+	if p.isCatchingUp && !p.isExecuting && len(p.unsealed) == 0 && !p.startSnapshot() {
 		if blocks := p.window.listComplete(); len(blocks) > 0 {
 			p.isRewriting = true
 			p.commitBlocks(blocks, false, func() { p.isRewriting = false })

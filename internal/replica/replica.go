@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,14 +18,21 @@ const (
 	consumerRetryDelay = 5 * time.Millisecond
 )
 
+// ErrIncomplete reports that a snapshot is being applied, so that there is no state to read.
+var ErrIncomplete = errors.New("the state is being synchronized from a snapshot")
+
 // Config configures a Replica or a Primary. Callbacks run on the loop, and nil ones are skipped.
 type Config struct {
 	Committee *protocol.Committee
 	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
 	LoadGenesis func() (*state.Trie, error)
+	// RetainedHeights is the least number of recent heights that the archive keeps. 0 keeps all.
+	RetainedHeights uint64
 	// OnSealed receives each height above the one that GetSeal returns after the constructor, in
 	// order. The state and the archive already include it.
 	OnSealed func(*Sealed)
+	// OnSkipped receives, in place of OnSealed, each height that a snapshot has replaced.
+	OnSkipped func(height uint64)
 	// OnBlock receives finalized blocks in ascending order. A Replica skips old ones.
 	OnBlock func(*protocol.Block)
 	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
@@ -32,6 +40,8 @@ type Config struct {
 
 	// checkpointBytes, if not 0, replaces defaultCheckpointBytes.
 	checkpointBytes int
+	// snapshotOverhead, if not 0, replaces defaultSnapshotOverhead.
+	snapshotOverhead time.Duration
 }
 
 // Sealed is a verified sealed block. It is read-only.
@@ -48,9 +58,13 @@ type core struct {
 	ledger   *ledger
 	window   *window
 	follower *follower.Follower
+	// snapshots starts no sync before snapshotAllowedAt.
+	snapshots         *snapshotClient
+	snapshotAllowedAt time.Time
 	// nextRecordHeight is the height of the next seal record from the follower.
 	nextRecordHeight uint64
-	isCommitting     bool
+	// isCommitting is true during a commit, a rollback or a snapshot sync.
+	isCommitting bool
 	// advance starts whatever work has become possible.
 	advance func()
 }
@@ -61,7 +75,13 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 	if c.ledger, err = openLedger(env, &config); err != nil {
 		return fmt.Errorf("open ledger: %w", err)
 	}
-	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
+	counters := newPartCounters(env)
+	c.window = newWindow(env, config.Committee, counters, maxPulledChunks, advance)
+	c.window.resetBase(c.ledger.getHeight())
+	c.snapshots = newSnapshotClient(env, config.Committee, c.ledger)
+	startBackfill(env, config.Committee, c.ledger, counters, func() bool {
+		return c.ledger.state.isComplete() && c.GetNetworkHeight() <= c.ledger.getHeight()+maxReadyLag
+	})
 	c.nextRecordHeight = c.ledger.getHeight() + 1
 	evidence := newEvidenceChecker(env, config.Committee, c.window)
 	onSeal := func(record *protocol.SealRecord) {
@@ -111,8 +131,11 @@ func (c *core) Follower() *follower.Follower { return c.follower }
 // GetSeal returns the seal of the local sealed state. It is safe for concurrent use.
 func (c *core) GetSeal() protocol.Seal { return *c.ledger.state.seal.Load() }
 
-// GetBlock returns the sealed block at height, or an error that wraps ErrNotFound for height 0 and
-// heights that are not archived yet. It is safe for concurrent use.
+// GetFirstHeight returns the height from which the archive is complete. It is safe for concurrent use.
+func (c *core) GetFirstHeight() uint64 { return c.ledger.archive.firstHeight.Load() }
+
+// GetBlock returns the sealed block at height. Its error wraps ErrNotFound for height 0 and heights
+// that are not archived yet, and ErrNotRetained for older ones. It is safe for concurrent use.
 func (c *core) GetBlock(height uint64) (*protocol.SealedBlock, error) {
 	block, err := c.ledger.archive.getHead(height)
 	if err != nil {
@@ -179,13 +202,20 @@ func Follow(env node.Env, config Config) (*Replica, error) {
 
 // IsReady reports whether the replica has caught up with the network and is still close to it.
 func (r *Replica) IsReady() bool {
-	return r.hasReadyHeight && r.follower.IsCurrent() && r.ledger.getHeight() >= r.readyHeight
+	return r.hasReadyHeight && r.follower.IsCurrent() && r.ledger.getHeight() >= r.readyHeight && r.ledger.state.isComplete()
 }
 
 // ReadSealed calls read with the sealed state and its seal, under a read lock that delays the next
-// height. It is safe for concurrent use.
-func (r *Replica) ReadSealed(read func(trie *state.Trie, seal *protocol.Seal)) {
-	r.ledger.state.Read(func(trie *state.Trie) { read(trie, r.ledger.state.seal.Load()) })
+// height, or returns ErrIncomplete. It is safe for concurrent use.
+func (r *Replica) ReadSealed(read func(trie *state.Trie, seal *protocol.Seal)) error {
+	err := ErrIncomplete
+	r.ledger.state.Read(func(trie *state.Trie) {
+		if r.ledger.state.isComplete() {
+			err = nil
+			read(trie, r.ledger.state.seal.Load())
+		}
+	})
+	return err
 }
 
 func (r *Replica) advanceReplica() {
@@ -205,7 +235,7 @@ func (r *Replica) advanceReplica() {
 }
 
 func (r *Replica) commitComplete() {
-	if r.isCommitting || r.retryScheduled {
+	if r.isCommitting || r.retryScheduled || r.startSnapshot() {
 		return
 	}
 	blocks := r.window.listComplete()

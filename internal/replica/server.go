@@ -71,7 +71,7 @@ func (s *server) pushBlock(executed *protocol.ExecutedBlock) {
 
 func (s *server) handlePartRequest(sender peer.ID, request *PartRequest) {
 	if s.pendingReads[sender.Role] >= maxPendingReads || !s.limiter.AdmitRequest(sender) {
-		s.env.Send(&PartRefusal{Request: *request}, sender)
+		s.sendRefusal(sender, request)
 		return
 	}
 	s.pendingReads[sender.Role]++
@@ -82,8 +82,8 @@ func (s *server) handlePartRequest(sender peer.ID, request *PartRequest) {
 		case err == nil:
 			byteCount = part.countBytes()
 			s.env.Send(part, sender)
-		case errors.Is(err, ErrNotFound):
-			s.env.Send(&PartRefusal{Request: *request}, sender)
+		case errors.Is(err, ErrNotFound), errors.Is(err, ErrNotRetained):
+			s.sendRefusal(sender, request)
 		default:
 			s.env.Fail(err)
 		}
@@ -91,6 +91,10 @@ func (s *server) handlePartRequest(sender peer.ID, request *PartRequest) {
 		s.pendingReads[sender.Role]--
 		s.limiter.ChargeReply(sender, byteCount)
 	})
+}
+
+func (s *server) sendRefusal(sender peer.ID, request *PartRequest) {
+	s.env.Send(&PartRefusal{Request: *request, FirstHeight: s.archive.firstHeight.Load()}, sender)
 }
 
 // readPart prefers unsealed, because the requester may have seen the seal before this executor.

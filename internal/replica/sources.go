@@ -5,6 +5,7 @@ import (
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
 )
 
 // The times for which an executor is not asked after each kind of failure.
@@ -14,14 +15,46 @@ const (
 	invalidPenalty = 30 * time.Second
 )
 
+// firstHeightLifetime is the time for which a refusal's FirstHeight is used. A backfill lowers it.
+const firstHeightLifetime = 5 * time.Second
+
 // maxSourceRequests bounds the unanswered requests to one executor.
 const maxSourceRequests = 32
 
-// source is another executor, as a supplier of parts.
+// source is another executor, as a supplier of parts or pages.
 type source struct {
 	id            peer.ID
 	requestCount  int
 	excludedUntil time.Time
+	// firstHeight is the FirstHeight of its last refusal, which arrived at refusedAt.
+	firstHeight uint64
+	refusedAt   time.Time
+}
+
+func listSources(committee *protocol.Committee) (sources []*source) {
+	for _, id := range committee.ListIDs(peer.Executor) {
+		sources = append(sources, &source{id: id})
+	}
+	return sources
+}
+
+// lacksHeight reports whether s has recently said that its archive starts above height.
+func (s *source) lacksHeight(height uint64, now time.Time) bool {
+	return height < s.firstHeight && now.Sub(s.refusedAt) < firstHeightLifetime
+}
+
+// estimateWait returns the time that a further request would take.
+func (s *source) estimateWait(roundTrip time.Duration) time.Duration {
+	return roundTrip + time.Duration(s.requestCount)*partServiceTime
+}
+
+// reportInvalid excludes s for sending data that failed its check with err.
+func (s *source) reportInvalid(env node.Env, err error) {
+	now := env.Now()
+	if now.After(s.excludedUntil) {
+		env.Logger().Warn("executor sent invalid data", "executor", s.id, "error", err)
+	}
+	s.exclude(now.Add(invalidPenalty))
 }
 
 func (s *source) exclude(until time.Time) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,9 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 )
+
+// unknownHeight exceeds every height.
+const unknownHeight = math.MaxUint64
 
 // State is the trie at the sealed height plus, on an executor, the writes of its unsealed results.
 // It is safe for concurrent use. The event loop never takes trieMutex, which can be held for long.
@@ -21,13 +25,23 @@ type State struct {
 	seal      atomic.Pointer[protocol.Seal]
 	// undoLog holds the effects of each height above seal. Their Old leaves reverse them.
 	undoLog [][]protocol.ChunkEffects
+
+	// completeHeight is the sealed height from which the trie is a state. Below it, the trie holds
+	// snapshot pages of several heights. It is unknownHeight while pages are being fetched.
+	completeHeight atomic.Uint64
+	// entryCount is the size of the trie, for the event loop.
+	entryCount atomic.Int64
 }
 
-func newState(trie *state.Trie, seal protocol.Seal) *State {
+func newState(trie *state.Trie, seal protocol.Seal, completeHeight uint64) *State {
 	s := &State{trie: trie}
 	s.seal.Store(&seal)
+	s.completeHeight.Store(completeHeight)
+	s.entryCount.Store(int64(trie.Len()))
 	return s
 }
+
+func (s *State) isComplete() bool { return s.seal.Load().Header.Height >= s.completeHeight.Load() }
 
 // Read calls read with the latest trie, unsealed writes included, under a read lock.
 func (s *State) Read(read func(*state.Trie)) {
@@ -42,6 +56,7 @@ func (s *State) Advance(advance func(*state.Trie) *protocol.ExecutedBlock) {
 	s.trieMutex.Lock()
 	defer s.trieMutex.Unlock()
 	if executed := advance(s.trie); executed != nil {
+		s.entryCount.Store(int64(s.trie.Len()))
 		s.undoMutex.Lock()
 		defer s.undoMutex.Unlock()
 		s.undoLog = append(s.undoLog, executed.Effects)
@@ -62,13 +77,31 @@ func (s *State) applySealed(entries []state.Entry, seal protocol.Seal) error {
 	s.trieMutex.Lock()
 	defer s.trieMutex.Unlock()
 	s.trie.Update(entries)
-	if err := checkRoot(s.trie, &seal.Header); err != nil {
+	s.entryCount.Store(int64(s.trie.Len()))
+	if err := checkRoot(s.trie, &seal.Header); err != nil && seal.Header.Height >= s.completeHeight.Load() {
 		return err
 	}
 	s.undoMutex.Lock()
 	defer s.undoMutex.Unlock()
 	s.seal.Store(&seal)
 	return nil
+}
+
+// applyPage writes the entries of a snapshot page that are newer than the seal. The undo log must be
+// empty and the state incomplete.
+func (s *State) applyPage(entries []state.Entry) {
+	sealedHeight := s.seal.Load().Header.Height
+	changed := slices.DeleteFunc(slices.Clone(entries), func(entry state.Entry) bool { return entry.Leaf.Height <= sealedHeight })
+	s.trieMutex.Lock()
+	defer s.trieMutex.Unlock()
+	s.trie.Update(changed)
+	s.entryCount.Store(int64(s.trie.Len()))
+}
+
+// proveRange returns the proof of a page of the latest trie, and the root that it is against.
+func (s *State) proveRange(keys state.KeyRange) (proof []byte, root protocol.Hash) {
+	s.Read(func(trie *state.Trie) { proof, root = trie.ProveRange(keys, pageLeafCount), trie.Root() })
+	return proof, root
 }
 
 // rollBack reverses the writes above the result with header, which is at least the sealed height.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -95,17 +96,29 @@ type window struct {
 	bufferedBytes  int
 	retryScheduled bool
 
+	// maxChunks bounds the chunks that are requested ahead of baseHeight.
+	maxChunks int
+	partCounters
+}
+
+// partCounters holds the metrics that the windows of a node share.
+type partCounters struct {
 	pulledCounter, invalidCounter prometheus.Counter
 }
 
-func newWindow(env node.Env, committee *protocol.Committee, baseHeight uint64, onChange func()) *window {
-	w := &window{
-		env: env, onChange: onChange, baseHeight: baseHeight, slots: map[uint64]*slot{},
+func newPartCounters(env node.Env) partCounters {
+	return partCounters{
 		pulledCounter:  node.NewCounter(env, "remint_replica_part_requests_total", "Parts of sealed blocks requested from executors."),
 		invalidCounter: node.NewCounter(env, "remint_replica_invalid_parts_total", "Parts that failed their checks."),
 	}
+}
+
+func newWindow(env node.Env, committee *protocol.Committee, counters partCounters, maxChunks int, onChange func()) *window {
+	w := &window{
+		env: env, onChange: onChange, slots: map[uint64]*slot{}, sources: listSources(committee),
+		maxChunks: maxChunks, partCounters: counters,
+	}
 	for _, id := range committee.ListIDs(peer.Executor) {
-		w.sources = append(w.sources, &source{id: id})
 		if id != env.Self() {
 			env.Connect(id)
 		}
@@ -158,14 +171,36 @@ func (w *window) dropPart(part *partState) {
 // advanceBase releases the heights up to height.
 func (w *window) advanceBase(height uint64) {
 	for ; w.baseHeight < height; w.baseHeight++ {
-		if s := w.slots[w.baseHeight+1]; s != nil {
-			for index := range s.parts {
-				s.parts[index].finishRequest()
-				w.dropPart(&s.parts[index])
-			}
-			delete(w.slots, w.baseHeight+1)
+		w.releaseSlot(w.baseHeight + 1)
+	}
+}
+
+// resetBase releases every height and moves the window to the heights above height.
+func (w *window) resetBase(height uint64) {
+	for released := range w.slots {
+		w.releaseSlot(released)
+	}
+	w.baseHeight = height
+}
+
+func (w *window) releaseSlot(height uint64) {
+	if s := w.slots[height]; s != nil {
+		for index := range s.parts {
+			s.parts[index].finishRequest()
+			w.dropPart(&s.parts[index])
+		}
+		delete(w.slots, height)
+	}
+}
+
+// countPrunedSources returns the number of executors that say that they do not keep the next height.
+func (w *window) countPrunedSources() (count int) {
+	for _, candidate := range w.sources {
+		if candidate.lacksHeight(w.baseHeight+1, w.env.Now()) {
+			count++
 		}
 	}
+	return count
 }
 
 func (w *window) handlePart(sender peer.ID, message *BlockPart) {
@@ -195,19 +230,11 @@ func (w *window) handlePart(sender peer.ID, message *BlockPart) {
 	var err error
 	w.env.Go(func() { data, err = checkPart(message) }, func() {
 		if err != nil {
-			w.reportInvalidPart(from, header.Height, err)
+			w.invalidCounter.Inc()
+			from.reportInvalid(w.env, fmt.Errorf("part of height %d: %w", header.Height, err))
 		}
 		w.storePart(header.Height, message.PartIndex, data)
 	})
-}
-
-func (w *window) reportInvalidPart(from *source, height uint64, err error) {
-	now := w.env.Now()
-	if now.After(from.excludedUntil) {
-		w.env.Logger().Warn("executor sent an invalid block part", "executor", from.id, "height", height, "error", err)
-	}
-	w.invalidCounter.Inc()
-	from.exclude(now.Add(invalidPenalty))
 }
 
 // storePart ends the check of a part. data is nil if the check failed.
@@ -232,14 +259,15 @@ func (w *window) handleRefusal(sender peer.ID, message *PartRefusal) {
 		return
 	}
 	s.parts[message.Request.PartIndex].finishRequest()
-	from.exclude(w.env.Now().Add(refusalPenalty))
+	from.firstHeight, from.refusedAt = message.FirstHeight, w.env.Now()
+	from.exclude(from.refusedAt.Add(refusalPenalty))
 	w.onChange()
 }
 
 // pullParts requests the missing parts of the lowest sealed heights.
 func (w *window) pullParts() {
 	chunkCount := 0
-	for height := w.baseHeight + 1; w.getRecord(height) != nil && chunkCount < maxPulledChunks; height++ {
+	for height := w.baseHeight + 1; w.getRecord(height) != nil && chunkCount < w.maxChunks; height++ {
 		s := w.slots[height]
 		chunkCount += s.countChunks()
 		for partIndex := range countParts(s.countChunks()) {
@@ -255,21 +283,18 @@ func (w *window) pullParts() {
 // it has just failed to push the part, and so do executors that were asked before.
 func (w *window) requestPart(s *slot, height uint64, partIndex int) bool {
 	part := s.getPart(partIndex)
-	estimateWait := func(candidate *source, roundTrip time.Duration) time.Duration {
-		return roundTrip + time.Duration(candidate.requestCount)*partServiceTime
-	}
 	target := selectSource(w.env, w.sources, func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
-		cost := estimateWait(candidate, roundTrip)
+		cost := candidate.estimateWait(roundTrip)
 		if candidate == w.streamSource || part.asked.Has(candidate.id.Index) {
 			cost += time.Second
 		}
-		return cost, candidate.requestCount < maxSourceRequests
+		return cost, candidate.requestCount < maxSourceRequests && !candidate.lacksHeight(height, w.env.Now())
 	})
 	if target == nil {
 		return false
 	}
 	roundTrip := w.env.GetLink(target.id).RoundTrip
-	timeout := min((baseRequestTimeout+roundTrip+estimateWait(target, roundTrip))<<min(part.timeoutCount, 6), maxRequestTimeout)
+	timeout := min((baseRequestTimeout+roundTrip+target.estimateWait(roundTrip))<<min(part.timeoutCount, 6), maxRequestTimeout)
 	target.requestCount++
 	part.source = target
 	part.asked.Set(target.id.Index)

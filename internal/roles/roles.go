@@ -22,7 +22,9 @@ type Config struct {
 	Committee   *protocol.Committee
 	Identity    protocol.Identity
 	LoadGenesis func() (*state.Trie, error)
-	Workers     []peer.ID
+	// RetainedHeights is the least number of recent sealed heights to keep. 0 keeps all.
+	RetainedHeights uint64
+	Workers         []peer.ID
 }
 
 // Running is what a started role offers to the process around it.
@@ -44,7 +46,7 @@ func (c Config) forConsensus() consensus.Config {
 }
 
 func (c Config) forExecutor() executor.Config {
-	return executor.Config{Committee: c.Committee, Identity: c.Identity, LoadGenesis: c.LoadGenesis, Workers: c.Workers}
+	return executor.Config{Committee: c.Committee, Identity: c.Identity, LoadGenesis: c.LoadGenesis, Workers: c.Workers, RetainedHeights: c.RetainedHeights}
 }
 
 func (c Config) forVerifier() verifier.Config {
@@ -52,7 +54,7 @@ func (c Config) forVerifier() verifier.Config {
 }
 
 func (c Config) forGateway() gateway.Config {
-	return gateway.Config{Committee: c.Committee, LoadGenesis: c.LoadGenesis}
+	return gateway.Config{Committee: c.Committee, RetainedHeights: c.RetainedHeights, LoadGenesis: c.LoadGenesis}
 }
 
 // Start constructs the role of env.Self().

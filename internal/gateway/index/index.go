@@ -10,9 +10,14 @@
 //	'l' drop price serial      a listing
 //	'd' drop                   a created drop
 //	'c' height                 a block with decisions
+//
+// Heights are indexed in order, so the index waits at those that a snapshot skipped until the
+// archive is backfilled. Meanwhile its tail, a second Index in the store "index-tail", answers for
+// the heights from the snapshot on.
 package index
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -45,6 +50,8 @@ const (
 // Archive is the source of sealed blocks. It must be safe for concurrent use.
 type Archive interface {
 	GetBlock(height uint64) (*protocol.SealedBlock, error)
+	// GetFirstHeight returns the height below which GetBlock may return replica.ErrNotRetained.
+	GetFirstHeight() uint64
 }
 
 // marker records how far the stored segments reach.
@@ -62,6 +69,8 @@ type Index struct {
 	env     node.Env
 	store   storage.Store
 	archive Archive
+	// firstHeight is the lowest height to index. It exceeds 1 only in a tail.
+	firstHeight uint64
 	// sealedHeight is the highest height that the archive is known to hold.
 	sealedHeight uint64
 	isFlushing   bool
@@ -74,6 +83,8 @@ type Index struct {
 	segment       *segment
 	// recent holds consecutive heights from indexedHeight+1. Its elements are never overwritten.
 	recent []*replica.Sealed
+	// tail is nil unless the index is behind because of a snapshot.
+	tail *Index
 }
 
 // Open opens the index and starts to bring it up to sealedHeight.
@@ -91,7 +102,7 @@ func Open(env node.Env, archive Archive, sealedHeight uint64) (*Index, error) {
 		return nil, fmt.Errorf("read the indexed height: %w", err)
 	}
 	x := &Index{
-		env: env, store: store, archive: archive, sealedHeight: sealedHeight,
+		env: env, store: store, archive: archive, firstHeight: 1, sealedHeight: sealedHeight,
 		indexedHeight: stored.height, segment: &segment{seed: stored.seed, baseHeight: stored.height},
 	}
 	x.Flush()
@@ -101,6 +112,9 @@ func Open(env node.Env, archive Archive, sealedHeight uint64) (*Index, error) {
 // Add makes the next sealed height visible from memory. A later Flush indexes it.
 func (x *Index) Add(sealed *replica.Sealed) {
 	x.sealedHeight = sealed.Block.Block.Header.Height
+	if x.tail != nil {
+		x.tail.Add(sealed)
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.sealedHeight == x.getCoveredHeight()+1 {
@@ -110,11 +124,20 @@ func (x *Index) Add(sealed *replica.Sealed) {
 
 func (x *Index) getCoveredHeight() uint64 { return x.indexedHeight + uint64(len(x.recent)) }
 
-// IsCurrent reports whether the store and memory cover every sealed height.
-func (x *Index) IsCurrent() bool { return x.getCoveredHeight() >= x.sealedHeight }
+// IsCurrent reports whether the store and memory cover every sealed height from the
+// archive's first one.
+func (x *Index) IsCurrent() bool {
+	if x.tail != nil {
+		return x.tail.IsCurrent()
+	}
+	return x.getCoveredHeight() >= x.sealedHeight
+}
 
 // IsBusy reports whether further heights should wait for the store.
 func (x *Index) IsBusy() bool {
+	if x.tail != nil {
+		return x.tail.IsBusy()
+	}
 	chunkCount := 0
 	for _, sealed := range x.recent {
 		chunkCount += len(sealed.Checked) + 1
@@ -124,7 +147,8 @@ func (x *Index) IsBusy() bool {
 
 // Flush indexes all sealed heights, off the loop.
 func (x *Index) Flush() {
-	if x.isFlushing || x.indexedHeight >= x.sealedHeight {
+	x.flushTail()
+	if x.isFlushing || x.indexedHeight >= x.sealedHeight || x.isBlocked() {
 		return
 	}
 	x.isFlushing = true
@@ -157,7 +181,10 @@ func (x *Index) indexHeights(current *segment, indexedHeight, sealedHeight uint6
 		var sealed *replica.Sealed
 		if len(recent) > 0 {
 			sealed, recent = recent[0], recent[1:]
-		} else if sealed, err = x.loadSealed(height); err != nil {
+		} else if sealed, err = x.loadSealed(height); errors.Is(err, replica.ErrNotRetained) {
+			height--
+			break
+		} else if err != nil {
 			return height, err
 		}
 		writer.addBlock(sealed)

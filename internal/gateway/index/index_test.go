@@ -32,7 +32,19 @@ func makeTransaction(height uint64) protocol.RawTransaction {
 }
 
 func (a *testArchive) GetBlock(height uint64) (*protocol.SealedBlock, error) {
+	if (*a)[height-1] == nil {
+		return nil, replica.ErrNotRetained
+	}
 	return (*a)[height-1].Block, nil
+}
+
+// GetFirstHeight returns the height after the last nil element.
+func (a *testArchive) GetFirstHeight() uint64 {
+	height := uint64(len(*a))
+	for height > 0 && (*a)[height-1] != nil {
+		height--
+	}
+	return height + 1
 }
 
 func (a *testArchive) appendBlock(t *testing.T) *replica.Sealed {
@@ -172,6 +184,44 @@ func TestLookupsSpanSegmentsAndRestarts(t *testing.T) {
 	}
 	f.flushIndex()
 	f.checkView(uint64(len(f.archive)))
+}
+
+func TestSkippedHeightsAreUnknownUntilBackfilled(t *testing.T) {
+	f := newFixture(t)
+	f.sealBlocks(4)
+	f.flushIndex()
+	var skipped testArchive
+	for range 60 {
+		skipped = append(skipped, f.archive.appendBlock(t))
+	}
+	clear(f.archive[4:])
+	for range 2 {
+		f.sealBlocks(3)
+		f.flushIndex()
+		view, err := f.index.OpenView(67)
+		if err != nil || !errors.Is(f.index.CheckLists(), replica.ErrNotRetained) {
+			t.Fatalf("OpenView has error %v and CheckLists %v, expected nil and ErrNotRetained", err, f.index.CheckLists())
+		}
+		for height, expected := range map[uint64]error{30: replica.ErrNotRetained, 66: nil, 99: replica.ErrNotRetained} {
+			isMatch := func(location events.Location) (bool, error) { return location.Height == height, nil }
+			if found, err := view.FindTransaction(makeTransaction(height).ComputeID(), isMatch); !errors.Is(err, expected) || found != (expected == nil) {
+				t.Errorf("transaction %d has found=%t and error %v, expected error %v", height, found, err, expected)
+			}
+		}
+		for height, expected := range map[uint64]error{4: replica.ErrNotRetained, 63: replica.ErrNotRetained, 64: nil} {
+			isMatch := func(location events.Location) (bool, error) { return location.Height == 66, nil }
+			if found, err := view.FindNextWrite(hotKey, height, isMatch); !errors.Is(err, expected) || found != (expected == nil) {
+				t.Errorf("the write above height %d has found=%t and error %v, expected error %v", height, found, err, expected)
+			}
+		}
+		f.node.Restart()
+	}
+	copy(f.archive[4:], skipped)
+	f.flushIndex()
+	f.checkView(70)
+	if err := f.index.CheckLists(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestIndexAheadOfArchiveHidesLaterHeights(t *testing.T) {

@@ -25,6 +25,8 @@ var ErrLagging = errors.New("the index is catching up")
 type View struct {
 	store   storage.Store
 	segment *segment
+	// firstHeight is the lowest height of the view.
+	firstHeight uint64
 	// indexedHeight is the highest height of the view up to which the postings are complete.
 	indexedHeight uint64
 	// recent holds the heights that the postings may lack, in ascending order.
@@ -33,6 +35,9 @@ type View struct {
 
 // OpenView returns the view up to height, which the archive must hold, or ErrLagging.
 func (x *Index) OpenView(height uint64) (*View, error) {
+	if tail := x.getTail(); tail != nil {
+		return tail.OpenView(height)
+	}
 	x.mutex.Lock()
 	indexedHeight, coveredHeight, recent, current := x.indexedHeight, x.getCoveredHeight(), x.recent, x.segment
 	x.mutex.Unlock()
@@ -40,7 +45,7 @@ func (x *Index) OpenView(height uint64) (*View, error) {
 		return nil, fmt.Errorf("%w: it is at height %d of %d", ErrLagging, coveredHeight, height)
 	}
 	recentCount := min(max(height, indexedHeight), coveredHeight) - indexedHeight
-	view := &View{store: x.store, segment: current, indexedHeight: min(indexedHeight, height), recent: slices.Clip(recent[:recentCount])}
+	view := &View{store: x.store, segment: current, firstHeight: x.firstHeight, indexedHeight: min(indexedHeight, height), recent: slices.Clip(recent[:recentCount])}
 	for next := coveredHeight + 1; next <= height; next++ {
 		sealed, err := x.loadSealed(next)
 		if err != nil {
@@ -71,7 +76,8 @@ func (v *View) findPosting(query postingQuery, isMatch Matcher) (found bool, err
 	return found, errors.Join(err, matchErr)
 }
 
-// FindTransaction reports whether isMatch accepted the executed copy of a transaction.
+// FindTransaction reports whether isMatch accepted the executed copy of a transaction. A view
+// that lacks the first heights returns replica.ErrNotRetained instead of false.
 func (v *View) FindTransaction(id protocol.Hash, isMatch Matcher) (found bool, err error) {
 	found, err = v.findPosting(postingQuery{table: transactionPostings, key: id[:], isNewestFirst: true}, isMatch)
 	if found || err != nil {
@@ -87,11 +93,14 @@ func (v *View) FindTransaction(id protocol.Hash, isMatch Matcher) (found bool, e
 			}
 		}
 	}
-	return false, nil
+	return false, checkCoverage(v.firstHeight, 0)
 }
 
 // FindNextWrite reports whether isMatch accepted the first chunk above height that wrote key.
 func (v *View) FindNextWrite(key state.Key, height uint64, isMatch Matcher) (found bool, err error) {
+	if err := checkCoverage(v.firstHeight, height); err != nil {
+		return false, err
+	}
 	found, err = v.findPosting(postingQuery{table: writePostings, key: key[:], minHeight: height + 1}, isMatch)
 	if found || err != nil {
 		return found, err

@@ -74,6 +74,19 @@ func TestQuickSet(t *testing.T) {
 	}
 }
 
+// TestSeedsWithSnapshots makes a short lag worth a snapshot, which no seed reaches otherwise.
+func TestSeedsWithSnapshots(t *testing.T) {
+	overlay := writeOverlay(t, mutation{
+		file:        "replica/snapshot_policy.go",
+		original:    "height+maxReadyLag && c.ledger.state.isComplete() && c.isSnapshotCheaper(baseHeight-height)",
+		replacement: "height+8 && c.ledger.state.isComplete()",
+	})
+	output, err := runWithFakeCrypto(t, "-overlay="+overlay, "-run=TestSeeds$", "-seed-count=60")
+	if err != nil || !strings.Contains(output, "read during a snapshot:") {
+		t.Fatalf("error is %v, expected none and a read during a snapshot:\n%s", err, output)
+	}
+}
+
 func TestPlantedBugIsCaught(t *testing.T) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/gateway/index"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
 )
@@ -23,6 +24,10 @@ func (c *client) readValue() {
 	source.Env().Post(func() {
 		_, values, err := source.role.(*gateway.Gateway).ReadValues([]state.Key{key}, &height)
 		if errors.Is(err, gateway.ErrNotReady) || errors.Is(err, gateway.ErrNotSealed) || errors.Is(err, index.ErrLagging) {
+			return
+		}
+		if errors.Is(err, replica.ErrIncomplete) || errors.Is(err, replica.ErrNotRetained) {
+			c.report.Counts["read during a snapshot"]++
 			return
 		}
 		if err == nil {
