@@ -63,7 +63,7 @@ func (c *Client) VerifyReceipt(transactionID Hash, proof []byte) (*Receipt, erro
 	return &Receipt{
 		TransactionID: transactionID, Status: reason.Status(), Code: reason.String(), Allocated: receipt.Outcome.Allocated,
 		Height: header.Height, Time: time.UnixMilli(int64(header.TimeMs)), Proof: proof, reason: reason,
-		location: events.Location{Height: header.Height, ChunkIndex: int(receipt.Chunk.Path.Index), Index: int(receipt.Path.Index)},
+		location: events.Location{Height: header.Height, ChunkIndex: receipt.Chunk.Path.Index, Index: receipt.Path.Index},
 	}, nil
 }
 

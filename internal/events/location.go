@@ -16,7 +16,8 @@ const (
 	// MaxHeight is the highest height of a Location.
 	MaxHeight = 1<<(64-2*indexBits) - 1
 
-	_ = uint(MaxIndex - max(protocol.MaxBlockBatches, protocol.MaxBatchTransactions))
+	// This fails to compile if a limit of the protocol outgrows indexBits.
+	_ uint = MaxIndex - max(protocol.MaxBlockBatches, protocol.MaxBatchTransactions)
 )
 
 // Location is the position of a transaction. Index is 0 for a write.
