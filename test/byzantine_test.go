@@ -111,12 +111,7 @@ func TestSlowExecutorsCauseRefusalsAndRecover(t *testing.T) {
 	}
 	n.waitForStatus("the slow executors seal", func(status networkStatus) bool { return status.SealedTransactions > 0 })
 
-	for _, name := range slow.listNames() {
-		n.killNodes(name)
-		delete(n.behaviors, name)
-		n.startNodes(name)
-		n.waitUntilReady(name)
-	}
+	n.restartAsHonest(slow.listNames())
 	if summary := overload.stop(); summary.RefusedCount == 0 {
 		t.Errorf("during the overload: %+v, expected refusals", summary)
 	}
@@ -136,13 +131,31 @@ func TestCollusionOnEachForgedField(t *testing.T) {
 	}
 }
 
+// testCollusion slows the honest executors until the conviction. Otherwise their result could be
+// sealed first, and the defence would not be exercised.
 func testCollusion(t *testing.T, size topology, executors fault, bribedCount int) {
-	n := startNetwork(t, size, []fault{executors, {"verifier", "approve-wrong", bribedCount}})
+	n := startNetwork(t, size, []fault{{"executor", "slow", size.executorCount}, executors, {"verifier", "approve-wrong", bribedCount}})
 	n.startLoad(defaultRate)
 	n.waitForMetric(faultMetric, 0, executors.listNames()...)
 	n.waitForConvictedExecutors(executors.count)
+	// Verifiers see a forgery only if it has a quorum, covers its block and is served to them.
+	isChallengeExpected := executors.count > (size.executorCount-1)/3 && executors.behavior != "wrong-coverage" && executors.behavior != "serve-bribed"
+	if count := n.countLogLines("challenge refuted a result", n.listNodes("consensus")...); (count > 0) != isChallengeExpected {
+		t.Errorf("found %d refutations, but isChallengeExpected=%t", count, isChallengeExpected)
+	}
+	n.restartAsHonest(n.listNodes("executor")[executors.count:])
 	n.requireSealing()
-	n.checkPromises()
+	n.checkPromisesAllowingRefusals()
+}
+
+func (n *network) restartAsHonest(names []string) {
+	n.Helper()
+	for _, name := range names {
+		n.killNodes(name)
+		delete(n.behaviors, name)
+		n.startNodes(name)
+		n.waitUntilReady(name)
+	}
 }
 
 func TestCollusionOfEveryExecutorSealsNothingWrong(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 
 // medium is the profile of that name. It tolerates 9 collectors, 5 consensus nodes, 3 executors and
 // 25 verifiers, and runs alone.
-var medium = topology{"collector=28 consensus=16 executor=10 verifier=76 gateway=2", 7, maxSlotCount}
+var medium = topology{"collector=28 consensus=16 verifier=76 gateway=2", 10, 7, maxSlotCount}
 
 const mediumBribedCount = 25
 

@@ -24,16 +24,17 @@ var genesisFlags = []string{"--accounts", strconv.Itoa(accountCount), "--work", 
 
 // topology is the size of a network.
 type topology struct {
-	// roleCounts holds the ROLE=COUNT fields of a hosts file.
-	roleCounts  string
-	clusterSize int
-	slotCount   int64
+	// roleCounts holds the ROLE=COUNT fields of a hosts file, except that of the executors.
+	roleCounts                 string
+	executorCount, clusterSize int
+	slotCount                  int64
 }
 
 // small tolerates 2 collectors, 1 consensus node, 1 executor and 2 verifiers.
-var small = topology{"collector=8 consensus=4 executor=4 verifier=7 gateway=2", 4, 1}
+var small = topology{"collector=8 consensus=4 verifier=7 gateway=2", 4, 4, 1}
 
-// fault gives a Byzantine behaviour to the count nodes of role with the lowest indexes.
+// fault gives a Byzantine behaviour to the count nodes of role with the lowest indexes. A later
+// fault replaces an earlier one.
 type fault struct {
 	role, behavior string
 	count          int
@@ -80,7 +81,7 @@ func startNetwork(t *testing.T, size topology, faults []fault, flags ...string) 
 	directory, basePort := reserveResources(t, size.slotCount)
 	n := newNetwork(t, directory)
 	hostsPath := n.getPath("hosts")
-	requireNoError(t, os.WriteFile(hostsPath, []byte("127.0.0.1 "+size.roleCounts), 0o600))
+	requireNoError(t, os.WriteFile(hostsPath, fmt.Appendf(nil, "127.0.0.1 executor=%d %s", size.executorCount, size.roleCounts), 0o600))
 	runCommand(t, slices.Concat([]string{
 		"network", "generate", "--dir", directory, "--hosts", hostsPath,
 		"--base-port", strconv.Itoa(basePort), "--cluster-size", strconv.Itoa(size.clusterSize),
