@@ -65,7 +65,7 @@ export async function renderHeightPage(
   const rows = report.chunks.map((chunk, index) => [
     createLink(`height/${height}/chunk/${index}`, `Chunk ${index}`),
     String(chunk.transactionCount),
-    renderIndexes("muted", chunk.authors),
+    renderIndexes("muted", [...new Set(chunk.authors)]),
     renderIndexes("sealed", chunk.approvers),
     createElement(
       "code.muted",

@@ -10,6 +10,12 @@ import { DECISION_HEADINGS, NO_DECISIONS_TEXT, renderDecisionRow } from "./decis
 import { HEIGHT_HEADINGS, renderHeightRows } from "./heights.js";
 
 const POLL_INTERVAL_MS = 1000;
+const MAX_WINDOW_MS = 20_000n;
+
+/** The gateway measures between polls, so its first window is empty or spans the time since an earlier visit. */
+function hasCurrentRates({ windowMs }: GetPipelineResponse): boolean {
+  return windowMs > 0n && windowMs <= MAX_WINDOW_MS;
+}
 
 function renderTiles(pipeline: GetPipelineResponse, seal: Seal): HTMLElement {
   const renderTile = (label: string, value: string, detail: Content) =>
@@ -24,7 +30,7 @@ function renderTiles(pipeline: GetPipelineResponse, seal: Seal): HTMLElement {
     "div.tiles",
     renderTile(
       "Sealed tx/s",
-      formatInteger(pipeline.sealedPerSecond),
+      hasCurrentRates(pipeline) ? formatInteger(pipeline.sealedPerSecond) : "–",
       `${formatInteger(pipeline.sealedTransactions)} in total`,
     ),
     renderTile(
@@ -59,7 +65,7 @@ function renderStages(pipeline: GetPipelineResponse): HTMLElement {
     formatDuration(p50Ms),
     formatDuration(p99Ms),
   ]);
-  const load = `${formatInteger(pipeline.submittedPerSecond)} tx/s submitted to this gateway, ${formatInteger(pipeline.inFlight)} in flight of at most ${formatInteger(pipeline.inFlightLimit)}.`;
+  const load = `This gateway: ${formatInteger(pipeline.submittedPerSecond)} tx/s, ${formatInteger(pipeline.inFlight)} in flight (limit ${formatInteger(pipeline.inFlightLimit)})`;
   return renderCard(
     "Wait by stage",
     renderSource("reported"),
@@ -91,7 +97,8 @@ async function loadDashboard({ client, reports, options }: PageContext, samples:
     reports.listDecisions({ page: { limit: 3 } }, options),
   ]);
   const timeMs = performance.now();
-  samples.push({ timeMs, ordered: pipeline.orderedPerSecond, sealed: pipeline.sealedPerSecond });
+  if (hasCurrentRates(pipeline))
+    samples.push({ timeMs, ordered: pipeline.orderedPerSecond, sealed: pipeline.sealedPerSecond });
   samples.splice(
     0,
     samples.findIndex((sample) => timeMs - sample.timeMs <= CHART_DURATION_MS),
@@ -106,7 +113,11 @@ async function loadDashboard({ client, reports, options }: PageContext, samples:
     renderTiles(pipeline, seal),
     createElement(
       "div.columns",
-      renderCard("Transactions per second", legend, renderRateChart(samples)),
+      renderCard(
+        "Transactions per second",
+        hasCurrentRates(pipeline) ? legend : "Measuring…",
+        renderRateChart(samples),
+      ),
       renderStages(pipeline),
     ),
     createElement(

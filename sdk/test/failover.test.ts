@@ -1,0 +1,204 @@
+// Scripted gateways that replay genuine proofs from the shared vectors in misleading ways.
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { createRouterTransport, type ConnectRouter } from "@connectrpc/connect";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { LedgerService, type TransactionUpdateSchema } from "../src/generated/remint/v1/ledger_pb.js";
+import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
+import * as sdk from "../src/index.js";
+import { genesis, genesisText, requireValue, vectors } from "./vectors.js";
+
+type Script = (router: ConnectRouter) => void;
+type Update = MessageInitShape<typeof TransactionUpdateSchema>["update"];
+
+/** The time of the last seal of the vectors, at height 3. */
+const SEALED_TIME_MS = Number(genesis.timeMs) + 3000;
+/** A transfer of account 2 with nonce 300. */
+const transferVector = requireValue(vectors.transactions[1]);
+const transfer = sdk.parseTransaction(hexToBytes(transferVector.bytes));
+const outcome = { receipt: hexToBytes(transferVector.receipt) };
+
+function createScriptedClient(context: TestContext, scripts: Script[], ageMs = 0): sdk.Client {
+  context.mock.method(Date, "now", () => SEALED_TIME_MS + ageMs);
+  const gateways = scripts.map((_, index) => `http://127.0.0.1/${index}`);
+  const createTransport = (url: string) => createRouterTransport(requireValue(scripts[gateways.indexOf(url)]));
+  return new sdk.Client({ genesis: genesisText, gateways, createTransport, hedgeDelayMs: 50 });
+}
+
+/** Returns the proofs of the vectors from the state at height 3. */
+function findProofs(query: string, ...ids: number[]): Uint8Array[] {
+  return requireValue(vectors.reads.find((read) => read.query === query && read.ids.join() === ids.join())).proofs.map(
+    hexToBytes,
+  );
+}
+
+/** Answers each submission with getUpdate, or only with keep-alive messages if it returns undefined. Reads are honest. */
+function scriptSubmissions(getUpdate: () => Update): Script {
+  return (router) =>
+    router.service(LedgerService, {
+      async *submit(_, { signal }) {
+        const update = getUpdate();
+        if (update) yield { updates: [{ index: 0, update }] };
+        while (!update && !signal.aborted) yield await setTimeout(10, {});
+      },
+      read: ({ queries }) => ({
+        height: 3n,
+        answers: queries.map(({ target }) => ({
+          proofs: target.case === "nonce" ? findProofs("nonce", 2, 300) : findProofs("account", 2),
+        })),
+      }),
+      getReceipt: () => ({ outcome }),
+    });
+}
+
+test("a genuine value with an old seal is reported as stale, but serves a read at its height", async (context) => {
+  const client = createScriptedClient(context, [scriptSubmissions(() => undefined)], 31_000);
+  assert.equal((await client.getAccount(2, { height: 3 })).height, 3n);
+  await assert.rejects(
+    client.getAccount(2, { timeoutMs: 2000 }),
+    (error) => error instanceof sdk.TimeoutError && error.cause instanceof sdk.StaleAnswerError,
+  );
+});
+
+test("a status below a verified height is passed over", async (context) => {
+  const scriptStatus =
+    (height: number): Script =>
+    (router) =>
+      router.rpc(LedgerService.method.getStatus, () => ({
+        ready: true,
+        seal: hexToBytes(requireValue(vectors.seals[height])),
+      }));
+  const client = createScriptedClient(context, [scriptStatus(1), scriptStatus(3)]);
+  assert.equal((await client.getStatus()).seal.height, 1n);
+  client.verifier.verifySeal(hexToBytes(requireValue(vectors.seals[2])));
+  assert.equal((await client.getStatus()).seal.height, 3n);
+});
+
+test("a past value under a fresh seal is not accepted as the latest", async (context) => {
+  const replaced = requireValue(
+    vectors.reads.find((read) => read.query === "account" && read.values[2] && !read.values[3]),
+  );
+  const response = { height: 2n, answers: [{ proofs: replaced.proofs.map(hexToBytes) }] };
+  const client = createScriptedClient(context, [(router) => router.rpc(LedgerService.method.read, () => response)]);
+  await assert.rejects(client.getAccount(replaced.ids[0]), /seal at height 3, expected 2/);
+});
+
+test("a withheld outcome is obtained from another gateway", async (context) => {
+  const client = createScriptedClient(context, [
+    scriptSubmissions(() => undefined),
+    scriptSubmissions(() => ({ case: "outcome", value: outcome })),
+  ]);
+  assert.equal((await client.submitTransaction(transfer)).status, "ok");
+});
+
+test("an overloaded gateway is retried", async (context) => {
+  let requestCount = 0;
+  const getUpdate = (): Update =>
+    ++requestCount < 3
+      ? { case: "refusal", value: { code: "overloaded", retryDelayMs: 5 } }
+      : { case: "outcome", value: outcome };
+  assert.equal(
+    (await createScriptedClient(context, [scriptSubmissions(getUpdate)]).submitTransaction(transfer)).status,
+    "ok",
+  );
+  assert.equal(requestCount, 3);
+});
+
+test("a false refusal is never reported", async (context) => {
+  const client = createScriptedClient(context, [
+    scriptSubmissions(() => ({ case: "refusal", value: { code: "cannot_pay_fee" } })),
+  ]);
+  assert.equal((await client.submitTransaction(transfer)).status, "ok");
+  const unexecuted = client.signOperation(
+    2,
+    sdk.deriveDevelopmentKey(genesis, 2),
+    { op: "buy_drop", drop: 7 },
+    { nonce: 301 },
+  );
+  await assert.rejects(client.submitTransaction(unexecuted, { timeoutMs: 500 }), sdk.TimeoutError);
+});
+
+test("an abort signal ends a submission", async (context) => {
+  const controller = new AbortController();
+  const submission = createScriptedClient(context, [scriptSubmissions(() => undefined)]).submitTransaction(transfer, {
+    signal: controller.signal,
+  });
+  controller.abort(new Error("cancelled by the caller"));
+  await assert.rejects(submission, /cancelled by the caller/);
+});
+
+test("a repeated, skipped or unrelated event moves the stream to another gateway", async (context) => {
+  const cursors: string[] = [];
+  const scriptEvents =
+    (...indexes: number[]): Script =>
+    (router) =>
+      router.rpc(StorefrontService.method.streamEvents, async function* ({ cursor }) {
+        cursors.push(cursor);
+        await setTimeout(0);
+        const selected = indexes.map((index) => requireValue(vectors.transactions[index]));
+        yield {
+          cursor: "99",
+          events: selected.map(({ bytes, receipt }) => ({
+            transaction: hexToBytes(bytes),
+            outcome: { receipt: hexToBytes(receipt) },
+          })),
+        };
+      });
+  const client = createScriptedClient(context, [
+    scriptEvents(0, 0),
+    scriptEvents(1),
+    scriptEvents(3, 6),
+    scriptEvents(4),
+  ]);
+  const received = [];
+  for await (const { cursor } of client.storefront.streamEvents({ cursor: "0", drop: 7 }))
+    if (received.push(cursor) === 3) break;
+  assert.deepEqual(
+    [received, cursors],
+    [
+      ["1.0.0", "2.0.0", "2.0.1"],
+      ["0", "1.0.0", "1.0.0", "2.0.0"],
+    ],
+  );
+});
+
+/** Returns the first failure of an event stream from a local HTTP server with listener. */
+async function getHttpFailure(context: TestContext, listener: RequestListener): Promise<string> {
+  const server = createServer(listener).listen(0, "127.0.0.1");
+  context.after(() => {
+    server.close().closeAllConnections();
+  });
+  await once(server, "listening");
+  const client = new sdk.Client({
+    genesis: genesisText,
+    gateways: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`],
+  });
+  const controller = new AbortController();
+  const onFailure = (failure: Error) => {
+    controller.abort(failure);
+  };
+  return client.storefront
+    .streamEvents({ cursor: "0", signal: controller.signal, onFailure })
+    .next()
+    .then(() => "", String);
+}
+
+test("the transport follows no redirect and bounds the size of a message", async (context) => {
+  let requestCount = 0;
+  await getHttpFailure(context, (_, response) => {
+    requestCount++;
+    response.writeHead(307, { location: "/redirected" }).end();
+  });
+  assert.equal(requestCount, 1);
+  const failure = await getHttpFailure(context, (_, response) => {
+    const envelope = Buffer.alloc(17 << 20);
+    envelope.writeUInt32BE(1 << 30, 1);
+    response.writeHead(200, { "content-type": "application/connect+proto" }).end(envelope);
+  });
+  assert.match(failure, /exceeds 16777216 bytes/);
+});

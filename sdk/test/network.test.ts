@@ -1,0 +1,187 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import * as sdk from "../src/index.js";
+import { FORGING_GATEWAY, startDevnet, submitOperation, TIMEOUT_MS, waitUntilIndexed } from "./devnet.js";
+import { requireValue } from "./vectors.js";
+
+const BALANCE = 1_000_000n;
+const devnet = await startDevnet();
+after(() => devnet.stopNetwork());
+const client = devnet.createClient([1]);
+const deriveKey = (account: number) => sdk.deriveDevelopmentKey(client.genesis, account);
+const getBalance = async (account: number, reader = client) => (await reader.getAccount(account)).value?.balance;
+
+/** Submits count transfers of 1 at once, each from sender to the next account, and checks that all are ok. */
+async function submitTransfers(submitter: sdk.Client, sender: number, count: number): Promise<sdk.Receipt[]> {
+  const key = deriveKey(sender);
+  const transactions = Array.from({ length: count }, () =>
+    submitter.signOperation(sender, key, { op: "transfer", to: sender + 1, amount: 1 }),
+  );
+  const receipts = await Promise.all(transactions.map((transaction) => submitter.submitTransaction(transaction)));
+  assert.deepEqual(new Set(receipts.map(({ status }) => status)), new Set(["ok"]));
+  return receipts;
+}
+
+/** Checks that exactly count transfers of submitTransfers have executed. */
+async function checkTransferCount(reader: sdk.Client, sender: number, count: bigint): Promise<void> {
+  assert.deepEqual(
+    [await getBalance(sender, reader), await getBalance(sender + 1, reader)],
+    [BALANCE - 2n * count, BALANCE + count],
+  );
+}
+
+test("a drop runs through every item operation, and past values and absences are proven", async () => {
+  const created = await submitOperation(client, 1, {
+    op: "create_drop",
+    drop: 1,
+    supply: 1,
+    price: 10,
+    royaltyBps: 1000,
+    metadata: "one",
+  });
+  const bought = await submitOperation(client, 2, { op: "buy_drop", drop: 1 });
+  const soldOut = await submitOperation(client, 3, { op: "buy_drop", drop: 1 });
+  assert.deepEqual([bought.status, bought.allocated, soldOut.status, soldOut.code], ["ok", 0n, "failed", "sold_out"]);
+  const item = { drop: 1, serial: 0 };
+  const listed = await submitOperation(client, 2, { op: "list_item", ...item, price: 70 });
+  const cancelled = await submitOperation(client, 2, { op: "cancel_listing", ...item });
+  await submitOperation(client, 2, { op: "list_item", ...item, price: 100 });
+  const resold = await submitOperation(client, 3, { op: "buy_item", ...item, maxPrice: 100 });
+  await submitOperation(client, 3, { op: "transfer_item", ...item, to: 4 });
+  const heights = [0n, created.height, listed.height, cancelled.height, resold.height, undefined];
+  assert.deepEqual(await Promise.all(heights.map(async (height) => (await client.getItem(1, 0, { height })).value)), [
+    null,
+    null,
+    { owner: 2n, price: 70n },
+    { owner: 2n, price: null },
+    { owner: 3n, price: null },
+    { owner: 4n, price: null },
+  ]);
+  assert.equal((await client.getDrop(1, { height: created.height })).value?.minted, 0n);
+  assert.equal((await client.getDrop(2n ** 64n - 1n)).value, null);
+  assert.equal(await getBalance(1), BALANCE - 1n + 10n + 10n);
+  const { code, proof } = await client.getReceipt(soldOut.transactionId);
+  assert.equal(code, "sold_out");
+  assert.equal(
+    new sdk.Verifier(sdk.parseGenesis(devnet.genesis)).verifyReceipt(soldOut.transactionId, proof).code,
+    "sold_out",
+  );
+  await assert.rejects(client.getReceipt("ab".repeat(32)), sdk.NotFoundError);
+  await assert.rejects(client.getAccount(1, { height: 10n ** 12n }), /exceeds sealed_height/);
+});
+
+test("a new account is refused until funded, and a repeated key rotation returns its first receipt", async () => {
+  const [key, nextKey] = [new sdk.PrivateKey(), new sdk.PrivateKey()];
+  const { allocated: account } = await submitOperation(client, 5, { op: "create_account", publicKey: key.publicKey });
+  const rotation = client.signOperation(account, key, { op: "rotate_key", publicKey: nextKey.publicKey });
+  await assert.rejects(client.submitTransaction(rotation), { name: "RefusalError", code: "cannot_pay_fee" });
+  await submitOperation(client, 5, { op: "transfer", to: account, amount: 10 });
+  const receipt = await client.submitTransaction(rotation);
+  assert.deepEqual(await devnet.createClient([2]).submitTransaction(sdk.parseTransaction(rotation.bytes)), receipt);
+  assert.deepEqual((await client.getAccount(account)).value, { balance: 9n, publicKey: nextKey.publicKey });
+  const purchase = { op: "buy_drop", drop: 0 } as const;
+  await assert.rejects(client.submitTransaction(client.signOperation(account, key, purchase)), { code: "wrong_key" });
+  await assert.rejects(client.submitTransaction(client.signOperation(10 ** 9, key, purchase)), {
+    code: "unknown_account",
+  });
+});
+
+test("an expired transaction and a reused nonce are reported with proof", async () => {
+  const signTransfer = (amount: number, options: sdk.SignOptions) =>
+    client.signOperation(6, deriveKey(6), { op: "transfer", to: 7, amount }, options);
+  await assert.rejects(client.submitTransaction(signTransfer(1, { expiryMs: Date.now() - 5000 })), sdk.ExpiredError);
+  await client.submitTransaction(signTransfer(1, { nonce: 5 }));
+  await assert.rejects(client.submitTransaction(signTransfer(2, { nonce: 5 })), sdk.NonceUsedError);
+  await checkTransferCount(client, 6, 1n);
+});
+
+test("two devices send 3,000 concurrent transactions from one account", async () => {
+  await Promise.all([client, devnet.createClient([2, 3])].map((device) => submitTransfers(device, 10, 1500)));
+  const reader = devnet.createClient([1, 2, 3]);
+  await submitOperation(reader, 12, { op: "buy_drop", drop: 0 }); // Raises the reader's minimum height.
+  await checkTransferCount(reader, 10, 3000n);
+});
+
+test("the answers of a forging gateway are rejected and its transactions execute once", async () => {
+  const deceived = devnet.createClient([FORGING_GATEWAY]);
+  const results = await Promise.allSettled(Array.from({ length: 6 }, () => getBalance(20, deceived)));
+  assert.ok(results.some(({ status }) => status === "rejected"));
+  for (const result of results) {
+    if (result.status === "fulfilled") assert.equal(result.value, BALANCE);
+    else assert.ok((result.reason as Error).cause instanceof sdk.InvalidProofError);
+  }
+  const redundant = devnet.createClient([FORGING_GATEWAY, 1]);
+  await submitTransfers(redundant, 20, 40);
+  await checkTransferCount(redundant, 20, 40n);
+});
+
+test("lists are paged and verified", async () => {
+  await submitOperation(client, 30, { op: "create_drop", drop: 30, supply: 5, price: 1 });
+  await Promise.all([0, 1, 2].map(() => submitOperation(client, 31, { op: "buy_drop", drop: 30 })));
+  await Promise.all(
+    [9, 3].map((price, serial) => submitOperation(client, 31, { op: "list_item", drop: 30, serial, price })),
+  );
+  const last = await submitOperation(client, 30, { op: "transfer", to: 31, amount: 1 });
+  await waitUntilIndexed(client, last.height);
+  const { storefront } = client;
+  const firstPage = await storefront.listItems(31, { limit: 3 });
+  const secondPage = await storefront.listItems(31, { cursor: requireValue(firstPage.nextCursor) });
+  assert.deepEqual(
+    [...firstPage.rows, ...secondPage.rows].map(({ drop, serial }) => `${drop}/${serial}`),
+    ["0/31", "30/0", "30/1", "30/2"],
+  );
+  assert.equal(secondPage.nextCursor, undefined);
+  assert.deepEqual(
+    (await storefront.listListings(30)).rows.map(({ price }) => price),
+    [3n, 9n],
+  );
+  assert.ok((await storefront.listDrops()).rows.includes(30n));
+  const history = (await storefront.listTransactions(31)).rows.map(({ transaction }) => transaction.operation.op);
+  assert.deepEqual(history, ["transfer", "list_item", "list_item", "buy_drop", "buy_drop", "buy_drop"]);
+  assert.deepEqual((await storefront.getTransaction(last.transactionId)).transaction.operation, {
+    op: "transfer",
+    to: 31n,
+    amount: 1n,
+  });
+});
+
+test("submissions and reads leave a paused gateway", async () => {
+  const redundant = devnet.createClient([2, 1]);
+  devnet.signalGateway(2, "SIGSTOP");
+  try {
+    await Promise.all([submitTransfers(redundant, 40, 20), redundant.getAccount(40)]);
+  } finally {
+    devnet.signalGateway(2, "SIGCONT");
+  }
+  await checkTransferCount(redundant, 40, 20n);
+});
+
+test("submissions and the event stream survive a killed gateway without gaps or repeats", async () => {
+  const redundant = devnet.createClient([3, 1]);
+  const cursor = String((await redundant.getStatus()).seal.height);
+  const failures: Error[] = [];
+  const stream = redundant.storefront.streamEvents({
+    cursor,
+    account: 51,
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+    onFailure: (failure) => failures.push(failure),
+  });
+  const receipts = await submitTransfers(redundant, 50, 1);
+  const streamedIds = [];
+  let remainingReceipts: Promise<sdk.Receipt[]> | undefined;
+  for await (const { transaction } of stream) {
+    streamedIds.push(transaction.id);
+    remainingReceipts ??= submitTransfers(redundant, 50, 300);
+    if (streamedIds.length === 2) {
+      remainingReceipts = Promise.all([remainingReceipts, submitTransfers(redundant, 50, 100)]).then((groups) =>
+        groups.flat(),
+      );
+      devnet.signalGateway(3, "SIGKILL");
+    }
+    if (streamedIds.length === 401) break;
+  }
+  receipts.push(...(await requireValue(remainingReceipts)));
+  assert.ok(failures.length > 0);
+  assert.deepEqual(streamedIds.sort(), receipts.map(({ transactionId }) => transactionId).sort());
+  await checkTransferCount(redundant, 50, 401n);
+});
