@@ -52,7 +52,7 @@ func openBatchStore(env node.Env, committee *protocol.Committee) (*batchStore, e
 	if env.Self().Role == peer.Collector && len(committee.Clusters) >= smallProfileClusters {
 		profile = storage.Small
 	}
-	store, err := env.OpenStore("batches", profile)
+	store, err := node.OpenEpochStore(env, "batches", profile, committee.Epoch, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -33,24 +33,31 @@ const storeName = "chain"
 type Config struct {
 	Committee *protocol.Committee
 	Identity  protocol.Identity
+	// ListChanges, if not nil, returns the JSON form of each protocol.Change that the operator has
+	// approved for the next epoch. It runs off the loop, and requires OnTransition.
+	ListChanges func() [][]byte
+	// OnTransition is called repeatedly once the epoch has ended with one of those changes.
+	OnTransition func(*protocol.Transition)
 }
 
 // Node is a running consensus node. Its methods run on the loop.
 type Node struct {
-	chain   *chain.Chain
-	sealer  *sealing.Sealer
-	orderer *ordering.Orderer
-	engine  *simplex.Engine
-	feed    *feed
+	chain      *chain.Chain
+	sealer     *sealing.Sealer
+	orderer    *ordering.Orderer
+	engine     *simplex.Engine
+	feed       *feed
+	membership *membership
 }
 
 // Start starts the role in env.
 func Start(env node.Env, config Config) (*Node, error) {
-	store, err := env.OpenStore(storeName, storage.Small)
+	store, err := node.OpenEpochStore(env, storeName, storage.Small, config.Committee.Epoch, simplex.CarryOver)
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", storeName, err)
 	}
 	n := &Node{}
+	n.membership = &membership{env: env, config: config, node: n, isReviewed: map[protocol.Decision]bool{}}
 	if n.chain, err = chain.Open(env, store, config.Committee); err != nil {
 		return nil, err
 	}
@@ -87,6 +94,9 @@ func (n *Node) notifyWork() { n.engine.NotifyWork() }
 func (n *Node) handleReady(abstainThroughHeight uint64) {
 	n.sealer.Start(abstainThroughHeight)
 	n.feed.start()
+	if n.membership.config.ListChanges != nil {
+		n.membership.pollChanges()
+	}
 }
 
 func (n *Node) handleFinalized(blocks []*protocol.Block) {
@@ -101,5 +111,6 @@ func (n *Node) handleSeal(record *protocol.SealRecord) {
 	n.feed.pushSeal(record)
 	seal := record.GetSeal()
 	n.orderer.RememberSeal(&seal)
+	n.membership.submitTransition()
 	n.notifyWork()
 }

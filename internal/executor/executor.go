@@ -33,6 +33,8 @@ type Config struct {
 	RetainedHeights uint64
 	// Workers are the stateless nodes that share this executor's computation.
 	Workers []peer.ID
+	// Memory, if not nil, keeps the state between the epochs of a process.
+	Memory *replica.Memory
 }
 
 // engine is the part of execution.Engine that an executor uses.
@@ -68,7 +70,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	var err error
 	e.primary, err = replica.OpenPrimary(env, replica.PrimaryConfig{
 		Config: replica.Config{
-			Committee: config.Committee, LoadGenesis: config.LoadGenesis, RetainedHeights: config.RetainedHeights,
+			Committee: config.Committee, LoadGenesis: config.LoadGenesis, Memory: config.Memory, RetainedHeights: config.RetainedHeights,
 			OnSealed: e.handleSealed, OnSkipped: e.releaseHeight, OnBlock: e.handleBlock,
 		},
 		OnChange: e.advancePipeline, OnRollback: e.handleRollback, OnConflict: e.handleConflict,

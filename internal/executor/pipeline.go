@@ -160,7 +160,7 @@ func (e *Executor) executeNext() {
 // the block's batches, which is nil if the batch is absent.
 func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol.Block, held []*protocol.Batch) bool {
 	voided, isKnown := e.primary.GetVoided(block.Header.Height)
-	if !isKnown || len(listMissing(held, voided)) > 0 || !e.primary.BeginExecution() {
+	if !isKnown || len(listMissing(held, voided)) > 0 || !e.respectsEpochEnd(&block.Header) || !e.primary.BeginExecution() {
 		return false
 	}
 	batches := make([]protocol.Batch, 0, len(held))
@@ -177,6 +177,14 @@ func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol
 		e.finishExecution(newResult(output, e.env.Now()))
 	})
 	return true
+}
+
+// respectsEpochEnd reports whether the block with header may be executed now. The last block of an
+// epoch waits until its parent is synced in the archive, so that its seal lets consensus nodes and
+// holders erase their blocks, records and batches.
+func (e *Executor) respectsEpochEnd(header *protocol.BlockHeader) bool {
+	endHeight := header.Standing.EndHeight
+	return endHeight == 0 || header.Height == endHeight && e.primary.RequestDurability(endHeight-1)
 }
 
 func (e *Executor) finishExecution(r *result) {

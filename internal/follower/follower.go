@@ -69,8 +69,8 @@ type Follower struct {
 func New(env node.Env, config Config) *Follower {
 	f := &Follower{
 		env: env, config: config,
-		tip:             &config.Committee.MakeGenesisBlock().Header,
-		seal:            protocol.Seal{Header: config.Committee.MakeGenesisResult()},
+		tip:             &config.Committee.MakeFirstBlock().Header,
+		seal:            config.Committee.GetBaseSeal(),
 		peers:           make([]peerState, len(config.Committee.Consensus)),
 		waiting:         map[claimKey][]*claim{},
 		invalidMessages: node.NewCounter(env, "remint_follower_invalid_messages_total", "Messages that failed verification."),
@@ -86,13 +86,23 @@ func New(env node.Env, config Config) *Follower {
 	if config.OnSeal != nil {
 		node.Handle(env, f.handleSeals, peer.Consensus)
 	}
+	if config.Committee.Epoch > 0 {
+		// A recent transition is as good as a source's status, and keeps the node serving through it.
+		f.recordContact()
+	}
 	f.startSources()
 	return f
 }
 
 // SetBlockRange makes OnBlock receive the heights from next to limit, inclusive and in order. It
-// never calls OnBlock itself, and may be called from OnBlock. Height 0 is never delivered.
-func (f *Follower) SetBlockRange(next, limit uint64) { f.blocks.setRange(next, limit) }
+// never calls OnBlock itself, and may be called from OnBlock. Only heights above the epoch's base
+// height are delivered.
+func (f *Follower) SetBlockRange(next, limit uint64) {
+	f.blocks.setRange(next, limit)
+	if committee := f.config.Committee; committee.Epoch > 0 && f.blocks.needs(committee.GetBaseHeight()+1) {
+		f.blocks.add(committee.GetBaseHeight()+1, *committee.MakeFirstBlock())
+	}
+}
 
 // SetSealRange is SetBlockRange for OnSeal.
 func (f *Follower) SetSealRange(next, limit uint64) { f.seals.setRange(next, limit) }

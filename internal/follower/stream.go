@@ -40,7 +40,7 @@ func newStream[T any](follower *Follower, k kind, callback func(*T)) *stream[T] 
 }
 
 func (s *stream[T]) setRange(next, limit uint64) {
-	next = max(next, 1)
+	next = max(next, s.follower.config.Committee.GetBaseHeight()+1)
 	if s.callback == nil || next == s.next && limit == s.limit {
 		return
 	}

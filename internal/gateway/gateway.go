@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -26,6 +27,8 @@ type Config struct {
 	Committee *protocol.Committee
 	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
 	LoadGenesis func() (*state.Trie, error)
+	// ProcessEnv, which outlives the epoch, is required for EnterEpoch.
+	ProcessEnv node.Env
 	// RetainedHeights is the least number of recent sealed heights to keep. 0 keeps all.
 	RetainedHeights uint64
 }
@@ -33,8 +36,10 @@ type Config struct {
 // Gateway is the state machine of a gateway. Its methods may be called only from the loop, unless
 // documented otherwise.
 type Gateway struct {
-	env       node.Env
+	env node.Env
+	// committee is that of epoch 0, and latest that of the current epoch.
 	committee *protocol.Committee
+	latest    atomic.Pointer[protocol.Committee]
 	replica   *replica.Replica
 	index     *index.Index
 	router    *routing.Router
@@ -59,20 +64,23 @@ type Gateway struct {
 }
 
 // Start restores the sealed state and starts to follow the network.
-func Start(env node.Env, config Config) (*Gateway, error) {
+func Start(epochEnv node.Env, config Config) (*Gateway, error) {
+	env := cmp.Or(config.ProcessEnv, epochEnv)
 	g := &Gateway{
-		env: env, committee: config.Committee, metrics: newMetrics(env),
-		router:         routing.NewRouter(env, config.Committee),
+		env: env, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env),
+		router:         routing.NewRouter(epochEnv, config.Committee),
 		limiter:        admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32))),
-		chunks:         newChunkFetcher(env, config.Committee),
+		chunks:         newChunkFetcher(epochEnv, config.Committee),
 		doubtfulBudget: rate.NewLimiter(doubtfulPerSecond, doubtfulBurst),
 		clients:        cache[string, *clientLimits]{generationSize: clientGenerationSize},
 		pending:        map[protocol.Hash]*pendingTransaction{},
 	}
+	g.latest.Store(config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))
 	var err error
-	g.replica, err = replica.Follow(env, replica.Config{
-		Committee: config.Committee, LoadGenesis: config.LoadGenesis, OnSealed: g.handleSealed, OnBlock: g.router.HandleBlock,
+	g.replica, err = replica.Follow(epochEnv, replica.Config{
+		Committee: config.Committee, LoadGenesis: config.LoadGenesis, OnSealed: g.handleSealed, ProcessEnv: env,
+		OnBlock:         func(block *protocol.Block) { g.router.HandleBlock(block) },
 		RetainedHeights: config.RetainedHeights, IsConsumerBusy: func() bool { return g.index.IsBusy() },
 	})
 	if err != nil {
@@ -87,6 +95,19 @@ func Start(env node.Env, config Config) (*Gateway, error) {
 		g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit()))
 	})
 	return g, nil
+}
+
+// EnterEpoch continues with the members of committee. The Env of the previous epoch must have stopped.
+// Waiting transactions are routed again, because the batches that it did not order are void.
+func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
+	unfinished, fetches := g.router.ListUnfinished(), g.chunks.fetches
+	g.latest.Store(committee)
+	g.router, g.chunks = routing.NewRouter(epochEnv, committee), newChunkFetcher(epochEnv, committee)
+	g.replica.EnterEpoch(epochEnv, committee)
+	g.router.Route(unfinished...)
+	for _, fetch := range fetches {
+		fetch.deliver(nil, fmt.Errorf("%w: the chunks of epoch %d are no longer served", ErrNotFound, committee.Epoch-1))
+	}
 }
 
 // IsReady reports whether the gateway has caught up, and publishes that to concurrent readers.

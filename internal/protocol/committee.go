@@ -24,13 +24,17 @@ func newInvalidError(format string, arguments ...any) error {
 // ChainID is the prefix of the genesis hash that each transaction carries.
 type ChainID [16]byte
 
-// Committee is a validated genesis with the values derived from it. It is immutable.
+// Committee is a validated genesis with the members of one epoch, and the values derived from them.
+// It is immutable.
 type Committee struct {
 	Genesis
 	GenesisHash Hash
 	ChainID     ChainID
-	// Epoch is part of every signed statement.
+	// Epoch is part of every signed statement but the seal.
 	Epoch uint64
+	// Previous is the committee of the epoch that Transition ended. Both are nil in epoch 0.
+	Previous   *Committee
+	Transition *Transition
 	// Clusters holds the collector indexes of each cluster, in ascending order.
 	Clusters [][]int
 	// The BLS keys, by node index.

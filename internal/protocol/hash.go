@@ -31,6 +31,7 @@ const (
 	DomainWorkDigest
 	DomainWorkTag
 	DomainSampleSeed
+	DomainChange
 )
 
 // Domains of signatures.
@@ -79,8 +80,12 @@ func CodeHashes(c *wire.Codec, hashes *[]Hash, maxCount int) { wire.List(c, hash
 // MakeStatement returns the bytes that a node signs: the domain, chain and epoch, then subject and
 // numbers. Each domain has a fixed number of numbers.
 func (c *Committee) MakeStatement(domain Domain, subject Hash, numbers ...uint64) []byte {
+	return c.makeEpochStatement(c.Epoch, domain, subject, numbers...)
+}
+
+func (c *Committee) makeEpochStatement(epoch uint64, domain Domain, subject Hash, numbers ...uint64) []byte {
 	statement := append(appendDomain(make([]byte, 0, 96), domain), c.GenesisHash[:]...)
-	statement = append(binary.BigEndian.AppendUint64(statement, c.Epoch), subject[:]...)
+	statement = append(binary.BigEndian.AppendUint64(statement, epoch), subject[:]...)
 	for _, number := range numbers {
 		statement = binary.BigEndian.AppendUint64(statement, number)
 	}

@@ -20,8 +20,9 @@ func (s *Seal) Code(c *wire.Codec) {
 }
 
 // MakeSealStatement returns the bytes whose threshold signature seals the result with resultID.
+// They and SealKey are the same in every epoch, so the genesis file verifies every seal.
 func (c *Committee) MakeSealStatement(resultID Hash) []byte {
-	return c.MakeStatement(DomainSeal, resultID)
+	return c.makeEpochStatement(0, DomainSeal, resultID)
 }
 
 // VerifySeal checks seal, at the cost of one pairing. The genesis result has a zero Signature.

@@ -42,17 +42,46 @@ type Standing struct {
 	// Demoted holds at most f verifiers, which come last in the samples of this block's result.
 	Demoted                                bitmap.Bitmap
 	ConvictedExecutors, ConvictedVerifiers bitmap.Bitmap
+	// EndHeight is 0, or the height of the block with the EndEpoch decision. From there on blocks have
+	// no batches. Later ones serve only to decide voids: they are never sealed.
+	EndHeight uint64
 }
+
+// endMarker is the BatchIndex of a last element of the encoded Voids whose Height is EndHeight.
+const endMarker = MaxBlockBatches
 
 // Code implements wire.Coder.
 func (s *Standing) Code(c *wire.Codec) {
 	wire.Uint(c, &s.SealedHeight)
 	wire.Uint(c, &s.KeptHeight)
-	wire.List(c, &s.Voids, MaxVoids)
+	voids := s.Voids
+	if s.EndHeight > 0 {
+		voids = append(slices.Clip(voids), Void{s.EndHeight, endMarker})
+	}
+	if wire.List(c, &voids, MaxVoids+1); c.IsDecoding() {
+		if last := len(voids) - 1; last >= 0 && voids[last].BatchIndex == endMarker && voids[last].Height > 0 {
+			s.EndHeight, voids = voids[last].Height, voids[:last]
+		}
+		s.Voids = append(s.Voids, voids...)
+	}
 	s.Demoted.Code(c)
 	s.ConvictedExecutors.Code(c)
 	s.ConvictedVerifiers.Code(c)
 }
+
+// GetConvicted returns the convicted nodes of role.
+func (s *Standing) GetConvicted(role peer.Role) bitmap.Bitmap {
+	switch role {
+	case peer.Executor:
+		return s.ConvictedExecutors
+	case peer.Verifier:
+		return s.ConvictedVerifiers
+	}
+	return nil
+}
+
+// IsBeyondEnd reports whether height is above the last of the epoch.
+func (s *Standing) IsBeyondEnd(height uint64) bool { return s.EndHeight > 0 && height > s.EndHeight }
 
 // GetVoided returns the indexes of the voided batches of height, which must exceed SealedHeight.
 func (s *Standing) GetVoided(height uint64) bitmap.Bitmap {
@@ -81,9 +110,12 @@ const (
 	ConvictFalseChallenge
 	// ConvictWrongApproval convicts a verifier that approved a wrong chunk or signed a wrong tag.
 	ConvictWrongApproval
+	// EndEpoch approves the Change with ChangeID, and makes its block the last of the epoch. Height and
+	// Index are 0.
+	EndEpoch
 )
 
-var decisionNames = []string{"void_batch", "keep_height", "wrong_result", "false_challenge", "wrong_approval"}
+var decisionNames = []string{"void_batch", "keep_height", "wrong_result", "false_challenge", "wrong_approval", "end_epoch"}
 
 func (k DecisionKind) String() string { return getName(decisionNames, k) }
 
@@ -92,21 +124,26 @@ type Decision struct {
 	Kind   DecisionKind
 	Height uint64
 	Index  int
+	// ChangeID is zero except in EndEpoch.
+	ChangeID Hash
 }
 
 // Code implements wire.Coder.
 func (d *Decision) Code(c *wire.Codec) {
 	wire.Uint(c, &d.Kind)
-	if d.Kind > ConvictWrongApproval {
+	if d.Kind > EndEpoch {
 		c.Reject("unknown decision kind %d", uint8(d.Kind))
 	}
 	wire.Uint(c, &d.Height)
 	wire.Uint(c, &d.Index)
+	if d.Kind == EndEpoch {
+		d.ChangeID.Code(c)
+	}
 }
 
 // MakeDecisionStatement returns a consensus node's vote for decision.
 func (c *Committee) MakeDecisionStatement(decision Decision) []byte {
-	return c.MakeStatement(DomainDecision, Hash{}, uint64(decision.Kind), decision.Height, uint64(decision.Index))
+	return c.MakeStatement(DomainDecision, decision.ChangeID, uint64(decision.Kind), decision.Height, uint64(decision.Index))
 }
 
 // CertifiedDecision is a decision with the votes of a quorum.
@@ -148,6 +185,8 @@ func (s *Standing) Allows(decision Decision) bool {
 			!slices.Contains(s.Voids, Void{decision.Height, decision.Index})
 	case KeepHeight:
 		return decision.Height > s.KeptHeight && decision.Index == s.GetVoided(decision.Height).Count()
+	case EndEpoch:
+		return s.EndHeight == 0 && decision.Height == 0 && decision.Index == 0
 	case ConvictWrongResult:
 		return decision.Index < MaxRoleSize && !s.ConvictedExecutors.Has(decision.Index)
 	default:
@@ -155,13 +194,15 @@ func (s *Standing) Allows(decision Decision) bool {
 	}
 }
 
-// ApplyDecision returns s after decision, which s must allow.
-func (s Standing) ApplyDecision(decision Decision) Standing {
+// ApplyDecision returns s after decision, which s must allow, in the block at height.
+func (s Standing) ApplyDecision(decision Decision, height uint64) Standing {
 	switch decision.Kind {
 	case VoidBatch:
 		s.Voids = append(slices.Clip(s.Voids), Void{decision.Height, decision.Index})
 	case KeepHeight:
 		s.KeptHeight = decision.Height
+	case EndEpoch:
+		s.EndHeight = height
 	case ConvictWrongResult:
 		s.ConvictedExecutors = s.ConvictedExecutors.Clone()
 		s.ConvictedExecutors.Set(decision.Index)
@@ -185,7 +226,7 @@ func (c *Committee) ComputeStanding(parent *BlockHeader, payload *Payload) (Stan
 	standing := parent.Standing
 	if payload.Seal != nil {
 		height := payload.Seal.Header.Height
-		if height <= standing.SealedHeight || height > parent.Height {
+		if height <= standing.SealedHeight || height > parent.Height || standing.IsBeyondEnd(height) {
 			return Standing{}, newInvalidError("seal height %d: expected %d to %d", height, standing.SealedHeight+1, parent.Height)
 		}
 		standing = standing.ApplySeal(height)
@@ -194,7 +235,7 @@ func (c *Committee) ComputeStanding(parent *BlockHeader, payload *Payload) (Stan
 		if certified.Decision.Height > parent.Height || !standing.Allows(certified.Decision) {
 			return Standing{}, newInvalidError("decision %+v after height %d", certified.Decision, parent.Height)
 		}
-		standing = standing.ApplyDecision(certified.Decision)
+		standing = standing.ApplyDecision(certified.Decision, parent.Height+1)
 	}
 	if len(payload.SilenceReports) > 0 {
 		if len(payload.SilenceReports) < c.GetQuorum() {

@@ -48,6 +48,7 @@ func newEvidenceChecker(env node.Env, committee *protocol.Committee, w *window) 
 // startChecks checks the new records in order of height.
 func (e *evidenceChecker) startChecks() {
 	e.nextHeight = max(e.nextHeight, e.window.baseHeight+1)
+	e.nextHeight = max(e.nextHeight, e.window.baseHeight+1, e.committee.GetBaseHeight()+1)
 	for ; e.checkCount < maxEvidenceChecks && e.window.getRecord(e.nextHeight) != nil; e.nextHeight++ {
 		s := e.window.slots[e.nextHeight]
 		e.checkEvidence(s, &s.record.Approved)

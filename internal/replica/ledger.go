@@ -35,6 +35,9 @@ type ledger struct {
 	sealedHeightGauge, firstHeightGauge prometheus.Gauge
 }
 
+// Memory holds the ledger of a process between epochs. The zero value is empty.
+type Memory struct{ ledger *ledger }
+
 // openLedger restores the state from the latest checkpoint, or from genesis, and the archive.
 func openLedger(env node.Env, config *Config) (*ledger, error) {
 	archiveStore, err := env.OpenStore("archive", storage.Bulk)
@@ -93,7 +96,7 @@ func (l *ledger) restoreState(config *Config) error {
 	if err != nil {
 		return err
 	}
-	l.checkpointer.replayBytes = byteCount
+	l.checkpointer.replayBytes += byteCount
 	l.seal, l.orderedTransactions = base.Seal, base.OrderedTransactions
 	if height > base.Seal.Header.Height {
 		head, err := l.archive.getHead(height)

@@ -91,6 +91,16 @@ func (p *Primary) GetSealedHeight() uint64 { return p.ledger.getHeight() }
 // GetDurableSeal returns the latest seal whose block is synced in the archive.
 func (p *Primary) GetDurableSeal() protocol.Seal { return p.ledger.durableSeal }
 
+// RequestDurability reports whether height is sealed and synced in the archive. If it is only sealed,
+// a sync starts at once, after which OnChange is called.
+func (p *Primary) RequestDurability(height uint64) bool {
+	isDurable := p.GetDurableSeal().Header.Height >= height
+	if !isDurable && p.GetSealedHeight() >= height {
+		p.ledger.syncArchive(p.advancePrimary)
+	}
+	return isDurable
+}
+
 // GetHead returns the header of the latest result, which is the parent of the next execution.
 func (p *Primary) GetHead() *protocol.ResultHeader { return p.getHeader(len(p.unsealed)) }
 
@@ -183,7 +193,10 @@ func (p *Primary) countValid() int {
 }
 
 func (p *Primary) advancePrimary() {
-	if lag := p.GetLag(); lag > maxExecutionLag && p.GetHead().Height >= p.fallbackHeight || !p.ledger.state.isComplete() {
+	if lag := p.GetLag(); p.isBeforeEpoch() {
+		// The blocks and batches of earlier epochs exist only in archives.
+		p.startCatchUp(p.config.Committee.GetBaseHeight())
+	} else if lag > maxExecutionLag && p.GetHead().Height >= p.fallbackHeight || !p.ledger.state.isComplete() {
 		p.startCatchUp(0)
 	} else if p.isCatchingUp && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUpHeight {
 		p.isCatchingUp = false

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -38,6 +39,10 @@ type Config struct {
 	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
 	IsConsumerBusy func() bool
 
+	// ProcessEnv, which outlives the epoch, is required for Replica.EnterEpoch.
+	ProcessEnv node.Env
+	// Memory, if not nil, passes the state from a stopped Primary to the next in the same process.
+	Memory *Memory
 	// checkpointBytes, if not 0, replaces defaultCheckpointBytes.
 	checkpointBytes int
 	// snapshotOverhead, if not 0, replaces defaultSnapshotOverhead.
@@ -93,12 +98,18 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 		advance()
 	}
 	c.follower = follower.New(env, follower.Config{Committee: config.Committee, OnBlock: onBlock, OnSeal: onSeal, OnStatus: advance})
-	c.updateSealRange()
-	return nil
+	if c.updateSealRange(); c.isBeforeEpoch() {
+		startHistoryFetcher(c)
+	}
 }
 
+// isBeforeEpoch reports whether the ledger lacks heights of earlier epochs.
+func (c *core) isBeforeEpoch() bool { return c.ledger.getHeight() < c.config.Committee.GetBaseHeight() }
+
 func (c *core) updateSealRange() {
-	c.follower.SetSealRange(c.nextRecordHeight, c.ledger.getHeight()+windowHeights)
+	if c.nextRecordHeight > c.config.Committee.GetBaseHeight() {
+		c.follower.SetSealRange(c.nextRecordHeight, c.ledger.getHeight()+windowHeights)
+	}
 }
 
 // commitBlocks makes blocks the next sealed heights, calls onCommitted and then delivers them.
@@ -173,7 +184,8 @@ func (c *core) GetChunk(height uint64, chunkIndex int) (*protocol.SealRecord, *p
 // methods may be called only from the loop, unless documented otherwise.
 type Replica struct {
 	core
-	stream stream
+	stream  stream
+	onBlock func(*protocol.Block)
 	// readyHeight is the height to reach before answering. It is valid once hasReadyHeight.
 	readyHeight     uint64
 	hasReadyHeight  bool
@@ -184,20 +196,31 @@ type Replica struct {
 // Follow restores the sealed state from disk and then keeps it at the latest seal.
 func Follow(env node.Env, config Config) (*Replica, error) {
 	r := &Replica{}
-	var onBlock func(*protocol.Block)
 	if config.OnBlock != nil {
-		onBlock = func(block *protocol.Block) {
+		r.onBlock = func(block *protocol.Block) {
 			r.nextBlockHeight = block.Header.Height + 1
 			config.OnBlock(block)
 			r.updateBlockRange()
 		}
 	}
-	if err := r.open(env, config, r.advanceReplica, onBlock, r.stream.recordSeal); err != nil {
+	if err := r.open(env, config, r.advanceReplica, r.onBlock, r.stream.recordSeal); err != nil {
 		return nil, err
 	}
-	r.stream = stream{env: env, window: r.window, replacedAt: map[*source]time.Time{}}
-	node.Repeat(env, streamRenewalInterval/2, r.advanceReplica)
+	r.startStream()
 	return r, nil
+}
+
+// EnterEpoch follows committee in env. The Env of the previous epoch must have stopped.
+func (r *Replica) EnterEpoch(env node.Env, committee *protocol.Committee) {
+	r.config.Committee, r.nextBlockHeight, r.retryScheduled = committee, 0, false
+	r.followEpoch(env, r.onBlock, r.stream.recordSeal)
+	r.startStream()
+	r.advanceReplica()
+}
+
+func (r *Replica) startStream() {
+	r.stream = stream{env: r.env, window: r.window, replacedAt: map[*source]time.Time{}}
+	node.Repeat(r.env, streamRenewalInterval/2, r.advanceReplica)
 }
 
 // IsReady reports whether the replica has caught up with the network and is still close to it.

@@ -39,6 +39,7 @@ func newServer(env node.Env, a archive, getUnsealed func(uint64) *protocol.Execu
 	s := &server{env: env, archive: a, getUnsealed: getUnsealed, limiter: NewLimiter(env, partBytesPerSecond)}
 	node.Handle(env, s.handleStreamRequest, peer.Gateway)
 	node.Handle(env, s.handlePartRequest, peer.Gateway, peer.Executor)
+	node.Handle(env, s.handleSealRequest, peer.Gateway, peer.Executor)
 	return s
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/verifier"
 	"github.com/remint/remint/internal/worker"
@@ -42,11 +43,11 @@ func (c Config) forCollector() collector.Config {
 }
 
 func (c Config) forConsensus() consensus.Config {
-	return consensus.Config{Committee: c.Committee, Identity: c.Identity}
+	return consensus.Config{Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition}
 }
 
 func (c Config) forExecutor() executor.Config {
-	return executor.Config{Committee: c.Committee, Identity: c.Identity, LoadGenesis: c.LoadGenesis, Workers: c.Workers, RetainedHeights: c.RetainedHeights}
+	return executor.Config{Committee: c.Committee, Identity: c.Identity, LoadGenesis: c.LoadGenesis, Workers: c.Workers, Memory: c.memory, RetainedHeights: c.RetainedHeights}
 }
 
 func (c Config) forVerifier() verifier.Config {
@@ -54,7 +55,7 @@ func (c Config) forVerifier() verifier.Config {
 }
 
 func (c Config) forGateway() gateway.Config {
-	return gateway.Config{Committee: c.Committee, RetainedHeights: c.RetainedHeights, LoadGenesis: c.LoadGenesis}
+	return gateway.Config{Committee: c.Committee, ProcessEnv: c.processEnv, RetainedHeights: c.RetainedHeights, LoadGenesis: c.LoadGenesis}
 }
 
 // Start constructs the role of env.Self().

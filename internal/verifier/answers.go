@@ -43,8 +43,8 @@ type answerLog struct {
 	cache        *fifoCache[chunkKey, node.Message]
 }
 
-func openAnswerLog(env node.Env) (*answerLog, error) {
-	store, err := env.OpenStore("answers", storage.Small)
+func openAnswerLog(env node.Env, epoch uint64) (*answerLog, error) {
+	store, err := node.OpenEpochStore(env, "answers", storage.Small, epoch, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ type Verifier struct {
 
 // Start starts a verifier.
 func Start(env node.Env, config Config) (*Verifier, error) {
-	answers, err := openAnswerLog(env)
+	answers, err := openAnswerLog(env, config.Committee.Epoch)
 	if err != nil {
 		return nil, err
 	}

@@ -66,6 +66,12 @@ func (c *Codec) Reject(format string, arguments ...any) {
 	}
 }
 
+// IsDecoding reports the direction of c.
+func (c *Codec) IsDecoding() bool { return c.decoding }
+
+// HasInput reports whether c is decoding and has bytes left.
+func (c *Codec) HasInput() bool { return c.decoding && len(c.buffer) > 0 }
+
 func (c *Codec) takeBytes(count int) []byte {
 	if count > len(c.buffer) {
 		c.Reject("expected %d bytes, found %d", count, len(c.buffer))

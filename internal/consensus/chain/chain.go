@@ -45,11 +45,12 @@ func (r *blockRecord) Code(c *wire.Codec) {
 	wire.Optional(c, &r.finalization)
 }
 
-// Chain is the finalized chain. Its methods run on the loop, and the blocks it returns are
+// Chain is the finalized chain of one epoch. Its methods run on the loop, and the blocks it returns are
 // immutable.
 type Chain struct {
 	store        storage.Store
-	genesis, tip *protocol.Block
+	transition   *protocol.Transition
+	first, tip   *protocol.Block
 	tipID        protocol.Hash
 	finalization protocol.QuorumSignature
 	// cache holds the block of height h at index h%cacheSize.
@@ -58,15 +59,15 @@ type Chain struct {
 
 // Open loads the chain from store and answers BlockRequest from then on.
 func Open(env node.Env, store storage.Store, committee *protocol.Committee) (*Chain, error) {
-	genesis := committee.MakeGenesisBlock()
-	c := &Chain{store: store, genesis: genesis, tip: genesis}
+	first := committee.MakeFirstBlock()
+	c := &Chain{store: store, transition: committee.Transition, first: first, tip: first}
 	var decodeErr error
 	err := store.ScanReverse([]byte{blockTable}, []byte{blockTable + 1}, func(_, value []byte) bool {
 		var record blockRecord
 		if decodeErr = DecodeRecord(value, &record); decodeErr != nil {
 			return false
 		}
-		if c.tip == genesis && record.finalization != nil {
+		if c.tip == first && record.finalization != nil {
 			c.tip, c.finalization = &record.block, *record.finalization
 		}
 		height := record.block.Header.Height
@@ -90,13 +91,16 @@ func (c *Chain) GetTip() *protocol.BlockHeader { return &c.tip.Header }
 // GetTipID returns the ID of the highest finalized block.
 func (c *Chain) GetTipID() protocol.Hash { return c.tipID }
 
-// GetFinalization returns the finalization of the tip, which is zero for the genesis block.
+// GetFinalization returns the finalization of the tip, which is zero for the first block.
 func (c *Chain) GetFinalization() protocol.QuorumSignature { return c.finalization }
 
-// GetBlock returns the block at height, which must not exceed the tip's.
+// GetBlock returns the block at height, which is from the epoch's base height to the tip's.
 func (c *Chain) GetBlock(height uint64) (*protocol.Block, error) {
-	if height == 0 {
-		return c.genesis, nil
+	if height == c.first.Header.Height {
+		return c.first, nil
+	}
+	if c.transition != nil && height == c.transition.Block.Header.Height {
+		return &c.transition.Block, nil
 	}
 	if block := c.cache[height%cacheSize]; block != nil && block.Header.Height == height {
 		return block, nil
@@ -118,7 +122,7 @@ func (c *Chain) GetBlock(height uint64) (*protocol.Block, error) {
 // FindRecentBlock returns the cached block with id, or nil.
 func (c *Chain) FindRecentBlock(id protocol.Hash) *protocol.Block {
 	height, blockID := c.tip.Header.Height, c.tipID
-	for range min(height, cacheSize) {
+	for range min(height-c.first.Header.Height, cacheSize) {
 		block := c.cache[height%cacheSize]
 		if blockID == id {
 			return block

@@ -20,7 +20,7 @@ func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block
 		o.env.Fail(fmt.Errorf("build block %d: %w", parent.Height+1, err))
 		return block, nil, false
 	}
-	d := o.newDraft(ancestors, standing.SealedHeight)
+	d := o.newDraft(ancestors, &standing)
 	selected, isLimited := o.selectEntries(d)
 	for _, e := range selected {
 		block.Payload.Batches, evidence = append(block.Payload.Batches, e.certificate.Header), append(evidence, *e.certificate)
@@ -37,7 +37,7 @@ func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader) protocol.Pa
 	}
 	for _, certified := range o.Sealer.ListDecisions() {
 		if decision := certified.Decision; len(payload.Decisions) < protocol.MaxBlockDecisions && decision.Height <= parent.Height && standing.Allows(decision) {
-			payload.Decisions, standing = append(payload.Decisions, certified), standing.ApplyDecision(decision)
+			payload.Decisions, standing = append(payload.Decisions, certified), standing.ApplyDecision(decision, parent.Height+1)
 		}
 	}
 	return payload

@@ -10,6 +10,7 @@ import (
 var (
 	errBlockFull  = fmt.Errorf("%w batch: the block would exceed MaxBlockBatches or MaxBlockTransactions", protocol.ErrInvalid)
 	errWindowFull = fmt.Errorf("%w batch: the unsealed work would exceed the window", protocol.ErrInvalid)
+	errEpochEnded = fmt.Errorf("%w batch: the epoch has ended", protocol.ErrInvalid)
 	errDuplicate  = fmt.Errorf("%w batch: it is already ordered", protocol.ErrInvalid)
 )
 
@@ -21,18 +22,19 @@ type draft struct {
 	included                          map[protocol.BatchHeader]struct{}
 	batchCount                        int
 	orderedTransactions, orderedBytes uint64
+	hasEpochEnded                     bool
 }
 
 func (o *Orderer) getParent(ancestors []*protocol.Block) *protocol.BlockHeader {
 	return o.getHeader(ancestors, o.Chain.GetTip().Height+uint64(len(ancestors)))
 }
 
-// newDraft starts a child of ancestors whose Standing has sealedHeight.
-func (o *Orderer) newDraft(ancestors []*protocol.Block, sealedHeight uint64) *draft {
+// newDraft starts a child of ancestors that has standing.
+func (o *Orderer) newDraft(ancestors []*protocol.Block, standing *protocol.Standing) *draft {
 	parent := o.getParent(ancestors)
 	d := &draft{
-		orderer: o, parent: parent, sealed: o.getHeader(ancestors, sealedHeight), included: map[protocol.BatchHeader]struct{}{},
-		orderedTransactions: parent.OrderedTransactions, orderedBytes: parent.OrderedBytes,
+		orderer: o, parent: parent, sealed: o.getHeader(ancestors, standing.SealedHeight), included: map[protocol.BatchHeader]struct{}{},
+		orderedTransactions: parent.OrderedTransactions, orderedBytes: parent.OrderedBytes, hasEpochEnded: standing.EndHeight > 0,
 	}
 	for _, ancestor := range ancestors {
 		for _, header := range ancestor.Payload.Batches {
@@ -46,6 +48,9 @@ func (o *Orderer) newDraft(ancestors []*protocol.Block, sealedHeight uint64) *dr
 // signature.
 func (d *draft) addBatch(certificate *protocol.Certificate) error {
 	header, height, committee := certificate.Header, d.parent.Height+1, d.orderer.Committee
+	if d.hasEpochEnded {
+		return errEpochEnded
+	}
 	if _, included := d.included[header]; included || d.orderer.isOrdered(header) {
 		return errDuplicate
 	}

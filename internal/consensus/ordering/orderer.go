@@ -10,6 +10,7 @@
 //     are the parent's plus its own;
 //   - it has no batches, or its totals exceed those of the block at its SealedHeight by at most the
 //     window;
+//   - it has no batches if its Standing has an EndHeight;
 //   - its Standing follows from the parent's, and its seal, decisions and silence reports verify.
 //
 // The package stores nothing. After a restart it rebuilds the set of ordered batches from the last
@@ -73,7 +74,7 @@ func New(env node.Env, config Config) (*Orderer, error) {
 		proposalTimer: node.NewStageTimer(env, "certificate_to_proposal"), standingGauges: newStandingGauges(env),
 	}
 	tipHeight := config.Chain.GetTip().Height
-	for height := tipHeight - min(tipHeight, protocol.MaxBatchLifetime); height <= tipHeight; height++ {
+	for height := tipHeight - min(tipHeight-config.Committee.GetBaseHeight(), protocol.MaxBatchLifetime); height <= tipHeight; height++ {
 		block, err := config.Chain.GetBlock(height)
 		if err != nil {
 			return nil, err

@@ -72,7 +72,7 @@ func (o *Orderer) checkRules(ancestors []*protocol.Block, block *protocol.Block,
 	if len(evidence) != len(batches) {
 		return fmt.Errorf("%w evidence: %d certificates for %d batches", protocol.ErrInvalid, len(evidence), len(batches))
 	}
-	d := o.newDraft(ancestors, standing.SealedHeight)
+	d := o.newDraft(ancestors, &standing)
 	for index := range evidence {
 		if evidence[index].Header != batches[index] {
 			return fmt.Errorf("%w evidence: certificate %d is for another batch", protocol.ErrInvalid, index)

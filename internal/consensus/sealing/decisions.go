@@ -52,7 +52,7 @@ func newDecisionPool(s *Sealer) *decisionPool {
 }
 
 func isConviction(decision protocol.Decision) bool {
-	return decision.Kind >= protocol.ConvictWrongResult
+	return decision.Kind >= protocol.ConvictWrongResult && decision.Kind <= protocol.ConvictWrongApproval
 }
 
 // isUndecided reports whether decision is in range and allowed by the finalized tip.
@@ -64,6 +64,8 @@ func (p *decisionPool) isUndecided(decision protocol.Decision) bool {
 	switch decision.Kind {
 	case protocol.VoidBatch, protocol.KeepHeight:
 		return decision.Height > s.getSealedHeight() && decision.Height-s.getSealedHeight() <= maxPendingHeights
+	case protocol.EndEpoch:
+		return true
 	case protocol.ConvictWrongResult:
 		return decision.Height == 0 && decision.Index < len(s.committee.Executors)
 	default:

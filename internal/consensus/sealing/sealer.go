@@ -57,6 +57,8 @@ type Sealer struct {
 	tip                  protocol.BlockHeader
 	seal                 protocol.Seal
 	sealedID             protocol.Hash
+	// record is that of seal, or nil if the epoch has no seal yet.
+	record *protocol.SealRecord
 	// recentSealed holds the latest sealed headers in height order, ending with seal's.
 	recentSealed []protocol.ResultHeader
 	heights      map[uint64]*heightState
@@ -72,7 +74,7 @@ type Sealer struct {
 
 // New restores the sealing state from the node's store and registers the message handlers.
 func New(env node.Env, config Config) (*Sealer, error) {
-	store, err := env.OpenStore("sealing", storage.Small)
+	store, err := node.OpenEpochStore(env, "sealing", storage.Small, config.Committee.Epoch, nil)
 	if err != nil {
 		return nil, fmt.Errorf("open sealing store: %w", err)
 	}
@@ -132,8 +134,14 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 	}
 }
 
-// GetLatestSeal returns the highest seal, which is that of the genesis result at first.
+// GetLatestSeal returns the highest seal, which is the epoch's base seal at first.
 func (s *Sealer) GetLatestSeal() protocol.Seal { return s.seal }
+
+// GetLatestRecord returns the read-only record of GetLatestSeal, or nil if the epoch has no seal yet.
+func (s *Sealer) GetLatestRecord() *protocol.SealRecord { return s.record }
+
+// VoteToEndEpoch votes for an EndEpoch decision that the node's operator has approved.
+func (s *Sealer) VoteToEndEpoch(decision protocol.Decision) { s.decisions.castVote(decision) }
 
 // ListDecisions returns the certified decisions that the finalized tip allows, lowest height
 // first. The caller selects up to MaxBlockDecisions that the Standing of its block allows in turn.
@@ -147,7 +155,9 @@ func (s *Sealer) ListSilenceReports(parent *protocol.BlockHeader) []protocol.Sil
 func (s *Sealer) getSealedHeight() uint64 { return s.seal.Header.Height }
 
 // canSign reports whether the node may sign a share, seal vote or attestation at height.
-func (s *Sealer) canSign(height uint64) bool { return s.started && height > s.abstainThroughHeight }
+func (s *Sealer) canSign(height uint64) bool {
+	return s.started && height > s.abstainThroughHeight && !s.tip.Standing.IsBeyondEnd(height)
+}
 
 func (s *Sealer) markFaulty(id peer.ID, reason string) {
 	if !s.faulty[id] {

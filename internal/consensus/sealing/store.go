@@ -132,12 +132,12 @@ func (s *Sealer) scanTable(table byte, load func(key, value []byte) error) error
 }
 
 func (s *Sealer) loadSeal() error {
-	seal := protocol.Seal{Header: s.committee.MakeGenesisResult()}
+	seal := s.committee.GetBaseSeal()
 	var decodeErr error
 	scanErr := s.store.ScanReverse(storage.MakeKey(tableSeals), storage.MakeKey(tableSeals+1), func(_, value []byte) bool {
 		var record protocol.SealRecord
 		decodeErr = decodeValue(slices.Clone(value), &record)
-		seal = record.GetSeal()
+		seal, s.record = record.GetSeal(), &record
 		return false
 	})
 	s.setSeal(seal)

@@ -101,6 +101,7 @@ func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
 	state := s.getHeight(header.Height)
 	s.saveSeal(record, state)
 	s.setSeal(record.GetSeal())
+	s.record = record
 	delete(s.heights, state.height)
 	now := s.env.Now()
 	observeSince(s.metrics.finalizedToSealed, state.finalizedAt, now)

@@ -136,7 +136,7 @@ type metrics struct {
 
 // Start loads the persisted state and begins the rejoin. It calls no callback before it returns.
 func Start(env node.Env, config Config) (*Engine, error) {
-	genesis := &Certificate{Ballot: Ballot{Kind: Finalize, BlockID: config.Committee.MakeGenesisBlock().Header.ComputeID()}}
+	genesis := &Certificate{Ballot: Ballot{Kind: Finalize, BlockID: config.Committee.MakeFirstBlock().Header.ComputeID()}}
 	e := &Engine{
 		env: env, Config: config, self: env.Self().Index, finalized: genesis, notarized: genesis,
 		rounds: map[uint64]*round{}, blocks: map[protocol.Hash]*pendingBlock{},

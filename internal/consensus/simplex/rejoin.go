@@ -249,17 +249,18 @@ func (e *Engine) reportReady() {
 		return
 	}
 	e.ready = true
-	abstainThroughHeight := 0
+	var abstainThroughHeight uint64
 	if floor := e.record.floor; floor != nil {
-		abstainThroughHeight = sort.Search(int(tip.Height), func(height int) bool {
-			block, err := e.Chain.GetBlock(uint64(height))
+		firstHeight := e.Committee.MakeFirstBlock().Header.Height
+		abstainThroughHeight = firstHeight + uint64(sort.Search(int(tip.Height-firstHeight), func(offset int) bool {
+			block, err := e.Chain.GetBlock(firstHeight + uint64(offset))
 			if err != nil {
 				e.env.Fail(err)
 				return false
 			}
 			return block.Header.View >= floor.View+forgottenViews[Finalize]
-		})
+		}))
 	}
 	e.env.Logger().Info("consensus is ready", "view", e.view, "height", tip.Height, "abstain_through_height", abstainThroughHeight)
-	e.OnReady(uint64(abstainThroughHeight))
+	e.OnReady(abstainThroughHeight)
 }

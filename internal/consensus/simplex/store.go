@@ -36,6 +36,12 @@ func (e *Engine) applyBatch(batch *storage.Batch) {
 	}
 }
 
+// CarryOver adds to batch what a store of an earlier epoch passes on: that the disk is intact, and so
+// that the node has signed nothing in the new epoch.
+func CarryOver(store storage.Store, batch *storage.Batch) error {
+	return scanTable(store, rejoinTable, func(*rejoinRecord) { batch.Set([]byte{rejoinTable}, chain.EncodeRecord(&rejoinRecord{})) })
+}
+
 // loadState restores the engine's records. The node's own votes count again, because a quorum that
 // restarts together has no others.
 func (e *Engine) loadState() error {

@@ -113,6 +113,20 @@ func (r *Router) Route(transactions ...*Transaction) {
 	r.flushQueue()
 }
 
+// ListUnfinished returns the transactions that the router holds, for the router of the next epoch.
+func (r *Router) ListUnfinished() []*Transaction {
+	var transactions []*Transaction
+	for _, q := range r.ordered {
+		transactions = append(transactions, q.transactions...)
+	}
+	for _, q := range r.unordered {
+		if !q.isClosed {
+			transactions = append(transactions, q.transactions...)
+		}
+	}
+	return slices.DeleteFunc(append(transactions, r.queue...), func(t *Transaction) bool { return t.isFinished })
+}
+
 func (r *Router) flushQueue() {
 	r.cancelFlush()
 	for len(r.queue) > 0 {

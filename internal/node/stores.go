@@ -1,0 +1,40 @@
+package node
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/remint/remint/internal/storage"
+)
+
+// epochTable holds the epoch of a store's content, unless that is 0. All other tables precede it.
+const epochTable = 0xff
+
+// OpenEpochStore opens a store whose content is valid in one epoch only, and erases that of an
+// earlier one. carryOver, if not nil, reads the old content and adds the first writes of the new.
+func OpenEpochStore(env Env, name string, profile storage.Profile, epoch uint64, carryOver func(storage.Store, *storage.Batch) error) (storage.Store, error) {
+	store, err := env.OpenStore(name, profile)
+	if err != nil {
+		return nil, err
+	}
+	value, found, err := store.Get([]byte{epochTable})
+	if err != nil {
+		return nil, err
+	}
+	storedEpoch, size := binary.Uvarint(value)
+	switch {
+	case found && size <= 0 || storedEpoch > epoch:
+		return nil, fmt.Errorf("store %q is of epoch %d, but the node knows only epoch %d", name, storedEpoch, epoch)
+	case storedEpoch == epoch:
+		return store, nil
+	}
+	var batch storage.Batch
+	batch.DeleteRange([]byte{0}, []byte{epochTable})
+	batch.Set([]byte{epochTable}, binary.AppendUvarint(nil, epoch))
+	if carryOver != nil {
+		if err := carryOver(store, &batch); err != nil {
+			return nil, err
+		}
+	}
+	return store, store.Apply(&batch)
+}

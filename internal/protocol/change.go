@@ -1,0 +1,234 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/peer"
+)
+
+// MaxChangeBytes bounds the JSON form of a Change. It admits about 400 joining verifiers.
+const MaxChangeBytes = 256 << 10
+
+// Change is the difference between the members of an epoch and those of the one before.
+type Change struct {
+	Version     int    `json:"version"`
+	GenesisHash Hash   `json:"genesis_hash"`
+	Epoch       uint64 `json:"epoch"`
+	// Leaving holds node keys.
+	Leaving []eddsa.PublicKey `json:"leaving"`
+	// Entries holds the joining nodes, and the new Address and Site of nodes that stay.
+	Entries []Entry `json:"entries"`
+	// ClusterSize is the least size of a cluster.
+	ClusterSize int `json:"cluster_size"`
+	// ShareKeys is a new sharing of the SealKey, by consensus index in the new epoch. It may be empty
+	// if no consensus node joins or leaves.
+	ShareKeys []*bls.PublicKey `json:"share_keys"`
+}
+
+// Entry is a Member, without a Cluster or ShareKey, and its role.
+type Entry struct {
+	Role peer.Role `json:"role"`
+	Member
+}
+
+// ParseChange decodes the JSON form of a Change.
+func ParseChange(data []byte) (*Change, error) {
+	if len(data) > MaxChangeBytes {
+		return nil, fmt.Errorf("change has %d bytes, expected at most %d", len(data), MaxChangeBytes)
+	}
+	var change Change
+	return &change, fileio.DecodeJSON("change", data, &change)
+}
+
+// MakeEndDecision returns the decision that approves the Change with the JSON form changeData.
+func MakeEndDecision(changeData []byte) Decision {
+	return Decision{Kind: EndEpoch, ChangeID: HashBytes(DomainChange, changeData)}
+}
+
+func findKey(members []Member, nodeKey eddsa.PublicKey) int {
+	return slices.IndexFunc(members, func(member Member) bool { return member.NodeKey == nodeKey })
+}
+
+// FindMember returns the ID of the node with nodeKey.
+func (c *Committee) FindMember(nodeKey eddsa.PublicKey) (id peer.ID, found bool) {
+	for role := range peer.Gateway {
+		if index := findKey(c.GetMembers(role), nodeKey); index >= 0 {
+			return peer.ID{Role: role, Index: index}, true
+		}
+	}
+	return peer.ID{}, false
+}
+
+// ListNextMembers returns the nodes of role after change. A joining node takes the index of a leaving
+// one if there is any, so a replacement renumbers no other node.
+func (c *Committee) ListNextMembers(change *Change, role peer.Role) []Member {
+	members := slices.Clone(c.GetMembers(role))
+	isLeaving := func(member Member) bool { return slices.Contains(change.Leaving, member.NodeKey) }
+	for _, entry := range change.Entries {
+		if entry.Role != role {
+			continue
+		}
+		if index := findKey(members, entry.NodeKey); index >= 0 {
+			members[index].Address, members[index].Site = entry.Address, entry.Site
+		} else if index = slices.IndexFunc(members, isLeaving); index >= 0 {
+			members[index] = entry.Member
+		} else {
+			members = append(members, entry.Member)
+		}
+	}
+	return slices.DeleteFunc(members, isLeaving)
+}
+
+// NeedsResharing reports whether a consensus node joins or leaves in change.
+func (c *Committee) NeedsResharing(change *Change) bool {
+	return !slices.EqualFunc(c.Consensus, c.ListNextMembers(change, peer.Consensus), func(a, b Member) bool { return a.NodeKey == b.NodeKey })
+}
+
+// checkEntries checks that change follows c, and names each node once and in its role.
+func (c *Committee) checkEntries(change *Change) error {
+	if change.Version != Version || change.GenesisHash != c.GenesisHash || change.Epoch != c.Epoch+1 {
+		return fmt.Errorf("version=%d, genesis_hash=%s and epoch=%d, expected %d, %s and %d",
+			change.Version, change.GenesisHash, change.Epoch, Version, c.GenesisHash, c.Epoch+1)
+	}
+	isNamed := map[eddsa.PublicKey]bool{}
+	for _, nodeKey := range change.Leaving {
+		if _, isMember := c.FindMember(nodeKey); !isMember || isNamed[nodeKey] {
+			return fmt.Errorf("leaving node_key=%s is repeated or not a member of epoch %d", nodeKey, c.Epoch)
+		}
+		isNamed[nodeKey] = true
+	}
+	for _, entry := range change.Entries {
+		id, isMember := c.FindMember(entry.NodeKey)
+		switch {
+		case isNamed[entry.NodeKey]:
+			return fmt.Errorf("node_key=%s is named twice", entry.NodeKey)
+		case entry.Role >= peer.Gateway || isMember && id.Role != entry.Role:
+			return fmt.Errorf("node_key=%s cannot have role=%s", entry.NodeKey, entry.Role)
+		case !isMember && c.hasEverIncluded(entry.NodeKey):
+			return fmt.Errorf("node_key=%s has left in an earlier epoch: a node returns with new keys", entry.NodeKey)
+		case !isMember && entry.VoteKey != nil && !bls.VerifyPossession(entry.VoteKey, entry.Possession):
+			return fmt.Errorf("node_key=%s: possession is not a proof for vote_key", entry.NodeKey)
+		}
+		isNamed[entry.NodeKey] = true
+	}
+	return nil
+}
+
+func (c *Committee) hasEverIncluded(nodeKey eddsa.PublicKey) bool {
+	for epoch := c; epoch != nil; epoch = epoch.Previous {
+		if _, isMember := epoch.FindMember(nodeKey); isMember {
+			return true
+		}
+	}
+	return false
+}
+
+// applyChange returns the members after change, with the clusters drawn from beacon.
+func (c *Committee) applyChange(change *Change, beacon bls.Signature) (*Committee, error) {
+	if err := c.checkEntries(change); err != nil {
+		return nil, err
+	}
+	members := c.Genesis
+	members.Collectors, members.Consensus = c.ListNextMembers(change, peer.Collector), c.ListNextMembers(change, peer.Consensus)
+	members.Executors, members.Verifiers = c.ListNextMembers(change, peer.Executor), c.ListNextMembers(change, peer.Verifier)
+	if count := len(change.ShareKeys); count != len(members.Consensus) && (count > 0 || c.NeedsResharing(change)) {
+		return nil, fmt.Errorf("%d share_keys, expected one for each of the %d consensus nodes", count, len(members.Consensus))
+	}
+	for index, shareKey := range change.ShareKeys {
+		members.Consensus[index].ShareKey = shareKey
+	}
+	if change.ClusterSize < 1 || change.ClusterSize > len(members.Collectors) {
+		return nil, fmt.Errorf("cluster_size=%d, expected 1 to the %d collectors", change.ClusterSize, len(members.Collectors))
+	}
+	AssignClusters(members.Collectors, change.ClusterSize, beacon)
+	next, err := NewCommittee(&members)
+	if err != nil {
+		return nil, err
+	}
+	next.GenesisHash, next.ChainID, next.Epoch, next.Previous = c.GenesisHash, c.ChainID, change.Epoch, c
+	return next, nil
+}
+
+// AssignClusters orders collectors by a hash of beacon, so that no operator can choose its cluster,
+// and divides them into clusters of at least clusterSize.
+func AssignClusters(collectors []Member, clusterSize int, beacon bls.Signature) {
+	computeRank := func(member Member) []byte {
+		rank := sha256.Sum256(slices.Concat([]byte("remint/clusters/v1"), beacon[:], member.NodeKey[:]))
+		return rank[:]
+	}
+	slices.SortFunc(collectors, func(a, b Member) int { return bytes.Compare(computeRank(a), computeRank(b)) })
+	clusterCount := len(collectors) / clusterSize
+	for index := range collectors {
+		collectors[index].Cluster = index * clusterCount / len(collectors)
+	}
+}
+
+// CheckChange returns nil if a consensus node may approve change while the chain has standing.
+func (c *Committee) CheckChange(change *Change, standing *Standing) error {
+	next, err := c.applyChange(change, bls.Signature{})
+	if err != nil {
+		return err
+	}
+	violations := []error{next.checkDistinctMembers()}
+	for role := range peer.Gateway {
+		violations = append(violations, c.checkFaultBound(next, role, standing.GetConvicted(role)))
+	}
+	return errors.Join(violations...)
+}
+
+func (c *Committee) checkDistinctMembers() error {
+	owners := map[string]peer.ID{}
+	for role := range peer.Gateway {
+		for index, member := range c.GetMembers(role) {
+			id, claims := peer.ID{Role: role, Index: index}, []string{"address " + member.Address}
+			if member.VoteKey != nil {
+				claims = append(claims, fmt.Sprintf("vote_key %x", member.VoteKey.Bytes()))
+			}
+			for _, claim := range claims {
+				if owner, isClaimed := owners[claim]; isClaimed {
+					return fmt.Errorf("%s and %s would have the same %s", owner, id, claim)
+				}
+				owners[claim] = id
+			}
+		}
+	}
+	return nil
+}
+
+// checkFaultBound checks that role works through the change to next. A leaving node takes its data
+// away and a joining one has none yet, so both count against f.
+func (c *Committee) checkFaultBound(next *Committee, role peer.Role, convicted bitmap.Bitmap) error {
+	stayingCount, leavingCount := 0, 0
+	for index, member := range c.GetMembers(role) {
+		switch isStaying := findKey(next.GetMembers(role), member.NodeKey) >= 0; {
+		case isStaying && convicted.Has(index):
+			return fmt.Errorf("%s is convicted and must leave", peer.ID{Role: role, Index: index})
+		case isStaying:
+			stayingCount++
+		case !convicted.Has(index):
+			leavingCount++
+		}
+	}
+	requiredCount := next.GetFaultBound(role) + 1
+	if role == peer.Consensus {
+		requiredCount = next.GetQuorum()
+	}
+	switch faultBound := c.GetFaultBound(role); {
+	case faultBound > 0 && next.GetFaultBound(role) == 0:
+		return fmt.Errorf("fault bound: %d %s nodes would tolerate no fault, expected at least 4", len(next.GetMembers(role)), role)
+	case leavingCount > faultBound:
+		return fmt.Errorf("fault bound: %d %s nodes leave without a conviction, expected at most f=%d", leavingCount, role, faultBound)
+	case stayingCount < requiredCount:
+		return fmt.Errorf("fault bound: %d of %d %s nodes are from epoch %d, expected at least %d",
+			stayingCount, len(next.GetMembers(role)), role, c.Epoch, requiredCount)
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/wire"
+)
+
+// Transition proves the end of an epoch and the members of the next.
+type Transition struct {
+	// ChangeData is the JSON form of a Change.
+	ChangeData []byte
+	// Block is the last of the epoch. It has the EndEpoch decision and no batches. Record seals it.
+	Block  Block
+	Record SealRecord
+}
+
+// Code implements wire.Coder.
+func (t *Transition) Code(c *wire.Codec) {
+	c.Version("transition", Version)
+	c.Bytes(&t.ChangeData, MaxChangeBytes)
+	t.Block.Code(c)
+	t.Record.Code(c)
+}
+
+// HasDecision reports whether the payload holds decision.
+func (p *Payload) HasDecision(decision Decision) bool {
+	return slices.ContainsFunc(p.Decisions, func(certified CertifiedDecision) bool { return certified.Decision == decision })
+}
+
+// ApplyTransition verifies transition and returns the committee of the next epoch, which retains it.
+func (c *Committee) ApplyTransition(transition *Transition) (*Committee, error) {
+	last, seal := &transition.Block, transition.Record.GetSeal()
+	if seal.Header.BlockID != last.Header.ComputeID() || !last.Payload.HasDecision(MakeEndDecision(transition.ChangeData)) {
+		return nil, newInvalidError("transition at height %d: the sealed block does not approve the change", seal.Header.Height)
+	}
+	// The decision's quorum is checked too, so the shares of an earlier epoch cannot appoint members.
+	if err := cmp.Or(last.CheckPayloadHash(), c.VerifySeal(&seal), c.VerifyPayloadSignatures(&last.Payload), c.VerifyApprovedResult(&transition.Record.Approved)); err != nil {
+		return nil, err
+	}
+	change, err := ParseChange(transition.ChangeData)
+	if err != nil {
+		return nil, err
+	}
+	next, err := c.applyChange(change, seal.Signature)
+	if err != nil {
+		return nil, fmt.Errorf("change to epoch %d: %w", c.Epoch+1, err)
+	}
+	next.Transition = transition
+	return next, nil
+}
+
+// GetBaseHeight returns the last height of the previous epoch, or 0.
+func (c *Committee) GetBaseHeight() uint64 {
+	if c.Transition == nil {
+		return 0
+	}
+	return c.Transition.Block.Header.Height
+}
+
+// GetBaseSeal returns the seal at GetBaseHeight.
+func (c *Committee) GetBaseSeal() Seal {
+	if c.Transition == nil {
+		return Seal{Header: c.MakeGenesisResult()}
+	}
+	return c.Transition.Record.GetSeal()
+}
+
+// MakeFirstBlock returns the block of view 0, which is final without votes: the genesis block, or the
+// empty child of the previous epoch's last block. A node convicted in that block stays convicted.
+func (c *Committee) MakeFirstBlock() *Block {
+	if c.Transition == nil {
+		return c.MakeGenesisBlock()
+	}
+	last := &c.Transition.Block.Header
+	renumberConvicted := func(role peer.Role) (convicted bitmap.Bitmap) {
+		for index, member := range c.Previous.GetMembers(role) {
+			if !last.Standing.GetConvicted(role).Has(index) {
+				continue
+			}
+			if nextIndex := findKey(c.GetMembers(role), member.NodeKey); nextIndex >= 0 {
+				convicted.Set(nextIndex)
+			}
+		}
+		return convicted
+	}
+	return &Block{Header: BlockHeader{
+		Height: last.Height + 1, Parent: last.ComputeID(), TimeMs: last.TimeMs,
+		OrderedTransactions: last.OrderedTransactions, OrderedBytes: last.OrderedBytes, PayloadHash: new(Payload).ComputeHash(),
+		Standing: Standing{
+			SealedHeight: last.Height, KeptHeight: last.Height,
+			ConvictedExecutors: renumberConvicted(peer.Executor), ConvictedVerifiers: renumberConvicted(peer.Verifier),
+		},
+	}}
+}
+
+// FindByHeight returns the committee that seals height, if that is c or an earlier one, and else c.
+func (c *Committee) FindByHeight(height uint64) *Committee {
+	for c.Previous != nil && height <= c.GetBaseHeight() {
+		c = c.Previous
+	}
+	return c
+}
+
+// FindByEpoch returns the committee of epoch, or c if epoch is not earlier.
+func (c *Committee) FindByEpoch(epoch uint64) *Committee {
+	for c.Epoch > epoch {
+		c = c.Previous
+	}
+	return c
+}

@@ -1,0 +1,46 @@
+package roles
+
+import (
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/epoch"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
+)
+
+// epochRole is a role that outlives epochs, because it has clients.
+type epochRole interface {
+	EnterEpoch(env node.Env, committee *protocol.Committee)
+}
+
+// Supervise calls start for config.Committee and for each later epoch that includes the node.
+func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env, Config) (Running, error)) (Running, error) {
+	if env.Self().Role == peer.Worker {
+		return start(env, config)
+	}
+	var nodeKey eddsa.PublicKey
+	if config.Identity.NodeKey != nil {
+		nodeKey = config.Identity.NodeKey.Public()
+	}
+	var current Running
+	supervisor := epoch.NewSupervisor(env, epoch.Config{
+		Committee: config.Committee, NodeKey: nodeKey, Host: host,
+		StartRole: func(epochEnv node.Env, committee *protocol.Committee, identity protocol.Identity) (err error) {
+			if role, isContinuing := current.Role.(epochRole); isContinuing {
+				role.EnterEpoch(epochEnv, committee)
+				return nil
+			}
+			config.Committee, config.Identity = committee, identity
+			current, err = start(epochEnv, config)
+			return err
+		},
+	})
+	config.processEnv, config.memory, config.onTransition = env, &replica.Memory{}, supervisor.SubmitTransition
+	if err := supervisor.Start(); err != nil {
+		return Running{}, err
+	}
+	running := current
+	running.IsReady = func() bool { return supervisor.IsRunning() && (current.IsReady == nil || current.IsReady()) }
+	return running, nil
+}
