@@ -176,3 +176,8 @@ func (h *host) Post(callback func()) {
 	case <-h.ctx.Done():
 	}
 }
+
+// Directory is implemented by the Env that Run passes to start.
+type Directory interface {
+	UpdatePeers(peers []transport.Peer) error
+}

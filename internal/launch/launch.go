@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,13 +56,17 @@ type runningNode struct {
 func Run(ctx context.Context, directory *nodedir.Directory, options Options) error {
 	config := &directory.Config
 	configureRuntime(config.Role)
-	committee, err := directory.LoadGenesis()
+	committee, err := directory.LoadCommittee()
 	if err != nil {
 		return err
 	}
 	hostConfig, roleConfig, err := makeConfigs(directory, committee)
 	if err != nil {
 		return err
+	}
+	epochs := &epochHost{Directory: directory, registry: newRegistry(committee)}
+	if config.Role < peer.Gateway {
+		hostConfig.Self = epochs.registry.getID(config.Role, directory.Identity.NodeKey.Public())
 	}
 	hostConfig.Logger = options.newLogger().With("node", hostConfig.Self.String())
 	hostConfig.Registry = prometheus.NewRegistry()
@@ -81,7 +84,8 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 			if err := directory.ClaimData(committee.GenesisHash); err != nil {
 				return err
 			}
-			role, err := options.Start(env, roleConfig)
+			epochs.env = env
+			role, err := roles.Supervise(env, roleConfig, epochs, options.Start)
 			if err != nil {
 				return err
 			}
@@ -99,7 +103,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 	return group.Wait()
 }
 
-// makeConfigs finds the node in the genesis file and lists the peers that it may talk to.
+// makeConfigs lists the partners of the node. The members of the network are added with each epoch.
 func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (host.Config, roles.Config, error) {
 	config, nodeKey := &directory.Config, directory.Identity.NodeKey
 	hostConfig := host.Config{
@@ -107,7 +111,7 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 		AllowAnonymous: config.Role == peer.Collector || config.Role == peer.Consensus || config.Role == peer.Executor,
 	}
 	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity, LoadGenesis: func() (*state.Trie, error) {
-		return genesisfile.LoadState(directory.ResolvePath(config.AccountsFile), committee)
+		return genesisfile.LoadState(directory.ResolvePath(config.AccountsFile), committee.FindByEpoch(0))
 	}}
 	roleConfig.RetainedHeights = config.RetainedHeights
 	if err := checkRetention(config); err != nil {
@@ -117,21 +121,15 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 		hostConfig.ListenAddress = config.Listen
 	}
 	if config.Role < peer.Gateway {
-		hostConfig.Self.Index = slices.IndexFunc(committee.GetMembers(config.Role), func(member protocol.Member) bool {
-			return member.NodeKey == nodeKey.Public()
-		})
-		if hostConfig.Self.Index < 0 {
-			return hostConfig, roleConfig, fmt.Errorf("node key %s is not registered as a %s in %s", nodeKey.Public(), config.Role, config.GenesisFile)
+		if !directory.IsExpectedIn(committee) {
+			return hostConfig, roleConfig, fmt.Errorf("node key %s is not registered as a %s in %s, and has not run `remint membership join`",
+				nodeKey.Public(), config.Role, config.GenesisFile)
 		}
+		roleConfig.ListChanges = directory.ListChanges
 	}
 	partnerRole := peer.Executor
 	if config.Role != peer.Worker {
 		partnerRole, roleConfig.Workers = peer.Worker, peer.ListIDs(peer.Worker, len(config.Partners))
-		for role := range peer.Gateway {
-			for index, member := range committee.GetMembers(role) {
-				hostConfig.Peers = append(hostConfig.Peers, transport.Peer{ID: peer.ID{Role: role, Index: index}, Address: member.Address, Key: member.NodeKey})
-			}
-		}
 	}
 	for index, partner := range config.Partners {
 		hostConfig.Peers = append(hostConfig.Peers, transport.Peer{ID: peer.ID{Role: partnerRole, Index: index}, Address: partner.Address, Key: partner.NodeKey})

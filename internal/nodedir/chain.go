@@ -61,7 +61,7 @@ func (d *Directory) checkGenesis(committee *protocol.Committee) error {
 		if member.NodeKey != d.Identity.NodeKey.Public() {
 			continue
 		}
-		if !isKeyPair(d.Identity.VoteKey, member.VoteKey) || !isKeyPair(d.Identity.ShareKey, member.ShareKey) {
+		if !isKeyPair(d.Identity.VoteKey, member.VoteKey) || !isKeyPair(d.Identity.ShareKey, member.ShareKey) && d.Config.Epoch == 0 {
 			return fmt.Errorf("%s lacks the vote_key or share_key of %s in the genesis: run `remint genesis join`, or restore the file",
 				d.ResolvePath(keysName), peer.ID{Role: d.Config.Role, Index: index})
 		}

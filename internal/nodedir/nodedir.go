@@ -1,4 +1,4 @@
-// Package nodedir defines the directory of one node: config.json, keys.json and data/.
+// Package nodedir defines the directory of one node: config.json, keys.json, epochs/, changes/ and data/.
 package nodedir
 
 import (
@@ -37,6 +37,8 @@ type Config struct {
 	// RetainedHeights is the least number of recent sealed heights that an executor or a gateway
 	// keeps. 0 keeps all.
 	RetainedHeights uint64 `json:"retained_heights,omitempty"`
+	// Epoch is the latest that the node has entered or asked to join.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Listen is the address for peers or, on a gateway, for clients.
 	Listen string `json:"listen"`
 	// TLSCertificateFile and TLSKeyFile make a gateway serve HTTPS.

@@ -112,7 +112,7 @@ func (c *Committee) checkEntries(change *Change) error {
 			return fmt.Errorf("node_key=%s is named twice", entry.NodeKey)
 		case entry.Role >= peer.Gateway || isMember && id.Role != entry.Role:
 			return fmt.Errorf("node_key=%s cannot have role=%s", entry.NodeKey, entry.Role)
-		case !isMember && c.hasEverIncluded(entry.NodeKey):
+		case !isMember && c.HasEverIncluded(entry.NodeKey):
 			return fmt.Errorf("node_key=%s has left in an earlier epoch: a node returns with new keys", entry.NodeKey)
 		case !isMember && entry.VoteKey != nil && !bls.VerifyPossession(entry.VoteKey, entry.Possession):
 			return fmt.Errorf("node_key=%s: possession is not a proof for vote_key", entry.NodeKey)
@@ -122,7 +122,8 @@ func (c *Committee) checkEntries(change *Change) error {
 	return nil
 }
 
-func (c *Committee) hasEverIncluded(nodeKey eddsa.PublicKey) bool {
+// HasEverIncluded reports whether nodeKey is that of a member of this epoch or an earlier one.
+func (c *Committee) HasEverIncluded(nodeKey eddsa.PublicKey) bool {
 	for epoch := c; epoch != nil; epoch = epoch.Previous {
 		if _, isMember := epoch.FindMember(nodeKey); isMember {
 			return true

@@ -39,7 +39,7 @@ func (c *Committee) ApplyTransition(transition *Transition) (*Committee, error) 
 		return nil, newInvalidError("transition at height %d: the sealed block does not approve the change", seal.Header.Height)
 	}
 	// The decision's quorum is checked too, so the shares of an earlier epoch cannot appoint members.
-	if err := cmp.Or(last.CheckPayloadHash(), c.VerifySeal(&seal), c.VerifyPayloadSignatures(&last.Payload), c.VerifyApprovedResult(&transition.Record.Approved)); err != nil {
+	if err := cmp.Or(last.CheckPayloadHash(), c.VerifyRecord(&transition.Record), c.VerifyPayloadSignatures(&last.Payload)); err != nil {
 		return nil, err
 	}
 	change, err := ParseChange(transition.ChangeData)
@@ -112,4 +112,22 @@ func (c *Committee) FindByEpoch(epoch uint64) *Committee {
 		c = c.Previous
 	}
 	return c
+}
+
+// VerifyRecord checks the seal and the evidence of a record of this epoch or an earlier one.
+func (c *Committee) VerifyRecord(record *SealRecord) error {
+	seal := record.GetSeal()
+	if err := c.VerifySeal(&seal); err != nil {
+		return err
+	}
+	return c.FindByHeight(seal.Header.Height).VerifyApprovedResult(&record.Approved)
+}
+
+// ApplyEncodedTransition is ApplyTransition for an encoding, which the result aliases.
+func (c *Committee) ApplyEncodedTransition(data []byte) (*Committee, error) {
+	var transition Transition
+	if err := wire.Decode(data, &transition); err != nil {
+		return nil, err
+	}
+	return c.ApplyTransition(&transition)
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -43,7 +42,7 @@ func startBackfill(env node.Env, committee *protocol.Committee, l *ledger, count
 	b := &backfill{env: env, committee: committee, ledger: l, isCaughtUp: isCaughtUp}
 	b.window = newWindow(env, committee, counters, backfillChunks, b.advanceBackfill)
 	b.window.resetBase(unknownHeight)
-	node.Handle(env, b.handleRecords, peer.Consensus)
+	node.Handle(env, b.handleRecords, peer.Consensus, peer.Executor)
 	node.Repeat(env, recordTimeout/2, b.advanceBackfill)
 }
 
@@ -56,7 +55,11 @@ func (b *backfill) advanceBackfill() {
 	}
 	b.window.pullParts()
 	if height := b.findMissingRecord(); height < b.endHeight && !b.env.Now().Before(b.recordDeadline) {
-		b.recordSource = peer.ID{Role: peer.Consensus, Index: b.env.Random().IntN(len(b.committee.Consensus))}
+		role := peer.Consensus
+		if height <= b.committee.GetBaseHeight() {
+			role = peer.Executor
+		}
+		b.recordSource = peer.ID{Role: role, Index: b.env.Random().IntN(len(b.committee.GetMembers(role)))}
 		b.recordDeadline = b.env.Now().Add(recordTimeout)
 		b.env.Send(&protocol.SealRequest{FromHeight: height}, b.recordSource)
 	}
@@ -110,7 +113,7 @@ func (b *backfill) handleRecords(sender peer.ID, message *protocol.SealRecords) 
 	b.isBusy, b.recordDeadline = true, time.Time{}
 	b.env.Go(func() {
 		if invalidIndex := slices.IndexFunc(records, func(record protocol.SealRecord) bool {
-			return errors.Join(b.committee.VerifySeal(new(record.GetSeal())), b.committee.VerifyApprovedResult(&record.Approved)) != nil
+			return b.committee.VerifyRecord(&record) != nil
 		}); invalidIndex >= 0 {
 			records = records[:invalidIndex]
 		}

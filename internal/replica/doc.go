@@ -23,6 +23,9 @@
 // blocks from its own results, and pulls them only while it is catching up. If nobody serves
 // the next height, it executes that height from its batches.
 //
+// Consensus nodes keep the records of the current epoch only. Those of earlier ones are requested from
+// executors, with a SealRequest.
+//
 // # Snapshots and retention
 //
 // A node fetches a snapshot if that is cheaper than replay, or if f+1 executors have pruned its next

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -36,6 +35,7 @@ type historyFetcher struct {
 func startHistoryFetcher(c *core) {
 	h := &historyFetcher{core: c, env: c.env, committee: c.config.Committee, isAsked: make([]bool, len(c.window.sources)), cancelTimer: func() {}}
 	node.Handle(h.env, h.handleRecords, peer.Executor)
+	node.Handle(h.env, h.handleRefusal, peer.Executor)
 	h.env.After(0, h.fetchNext)
 }
 
@@ -68,7 +68,7 @@ func (h *historyFetcher) sendRequest(height uint64) {
 		if h.isAsked[candidate.id.Index] {
 			cost += historyTimeout
 		}
-		return cost, true
+		return cost, !candidate.lacksHeight(height, h.env.Now())
 	})
 	if target != nil {
 		h.isAsked[target.id.Index] = true
@@ -103,16 +103,14 @@ func (h *historyFetcher) handleRecords(sender peer.ID, message *protocol.SealRec
 	errs := make([]error, len(records))
 	h.env.Go(func() {
 		parallel.ForEach(len(records), func(index int) {
-			seal := records[index].GetSeal()
-			committee := h.committee.FindByHeight(seal.Header.Height)
-			errs[index] = cmp.Or(committee.VerifySeal(&seal), committee.VerifyApprovedResult(&records[index].Approved))
+			errs[index] = h.committee.VerifyRecord(records[index])
 		})
 	}, func() {
 		h.isVerifying = false
 		for index, record := range records {
 			height := record.Approved.Result.Header.Height
 			if errs[index] != nil {
-				c.window.reportInvalidPart(c.window.sources[sender.Index], height, errs[index])
+				c.window.sources[sender.Index].reportInvalid(h.env, errs[index])
 				break
 			}
 			if c.nextRecordHeight = max(c.nextRecordHeight, c.ledger.getHeight()+1); height == c.nextRecordHeight {
@@ -124,7 +122,15 @@ func (h *historyFetcher) handleRecords(sender peer.ID, message *protocol.SealRec
 	})
 }
 
-// handleSealRequest serves a historyFetcher.
+// handleRefusal notes a pruned archive, so that enough of them start a snapshot.
+func (h *historyFetcher) handleRefusal(sender peer.ID, refusal *PartRefusal) {
+	if source := h.core.window.sources[sender.Index]; h.isAsked[sender.Index] {
+		source.firstHeight, source.refusedAt = refusal.FirstHeight, h.env.Now()
+		h.core.advance()
+	}
+}
+
+// handleSealRequest serves a historyFetcher or a backfill.
 func (s *server) handleSealRequest(sender peer.ID, request *protocol.SealRequest) {
 	if s.pendingReads[sender.Role] >= maxPendingReads || !s.limiter.AdmitRequest(sender) {
 		return
@@ -135,7 +141,7 @@ func (s *server) handleSealRequest(sender peer.ID, request *protocol.SealRequest
 	s.env.Go(func() {
 		for len(reply.Records) < maxHistoryRecords && chunkCount < maxHistoryChunks {
 			head, err := s.archive.getHead(request.FromHeight + uint64(len(reply.Records)))
-			if errors.Is(err, ErrNotFound) {
+			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotRetained) {
 				break
 			} else if err != nil {
 				s.env.Fail(err)
@@ -145,6 +151,8 @@ func (s *server) handleSealRequest(sender peer.ID, request *protocol.SealRequest
 		}
 		if len(reply.Records) > 0 {
 			s.env.Send(&reply, sender)
+		} else {
+			s.sendRefusal(sender, &PartRequest{Height: request.FromHeight})
 		}
 	}, func() {
 		s.pendingReads[sender.Role]--

@@ -77,7 +77,7 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 // restoreState sets the state and the seal to the last archived height.
 func (l *ledger) restoreState(config *Config) error {
 	base := snapshotRecord{Seal: protocol.Seal{Header: config.Committee.MakeGenesisResult()}}
-	trie, err := l.checkpointer.loadTrie()
+	trie, replayHeight, err := l.loadTrie(config.Memory)
 	if err == nil {
 		_, err = loadRecord(l.checkpointer.store, snapshotTable, &base)
 	}
@@ -92,7 +92,7 @@ func (l *ledger) restoreState(config *Config) error {
 			return fmt.Errorf("load genesis state: %w", err)
 		}
 	}
-	height, byteCount, err := l.archive.replayWrites(trie, l.checkpointer.latest.BaseHeight)
+	height, byteCount, err := l.archive.replayWrites(trie, replayHeight)
 	if err != nil {
 		return err
 	}
@@ -110,6 +110,23 @@ func (l *ledger) restoreState(config *Config) error {
 		return fmt.Errorf("restore state: %w", err)
 	}
 	return nil
+}
+
+// loadTrie returns the entries to which the archive above replayHeight applies: the sealed state of
+// the stopped ledger in memory, or else the checkpoint, or else nil. l takes that ledger's place.
+func (l *ledger) loadTrie(memory *Memory) (trie *state.Trie, replayHeight uint64, err error) {
+	var stopped *ledger
+	if memory != nil {
+		stopped, memory.ledger = memory.ledger, l
+	}
+	if stopped == nil || !stopped.state.isComplete() {
+		trie, err = l.checkpointer.loadTrie()
+		return trie, l.checkpointer.latest.BaseHeight, err
+	}
+	header := &stopped.state.seal.Load().Header
+	l.checkpointer.replayBytes = stopped.checkpointer.replayBytes
+	_, err = loadRecord(l.checkpointer.store, manifestTable, &l.checkpointer.latest)
+	return stopped.state.trie, header.Height, cmp.Or(err, stopped.state.rollBack(header))
 }
 
 // installSnapshot makes the fetched pages the latest checkpoint, moves the ledger to the seal of
@@ -181,12 +198,17 @@ func (l *ledger) scheduleSync() {
 	}
 	l.syncScheduled = true
 	l.env.After(archiveSyncDelay, func() {
-		seal := l.seal
 		l.syncScheduled = false
-		l.env.Persist(l.archive.store, &storage.Batch{}, func() {
-			if seal.Header.Height > l.durableSeal.Header.Height {
-				l.durableSeal = seal
-			}
-		})
+		l.syncArchive(func() {})
+	})
+}
+
+func (l *ledger) syncArchive(done func()) {
+	seal := l.seal
+	l.env.Persist(l.archive.store, &storage.Batch{}, func() {
+		if seal.Header.Height > l.durableSeal.Header.Height {
+			l.durableSeal = seal
+		}
+		done()
 	})
 }

@@ -76,14 +76,23 @@ type core struct {
 
 // open restores the ledger and starts the follower. onSlot, if not nil, sees each new record.
 func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*protocol.Block), onSlot func(*slot)) (err error) {
-	c.env, c.config, c.advance = env, config, advance
-	if c.ledger, err = openLedger(env, &config); err != nil {
+	c.config, c.advance = config, advance
+	if c.ledger, err = openLedger(cmp.Or(config.ProcessEnv, env), &config); err != nil {
 		return fmt.Errorf("open ledger: %w", err)
 	}
+	c.snapshots = &snapshotClient{ledger: c.ledger}
+	c.followEpoch(env, onBlock, onSlot)
+	return nil
+}
+
+// followEpoch starts everything that depends on the members of config.Committee.
+func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot func(*slot)) {
+	config, advance := &c.config, c.advance
+	c.env = env
 	counters := newPartCounters(env)
 	c.window = newWindow(env, config.Committee, counters, maxPulledChunks, advance)
 	c.window.resetBase(c.ledger.getHeight())
-	c.snapshots = newSnapshotClient(env, config.Committee, c.ledger)
+	c.snapshots.followEpoch(env, config.Committee)
 	startBackfill(env, config.Committee, c.ledger, counters, func() bool {
 		return c.ledger.state.isComplete() && c.GetNetworkHeight() <= c.ledger.getHeight()+maxReadyLag
 	})

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -70,14 +71,20 @@ type snapshotClient struct {
 	entryCounter, invalidCounter prometheus.Counter
 }
 
-func newSnapshotClient(env node.Env, committee *protocol.Committee, l *ledger) *snapshotClient {
-	c := &snapshotClient{
-		env: env, committee: committee, ledger: l, sources: listSources(committee),
-		entryCounter:   node.NewCounter(env, "remint_replica_snapshot_entries_total", "State entries fetched from executors."),
-		invalidCounter: node.NewCounter(env, "remint_replica_invalid_pages_total", "State pages that failed their checks."),
-	}
+// followEpoch makes the executors of committee the sources, also of a sync in progress. Its writes run
+// in the ledger's Env, so only its requests ended with the previous env.
+func (c *snapshotClient) followEpoch(env node.Env, committee *protocol.Committee) {
+	c.env, c.committee, c.sources = env, committee, listSources(committee)
+	c.entryCounter = node.NewCounter(env, "remint_replica_snapshot_entries_total", "State entries fetched from executors.")
+	c.invalidCounter = node.NewCounter(env, "remint_replica_invalid_pages_total", "State pages that failed their checks.")
 	node.Handle(env, c.handlePage, peer.Executor)
-	return c
+	if s := c.current; s != nil {
+		for _, start := range slices.SortedFunc(maps.Keys(s.requests), state.CompareKeys) {
+			s.missing = append(s.missing, s.requests[start].keys)
+			c.finishRequest(s.requests[start])
+		}
+		c.advanceSync()
+	}
 }
 
 // startSync fetches the state from the seal of base on. The caller writes nothing to the ledger
@@ -90,7 +97,7 @@ func (c *snapshotClient) startSync(base snapshotRecord, done func(isInstalled bo
 		startedAt: now, progressAt: now, cancelRetry: func() {}, done: done,
 	}
 	c.env.Logger().Info("fetching a snapshot", "sealed_height", c.ledger.getHeight(), "base_height", base.Seal.Header.Height)
-	c.env.Persist(c.ledger.checkpointer.store, c.ledger.checkpointer.makeCleanupBatch(), func() {
+	c.ledger.env.Persist(c.ledger.checkpointer.store, c.ledger.checkpointer.makeCleanupBatch(), func() {
 		c.current = s
 		c.advanceSync()
 	})
@@ -189,8 +196,9 @@ func (c *snapshotClient) startJob(fetch *pageFetch) {
 	isSyncDue := (s.pageCount+s.jobCount)%pagesPerSync == 0
 	var page *state.RangePage
 	var checkErr, storeErr error
-	c.env.Go(func() {
-		if page, checkErr = checkPage(c.committee, fetch.reply); checkErr == nil {
+	committee := c.committee
+	c.ledger.env.Go(func() {
+		if page, checkErr = checkPage(committee, fetch.reply); checkErr == nil {
 			storeErr = c.storePage(makePageKey(generation, fetch.keys.Start), page.Entries, isSyncDue)
 		}
 	}, func() {

@@ -26,6 +26,13 @@ type Config struct {
 	// RetainedHeights is the least number of recent sealed heights to keep. 0 keeps all.
 	RetainedHeights uint64
 	Workers         []peer.ID
+	// ListChanges is that of consensus.Config, and requires Supervise.
+	ListChanges func() [][]byte
+
+	// Supervise sets these.
+	processEnv   node.Env
+	memory       *replica.Memory
+	onTransition func(*protocol.Transition)
 }
 
 // Running is what a started role offers to the process around it.

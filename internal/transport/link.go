@@ -126,18 +126,19 @@ func (l *link) runWriter(c *connection) {
 func (l *link) runDialer() {
 	l.transport.waitUntilStarted()
 	for l.transport.sleep(l.drawBackoff()) && l.continueDialing() {
-		if l.remote.Address == "" {
+		entry := l.remote.getEntry()
+		if entry.Address == "" {
 			l.requestDial()
 			continue
 		}
-		c, err := l.transport.dialPeer(l.remote.Peer, l.lane)
+		c, err := l.transport.dialPeer(entry, l.lane)
 		switch {
 		case err == nil:
 			l.addConnection(c, func() {})
 		case errors.Is(err, errProtocolMismatch) || errors.Is(err, errUnexpectedKey):
-			l.transport.logWarning("outbound connection refused", "peer", l.remote.ID, "address", l.remote.Address, "error", err)
+			l.transport.logWarning("outbound connection refused", "peer", l.remote.ID, "address", entry.Address, "error", err)
 		default:
-			l.transport.config.Logger.Debug("dial failed", "peer", l.remote.ID, "address", l.remote.Address, "error", err)
+			l.transport.config.Logger.Debug("dial failed", "peer", l.remote.ID, "address", entry.Address, "error", err)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (t *Transport) acceptConnections() {
 
 // admitConnection gives an authenticated inbound connection to the remote that its key identifies.
 func (t *Transport) admitConnection(c *connection, address netip.Addr, anonymous *addressLimiter) error {
-	id, registered := t.idsByKey[c.key]
+	id, registered := t.findID(c.key)
 	switch {
 	case c.key == t.publicKey:
 		return fmt.Errorf("%w %x: it is this node's own", errUnexpectedKey, c.key)

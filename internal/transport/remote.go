@@ -15,7 +15,7 @@ type remote struct {
 	// referenceCount is the number of connections of an anonymous peer, under the transport's mutex.
 	referenceCount int
 
-	// mutex guards the fields below, the links and their connections. It is never held during I/O
+	// mutex guards Address, the fields below, the links and their connections. It is never held during I/O
 	// that can block, and the transport's mutex is never taken under it.
 	mutex       sync.Mutex
 	persistent  bool
@@ -43,6 +43,19 @@ func (r *remote) keepConnected() bool {
 	r.links[controlLane].used = true
 	r.links[controlLane].advance()
 	return changed
+}
+
+func (r *remote) getEntry() Peer {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.Peer
+}
+
+// setAddress applies to the next dial.
+func (r *remote) setAddress(address string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.Address, r.persistent = address, r.persistent && address != ""
 }
 
 // closeConnections closes all connections. The caller holds the mutex.

@@ -58,8 +58,6 @@ type Config struct {
 // Transport is one node's end of the network. It is safe for concurrent use.
 type Transport struct {
 	config      Config
-	directory   map[peer.ID]*Peer
-	idsByKey    map[[32]byte]peer.ID
 	publicKey   [32]byte
 	certificate tls.Certificate
 	metrics     *metrics
@@ -70,6 +68,8 @@ type Transport struct {
 	goroutines  sync.WaitGroup
 
 	mutex              sync.RWMutex
+	directory          map[peer.ID]*Peer
+	idsByKey           map[[32]byte]peer.ID
 	remotes            map[peer.ID]*remote
 	anonymous          map[[32]byte]*remote
 	nextAnonymousIndex int
@@ -122,6 +122,43 @@ func (t *Transport) addPeer(entry *Peer) error {
 	return nil
 }
 
+// UpdatePeers adds peers to the directory, or changes their addresses. An ID keeps its key. A peer with
+// an empty Address is no longer kept connected.
+func (t *Transport) UpdatePeers(peers []Peer) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, entry := range peers {
+		if known := t.directory[entry.ID]; known != nil && known.Key == entry.Key {
+			t.directory[entry.ID] = &entry
+		} else if err := t.addPeer(&entry); err != nil {
+			return err
+		}
+		if r := t.remotes[entry.ID]; r != nil {
+			r.setAddress(entry.Address)
+		}
+		// A peer that connected before it was known counts as a gateway until it connects again.
+		if r := t.anonymous[entry.Key]; r != nil {
+			r.mutex.Lock()
+			r.closeConnections()
+			r.mutex.Unlock()
+		}
+	}
+	return nil
+}
+
+func (t *Transport) findPeer(id peer.ID) *Peer {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.directory[id]
+}
+
+func (t *Transport) findID(key [32]byte) (id peer.ID, found bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	id, found = t.idsByKey[key]
+	return id, found
+}
+
 // Run dials, accepts and monitors connections until the context ends, and returns once all are
 // closed. Routes are registered before it, so that no early message is refused.
 func (t *Transport) Run() {
@@ -170,7 +207,7 @@ func (t *Transport) Send(message node.Message, recipients ...peer.ID) {
 // Connect implements node.Env. It ignores peers that are not in the directory.
 func (t *Transport) Connect(peers ...peer.ID) {
 	for _, id := range peers {
-		if t.directory[id] == nil || id == t.config.Self {
+		if t.findPeer(id) == nil || id == t.config.Self {
 			continue
 		}
 		if r := t.getRemote(id); r.keepConnected() {
@@ -198,7 +235,7 @@ func (t *Transport) getRemote(id peer.ID) *remote {
 	t.mutex.RLock()
 	r := t.remotes[id]
 	t.mutex.RUnlock()
-	if r != nil || t.directory[id] == nil {
+	if r != nil || t.findPeer(id) == nil {
 		return r
 	}
 	t.mutex.Lock()

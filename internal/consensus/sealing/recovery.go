@@ -159,7 +159,7 @@ func (s *Sealer) handleSealRecords(sender peer.ID, message *protocol.SealRecords
 	r.verifying = true
 	errs := make([]error, len(records))
 	s.env.Go(func() {
-		parallel.ForEach(len(records), func(index int) { errs[index] = verifyRecord(s.committee, records[index]) })
+		parallel.ForEach(len(records), func(index int) { errs[index] = s.committee.VerifyRecord(records[index]) })
 	}, func() {
 		r.verifying, r.requestAt = false, time.Time{}
 		for index, record := range records {
@@ -187,12 +187,4 @@ func (s *Sealer) selectNextRecords(records []protocol.SealRecord) []*protocol.Se
 		}
 	}
 	return selected
-}
-
-func verifyRecord(committee *protocol.Committee, record *protocol.SealRecord) error {
-	seal := record.GetSeal()
-	if err := committee.VerifySeal(&seal); err != nil {
-		return err
-	}
-	return committee.VerifyApprovedResult(&record.Approved)
 }
