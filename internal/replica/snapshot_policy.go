@@ -9,8 +9,8 @@ import (
 
 // The cost model that chooses between replay and a snapshot. journal/snapshot.md has its sources.
 const (
-	replayTransactionCost = 10 * time.Microsecond
-	replayHeightCost      = time.Millisecond
+	replayTransactionCost = 6 * time.Microsecond
+	replayHeightCost      = 500 * time.Microsecond
 	snapshotEntryCost     = time.Microsecond
 	// defaultSnapshotOverhead covers the ramp-up, and favours replay, which needs no backfill.
 	defaultSnapshotOverhead = 10 * time.Second
