@@ -65,15 +65,11 @@ replaced it, and a restart now also decodes the archive on all cores. With `GOMA
 
 The catch-up on the real network preceded this change and was not repeated.
 
-## Snapshot sync (reasoned, not built)
+## Snapshot sync (reasoned, rejected at first)
 
-A node with an empty disk replays all write sets from genesis. Fetching a snapshot instead would move
-at least 0.6 GB in place of 0.3 kB per transaction, so it wins above 2 to 4 million transactions.
-It is not built, for two reasons. A gateway needs the whole archive anyway, for old receipts, reads at
-past heights and audits, and executors are the archive's only source, so both would have to fetch
-the same bytes afterwards. And pages must be proven one by one, or one faulty executor spoils each
-attempt, which needs range proofs against unsealed roots (see above). The time for a new executor to
-join therefore grows with the history. A ledger that prunes its archive will need snapshots.
+Snapshots were first left out, because executors and gateways need the whole archive anyway, and because
+pages could not be proven against a sealed root. journal/snapshot.md has the design that replaced this,
+and a later measurement of replay.
 
 ## Disk (measured over 1,610,000 transactions)
 
@@ -87,4 +83,4 @@ join therefore grows with the history. A ledger that prunes its archive will nee
 The run ended before the first checkpoint, which adds at most 20 MB/s while it lasts. By extrapolation,
 8,000,000 transactions take 2.7 GB of archive (a tenth of those measured were skipped and wrote nothing)
 and at most two checkpoints of about 1 GB each. The
-archive is not compressed and never pruned.
+archive is not compressed. journal/retention.md covers pruning.
