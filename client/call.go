@@ -71,7 +71,7 @@ func (c *call[T]) hedge() {
 }
 
 // retry replaces the attempt on failed: at once if the round has an untried healthy gateway, and
-// otherwise after a delay of at least minDelay.
+// otherwise after a delay of at least minDelay. No round begins while another attempt is in progress.
 func (c *call[T]) retry(failed *gateway, failure error, minDelay time.Duration) {
 	if c.client.ctx.Err() != nil {
 		c.fail(ErrClosed)
@@ -87,10 +87,11 @@ func (c *call[T]) retry(failed *gateway, failure error, minDelay time.Duration) 
 		c.startAttempt(g)
 		return
 	}
-	delay := min(max(minRetryDelay<<min(c.roundCount, 16), minDelay), maxRetryDelay)
+	if c.active == 0 {
+		time.AfterFunc(min(max(minRetryDelay<<min(c.roundCount, 16), minDelay), maxRetryDelay), c.hedge)
+	}
 	c.tried = 0
 	c.roundCount++
-	time.AfterFunc(delay, c.hedge)
 }
 
 func (c *call[T]) failWithContextError() {

@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -44,10 +46,12 @@ type Config struct {
 	// MaxStaleness bounds the age, by the local clock, of the block behind a latest-height read.
 	MaxStaleness time.Duration
 	// SilenceTimeout is the time without any response after which a request moves to another
-	// gateway. It grows for a gateway that proves to be slow. The default is 1.1 s.
+	// gateway. It grows for a gateway that proves to be slow. The default is 1.1 s. Half of it
+	// suffices when submissions are frequent and all of them go unanswered.
 	SilenceTimeout time.Duration
 	// HedgeDelay is the least time without an outcome after which a transaction is also sent to
-	// another gateway. It grows when all gateways are slow. The default is 2 s.
+	// another gateway. It grows when all gateways are slow. The default is 2 s. Without evidence
+	// against a gateway, at most 20 transactions per second are hedged.
 	HedgeDelay time.Duration
 }
 
@@ -65,6 +69,9 @@ type Client struct {
 	seals        sealCache
 	nonces       *nonceSource
 	pendingCount atomic.Int64
+	trialBudget  *rate.Limiter
+	// executedStartTime is the latest startTime of the submissions that have executed.
+	executedStartTime latestTime
 }
 
 // New returns a Client for the network of the genesis file with content genesisFile. It connects
@@ -81,6 +88,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, 1100*time.Millisecond)
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, 2*time.Second)
 	c := &Client{genesis: genesis, config: config, transport: newTransport(), nonces: newNonceSource()}
+	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)
 	for index, address := range config.Gateways {
 		g, err := newGateway(c, index, address)
 		if err != nil {

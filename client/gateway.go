@@ -48,9 +48,13 @@ type gateway struct {
 	storefront           remintv1connect.StorefrontServiceClient
 	submissions          coalescer[*submission]
 	reads                coalescer[*read]
+	silence              silenceDetector
 	isAvoided            atomic.Bool
 	// averageWait is a moving average of the nanoseconds from a request to its outcomes.
 	averageWait atomic.Int64
+	// outcomeTime is when the gateway last supplied an outcome, and bypassTime when another gateway
+	// was first to supply one that was overdue here.
+	outcomeTime, bypassTime latestTime
 
 	mutex                      sync.Mutex
 	failureCount, silenceCount int

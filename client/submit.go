@@ -9,6 +9,9 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
+// conclusiveOverloadCount is the number of gateways that must report an overload for it to be believed.
+const conclusiveOverloadCount = 2
+
 // Submit sends transaction and waits for its verified outcome.
 //
 // A Receipt with StatusSkipped means that a copy was skipped and that the transaction had not
@@ -21,7 +24,10 @@ func (c *Client) Submit(ctx context.Context, transaction *Transaction) (*Receipt
 // SubmitAsync is Submit with a callback, which runs exactly once, on any goroutine, and must not
 // block. It first sends copyCount copies, through different gateways as far as possible.
 func (c *Client) SubmitAsync(ctx context.Context, transaction *Transaction, copyCount int, callback func(*Receipt, error)) {
-	s := &submission{call: call[*Receipt]{client: c, ctx: ctx, callback: callback}, transaction: transaction}
+	s := &submission{
+		call:        call[*Receipt]{client: c, ctx: ctx, callback: callback},
+		transaction: transaction, startTime: time.Now(), startHeight: c.SealedHeight(),
+	}
 	s.enqueue = func(g *gateway) {
 		s.openCopyCount++
 		g.submissions.add(s)
@@ -33,6 +39,11 @@ func (c *Client) SubmitAsync(ctx context.Context, transaction *Transaction, copy
 type submission struct {
 	call[*Receipt]
 	transaction *Transaction
+	// startTime and startHeight are the time and the client's sealed height at the call.
+	startTime   time.Time
+	startHeight uint64
+	// overdueGateway is the gateway whose delay caused the latest hedge, or nil.
+	overdueGateway atomic.Pointer[gateway]
 	// executedTime is the Unix time in nanoseconds of the first executed receipt, or 0.
 	executedTime atomic.Int64
 
@@ -61,7 +72,7 @@ func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
 		// example, is skipped as wrong_key.
 		s.readNonce(g, func(time.Time) { s.finish(receipt, nil) })
 	default:
-		s.executedTime.CompareAndSwap(0, time.Now().UnixNano())
+		s.recordExecution(g, receipt)
 		s.finish(receipt, nil)
 	}
 }
@@ -106,6 +117,11 @@ func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {
 	s.refusal = refusal
 	if refusal.IsTemporary() {
 		s.overloaded |= g.bit
+		// Asking every gateway would multiply the load, so the round ends here. The next one may ask
+		// the same gateways, so every second round is complete.
+		if (s.overloaded&s.tried).count() >= conclusiveOverloadCount && s.roundCount%2 == 0 {
+			s.tried = 1<<len(s.client.gateways) - 1
+		}
 	}
 	s.mutex.Unlock()
 	s.continueAfter(g, refusal, max(refusal.RetryDelay, failureBackoff))
@@ -146,7 +162,7 @@ func (s *submission) findConclusiveRefusal() *RefusalError {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isUnanimous := (s.refused | s.unreachable).count() == len(s.client.gateways)
-	if s.isInDoubt || s.openCopyCount > 0 || (s.overloaded.count() < 2 && !isUnanimous) {
+	if s.isInDoubt || s.openCopyCount > 0 || (s.overloaded.count() < conclusiveOverloadCount && !isUnanimous) {
 		return nil
 	}
 	return s.refusal

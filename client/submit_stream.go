@@ -12,19 +12,19 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 )
 
-const (
-	// maxHedgeFactor bounds the growth of Config.HedgeDelay.
-	maxHedgeFactor = 5
-	// maxRefusalCodeBytes bounds the text that a gateway can place in a RefusalError.
-	maxRefusalCodeBytes = 32
-)
+// maxRefusalCodeBytes bounds the text that a gateway can place in a RefusalError.
+const maxRefusalCodeBytes = 32
 
 // submitStream is one Submit request. The gateway's keep-alive messages serve as its clock.
 type submitStream struct {
 	gateway *gateway
 	// pending is indexed like the request. An answered submission is nil.
-	pending              []*submission
-	startTime, hedgeTime time.Time
+	pending   []*submission
+	startTime time.Time
+	// hedgeTime and trialTime are the earliest times of the next hedge and the next trial hedge.
+	hedgeTime, trialTime time.Time
+	// trial is the submission of the latest trial hedge, or nil.
+	trial *submission
 }
 
 func (g *gateway) sendSubmissions(submissions []*submission) {
@@ -34,7 +34,8 @@ func (g *gateway) sendSubmissions(submissions []*submission) {
 	}
 	now := time.Now()
 	stream := submitStream{gateway: g, pending: submissions, startTime: now, hedgeTime: now.Add(g.client.getHedgeDelay())}
-	watchdog := startWatchdog(g.client.ctx, g.getSilenceTimeout())
+	timeout := g.getSilenceTimeout()
+	watchdog := startWatchdog(g.silence.recordRequest(g.client.ctx, now, timeout), timeout)
 	err := watchdog.stop(stream.run(watchdog))
 	if err == nil {
 		return
@@ -65,7 +66,12 @@ func (s *submitStream) run(watchdog *watchdog) error {
 		return err
 	}
 	defer responses.Close()
-	for watchdog.guard(responses.Receive) {
+	for isFirst := true; watchdog.guard(responses.Receive); isFirst = false {
+		var latency time.Duration
+		if isFirst {
+			latency = time.Since(s.startTime)
+		}
+		s.gateway.silence.recordMessage(latency)
 		if err := s.handleUpdates(responses.Msg().GetUpdates()); err != nil {
 			return err
 		}
@@ -100,6 +106,7 @@ func (s *submitStream) handleUpdates(updates []*remintv1.TransactionUpdate) erro
 		submission.handleReceipt(g, receipt)
 	}
 	if hasOutcome {
+		g.outcomeTime.advanceTo(time.Now())
 		// A lost concurrent update only drops one sample.
 		average := g.averageWait.Load()
 		g.averageWait.Store(average + (int64(time.Since(s.startTime))-average)/16)
@@ -110,41 +117,24 @@ func (s *submitStream) handleUpdates(updates []*remintv1.TransactionUpdate) erro
 // reviewPending hedges overdue submissions and reports whether the stream is still needed. After
 // another gateway supplied the outcome of a hedged submission, this one has HedgeDelay/2 to do so.
 func (s *submitStream) reviewPending() (isNeeded bool, err error) {
-	now, c := time.Now(), s.gateway.client
-	isOverdue := now.After(s.hedgeTime)
-	if isOverdue {
-		s.hedgeTime = now.Add(now.Sub(s.startTime))
-	}
+	now := time.Now()
+	var open []*submission
 	for _, submission := range s.pending {
 		switch {
 		case submission == nil:
 		case !submission.isDone.Load():
-			isNeeded = true
-			if isOverdue {
-				submission.hedge()
+			if isNeeded = true; now.After(s.hedgeTime) {
+				open = append(open, submission)
 			}
 		case submission.executedTime.Load() != 0:
 			isNeeded = true
-			if min(now.Sub(time.Unix(0, submission.executedTime.Load())), now.Sub(s.startTime)/2) > c.config.HedgeDelay/2 {
+			if min(submission.getTimeSinceExecution(now), now.Sub(s.startTime)/2) > s.gateway.client.config.HedgeDelay/2 {
 				return false, errWithheld
 			}
 		}
 	}
+	if len(open) > 0 {
+		s.hedgeOverdue(now, open)
+	}
 	return isNeeded, nil
-}
-
-// getHedgeDelay follows the fastest gateway, so that a slow network is not sent every transaction
-// twice and one slow gateway cannot postpone hedging.
-func (c *Client) getHedgeDelay() time.Duration {
-	delay := maxHedgeFactor * c.config.HedgeDelay
-	hasSample := false
-	for _, g := range c.gateways {
-		if wait := time.Duration(g.averageWait.Load()); wait > 0 && !g.isAvoided.Load() {
-			delay, hasSample = min(delay, 2*wait), true
-		}
-	}
-	if !hasSample {
-		return c.config.HedgeDelay
-	}
-	return max(delay, c.config.HedgeDelay)
 }
