@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/parallel"
@@ -37,8 +38,19 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 		g.index.Flush()
 	}
 	g.router.HandleSealed(&sealed.Block.Block)
+	g.recordSealLag(&sealed.Block.Block)
 	g.IsReady()
 	close(*g.nextSeal.Swap(new(make(chan struct{}))))
+}
+
+// recordSealLag measures in block time, which the local clock's error does not affect.
+func (g *Gateway) recordSealLag(block *protocol.Block) {
+	transactionCount := 0
+	for _, batch := range block.Payload.Batches {
+		transactionCount += batch.TransactionCount
+	}
+	lagMs := max(g.replica.Follower().GetTip().TimeMs, block.Header.TimeMs) - block.Header.TimeMs
+	g.limiter.RecordSeal(g.env.Now(), time.Duration(lagMs)*time.Millisecond, transactionCount)
 }
 
 // collectMatches moves the pending transactions that sealed skipped, or else executed, to matches,

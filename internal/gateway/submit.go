@@ -78,6 +78,7 @@ func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, 
 		refusal = RefusalRateLimited
 	} else if g.IsReady() {
 		admittedCount, s.ticket = g.limiter.Admit(s.arrivedAt, client, len(transactions), g.replica.Follower().GetBacklog())
+		g.router.SetOverloaded(g.limiter.IsOverloaded())
 		refusal = RefusalOverloaded
 	}
 	if admittedCount > 0 {

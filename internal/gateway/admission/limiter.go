@@ -1,8 +1,9 @@
 // Package admission decides how many transactions a gateway keeps in flight (I6).
 //
 // Capacity is unknown and shared with other gateways, so it is measured. Outside overload the only
-// limit is the window: a load step or a short stall is absorbed. Overload begins when the oldest
-// transaction is late and the work in flight is also far more than the measured seal rate explains.
+// limit is the window: a load step or a short stall is absorbed. Overload begins when the work
+// in flight is far more than the measured seal rate explains, and either waits grow steadily although
+// sealing is continuous, or they have exceeded what a fault may cause.
 // The limit is then that rate times a target wait, which by Little's law holds the wait near the
 // target at any capacity. Under that limit, clients get max-min fair shares.
 package admission
@@ -13,16 +14,13 @@ import (
 )
 
 const (
-	// lateAge is the age of the oldest transaction from which overload is considered. stalledAge
-	// replaces it while nothing has been sealed for stallGap.
-	lateAge    = 3 * time.Second
-	stalledAge = 4500 * time.Millisecond
-	stallGap   = time.Second
+	// maxFaultAge is the age of the oldest transaction up to which a fault may explain the backlog.
+	maxFaultAge = 4500 * time.Millisecond
 	// The wait that the limit aims for is twice the unloaded wait, within these bounds.
 	minTargetWait = 3 * time.Second
 	maxTargetWait = 10 * time.Second
 	// entryMargin is added to the target wait outside overload.
-	entryMargin = 2 * time.Second
+	entryMargin = 2500 * time.Millisecond
 	// exitDelay is the time without a refusal that ends overload.
 	exitDelay = 3 * time.Second
 	// baseLimit is added to the limit, so that it can grow from a rate of 0 and so that the shares of
@@ -30,7 +28,7 @@ const (
 	baseLimit = 128
 	// ratePeriod is how long a rate sample counts, at least.
 	ratePeriod = 3 * time.Second
-	// minSampleWait bounds the rate sample of a copy that joined a transaction just before its seal.
+	// minSampleWait is the least time over which a rate is sampled.
 	minSampleWait = 500 * time.Millisecond
 )
 
@@ -42,8 +40,11 @@ type Limiter struct {
 	// tickets holds each *Ticket with transactions in flight, oldest first.
 	tickets list.List
 
-	sealedCount  uint64
-	lastSealedAt time.Time
+	sealedCount uint64
+	// trend follows the gateway's own transactions, and networkTrend all blocks from ordering to seal.
+	trend, networkTrend waitTrend
+	// sealedBlockTime is when the latest sealed block was ordered, by the local clock, or zero.
+	sealedBlockTime time.Time
 	// peakRates holds the highest seal rate, per second, of the current and the previous period.
 	peakRates    [2]float64
 	periodStart  time.Time
@@ -92,7 +93,8 @@ func (l *Limiter) Admit(now time.Time, client string, count int, networkBacklog 
 }
 
 // countFreeSlots lets a client below its fair share exceed the limit, which then stays closed to
-// the clients above their share until they have drained.
+// the clients above their share until they have drained. In overload the shares shrink with the excess,
+// because every refused client turns to another gateway, where it is below its share.
 func (l *Limiter) countFreeSlots(client string) int {
 	limit := l.GetLimit()
 	ownCount, isActive := l.clientCounts[client]
@@ -100,8 +102,11 @@ func (l *Limiter) countFreeSlots(client string) int {
 	if !isActive {
 		clientCount++
 	}
-	fairCount := max(limit/clientCount, 1) - ownCount
-	return min(max(limit-l.inFlightCount, fairCount), l.window-l.inFlightCount)
+	share := max(limit/clientCount, 1)
+	if l.isOverloaded && l.inFlightCount > limit {
+		share = share * limit / l.inFlightCount
+	}
+	return min(max(limit-l.inFlightCount, share-ownCount), l.window-l.inFlightCount)
 }
 
 func (l *Limiter) updateOverload(now time.Time, networkBacklog uint64) {
@@ -109,11 +114,11 @@ func (l *Limiter) updateOverload(now time.Time, networkBacklog uint64) {
 	if oldest := l.tickets.Front(); oldest != nil {
 		oldestAge = now.Sub(oldest.Value.(*Ticket).admittedAt)
 	}
-	maxAge := lateAge
-	if now.Sub(l.lastSealedAt) > stallGap {
-		maxAge = stalledAge
-	}
-	isBacklogged := oldestAge > maxAge && l.inFlightCount > l.computeLimit(l.getTargetWait()+entryMargin)
+	entryWait := l.getTargetWait() + entryMargin
+	isSaturated := l.trend.isSaturated(now, uint64(l.inFlightCount), entryWait) || l.networkTrend.isSaturated(now, networkBacklog, entryWait)
+	// An old transaction among prompt ones was lost by a collector.
+	isLate := oldestAge > maxFaultAge && !l.trend.isPrompt(now) || !l.sealedBlockTime.IsZero() && now.Sub(l.sealedBlockTime) > maxFaultAge
+	isBacklogged := (isSaturated || isLate) && l.inFlightCount > l.computeLimit(entryWait)
 	if isBacklogged || networkBacklog >= uint64(l.window) {
 		l.isOverloaded = true
 	} else if now.Sub(l.lastRefusedAt) > exitDelay {
@@ -129,16 +134,27 @@ func (l *Limiter) computeLimit(wait time.Duration) int {
 	return baseLimit + int(max(l.peakRates[0], l.peakRates[1])*wait.Seconds())
 }
 
+// RecordSeal notes a block of transactionCount transactions that was sealed lag after it was ordered.
+// Without it, an idle gateway would admit what the others refuse until its own transactions were late.
+func (l *Limiter) RecordSeal(now time.Time, lag time.Duration, transactionCount int) {
+	l.sealedBlockTime = now.Add(-lag)
+	if transactionCount > 0 {
+		l.networkTrend.recordWait(now, lag, transactionCount)
+	}
+}
+
 // Complete releases one transaction of ticket that was sealed.
 func (l *Limiter) Complete(now time.Time, ticket *Ticket) {
 	l.sealedCount++
-	l.lastSealedAt = now
 	if now.Sub(l.periodStart) > ratePeriod {
 		l.peakRates, l.periodStart = [2]float64{0, l.peakRates[0]}, now
 	}
-	// A rate over the transaction's own wait is not inflated when seals come in bursts.
 	wait := now.Sub(ticket.admittedAt)
-	l.peakRates[0] = max(l.peakRates[0], float64(l.sealedCount-ticket.sealedCount)/max(wait, minSampleWait).Seconds())
+	l.trend.recordWait(now, wait, 1)
+	// A rate over a whole wait is not inflated when seals come in bursts. A copy that was admitted
+	// just before the seal of its original has not waited that long.
+	sampleWait := max(wait, l.trend.getPreviousWait(), minSampleWait)
+	l.peakRates[0] = max(l.peakRates[0], float64(l.sealedCount-ticket.sealedCount)/sampleWait.Seconds())
 	if ticket.wasUnloaded || wait < l.unloadedWait {
 		ticket.wasUnloaded = false
 		l.unloadedWait += (wait - l.unloadedWait) / 16

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -22,8 +23,12 @@ type entry struct {
 type model struct {
 	now      time.Time
 	capacity int
-	limiters []*Limiter
-	queue    []entry
+	// delay is the wait without queueing. Capacity is spent in bursts, once per sealInterval.
+	delay, sealInterval time.Duration
+	limiters            []*Limiter
+	// idleLimiters see the seals and are offered nothing.
+	idleLimiters []*Limiter
+	queue        []entry
 }
 
 // totals describes one call of runLoad.
@@ -34,7 +39,7 @@ type totals struct {
 }
 
 func newModel(gatewayCount, capacity int) *model {
-	m := &model{now: time.Unix(1e9, 0), capacity: capacity}
+	m := &model{now: time.Unix(1e9, 0), capacity: capacity, delay: pipelineDelay, sealInterval: tick}
 	for range gatewayCount {
 		m.limiters = append(m.limiters, NewLimiter(window))
 	}
@@ -47,8 +52,13 @@ func (m *model) runLoad(duration time.Duration, rates ...int) totals {
 	result := totals{clientSealedCounts: map[string]int{}}
 	for range duration / tick {
 		m.now = m.now.Add(tick)
-		for range m.capacity / ticksPerSecond {
-			if len(m.queue) == 0 || m.now.Sub(m.queue[0].ticket.admittedAt) < pipelineDelay {
+		sealCount := 0
+		if m.now.UnixNano()%int64(m.sealInterval) == 0 {
+			sealCount = m.capacity / ticksPerSecond * int(m.sealInterval/tick)
+		}
+		previousCount, lastWait := result.sealedCount, time.Duration(0)
+		for range sealCount {
+			if len(m.queue) == 0 || m.now.Sub(m.queue[0].ticket.admittedAt) < m.delay {
 				break
 			}
 			first := m.queue[0]
@@ -56,7 +66,13 @@ func (m *model) runLoad(duration time.Duration, rates ...int) totals {
 			m.queue = m.queue[1:]
 			result.sealedCount++
 			result.clientSealedCounts[first.ticket.client]++
-			result.maxWait = max(result.maxWait, m.now.Sub(first.ticket.admittedAt))
+			lastWait = m.now.Sub(first.ticket.admittedAt)
+			result.maxWait = max(result.maxWait, lastWait)
+		}
+		if count := result.sealedCount - previousCount; count > 0 {
+			for _, limiter := range slices.Concat(m.limiters, m.idleLimiters) {
+				limiter.RecordSeal(m.now, lastWait, count)
+			}
 		}
 		for client, rate := range rates {
 			for _, limiter := range m.limiters {
@@ -91,6 +107,122 @@ func TestShortStallIsAbsorbed(t *testing.T) {
 	m.capacity = 35_000
 	if refusedCount += m.runLoad(20*time.Second, 25_000).refusedCount; refusedCount != 0 {
 		t.Fatalf("refusedCount=%d, expected 0", refusedCount)
+	}
+}
+
+func TestStepThroughSlowPipelineIsAdmitted(t *testing.T) {
+	for _, delayBeforeStep := range []time.Duration{pipelineDelay, 4 * time.Second} {
+		m := newModel(4, 30_000)
+		m.delay = delayBeforeStep
+		m.runLoad(10*time.Second, 3000)
+		m.delay = 4 * time.Second
+		if result := m.runLoad(10*time.Second, 25_000); result.refusedCount != 0 {
+			t.Errorf("delayBeforeStep=%s: refusedCount=%d, expected 0", delayBeforeStep, result.refusedCount)
+		}
+	}
+}
+
+func TestStallAtAnyTimeOfStepIsAbsorbed(t *testing.T) {
+	for offset := time.Duration(0); offset < 3*time.Second; offset += 400 * time.Millisecond {
+		for _, stalls := range [][]time.Duration{{2 * time.Second}, {time.Second}, {time.Second, time.Second}} {
+			m := newModel(1, 28_000)
+			m.sealInterval = 100 * time.Millisecond
+			m.runLoad(5*time.Second, 3000)
+			refusedCount := m.runLoad(offset, 25_000).refusedCount
+			for _, stall := range stalls {
+				m.capacity = 0
+				refusedCount += m.runLoad(stall, 25_000).refusedCount
+				m.capacity = 28_000
+				refusedCount += m.runLoad(m.sealInterval, 25_000).refusedCount
+			}
+			if refusedCount += m.runLoad(5*time.Second, 25_000).refusedCount; refusedCount != 0 {
+				t.Errorf("offset=%s stalls=%v: refusedCount=%d, expected 0", offset, stalls, refusedCount)
+			}
+		}
+	}
+}
+
+func TestFailoverDuringStallIsAdmitted(t *testing.T) {
+	m := newModel(1, 30_000)
+	m.runLoad(10*time.Second, 8000)
+	m.capacity = 0
+	refusedCount := m.runLoad(2*time.Second, 8000, 17_000).refusedCount
+	m.capacity = 30_000
+	if refusedCount += m.runLoad(10*time.Second, 8000, 17_000).refusedCount; refusedCount != 0 {
+		t.Fatalf("refusedCount=%d, expected 0", refusedCount)
+	}
+}
+
+func TestLostTransactionDoesNotRefuseStep(t *testing.T) {
+	m := newModel(1, 30_000)
+	m.limiters[0].Admit(m.now, "lost", 1, 0)
+	m.runLoad(10*time.Second, 3000)
+	if result := m.runLoad(5*time.Second, 25_000); result.refusedCount != 0 {
+		t.Fatalf("refusedCount=%d, expected 0", result.refusedCount)
+	}
+}
+
+func TestOnsetOfOverloadIsBounded(t *testing.T) {
+	const capacity = 11_000
+	for _, test := range []struct {
+		rate                  int
+		sealInterval, maxWait time.Duration
+	}{
+		{24_000, 400 * time.Millisecond, 8 * time.Second},
+		{44_000, 400 * time.Millisecond, 11 * time.Second},
+		{44_000, time.Second, 14 * time.Second},
+	} {
+		m := newModel(1, capacity)
+		m.delay, m.sealInterval = 500*time.Millisecond, 100*time.Millisecond
+		m.runLoad(6*time.Second, 3000)
+		m.sealInterval = test.sealInterval
+		onset, steady := m.runLoad(30*time.Second, test.rate), m.runLoad(10*time.Second, test.rate)
+		t.Logf("%+v: onset maxWait=%s, steady maxWait=%s sealedCount=%d", test, onset.maxWait, steady.maxWait, steady.sealedCount)
+		if onset.maxWait > test.maxWait || steady.sealedCount < 9*capacity {
+			t.Errorf("rate=%d: maxWait=%s sealedCount=%d, expected at most %s and 90%% of capacity", test.rate, onset.maxWait, steady.sealedCount, test.maxWait)
+		}
+	}
+}
+
+func TestIdleGatewayRefusesSpillover(t *testing.T) {
+	for _, sealInterval := range []time.Duration{200 * time.Millisecond, 2 * time.Second} {
+		m, idle := newModel(1, 10_000), NewLimiter(10*window)
+		m.sealInterval, m.idleLimiters = sealInterval, []*Limiter{idle}
+		for !m.limiters[0].IsOverloaded() {
+			m.runLoad(tick, 40_000)
+		}
+		m.runLoad(500*time.Millisecond, 40_000)
+		for range 100 {
+			idle.Admit(m.now, "client", 100, uint64(len(m.queue)))
+		}
+		if idle.CountInFlight() > 2*baseLimit {
+			t.Errorf("sealInterval=%s: CountInFlight()=%d, expected at most %d", sealInterval, idle.CountInFlight(), 2*baseLimit)
+		}
+	}
+}
+
+func TestLateCopyDoesNotRaiseLimit(t *testing.T) {
+	m := newModel(1, 10_000)
+	m.sealInterval = time.Second
+	m.runLoad(30*time.Second-tick, 40_000)
+	limiter := m.limiters[0]
+	_, ticket := limiter.Admit(m.now, "copy", 1, 0)
+	m.runLoad(tick, 40_000)
+	limit := limiter.GetLimit()
+	if limiter.Complete(m.now, ticket); limiter.GetLimit() > limit {
+		t.Fatalf("GetLimit()=%d, expected at most %d", limiter.GetLimit(), limit)
+	}
+}
+
+func TestNewClientsDoNotExtendOverload(t *testing.T) {
+	m := newModel(1, 2000)
+	m.runLoad(20*time.Second, 8000)
+	limiter := m.limiters[0]
+	for client := range 50_000 {
+		limiter.Admit(m.now, fmt.Sprint("new", client), 1, 0)
+	}
+	if limiter.CountInFlight() > 2*limiter.GetLimit() {
+		t.Fatalf("CountInFlight()=%d, expected at most twice GetLimit()=%d", limiter.CountInFlight(), limiter.GetLimit())
 	}
 }
 

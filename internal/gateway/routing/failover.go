@@ -13,6 +13,8 @@ const (
 	// longer than recent requests that passed after all. maxReordering bounds what slow authors can add.
 	minGrace      = 150 * time.Millisecond
 	maxReordering = 750 * time.Millisecond
+	// overloadGrace is added in overload, when busy authors are late and a copy would displace other work.
+	overloadGrace = 2 * time.Second
 	// reorderingMemory is the number of passes over which an observed reordering decays by a factor e.
 	reorderingMemory = 512
 	// The medians that apply until there are samples.
@@ -90,6 +92,9 @@ func (r *Router) checkRequest(q *request, now time.Time) {
 		q.overtakenAt = now
 	}
 	link, grace := r.env.GetLink(q.author.id), current.getGrace()
+	if r.isOverloaded {
+		grace += overloadGrace
+	}
 	timeout := max(current.median, link.RoundTrip) + grace
 	switch {
 	case q.wasLinkUp && !link.Up:

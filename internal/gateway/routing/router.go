@@ -82,6 +82,7 @@ type Router struct {
 	replyStage, orderStage stage
 	lastBlindRetryAt       time.Time
 	isCheckScheduled       bool
+	isOverloaded           bool
 
 	replyTimer, orderTimer, sealTimer node.StageTimer
 	requestCounter, retryCounter      prometheus.Counter
@@ -112,6 +113,9 @@ func (r *Router) Route(transactions ...*Transaction) {
 	r.queue = append(r.queue, transactions...)
 	r.flushQueue()
 }
+
+// SetOverloaded lengthens the timeouts of requests while isOverloaded is true.
+func (r *Router) SetOverloaded(isOverloaded bool) { r.isOverloaded = isOverloaded }
 
 func (r *Router) flushQueue() {
 	r.cancelFlush()

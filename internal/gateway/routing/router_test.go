@@ -100,6 +100,19 @@ func TestJitterCausesFewRetries(t *testing.T) {
 	}
 }
 
+func TestOverloadSuppressesRetriesOfLateRequests(t *testing.T) {
+	countRetries := func(isOverloaded bool) int {
+		n := newNetwork(t, 1, nil)
+		n.routers[0].SetOverloaded(isOverloaded)
+		n.world.SetNetwork(simulation.Network{Delay: time.Millisecond, Jitter: 1500 * time.Millisecond})
+		n.runLoad(3000, 10*time.Second)
+		return n.batchedCount - len(n.waits)
+	}
+	if normal, overloaded := countRetries(false), countRetries(true); normal == 0 || overloaded != 0 {
+		t.Fatalf("%d retries normally and %d in overload, expected some and 0", normal, overloaded)
+	}
+}
+
 func TestLocalityReturnsAfterBackpressure(t *testing.T) {
 	n := newNetwork(t, 3, func(int) behavior { return refusing })
 	n.world.After(20*time.Second, func() { clear(n.behaviors) })
