@@ -189,7 +189,11 @@ func (c *Committee) checkDistinctMembers() error {
 	owners := map[string]peer.ID{}
 	for role := range peer.Gateway {
 		for index, member := range c.GetMembers(role) {
-			id, claims := peer.ID{Role: role, Index: index}, []string{"address " + member.Address}
+			id := peer.ID{Role: role, Index: index}
+			var claims []string
+			if member.Address != "" {
+				claims = append(claims, "address "+member.Address)
+			}
 			if member.VoteKey != nil {
 				claims = append(claims, fmt.Sprintf("vote_key %x", member.VoteKey.Bytes()))
 			}

@@ -139,7 +139,7 @@ func (n *testNetwork) checkSeal(record *protocol.SealRecord) {
 		}
 		return
 	}
-	if err := verifyRecord(n.committee, record); err != nil {
+	if err := n.committee.VerifyRecord(record); err != nil {
 		n.t.Fatalf("record at height %d: %v", header.Height, err)
 	}
 	if expected := n.executors.getCorrect(header.Height); header.ComputeID() != expected.id {
@@ -187,7 +187,7 @@ func selectPayload(leader *Sealer, parent *protocol.BlockHeader) protocol.Payloa
 	}
 	for _, certified := range leader.ListDecisions() {
 		if len(payload.Decisions) < protocol.MaxBlockDecisions && standing.Allows(certified.Decision) {
-			payload.Decisions, standing = append(payload.Decisions, certified), standing.ApplyDecision(certified.Decision)
+			payload.Decisions, standing = append(payload.Decisions, certified), standing.ApplyDecision(certified.Decision, parent.Height+1)
 		}
 	}
 	return payload

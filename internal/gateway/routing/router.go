@@ -82,6 +82,7 @@ type Router struct {
 	replyStage, orderStage stage
 	lastBlindRetryAt       time.Time
 	isCheckScheduled       bool
+	isOverloaded           bool
 
 	replyTimer, orderTimer, sealTimer node.StageTimer
 	requestCounter, retryCounter      prometheus.Counter
@@ -126,6 +127,9 @@ func (r *Router) ListUnfinished() []*Transaction {
 	}
 	return slices.DeleteFunc(append(transactions, r.queue...), func(t *Transaction) bool { return t.isFinished })
 }
+
+// SetOverloaded lengthens the timeouts of requests while isOverloaded is true.
+func (r *Router) SetOverloaded(isOverloaded bool) { r.isOverloaded = isOverloaded }
 
 func (r *Router) flushQueue() {
 	r.cancelFlush()

@@ -142,7 +142,7 @@ func (c *Chain) MakeBlock(parent *protocol.BlockHeader, batches []protocol.Batch
 		block.Payload.Seal, block.Header.Standing = &seal, parent.Standing.ApplySeal(seal.Header.Height)
 	}
 	for _, decision := range decisions {
-		block.Header.Standing = block.Header.Standing.ApplyDecision(decision)
+		block.Header.Standing = block.Header.Standing.ApplyDecision(decision, block.Header.Height)
 	}
 	block.Header.PayloadHash = block.Payload.ComputeHash()
 	return block

@@ -1,10 +1,12 @@
 package system
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/consensus/simplex"
+	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -14,7 +16,9 @@ import (
 
 // checker rebuilds the finalized and the sealed chain from the messages of all nodes.
 type checker struct {
+	// committee is that of the latest epoch. IDs are those of the simulation, not of an epoch.
 	committee   *protocol.Committee
+	idsByKey    map[eddsa.PublicKey]peer.ID
 	isByzantine map[peer.ID]bool
 	counts      map[string]int
 	// err is the first violation.
@@ -27,6 +31,8 @@ type checker struct {
 
 	// chain holds the finalized block IDs and sealed the sealed result IDs, by height.
 	chain, sealed []protocol.Hash
+	// closingBlocks holds the finalized block IDs above an EndHeight, by that height and their own.
+	closingBlocks map[[2]uint64]protocol.Hash
 	isOrdered     map[protocol.BatchHeader]bool
 	voided        map[uint64]bitmap.Bitmap
 	signed        map[signingSlot]protocol.Hash
@@ -35,7 +41,14 @@ type checker struct {
 
 func newChecker(committee *protocol.Committee, trie *state.Trie, counts map[string]int) *checker {
 	block, result := committee.MakeGenesisBlock(), committee.MakeGenesisResult()
+	idsByKey := map[eddsa.PublicKey]peer.ID{}
+	for role := range peer.Gateway {
+		for index, entry := range committee.GetMembers(role) {
+			idsByKey[entry.NodeKey] = peer.ID{Role: role, Index: index}
+		}
+	}
 	return &checker{
+		idsByKey: idsByKey, closingBlocks: map[[2]uint64]protocol.Hash{},
 		committee: committee, isByzantine: map[peer.ID]bool{}, counts: counts,
 		blocks:  map[protocol.Hash]*protocol.Block{block.Header.ComputeID(): block},
 		results: map[protocol.Hash]*protocol.Result{result.ComputeID(): {Header: result}},
@@ -64,7 +77,7 @@ func retainCopy[K comparable, V any, P wire.Pointer[V]](values map[K]*V, key K, 
 	}
 }
 
-func (c *checker) observeMessage(id peer.ID, sender *member, message node.Message) {
+func (c *checker) observeMessage(id peer.ID, epoch uint64, sender *member, message node.Message) {
 	switch m := message.(type) {
 	case *protocol.BatchOffer:
 		retainCopy(c.batches, m.Batch.Header, &m.Batch)
@@ -86,7 +99,7 @@ func (c *checker) observeMessage(id peer.ID, sender *member, message node.Messag
 		c.recordSealed(m.Records[len(m.Records)-1].Approved.Result.Header.ComputeID())
 	}
 	if id.Role != peer.Consensus || !sender.isTwin && !sender.hadOldDisk {
-		c.checkSignatures(id, message)
+		c.checkSignatures(id, epoch, message)
 	}
 }
 
@@ -98,6 +111,10 @@ func (c *checker) recordFinalized(id protocol.Hash) {
 		return
 	}
 	height := block.Header.Height
+	if block.Header.Standing.IsBeyondEnd(height) {
+		c.recordClosingBlock(id, block)
+		return
+	}
 	if height < uint64(len(c.chain)) {
 		if c.chain[height] != id {
 			c.reportViolation("fork: blocks %s and %s are finalized at height %d", c.chain[height], id, height)
@@ -119,7 +136,7 @@ func (c *checker) checkBatches(block *protocol.Block) {
 	header := &block.Header
 	transactionCount := c.blocks[header.Parent].Header.OrderedTransactions
 	for _, batch := range block.Payload.Batches {
-		if c.isOrdered[batch] || batch.ExpiryHeight < header.Height {
+		if c.isOrdered[batch] || batch.ExpiryHeight < header.Height || header.Standing.EndHeight > 0 {
 			c.reportViolation("invalid order: height %d has a repeated or expired batch with ExpiryHeight=%d", header.Height, batch.ExpiryHeight)
 		}
 		c.isOrdered[batch] = true
@@ -150,12 +167,13 @@ func (c *checker) checkDecisions(block *protocol.Block) {
 			voided.Set(decision.Index)
 			c.voided[decision.Height] = voided
 			continue
-		case protocol.KeepHeight:
+		case protocol.KeepHeight, protocol.EndEpoch:
 			continue
 		case protocol.ConvictWrongResult:
 			convicted.Role = peer.Executor
 		}
-		if !c.isByzantine[convicted] {
+		committee := c.committee.FindByHeight(cmp.Or(block.Header.Standing.EndHeight, block.Header.Height))
+		if convicted = c.idsByKey[committee.GetMembers(convicted.Role)[convicted.Index].NodeKey]; !c.isByzantine[convicted] {
 			c.reportViolation("false conviction: height %d convicts honest %s of %s", block.Header.Height, convicted, decision.Kind)
 		}
 	}

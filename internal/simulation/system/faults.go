@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/epoch"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -124,7 +125,13 @@ func (r *run) drawDiskTargets() []*member {
 }
 
 func (r *run) eraseDisk() func() {
-	return applyToMembers(r.drawDiskTargets(), func(m *member) { m.RestoreDisk(nil) }, (*member).restartIfStopped)
+	return applyToMembers(r.drawDiskTargets(), func(m *member) {
+		// A joining node got its first epoch with its keys.
+		for m.committee.Previous != nil && (m.identity.NodeKey == nil || m.committee.HasEverIncluded(m.identity.NodeKey.Public())) {
+			m.committee = m.committee.Previous
+		}
+		m.RestoreDisk(nil)
+	}, (*member).restartIfStopped)
 }
 
 // restoreOldDisk copies disks, and restarts their members from the copies when the fault ends.
@@ -186,6 +193,9 @@ func (r *run) addFilter(isDropped func(to peer.ID, message node.Message) bool) (
 }
 
 func (r *run) allowMessage(_, to peer.ID, message node.Message) bool {
+	if envelope, isEnvelope := message.(*epoch.Envelope); isEnvelope {
+		message = envelope.Message
+	}
 	return !slices.ContainsFunc(r.filters, func(filter *messageFilter) bool { return filter.isDropped(to, message) })
 }
 

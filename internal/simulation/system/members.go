@@ -37,8 +37,11 @@ type member struct {
 	*simulation.Node
 	// role is the state machine of the current process, or nil.
 	role     any
-	behavior string
-	isTwin   bool
+	identity protocol.Identity
+	// committee is the latest that the member has saved.
+	committee *protocol.Committee
+	behavior  string
+	isTwin    bool
 	// isFaulty means that the member counts against the fault bound of its role.
 	isFaulty bool
 	// hadOldDisk excuses conflicting votes, because a rollback need not be detectable.
@@ -48,6 +51,8 @@ type member struct {
 // observedEnv shows the checker each message that a member sends.
 type observedEnv struct {
 	node.Env
+	id      peer.ID
+	epoch   uint64
 	member  *member
 	checker *checker
 }
@@ -55,7 +60,7 @@ type observedEnv struct {
 // Send implements node.Env.
 func (e observedEnv) Send(message node.Message, recipients ...peer.ID) {
 	if e.member.Node == nil || e.member.IsRunning() {
-		e.checker.observeMessage(e.Self(), e.member, message)
+		e.checker.observeMessage(e.id, e.epoch, e.member, message)
 	}
 	if logger := e.Logger(); logger.Enabled(context.Background(), slog.LevelDebug) {
 		logger.Debug("sending", "to", recipients, "message", fmt.Sprintf("%T %.200s", message, fmt.Sprint(message)))
@@ -77,13 +82,12 @@ func (r *run) startMembers(seed uint64) error {
 		Clusters: 2, ClusterSize: 3, Consensus: pickOne(r.random, 4, 4, 4, 5, 7),
 		Executors: pickOne(r.random, 4, 4, 4, 4, 7), Verifiers: pickOne(r.random, 4, 4, 7, 13),
 	}
-	if r.isCollusion = len(listBehaviors(peer.Executor)) > 0 && r.random.IntN(25) == 0; r.isCollusion {
+	if r.isCollusion = !r.isFaultFree && len(listBehaviors(peer.Executor)) > 0 && r.random.IntN(25) == 0; r.isCollusion {
 		size.Verifiers = collusionVerifierCount
 		r.startCollusion()
 	}
-	var secret protocol.Hash
-	binary.BigEndian.PutUint64(secret[:], seed)
-	genesis, identities := devkeys.Deal(secret, size)
+	binary.BigEndian.PutUint64(r.secret[:], seed)
+	genesis, identities := devkeys.Deal(r.secret, size)
 	var accounts []contract.Account
 	for _, key := range devkeys.DeriveAccountKeys(genesis.DevelopmentSeed, accountCount) {
 		accounts = append(accounts, contract.Account{PublicKey: key, Balance: accountBalance})
@@ -100,6 +104,7 @@ func (r *run) startMembers(seed uint64) error {
 	if r.committee, err = protocol.NewCommittee(genesis); err != nil {
 		return err
 	}
+	r.config = roles.Config{LoadGenesis: loadGenesis}
 	r.checker = newChecker(r.committee, trie, r.report.Counts)
 	for role := range peer.Worker {
 		ids := r.committee.ListIDs(role)
@@ -107,10 +112,9 @@ func (r *run) startMembers(seed uint64) error {
 			ids, r.spareFaults[role] = peer.ListIDs(role, gatewayCount), gatewayCount-1
 		}
 		for index, m := range r.drawMembers(role, len(ids)) {
-			config := roles.Config{Committee: r.committee, Identity: identities[ids[index]], LoadGenesis: loadGenesis}
-			if r.addMember(ids[index], m, config); m.isTwin {
+			if r.addMember(ids[index], m, identities[ids[index]]); m.isTwin {
 				r.report.Counts["twin"]++
-				r.addMember(ids[index], &member{isTwin: true, isFaulty: true}, config)
+				r.addMember(ids[index], &member{isTwin: true, isFaulty: true}, identities[ids[index]])
 			}
 		}
 	}
@@ -127,7 +131,7 @@ func (r *run) drawMembers(role peer.Role, count int) []*member {
 		switch choice := r.random.IntN(10); {
 		case r.isCollusion && role == peer.Executor:
 			m.behavior = forgery
-		case rank >= faultBound:
+		case rank >= faultBound || r.isFaultFree:
 		case r.isCollusion && role == peer.Verifier:
 			m.behavior = "approve-all"
 		case choice < 4 && len(behaviors) > 0:
@@ -143,19 +147,25 @@ func (r *run) drawMembers(role peer.Role, count int) []*member {
 	return members
 }
 
-func (r *run) addMember(id peer.ID, m *member, config roles.Config) {
+func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 	if m.isFaulty {
 		r.logger.Info("faulty member", "node", id.String(), "behavior", m.behavior, "twin", m.isTwin)
 	}
 	r.checker.isByzantine[id] = m.behavior != ""
-	m.Node = r.world.AddNode(id, func(env node.Env) (err error) {
-		var running roles.Running
-		if env = (observedEnv{env, m, r.checker}); m.behavior == "" {
+	m.identity, m.committee = identity, r.checker.committee
+	startRole := func(env node.Env, config roles.Config) (running roles.Running, err error) {
+		if env = (observedEnv{env, id, config.Committee.Epoch, m, r.checker}); m.behavior == "" {
 			running, err = roles.Start(env, config)
-		} else {
-			running, err = startByzantine(env, config, m.behavior)
+		} else if running, err = startByzantine(env, config, m.behavior); err != nil {
+			err = errors.Join(err, errByzantineStop)
 		}
 		m.role = running.Role
+		return running, err
+	}
+	m.Node = r.world.AddNode(id, func(env node.Env) error {
+		config, host := r.config, operator{r, m}
+		config.Committee, config.Identity, config.ListChanges, m.role = m.committee, identity, host.listChanges, nil
+		_, err := roles.Supervise(env, config, host, startRole)
 		return err
 	})
 	r.members = append(r.members, m)
@@ -175,7 +185,7 @@ func (m *member) getSealedHeight() (height uint64, tracksSeals bool) {
 }
 
 func (r *run) describeMembers() string {
-	descriptions := []string{fmt.Sprintf("finalized=%d", len(r.checker.chain)-1)}
+	descriptions := []string{fmt.Sprintf("epoch=%d finalized=%d", r.checker.committee.Epoch, len(r.checker.chain)-1)}
 	for _, m := range r.members {
 		if m.behavior != "" {
 			descriptions = append(descriptions, fmt.Sprintf("%s=%s", m.ID(), m.behavior))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/roles"
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -38,15 +39,21 @@ type run struct {
 	random    *rand.Rand
 	logger    *slog.Logger
 	committee *protocol.Committee
-	network   simulation.Network
-	members   []*member
+	// secret derives the keys, and config is what all members share.
+	secret  protocol.Hash
+	config  roles.Config
+	changes []approvedChange
+	network simulation.Network
+	members []*member
 	// spareFaults is the part of each role's fault bound that no member uses yet.
 	spareFaults           [peer.RoleCount]int
 	isCollusion, isHealed bool
-	filters               []*messageFilter
-	checker               *checker
-	client                *client
-	report                Report
+	// isFaultFree excludes twins and Byzantine members.
+	isFaultFree bool
+	filters     []*messageFilter
+	checker     *checker
+	client      *client
+	report      Report
 }
 
 // Run simulates seed and returns the first violation. log, if not nil, receives the faults, the
@@ -56,9 +63,12 @@ func Run(seed uint64, log io.Writer) (Report, error) {
 }
 
 // runScenario starts the network of seed and passes it to scenario.
-func runScenario(seed uint64, log io.Writer, scenario func(*run) error) (report Report, err error) {
+func runScenario(seed uint64, log io.Writer, scenario func(*run) error, options ...func(*run)) (report Report, err error) {
 	r := &run{random: rand.New(rand.NewPCG(seed, 1)), report: Report{Counts: map[string]int{}}}
 	r.createWorld(seed, log)
+	for _, applyOption := range options {
+		applyOption(r)
+	}
 	startedAt := r.world.Now()
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -153,7 +163,8 @@ func (r *run) checkLiveness() error {
 	for _, m := range r.members {
 		hasCaughtUp, err := r.runUntil(func() bool {
 			height, tracksSeals := m.getSealedHeight()
-			return !tracksSeals || m.isTwin || m.behavior != "" || height >= sealedHeight
+			hasEpoch := m.committee.Epoch == r.checker.committee.Epoch && m.role != nil
+			return m.isTwin || m.behavior != "" || !r.isCurrent(m) || hasEpoch && (!tracksSeals || height >= sealedHeight)
 		}, livenessTimeout)
 		if err != nil {
 			return err

@@ -1,6 +1,8 @@
 package system
 
 import (
+	"fmt"
+
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/consensus/simplex"
 	"github.com/remint/remint/internal/node"
@@ -26,7 +28,7 @@ type signingSlot struct {
 }
 
 // checkSignatures compares the signed claims of message with the earlier ones of an honest signer.
-func (c *checker) checkSignatures(signer peer.ID, message node.Message) {
+func (c *checker) checkSignatures(signer peer.ID, epoch uint64, message node.Message) {
 	switch m := message.(type) {
 	case *simplex.Votes:
 		for _, vote := range m.Votes {
@@ -35,7 +37,7 @@ func (c *checker) checkSignatures(signer peer.ID, message node.Message) {
 			if vote.Kind == simplex.Notarize {
 				kind = "notarize vote"
 			}
-			c.recordSignature(signingSlot{signer: signer, kind: kind, number: vote.View}, vote.BlockID)
+			c.recordSignature(signingSlot{signer: signer, kind: fmt.Sprintf("%s of epoch %d", kind, epoch), number: vote.View}, vote.BlockID)
 		}
 	case *protocol.SignedResult:
 		c.recordResultSignature(signer, "result", m.Result.Header.ComputeID())
