@@ -25,7 +25,8 @@ type BlockRange struct {
 	// FromHeight is at least 1, and ToHeight is sealed. Both are inclusive.
 	FromHeight, ToHeight uint64
 	// VerifyEvidence also checks the executor signatures, draw and approvals behind each seal. The
-	// caller must have checked the proofs of possession of the Genesis.
+	// caller must have checked the proofs of possession of the Genesis, and have called GetCommittee
+	// after ToHeight was sealed.
 	VerifyEvidence bool
 }
 
@@ -126,7 +127,7 @@ func (c *Client) verifyBlock(data []byte, verifyEvidence bool) (*SealedBlock, er
 	}
 	err := checkBlockContent(&block)
 	if err == nil && verifyEvidence {
-		err = c.genesis.VerifyApprovedResult(&block.Record.Approved)
+		err = c.committee.Load().FindByHeight(seal.Header.Height).VerifyApprovedResult(&block.Record.Approved)
 	}
 	if err != nil {
 		return nil, newProofError("height %d: %w", seal.Header.Height, err)

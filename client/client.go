@@ -61,6 +61,7 @@ type Genesis = protocol.Committee
 // Client is a connection to one network. It is safe for concurrent use.
 type Client struct {
 	genesis      *Genesis
+	committee    atomic.Pointer[Committee]
 	config       Config
 	ctx          context.Context
 	cancel       context.CancelFunc
@@ -89,6 +90,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, 2*time.Second)
 	c := &Client{genesis: genesis, config: config, transport: newTransport(), nonces: newNonceSource()}
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)
+	c.committee.Store(genesis)
 	for index, address := range config.Gateways {
 		g, err := newGateway(c, index, address)
 		if err != nil {

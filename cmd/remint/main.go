@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newDemoCommand(), newDevnetCommand(), newNetworkCommand(), newNodeCommand(), newWorkerCommand(), newStatsCommand(),
-		newKeygenCommand(), newGenesisCommand(),
+		newKeygenCommand(), newGenesisCommand(), newMembershipCommand(),
 		newWalletCommand(), newLoadCommand(), newGetCommand(), newStatusCommand(), newExportCommand(), newAuditCommand(), newCheckCommand(),
 	)
 	return root

@@ -6,6 +6,7 @@
 // Executors keep only recent proofs, so an audit that cannot get one starts over with the same
 // sample and the full state, which it advances by the sealed writes between sampled heights.
 //
+// Each height is checked against the members of its epoch, which the transitions prove.
 // The set of voided batches is taken from the sealed result. Memory use does not depend on the
 // number of heights.
 package audit
@@ -65,6 +66,8 @@ type linkedHeight struct {
 // auditor is the state of one Run.
 type auditor struct {
 	Config
+	// latest is the committee of the last epoch.
+	latest     *protocol.Committee
 	startTime  time.Time
 	sampleSeed [32]byte
 	report     Report
@@ -100,6 +103,9 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 	}
 	status, err := a.Client.GetStatus(ctx)
 	if err != nil {
+		return err
+	}
+	if a.latest, err = a.Client.GetCommittee(ctx); err != nil {
 		return err
 	}
 	if a.SampleFraction < 1 {
@@ -139,12 +145,14 @@ func (a *auditor) checkHeights(ctx context.Context, proofs *proofChecker, states
 
 // streamHeights emits each height whose evidence and links are valid.
 func (a *auditor) streamHeights(ctx context.Context, emit func(linkedHeight) bool) error {
-	committee := a.Client.Genesis()
-	parent, hasSample := committee.MakeGenesisResult(), false
+	parent, hasSample := a.latest.MakeGenesisResult(), false
 	random := mathrand.New(mathrand.NewChaCha8(a.sampleSeed))
 	heights := client.BlockRange{FromHeight: 1, ToHeight: a.report.SealedHeight, VerifyEvidence: true}
 	return a.Client.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
-		if err := checkLinks(committee, &parent, block); err != nil {
+		if header := &block.Block.Header; header.Standing.EndHeight > a.latest.GetBaseHeight() && header.Height < heights.ToHeight {
+			return fmt.Errorf("%w: epoch %d ends at height %d, but no gateway serves the next", client.ErrInvalidProof, a.latest.Epoch, header.Height)
+		}
+		if err := checkLinks(a.latest.FindByHeight(block.Block.Header.Height), &parent, block); err != nil {
 			return newMismatchError(block, err)
 		}
 		if !emit(linkedHeight{parent: parent, block: block, isSampled: random.Float64() < a.SampleFraction || !hasSample}) {

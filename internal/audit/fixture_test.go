@@ -135,3 +135,8 @@ func (l *ledger) GetChunkData(_ context.Context, request *connect.Request[remint
 	}
 	return connect.NewResponse(&remintv1.GetChunkDataResponse{Data: chunkData[request.Msg.GetChunkIndex()]}), nil
 }
+
+// GetTransition reports that the ledger is in epoch 0.
+func (*ledger) GetTransition(context.Context, *connect.Request[remintv1.GetTransitionRequest]) (*connect.Response[remintv1.GetTransitionResponse], error) {
+	return nil, connect.NewError(connect.CodeNotFound, nil)
+}

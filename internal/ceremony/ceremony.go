@@ -1,4 +1,5 @@
-// Package ceremony launches a network without a trusted party. Operators exchange signed files
+// Package ceremony launches a network, and prepares changes of its members (see Proposal), without a
+// trusted party. Operators exchange signed files
 // through a shared directory, which is untrusted and holds no secret:
 //
 //	registrations/*.json        one per node, from its operator
@@ -20,9 +21,9 @@ import (
 
 	"github.com/remint/remint/internal/ceremony/dkg"
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/genesisfile"
-	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -38,10 +39,8 @@ const (
 
 // Ceremony is the verified content of a shared directory.
 type Ceremony struct {
-	ID      protocol.Hash
-	Roster  Roster
-	Session *dkg.Session
-	path    string
+	Rounds
+	Roster Roster
 }
 
 // readSharedFile decodes the untrusted JSON file at path into value, and returns its bytes.
@@ -60,19 +59,12 @@ func readSharedFile(path string, maxBytes int64, value any) ([]byte, error) {
 	return data, fileio.DecodeJSON(path, data, value)
 }
 
-// Initialize writes the roster and the accounts file from the registrations in the shared directory
-// at path. Equal inputs give equal files.
-func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremony, error) {
-	rosterPath := filepath.Join(path, rosterName)
-	if _, err := os.Stat(rosterPath); !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s exists: a new ceremony needs a new shared directory", rosterPath)
-	}
-	roster := Roster{Version: formatVersion, Terms: terms}
-	var sources []string
+// readRegistrations returns the unverified registrations in the shared directory at path, and their paths.
+func readRegistrations(path string) (registrations []Registration, sources []string, err error) {
 	registrationsPath := filepath.Join(path, registrationsName)
 	entries, err := os.ReadDir(registrationsPath)
 	if err != nil {
-		return nil, fmt.Errorf("list registrations: %w", err)
+		return nil, nil, fmt.Errorf("list registrations: %w", err)
 	}
 	for _, entry := range entries {
 		if entry.Name()[0] == '.' {
@@ -81,10 +73,25 @@ func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremon
 		var registration Registration
 		source := filepath.Join(registrationsPath, entry.Name())
 		if _, err := readSharedFile(source, maxNodeFileBytes, &registration); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		roster.Registrations, sources = append(roster.Registrations, registration), append(sources, source)
+		registrations, sources = append(registrations, registration), append(sources, source)
 	}
+	return registrations, sources, nil
+}
+
+// Initialize writes the roster and the accounts file from the registrations in the shared directory
+// at path. Equal inputs give equal files.
+func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremony, error) {
+	rosterPath := filepath.Join(path, rosterName)
+	if _, err := os.Stat(rosterPath); !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s exists: a new ceremony needs a new shared directory", rosterPath)
+	}
+	registrations, sources, err := readRegistrations(path)
+	if err != nil {
+		return nil, err
+	}
+	roster := Roster{Version: formatVersion, Terms: terms, Registrations: registrations}
 	if err := roster.validate(func(index int) string { return sources[index] }); err != nil {
 		return nil, err
 	}
@@ -105,7 +112,7 @@ func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremon
 
 // Open verifies the roster and the closed rounds in the shared directory at path.
 func Open(path string) (*Ceremony, error) {
-	c, rosterPath := &Ceremony{path: path}, filepath.Join(path, rosterName)
+	c, rosterPath := &Ceremony{Rounds: Rounds{path: path, addresses: map[eddsa.PublicKey]string{}}}, filepath.Join(path, rosterName)
 	data, err := readSharedFile(rosterPath, maxListFileBytes, &c.Roster)
 	if err != nil {
 		return nil, fmt.Errorf("read the roster, which `remint genesis init` writes: %w", err)
@@ -116,86 +123,22 @@ func Open(path string) (*Ceremony, error) {
 	c.ID = sha256.Sum256(data)
 	config := dkg.Config{ID: c.ID}
 	for _, registration := range c.Roster.ListRegistrations(peer.Consensus) {
+		c.addresses[registration.NodeKey] = registration.Address
 		config.Holders = append(config.Holders, dkg.Holder{NodeKey: registration.NodeKey, EncryptionKey: registration.EncryptionKey})
 	}
-	if c.Session, err = dkg.NewSession(config); err != nil {
-		return nil, err
-	}
-	for c.Session.Round() != dkg.Finished {
-		var messages []dkg.Message
-		closedPath := c.getRoundPath() + ".json"
-		if _, err := readSharedFile(closedPath, maxListFileBytes, &messages); errors.Is(err, fs.ErrNotExist) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		if err := c.Session.CloseRound(messages); err != nil {
-			return nil, fmt.Errorf("%s: %w", closedPath, err)
-		}
-	}
-	return c, nil
-}
-
-// getRoundPath returns the directory of the open round.
-func (c *Ceremony) getRoundPath() string {
-	return filepath.Join(c.path, fmt.Sprintf("%d-%s", c.Session.Round()+1, c.Session.Round()))
-}
-
-func (c *Ceremony) getMessagePath(sender int) string {
-	return filepath.Join(c.getRoundPath(), peer.ID{Role: peer.Consensus, Index: sender}.String()+".json")
-}
-
-// CollectMessages returns the valid messages of the open round, and for each other consensus node
-// the reason why it has none.
-func (c *Ceremony) CollectMessages() (valid []dkg.Message, faults []error) {
-	if c.Session.Round() == dkg.Finished {
-		return nil, nil
-	}
-	senders := c.Roster.ListRegistrations(peer.Consensus)
-	messages, readErrors := make([]dkg.Message, len(senders)), make([]error, len(senders))
-	parallel.ForEach(len(senders), func(sender int) { messages[sender], readErrors[sender] = c.readMessage(sender) })
-	for sender, err := range readErrors {
-		if err == nil {
-			valid = append(valid, messages[sender])
-		} else {
-			faults = append(faults, fmt.Errorf("%s at %q: %w", peer.ID{Role: peer.Consensus, Index: sender}, senders[sender].Address, err))
-		}
-	}
-	return valid, faults
-}
-
-func (c *Ceremony) readMessage(sender int) (message dkg.Message, err error) {
-	switch _, err := readSharedFile(c.getMessagePath(sender), maxNodeFileBytes, &message); {
-	case errors.Is(err, fs.ErrNotExist):
-		return message, errors.New("no message")
-	case err != nil:
-		return message, err
-	case message.Sender != sender:
-		return message, fmt.Errorf("sender=%d, expected %d", message.Sender, sender)
-	}
-	return message, c.Session.CheckMessage(message)
+	return c, c.openSession(config)
 }
 
 // CloseRound closes the open round with messages from CollectMessages. After the last round, it
 // also writes the genesis file.
 func (c *Ceremony) CloseRound(messages []dkg.Message) error {
-	if c.Session.Round() == dkg.Finished {
-		return errors.New("the ceremony is finished: all rounds are closed")
-	}
-	closedPath := c.getRoundPath() + ".json"
-	if err := c.Session.CloseRound(messages); err != nil {
-		return err
-	}
-	if c.Session.Round() == dkg.Finished {
+	return c.closeRound(messages, func() error {
 		committee, err := c.AssembleGenesis()
 		if err != nil {
 			return err
 		}
-		if err := fileio.WriteJSON(filepath.Join(c.path, genesisfile.GenesisName), committee.Genesis, 0o644); err != nil {
-			return err
-		}
-	}
-	return fileio.WriteJSON(closedPath, messages, 0o644)
+		return fileio.WriteJSON(filepath.Join(c.path, genesisfile.GenesisName), committee.Genesis, 0o644)
+	})
 }
 
 // AssembleGenesis computes the genesis of a finished ceremony.

@@ -1,14 +1,9 @@
 package ceremony
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 
-	"github.com/remint/remint/internal/ceremony/dkg"
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/nodedir"
@@ -38,28 +33,7 @@ func (c *Ceremony) Contribute(node *nodedir.Directory) (string, error) {
 	if err := c.checkNode(node); err != nil {
 		return "", err
 	}
-	var message dkg.Message
-	recordPath := node.ResolvePath(fmt.Sprintf("ceremony-%s-%s.json", c.ID, c.Session.Round()))
-	err := fileio.ReadJSON(recordPath, &message)
-	if errors.Is(err, fs.ErrNotExist) {
-		if message, err = c.Session.MakeMessage(node.Identity); err == nil {
-			err = fileio.WriteJSON(recordPath, message, 0o600)
-		}
-	}
-	if err != nil {
-		return "", err
-	}
-	if err := c.Session.CheckMessage(message); err != nil {
-		return "", fmt.Errorf("a closed round changed after this node signed %s, so this ceremony must be abandoned: %w", recordPath, err)
-	}
-	if err := fileio.SyncDirectory(node.Path); err != nil {
-		return "", err
-	}
-	path := c.getMessagePath(message.Sender)
-	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
-		return "", err
-	}
-	return path, fileio.WriteJSON(path, message, 0o644)
+	return c.publishMessage(node, node.Identity)
 }
 
 // Join gives node what it needs to run: the genesis that the finished ceremony defines, the

@@ -148,8 +148,7 @@ func generateSeed() (seed [32]byte) {
 	return seed
 }
 
-func writeRegisteredNode(directory *nodedir.Directory, spec NodeSpec) error {
-	identity := directory.Identity
+func signRegistration(identity protocol.Identity, spec NodeSpec) (Registration, error) {
 	registration := Registration{
 		Version: formatVersion, Network: spec.Network, Role: spec.Role,
 		Member: protocol.Member{Address: spec.Address, Site: spec.Site, NodeKey: identity.NodeKey.Public()},
@@ -161,7 +160,12 @@ func writeRegisteredNode(directory *nodedir.Directory, spec NodeSpec) error {
 		registration.EncryptionKey = dkg.DeriveEncryptionKey(identity.NodeKey).Public()
 	}
 	registration.Signature = identity.NodeKey.Sign(registration.makeStatement())
-	if err := registration.Verify(spec.Network); err != nil {
+	return registration, registration.Verify(spec.Network)
+}
+
+func writeRegisteredNode(directory *nodedir.Directory, spec NodeSpec) error {
+	registration, err := signRegistration(directory.Identity, spec)
+	if err != nil {
 		return err
 	}
 	if err := directory.Write(); err != nil {

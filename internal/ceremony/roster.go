@@ -1,8 +1,6 @@
 package ceremony
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -92,15 +90,6 @@ func (r *Roster) makeGenesis(key *dkg.Key, beacon bls.Signature) (*protocol.Comm
 	for index := range genesis.Consensus {
 		genesis.Consensus[index].ShareKey = key.ShareKeys[index]
 	}
-	computeRank := func(member protocol.Member) []byte {
-		rank := sha256.Sum256(slices.Concat([]byte("remint/clusters/v1"), beacon[:], member.NodeKey[:]))
-		return rank[:]
-	}
-	collectors := genesis.Collectors
-	slices.SortFunc(collectors, func(a, b protocol.Member) int { return bytes.Compare(computeRank(a), computeRank(b)) })
-	clusterCount := len(collectors) / r.ClusterSize
-	for index := range collectors {
-		collectors[index].Cluster = index * clusterCount / len(collectors)
-	}
+	protocol.AssignClusters(genesis.Collectors, r.ClusterSize, beacon)
 	return protocol.NewCommittee(genesis)
 }

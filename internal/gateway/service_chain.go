@@ -116,3 +116,11 @@ func (s *service) GetChunkData(ctx context.Context, request *connect.Request[rem
 	}
 	return connect.NewResponse(&remintv1.GetChunkDataResponse{Data: result.data}), nil
 }
+
+func (s *service) GetTransition(_ context.Context, request *connect.Request[remintv1.GetTransitionRequest]) (*connect.Response[remintv1.GetTransitionResponse], error) {
+	epoch, latest := request.Msg.Epoch, s.gateway.latest.Load()
+	if epoch == 0 || epoch > latest.Epoch {
+		return nil, newError(connect.CodeNotFound, "epoch=%d has no transition: the latest epoch is %d", epoch, latest.Epoch)
+	}
+	return connect.NewResponse(&remintv1.GetTransitionResponse{Transition: wire.Encode(latest.FindByEpoch(epoch).Transition)}), nil
+}

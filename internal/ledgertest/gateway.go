@@ -136,3 +136,8 @@ func (g *gateway) GetStatus(context.Context, *connect.Request[remintv1.GetStatus
 	defer l.mutex.Unlock()
 	return connect.NewResponse(&remintv1.GetStatusResponse{GenesisHash: l.chain.Committee.GenesisHash[:], Ready: true, Seal: wire.Encode(&l.seal)}), nil
 }
+
+// GetTransition reports that the ledger is in epoch 0.
+func (*gateway) GetTransition(context.Context, *connect.Request[remintv1.GetTransitionRequest]) (*connect.Response[remintv1.GetTransitionResponse], error) {
+	return nil, connect.NewError(connect.CodeNotFound, nil)
+}

@@ -1423,6 +1423,96 @@ func (x *GetChunkDataResponse) GetData() []byte {
 	return nil
 }
 
+type GetTransitionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least 1. The genesis file defines epoch 0.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTransitionRequest) Reset() {
+	*x = GetTransitionRequest{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTransitionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTransitionRequest) ProtoMessage() {}
+
+func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
+func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetTransitionRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type GetTransitionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The canonical encoding, which the members of the previous epoch verify.
+	Transition    []byte `protobuf:"bytes,1,opt,name=transition,proto3" json:"transition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTransitionResponse) Reset() {
+	*x = GetTransitionResponse{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTransitionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTransitionResponse) ProtoMessage() {}
+
+func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
+func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetTransitionResponse) GetTransition() []byte {
+	if x != nil {
+		return x.Transition
+	}
+	return nil
+}
+
 var File_remint_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_remint_v1_ledger_proto_rawDesc = "" +
@@ -1521,7 +1611,13 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
 	"chunkIndex\"*\n" +
 	"\x14GetChunkDataResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xc0\x03\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\",\n" +
+	"\x14GetTransitionRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"7\n" +
+	"\x15GetTransitionResponse\x12\x1e\n" +
+	"\n" +
+	"transition\x18\x01 \x01(\fR\n" +
+	"transition2\x94\x04\n" +
 	"\rLedgerService\x12?\n" +
 	"\x06Submit\x12\x18.remint.v1.SubmitRequest\x1a\x19.remint.v1.SubmitResponse0\x01\x12I\n" +
 	"\n" +
@@ -1529,7 +1625,8 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x04Read\x12\x16.remint.v1.ReadRequest\x1a\x17.remint.v1.ReadResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.remint.v1.GetStatusRequest\x1a\x1c.remint.v1.GetStatusResponse\x12Q\n" +
 	"\fStreamBlocks\x12\x1e.remint.v1.StreamBlocksRequest\x1a\x1f.remint.v1.StreamBlocksResponse0\x01\x12O\n" +
-	"\fGetChunkData\x12\x1e.remint.v1.GetChunkDataRequest\x1a\x1f.remint.v1.GetChunkDataResponseB1Z/github.com/remint/remint/api/remint/v1;remintv1b\x06proto3"
+	"\fGetChunkData\x12\x1e.remint.v1.GetChunkDataRequest\x1a\x1f.remint.v1.GetChunkDataResponse\x12R\n" +
+	"\rGetTransition\x12\x1f.remint.v1.GetTransitionRequest\x1a .remint.v1.GetTransitionResponseB1Z/github.com/remint/remint/api/remint/v1;remintv1b\x06proto3"
 
 var (
 	file_remint_v1_ledger_proto_rawDescOnce sync.Once
@@ -1543,30 +1640,32 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_remint_v1_ledger_proto_goTypes = []any{
-	(*SubmitRequest)(nil),        // 0: remint.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 1: remint.v1.SubmitResponse
-	(*TransactionUpdate)(nil),    // 2: remint.v1.TransactionUpdate
-	(*SealedOutcome)(nil),        // 3: remint.v1.SealedOutcome
-	(*Refusal)(nil),              // 4: remint.v1.Refusal
-	(*GetReceiptRequest)(nil),    // 5: remint.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),   // 6: remint.v1.GetReceiptResponse
-	(*ReadRequest)(nil),          // 7: remint.v1.ReadRequest
-	(*Query)(nil),                // 8: remint.v1.Query
-	(*ItemID)(nil),               // 9: remint.v1.ItemID
-	(*NonceID)(nil),              // 10: remint.v1.NonceID
-	(*ReadResponse)(nil),         // 11: remint.v1.ReadResponse
-	(*Answer)(nil),               // 12: remint.v1.Answer
-	(*Account)(nil),              // 13: remint.v1.Account
-	(*Item)(nil),                 // 14: remint.v1.Item
-	(*Drop)(nil),                 // 15: remint.v1.Drop
-	(*GetStatusRequest)(nil),     // 16: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),    // 17: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),  // 18: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil), // 19: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),  // 20: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil), // 21: remint.v1.GetChunkDataResponse
+	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
+	(*TransactionUpdate)(nil),     // 2: remint.v1.TransactionUpdate
+	(*SealedOutcome)(nil),         // 3: remint.v1.SealedOutcome
+	(*Refusal)(nil),               // 4: remint.v1.Refusal
+	(*GetReceiptRequest)(nil),     // 5: remint.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),    // 6: remint.v1.GetReceiptResponse
+	(*ReadRequest)(nil),           // 7: remint.v1.ReadRequest
+	(*Query)(nil),                 // 8: remint.v1.Query
+	(*ItemID)(nil),                // 9: remint.v1.ItemID
+	(*NonceID)(nil),               // 10: remint.v1.NonceID
+	(*ReadResponse)(nil),          // 11: remint.v1.ReadResponse
+	(*Answer)(nil),                // 12: remint.v1.Answer
+	(*Account)(nil),               // 13: remint.v1.Account
+	(*Item)(nil),                  // 14: remint.v1.Item
+	(*Drop)(nil),                  // 15: remint.v1.Drop
+	(*GetStatusRequest)(nil),      // 16: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 17: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 18: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 19: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 20: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 21: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 22: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 23: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -1586,14 +1685,16 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	16, // 14: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
 	18, // 15: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
 	20, // 16: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	1,  // 17: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	6,  // 18: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	11, // 19: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	17, // 20: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	19, // 21: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	21, // 22: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
+	22, // 17: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 18: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	6,  // 19: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	11, // 20: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	17, // 21: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	19, // 22: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	21, // 23: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	23, // 24: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1629,7 +1730,7 @@ func file_remint_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

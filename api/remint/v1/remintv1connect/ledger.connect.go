@@ -48,6 +48,9 @@ const (
 	// LedgerServiceGetChunkDataProcedure is the fully-qualified name of the LedgerService's
 	// GetChunkData RPC.
 	LedgerServiceGetChunkDataProcedure = "/remint.v1.LedgerService/GetChunkData"
+	// LedgerServiceGetTransitionProcedure is the fully-qualified name of the LedgerService's
+	// GetTransition RPC.
+	LedgerServiceGetTransitionProcedure = "/remint.v1.LedgerService/GetTransition"
 )
 
 // LedgerServiceClient is a client for the remint.v1.LedgerService service.
@@ -64,6 +67,8 @@ type LedgerServiceClient interface {
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest]) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
 	// GetChunkData returns the transactions and state proof of a recently sealed chunk.
 	GetChunkData(context.Context, *connect.Request[v1.GetChunkDataRequest]) (*connect.Response[v1.GetChunkDataResponse], error)
+	// GetTransition returns the proof of an epoch's members, or fails with not_found.
+	GetTransition(context.Context, *connect.Request[v1.GetTransitionRequest]) (*connect.Response[v1.GetTransitionResponse], error)
 }
 
 // NewLedgerServiceClient constructs a client for the remint.v1.LedgerService service. By default,
@@ -113,17 +118,24 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetChunkData")),
 			connect.WithClientOptions(opts...),
 		),
+		getTransition: connect.NewClient[v1.GetTransitionRequest, v1.GetTransitionResponse](
+			httpClient,
+			baseURL+LedgerServiceGetTransitionProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetTransition")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // ledgerServiceClient implements LedgerServiceClient.
 type ledgerServiceClient struct {
-	submit       *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	getReceipt   *connect.Client[v1.GetReceiptRequest, v1.GetReceiptResponse]
-	read         *connect.Client[v1.ReadRequest, v1.ReadResponse]
-	getStatus    *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	streamBlocks *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
-	getChunkData *connect.Client[v1.GetChunkDataRequest, v1.GetChunkDataResponse]
+	submit        *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	getReceipt    *connect.Client[v1.GetReceiptRequest, v1.GetReceiptResponse]
+	read          *connect.Client[v1.ReadRequest, v1.ReadResponse]
+	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	streamBlocks  *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
+	getChunkData  *connect.Client[v1.GetChunkDataRequest, v1.GetChunkDataResponse]
+	getTransition *connect.Client[v1.GetTransitionRequest, v1.GetTransitionResponse]
 }
 
 // Submit calls remint.v1.LedgerService.Submit.
@@ -156,6 +168,11 @@ func (c *ledgerServiceClient) GetChunkData(ctx context.Context, req *connect.Req
 	return c.getChunkData.CallUnary(ctx, req)
 }
 
+// GetTransition calls remint.v1.LedgerService.GetTransition.
+func (c *ledgerServiceClient) GetTransition(ctx context.Context, req *connect.Request[v1.GetTransitionRequest]) (*connect.Response[v1.GetTransitionResponse], error) {
+	return c.getTransition.CallUnary(ctx, req)
+}
+
 // LedgerServiceHandler is an implementation of the remint.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// Submit orders transactions and streams one update for each, when it is sealed or refused.
@@ -170,6 +187,8 @@ type LedgerServiceHandler interface {
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error
 	// GetChunkData returns the transactions and state proof of a recently sealed chunk.
 	GetChunkData(context.Context, *connect.Request[v1.GetChunkDataRequest]) (*connect.Response[v1.GetChunkDataResponse], error)
+	// GetTransition returns the proof of an epoch's members, or fails with not_found.
+	GetTransition(context.Context, *connect.Request[v1.GetTransitionRequest]) (*connect.Response[v1.GetTransitionResponse], error)
 }
 
 // NewLedgerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -215,6 +234,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetChunkData")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetTransitionHandler := connect.NewUnaryHandler(
+		LedgerServiceGetTransitionProcedure,
+		svc.GetTransition,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetTransition")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/remint.v1.LedgerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LedgerServiceSubmitProcedure:
@@ -229,6 +254,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceStreamBlocksHandler.ServeHTTP(w, r)
 		case LedgerServiceGetChunkDataProcedure:
 			ledgerServiceGetChunkDataHandler.ServeHTTP(w, r)
+		case LedgerServiceGetTransitionProcedure:
+			ledgerServiceGetTransitionHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -260,4 +287,8 @@ func (UnimplementedLedgerServiceHandler) StreamBlocks(context.Context, *connect.
 
 func (UnimplementedLedgerServiceHandler) GetChunkData(context.Context, *connect.Request[v1.GetChunkDataRequest]) (*connect.Response[v1.GetChunkDataResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.LedgerService.GetChunkData is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetTransition(context.Context, *connect.Request[v1.GetTransitionRequest]) (*connect.Response[v1.GetTransitionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.LedgerService.GetTransition is not implemented"))
 }

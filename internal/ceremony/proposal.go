@@ -1,0 +1,299 @@
+package ceremony
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/ceremony/dkg"
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/nodedir"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const proposalName = "proposal.json"
+
+// ProposalTerms is everything in a change of membership that is fixed before the resharing.
+type ProposalTerms struct {
+	Version     int               `json:"version"`
+	GenesisHash protocol.Hash     `json:"genesis_hash"`
+	Epoch       uint64            `json:"epoch"`
+	ClusterSize int               `json:"cluster_size"`
+	Leaving     []eddsa.PublicKey `json:"leaving"`
+	// The convicted indexes are unproven. Each consensus node checks the change against its own chain.
+	ConvictedExecutors []uint32 `json:"convicted_executors"`
+	ConvictedVerifiers []uint32 `json:"convicted_verifiers"`
+	// Registrations holds the joining nodes, new addresses, and the encryption keys of a resharing.
+	Registrations []Registration `json:"registrations"`
+}
+
+// Proposal is the verified content of the shared directory of a change of membership. It has
+// registrations/, proposal.json, the genesis with its epochs/, and the rounds of a resharing.
+type Proposal struct {
+	// Rounds has a nil Session if no consensus node joins or leaves.
+	Rounds
+	// Committee is that of the epoch which Change ends. Change has no ShareKeys.
+	Committee *protocol.Committee
+	Change    protocol.Change
+}
+
+// Propose writes a proposal to follow committee into the shared directory at path. It completes terms
+// with the registrations there, and makes the convicted nodes leave.
+func Propose(path string, committee *protocol.Committee, terms ProposalTerms) (*Proposal, error) {
+	proposalPath := filepath.Join(path, proposalName)
+	if _, err := os.Stat(proposalPath); !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s exists: a new proposal needs a new shared directory", proposalPath)
+	}
+	err := os.MkdirAll(filepath.Join(path, registrationsName), 0o777)
+	if err == nil {
+		terms.Registrations, _, err = readRegistrations(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	terms.Version, terms.GenesisHash, terms.Epoch = formatVersion, committee.GenesisHash, committee.Epoch+1
+	terms.ClusterSize = cmp.Or(terms.ClusterSize, len(slices.MinFunc(committee.Clusters, func(a, b []int) int { return len(a) - len(b) })))
+	standing := terms.makeStanding()
+	for role := range peer.Gateway {
+		for index, member := range committee.GetMembers(role) {
+			if standing.GetConvicted(role).Has(index) && !slices.Contains(terms.Leaving, member.NodeKey) {
+				terms.Leaving = append(terms.Leaving, member.NodeKey)
+			}
+		}
+	}
+	if _, _, err := terms.makeChange(committee); err != nil {
+		return nil, err
+	}
+	genesisPath := filepath.Join(path, genesisfile.GenesisName)
+	if err := errors.Join(fileio.WriteJSON(genesisPath, committee.FindByEpoch(0).Genesis, 0o644), genesisfile.SaveEpochs(path, committee)); err != nil {
+		return nil, err
+	}
+	if err := fileio.WriteJSON(proposalPath, terms, 0o644); err != nil {
+		return nil, err
+	}
+	return OpenProposal(path)
+}
+
+func (t *ProposalTerms) makeStanding() *protocol.Standing {
+	makeBitmap := func(indexes []uint32) (set bitmap.Bitmap) {
+		for _, index := range indexes {
+			if index < protocol.MaxRoleSize {
+				set.Set(int(index))
+			}
+		}
+		return set
+	}
+	return &protocol.Standing{ConvictedExecutors: makeBitmap(t.ConvictedExecutors), ConvictedVerifiers: makeBitmap(t.ConvictedVerifiers)}
+}
+
+// makeChange checks that t gives a valid change after every outcome of the resharing. It returns the
+// holders of that resharing, or nil if none is needed.
+func (t *ProposalTerms) makeChange(committee *protocol.Committee) (change protocol.Change, holders []dkg.Holder, err error) {
+	if t.Version != formatVersion {
+		return change, nil, fmt.Errorf("proposal has version %d, expected %d", t.Version, formatVersion)
+	}
+	change = protocol.Change{Version: protocol.Version, GenesisHash: t.GenesisHash, Epoch: t.Epoch, Leaving: t.Leaving, ClusterSize: t.ClusterSize}
+	registrations := map[eddsa.PublicKey]Registration{}
+	for _, registration := range t.Registrations {
+		if err := registration.Verify(committee.Name); err != nil {
+			return change, nil, fmt.Errorf("registration of node_key=%s: %w", registration.NodeKey, err)
+		}
+		registrations[registration.NodeKey] = registration
+		if !slices.ContainsFunc(committee.GetMembers(registration.Role), func(member protocol.Member) bool {
+			return member.NodeKey == registration.NodeKey && member.Address == registration.Address && member.Site == registration.Site
+		}) {
+			change.Entries = append(change.Entries, protocol.Entry{Role: registration.Role, Member: registration.Member})
+		}
+	}
+	draft, nextConsensus := change, committee.ListNextMembers(&change, peer.Consensus)
+	draft.ShareKeys = slices.Repeat(committee.ShareKeys[:1], len(nextConsensus))
+	if _, err := encodeChange(&draft); err != nil {
+		return change, nil, err
+	}
+	if err := committee.CheckChange(&draft, t.makeStanding()); err != nil || !committee.NeedsResharing(&change) {
+		return change, nil, err
+	}
+	for _, member := range nextConsensus {
+		registration, found := registrations[member.NodeKey]
+		if !found {
+			err = errors.Join(err, fmt.Errorf("the resharing needs a registration of the consensus node at %q, from `remint membership register`", member.Address))
+		}
+		holders = append(holders, dkg.Holder{NodeKey: member.NodeKey, EncryptionKey: registration.EncryptionKey})
+	}
+	return change, holders, err
+}
+
+func encodeChange(change *protocol.Change) ([]byte, error) {
+	data, err := json.Marshal(change)
+	if err == nil {
+		_, err = protocol.ParseChange(data)
+	}
+	return data, err
+}
+
+// OpenProposal verifies the proposal, the epochs and the closed rounds in the shared directory at path.
+func OpenProposal(path string) (*Proposal, error) {
+	var terms ProposalTerms
+	data, err := readSharedFile(filepath.Join(path, proposalName), maxListFileBytes, &terms)
+	if err != nil {
+		return nil, fmt.Errorf("read the proposal, which `remint membership propose` writes: %w", err)
+	}
+	p := &Proposal{Rounds: Rounds{ID: sha256.Sum256(data), path: path, addresses: map[eddsa.PublicKey]string{}}}
+	if p.Committee, err = genesisfile.Load(filepath.Join(path, genesisfile.GenesisName)); err != nil {
+		return nil, err
+	}
+	if p.Committee, err = genesisfile.LoadEpochs(path, p.Committee); err != nil {
+		return nil, err
+	}
+	config := dkg.Config{ID: p.ID, Previous: &dkg.Key{GroupKey: p.Committee.SealKey, ShareKeys: p.Committee.ShareKeys}}
+	if p.Change, config.Holders, err = terms.makeChange(p.Committee); err != nil || config.Holders == nil {
+		return p, err
+	}
+	for _, member := range p.Committee.Consensus {
+		config.Previous.NodeKeys, p.addresses[member.NodeKey] = append(config.Previous.NodeKeys, member.NodeKey), member.Address
+	}
+	for _, registration := range terms.Registrations {
+		p.addresses[registration.NodeKey] = registration.Address
+	}
+	return p, p.openSession(config)
+}
+
+// IsFinished reports whether the proposal needs no further round.
+func (p *Proposal) IsFinished() bool { return p.Session == nil || p.Session.Round() == dkg.Finished }
+
+// EncodeChange returns the JSON form of the complete change of a finished proposal.
+func (p *Proposal) EncodeChange() ([]byte, error) {
+	if !p.IsFinished() {
+		return nil, fmt.Errorf("the %s round of the resharing is open, so there is no change yet", p.Session.Round())
+	}
+	change := p.Change
+	if p.Session != nil {
+		change.ShareKeys = p.Session.Key().ShareKeys
+	}
+	return encodeChange(&change)
+}
+
+// Contribute publishes the message of node for the open round, and returns its path. The path is empty
+// if node does not send in that round: the current consensus nodes deal, and the next ones receive.
+func (p *Proposal) Contribute(node *nodedir.Directory) (string, error) {
+	if p.IsFinished() {
+		return "", errors.New("the proposal has no open round")
+	}
+	if _, isParticipant := p.addresses[node.Identity.NodeKey.Public()]; !isParticipant || node.Config.Role != peer.Consensus {
+		return "", fmt.Errorf("%s is not a consensus node of epoch %d or %d", node.Path, p.Committee.Epoch, p.Change.Epoch)
+	}
+	if !slices.Contains(p.Session.ListSenders(), node.Identity.NodeKey.Public()) {
+		return "", nil
+	}
+	// A node without its current share can still receive, and MakeMessage refuses to deal without one.
+	identity, _ := node.LoadIdentity(p.Committee)
+	return p.publishMessage(node, identity)
+}
+
+// Join gives node what it needs in the next epoch: the genesis, the epochs so far and a consensus
+// node's new share. A new executor or gateway also gets the genesis accounts from accountsPath.
+func (p *Proposal) Join(node *nodedir.Directory, accountsPath string) error {
+	changeData, err := p.EncodeChange()
+	if err != nil {
+		return err
+	}
+	role, nodeKey := node.Config.Role, node.Identity.NodeKey.Public()
+	isNext := slices.ContainsFunc(p.Committee.ListNextMembers(&p.Change, role), func(member protocol.Member) bool { return member.NodeKey == nodeKey })
+	if _, isCurrent := p.Committee.FindMember(nodeKey); role < peer.Gateway && !isNext && !isCurrent {
+		return fmt.Errorf("the proposal has no %s with the node key %s of %s", role, nodeKey, node.Path)
+	}
+	genesis, err := node.LoadGenesis()
+	if errors.Is(err, fs.ErrNotExist) {
+		genesis, err = p.Committee.FindByEpoch(0), p.installGenesis(node, accountsPath)
+	}
+	if err != nil {
+		return err
+	}
+	if genesis.GenesisHash != p.Committee.GenesisHash {
+		return fmt.Errorf("%s has genesis %s, but the proposal is for %s", node.Path, genesis.GenesisHash, p.Committee.GenesisHash)
+	}
+	if err := genesisfile.SaveEpochs(node.Path, p.Committee); err != nil || role != peer.Consensus || !isNext || p.Session == nil {
+		return err
+	}
+	shareKey, err := p.Session.RecoverShare(node.Identity.NodeKey)
+	if err != nil {
+		return err
+	}
+	return node.AddShare(p.Change.Epoch, changeData, shareKey)
+}
+
+func (p *Proposal) installGenesis(node *nodedir.Directory, accountsPath string) error {
+	genesis := p.Committee.FindByEpoch(0)
+	if err := node.CheckNetwork(genesis.Name, false); err != nil {
+		return err
+	}
+	if genesis.Development {
+		node.Network, node.Config.AccountsFile = "", ""
+	} else if hasState(node.Config.Role) {
+		if err := copyAccounts(accountsPath, node.ResolvePath(node.Config.AccountsFile), genesis); err != nil {
+			return err
+		}
+	}
+	node.Config.GenesisHash, node.Config.Epoch = genesis.GenesisHash, p.Change.Epoch
+	if err := node.Write(); err != nil {
+		return err
+	}
+	return fileio.WriteJSON(node.ResolvePath(node.Config.GenesisFile), genesis.Genesis, 0o644)
+}
+
+func copyAccounts(sourcePath, targetPath string, genesis *protocol.Committee) error {
+	if _, err := genesisfile.LoadState(sourcePath, genesis); err != nil {
+		return fmt.Errorf("accounts=%q, expected the %s of the launch: %w", sourcePath, genesisfile.AccountsName, err)
+	}
+	data, err := os.ReadFile(sourcePath)
+	if err != nil {
+		return err
+	}
+	return fileio.WriteAtomically(targetPath, data, 0o644)
+}
+
+// Approve is Join for a current consensus node, and makes that node vote for the change.
+func (p *Proposal) Approve(node *nodedir.Directory) error {
+	if id, isMember := p.Committee.FindMember(node.Identity.NodeKey.Public()); !isMember || id.Role != peer.Consensus {
+		return fmt.Errorf("%s is not a consensus node of epoch %d, so it has no vote", node.Path, p.Committee.Epoch)
+	}
+	changeData, err := p.EncodeChange()
+	if err != nil {
+		return err
+	}
+	if err := p.Join(node, ""); err != nil {
+		return err
+	}
+	return node.ApproveChange(p.Change.Epoch, changeData)
+}
+
+// Register writes a new registration of a current member, and returns its path. An empty address or
+// site stays as it is.
+func Register(node *nodedir.Directory, address, site string) (string, error) {
+	committee, err := node.LoadCommittee()
+	if err != nil {
+		return "", err
+	}
+	id, isMember := committee.FindMember(node.Identity.NodeKey.Public())
+	if !isMember {
+		return "", fmt.Errorf("%s is not a member of epoch %d", node.Path, committee.Epoch)
+	}
+	member := committee.GetMembers(id.Role)[id.Index]
+	registration, err := signRegistration(node.Identity, NodeSpec{
+		Network: committee.Name, Role: id.Role, Address: cmp.Or(address, member.Address), Site: cmp.Or(site, member.Site),
+	})
+	if err != nil {
+		return "", err
+	}
+	return node.ResolvePath(RegistrationName), fileio.WriteJSON(node.ResolvePath(RegistrationName), registration, 0o644)
+}
