@@ -7,7 +7,9 @@
 //
 //	go test ./test                             crashes, pauses, disks and overload; runs on 2 cores
 //	go test -tags byzantine ./test             also Byzantine nodes; runs on 2 cores
-//	go test -tags byzantine,multicore ./test   also networks of 132 processes; needs about 16 cores
+//	go test -tags byzantine,multicore ./test   also large networks and long runs; needs about 16 cores
+//
+// The tagged sets may need a -timeout above the default.
 //
 // A failed scenario keeps its directory, with the logs, histories and exports, and prints its path.
 package test
