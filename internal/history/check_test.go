@@ -78,7 +78,7 @@ func TestPlantedViolationIsFound(t *testing.T) {
 		{"repeated nonce", "export", `"id":"h","account":0,"nonce":3`, `"id":"h","account":0,"nonce":1`, RepeatedEffect},
 		{"supply exceeded", "export", `"failed","code":"sold_out"`, `"ok"`, Oversell},
 		{"limit exceeded", "export", `"failed","code":"over_limit"`, `"ok"`, Oversell},
-		{"limit applied early", "export", `"limit":1`, `"limit":2`, WrongOutcome},
+		{"limit applied early", "export", `"id":"c","account":2`, `"id":"c","account":1`, WrongOutcome},
 		{"wrong failure code", "export", `"sold_out"`, `"over_limit"`, WrongOutcome},
 		{"funds created", "export", `"create_account"`, `"transfer","to":1,"amount":1000000`, WrongOutcome},
 		{"fee not paid", "export", `"skipped","code":"cannot_pay_fee"`, `"ok"`, WrongOutcome},

@@ -1,8 +1,12 @@
 package history
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
-// maxViolationCount bounds Report.Violations. One wrong outcome usually causes many more.
+// maxViolationCount bounds Report.Violations, apart from the first of each kind. One lost or wrong
+// outcome usually causes many more, which must not hide it.
 const maxViolationCount = 20
 
 // Kind is the rule that a violation breaks.
@@ -45,7 +49,7 @@ type Report struct {
 	OutcomeCount   int `json:"outcome_count"`
 	ReadCount      int `json:"read_count"`
 	ViolationCount int `json:"violation_count"`
-	// Violations has the first violations that were found.
+	// Violations has the first violations that were found, and the first of each kind.
 	Violations []Violation `json:"violations,omitempty"`
 }
 
@@ -55,7 +59,8 @@ type position struct {
 }
 
 func (r *Report) addViolation(kind Kind, source position, format string, arguments ...any) {
-	if r.ViolationCount++; len(r.Violations) < maxViolationCount {
+	r.ViolationCount++
+	if len(r.Violations) < maxViolationCount || !slices.ContainsFunc(r.Violations, func(v Violation) bool { return v.Kind == kind }) {
 		r.Violations = append(r.Violations, Violation{kind, source.path, source.lineNumber, fmt.Sprintf(format, arguments...)})
 	}
 }
