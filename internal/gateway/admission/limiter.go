@@ -28,6 +28,8 @@ const (
 	baseLimit = 128
 	// ratePeriod is how long a rate sample counts, at least.
 	ratePeriod = 3 * time.Second
+	// A wait counts as unloaded if the network has proved able to seal the backlog in maxUnloadedQueueing.
+	maxUnloadedQueueing = time.Second
 	// minSampleWait is the least time over which a rate is sampled.
 	minSampleWait = 500 * time.Millisecond
 )
@@ -43,6 +45,7 @@ type Limiter struct {
 	sealedCount uint64
 	// trend follows the gateway's own transactions, and networkTrend all blocks from ordering to seal.
 	trend, networkTrend waitTrend
+	networkRate         peakRate
 	// sealedBlockTime is when the latest sealed block was ordered, by the local clock, or zero.
 	sealedBlockTime time.Time
 	// peakRates holds the highest seal rate, per second, of the current and the previous period.
@@ -82,9 +85,10 @@ func (l *Limiter) Admit(now time.Time, client string, count int, networkBacklog 
 	if admittedCount == 0 {
 		return 0, nil
 	}
+	backlog := max(float64(networkBacklog), float64(l.inFlightCount))
 	ticket = &Ticket{
 		client: client, admittedAt: now, remainingCount: admittedCount,
-		sealedCount: l.sealedCount, wasUnloaded: l.inFlightCount < baseLimit,
+		sealedCount: l.sealedCount, wasUnloaded: backlog < max(l.networkRate.peak*maxUnloadedQueueing.Seconds(), baseLimit),
 	}
 	ticket.element = l.tickets.PushBack(ticket)
 	l.inFlightCount += admittedCount
@@ -138,6 +142,7 @@ func (l *Limiter) computeLimit(wait time.Duration) int {
 // Without it, an idle gateway would admit what the others refuse until its own transactions were late.
 func (l *Limiter) RecordSeal(now time.Time, lag time.Duration, transactionCount int) {
 	l.sealedBlockTime = now.Add(-lag)
+	l.networkRate.addCount(now, transactionCount)
 	if transactionCount > 0 {
 		l.networkTrend.recordWait(now, lag, transactionCount)
 	}

@@ -201,6 +201,30 @@ func TestIdleGatewayRefusesSpillover(t *testing.T) {
 	}
 }
 
+func TestLightlyUsedGatewaysKeepTargetWait(t *testing.T) {
+	m := newModel(32, 3200)
+	m.sealInterval = 500 * time.Millisecond
+	m.runLoad(40*time.Second, 12_800)
+	for index, limiter := range m.limiters {
+		if wait := limiter.getTargetWait(); wait != minTargetWait {
+			t.Fatalf("limiter %d: getTargetWait()=%s, expected %s", index, wait, minTargetWait)
+		}
+	}
+}
+
+func TestSlowPipelineRecoversFromLongStall(t *testing.T) {
+	m := newModel(1, 15_000)
+	m.runLoad(5*time.Second, 10_000)
+	m.delay, m.capacity = 4*time.Second, 0
+	m.runLoad(8*time.Second, 10_000)
+	m.capacity = 15_000
+	recovery := m.runLoad(80*time.Second, 10_000)
+	if result := m.runLoad(5*time.Second, 10_000); recovery.refusedCount == 0 || result.refusedCount != 0 {
+		t.Fatalf("refusedCount=%d and then %d, expected refusals and then 0", recovery.refusedCount, result.refusedCount)
+	}
+	t.Logf("refusedCount=%d", recovery.refusedCount)
+}
+
 func TestLateCopyDoesNotRaiseLimit(t *testing.T) {
 	m := newModel(1, 10_000)
 	m.sealInterval = time.Second
