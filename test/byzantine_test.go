@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -269,4 +270,24 @@ func TestRandomFaultsWithByzantineNodes(t *testing.T) {
 			drawFault("verifier", 2, "approve-all", "approve-wrong", "silent", "intermittent", "false-challenge"),
 		}
 	})
+}
+
+func TestConvictedExecutorIsReplaced(t *testing.T) {
+	c := startChangingNetwork(t, fault{"executor", "wrong-result", 1})
+	c.waitForConvictedExecutors(1)
+	c.killNodes("executor-0")
+	c.beginChange()
+	c.requireRefusedProposal("3 executor nodes would tolerate no fault")
+	replacement := c.createNode("executor")
+	if output := c.proposeChange(); !strings.Contains(output, "leaves executor-0") {
+		t.Fatalf("propose printed %q, expected that executor-0 leaves", output)
+	}
+	c.runOperatorStep("join", replacement)
+	c.startNodes(replacement)
+	c.runOperatorStep("approve", c.listNodes("consensus")...)
+	c.waitForEpoch(replacement)
+	c.waitUntilReady(replacement)
+	c.waitForIncrease("remint_executor_transactions_total", replacement)
+	c.waitForStatus("no executor is convicted", func(status networkStatus) bool { return len(status.ConvictedExecutors) == 0 })
+	c.checkPromises()
 }

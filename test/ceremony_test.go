@@ -65,10 +65,10 @@ func (c *ceremonyRun) runOperatorStep(step string, names ...string) {
 	}
 }
 
-func (c *ceremonyRun) requireRefusal(expected string, arguments ...string) {
-	c.Helper()
-	if _, err := tryCommand(c.Context(), arguments...); err == nil || !strings.Contains(err.Error(), expected) {
-		c.Fatalf("remint %v: error=%v, expected one with %q", arguments, err, expected)
+func (n *network) requireRefusal(expected string, arguments ...string) {
+	n.Helper()
+	if _, err := tryCommand(n.Context(), arguments...); err == nil || !strings.Contains(err.Error(), expected) {
+		n.Fatalf("remint %v: error=%v, expected one with %q", arguments, err, expected)
 	}
 }
 

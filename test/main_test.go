@@ -85,12 +85,12 @@ func reserveResources(t *testing.T, requestedSlots int64) (directory string, bas
 		}
 	})
 	requireNoError(t, err)
-	return directory, reservePorts(t)
+	return directory, lockPortBlock(t, firstPort, blockPortCount, portBlockCount)
 }
 
-// reservePorts returns the first free port of a block. Listening on the port before it locks the
+// lockPortBlock returns the first free port of a block. Listening on the port before it locks the
 // block, also against other runs of these tests.
-func reservePorts(t *testing.T) (basePort int) {
+func lockPortBlock(t *testing.T, firstPort, blockPortCount, portBlockCount int) (basePort int) {
 	for index := range portBlockCount {
 		port := firstPort + index*blockPortCount
 		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {

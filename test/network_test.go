@@ -80,7 +80,13 @@ func startNetwork(t *testing.T, size topology, faults []fault, flags ...string) 
 	t.Helper()
 	directory, basePort := reserveResources(t, size.slotCount)
 	n := newNetwork(t, directory)
-	hostsPath := n.getPath("hosts")
+	n.generateAndStart(size, basePort, faults, flags...)
+	return n
+}
+
+func (n *network) generateAndStart(size topology, basePort int, faults []fault, flags ...string) {
+	n.Helper()
+	t, directory, hostsPath := n.T, n.directory, n.getPath("hosts")
 	requireNoError(t, os.WriteFile(hostsPath, fmt.Appendf(nil, "127.0.0.1 executor=%d %s", size.executorCount, size.roleCounts), 0o600))
 	runCommand(t, slices.Concat([]string{
 		"network", "generate", "--dir", directory, "--hosts", hostsPath,
@@ -90,7 +96,6 @@ func startNetwork(t *testing.T, size topology, faults []fault, flags ...string) 
 	n.assignBehaviors(faults)
 	n.startNodes(n.listNodes()...)
 	n.waitUntilReady(n.listNodes()...)
-	return n
 }
 
 func (n *network) assignBehaviors(faults []fault) {

@@ -11,6 +11,7 @@
 package epoch
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -103,18 +104,35 @@ func (s *Supervisor) Start() error {
 	}
 	identity, err := s.prepareScope()
 	if err != nil {
-		s.exchange.waitLog.Do(func() { s.env.Logger().Info("waiting for another epoch", "epoch", s.Committee.Epoch, "reason", err) })
-		consensus := s.scope.processIDs[peer.Consensus]
-		s.requestTransition(consensus[s.env.Random().IntN(len(consensus))])
-		s.retryStart(pollInterval)
+		s.pollTransition(err)
 		return nil
 	}
-	if err := s.StartRole(s.scope, s.Committee, identity); err != nil {
+	switch err := s.StartRole(s.scope, s.Committee, identity); {
+	case errors.Is(err, node.ErrLaterEpoch):
+		s.replaceScope()
+		s.pollTransition(err)
+	case err != nil:
 		return err
+	default:
+		s.isRunning = true
+		s.deliverBuffered()
 	}
-	s.isRunning = true
-	s.deliverBuffered()
 	return nil
+}
+
+// pollTransition asks a random consensus node for the next epoch, and tries Start again later.
+func (s *Supervisor) pollTransition(reason error) {
+	s.exchange.waitLog.Do(func() { s.env.Logger().Info("waiting for another epoch", "epoch", s.Committee.Epoch, "reason", reason) })
+	consensus := s.scope.processIDs[peer.Consensus]
+	s.requestTransition(consensus[s.env.Random().IntN(len(consensus))])
+	s.retryStart(pollInterval)
+}
+
+// replaceScope stops the role, and creates the scope of Committee.
+func (s *Supervisor) replaceScope() {
+	s.scope.stop()
+	s.stopped, s.isRunning = append(s.stopped, s.scope), false
+	s.createScope()
 }
 
 // prepareScope finds the node's ID and keys in the epoch.
@@ -154,9 +172,8 @@ func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
 		}
 		s.env.Logger().Info("entering epoch", "epoch", next.Epoch, "base_height", next.GetBaseHeight())
 		previous := s.scope
-		previous.stop()
-		s.Committee, s.stopped, s.isSaving, s.isRunning = next, append(s.stopped, previous), false, false
-		s.createScope()
+		s.Committee, s.isSaving = next, false
+		s.replaceScope()
 		s.announceEpoch(previous)
 		s.requestTransition(source)
 		s.retryStart(0)

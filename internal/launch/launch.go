@@ -84,6 +84,12 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 			if err := directory.ClaimData(committee.GenesisHash); err != nil {
 				return err
 			}
+			if committee.Epoch > 0 {
+				// A crash may have interrupted the deletion of the previous share.
+				if err := directory.SaveCommittee(committee); err != nil {
+					return err
+				}
+			}
 			epochs.env = env
 			role, err := roles.Supervise(env, roleConfig, epochs, options.Start)
 			if err != nil {

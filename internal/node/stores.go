@@ -2,10 +2,14 @@ package node
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/remint/remint/internal/storage"
 )
+
+// ErrLaterEpoch reports a store that was written in an epoch which the node no longer knows.
+var ErrLaterEpoch = errors.New("store of a later epoch")
 
 // epochTable holds the epoch of a store's content, unless that is 0. All other tables precede it.
 const epochTable = 0xff
@@ -23,8 +27,10 @@ func OpenEpochStore(env Env, name string, profile storage.Profile, epoch uint64,
 	}
 	storedEpoch, size := binary.Uvarint(value)
 	switch {
-	case found && size <= 0 || storedEpoch > epoch:
-		return nil, fmt.Errorf("store %q is of epoch %d, but the node knows only epoch %d", name, storedEpoch, epoch)
+	case found && size <= 0:
+		return nil, fmt.Errorf("store %q has the malformed epoch %x", name, value)
+	case storedEpoch > epoch:
+		return nil, fmt.Errorf("%w: %q is of epoch %d, expected at most %d", ErrLaterEpoch, name, storedEpoch, epoch)
 	case storedEpoch == epoch:
 		return store, nil
 	}

@@ -36,8 +36,11 @@ func (d *Directory) LoadCommittee() (*protocol.Committee, error) {
 
 // IsExpectedIn reports whether the node is or was a member in its role, or has asked to join.
 func (d *Directory) IsExpectedIn(committee *protocol.Committee) bool {
-	id, isMember := committee.FindMember(d.Identity.NodeKey.Public())
-	return isMember && id.Role == d.Config.Role || !isMember && d.Config.Epoch > 0
+	nodeKey := d.Identity.NodeKey.Public()
+	if id, isMember := committee.FindMember(nodeKey); isMember {
+		return id.Role == d.Config.Role
+	}
+	return d.Config.Epoch > 0 || committee.HasEverIncluded(nodeKey)
 }
 
 // writeChangeFile durably writes one file of the change with the JSON form changeData, which starts
@@ -110,7 +113,7 @@ func (d *Directory) LoadIdentity(committee *protocol.Committee) (protocol.Identi
 }
 
 // SaveCommittee records the epoch of committee. It then puts the node's share of that epoch, or none,
-// in keys.json, and deletes the changes and shares up to that epoch.
+// in keys.json, and deletes the changes and shares up to that epoch. It is idempotent.
 func (d *Directory) SaveCommittee(committee *protocol.Committee) error {
 	if err := genesisfile.SaveEpochs(d.Path, committee); err != nil {
 		return err
@@ -122,7 +125,7 @@ func (d *Directory) SaveCommittee(committee *protocol.Committee) error {
 	}
 	// The epoch is written before the keys, because LoadGenesis expects the genesis share without one.
 	stored.Config.Epoch = max(stored.Config.Epoch, committee.Epoch)
-	if err := stored.Write(); err != nil {
+	if err := stored.Write(); err != nil || d.Config.Role != peer.Consensus {
 		return err
 	}
 	if stored.Identity, err = stored.LoadIdentity(committee); err != nil && !errors.Is(err, errNoShare) {
