@@ -84,13 +84,16 @@ func TestGatewaysLeaveUnresponsiveCluster(t *testing.T) {
 	}
 }
 
-// Collectors offer each batch to 3 of the 4 executors, and 3 executors serve nothing. A batch that
-// the fourth lacks cannot be verified, so it is voided and resubmitted, with no operator action.
+// A cluster offers each batch to 3 of the 4 executors, and 3 executors serve nothing. A batch that the
+// fourth lacks cannot be verified, so it is voided. The cluster withholds an equal batch again, so the
+// gateways must move to the honest cluster, which is down until the first void.
 func TestUnservedBatchIsVoidedAndExecutesOnce(t *testing.T) {
-	n := startNetwork(t, small, []fault{{"collector", "withhold", 8}, {"executor", "withhold", 3}})
-	l := n.startLoad(defaultRate / 3)
+	n := startNetwork(t, small, []fault{{"collector", "withhold", small.clusterSize}, {"executor", "withhold", 3}})
+	honest := n.listNodes("collector")[small.clusterSize:]
+	n.killNodes(honest...)
+	n.startLoad(defaultRate / 3)
 	n.waitUntil("a batch is attested missing", func() bool { return n.countLogLines("kind=void_batch", "consensus-0") > 0 })
-	l.stop()
+	n.startNodes(honest...)
 	n.requireVoids(n.checkPromises())
 }
 
