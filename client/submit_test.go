@@ -99,6 +99,23 @@ func TestSubmitFailsOverAndExecutesOnce(t *testing.T) {
 	}
 }
 
+func TestSubmissionsBeyondHedgeBudgetLeaveWithholdingGateway(t *testing.T) {
+	t.Parallel()
+	const submissionCount = 300
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{IgnoresTransactions: true}), startGateway(t, ledger, ledgertest.Faults{}))
+	ctx, results := makeContext(t), make(chan error, submissionCount)
+	for range submissionCount {
+		c.SubmitAsync(ctx, signOperation(t, c, 1, client.Transfer(2, 1)), 1, func(_ *client.Receipt, err error) { results <- err })
+	}
+	for range submissionCount {
+		if err := <-results; err != nil {
+			t.Fatal(err)
+		}
+	}
+	checkBalance(t, c, 2, 1_000_000+submissionCount)
+}
+
 func TestCallsFailOverFromStoppedGateway(t *testing.T) {
 	ledger := ledgertest.New()
 	first := ledger.StartGateway(ledgertest.Faults{})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,6 +17,8 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
+const keepAliveInterval = 500 * time.Millisecond
+
 // Faults are the misbehaviours of a gateway. The zero value is honest.
 type Faults struct {
 	// RefusalCode, if set, refuses every transaction.
@@ -24,6 +27,8 @@ type Faults struct {
 	RefusesLastCopy bool
 	// DropsAnswers orders transactions but never answers them.
 	DropsAnswers bool
+	// IgnoresTransactions neither orders nor answers transactions, and keeps their stream alive.
+	IgnoresTransactions bool
 	// HidesExecution answers a duplicate with its own skip and not with the first outcome.
 	HidesExecution bool
 	// AlterReceipt and AlterRead forge answers.
@@ -50,6 +55,12 @@ type gateway struct {
 
 func (g *gateway) Submit(ctx context.Context, request *connect.Request[remintv1.SubmitRequest], stream *connect.ServerStream[remintv1.SubmitResponse]) error {
 	response := &remintv1.SubmitResponse{}
+	for g.faults.IgnoresTransactions {
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		time.Sleep(keepAliveInterval)
+	}
 	var transactions []protocol.RawTransaction
 	for index, raw := range request.Msg.Transactions {
 		transactions = append(transactions, raw)
