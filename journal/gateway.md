@@ -69,6 +69,8 @@ limits to 3 s of that rate. Model, with 4 gateways:
 - At 4 times a capacity of 2,000, 30,000 and 100,000 tx/s: all of the capacity is sealed, and the
   steady wait is at most 3.3 s. The cost is the onset, where the worst wait is 12.0, 8.3 and 3.1 s.
 
+The rule for entering overload has since changed: see [overload.md](overload.md).
+
 ## Cost of receipts, reads and the index
 
 Benchmarks on the same machine, at a load average above 75:
