@@ -22,7 +22,7 @@ var codedValues = []wire.Coder{
 	&MissingBatch{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
 	&SignedResult{}, &DrawShare{}, &DrawNotice{}, &SupplyRequest{}, &SupplyReply{}, &ChunkPush{}, &VerifyRequest{}, &VerifyAcknowledgement{},
 	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{},
-	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{},
+	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{}, &Transition{},
 }
 
 func allocateValue(typeIndex int) wire.Coder {
@@ -68,7 +68,13 @@ func restrictValue(random *rand.Rand, pointer any) {
 	case *Code:
 		*value %= CodeOverMaxPrice + 1
 	case *DecisionKind:
-		*value %= ConvictWrongApproval + 1
+		*value %= EndEpoch + 1
+	case *Decision:
+		if value.Kind != EndEpoch {
+			value.ChangeID = Hash{}
+		}
+	case *Void:
+		value.BatchIndex %= MaxBlockBatches
 	case *state.Leaf:
 		if !value.Exists() {
 			*value = state.Leaf{}

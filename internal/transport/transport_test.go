@@ -206,3 +206,26 @@ func TestAddressLimiterExemptsLoopbackOnlyPerAddress(t *testing.T) {
 		t.Fatalf("acquire returned %v, expected %v", actual, expected)
 	}
 }
+
+func TestUpdatedPeerIsNoLongerAnonymous(t *testing.T) {
+	configs := makeConfigs(t, 2)
+	peers := configs[0].Peers
+	configs[0].Peers, configs[0].AllowAnonymous = peers[:1], true
+	member, joining := startNode(t, configs[0]), startNode(t, configs[1])
+	joining.sendText(controlSpec, "before", peers[0].ID)
+	if sender := member.expectText(t, "before"); sender.Role != peer.Gateway {
+		t.Fatalf("sender=%s, expected a gateway", sender)
+	}
+	if err := member.UpdatePeers(peers); err != nil {
+		t.Fatal(err)
+	}
+	member.sendText(controlSpec, "welcome", peers[1].ID)
+	joining.expectText(t, "welcome")
+	waitUntil(t, "a message arrives under the new ID", func() bool {
+		joining.sendText(controlSpec, "after", peers[0].ID)
+		return len(member.inbox) > 0 && member.expectText(t, "after") == peers[1].ID
+	})
+	if err := member.UpdatePeers([]Peer{{ID: peers[1].ID, Key: [32]byte{1}}}); err == nil {
+		t.Fatal("an ID got another key, expected an error")
+	}
+}

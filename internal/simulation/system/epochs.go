@@ -99,9 +99,41 @@ func (r *run) runEpochPhases() error {
 	if err := r.checkLiveness(); err != nil {
 		return err
 	}
+	if err := r.checkArchives(); err != nil {
+		return err
+	}
 	r.countByzantineFaults()
 	r.checker.checkVoids()
 	return r.checker.err
+}
+
+// checkArchives waits until every honest replica holds all heights, which after a snapshot takes the
+// records of earlier epochs.
+func (r *run) checkArchives() error {
+	for _, m := range r.members {
+		if role := m.ID().Role; role != peer.Executor && role != peer.Gateway || m.isTwin || m.behavior != "" || !r.isCurrent(m) {
+			continue
+		}
+		for deadline := r.world.Now().Add(livenessTimeout); m.getFirstHeight() != 1; {
+			if r.world.Now().After(deadline) {
+				return fmt.Errorf("liveness: the archive of %s starts at height %v, expected 1", m.ID(), m.getFirstHeight())
+			}
+			if _, err := r.runUntil(func() bool { return false }, time.Second); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *member) getFirstHeight() float64 {
+	families, _ := m.Metrics().Gather()
+	for _, family := range families {
+		if family.GetName() == "remint_replica_first_height" {
+			return family.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	return 0
 }
 
 // changeEpoch proposes a change and waits until an epoch ends or proposalTimeout elapses.

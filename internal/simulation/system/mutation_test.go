@@ -81,7 +81,7 @@ func TestSeedsWithSnapshots(t *testing.T) {
 		original:    "height+maxReadyLag && c.ledger.state.isComplete() && c.isSnapshotCheaper(baseHeight-height)",
 		replacement: "height+8 && c.ledger.state.isComplete()",
 	})
-	output, err := runWithFakeCrypto(t, "-overlay="+overlay, "-run=TestSeeds$", "-seed-count=60")
+	output, err := runWithFakeCrypto(t, "-overlay="+overlay, "-run=Test(Epoch)?Seeds$", "-seed-count=60")
 	if err != nil || !strings.Contains(output, "read during a snapshot:") {
 		t.Fatalf("error is %v, expected none and a read during a snapshot:\n%s", err, output)
 	}

@@ -1,0 +1,143 @@
+package epoch
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/simulation"
+	"github.com/remint/remint/internal/wire"
+)
+
+const sendInterval = 100 * time.Millisecond
+
+var (
+	genesis, identities = devkeys.Deal(protocol.Hash{}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 1, Executors: 1, Verifiers: 1})
+	consensusID         = peer.ID{Role: peer.Consensus}
+	verifierID          = peer.ID{Role: peer.Verifier}
+	executorID          = peer.ID{Role: peer.Executor}
+)
+
+// endEpoch returns the epoch after committee, with the same members.
+func endEpoch(t *testing.T, committee *protocol.Committee) *protocol.Committee {
+	changeData, _ := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: committee.GenesisHash, Epoch: committee.Epoch + 1, ClusterSize: 1})
+	certified := protocol.CertifiedDecision{Decision: protocol.MakeEndDecision(changeData)}
+	vote := identities[consensusID].VoteKey.Sign(committee.MakeDecisionStatement(certified.Decision))
+	certified.Quorum.Signature, certified.Quorum.Signers = bls.Aggregate([]bls.Share{{Signature: vote}})
+	block := protocol.Block{Payload: protocol.Payload{Decisions: []protocol.CertifiedDecision{certified}}}
+	block.Header = protocol.BlockHeader{Height: committee.GetBaseHeight() + 2, PayloadHash: block.Payload.ComputeHash()}
+	result := protocol.NewResult(&protocol.ResultHeader{}, &block.Header, nil, nil)
+	resultID := result.Header.ComputeID()
+	signature := protocol.NodeSignature{Signature: identities[executorID].NodeKey.Sign(committee.MakeResultStatement(resultID))}
+	next, err := committee.ApplyTransition(&protocol.Transition{ChangeData: changeData, Block: block, Record: protocol.SealRecord{
+		Approved:  protocol.ApprovedResult{Result: result, Executors: []protocol.NodeSignature{signature}},
+		Signature: identities[consensusID].ShareKey.Sign(committee.MakeSealStatement(resultID)),
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return next
+}
+
+// testNode runs a role that keeps sending its epoch, as FromHeight, to one peer.
+type testNode struct {
+	*Supervisor
+	startedEpochs, receivedEpochs []uint64
+}
+
+func (*testNode) AddMembers(committee *protocol.Committee) (ids [peer.Gateway][]peer.ID) {
+	for role := range peer.Gateway {
+		ids[role] = committee.ListIDs(role)
+	}
+	return ids
+}
+
+func (*testNode) SaveCommittee(*protocol.Committee) error { return nil }
+
+func (*testNode) LoadIdentity(*protocol.Committee) (protocol.Identity, error) {
+	return protocol.Identity{}, nil
+}
+
+func startNode(t *testing.T, world *simulation.World, id, target peer.ID, committee *protocol.Committee) *testNode {
+	n := &testNode{}
+	startRole := func(env node.Env, committee *protocol.Committee, _ protocol.Identity) error {
+		n.startedEpochs = append(n.startedEpochs, committee.Epoch)
+		sentMessages := node.NewCounter(env, "sent_total", "Each epoch registers this name again.")
+		node.Handle(env, func(_ peer.ID, message *protocol.BlockRequest) {
+			if n.receivedEpochs = append(n.receivedEpochs, message.FromHeight); message.FromHeight != committee.Epoch {
+				t.Errorf("%s got a message of epoch %d, expected %d", id, message.FromHeight, committee.Epoch)
+			}
+		}, target.Role)
+		node.Repeat(env, sendInterval, func() {
+			if sentMessages.Inc(); committee != n.Committee {
+				t.Errorf("%s ran a timer of epoch %d in epoch %d", id, committee.Epoch, n.Committee.Epoch)
+			}
+			env.Send(&protocol.BlockRequest{FromHeight: committee.Epoch}, target)
+		})
+		return nil
+	}
+	world.AddNode(id, func(env node.Env) error {
+		n.Supervisor = NewSupervisor(env, Config{Committee: committee, NodeKey: identities[id].NodeKey.Public(), Host: n, StartRole: startRole})
+		return n.Start()
+	})
+	return n
+}
+
+func makeFirstEpoch(t *testing.T) *protocol.Committee {
+	committee, err := protocol.NewCommittee(genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return committee
+}
+
+func TestLateNodeLearnsEpochsInEitherDirection(t *testing.T) {
+	first := makeFirstEpoch(t)
+	latest := endEpoch(t, endEpoch(t, endEpoch(t, first)))
+	for _, silentID := range []peer.ID{consensusID, verifierID} {
+		world := simulation.NewWorld(1, simulation.Options{})
+		world.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+			return from != silentID || message.Spec().Type != new(protocol.BlockRequest).Spec().Type
+		})
+		informed, late := startNode(t, world, consensusID, verifierID, latest), startNode(t, world, verifierID, consensusID, first)
+		world.RunFor(time.Second)
+		if received := slices.Concat(informed.receivedEpochs, late.receivedEpochs); world.Err() != nil || !late.IsRunning() || late.Committee.Epoch != 3 || len(received) == 0 {
+			t.Errorf("%s silent: error=%v, startedEpochs=%v and received=%v, expected messages in epoch 3", silentID, world.Err(), late.startedEpochs, received)
+		}
+	}
+}
+
+func TestForgedTransitionDelaysNoOther(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	genuine := endEpoch(t, first).Transition
+	forged := *genuine
+	forged.Record.Signature = bls.Signature{}
+	n := startNode(t, world, verifierID, consensusID, first)
+	world.AddNode(executorID, nil).Env().Send(&transitionNotice{Transition: forged}, verifierID)
+	world.RunFor(time.Second)
+	if !slices.Equal(n.startedEpochs, []uint64{0}) {
+		t.Fatalf("startedEpochs=%v after a forgery, expected [0]", n.startedEpochs)
+	}
+	world.AddNode(consensusID, nil).Env().Send(&transitionNotice{Transition: *genuine}, verifierID)
+	if world.RunFor(time.Second); !slices.Equal(n.startedEpochs, []uint64{0, 1}) {
+		t.Fatalf("startedEpochs=%v, expected [0 1]", n.startedEpochs)
+	}
+}
+
+func FuzzEnvelope(f *testing.F) {
+	for _, data := range [][]byte{{7}, {7, 0}, {7, 1}, {7, 1, 1}} {
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		envelope := &Envelope{Message: &protocol.BlockRequest{}}
+		if wire.Decode(data, envelope) == nil && !slices.Equal(wire.Encode(envelope), data) {
+			t.Fatalf("%x decodes to an envelope with the encoding %x", data, wire.Encode(envelope))
+		}
+	})
+}
