@@ -46,6 +46,7 @@ func NewEngine(env node.Env, config Config) *Engine {
 	e.speculator = newSpeculator(env, config.Committee, e.metrics)
 	e.pool = newPool(env, config, e.metrics)
 	e.pool.takeSpeculativeTasks, e.pool.deliverResults = e.speculator.takeTasks, e.deliverResults
+	e.pool.estimateBacklogCost = e.speculator.estimateBacklogCost
 	return e
 }
 

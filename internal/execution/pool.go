@@ -19,6 +19,12 @@ const (
 	maxSpeculativeJobCost = 34 * time.Millisecond
 	// localCoreCredit is the work per local core that finishes within one round trip to a worker.
 	localCoreCredit = 4 * time.Millisecond
+	// speculativeCreditFactor scales a worker's credit for speculation, whose jobs are larger and
+	// arrive in bursts.
+	speculativeCreditFactor = 2
+	// maxBacklogCreditFactor bounds the speculation that waits for the workers, as a multiple of
+	// their credit: about 56 ms. Only the excess runs on the local cores.
+	maxBacklogCreditFactor = 4
 	// maxRemoteAttempts is the number of timeouts after which a job runs only locally.
 	maxRemoteAttempts = 2
 )
@@ -72,7 +78,9 @@ type pool struct {
 	nextJobID uint64
 	// takeSpeculativeTasks returns the tasks of the next speculative job, if any.
 	takeSpeculativeTasks func() []task
-	deliverResults       func(job *Job, results []taskResult)
+	// estimateBacklogCost returns the core time of the speculation that awaits a job.
+	estimateBacklogCost func() time.Duration
+	deliverResults      func(job *Job, results []taskResult)
 }
 
 func newPool(env node.Env, config Config, metrics *metrics) *pool {
@@ -162,15 +170,23 @@ func (p *pool) dispatchJobs() {
 }
 
 // chooseTarget returns the least loaded target, nil for the local cores. Speculation takes local
-// cores only if no worker has credit, because the executor needs them for its critical path.
+// cores only if the workers are saturated, because the executor needs them for its critical path.
 func (p *pool) chooseTarget(isSpeculative bool) (chosen *remoteWorker, hasCredit bool) {
-	lowest := 1.0
+	lowest, totalCredit := 1.0, time.Duration(0)
 	for _, worker := range p.workers {
-		if usage := worker.getUsage(isSpeculative); usage < lowest {
+		usage := worker.getUsage(isSpeculative)
+		if isSpeculative {
+			usage /= speculativeCreditFactor
+		}
+		if totalCredit += worker.credit; worker.credit > 0 && usage < lowest {
 			chosen, lowest = worker, usage
 		}
 	}
-	if usage := p.local.getUsage(isSpeculative); usage < 1 && (chosen == nil || !isSpeculative && usage <= lowest) {
+	isLocalPreferred := p.local.getUsage(false) <= lowest
+	if isSpeculative {
+		isLocalPreferred = chosen == nil && p.estimateBacklogCost() > maxBacklogCreditFactor*totalCredit
+	}
+	if isLocalPreferred && p.local.getUsage(isSpeculative) < 1 {
 		return nil, true
 	}
 	return chosen, chosen != nil

@@ -15,10 +15,10 @@ const (
 	// maxRemoteCores keeps the outstanding jobs of one worker below MaxWorkerJobs.
 	maxRemoteCores = 64
 	// MaxWorkerJobs is more than the jobs that an Engine leaves outstanding at one worker.
-	MaxWorkerJobs = 512
+	MaxWorkerJobs = 1024
 
 	initialJobTimeout                  = 250 * time.Millisecond
-	minJobTimeout, maxJobTimeout       = 80 * time.Millisecond, 10 * time.Second
+	minJobTimeout, maxJobTimeout       = 120 * time.Millisecond, 10 * time.Second
 	minProbeInterval, maxProbeInterval = 20 * time.Millisecond, time.Second
 )
 

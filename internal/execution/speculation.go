@@ -90,6 +90,10 @@ func (s *speculator) addBacklog(author *authorQueue, count int) {
 	s.backlog += count
 }
 
+func (s *speculator) estimateBacklogCost() time.Duration {
+	return time.Duration(s.backlog) * (&task{needsCheck: true, needsRun: true}).estimateCost(s.work)
+}
+
 // prepareSpeculations returns a speculation for each well-formed transaction of batch. Only those
 // that are admissible in the latest state get a run. It does not use the event loop.
 func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) []*speculation {

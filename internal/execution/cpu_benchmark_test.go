@@ -1,0 +1,116 @@
+//go:build unix
+
+package execution_test
+
+import (
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+// workerEnv is a threadEnv with one worker, whose jobs wait in encodedJobs.
+type workerEnv struct {
+	threadEnv
+	route       node.Route
+	encodedJobs [][]byte
+}
+
+func (e *workerEnv) Register(route node.Route) { e.route = route }
+
+func (e *workerEnv) Send(message node.Message, _ ...peer.ID) {
+	e.encodedJobs = append(e.encodedJobs, wire.Encode(message))
+}
+
+// cpuMeter sums the CPU time and the allocations of the process over several calls.
+type cpuMeter struct {
+	cpuTime        time.Duration
+	allocatedBytes uint64
+}
+
+func (m *cpuMeter) measureCall(b *testing.B, call func()) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	start := getProcessCPUTime(b)
+	call()
+	m.cpuTime += getProcessCPUTime(b) - start
+	runtime.ReadMemStats(&after)
+	m.allocatedBytes += after.TotalAlloc - before.TotalAlloc
+}
+
+func getProcessCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkExecutorCPU reports the CPU time that an engine with workers spends on a transaction of
+// the drop workload, in speculation and in Execute. The worker's own time is not counted.
+func BenchmarkExecutorCPU(b *testing.B) {
+	const blockSize, batchSize = 3000, 100
+	g, worker := newBenchmarkTraffic(b, 0), peer.ID{Role: peer.Worker}
+	env := &workerEnv{threadEnv: threadEnv{registry: prometheus.NewRegistry(), completions: make(chan func(), 1024)}}
+	engine := execution.NewEngine(env, execution.Config{Committee: g.committee, State: &lockedState{trie: benchmarkTrie}, Workers: []peer.ID{worker}})
+	runnerEnv := &threadEnv{completions: make(chan func(), 1024)}
+	runner := execution.NewRunner(runnerEnv, g.committee, execution.CountCores())
+	runUntilIdle := func(meter *cpuMeter, start func()) {
+		meter.measureCall(b, func() { start(); env.runUntilIdle() })
+		for len(env.encodedJobs) > 0 {
+			var encodedResults [][]byte
+			for _, encoded := range env.encodedJobs {
+				job := new(execution.Job)
+				if err := wire.Decode(encoded, job); err != nil {
+					b.Fatal(err)
+				}
+				runner.Submit(job, func(result *execution.JobResult) { encodedResults = append(encodedResults, wire.Encode(result)) })
+			}
+			env.encodedJobs = nil
+			runnerEnv.runUntilIdle()
+			meter.measureCall(b, func() {
+				for _, encoded := range encodedResults {
+					message, err := env.route.Decode(encoded)
+					if err != nil {
+						b.Fatal(err)
+					}
+					env.route.Deliver(worker, message)
+				}
+				env.runUntilIdle()
+			})
+		}
+	}
+	runUntilIdle(new(cpuMeter), func() {})
+	var speculation, execute cpuMeter
+	var blocks []testBlock
+	parent := protocol.ResultHeader{StateRoot: benchmarkTrie.Root()}
+	for index := range b.N + blocksInFlight {
+		if index < b.N {
+			blocks = append(blocks, g.generateBlock(workloads[2], uint64(index+1), blockSize, batchSize))
+			runUntilIdle(&speculation, func() {
+				for batchIndex := range blocks[index].batches {
+					engine.Speculate(&blocks[index].batches[batchIndex])
+				}
+			})
+		}
+		if index >= blocksInFlight {
+			next := blocks[index-blocksInFlight]
+			runUntilIdle(&execute, func() {
+				engine.Execute(parent, next.block, nil, next.batches, func(output *execution.Output) { parent = output.Executed.Result.Header })
+			})
+		}
+	}
+	count := float64(b.N * blockSize)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(speculation.cpuTime.Microseconds())/count, "speculate-µs/tx")
+	b.ReportMetric(float64(execute.cpuTime.Microseconds())/count, "execute-µs/tx")
+	b.ReportMetric(float64(speculation.allocatedBytes+execute.allocatedBytes)/count, "B/tx")
+}
