@@ -47,7 +47,7 @@ Latency is the worst time from finalization to seal among the heights of a secon
 | B: absences from approved results (5653b3b) | 1/10 | 877, 672, 511, 512, 401 | 38 | 4 |
 | | 1/10, and 110 unsupplied for 1 s | 922, 818, 513, 515, 399 | 68 | 4 |
 | | 1/3 | 1438, 775, 525, 526, 406 | 116 | 4 |
-| C: B with a limited first widening (chosen) | 1/10 | 877, 672, 511, 512, 401 | 38 | 4 |
+| C: B with a limited first widening | 1/10 | 877, 672, 511, 512, 401 | 38 | 4 |
 | | 1/10, and 110 unsupplied for 1 s | 933, 832, 514, 511, 400 | 48 | 4 |
 | | 1/3 | 1968, 1463, 855, 526, 523, 405 | 112 | 5 |
 
@@ -73,6 +73,41 @@ verifier that is connected but silent.
 Found in review and not measured: a stalled node forwarded every approved result above the stall to all peers that had not
 voted for it, which was all of them, since nobody can vote above an unapproved height. Ten such heights are 630 messages of
 about 6 KB per node and retry. Repeats now stop at the first height without approvals.
+
+## Widening with real CPU limits
+
+The model above gives verifiers unlimited cores, and version C failed without them. The runs below are on separate machines
+in three regions (80 ms): 108 verifiers on 72 cores, 31 consensus nodes, 7 executors, `--work 1000`, 4,000 tx/s. A ninth of
+the verifiers, 2 executors, a gateway, a third of the collectors and 3 consensus nodes stop at once. One run each.
+
+| Version | p99 of the worst 10 s | Longest seal gap | Verifier queue p99 | Chunks widened to stages 1 / 2 / 3, per second |
+|---|---|---|---|---|
+| C: widen at a timeout, ask the whole stage (f3ece0f) | 3,410 ms | 2,305 ms | 1,037 ms | 1.6 / 9.1 / 3.8 over 49 s |
+| D: widen for unacknowledged reminders, ask only enough (b3d0d55) | 1,865 ms | 695 ms | 32 ms | 8.3 / 0.4 / 0 over 22 s |
+
+The second commit also executes before finalization, which saves about 35 ms. In C, the verifiers that had lost their supplier
+looked silent. Replacing them queued work everywhere, the queues made later chunks time out, and those were widened too. An
+earlier run at 10,000 tx/s on too few cores showed the end state: 60 chunks/s widened to stage 3, and 3,000 tx/s sealed.
+The timeout could not adapt in time, because a node samples only the 3 heights in 64 that it aggregates.
+
+D changes three things, measured only together. A verifier acknowledges a reminder at once, which separates busy from dead
+for one round trip. Timeouts follow the median of the aggregation itself. A widening asks for the stage's threshold plus 2, not
+for its whole sample. In the model the worst second needs 30-32 executions per chunk instead of 38-48, and the first height
+after the outage is 50-100 ms slower (974 against 877 ms). A faulty verifier can acknowledge and stall: that costs 600 ms
+until its absences make it a suspect.
+
+## Where the aggregators are
+
+Aggregators were 21 apart in the registry, on the guess that adjacent nodes share a region. The generator deals nodes to the
+three regions in turn, so all three aggregators were always in one region, and two thirds of the voters got the approved
+result 40 ms late. The registry now has an optional site, and a round takes one node from each third of the list by site.
+`approved_to_sealed` had a median of 92 ms before and 66 ms after, but the runs also differ in size (64 and 31 consensus
+nodes); with 64 nodes and 25,000 tx/s it is 61 ms.
+
+A fixed stride also let 21 faulty nodes hold every aggregator of one height in three (reasoned). The three choices are now
+independent for each height, which gives 1 in 27. In the model such a height took 1,780 ms, because later rounds waited for
+the executors' repeat of the draw. Executors now notify three rounds at once, and a round joins after 600 ms instead of 800.
+With 10 of 31 consensus nodes silent and a third of the verifiers intermittent, the longest seal gap was then 721 ms.
 
 ## Cost of a height
 
