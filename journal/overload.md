@@ -74,7 +74,11 @@ about 230 and 300 tx/s and differed between the runs, so their throughput cannot
 | Before | 6.1 s | 1,344 | 9.8 s | 235 |
 | All changes | 3.9 s | 0 | 4.5 s | 301 |
 
-The wait exceeds 3 s because each gateway adds 128 to its limit, which matters only at this capacity.
+The wait exceeds 3 s because each gateway adds 128 to its limit (reasoned), which matters only at a low capacity.
+
+A run of 30 s with two copies of each transaction sealed 308 distinct tx/s, refused from 3.2 s and had
+no timeout. Its mean wait was 5.5 s. The backlog was sealed 4 s after the load ended, and 100 tx/s then
+had a p99 of 197 ms with no refusal.
 
 ## Routers and collectors
 
