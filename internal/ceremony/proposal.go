@@ -271,7 +271,8 @@ func (p *Proposal) Approve(node *nodedir.Directory) error {
 	if err != nil {
 		return err
 	}
-	if err := p.Join(node, ""); err != nil {
+	// A node that has entered the next epoch needs only its share.
+	if err := p.Join(node, ""); err != nil || node.Config.Epoch >= p.Change.Epoch {
 		return err
 	}
 	return node.ApproveChange(p.Change.Epoch, changeData)

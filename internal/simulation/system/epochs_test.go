@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"testing"
 	"time"
 
@@ -20,6 +21,9 @@ func TestEpochSeeds(t *testing.T) {
 		report, err := runScenario(seed, log, (*run).runEpochPhases)
 		if err != nil {
 			t.Errorf("%v\nreplay with the same build tags and: -run TestEpochSeeds -first-seed %d -seed-count 1 -log", err, seed)
+			if regexp.MustCompile(*stopPattern).MatchString(err.Error()) {
+				return
+			}
 		}
 		counts["seed"]++
 		for name, count := range report.Counts {

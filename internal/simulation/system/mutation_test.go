@@ -63,7 +63,7 @@ func TestQuickSet(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}
-	names := []string{"twin", "collusion", "wrong_result", "demotion", "full window"}
+	names := []string{"twin", "collusion", "wrong_result", "demotion", "full window", "end_epoch"}
 	for _, f := range faults {
 		names = append(names, f.name)
 	}
@@ -84,6 +84,15 @@ func TestSeedsWithSnapshots(t *testing.T) {
 	output, err := runWithFakeCrypto(t, "-overlay="+overlay, "-run=Test(Epoch)?Seeds$", "-seed-count=60")
 	if err != nil || !strings.Contains(output, "read during a snapshot:") {
 		t.Fatalf("error is %v, expected none and a read during a snapshot:\n%s", err, output)
+	}
+}
+
+// TestMissingHandoverIsCaught lets an epoch end before any executor has archived it.
+func TestMissingHandoverIsCaught(t *testing.T) {
+	overlay := writeOverlay(t, mutation{file: "executor/pipeline.go", original: " && e.primary.RequestDurability(endHeight-1)"})
+	output, _ := runWithFakeCrypto(t, "-overlay="+overlay, "-run=TestEpochSeeds", "-seed-count=1000", "-stop-at=liveness: ")
+	if !strings.Contains(output, "liveness: ") {
+		t.Fatalf("no seed reported a stall:\n%s", output)
 	}
 }
 
