@@ -21,49 +21,27 @@ const (
 	// After a reply, the next to that peer waits for replyDelay plus delayPerByte (4 MB/s).
 	replyDelay   = 5 * time.Millisecond
 	delayPerByte = 250 * time.Nanosecond
-	// maxSessionsPerRole bounds the peers served at once, so that no role can exclude another.
-	maxSessionsPerRole = 16
 )
 
 // server answers BlockRequest, one request at a time for each peer.
 type server struct {
-	env   node.Env
-	chain *Chain
-	// sessions maps each peer being served to its next request, or to nil.
-	sessions [peer.RoleCount]map[int]*protocol.BlockRequest
+	env      node.Env
+	chain    *Chain
+	requests *node.RequestQueue[protocol.BlockRequest]
 }
 
 func startServer(env node.Env, chain *Chain) {
 	s := &server{env: env, chain: chain}
-	for role := range s.sessions {
-		s.sessions[role] = map[int]*protocol.BlockRequest{}
-	}
+	s.requests = node.NewRequestQueue(env, func(sender peer.ID, request *protocol.BlockRequest) time.Duration {
+		return replyDelay + time.Duration(s.sendBlocks(sender, max(request.FromHeight, 1)))*delayPerByte
+	})
 	node.Handle(env, s.handleRequest, peer.Collector, peer.Consensus, peer.Executor, peer.Verifier, peer.Gateway)
 }
 
 func (s *server) handleRequest(sender peer.ID, request *protocol.BlockRequest) {
-	fromHeight, sessions := max(request.FromHeight, 1), s.sessions[sender.Role]
-	if fromHeight > s.chain.GetTip().Height {
-		return
+	if max(request.FromHeight, 1) <= s.chain.GetTip().Height {
+		s.requests.AddRequest(sender, request)
 	}
-	if _, busy := sessions[sender.Index]; busy {
-		sessions[sender.Index] = request
-		return
-	}
-	if len(sessions) >= maxSessionsPerRole {
-		return
-	}
-	sessions[sender.Index] = nil
-	var byteCount int
-	s.env.Go(func() { byteCount = s.sendBlocks(sender, fromHeight) }, func() {
-		s.env.After(replyDelay+time.Duration(byteCount)*delayPerByte, func() {
-			next := sessions[sender.Index]
-			delete(sessions, sender.Index)
-			if next != nil {
-				s.handleRequest(sender, next)
-			}
-		})
-	})
 }
 
 // sendBlocks runs off the loop. It sends one reply and returns the number of bytes it read.
