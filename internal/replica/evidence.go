@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -24,7 +25,13 @@ type evidenceState struct {
 	// hasFailed is true once the record's own evidence was found invalid.
 	hasFailed bool
 	// copies holds the evidence of the latest messages about this height.
-	copies []*protocol.ApprovedResult
+	copies []evidenceCopy
+}
+
+// evidenceCopy is unchecked evidence. sender is nil for the evidence of the record itself.
+type evidenceCopy struct {
+	sender   *peer.ID
+	approved *protocol.ApprovedResult
 }
 
 // evidenceChecker verifies the evidence of seal records before they are archived. A seal does not
@@ -37,6 +44,9 @@ type evidenceChecker struct {
 	checkCount int
 	// nextHeight is the lowest height whose first check has not started.
 	nextHeight uint64
+	// faulty holds the consensus nodes that sent an invalid copy. Their later copies are ignored,
+	// because a flood of them would displace every valid one.
+	faulty bitmap.Bitmap
 }
 
 func newEvidenceChecker(env node.Env, committee *protocol.Committee, w *window) *evidenceChecker {
@@ -50,14 +60,14 @@ func (e *evidenceChecker) startChecks() {
 	e.nextHeight = max(e.nextHeight, e.window.baseHeight+1)
 	for ; e.checkCount < maxEvidenceChecks && e.window.getRecord(e.nextHeight) != nil; e.nextHeight++ {
 		s := e.window.slots[e.nextHeight]
-		e.checkEvidence(s, &s.record.Approved)
+		e.checkEvidence(s, evidenceCopy{approved: &s.record.Approved})
 	}
 }
 
-func (e *evidenceChecker) checkEvidence(s *slot, approved *protocol.ApprovedResult) {
+func (e *evidenceChecker) checkEvidence(s *slot, unchecked evidenceCopy) {
 	e.checkCount++
 	s.evidence.isChecking = true
-	resultID, isValid := s.resultID, false
+	approved, resultID, isValid := unchecked.approved, s.resultID, false
 	e.env.Go(func() {
 		isValid = approved.Result.Header.ComputeID() == resultID && e.committee.VerifyApprovedResult(approved) == nil
 	}, func() {
@@ -67,6 +77,9 @@ func (e *evidenceChecker) checkEvidence(s *slot, approved *protocol.ApprovedResu
 			s.record = &protocol.SealRecord{Approved: *approved, Signature: s.record.Signature}
 			s.evidence = evidenceState{isValid: true}
 		} else {
+			if unchecked.sender != nil {
+				e.faulty.Set(unchecked.sender.Index)
+			}
 			if !s.evidence.hasFailed {
 				s.evidence.hasFailed = true
 				e.requestCopies(s)
@@ -81,9 +94,9 @@ func (e *evidenceChecker) checkEvidence(s *slot, approved *protocol.ApprovedResu
 func (e *evidenceChecker) checkNextCopy(s *slot) {
 	if evidence := &s.evidence; evidence.hasFailed && !evidence.isChecking && len(evidence.copies) > 0 {
 		last := len(evidence.copies) - 1
-		approved := evidence.copies[last]
+		unchecked := evidence.copies[last]
 		evidence.copies = evidence.copies[:last]
-		e.checkEvidence(s, approved)
+		e.checkEvidence(s, unchecked)
 	}
 }
 
@@ -101,7 +114,10 @@ func (e *evidenceChecker) requestCopies(s *slot) {
 	e.env.After(evidenceRetryDelay, func() { e.requestCopies(s) })
 }
 
-func (e *evidenceChecker) handleRecords(_ peer.ID, message *protocol.SealRecords) {
+func (e *evidenceChecker) handleRecords(sender peer.ID, message *protocol.SealRecords) {
+	if e.faulty.Has(sender.Index) {
+		return
+	}
 	for index := range message.Records {
 		approved := message.Records[index].Approved
 		height := approved.Result.Header.Height
@@ -110,7 +126,7 @@ func (e *evidenceChecker) handleRecords(_ peer.ID, message *protocol.SealRecords
 		}
 		if s := e.window.getSlot(height); s != nil && !s.evidence.isValid {
 			copies := s.evidence.copies
-			s.evidence.copies = append(copies[max(0, len(copies)+1-maxEvidenceCopies):], &approved)
+			s.evidence.copies = append(copies[max(0, len(copies)+1-maxEvidenceCopies):], evidenceCopy{&sender, &approved})
 			e.checkNextCopy(s)
 		}
 	}

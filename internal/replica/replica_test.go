@@ -261,3 +261,26 @@ func BenchmarkCatchUp(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N*blockCount*batchCount*n.transactionCount)/b.Elapsed().Seconds(), "tx/s")
 }
+
+func TestFloodOfFalseEvidenceDoesNotStopCommits(t *testing.T) {
+	n := newNetwork(t, smallWorkload, Config{})
+	n.world.RunFor(2 * time.Second)
+	n.finalizeBlock(1)
+	n.world.RunFor(time.Second)
+	n.sealNext(nil)
+	// A faulty consensus node, with a short link, pairs the genuine seal with false evidence.
+	forged := n.chain.GetRecord(1)
+	forged.Approved.Executors = nil
+	flood, target := &protocol.SealRecords{Records: slices.Repeat([]protocol.SealRecord{forged}, maxEvidenceCopies)}, n.executors[0]
+	faulty := peer.ID{Role: peer.Consensus, Index: 0}
+	n.world.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+		return from != faulty || message == node.Message(flood)
+	})
+	n.world.SetNetwork(simulation.Network{Delay: time.Microsecond})
+	sender := n.chain.Nodes[faulty.Index].Env()
+	node.Repeat(sender, 20*time.Microsecond, func() { sender.Send(flood, target.ID()) })
+	if !n.world.RunUntil(func() bool { return target.primary.GetSealedHeight() == 1 }, time.Second) {
+		t.Fatalf("sealed height %d, expected 1", target.primary.GetSealedHeight())
+	}
+	n.checkArchive(&target.primary.core)
+}
