@@ -61,8 +61,12 @@ func (s *Session) signMessage(nodeKey *eddsa.PrivateKey, sender int, encoded []b
 	return Message{Version: formatVersion, Sender: sender, Payload: encoded, Signature: nodeKey.Sign(s.makeStatement("message", encoded))}
 }
 
-func (s *Session) makeDeal(identity protocol.Identity, dealer int) (_ payload, err error) {
-	polynomial, content := s.derivePolynomial(identity), &deal{ciphertexts: make([][]byte, len(s.holders))}
+func (s *Session) makeDeal(identity protocol.Identity, dealer int) (payload, error) {
+	return s.dealPolynomial(s.derivePolynomial(identity), dealer)
+}
+
+func (s *Session) dealPolynomial(polynomial *share.PriPoly, dealer int) (_ payload, err error) {
+	content := &deal{ciphertexts: make([][]byte, len(s.holders))}
 	_, commitments := polynomial.Commit(nil).Info()
 	for _, commitment := range commitments {
 		content.commitments = append(content.commitments, pointBytes(encodeElement(commitment)))

@@ -207,7 +207,13 @@ func (s *Session) computeKey(deals []*deal) (*Key, error) {
 	key := &Key{GroupKey: groupKey, NodeKeys: s.holders, ShareKeys: make([]*bls.PublicKey, len(s.holders))}
 	polynomial := share.NewPubPoly(suite, nil, commitments)
 	parallel.ForEach(len(s.holders), func(holder int) {
-		key.ShareKeys[holder], stepErrors[holder] = exportKey[bls.PublicKey](polynomial.Eval(holder).V)
+		shareKey := polynomial.Eval(holder).V
+		// Only a faulty holder's share can be made zero, because that takes the other dealers' values.
+		// Infinity is no valid key, so the holder gets one whose private key nobody knows.
+		if shareKey.Equal(suite.Point().Null()) {
+			shareKey.Pick(suite.XOF(s.makeStatement("zero share", []byte(strconv.Itoa(holder)))))
+		}
+		key.ShareKeys[holder], stepErrors[holder] = exportKey[bls.PublicKey](shareKey)
 	})
 	return key, errors.Join(stepErrors...)
 }

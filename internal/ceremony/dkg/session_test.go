@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/drand/kyber/share"
 	kyberdkg "github.com/drand/kyber/share/dkg"
 	"github.com/drand/kyber/sign/schnorr"
 
@@ -263,4 +264,27 @@ func FuzzSignedPayload(f *testing.F) {
 			t.Fatalf("payload %x is accepted but not canonical", encoded)
 		}
 	})
+}
+
+// A dealer that sees the other deals first can make its own share zero, with a valid deal.
+func TestZeroShareDoesNotAbortGeneration(t *testing.T) {
+	f := newFixture(t)
+	s := f.startSession(1, nil, 0, 1, 2, 3)
+	deals, faulty := f.collectMessages(s, nil), f.identities[s.holders[0]]
+	ownShare := suite.Scalar().Zero()
+	for _, key := range s.dealers {
+		ownShare.Add(ownShare, s.derivePolynomial(f.identities[key]).Eval(0).V)
+	}
+	coefficients := s.derivePolynomial(faulty).Coefficients()
+	coefficients[1].Sub(coefficients[1], ownShare) // Share 0 is at x = 1.
+	content, err := s.dealPolynomial(share.CoefficientsToPriPoly(suite, coefficients), 0)
+	f.requireNoError(err)
+	deals[0] = s.signMessage(faulty.NodeKey, 0, wire.Encode(content))
+	f.requireNoError(s.CloseRound(deals))
+	for s.round != Confirm {
+		f.requireNoError(s.CloseRound(f.collectMessages(s, nil)))
+	}
+	_, err = s.RecoverShare(faulty.NodeKey)
+	f.requireError(err, "zero")
+	f.requireNoError(s.CloseRound([]Message{f.makeMessage(s, 1), f.makeMessage(s, 2), f.makeMessage(s, 3)}))
 }
