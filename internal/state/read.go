@@ -27,29 +27,45 @@ func (s *store) matchLeaf(nearest nodeID, key *Key) Leaf {
 // time, so that their cache misses overlap. With prefetchHashes, it also loads the hashes on the
 // paths into the cache.
 func (s *store) findLeaves(top nodeID, keys []Key, prefetchHashes bool) (nodes [interleavedKeyCount]nodeID) {
-	var loaded byte // Go has no prefetch intrinsic, so a load whose result stays live serves as one.
+	// The first activeCount elements are the unfinished lookups: the index in keys, and the branch.
+	var indexes [interleavedKeyCount]uint8
+	var branches [interleavedKeyCount]*branch
+	var addresses [2 * interleavedKeyCount]*byte
+	activeCount := 0
 	for index := range keys {
-		nodes[index] = top
+		if nodes[index] = top; top.isBranch() {
+			indexes[index], branches[index], activeCount = uint8(index), s.getBranch(top), activeCount+1
+		}
 	}
-	for active := true; active; {
-		active = false
-		for index := range keys {
-			if node := nodes[index]; node.isBranch() {
-				if prefetchHashes {
-					loaded += s.getHashes(node)[0][0]
+	for activeCount > 0 {
+		nextCount, pending := 0, addresses[:0]
+		for position, index := range indexes[:activeCount] {
+			current := branches[position]
+			node := current.children[keys[index].getBit(current.bit)]
+			if nodes[index] = node; node.isBranch() {
+				next := s.getBranch(node)
+				indexes[nextCount], branches[nextCount], nextCount = index, next, nextCount+1
+				if pending = append(pending, &next.bit); prefetchHashes {
+					pending = append(pending, &s.getHashes(node)[0][0])
 				}
-				current := s.getBranch(node)
-				nodes[index], active = current.children[keys[index].getBit(current.bit)], true
+			} else if node != noNode {
+				pending = append(pending, &s.getRecord(node)[0])
 			}
 		}
+		loadAddresses(pending)
+		activeCount = nextCount
 	}
-	for _, node := range nodes[:len(keys)] {
-		if node != noNode {
-			loaded += s.getRecord(node)[0]
-		}
-	}
-	runtime.KeepAlive(loaded)
 	return nodes
+}
+
+// loadAddresses brings addresses into the cache. Go has no prefetch intrinsic, so a load whose result
+// stays live serves as one. The loop does nothing else, so that the reorder buffer holds many loads.
+func loadAddresses(addresses []*byte) {
+	var sum byte
+	for _, address := range addresses {
+		sum += *address
+	}
+	runtime.KeepAlive(sum)
 }
 
 // scanFrom visits the entries under node that are not below start, and returns false if visit

@@ -36,6 +36,10 @@ func (t *Trie) Get(key Key) Leaf { return t.store.matchLeaf(t.store.findLeaf(t.r
 // GetMany sets leaves[i] to Get(keys[i]), about twice as fast on a large trie. keys may be in any
 // order and may repeat.
 func (t *Trie) GetMany(keys []Key, leaves []Leaf) {
+	if len(keys) == 1 {
+		leaves[0] = t.Get(keys[0])
+		return
+	}
 	for start := 0; start < len(keys); start += interleavedKeyCount {
 		group := keys[start:min(start+interleavedKeyCount, len(keys))]
 		nodes := t.store.findLeaves(t.root.node, group, false)
