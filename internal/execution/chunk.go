@@ -1,6 +1,8 @@
 package execution
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/remint/remint/internal/merkle"
@@ -22,24 +24,27 @@ type chunkExecution struct {
 func newChunkExecution(chainID protocol.ChainID, batches []protocol.Batch, checkSignatures bool) *chunkExecution {
 	transactions := protocol.ListTransactions(batches)
 	count := len(transactions)
-	chunk := &chunkExecution{
-		batches: batches, candidates: make([]candidate, count),
-		outcomes: make([]protocol.Outcome, 0, count), digests: make([]protocol.Hash, 0, count),
+	chunk := &chunkExecution{batches: batches, outcomes: make([]protocol.Outcome, 0, count), digests: make([]protocol.Hash, 0, count)}
+	if !checkSignatures {
+		chunk.parseCandidates(chainID, transactions)
+		return chunk
 	}
-	var checked []protocol.CheckedTransaction
-	if checkSignatures {
-		checked = protocol.CheckTransactions(chainID, transactions)
-	}
-	for index, raw := range transactions {
-		c := &chunk.candidates[index]
-		if checkSignatures {
-			c.CheckedTransaction = checked[index]
-		} else {
-			c.CheckedTransaction = protocol.ParseTransaction(chainID, raw)
-		}
-		c.raw, c.isChecked = raw, checkSignatures || c.Code == protocol.CodeMalformed
+	chunk.candidates = make([]candidate, count)
+	for index, checked := range protocol.CheckTransactions(chainID, transactions) {
+		chunk.candidates[index] = candidate{CheckedTransaction: checked, raw: transactions[index], isChecked: true}
 	}
 	return chunk
+}
+
+// parseCandidates replaces the candidates, in their memory, with the unchecked transactions.
+func (e *chunkExecution) parseCandidates(chainID protocol.ChainID, transactions []protocol.RawTransaction) {
+	clear(e.candidates)
+	e.candidates = slices.Grow(e.candidates[:0], len(transactions))[:len(transactions)]
+	for index, raw := range transactions {
+		c := &e.candidates[index]
+		protocol.ParseTransactionInto(&c.CheckedTransaction, chainID, raw)
+		c.raw, c.isChecked = raw, c.Code == protocol.CodeMalformed
+	}
 }
 
 // chunkSummary is everything about an executed chunk that needs no Merkle trie.
@@ -77,18 +82,28 @@ func (e *chunkExecution) summarize(height uint64) chunkSummary {
 
 // sortAccesses returns the trie step and the writes of accesses, in ascending order of key.
 func sortAccesses(accesses []protocol.Write, height uint64) (state.Step, []protocol.Write) {
-	order, writeCount := make([]int32, len(accesses)), 0
+	// Most comparisons end at prefix, the first 8 bytes of the key, without a visit of accesses.
+	type sortKey struct {
+		prefix uint64
+		index  int
+	}
+	order, writeCount := make([]sortKey, len(accesses)), 0
 	for index := range accesses {
-		order[index] = int32(index)
+		order[index] = sortKey{binary.BigEndian.Uint64(accesses[index].Key[:]), index}
 		if accesses[index].Value != nil {
 			writeCount++
 		}
 	}
-	slices.SortFunc(order, func(a, b int32) int { return state.CompareKeys(accesses[a].Key, accesses[b].Key) })
+	slices.SortFunc(order, func(a, b sortKey) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return state.CompareKeys(accesses[a.index].Key, accesses[b.index].Key)
+	})
 	step := state.Step{Keys: make([]state.Key, 0, len(accesses)), Writes: make([]state.Entry, 0, writeCount)}
 	writes := slices.Grow([]protocol.Write(nil), writeCount)
-	for _, index := range order {
-		access := &accesses[index]
+	for _, next := range order {
+		access := &accesses[next.index]
 		step.Keys = append(step.Keys, access.Key)
 		if access.Value != nil {
 			writes = append(writes, *access)

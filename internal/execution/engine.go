@@ -104,14 +104,13 @@ func (e *Engine) RetainRuns() (release func()) {
 func (e *Engine) deliverResults(job *Job, results []taskResult) {
 	runCount := 0
 	for index, result := range results {
-		id := job.tasks[index].id
 		if result.run != nil {
 			runCount++
 		}
 		if job.priority == prioritySpeculative {
-			e.speculator.acceptResult(id, result)
+			e.speculator.acceptResult(job.tasks[index].speculation, result)
 		}
-		if c := e.current.findCandidate(id); c != nil {
+		if c := e.current.findCandidate(job.tasks[index].id); c != nil {
 			e.current.inbox = append(e.current.inbox, delivery{c, result})
 		}
 	}

@@ -36,8 +36,9 @@ type task struct {
 	raw                  protocol.RawTransaction
 	needsCheck, needsRun bool
 	inputs               inputValues
-	// id is the transaction ID. It is not transmitted.
-	id protocol.Hash
+	// id is the transaction ID, and speculation the owner of a speculative task. Neither is transmitted.
+	id          protocol.Hash
+	speculation *speculation
 }
 
 // Code implements wire.Coder.

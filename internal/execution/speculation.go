@@ -3,6 +3,7 @@ package execution
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/remint/remint/internal/contract"
@@ -91,18 +92,24 @@ func (s *speculator) addBacklog(author *authorQueue, count int) {
 }
 
 func (s *speculator) estimateBacklogCost() time.Duration {
-	return time.Duration(s.backlog) * (&task{needsCheck: true, needsRun: true}).estimateCost(s.work)
+	return time.Duration(s.backlog) * s.estimateTaskCost()
 }
+
+func (s *speculator) estimateTaskCost() time.Duration {
+	return (&task{needsCheck: true, needsRun: true}).estimateCost(s.work)
+}
+
+// speculativeTransitions holds transitions of one chunk, whose memory is still in the cache when
+// the next batch arrives.
+var speculativeTransitions = sync.Pool{New: func() any { return &transition{chunks: []*chunkExecution{{}}} }}
 
 // prepareSpeculations returns a speculation for each well-formed transaction of batch. Only those
 // that are admissible in the latest state get a run. It does not use the event loop.
 func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) []*speculation {
-	parameters := &config.Committee.Parameters
-	chunk := newChunkExecution(config.Committee.ChainID, []protocol.Batch{*batch}, false)
-	var t *transition
-	config.State.Read(func(trie *state.Trie) {
-		t = newTransition(parameters, 0, timeMs, []*chunkExecution{chunk}, trie.GetMany)
-	})
+	t := speculativeTransitions.Get().(*transition)
+	defer speculativeTransitions.Put(t)
+	t.chunks[0].parseCandidates(config.Committee.ChainID, batch.Transactions)
+	config.State.Read(func(trie *state.Trie) { t.reset(&config.Committee.Parameters, 0, timeMs, t.chunks, trie.GetMany) })
 	speculations := make([]*speculation, 0, len(t.positions))
 	for _, at := range t.positions {
 		c := at.candidate
@@ -135,7 +142,7 @@ func (s *speculator) add(author *authorQueue, next *speculation) {
 		first.copyCount++
 		return
 	}
-	next.author, s.speculations[next.task.id] = author, next
+	next.author, next.task.speculation, s.speculations[next.task.id] = author, next, next
 	s.addBytes(author, next.byteCount)
 	s.scheduleSweep()
 	s.attachPredictions(next)
@@ -159,6 +166,9 @@ func (s *speculator) addBytes(author *authorQueue, count int) {
 // takeTasks returns the tasks of one job and marks them in flight. Authors take turns.
 func (s *speculator) takeTasks() []task {
 	var tasks []task
+	if len(s.rotation) > 0 {
+		tasks = make([]task, 0, min(s.backlog, maxJobTasks, 1+int(maxSpeculativeJobCost/s.estimateTaskCost())))
+	}
 	var cost time.Duration
 	hasSpace := func() bool { return cost < maxSpeculativeJobCost && len(tasks) < maxJobTasks }
 	for len(s.rotation) > 0 && hasSpace() {
@@ -180,8 +190,8 @@ func (s *speculator) takeTasks() []task {
 }
 
 // acceptResult records the result of a speculative task.
-func (s *speculator) acceptResult(id protocol.Hash, result taskResult) {
-	if current := s.speculations[id]; current != nil && current.stage == stageInFlight {
+func (s *speculator) acceptResult(current *speculation, result taskResult) {
+	if current.stage == stageInFlight {
 		current.stage, current.result = stageFinished, result
 		s.updatePredictions(current)
 	}
@@ -196,7 +206,8 @@ func (s *speculator) lendResults(t *transition) {
 		candidates := t.chunks[chunkIndex].candidates
 		for index := range candidates {
 			c := &candidates[index]
-			switch current := s.speculations[c.ID]; {
+			c.speculation = s.speculations[c.ID]
+			switch current := c.speculation; {
 			case current == nil || c.isChecked || c.copyCount == 0:
 			case current.stage <= stageQueued:
 				canceled[chunkIndex] = append(canceled[chunkIndex], current)
@@ -216,7 +227,7 @@ func (s *speculator) lendResults(t *transition) {
 // retainsRuns is true, forgets those that have no further copy.
 func (s *speculator) retireTransactions(t *transition, retainsRuns bool) {
 	for _, at := range t.positions {
-		if current := s.speculations[at.candidate.ID]; current != nil {
+		if current := s.findSpeculation(at.candidate); current != nil {
 			if s.detachPredictions(current); retainsRuns {
 				continue
 			}
@@ -225,6 +236,14 @@ func (s *speculator) retireTransactions(t *transition, retainsRuns bool) {
 			}
 		}
 	}
+}
+
+// findSpeculation returns the speculation with the ID of c, or nil.
+func (s *speculator) findSpeculation(c *candidate) *speculation {
+	if c.speculation != nil && c.speculation.stage != stageRemoved {
+		return c.speculation
+	}
+	return s.speculations[c.ID]
 }
 
 func (s *speculator) remove(current *speculation) {

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"runtime"
+	"slices"
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/parallel"
@@ -15,6 +16,8 @@ const (
 	minShardTransactions, maxShardCount = 128, 8
 	// loadGroupSize is the number of slots that are loaded together, while they are in the cache.
 	loadGroupSize = 120
+	// slotsPerTransaction covers an account, its nonces, its purchases and a new item.
+	slotsPerTransaction = 4
 )
 
 // candidate is a distinct transaction of a block. All of its copies share it.
@@ -26,6 +29,8 @@ type candidate struct {
 	// isChecked is set once Code covers the signature. Only a checked transaction has runs.
 	isChecked bool
 	runs      []*contractRun
+	// speculation, if not nil, saves the speculator a lookup of ID.
+	speculation *speculation
 
 	// inputs has a slot for each contract.AppendInputs key. readable, writable and allocator are
 	// the inputs with that contract.Access, or nil.
@@ -62,6 +67,14 @@ type transition struct {
 // newTransition returns the transition of chunks. source must stay valid for all later calls, or be
 // replaced by an equal one.
 func newTransition(parameters *protocol.Parameters, height, timeMs uint64, chunks []*chunkExecution, source leafSource) *transition {
+	t := new(transition)
+	t.reset(parameters, height, timeMs, chunks, source)
+	return t
+}
+
+// reset makes t equal to the result of newTransition. It reuses the memory of the slots and the
+// maps, but not that of values, which may still be referenced.
+func (t *transition) reset(parameters *protocol.Parameters, height, timeMs uint64, chunks []*chunkExecution, source leafSource) {
 	count := 0
 	for _, chunk := range chunks {
 		count += len(chunk.candidates)
@@ -70,22 +83,25 @@ func newTransition(parameters *protocol.Parameters, height, timeMs uint64, chunk
 	for 2*shardCount <= min(count/minShardTransactions, runtime.GOMAXPROCS(0), maxShardCount) {
 		shardCount *= 2
 	}
-	t := &transition{
-		workingSet: workingSet{source: source, shards: make([]*slotShard, shardCount)},
+	if len(t.shards) != shardCount {
+		t.shards, t.candidates = make([]*slotShard, shardCount), make(map[protocol.Hash]*candidate, count)
+		for index := range t.shards {
+			t.shards[index] = new(slotShard)
+		}
+	}
+	clear(t.candidates)
+	*t = transition{
+		workingSet: workingSet{source: source, shards: t.shards, journal: t.journal[:0], accessed: t.accessed[:0]},
 		parameters: parameters, height: height, timeMs: timeMs, chunks: chunks,
-		positions: make([]position, 0, count), candidates: make(map[protocol.Hash]*candidate, count),
+		positions: slices.Grow(t.positions[:0], count), candidates: t.candidates,
 	}
 	for chunkIndex, chunk := range chunks {
 		for index := range chunk.candidates {
 			t.positions = append(t.positions, position{t.addCandidate(&chunk.candidates[index]), int32(chunkIndex)})
 		}
 	}
-	for index := range t.shards {
-		t.shards[index] = new(slotShard)
-	}
 	parallel.ForEach(shardCount, func(index int) { t.fillShard(t.shards[index]) })
 	t.feePool = t.getSlot(contract.MakeFeePoolKey())
-	return t
 }
 
 // addCandidate returns the first copy of c.
@@ -101,7 +117,7 @@ func (t *transition) addCandidate(c *candidate) *candidate {
 // fillShard loads the slots of shard and links the candidates to them. Calls for different shards
 // write different fields.
 func (t *transition) fillShard(shard *slotShard) {
-	shard.slots = make(map[state.Key]*slot, 3*len(t.positions)/len(t.shards))
+	shard.reset(slotsPerTransaction * len(t.positions) / len(t.shards))
 	var buffer [contract.MaxInputs]contract.Input
 	for _, at := range t.positions {
 		c := at.candidate

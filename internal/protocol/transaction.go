@@ -165,14 +165,19 @@ type CheckedTransaction struct {
 }
 
 // ParseTransaction decodes raw and checks its chain ID, but not its signature.
-func ParseTransaction(chainID ChainID, raw RawTransaction) CheckedTransaction {
-	checked := CheckedTransaction{ID: raw.ComputeID()}
+func ParseTransaction(chainID ChainID, raw RawTransaction) (checked CheckedTransaction) {
+	ParseTransactionInto(&checked, chainID, raw)
+	return checked
+}
+
+// ParseTransactionInto stores the result of ParseTransaction in checked, which saves a heap copy.
+func ParseTransactionInto(checked *CheckedTransaction, chainID ChainID, raw RawTransaction) {
+	*checked = CheckedTransaction{ID: raw.ComputeID()}
 	if wire.Decode(raw, &checked.Transaction) != nil {
 		checked.Transaction, checked.Code = Transaction{}, CodeMalformed
 	} else if checked.ChainID != chainID {
 		checked.Code = CodeWrongChain
 	}
-	return checked
 }
 
 // CheckTransactions parses transactions and verifies their signatures as one batch.
@@ -182,7 +187,7 @@ func CheckTransactions(chainID ChainID, transactions []RawTransaction) []Checked
 	var batch eddsa.Batch
 	for index, raw := range transactions {
 		result := &results[index]
-		if *result = ParseTransaction(chainID, raw); result.Code != CodeMalformed {
+		if ParseTransactionInto(result, chainID, raw); result.Code != CodeMalformed {
 			batch.Add(result.PublicKey, raw.makeStatement(), result.Signature)
 			parsed = append(parsed, result)
 		}

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -30,7 +30,14 @@ type Key [KeySize]byte
 func (k *Key) Code(c *wire.Codec) { c.Fixed(k[:]) }
 
 // CompareKeys orders keys lexicographically, as the leaves of the trie are ordered.
-func CompareKeys(a, b Key) int { return bytes.Compare(a[:], b[:]) }
+func CompareKeys(a, b Key) int {
+	for _, offset := range [...]int{0, 8, KeySize - 8} {
+		if left, right := binary.BigEndian.Uint64(a[offset:]), binary.BigEndian.Uint64(b[offset:]); left != right {
+			return cmp.Compare(left, right)
+		}
+	}
+	return 0
+}
 
 // getBit returns the bit at index, where index 0 is the most significant bit of the first byte.
 func (k *Key) getBit(index uint8) uint8 { return k[index/8] >> (7 - index%8) & 1 }

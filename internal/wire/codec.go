@@ -10,7 +10,15 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"reflect"
 	"slices"
+)
+
+// A decoded list starts with at most listMemoryFactor times the remaining bytes, and then grows
+// listGrowthCount elements ahead of those decoded, so a forged count allocates little.
+const (
+	listMemoryFactor = 2
+	listGrowthCount  = 128
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -149,10 +157,12 @@ func (c *Codec) Bytes(value *[]byte, maxLength int) {
 // ListFunc codes at most maxCount elements with codeElement. An empty list decodes to nil.
 func ListFunc[T any](c *Codec, list *[]T, maxCount int, codeElement func(c *Codec, element *T)) {
 	count := c.codeLength(len(*list), maxCount)
+	if c.decoding && count > listGrowthCount {
+		*list = slices.Grow(*list, min(count, listMemoryFactor*len(c.buffer)/max(int(reflect.TypeFor[T]().Size()), 1)))
+	}
 	for index := 0; index < count && c.err == nil; index++ {
 		if c.decoding {
-			// Capacity follows the elements actually decoded, so a forged count allocates little.
-			*list = slices.Grow(*list, min(count-index, 128))[:index+1]
+			*list = slices.Grow(*list, min(count-index, listGrowthCount))[:index+1]
 		}
 		codeElement(c, &(*list)[index])
 	}
