@@ -6,8 +6,8 @@
 // Executors keep only recent proofs, so an audit that cannot get one starts over with the same
 // sample and the full state, which it advances by the sealed writes between sampled heights.
 //
-// The set of voided batches is taken from the sealed result. Memory use does not depend on the
-// number of heights.
+// The voided batches of a result are compared with the chain's decisions, except at the last few
+// heights, whose seal no sealed block records yet. Memory use does not depend on the number of heights.
 package audit
 
 import (
@@ -143,8 +143,12 @@ func (a *auditor) streamHeights(ctx context.Context, emit func(linkedHeight) boo
 	parent, hasSample := committee.MakeGenesisResult(), false
 	random := mathrand.New(mathrand.NewChaCha8(a.sampleSeed))
 	heights := client.BlockRange{FromHeight: 1, ToHeight: a.report.SealedHeight, VerifyEvidence: true}
+	var voids voidChecker
 	return a.Client.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
 		if err := checkLinks(committee, &parent, block); err != nil {
+			return newMismatchError(block, err)
+		}
+		if err := voids.addHeight(&block.Block.Header, block.Record.Approved.Result.Header.Voided); err != nil {
 			return newMismatchError(block, err)
 		}
 		if !emit(linkedHeight{parent: parent, block: block, isSampled: random.Float64() < a.SampleFraction || !hasSample}) {

@@ -1,0 +1,30 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// voidChecker compares the voided set of each result with the decisions of the chain, which are
+// complete when a later block records a seal at or above the result's height.
+type voidChecker struct {
+	// standing is that of the latest block, and pending holds the sets above its SealedHeight.
+	standing protocol.Standing
+	pending  []bitmap.Bitmap
+}
+
+// addHeight takes the next block and the voided set of its result.
+func (v *voidChecker) addHeight(block *protocol.BlockHeader, voided bitmap.Bitmap) error {
+	for height := v.standing.SealedHeight + 1; height <= block.Standing.SealedHeight && len(v.pending) > 0; height++ {
+		if expected := v.standing.GetVoided(height); !v.pending[0].Equal(expected) {
+			return fmt.Errorf("the result of height %d voids batches %v, expected the chain's %v",
+				height, slices.Collect(v.pending[0].All()), slices.Collect(expected.All()))
+		}
+		v.pending = v.pending[1:]
+	}
+	v.standing, v.pending = block.Standing, append(v.pending, voided)
+	return nil
+}
