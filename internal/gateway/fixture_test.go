@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,23 +34,14 @@ type testGateway struct {
 	node *simulation.Node
 	// posted holds the callbacks of API handlers, which run outside the simulator's goroutine.
 	posted chan func()
-	// clock repeats the simulator's time for those handlers. It is nil until they start.
-	clock atomic.Pointer[time.Time]
 }
 
 type postingEnv struct {
 	node.Env
-	gateway *testGateway
+	posted chan func()
 }
 
-func (e postingEnv) Post(callback func()) { e.gateway.posted <- callback }
-
-func (e postingEnv) Now() time.Time {
-	if now := e.gateway.clock.Load(); now != nil {
-		return *now
-	}
-	return e.Env.Now()
-}
+func (e postingEnv) Post(callback func()) { e.posted <- callback }
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
@@ -91,7 +81,7 @@ func (n *network) addGateway(start func(node.Env, gateway.Config) (*gateway.Gate
 	n.Helper()
 	g := &testGateway{posted: make(chan func(), 1024)}
 	g.node = n.world.AddNode(peer.ID{Role: peer.Gateway, Index: n.nextIndex}, func(env node.Env) (err error) {
-		g.Gateway, err = start(postingEnv{env, g}, gateway.Config{Committee: n.committee, LoadGenesis: n.loadGenesis})
+		g.Gateway, err = start(postingEnv{env, g.posted}, gateway.Config{Committee: n.committee, LoadGenesis: n.loadGenesis})
 		return err
 	})
 	n.nextIndex++

@@ -32,7 +32,6 @@ func (n *network) startServer(g *testGateway) (context.Context, *httptest.Server
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	g.clock.Store(new(n.world.Now()))
 	server.Start()
 	stop, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
@@ -45,7 +44,6 @@ func (n *network) startServer(g *testGateway) (context.Context, *httptest.Server
 				callback()
 			case <-ticker.C:
 				n.world.RunFor(2 * time.Millisecond)
-				g.clock.Store(new(n.world.Now()))
 			case <-stop:
 				return
 			}

@@ -24,7 +24,7 @@ type Node struct {
 	process   *process
 	disk      Disk
 	writeErr  error
-	clockSkew time.Duration
+	clockSkew atomicDuration
 }
 
 // Disk is the content of a node's stores, by name.
@@ -113,7 +113,7 @@ func (n *Node) SetDiskFull(full bool) {
 }
 
 // SetClockSkew sets the offset of the node's clock from the world's. Timers are not affected.
-func (n *Node) SetClockSkew(skew time.Duration) { n.clockSkew = skew }
+func (n *Node) SetClockSkew(skew time.Duration) { n.clockSkew.store(skew) }
 
 // Pause suspends the process. Its messages, timers and completions wait for Resume.
 func (n *Node) Pause() { n.process.paused = true }

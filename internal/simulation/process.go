@@ -51,7 +51,7 @@ func newProcess(n *Node) *process {
 }
 
 func (p *process) Self() peer.ID                  { return p.node.id }
-func (p *process) Now() time.Time                 { return p.world.Now().Add(p.node.clockSkew) }
+func (p *process) Now() time.Time                 { return p.world.Now().Add(p.node.clockSkew.load()) }
 func (p *process) Random() *rand.Rand             { return p.random }
 func (p *process) Logger() *slog.Logger           { return p.logger }
 func (p *process) Metrics() prometheus.Registerer { return p.registry }
@@ -131,7 +131,7 @@ func (p *process) startSync(s *syncer) {
 
 func (p *process) Fail(err error) {
 	if !p.stopped && p.world.err == nil {
-		p.world.err = fmt.Errorf("%s failed at %s: %w", p.Self(), p.world.elapsed, err)
+		p.world.err = fmt.Errorf("%s failed at %s: %w", p.Self(), p.world.elapsed.load(), err)
 	}
 	p.stopped = true
 }

@@ -2,14 +2,15 @@
 //
 // Everything is derived from one seed: two runs of the same scenario have the same TraceHash unless
 // a role is nondeterministic. Messages are encoded, admitted and decoded as in production. Nothing
-// in this package is safe for concurrent use, so work passed to Go must call Send from its own
-// goroutine only.
+// in this package but the clocks is safe for concurrent use, so work passed to Go must call Send from
+// its own goroutine only.
 package simulation
 
 import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/remint/remint/internal/node"
@@ -30,11 +31,16 @@ type Options struct {
 	Logger *slog.Logger
 }
 
+type atomicDuration struct{ nanoseconds atomic.Int64 }
+
+func (d *atomicDuration) load() time.Duration       { return time.Duration(d.nanoseconds.Load()) }
+func (d *atomicDuration) store(value time.Duration) { d.nanoseconds.Store(int64(value)) }
+
 // World is a set of nodes, the network between them and the virtual clock.
 type World struct {
 	options   Options
 	random    *rand.Rand
-	elapsed   time.Duration
+	elapsed   atomicDuration
 	events    eventQueue
 	nodes     []*Node
 	nodesByID map[peer.ID][]*Node
@@ -63,7 +69,7 @@ func NewWorld(seed uint64, options Options) *World {
 }
 
 // Now returns the virtual time, without any node's skew.
-func (w *World) Now() time.Time { return w.options.StartTime.Add(w.elapsed) }
+func (w *World) Now() time.Time { return w.options.StartTime.Add(w.elapsed.load()) }
 
 // Random returns the world's seeded source, for scenarios that draw their faults.
 func (w *World) Random() *rand.Rand { return w.random }
@@ -88,14 +94,14 @@ func (w *World) RunFor(duration time.Duration) {
 // RunUntil runs until condition, which is evaluated after every event, is true or limit has
 // elapsed. It reports whether condition became true.
 func (w *World) RunUntil(condition func() bool, limit time.Duration) bool {
-	deadline := w.elapsed + limit
+	deadline := w.elapsed.load() + limit
 	for !condition() {
 		if w.events.isEmpty() || w.events.getNextTime() > deadline {
-			w.elapsed = deadline
+			w.elapsed.store(deadline)
 			return condition()
 		}
 		next := w.events.pop()
-		w.elapsed = next.time
+		w.elapsed.store(next.time)
 		w.extendTrace(uint64(next.time))
 		next.callback()
 	}
@@ -103,7 +109,7 @@ func (w *World) RunUntil(condition func() bool, limit time.Duration) bool {
 }
 
 func (w *World) scheduleEvent(delay time.Duration, callback func()) {
-	w.events.push(w.elapsed+min(max(delay, 0), maxEventDelay), callback)
+	w.events.push(w.elapsed.load()+min(max(delay, 0), maxEventDelay), callback)
 }
 
 // drawDelay returns a uniform duration in [0, limit].

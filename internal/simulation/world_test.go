@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -174,4 +175,21 @@ func BenchmarkGossip(b *testing.B) {
 	for b.Loop() {
 		runGossip(1, time.Second)
 	}
+}
+
+// The race detector is what checks the concurrent reads.
+func TestClockIsReadableFromOtherGoroutines(t *testing.T) {
+	world := simulation.NewWorld(1, simulation.Options{})
+	n := world.AddNode(peer.ID{}, nil)
+	env, endTime, done := n.Env(), world.Now().Add(time.Hour), make(chan struct{})
+	go func() {
+		defer close(done)
+		for env.Now().Before(endTime) {
+			runtime.Gosched()
+		}
+	}()
+	n.SetClockSkew(time.Minute)
+	world.RunFor(time.Hour)
+	<-done
+	requireEqual(t, "node's time after the end", env.Now().Sub(endTime), time.Minute)
 }
