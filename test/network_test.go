@@ -172,11 +172,16 @@ func (n *network) waitUntil(description string, isDone func() bool) {
 	}
 }
 
+// waitUntilReady waits as `remint devnet` does: for gateways to catch up, and for others to start.
 func (n *network) waitUntilReady(names ...string) {
 	n.Helper()
 	for _, name := range names {
+		path := "/startupz"
+		if strings.HasPrefix(name, "gateway") {
+			path = "/readyz"
+		}
 		n.waitUntil(name+" is ready", func() bool {
-			_, isOK := n.fetchMonitorPage(name, "/readyz")
+			_, isOK := n.fetchMonitorPage(name, path)
 			return isOK
 		})
 	}

@@ -16,6 +16,7 @@ package consensus
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/remint/remint/internal/consensus/chain"
 	"github.com/remint/remint/internal/consensus/ordering"
@@ -29,6 +30,13 @@ import (
 // storeName names the store that the chain and the engine share.
 const storeName = "chain"
 
+// A ready node has a tip that is at most maxReadyTipAge old, and lacks at most maxReadySealLag of the
+// seals that its tip records.
+const (
+	maxReadyTipAge  = 20 * time.Second
+	maxReadySealLag = 32
+)
+
 // Config configures a consensus node.
 type Config struct {
 	Committee *protocol.Committee
@@ -37,6 +45,7 @@ type Config struct {
 
 // Node is a running consensus node. Its methods run on the loop.
 type Node struct {
+	env     node.Env
 	chain   *chain.Chain
 	sealer  *sealing.Sealer
 	orderer *ordering.Orderer
@@ -50,7 +59,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", storeName, err)
 	}
-	n := &Node{}
+	n := &Node{env: env}
 	if n.chain, err = chain.Open(env, store, config.Committee); err != nil {
 		return nil, err
 	}
@@ -80,6 +89,13 @@ func (n *Node) GetStatus() *protocol.ChainStatus {
 	return &protocol.ChainStatus{
 		Tip: *n.chain.GetTip(), Finalization: n.chain.GetFinalization(), Seal: n.sealer.GetLatestSeal(), Backlog: n.orderer.GetBacklog(),
 	}
+}
+
+// IsReady reports whether the node has rejoined, and has the recent blocks and seals.
+func (n *Node) IsReady() bool {
+	tip := n.chain.GetTip()
+	return n.feed.started && n.env.Now().Sub(time.UnixMilli(int64(tip.TimeMs))) <= maxReadyTipAge &&
+		tip.Standing.SealedHeight <= n.sealer.GetLatestSeal().Header.Height+maxReadySealLag
 }
 
 func (n *Node) notifyWork() { n.engine.NotifyWork() }

@@ -240,3 +240,22 @@ func (n *network) repairFaults() {
 		}
 	}
 }
+
+func TestNodeIsReadyOnlyAfterCatchingUp(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, 1, 4)
+	n.machines[0].Crash()
+	n.requireProgress()
+	missedHeight := n.tipHeight
+	n.machines[0].Restart()
+	if n.nodes[0].IsReady() {
+		t.Fatal("IsReady=true before the rejoin")
+	}
+	if !n.RunUntil(n.nodes[0].IsReady, progressTimeout) || n.nodes[0].GetStatus().Tip.Height < missedHeight {
+		t.Fatalf("IsReady=%t at height %d, expected true at %d or above", n.nodes[0].IsReady(), n.nodes[0].GetStatus().Tip.Height, missedHeight)
+	}
+	n.machines[0].Isolate()
+	if n.RunFor(2 * maxReadyTipAge); n.nodes[0].IsReady() {
+		t.Fatal("IsReady=true for an isolated node")
+	}
+}

@@ -149,13 +149,17 @@ func isAnswering(ctx context.Context, url string) bool {
 	return response.StatusCode == http.StatusOK
 }
 
-// WaitUntilReady returns when every started node is ready, or with the last log line of a node
-// that exited.
+// WaitUntilReady returns when every node has started and every gateway has caught up, or with the
+// last log line of a node that exited. Other nodes need not catch up, which depends on other hosts.
 func (n *Network) WaitUntilReady(ctx context.Context) error {
 	ticker := time.NewTicker(50 * time.Millisecond)
 	defer ticker.Stop()
 	for _, waiting := range n.processes {
-		for !isAnswering(ctx, waiting.entry.Monitor+"/readyz") {
+		path := "/startupz"
+		if waiting.entry.Role == peer.Gateway {
+			path = "/readyz"
+		}
+		for !isAnswering(ctx, waiting.entry.Monitor+path) {
 			select {
 			case <-ctx.Done():
 				return fmt.Errorf("wait for %s: %w", waiting.entry.Name, context.Cause(ctx))

@@ -99,6 +99,9 @@ func Start(env node.Env, config Config) (*Executor, error) {
 // GetSeal returns the seal of the executor's sealed state. It is safe for concurrent use.
 func (e *Executor) GetSeal() protocol.Seal { return e.primary.GetSeal() }
 
+// IsReady reports whether the executor follows the chain and executes its latest blocks.
+func (e *Executor) IsReady() bool { return e.primary.IsReady() }
+
 // durableChain shows the holder only seals whose blocks are synced in the archive, so that it never
 // releases the last durable copy of a batch (I5).
 type durableChain struct{ primary *replica.Primary }

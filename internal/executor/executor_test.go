@@ -260,3 +260,18 @@ func TestRestartedExecutorDeclinesLeasesUntilItKnowsTheChain(t *testing.T) {
 		}
 	}
 }
+
+func TestExecutorIsReadyOnlyAfterCatchingUp(t *testing.T) {
+	const sealedHeight, maxLag = 60, 8
+	n := newNetwork(t)
+	n.nodes[0].Crash()
+	for range sealedHeight {
+		n.finalizeBatches(0)
+		n.sealNext(nil)
+	}
+	n.nodes[0].RestartWithEmptyDisk()
+	restarted := n.executors[0]
+	if !n.world.RunUntil(restarted.IsReady, time.Minute) || restarted.GetSeal().Header.Height < sealedHeight-maxLag {
+		t.Fatalf("IsReady=%t at sealed height %d, expected true near %d", restarted.IsReady(), restarted.GetSeal().Header.Height, sealedHeight)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
@@ -12,12 +13,26 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/remint/remint/internal/transport"
+)
+
+// The limits on open connections. One address may hold a quarter of them.
+const (
+	maxAPIConnections     = 16384
+	maxMonitorConnections = 256
 )
 
 // serveHTTP serves HTTP/1.1 and HTTP/2 on address until ctx ends, with TLS if certificateFile is set.
-func serveHTTP(ctx context.Context, address string, handler http.Handler, certificateFile, keyFile string) (err error) {
+func serveHTTP(ctx context.Context, address string, handler http.Handler, maxConnections int, certificateFile, keyFile string) error {
+	tcp, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("serve HTTP on %s: %w", address, err)
+	}
+	defer tcp.Close()
+	listener := transport.LimitListener(tcp.(*net.TCPListener), maxConnections, maxConnections/4)
 	server := &http.Server{
-		Addr: address, Handler: handler, Protocols: new(http.Protocols),
+		Handler: handler, Protocols: new(http.Protocols),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 3 << 20,
@@ -29,9 +44,9 @@ func serveHTTP(ctx context.Context, address string, handler http.Handler, certif
 	server.Protocols.SetUnencryptedHTTP2(true)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if certificateFile == "" {
-		err = server.ListenAndServe()
+		err = server.Serve(listener)
 	} else {
-		err = server.ListenAndServeTLS(certificateFile, keyFile)
+		err = server.ServeTLS(listener, certificateFile, keyFile)
 	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
@@ -40,11 +55,16 @@ func serveHTTP(ctx context.Context, address string, handler http.Handler, certif
 }
 
 // newMonitorHandler serves the operator's endpoints. /healthz succeeds while the process serves,
-// and /readyz once the role has caught up and while its event loop responds.
+// /startupz once the role has started, and /readyz while it has caught up and its event loop responds.
 func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[runningNode], profiling bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /startupz", func(writer http.ResponseWriter, _ *http.Request) {
+		if running.Load() == nil {
+			http.Error(writer, "not started: loading the stored state", http.StatusServiceUnavailable)
+		}
+	})
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
 		if current := running.Load(); current == nil || !current.isReady(request.Context()) {
 			http.Error(writer, "not ready: starting or catching up", http.StatusServiceUnavailable)

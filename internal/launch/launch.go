@@ -74,7 +74,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 	var running atomic.Pointer[runningNode]
 	if config.MonitorListen != "" {
 		handler := newMonitorHandler(hostConfig.Registry, &running, options.Profiling)
-		group.Go(func() error { return serveHTTP(ctx, config.MonitorListen, handler, "", "") })
+		group.Go(func() error { return serveHTTP(ctx, config.MonitorListen, handler, maxMonitorConnections, "", "") })
 	}
 	group.Go(func() error {
 		return host.Run(ctx, hostConfig, func(env node.Env) error {
@@ -87,7 +87,7 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 			}
 			if role.Handler != nil {
 				group.Go(func() error {
-					return serveHTTP(ctx, config.Listen, role.Handler,
+					return serveHTTP(ctx, config.Listen, role.Handler, maxAPIConnections,
 						directory.ResolvePath(config.TLSCertificateFile), directory.ResolvePath(config.TLSKeyFile))
 				})
 			}

@@ -112,6 +112,11 @@ func (p *Primary) GetLag() uint64 {
 // IsCatchingUp reports whether heights are taken from sealed write sets instead of being executed.
 func (p *Primary) IsCatchingUp() bool { return p.isCatchingUp }
 
+// IsReady reports whether the chain is current and the latest result is close to its seal.
+func (p *Primary) IsReady() bool {
+	return p.follower.IsCurrent() && !p.isCatchingUp && p.GetLag() <= maxExecutionLag && p.ledger.state.isComplete()
+}
+
 // GetVoided returns the voided batches of height, which must exceed the local sealed height. They
 // are unknown while the chain has dropped the voids of height and its seal record is still missing.
 func (p *Primary) GetVoided(height uint64) (voided bitmap.Bitmap, isKnown bool) {
