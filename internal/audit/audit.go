@@ -7,8 +7,8 @@
 // sample and the full state, which it advances by the sealed writes between sampled heights.
 //
 // Each height is checked against the members of its epoch, which the transitions prove.
-// The set of voided batches is taken from the sealed result. Memory use does not depend on the
-// number of heights.
+// The voided batches of a result are compared with the chain's decisions, except at the last few
+// heights, whose seal no sealed block records yet. Memory use does not depend on the number of heights.
 package audit
 
 import (
@@ -148,11 +148,15 @@ func (a *auditor) streamHeights(ctx context.Context, emit func(linkedHeight) boo
 	parent, hasSample := a.latest.MakeGenesisResult(), false
 	random := mathrand.New(mathrand.NewChaCha8(a.sampleSeed))
 	heights := client.BlockRange{FromHeight: 1, ToHeight: a.report.SealedHeight, VerifyEvidence: true}
+	var voids voidChecker
 	return a.Client.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
 		if header := &block.Block.Header; header.Standing.EndHeight > a.latest.GetBaseHeight() && header.Height < heights.ToHeight {
 			return fmt.Errorf("%w: epoch %d ends at height %d, but no gateway serves the next", client.ErrInvalidProof, a.latest.Epoch, header.Height)
 		}
 		if err := checkLinks(a.latest.FindByHeight(block.Block.Header.Height), &parent, block); err != nil {
+			return newMismatchError(block, err)
+		}
+		if err := voids.addHeight(&block.Block.Header, block.Record.Approved.Result.Header.Voided); err != nil {
 			return newMismatchError(block, err)
 		}
 		if !emit(linkedHeight{parent: parent, block: block, isSampled: random.Float64() < a.SampleFraction || !hasSample}) {
