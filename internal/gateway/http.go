@@ -57,7 +57,7 @@ func (g *Gateway) Handler() http.Handler {
 	// Proofs are hashes, which compression would spend CPU on without shrinking.
 	uncompressed, smallRequests := connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxQueryBytes)
 	mux := http.NewServeMux()
-	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, uncompressed, connect.WithReadMaxBytes(maxRequestBytes)))
+	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, uncompressed, withBoundedCodecs(), connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, uncompressed, smallRequests))
 	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, uncompressed, smallRequests))
 	return allowAnyOrigin(s.limitRequests(explorer.Mount(mux)))

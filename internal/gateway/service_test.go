@@ -5,6 +5,8 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,6 +176,18 @@ func TestServiceRejectsInvalidRequests(t *testing.T) {
 	} {
 		if connect.CodeOf(test.err) != test.expected {
 			t.Errorf("%s: error %v, expected code %s", test.name, test.err, test.expected)
+		}
+	}
+}
+
+func TestRequestWithTooManyFieldsIsNotDecoded(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	ctx, server := n.startServer(n.addGateway(gateway.Start))
+	request := &remintv1.ReadRequest{Queries: slices.Repeat([]*remintv1.Query{{}}, 100_000)}
+	for name, option := range map[string]connect.ClientOption{"binary": connect.WithClientOptions(), "JSON": connect.WithProtoJSON()} {
+		_, err := remintv1connect.NewLedgerServiceClient(server.Client(), server.URL, option).Read(ctx, connect.NewRequest(request))
+		if connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "100000 fields exceed") {
+			t.Errorf("%s: error %v, expected invalid_argument with the number of fields", name, err)
 		}
 	}
 }

@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+// maxRequestFields bounds the fields of a request before it is decoded. The quotas count bytes, and
+// an empty query of 2 bytes takes about 70 in memory.
+const maxRequestFields = 8 * maxRequestItems
+
+// boundedCodec is one of Connect's default codecs with the limit maxRequestFields.
+type boundedCodec struct {
+	name          string
+	countFields   func(data []byte) int
+	marshalAppend func(buffer []byte, message proto.Message) ([]byte, error)
+	unmarshal     func(data []byte, message proto.Message) error
+}
+
+// withBoundedCodecs replaces every default codec of a handler.
+func withBoundedCodecs() connect.HandlerOption {
+	options := []connect.HandlerOption{
+		connect.WithCodec(&boundedCodec{"proto", countBinaryFields, proto.MarshalOptions{}.MarshalAppend, proto.Unmarshal}),
+	}
+	for _, name := range []string{"json", "json; charset=utf-8"} {
+		options = append(options, connect.WithCodec(&boundedCodec{
+			name, countJSONFields, protojson.MarshalOptions{}.MarshalAppend, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal,
+		}))
+	}
+	return connect.WithHandlerOptions(options...)
+}
+
+// countBinaryFields counts the top-level fields up to the first malformed one. No request has a
+// nested list.
+func countBinaryFields(data []byte) (fieldCount int) {
+	for ; ; fieldCount++ {
+		_, _, byteCount := protowire.ConsumeField(data)
+		if byteCount < 0 {
+			return fieldCount
+		}
+		data = data[byteCount:]
+	}
+}
+
+// countJSONFields counts separators. No valid string of a request contains one.
+func countJSONFields(data []byte) int { return bytes.Count(data, []byte{','}) + 1 }
+
+// Name implements connect.Codec.
+func (c *boundedCodec) Name() string { return c.name }
+
+// Marshal implements connect.Codec.
+func (c *boundedCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect reuse its buffers.
+func (c *boundedCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
+	return c.marshalAppend(buffer, message.(proto.Message))
+}
+
+// Unmarshal implements connect.Codec.
+func (c *boundedCodec) Unmarshal(data []byte, message any) error {
+	if fieldCount := c.countFields(data); fieldCount > maxRequestFields {
+		return fmt.Errorf("%d fields exceed the limit of %d: send at most %d transactions or queries per request",
+			fieldCount, maxRequestFields, maxRequestItems)
+	}
+	return c.unmarshal(data, message.(proto.Message))
+}
