@@ -12,8 +12,9 @@ import (
 const (
 	// pageBytesPerSecond is about 100 pages per second for each peer.
 	pageBytesPerSecond = 12 << 20
-	// maxOpenPages bounds the unanswered requests of one role.
-	maxOpenPages = 3 * maxSourcePageRequests
+	// maxGatewayPages bounds the unanswered requests of all gateways, which are anonymous. Each
+	// executor may have maxSourcePageRequests, so that faulty ones cannot exclude another.
+	maxGatewayPages = 3 * maxSourcePageRequests
 	// pageSealTimeout is the time for which a request may wait for its proof and its seal.
 	pageSealTimeout = 3 * time.Second
 )
@@ -34,10 +35,9 @@ type snapshotServer struct {
 	env     node.Env
 	state   *State
 	limiter *Limiter
-	// pages is in order of arrival, and openCounts counts its elements by role.
-	pages      []*openPage
-	openCounts [peer.RoleCount]int
-	isReading  bool
+	// pages is in order of arrival.
+	pages     []*openPage
+	isReading bool
 }
 
 func newSnapshotServer(env node.Env, source *State) *snapshotServer {
@@ -48,15 +48,24 @@ func newSnapshotServer(env node.Env, source *State) *snapshotServer {
 
 func (s *snapshotServer) handleRequest(sender peer.ID, request *PageRequest) {
 	if s.state.seal.Load().Header.Height < request.MinHeight || !s.state.isComplete() ||
-		s.openCounts[sender.Role] >= maxOpenPages || !s.limiter.AdmitRequest(sender) {
+		!s.hasQuota(sender) || !s.limiter.AdmitRequest(sender) {
 		s.env.Send(&StatePage{Keys: request.Keys}, sender)
 		return
 	}
 	page := &openPage{sender: sender, request: request}
 	page.cancelTimeout = s.env.After(pageSealTimeout, func() { s.closePage(page, nil) })
 	s.pages = append(s.pages, page)
-	s.openCounts[sender.Role]++
 	s.readNext()
+}
+
+func (s *snapshotServer) hasQuota(sender peer.ID) bool {
+	isGateway, openCount := sender.Role == peer.Gateway, 0
+	for _, page := range s.pages {
+		if page.sender == sender || isGateway && page.sender.Role == peer.Gateway {
+			openCount++
+		}
+	}
+	return openCount < maxSourcePageRequests || isGateway && openCount < maxGatewayPages
 }
 
 func (s *snapshotServer) readNext() {
@@ -89,7 +98,6 @@ func (s *snapshotServer) sendSealedPages(seal protocol.Seal) {
 func (s *snapshotServer) closePage(page *openPage, seal *protocol.Seal) {
 	page.cancelTimeout()
 	s.pages = slices.DeleteFunc(s.pages, func(other *openPage) bool { return other == page })
-	s.openCounts[page.sender.Role]--
 	reply := &StatePage{Keys: page.request.Keys, Seal: seal, Proof: page.proof}
 	s.env.Go(func() { s.env.Send(reply, page.sender) }, nil)
 }

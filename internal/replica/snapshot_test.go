@@ -185,3 +185,24 @@ func FuzzStatePage(f *testing.F) {
 		}
 	})
 }
+
+func TestFaultyExecutorDoesNotExcludePageRequests(t *testing.T) {
+	n := newNetwork(t, smallWorkload, Config{})
+	n.world.RunFor(2 * time.Second)
+	// Pages stay open until this block is sealed.
+	n.finalizeBlock(1)
+	n.world.RunFor(time.Second)
+	server, faulty, requester := n.executors[0].ID(), n.executors[1].Env(), n.executors[2].Env()
+	for range 2 * maxGatewayPages {
+		faulty.Send(&PageRequest{Keys: state.KeyRange{End: makeKey(1)}}, server)
+	}
+	n.world.RunFor(time.Second)
+	var reply *StatePage
+	node.Handle(requester, func(_ peer.ID, page *StatePage) { reply = page }, peer.Executor)
+	requester.Send(&PageRequest{}, server)
+	n.world.RunFor(100 * time.Millisecond)
+	n.sealNext(nil)
+	if n.runUntil("a reply", func() bool { return reply != nil }); reply.Seal == nil {
+		t.Fatal("the request was refused")
+	}
+}
