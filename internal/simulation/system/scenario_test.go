@@ -30,16 +30,26 @@ func TestExecutorsRecoverHeightsThatNoneArchived(t *testing.T) {
 }
 
 func TestVoidedTransactionsExecuteAfterResubmission(t *testing.T) {
+	t.Run("alone", func(t *testing.T) { requireVoids(t, false) })
+	t.Run("with random faults", func(t *testing.T) { requireVoids(t, true) })
+}
+
+// requireVoids withholds batches in one seed after another, until several seeds have voided one.
+func requireVoids(t *testing.T, hasRandomFaults bool) {
 	// A void needs a quorum of attestations, which only some draws of the fault allow.
-	const maxSeedCount = 40
+	const maxSeedCount, minVoidingCount, faultDuration = 200, 3, 6 * time.Second
+	voidingCount := 0
 	for seed := range uint64(maxSeedCount) {
 		report, err := runScenario(seed, nil, func(r *run) error {
 			if r.isCollusion {
 				return nil
 			}
-			r.client = startClient(r, 3*time.Second)
+			r.client = startClient(r, faultDuration/2)
 			endFault := r.withholdBatches()
-			if _, err := r.runUntil(func() bool { return false }, 6*time.Second); err != nil {
+			if hasRandomFaults {
+				r.scheduleFaults(0, faultDuration)
+			}
+			if _, err := r.runUntil(func() bool { return false }, faultDuration); err != nil {
 				return err
 			}
 			endFault()
@@ -52,9 +62,9 @@ func TestVoidedTransactionsExecuteAfterResubmission(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if report.Counts["void_batch"] > 0 {
+		if voidingCount += min(report.Counts["void_batch"], 1); voidingCount == minVoidingCount {
 			return
 		}
 	}
-	t.Fatalf("no batch was voided in %d seeds", maxSeedCount)
+	t.Fatalf("%d of %d seeds voided a batch, expected %d", voidingCount, maxSeedCount, minVoidingCount)
 }
