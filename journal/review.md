@@ -1,0 +1,78 @@
+# Independent code reading
+
+A reviewer who wrote none of the code read it against I1-I13 and against the libraries it relies on. The reading covered
+sealing, sampling, the protocol rules, most of Simplex and ordering, the follower, the replica with its snapshots and
+proofs, the executor's pipeline, the verifier's queue, key generation, the transport's handshake, and the Go client's
+receipts and reads. It did not cover the parallel engine's validation, the gateway's index, routing and admission, the
+verifier's leases or the TypeScript SDK. It found no way to a wrong seal, an accepted forgery or lost confirmed data.
+
+## Defects
+
+Each of the first four was reproduced by its test before the fix. Three share a cause: a bound on memory that all peers
+of a role shared, so that the faulty ones could use all of it.
+
+| Defect | Effect | Fix and test |
+|---|---|---|
+| The seal and block servers had 16 slots per role, and a peer that kept asking kept its slot. | 21 faulty consensus nodes could keep every lagging honest one from catching up, and then halt sealing by not voting. Networks below 49 consensus nodes were not affected, so no scenario saw it. | One round-robin `node.RequestQueue`. `TestFaultyThirdDoesNotExcludeSealRequests` |
+| A replica kept the latest 3 copies of a seal's evidence, from any sender. | One consensus node could send a genuine seal with false evidence and then displace every valid copy. The executor or gateway never committed that height. | A sender of a false copy is ignored. `TestFloodOfFalseEvidenceDoesNotStopCommits` |
+| All executors shared one quota of open snapshot pages. | One faulty executor had the others' requests refused. | A quota per executor. `TestFaultyExecutorDoesNotExcludePageRequests` |
+| The last dealer could make its own share zero with a valid deal. | Its share key was infinity, so the Justify round could never close. | That holder gets a key whose private key nobody knows. `TestZeroShareDoesNotAbortGeneration` |
+| The gateway's quotas counted encoded bytes. | 1.5 MiB of empty queries decoded to 53 MiB (measured), and one address may have 170 such requests open. | Fields are counted before decoding. `TestRequestWithTooManyFieldsIsNotDecoded` |
+| The audit took the voided set from the result. | It accepted a sealed result that skipped a batch without a decision. | The set is compared with the chain's, except at the last heights, whose seal no sealed block records yet. `TestVoidedSetMustMatchTheChain` |
+| `/readyz` of consensus nodes and executors ignored catch-up. | A rolling restart could stop more than f nodes. | It waits for catch-up, and launchers use `/startupz`. `TestNodeIsReadyOnlyAfterCatchingUp`, `TestExecutorIsReadyOnlyAfterCatchingUp` |
+| HTTP connections had no limit. | Unbounded memory and descriptors. | A total and a limit per address. `TestLimitedListenerClosesExcessConnections` |
+| The simulator's clock was not safe for concurrent use. | A data race in tests. | Atomic. `TestClockIsReadableFromOtherGoroutines` |
+
+Disqualifying the dealer would not fix the zero share: any faulty dealer can aim at any faulty holder, and the public
+messages do not show which one did.
+
+## Open, from reading only
+
+- **Gateways are anonymous and share fixed limits** at each node: 512 connections (64 per address), 256 subscriptions, 12
+  block streams, and the rates of block and page requests. Eight addresses can exclude every gateway that is not connected
+  yet. Sealing continues, but clients get no service. The remedy is a list of reserved gateway keys in a node's configuration.
+- Four addresses can hold a node's 1,024 handshake slots, and four can hold a gateway's HTTP connections.
+- A consensus node's 32 MiB of queued challenges is shared by all senders. Filling it delays convictions, never a seal.
+- A node does not check the proofs of possession in its genesis file. The ceremony and the audit do, so this matters only
+  for a file from another source.
+
+## Libraries
+
+| Library | Checked | Against |
+|---|---|---|
+| blst | Keys are validated when parsed, and every verification checks the subgroup of the signature or of the sum. The key at infinity never verifies. Proofs of possession have their own domain. Batches use random 64-bit coefficients. | The calls and their flags |
+| curve25519-voi | Single and batch verification use the ZIP-215 options. Both multiply by the cofactor, and a failed batch falls back to each signature. | Its batch verifier's source |
+| kyber, CIRCL | Decoded points are in G2 or infinity. ECIES binds no dealer, but a copied ciphertext only causes a complaint, which reveals nothing of the original. The Schnorr statement names the dealer and the session. | Their source |
+| Pebble | Batches are committed without a sync, and callbacks wait for a later synced log record. | The calls |
+| crypto/tls | TLS 1.3 without session tickets. Both sides require a certificate and compare its key with the registry. | The calls |
+| Connect | Handlers and clients limit message sizes and disable compression. Its codecs have no limit on elements. | The calls and its codecs' source |
+
+## The scripted void scenario
+
+The quick set once had to void a batch in some seed, among that seed's random faults. Its scripted replacement checked the
+same safety and liveness, but with no other fault and in one seed, so it was weaker. The 60 seeds of the quick set now void
+nothing. The scenario therefore requires three voiding seeds without other faults and three with random ones.
+
+## Public bugs of other systems
+
+Tests were matched to the reports by name and scope.
+
+| Bug | Test |
+|---|---|
+| A lying executor with an approving verifier | `TestLyingExecutorWithEveryVerifierApproving` |
+| An open challenge blocks finality; a storm of challenges | `TestFalseChallengesConvictChallengers`, `TestChallengeFloodCostsOneExecutionPerChallenger` |
+| Recovery feeds an overload | `TestBusyVerifiersAreNotReplaced`, `TestStallCausesFewRetries` |
+| Finalize after a timeout; the own vote lost in a restart | `TestNoFinalizeAfterNullifyAndRestart`, `TestQuorumRestartsAtOnce` |
+| A restart with a backlog | `TestNodesCatchUpFromFarBehind`, `TestSealingCatchesUpFromFarBehind` |
+| Batches removed at start-up | `TestVotedBatchSurvivesPowerLoss`, `TestBatchIsKeptUntilExpiryIsSealed` |
+| A missing witness entry; an unhashed proof field | `TestVerifyChunkRequiresExactProof`, `TestModifiedProofIsRejected` |
+| A poison transaction | `TestByzantineAuthors`, `FuzzVerifyChunk` |
+| Replay of a failed transaction; a wrong "expired" | `TestNonceIsUsedAtMostOnce`, `TestExpiryNeedsProof` |
+| A flood of purchases | `TestOverloadKeepsThroughputAndRecovers`, `TestFullWindowRefusesAndRecovers` |
+
+These have no test of their own:
+
+- Split certificates in two views, and an approval that arrives between timeouts. Only random schedules reach them.
+- Acknowledgements before the author has stored its batch. The author registers a batch before it sends any offer.
+- The largest legal chunk, end to end. By calculation, 128 transactions of 8 keys at full depth take about 5 of the 8 MiB.
+- Disk use in a soak run, and equal peak memory at 5,000 and 100,000 blocks behind.
