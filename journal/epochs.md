@@ -55,7 +55,8 @@ A vote of the old epoch fails verification in the new one, and roles ignore the 
 until they restart. So messages must not cross. An epoch in the TLS handshake would redial tens of thousands
 of connections and hide transitions from late nodes. Each message has the epoch as a suffix instead, omitted in
 epoch 0. The supervisor adds an allocation and a map lookup per received message, and a closure per timer,
-sync and job. That cost was not measured by itself.
+sync and job. `BenchmarkReceive` measures 325, 234 and 236 ns for one approval, against 169, 151 and 172 ns
+without the supervisor.
 
 Nodes switch a few message delays apart, and a lost first `Subscribe` or rejoin request waits 0.2 to 1 s for
 its retry. Messages of the next epoch are therefore buffered. For the same reason a consensus node carries
@@ -72,3 +73,6 @@ over the fact that its disk is intact. Without that it would wait 3 s for a laun
 
 The cause was a wrong guess: that a store of a later epoch than the node knows means corruption. It also
 happens when `epochs/` is lost and `data/` is restored. The node now waits for the transitions.
+
+The audit's comparison of voided sets with the chain needed an exception. Voids of the closing blocks are in the
+sealed results but not in the ledger's blocks, so at the end of an epoch a result may void more than they show.

@@ -89,7 +89,7 @@ func startNode(t *testing.T, world *simulation.World, id, target peer.ID, commit
 	return n
 }
 
-func makeFirstEpoch(t *testing.T) *protocol.Committee {
+func makeFirstEpoch(t testing.TB) *protocol.Committee {
 	committee, err := protocol.NewCommittee(genesis)
 	if err != nil {
 		t.Fatal(err)
