@@ -56,7 +56,7 @@ func (a archive) appendBlocks(blocks []*Sealed) (byteCount int, err error) {
 		batch.Set(makeHeadKey(height), wire.Encode(&protocol.SealedBlock{Record: block.Record, Block: block.Block}))
 		byteCount += heightOverheadBytes
 		for index := range block.Effects {
-			data := encodeEffects(&block.Effects[index])
+			data := sealed.getEncodedEffects(index)
 			batch.Set(makeChunkKey(height, index), data)
 			byteCount += len(data)
 		}

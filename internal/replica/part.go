@@ -16,6 +16,8 @@ type checkedPart struct {
 	block    protocol.Block
 	effects  []protocol.ChunkEffects
 	checked  []protocol.CheckedEffects
+	// encoded holds the encoding of each of effects, which aliases it.
+	encoded [][]byte
 }
 
 // makePart returns the part of executed with partIndex, which must be below countParts.
@@ -69,7 +71,7 @@ func checkPart(part *BlockPart) (*checkedPart, error) {
 		return nil, fmt.Errorf("part has the effects of %d chunks, expected %d", len(part.Effects), end-start)
 	}
 	checked := &checkedPart{
-		resultID: header.ComputeID(), block: part.Block,
+		resultID: header.ComputeID(), block: part.Block, encoded: part.Effects,
 		effects: make([]protocol.ChunkEffects, end-start), checked: make([]protocol.CheckedEffects, end-start),
 	}
 	errs := make([]error, end-start)

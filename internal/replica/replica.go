@@ -49,6 +49,15 @@ type Sealed struct {
 	Block *protocol.SealedBlock
 	// Checked has one element per chunk. It is nil if a Primary executed the block itself.
 	Checked []protocol.CheckedEffects
+	// encodedEffects, if not nil, holds the encoding of each of Block.Effects.
+	encodedEffects [][]byte
+}
+
+func (s *Sealed) getEncodedEffects(chunkIndex int) []byte {
+	if s.encodedEffects != nil {
+		return s.encodedEffects[chunkIndex]
+	}
+	return encodeEffects(&s.Block.Effects[chunkIndex])
 }
 
 // core is the part that Replica and Primary share.

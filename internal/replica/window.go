@@ -332,6 +332,7 @@ func (w *window) listComplete() []*Sealed {
 		sealed := &Sealed{Block: &protocol.SealedBlock{Record: *s.record, Block: s.parts[0].data.block}}
 		for _, part := range s.parts[:countParts(s.countChunks())] {
 			sealed.Block.Effects = append(sealed.Block.Effects, part.data.effects...)
+			sealed.encodedEffects = append(sealed.encodedEffects, part.data.encoded...)
 			sealed.Checked = append(sealed.Checked, part.data.checked...)
 		}
 		blocks, chunkCount = append(blocks, sealed), chunkCount+s.countChunks()
