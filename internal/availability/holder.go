@@ -132,8 +132,9 @@ func (h *Holder) handleOffer(sender peer.ID, offer *protocol.BatchOffer) {
 	}
 	receivedAt, vote := h.env.Now(), &protocol.AvailabilityVote{Fingerprint: fingerprint}
 	var record []byte
+	isVoter := h.env.Self().Role == peer.Collector
 	h.env.Go(func() {
-		if record = checkAndEncode(batch); record != nil {
+		if record = checkAndEncode(batch); record != nil && isVoter {
 			vote.Signature = h.config.Identity.NodeKey.Sign(committee.MakeAvailabilityStatement(fingerprint))
 		}
 	}, func() {
@@ -144,7 +145,9 @@ func (h *Holder) handleOffer(sender peer.ID, offer *protocol.BatchOffer) {
 		}
 		isNew := h.store.put(&batch.Header, fingerprint, record, func() {
 			release()
-			h.env.Send(vote, sender)
+			if isVoter {
+				h.env.Send(vote, sender)
+			}
 			h.storeTimer.Observe(h.env.Now().Sub(receivedAt))
 		})
 		h.cache.add(fingerprint, batch)
