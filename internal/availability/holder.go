@@ -132,9 +132,8 @@ func (h *Holder) handleOffer(sender peer.ID, offer *protocol.BatchOffer) {
 	}
 	receivedAt, vote := h.env.Now(), &protocol.AvailabilityVote{Fingerprint: fingerprint}
 	var record []byte
-	isVoter := h.env.Self().Role == peer.Collector
 	h.env.Go(func() {
-		if record = checkAndEncode(batch); record != nil && isVoter {
+		if record = checkAndEncode(batch); record != nil {
 			vote.Signature = h.config.Identity.NodeKey.Sign(committee.MakeAvailabilityStatement(fingerprint))
 		}
 	}, func() {
@@ -145,9 +144,7 @@ func (h *Holder) handleOffer(sender peer.ID, offer *protocol.BatchOffer) {
 		}
 		isNew := h.store.put(&batch.Header, fingerprint, record, func() {
 			release()
-			if isVoter {
-				h.env.Send(vote, sender)
-			}
+			h.env.Send(vote, sender)
 			h.storeTimer.Observe(h.env.Now().Sub(receivedAt))
 		})
 		h.cache.add(fingerprint, batch)

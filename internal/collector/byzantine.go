@@ -13,7 +13,7 @@ import (
 
 // Behaviors lists the arguments of StartByzantine:
 //
-//   - withhold serves no batch, and offers its own to no executor.
+//   - withhold serves no batch, and offers its own to only as many executors as a certificate needs.
 //   - garbage serves wrong bytes, and adds malformed and duplicate transactions to its batches.
 //   - silent sends nothing.
 //   - drop answers requests as if it had batched them, and drops them.
@@ -47,7 +47,7 @@ func (e *faultyEnv) Send(message node.Message, recipients ...peer.ID) {
 	case *protocol.BatchOffer:
 		switch e.behavior {
 		case "withhold":
-			recipients = slices.DeleteFunc(slices.Clone(recipients), func(id peer.ID) bool { return id.Role == peer.Executor })
+			recipients = e.selectFewestExecutors(&m.Batch.Header, recipients)
 		case "drop":
 			recipients = nil
 		}
@@ -70,6 +70,14 @@ func (e *faultyEnv) Send(message node.Message, recipients ...peer.ID) {
 		e.report()
 	}
 	e.Env.Send(message, recipients...)
+}
+
+// selectFewestExecutors keeps the collectors among recipients, and f+2 executors that depend on header.
+func (e *faultyEnv) selectFewestExecutors(header *protocol.BatchHeader, recipients []peer.ID) []peer.ID {
+	executorCount, quorum := len(e.committee.Executors), e.committee.GetFaultBound(peer.Executor)+2
+	return slices.DeleteFunc(slices.Clone(recipients), func(id peer.ID) bool {
+		return id.Role == peer.Executor && (id.Index+int(header.ContentHash[0]))%executorCount >= quorum
+	})
 }
 
 // corruptBatch returns a copy of batch with the same header and sizes, and other bytes.

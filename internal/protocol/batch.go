@@ -97,20 +97,29 @@ func (c *Committee) MakeAvailabilityStatement(fingerprint Hash) []byte {
 // GetCluster returns the collector indexes of the cluster of the collector author.
 func (c *Committee) GetCluster(author int) []int { return c.Clusters[c.Collectors[author].Cluster] }
 
-// CheckHolders checks that certificate has enough signers: a cluster majority.
-func (c *Committee) CheckHolders(certificate *Certificate, _ *Standing) error {
+// CheckHolders checks that certificate has enough signers under standing: a cluster majority, and
+// f+2 executors that are not convicted, one fewer per convicted executor but at least 2.
+func (c *Committee) CheckHolders(certificate *Certificate, standing *Standing) error {
 	if err := c.CheckBatchHeader(&certificate.Header); err != nil {
 		return err
 	}
 	author := certificate.Header.Author
-	collectorCount := 0
+	collectorCount, executorCount := 0, 0
 	for _, signature := range certificate.Collectors {
 		if signature.Index < len(c.Collectors) && c.Collectors[signature.Index].Cluster == c.Collectors[author].Cluster {
 			collectorCount++
 		}
 	}
-	if quorum := len(c.GetCluster(author))/2 + 1; collectorCount < quorum {
-		return newInvalidError("certificate: %d collectors signed, expected %d", collectorCount, quorum)
+	for _, signature := range certificate.Executors {
+		if !standing.ConvictedExecutors.Has(signature.Index) {
+			executorCount++
+		}
+	}
+	collectorQuorum := len(c.GetCluster(author))/2 + 1
+	executorQuorum := min(max(c.GetFaultBound(peer.Executor)+2-standing.ConvictedExecutors.Count(), 2), len(c.Executors))
+	if collectorCount < collectorQuorum || executorCount < executorQuorum {
+		return newInvalidError("certificate: %d collectors and %d executors signed, expected %d and %d",
+			collectorCount, executorCount, collectorQuorum, executorQuorum)
 	}
 	return nil
 }
