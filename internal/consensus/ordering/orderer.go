@@ -35,6 +35,7 @@ type Chain interface {
 type Sealer interface {
 	GetLatestSeal() protocol.Seal
 	ListDecisions() []protocol.CertifiedDecision
+	ListCommitments(ancestors []*protocol.Block) []protocol.Commitment
 	ListSilenceReports(parent *protocol.BlockHeader) []protocol.SilenceReport
 }
 
