@@ -40,35 +40,12 @@ type Payload struct {
 	Decisions []CertifiedDecision
 	// SilenceReports is empty, or holds a quorum of reports that replace Standing.Demoted.
 	SilenceReports []SilenceReport
-	Commitments    []Commitment
 }
 
 // Code implements wire.Coder.
 func (p *Payload) Code(c *wire.Codec) {
 	wire.List(c, &p.Batches, MaxBlockBatches)
-	// The presence flags leave the encoding of a payload without commitments unchanged.
-	const hasSeal, hasCommitments = 1, 2
-	var flags uint8
-	if p.Seal != nil {
-		flags |= hasSeal
-	}
-	if len(p.Commitments) > 0 {
-		flags |= hasCommitments
-	}
-	if wire.Uint(c, &flags); flags > hasSeal|hasCommitments {
-		c.Reject("payload flags=%d, expected 0 to 3", flags)
-	}
-	if flags&hasSeal != 0 {
-		if p.Seal == nil {
-			p.Seal = new(Seal)
-		}
-		p.Seal.Code(c)
-	}
-	if flags&hasCommitments != 0 {
-		if wire.List(c, &p.Commitments, MaxBlockCommitments); len(p.Commitments) == 0 {
-			c.Reject("payload flags=%d without commitments", flags)
-		}
-	}
+	wire.Optional(c, &p.Seal)
 	wire.List(c, &p.Decisions, MaxBlockDecisions)
 	wire.List(c, &p.SilenceReports, MaxRoleSize)
 }

@@ -247,16 +247,13 @@ func (c *Committee) VerifyPayloadSignatures(payload *Payload) error {
 		}
 	}
 	var batch eddsa.Batch
-	if err := c.addCommitments(&batch, payload.Commitments); err != nil {
-		return err
-	}
 	for _, report := range payload.SilenceReports {
 		if err := c.addSignatures(&batch, peer.Consensus, c.MakeSilenceStatement(&report), []NodeSignature{report.Signer}); err != nil {
 			return err
 		}
 	}
 	if allValid, _ := batch.Verify(); !allValid {
-		return newInvalidError("commitment or silence report signature")
+		return newInvalidError("silence report signature")
 	}
 	return nil
 }

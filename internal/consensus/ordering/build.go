@@ -15,7 +15,6 @@ const maxEvidenceSignatures = 16384
 func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, evidence []protocol.Certificate, hasWork bool) {
 	parent := o.getParent(ancestors)
 	block = &protocol.Block{Payload: o.selectSealingPayload(parent)}
-	block.Payload.Commitments = o.Sealer.ListCommitments(ancestors)
 	standing, err := o.Committee.ComputeStanding(parent, &block.Payload)
 	if err != nil {
 		o.env.Fail(fmt.Errorf("build block %d: %w", parent.Height+1, err))
@@ -27,7 +26,7 @@ func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block
 		block.Payload.Batches, evidence = append(block.Payload.Batches, e.certificate.Header), append(evidence, *e.certificate)
 	}
 	block.Header = protocol.BlockHeader{Standing: standing, OrderedTransactions: d.orderedTransactions, OrderedBytes: d.orderedBytes}
-	return block, evidence, len(selected) > 0 || len(block.Payload.Commitments) > 0 || len(block.Payload.Decisions) > 0 || isLimited && block.Payload.Seal != nil
+	return block, evidence, len(selected) > 0 || len(block.Payload.Decisions) > 0 || isLimited && block.Payload.Seal != nil
 }
 
 // selectSealingPayload returns the seal, decisions and silence reports that apply after parent.

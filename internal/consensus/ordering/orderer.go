@@ -35,7 +35,6 @@ type Chain interface {
 type Sealer interface {
 	GetLatestSeal() protocol.Seal
 	ListDecisions() []protocol.CertifiedDecision
-	ListCommitments(ancestors []*protocol.Block) []protocol.Commitment
 	ListSilenceReports(parent *protocol.BlockHeader) []protocol.SilenceReport
 }
 

@@ -52,9 +52,6 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 	if len(c.signatures) >= s.committee.GetResultQuorum() && !c.shared {
 		s.advanceHeights()
 		s.aggregator.startAggregations(state)
-		if len(c.signatures) == s.committee.GetResultQuorum() && len(c.result.Chunks) > 0 && s.started && s.config.OnDecision != nil {
-			s.config.OnDecision()
-		}
 	}
 }
 
@@ -172,9 +169,6 @@ func (s *Sealer) updateCandidate(state *heightState, c, parent *candidate, voide
 		return
 	}
 	if c.approved == nil && c.committedAt.IsZero() && len(s.listUsableSigners(state, c)) < s.committee.GetResultQuorum() {
-		return
-	}
-	if c.approved == nil && len(c.result.Chunks) > 0 && s.recordedHeights[c.id] == 0 {
 		return
 	}
 	if !c.checked {

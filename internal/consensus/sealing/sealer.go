@@ -35,7 +35,7 @@ type Config struct {
 	// OnSeal receives each new record, read-only, in height order and before it is synced, so a
 	// restart may repeat some. The record's height never exceeds the tip's.
 	OnSeal func(*protocol.SealRecord)
-	// OnDecision is called when ListDecisions or ListCommitments has gained an element.
+	// OnDecision is called when ListDecisions has gained a decision.
 	OnDecision func()
 }
 
@@ -60,8 +60,6 @@ type Sealer struct {
 	// recentSealed holds the latest sealed headers in height order, ending with seal's.
 	recentSealed []protocol.ResultHeader
 	heights      map[uint64]*heightState
-	// recordedHeights maps a result ID to the height of the finalized block with its commitment.
-	recordedHeights map[protocol.Hash]uint64
 
 	offers     offerQueue
 	recovery   recovery
@@ -94,7 +92,6 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	if err := s.loadState(); err != nil {
 		return nil, fmt.Errorf("load sealing store: %w", err)
 	}
-	s.loadCommitments()
 	node.Handle(env, s.handleSignedResult, peer.Executor)
 	node.Handle(env, s.handleApprovedNotice, peer.Consensus)
 	node.Handle(env, s.handleSealVote, peer.Consensus)
@@ -123,7 +120,6 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 		return
 	}
 	s.tip = block.Header
-	s.recordCommitments(block)
 	if state := s.getHeight(s.tip.Height); state != nil {
 		state.block, state.finalizedAt = block, s.env.Now()
 		state.dropAbandoned(block.Header.ComputeID())
