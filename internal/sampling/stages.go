@@ -16,10 +16,7 @@ import (
 )
 
 const (
-	// minVerifiersForFullSlack is the smallest network whose first stage tolerates two silent
-	// verifiers. In a smaller one the second spare verifier is too large a part of the work.
-	minVerifiersForFullSlack = 13
-	maxCachedStageLists      = 1024
+	maxCachedStageLists = 1024
 )
 
 // Stage approves a chunk when ApprovalCount of the first SampleSize verifiers approve it.
@@ -73,12 +70,8 @@ func (p parameters) deriveStages() []Stage {
 	}
 	distribution := newHypergeometric(activeCount, faultyCount)
 
-	firstSlack := 2
-	if p.verifierCount < minVerifiersForFullSlack {
-		firstSlack = 1
-	}
 	var stage Stage
-	for stage.getSlack() < firstSlack {
+	for stage.SampleSize == 0 || stage.getSlack() < 0 {
 		if stage.SampleSize == maxSize {
 			return []Stage{last}
 		}
