@@ -16,7 +16,10 @@ import (
 )
 
 const (
-	maxCachedStageLists = 1024
+	// minVerifiersForFullSlack is the smallest network whose first stage tolerates two silent
+	// verifiers. In a smaller one the second spare verifier is too large a part of the work.
+	minVerifiersForFullSlack = 13
+	maxCachedStageLists      = 1024
 )
 
 // Stage approves a chunk when ApprovalCount of the first SampleSize verifiers approve it.
@@ -70,8 +73,12 @@ func (p parameters) deriveStages() []Stage {
 	}
 	distribution := newHypergeometric(activeCount, faultyCount)
 
+	firstSlack := 2
+	if p.verifierCount < minVerifiersForFullSlack {
+		firstSlack = 1
+	}
 	var stage Stage
-	for stage.SampleSize == 0 || stage.getSlack() < 0 {
+	for stage.getSlack() < firstSlack {
 		if stage.SampleSize == maxSize {
 			return []Stage{last}
 		}
