@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// minVerifiersForFullSlack is the smallest network whose first stage tolerates four silent
-	// verifiers. In a smaller one a second spare verifier is too large a part of the work.
+	// minVerifiersForFullSlack is the smallest network whose first stage tolerates two silent
+	// verifiers. In a smaller one the second spare verifier is too large a part of the work.
 	minVerifiersForFullSlack = 13
 	maxCachedStageLists      = 1024
 )
@@ -73,7 +73,7 @@ func (p parameters) deriveStages() []Stage {
 	}
 	distribution := newHypergeometric(activeCount, faultyCount)
 
-	firstSlack := 4
+	firstSlack := 2
 	if p.verifierCount < minVerifiersForFullSlack {
 		firstSlack = 1
 	}
