@@ -57,9 +57,6 @@ func (s *supplier) handleRequest(sender peer.ID, request *protocol.SupplyRequest
 	if !request.Cancel {
 		s.env.Send(&protocol.SupplyReply{Accepted: isAccepted}, sender)
 	}
-	if isAccepted && isRenewal {
-		s.env.Send(&protocol.ChunkRelay{Recipients: s.getLessees()}, sender)
-	}
 	if isAccepted && !isRenewal {
 		s.pushBacklog(sender)
 	}
@@ -139,12 +136,8 @@ func (s *supplier) sendChunks(r *result, lessees bitmap.Bitmap) {
 				}
 			}
 			if len(recipients) > 0 {
-				relay := &protocol.ChunkRelay{Push: &protocol.ChunkPush{Ticket: ticket, Data: output.ChunkData[chunkIndex], Seal: seal}}
-				for _, recipient := range recipients[1:] {
-					relay.Recipients.Set(recipient.Index)
-				}
-				s.env.Send(relay, recipients[0])
-				s.pushCounter.Add(float64(len(output.ChunkData[chunkIndex])))
+				s.env.Send(&protocol.ChunkPush{Ticket: ticket, Data: output.ChunkData[chunkIndex], Seal: seal}, recipients...)
+				s.pushCounter.Add(float64(len(recipients) * len(output.ChunkData[chunkIndex])))
 			}
 		}
 	}, nil)

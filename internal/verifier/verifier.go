@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -43,8 +42,6 @@ type Verifier struct {
 	intake  *intake
 	queue   *taskQueue
 	answers *answerLog
-	// relayPeers holds the verifiers to which a bulk connection was opened.
-	relayPeers bitmap.Bitmap
 	// runningCount is the number of verifications in progress.
 	runningCount int
 	// isCheckingSeal is true while a seal that would end waiting tasks is verified.
@@ -71,7 +68,7 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	}
 	v.lease = startLease(env, config.Committee, func() { v.warmConnections(0) })
 	v.intake = newIntake(env, config.Committee, v.lease.reportFault)
-	node.Handle(env, v.handleRelay, peer.Executor, peer.Verifier)
+	node.Handle(env, v.handlePush, peer.Executor)
 	node.Handle(env, v.handleRequest, peer.Consensus)
 	node.Handle(env, v.handleChunkReply, peer.Executor)
 	return v, nil
@@ -86,9 +83,9 @@ func (v *Verifier) warmConnections(openedCount int) {
 	}
 }
 
-func (v *Verifier) acceptPush(sender, supplier peer.ID, push *protocol.ChunkPush) {
+func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 	key := makeChunkKey(&push.Ticket)
-	v.lease.recordPush(supplier, key)
+	v.lease.recordPush(sender, key)
 	v.dropSealedTasks(sender, &push.Seal)
 	if t := v.queue.get(key); v.answers.get(key) != nil || t != nil && t.hasData {
 		return
