@@ -72,10 +72,7 @@ func (d *proofDecoder) decodeNode(header uint64, path *keyPath) subtree {
 		d.rejectProof("branch bit is %d, expected less than %d", number, keyBits)
 		return subtree{}
 	}
-	d.store.reserveNodes(1, 0)
-	node := d.store.allocateBranch()
-	current, hashes := d.store.getBranch(node), d.store.getHashes(node)
-	current.bit = uint8(number)
+	current, hashes := branch{bit: uint8(number)}, hashPair{}
 	for side := range uint8(2) {
 		if kind>>side&1 == 0 {
 			hashes[side] = d.readHash()
@@ -86,7 +83,10 @@ func (d *proofDecoder) decodeNode(header uint64, path *keyPath) subtree {
 		current.children[side], hashes[side] = child.node, child.hash
 	}
 	path.ascend(current.bit)
-	return subtree{node: node, hash: hashBranch(current.bit, hashes)}
+	d.store.reserveNodes(1, 0)
+	node := d.store.allocateBranch()
+	*d.store.getBranch(node), *d.store.getHashes(node) = current, hashes
+	return subtree{node: node, hash: hashBranch(current.bit, &hashes)}
 }
 
 func (d *proofDecoder) decodeLeaf(length uint64, path *keyPath) subtree {

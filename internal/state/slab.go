@@ -1,13 +1,10 @@
 package state
 
-import (
-	"math/bits"
-	"slices"
-)
+import "slices"
 
-// slab is an array that grows without moving its elements. Page 0 holds 1<<minShift elements, and
-// each later page doubles the capacity until pages hold 1<<maxShift elements. A small slab is
-// therefore cheap, and a large one has at most one unused page.
+// slab is an array in pages of 1<<maxShift elements. Page 0 starts with 1<<minShift elements and
+// doubles until it is full-size. A small slab is therefore cheap, a large one has at most one unused
+// page, and addressing needs no conditional branch.
 type slab[T any] struct {
 	pages              [][]T
 	capacity           int
@@ -15,25 +12,30 @@ type slab[T any] struct {
 	padding            int // Extra elements per page, for a run that starts near the end of the page.
 }
 
-// getRun returns the elements from index to the end of its page, including the padding.
-func (s *slab[T]) getRun(index int) []T {
-	if page := index >> (s.maxShift & 63); page > 0 {
-		return s.pages[page+int(s.maxShift-s.minShift)][index&(1<<(s.maxShift&63)-1):]
-	}
-	page := bits.Len(uint(index >> (s.minShift & 63)))
-	return s.pages[page][index&^(1<<page>>1<<(s.minShift&63)):]
+func (s *slab[T]) getElement(index int) *T {
+	return &s.pages[index>>(s.maxShift&63)][index&(1<<(s.maxShift&63)-1)]
 }
 
-// grow adds zeroed pages until the slab holds count elements. It excludes every other method.
+// getRun returns the elements from index to the end of its page, including the padding.
+func (s *slab[T]) getRun(index int) []T {
+	return s.pages[index>>(s.maxShift&63)][index&(1<<(s.maxShift&63)-1):]
+}
+
+// grow adds zeroed elements until the slab holds count. It excludes every other method, and
+// invalidates pointers to elements.
 func (s *slab[T]) grow(count int) {
-	for s.capacity < count {
-		size := min(max(s.capacity, 1<<s.minShift), 1<<s.maxShift)
+	for pageSize := 1 << s.maxShift; s.capacity < count; {
+		size := min(max(2*s.capacity, 1<<s.minShift), pageSize)
 		page := make([]T, size+s.padding)
-		if size == 1<<s.maxShift {
+		if size == pageSize {
 			adviseHugePages(page)
 		}
-		s.pages = append(s.pages, page)
-		s.capacity += size
+		if 0 < s.capacity && s.capacity < pageSize {
+			copy(page, s.pages[0])
+			s.pages[0], s.capacity = page, size
+		} else {
+			s.pages, s.capacity = append(s.pages, page), s.capacity+size
+		}
 	}
 }
 

@@ -59,6 +59,7 @@ func (s *store) clone() *store {
 }
 
 // reserveNodes must precede the allocation of up to branchCount branches and recordSlotCount slots.
+// It invalidates edges and other pointers into the store.
 func (s *store) reserveNodes(branchCount, recordSlotCount int) {
 	branchCount += int(s.branchSlots.usedCount.Load())
 	s.branches.grow(branchCount)
@@ -78,9 +79,9 @@ func (s *store) reserveWrites(writes ...[]Entry) {
 	s.reserveNodes(branchCount, recordSlotCount)
 }
 
-func (s *store) getBranch(node nodeID) *branch { return &s.branches.getRun(int(node) - 1)[0] }
+func (s *store) getBranch(node nodeID) *branch { return s.branches.getElement(int(node) - 1) }
 
-func (s *store) getHashes(node nodeID) *hashPair { return &s.hashes.getRun(int(node) - 1)[0] }
+func (s *store) getHashes(node nodeID) *hashPair { return s.hashes.getElement(int(node) - 1) }
 
 // allocateBranch returns a branch with unspecified contents, or a zeroed one if none was ever freed.
 func (s *store) allocateBranch() nodeID { return nodeID(s.branchSlots.allocateRun(1) + 1) }
