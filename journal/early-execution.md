@@ -38,7 +38,8 @@ delay on the links from executors to consensus.
 | Notarization | 169 / 171 ms | 171 / 193 ms |
 | Vote | 169 / 171 ms | 169 / 171 ms |
 
-Four wide-area delays are the floor, and the vote trigger stays at it. I expected 40 ms at the median
+Four wide-area delays were the floor until [early-draw.md](early-draw.md), and the vote trigger stays at it.
+I expected 40 ms at the median
 with E = 0, but the median gains 10 ms and only the tail gains 42 ms. The probable cause, which I did not
 confirm, is that some regions finalize early and one has f+1 executors of its own.
 

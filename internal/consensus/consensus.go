@@ -7,7 +7,7 @@
 //
 // This package adds the feed. A collector, executor, verifier or gateway sends Subscribe and, for
 // one lease, gets FinalizedBlocks on each finalization, SealRecords on each seal, and ChainStatus
-// periodically. An executor also gets a VotedBlock with each Notarize vote. A subscriber requests
+// periodically. An executor also gets a VotedBlock for each accepted proposal. A subscriber requests
 // whatever it missed. The feed is silent until the node has caught up, and it stores nothing.
 //
 // Safety holds while at most f consensus nodes are faulty, under any message delay. Progress also
@@ -76,7 +76,8 @@ func Start(env node.Env, config Config) (*Node, error) {
 	}
 	n.engine, err = simplex.Start(env, simplex.Config{
 		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
-		Application: n.orderer, OnVote: n.feed.pushVotedBlock, OnFinalized: n.handleFinalized, OnReady: n.handleReady,
+		Application: n.orderer, OnAccepted: n.feed.pushVotedBlock, OnFinalizeVote: n.sealer.HandleFinalizeVote,
+		OnFinalized: n.handleFinalized, OnReady: n.handleReady,
 	})
 	if err != nil {
 		return nil, err

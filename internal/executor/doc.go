@@ -24,7 +24,8 @@
 // in memory and within maxEarlyHeights and maxEarlyTransactions. If another block is finalized, the
 // executor rolls back, keeps the speculative runs, and ignores the sender for abandonmentPenalty.
 // The block ID is part of a result's input, so the abandoned signature spends no attempt and
-// convicts nobody. Gateways get a result only after its block is finalized.
+// convicts nobody. A draw proves that its block will be finalized, so chunks are pushed without
+// waiting for that. Gateways get a result only after its block is finalized.
 //
 // # Faults
 //

@@ -17,7 +17,7 @@ const (
 	abandonmentPenalty = 10 * time.Second
 )
 
-// earlyBlock is the first block that a source voted for at a height that is not finalized yet.
+// earlyBlock is the first block that a source accepted at a height that is not finalized yet.
 type earlyBlock struct {
 	block            *protocol.Block
 	sender           peer.ID

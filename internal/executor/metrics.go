@@ -7,7 +7,7 @@ import (
 )
 
 // metrics holds the pipeline's metrics. The timers ignore empty blocks, and count a result that
-// precedes its finalization as made at that finalization.
+// precedes its finalization as made at that finalization, except for a draw that precedes it too.
 type metrics struct {
 	resultTimer, drawTimer, sealTimer node.StageTimer
 	executedHeight                    prometheus.Gauge

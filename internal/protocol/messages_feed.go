@@ -76,8 +76,9 @@ func (m *FinalizedBlocks) Code(c *wire.Codec) {
 	m.Finalization.Code(c)
 }
 
-// VotedBlock carries a block that the sender has just voted to notarize, to the executors that
-// subscribe to its blocks. It proves nothing: the block may be invalid or never be finalized.
+// VotedBlock carries a block that the sender votes to notarize, now or once its parent is notarized,
+// to the executors that subscribe to its blocks. It proves nothing: the block may be invalid or never
+// be finalized.
 type VotedBlock struct {
 	Block Block
 }

@@ -8,8 +8,9 @@
 // All heights are pipelined, up to 256 above the sealed one.
 //
 //  1. With f+1 SignedResult messages for a result that follows from its parent and block, the node
-//     syncs the signers' attempts and sends the executors its DrawShare. Results usually precede
-//     their block's finalization and wait for it (I9), up to 16 heights above the tip.
+//     syncs the signers' attempts and sends the executors its DrawShare. The block must be finalized,
+//     or be a child of the tip that has the node's synced Finalize vote and no decisions (I9). Other
+//     results wait, up to 16 heights above the tip. Seal votes always wait for the finalization.
 //  2. An aggregator that has the DrawNotice collects Approval messages until every chunk passes a
 //     stage, verifies their sums with one multi-pairing and broadcasts an approvedNotice.
 //  3. Each node verifies one notice, syncs it and broadcasts a sealVote. A quorum of votes

@@ -16,6 +16,8 @@ type heightState struct {
 	height      uint64
 	block       *protocol.Block // Nil until loadBlock.
 	finalizedAt time.Time       // Zero if the block was finalized before the state existed.
+	// votedBlock is the latest block that has this node's synced Finalize vote, or nil.
+	votedBlock *protocol.Block
 	// finalVoided is the voided set, once the tip's Standing has pruned it.
 	finalVoided *bitmap.Bitmap
 	candidates  []*candidate

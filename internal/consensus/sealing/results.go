@@ -141,6 +141,7 @@ func (s *Sealer) advanceHeights() {
 			}
 		}
 	}
+	s.shareEarlyDraws()
 }
 
 // findParent returns the unsealed parent of c, or nil if it is sealed or unknown.
@@ -151,20 +152,27 @@ func (s *Sealer) findParent(c *candidate) *candidate {
 	return nil
 }
 
+// findLiveParent returns the header of c's parent if that is the latest sealed result or live, or nil.
+func (s *Sealer) findLiveParent(c *candidate) *protocol.ResultHeader {
+	if c.result.Header.Parent == s.sealedID {
+		return &s.seal.Header
+	}
+	if parent := s.findParent(c); parent != nil && parent.live {
+		return &parent.result.Header
+	}
+	return nil
+}
+
 // updateCandidate recomputes c.live and c.superseded, after those of parent.
 func (s *Sealer) updateCandidate(state *heightState, c, parent *candidate, voided bitmap.Bitmap) {
 	header := &c.result.Header
 	c.live, c.superseded = false, !isSubset(voided, header.Voided)
-	var parentHeader *protocol.ResultHeader
 	if state.height == s.getSealedHeight()+1 {
-		parentHeader = &s.seal.Header
 		c.superseded = c.superseded || header.Parent != s.sealedID
 	} else if parent != nil {
 		c.superseded = c.superseded || parent.superseded
-		if parent.live {
-			parentHeader = &parent.result.Header
-		}
 	}
+	parentHeader := s.findLiveParent(c)
 	if parentHeader == nil || c.superseded || !header.Voided.Equal(voided) || slices.Contains(state.refuted, c.id) {
 		return
 	}
@@ -202,7 +210,7 @@ func (s *Sealer) listUsableSigners(state *heightState, c *candidate) []int {
 	return signers
 }
 
-// shareDraw spends the attempts of the signers of the live candidate c, and sends the draw share.
+// shareDraw spends the attempts of the signers of the valid candidate c, and sends the draw share.
 func (s *Sealer) shareDraw(state *heightState, c *candidate) {
 	if c.shared || len(c.result.Chunks) == 0 {
 		return

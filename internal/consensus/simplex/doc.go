@@ -14,7 +14,8 @@
 //     most ClockSkewMs ahead of its clock. Block times increase by at least BlockIntervalMs.
 //   - It signs Finalize on a notarization, and Nullify on a timeout, but never both in one view.
 //   - A finalization makes its block and the ancestors final. Its view cannot be nullified, so every
-//     later notarized block descends from it.
+//     later notarized block descends from it. Synced Finalize votes of q-f honest nodes already exclude
+//     the nullification, even if no finalization of that view ever forms.
 //
 // # Deviations from the published protocol
 //

@@ -44,8 +44,11 @@ type Config struct {
 	Store       storage.Store
 	Chain       *chain.Chain
 	Application Application
-	// OnVote, if not nil, is called with each block that the node votes to notarize.
-	OnVote func(block *protocol.Block)
+	// OnAccepted, if not nil, is called once with each block that the node votes to notarize. The call
+	// precedes the vote if the block lacks only the notarization of its parent.
+	OnAccepted func(block *protocol.Block)
+	// OnFinalizeVote, if not nil, is called when the node's Finalize vote for a known block is synced.
+	OnFinalizeVote func(block *protocol.Block)
 	// OnFinalized is called after blocks were appended to Chain.
 	OnFinalized func(blocks []*protocol.Block)
 	// OnReady is called once, when the node has rejoined and caught up. abstainThroughHeight is 0
@@ -189,6 +192,7 @@ func (e *Engine) advance() {
 	e.enterView()
 	e.verifyProposals()
 	e.voteForProposal()
+	e.acceptNextProposal()
 	e.signVotes()
 	e.proposeBlock()
 	e.requestMissingCertificates()

@@ -17,8 +17,8 @@ type candidate struct {
 	*pendingBlock
 	parentView uint64
 	// evidence is released when the verification starts.
-	evidence       []protocol.Certificate
-	started, valid bool
+	evidence                 []protocol.Certificate
+	started, valid, accepted bool
 }
 
 func (e *Engine) handleProposal(sender peer.ID, proposal *Proposal) {
@@ -141,10 +141,43 @@ func (e *Engine) voteForProposal() {
 		e.storeBranch(c.id)
 		r.votedAt = now
 		e.castVote(ballot)
-		if e.OnVote != nil {
-			e.OnVote(c.Block)
+		e.acceptProposal(c)
+	}
+}
+
+// acceptNextProposal accepts the valid proposal that the node will vote for once the block of its
+// current vote is notarized. A proposal with any other view or parent may never be justified.
+func (e *Engine) acceptNextProposal() {
+	view, parentID, found := e.findNextSlot()
+	if !found {
+		return
+	}
+	for _, c := range e.getRound(view).proposals {
+		if c.valid && c.Header.Parent == parentID {
+			e.acceptProposal(c)
 		}
 	}
+}
+
+func (e *Engine) acceptProposal(c *candidate) {
+	if !c.accepted && e.OnAccepted != nil {
+		c.accepted = true
+		e.OnAccepted(c.Block)
+	}
+}
+
+// findNextSlot returns the next view that is not nullified, and the block that the node voted for in
+// the current one. found is false without that vote, or after its Nullify vote in either view.
+func (e *Engine) findNextSlot() (view uint64, parent protocol.Hash, found bool) {
+	current := e.getRound(e.view)
+	if current.cast[Notarize] == nil || current.cast[Nullify] != nil {
+		return 0, parent, false
+	}
+	view = e.view + 1
+	for e.getCertificate(Nullify, view) != nil {
+		view++
+	}
+	return view, current.cast[Notarize].BlockID, e.getRound(view).cast[Nullify] == nil
 }
 
 // findProposalSlot returns the view that this node should propose in now, and the parent. In the
@@ -155,15 +188,8 @@ func (e *Engine) findProposalSlot() (view uint64, parent protocol.Hash, found bo
 	if e.schedule.GetLeader(e.view) == e.self && current.cast[Notarize] == nil && e.needsProposal(current, e.notarized.BlockID) {
 		return e.view, e.notarized.BlockID, true
 	}
-	if current.cast[Notarize] == nil || current.cast[Nullify] != nil {
-		return 0, parent, false
-	}
-	view = e.view + 1
-	for e.getCertificate(Nullify, view) != nil {
-		view++
-	}
-	next := e.getRound(view)
-	return view, current.cast[Notarize].BlockID, e.schedule.GetLeader(view) == e.self && len(next.proposals) == 0 && next.cast[Nullify] == nil
+	view, parent, found = e.findNextSlot()
+	return view, parent, found && e.schedule.GetLeader(view) == e.self && len(e.getRound(view).proposals) == 0
 }
 
 // needsProposal reports whether r, which this node leads, lacks a proposal that can win votes.

@@ -68,6 +68,9 @@ func (e *Engine) persistVotes(votes []Vote) {
 		e.env.Send(&Votes{View: e.view, Votes: votes}, e.others...)
 		for _, vote := range votes {
 			e.addOwnVote(vote)
+			if pending := e.blocks[vote.BlockID]; vote.Kind == Finalize && pending != nil && e.OnFinalizeVote != nil {
+				e.OnFinalizeVote(pending.Block)
+			}
 		}
 		e.signVotes()
 	})

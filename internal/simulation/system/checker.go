@@ -31,6 +31,7 @@ type checker struct {
 	voided        map[uint64]bitmap.Bitmap
 	signed        map[signingSlot]protocol.Hash
 	reference     *reference
+	draws         drawRecord
 }
 
 func newChecker(committee *protocol.Committee, trie *state.Trie, counts map[string]int) *checker {
@@ -43,6 +44,7 @@ func newChecker(committee *protocol.Committee, trie *state.Trie, counts map[stri
 		chain:   []protocol.Hash{block.Header.ComputeID()}, sealed: []protocol.Hash{result.ComputeID()},
 		isOrdered: map[protocol.BatchHeader]bool{}, voided: map[uint64]bitmap.Bitmap{}, signed: map[signingSlot]protocol.Hash{},
 		reference: newReference(committee, trie),
+		draws:     drawRecord{sharers: map[protocol.Hash]bitmap.Bitmap{}, blockIDs: map[uint64]protocol.Hash{}},
 	}
 }
 
@@ -77,6 +79,8 @@ func (c *checker) observeMessage(id peer.ID, sender *member, message node.Messag
 		return
 	}
 	switch m := message.(type) {
+	case *protocol.DrawShare:
+		c.recordDrawShare(id, m)
 	case *protocol.ChainStatus:
 		c.recordFinalized(m.Tip.ComputeID())
 		c.recordSealed(m.Seal.Header.ComputeID())
@@ -108,6 +112,7 @@ func (c *checker) recordFinalized(id protocol.Hash) {
 		return
 	}
 	c.chain = append(c.chain, id)
+	c.checkDrawnBlock(height)
 	c.checkBatches(block)
 	c.checkDecisions(block)
 	if seal := block.Payload.Seal; seal != nil {

@@ -11,6 +11,7 @@
 // Safety is checked on every message that a node sends and every answer that the client gets:
 //
 //   - each height has one finalized block and one seal;
+//   - the sent shares and the faulty nodes' keys yield a draw for no other block (I9);
 //   - each sealed result equals a sequential execution that shares only the contract with the engine;
 //   - each batch is ordered once, inside the window, and each nonce executes once;
 //   - no honest node signs conflicting messages, is convicted or stops with an error;

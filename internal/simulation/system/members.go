@@ -148,6 +148,9 @@ func (r *run) addMember(id peer.ID, m *member, config roles.Config) {
 		r.logger.Info("faulty member", "node", id.String(), "behavior", m.behavior, "twin", m.isTwin)
 	}
 	r.checker.isByzantine[id] = m.behavior != ""
+	if id.Role == peer.Consensus && (m.isTwin || m.behavior != "") {
+		r.checker.draws.faulty.Set(id.Index)
+	}
 	m.Node = r.world.AddNode(id, func(env node.Env) (err error) {
 		var running roles.Running
 		if env = (observedEnv{env, m, r.checker}); m.behavior == "" {

@@ -33,6 +33,12 @@ var mutations = []mutation{
 		expected:    "conflicting signatures: |fork: ",
 	},
 	{
+		name: "draw share on a Notarize vote", file: "consensus/simplex/votes.go",
+		original:    "vote.Kind == Finalize && pending != nil",
+		replacement: "vote.Kind == Notarize && pending != nil",
+		expected:    "abandoned draw: ",
+	},
+	{
 		name: "no nonce check", file: "contract/admission.go",
 		original:    "case IsNonceUsed(",
 		replacement: "case false && IsNonceUsed(",
@@ -63,7 +69,7 @@ func TestQuickSet(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}
-	names := []string{"twin", "collusion", "wrong_result", "demotion", "full window"}
+	names := []string{"twin", "collusion", "wrong_result", "demotion", "full window", "draw before finalization"}
 	for _, f := range faults {
 		names = append(names, f.name)
 	}

@@ -1,0 +1,45 @@
+package sealing
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+)
+
+// HandleFinalizeVote reports that the node's Finalize vote for block is synced. The Sealer retains
+// block read-only.
+func (s *Sealer) HandleFinalizeVote(block *protocol.Block) {
+	if state := s.getHeight(block.Header.Height); state != nil && state.height > s.tip.Height {
+		state.votedBlock = block
+		s.shareEarlyDraws()
+	}
+}
+
+// shareEarlyDraws shares the draws of the tip's child, if that has this node's Finalize vote. A draw
+// needs the shares of q-f honest nodes, whose votes leave too few to nullify the block's view, so no
+// draw exists for a block that can be abandoned (I9). A vote for a descendant does not suffice,
+// because the nodes' votes could then be in different views.
+//
+// A block with decisions waits for its finalization, because they can void an ancestor's batch or
+// convict a signer. For any other block, the tip's Standing gives the same answers as its own.
+func (s *Sealer) shareEarlyDraws() {
+	state := s.heights[s.tip.Height+1]
+	if state == nil || state.votedBlock == nil || len(state.votedBlock.Payload.Decisions) > 0 || !s.canSign(state.height) {
+		return
+	}
+	block := state.votedBlock
+	blockID := block.Header.ComputeID()
+	for _, c := range state.candidates {
+		header, parentHeader := &c.result.Header, s.findLiveParent(c)
+		if header.BlockID != blockID || header.Voided.Count() > 0 || parentHeader == nil || parentHeader.BlockID != block.Header.Parent ||
+			len(c.signatures) < s.committee.GetResultQuorum() || slices.Contains(state.refuted, c.id) {
+			continue
+		}
+		if !c.checked {
+			c.checked, c.valid = true, s.committee.CheckResult(&c.result, parentHeader, block) == nil
+		}
+		if c.valid {
+			s.shareDraw(state, c)
+		}
+	}
+}
