@@ -115,6 +115,37 @@ func TestPlantedViolationIsFound(t *testing.T) {
 	}
 }
 
+// With limit=2, exactly the third purchase of one account fails.
+func TestLimitIsCheckedAtItsBoundary(t *testing.T) {
+	const accepted, rejected = `"ok"`, `"failed","code":"over_limit"`
+	for _, test := range []struct {
+		name     string
+		outcomes []string
+		expected []Kind
+	}{
+		{"exact", []string{accepted, accepted, rejected}, nil},
+		{"early", []string{accepted, rejected}, []Kind{WrongOutcome}},
+		{"late", []string{accepted, accepted, accepted}, []Kind{Oversell}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			lines := []string{`{"height":1,"id":"a","account":1,"nonce":1,"op":"create_drop","drop":1,"supply":9,"limit":2,"status":"ok"}`}
+			for index, outcome := range test.outcomes {
+				lines = append(lines, fmt.Sprintf(`{"height":2,"id":"b%d","account":2,"nonce":%[1]d,"op":"buy_drop","drop":1,"status":%s}`, index+1, outcome))
+			}
+			report := runCheck(t, "", strings.Join(lines, "\n"))
+			var kinds []Kind
+			for _, violation := range report.Violations {
+				if kinds = append(kinds, violation.Kind); violation.LineNumber != len(lines) {
+					t.Errorf("violation=%v, expected it at line %d", violation, len(lines))
+				}
+			}
+			if !reflect.DeepEqual(kinds, test.expected) {
+				t.Fatalf("violations=%v, expected kinds %v", report.Violations, test.expected)
+			}
+		})
+	}
+}
+
 func TestChangedTotalFundsAreFound(t *testing.T) {
 	report := new(Report)
 	replayed := newReplay("export", testGenesis, new(observations), report)
