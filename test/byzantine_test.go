@@ -94,6 +94,7 @@ func TestUnservedBatchIsVoidedAndExecutesOnce(t *testing.T) {
 	n.startLoad(defaultRate / 3)
 	n.waitUntil("a batch is attested missing", func() bool { return n.countLogLines("kind=void_batch", "consensus-0") > 0 })
 	n.startNodes(honest...)
+	n.waitForMetric("remint_collector_certificates_total", 0, honest...)
 	n.requireVoids(n.checkPromises())
 }
 
