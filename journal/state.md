@@ -85,7 +85,7 @@ lookup reads only the dense topology, and neither hashing nor proving visits a s
 record of 8-byte slots with varint length and height: 64 bytes for an account and 40 for an item. A
 fixed 32-byte leaf with a separate value would take 140 bytes per leaf instead of 128.
 
-Pages double from 16 nodes up to 12 to 16 MiB, so a trie with one leaf takes about 4 kB and only
+The first page doubles from 16 nodes up to 12 to 16 MiB, so a trie with one leaf takes about 4 kB and only
 full-size pages ask for huge pages. They are on the Go heap, not in a private mapping, so a stale
 `Leaf.Value` cannot fault. The price is that they count towards the garbage collector's target.
 
