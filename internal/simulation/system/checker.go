@@ -37,6 +37,7 @@ type checker struct {
 	voided        map[uint64]bitmap.Bitmap
 	signed        map[signingSlot]protocol.Hash
 	reference     *reference
+	draws         drawRecord
 }
 
 func newChecker(committee *protocol.Committee, trie *state.Trie, counts map[string]int) *checker {
@@ -56,6 +57,7 @@ func newChecker(committee *protocol.Committee, trie *state.Trie, counts map[stri
 		chain:   []protocol.Hash{block.Header.ComputeID()}, sealed: []protocol.Hash{result.ComputeID()},
 		isOrdered: map[protocol.BatchHeader]bool{}, voided: map[uint64]bitmap.Bitmap{}, signed: map[signingSlot]protocol.Hash{},
 		reference: newReference(committee, trie),
+		draws:     drawRecord{sharers: map[protocol.Hash]bitmap.Bitmap{}, blockIDs: map[uint64]protocol.Hash{}},
 	}
 }
 
@@ -90,6 +92,8 @@ func (c *checker) observeMessage(id peer.ID, epoch uint64, sender *member, messa
 		return
 	}
 	switch m := message.(type) {
+	case *protocol.DrawShare:
+		c.recordDrawShare(id, m)
 	case *protocol.ChainStatus:
 		c.recordFinalized(m.Tip.ComputeID())
 		c.recordSealed(m.Seal.Header.ComputeID())
@@ -125,6 +129,7 @@ func (c *checker) recordFinalized(id protocol.Hash) {
 		return
 	}
 	c.chain = append(c.chain, id)
+	c.checkDrawnBlock(height)
 	c.checkBatches(block)
 	c.checkDecisions(block)
 	if seal := block.Payload.Seal; seal != nil {

@@ -152,6 +152,9 @@ func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 		r.logger.Info("faulty member", "node", id.String(), "behavior", m.behavior, "twin", m.isTwin)
 	}
 	r.checker.isByzantine[id] = m.behavior != ""
+	if id.Role == peer.Consensus && (m.isTwin || m.behavior != "") {
+		r.checker.draws.faulty.Set(id.Index)
+	}
 	m.identity, m.committee = identity, r.checker.committee
 	startRole := func(env node.Env, config roles.Config) (running roles.Running, err error) {
 		if env = (observedEnv{env, id, config.Committee.Epoch, m, r.checker}); m.behavior == "" {
