@@ -67,6 +67,7 @@ func TestTransactionsSealThroughEpochChange(t *testing.T) {
 			if err := r.requireEpochChange(); err != nil {
 				return err
 			}
+			r.world.RunFor(2 * maxGap)
 			return r.checkLiveness()
 		}, disableFaults)
 		if t.Logf("seed %d: longest gap between answers %s", seed, longestGap); err != nil || longestGap > maxGap {
