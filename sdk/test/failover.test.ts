@@ -123,6 +123,17 @@ test("a false refusal is never reported", async (context) => {
   await assert.rejects(client.submitTransaction(unexecuted, { timeoutMs: 500 }), sdk.TimeoutError);
 });
 
+test("a refusal is not reported while another gateway holds a copy", async (context) => {
+  const scriptRefusal = scriptSubmissions(() => ({ case: "refusal", value: { code: "wrong_key" } }));
+  const submitWithWrongKey = (scripts: Script[]) => {
+    const client = createScriptedClient(context, scripts);
+    const transaction = client.signOperation(2, new sdk.PrivateKey(), { op: "buy_drop", drop: 7 }, { nonce: 301 });
+    return client.submitTransaction(transaction, { timeoutMs: 2000 });
+  };
+  await assert.rejects(submitWithWrongKey([scriptRefusal, scriptRefusal]), sdk.RefusalError);
+  await assert.rejects(submitWithWrongKey([scriptSubmissions(() => undefined), scriptRefusal]), sdk.TimeoutError);
+});
+
 test("an abort signal ends a submission", async (context) => {
   const controller = new AbortController();
   const submission = createScriptedClient(context, [scriptSubmissions(() => undefined)]).submitTransaction(transfer, {

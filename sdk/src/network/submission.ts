@@ -125,7 +125,8 @@ export class Submission {
         `transaction ${transaction.id} will never execute: expiryMs=${transaction.expiryMs} precedes the sealed time ${nonce.seal.timeMs}`,
       );
     }
-    this.checkAccount(account);
+    // A copy that another gateway still holds can execute after an unsealed transaction that funds the account.
+    if (this.attempts.size === 0) this.checkAccount(account);
     return undefined;
   }
 
