@@ -51,14 +51,23 @@ func (s *service) GetPipeline(ctx context.Context, _ *connect.Request[remintv1.G
 	if err != nil {
 		return nil, err
 	}
-	if m.nextStart == nil {
-		m.windowStart, m.nextStart = sample, sample
-	} else if sample.takenAt.Sub(m.nextStart.takenAt) >= pipelineWindow {
-		m.windowStart, m.nextStart = m.nextStart, sample
-	}
+	m.advanceWindow(sample)
 	m.response, m.respondedAt = compareSamples(m.windowStart, sample), time.Now()
 	m.response.IndexedHeight = min(s.gateway.index.OpenLists().Height, m.response.SealedHeight)
 	return connect.NewResponse(m.response), nil
+}
+
+// advanceWindow moves the start of the window that ends at sample. After a pause in the requests, only
+// the first response covers the pause, so that a client that polls rarely still gets an average.
+func (m *pipelineMonitor) advanceWindow(sample *pipelineSample) {
+	switch {
+	case m.nextStart == nil:
+		m.windowStart, m.nextStart = sample, sample
+	case sample.takenAt.Sub(m.nextStart.takenAt) >= pipelineWindow:
+		m.windowStart, m.nextStart = m.nextStart, sample
+	case m.nextStart.takenAt.Sub(m.windowStart.takenAt) > 2*pipelineWindow:
+		m.windowStart = m.nextStart
+	}
 }
 
 func (s *service) takePipelineSample(ctx context.Context) (*pipelineSample, error) {
