@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -18,7 +19,7 @@ const auditProgressSeconds = 10
 
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "audit --dir DIRECTORY [--sample FRACTION]", Args: cobra.NoArgs,
+		Use: "audit --dir DIRECTORY [--sample FRACTION] [--recent N]", Args: cobra.NoArgs,
 		Short: "Check every seal from genesis and execute the sealed heights again",
 		Long: "Checks the seal, executor signatures, draw and approvals of every height, and executes the heights again on all cores.\n" +
 			"With --sample it executes a random part of them, from state proofs while the executors still serve those, and\n" +
@@ -27,6 +28,7 @@ func newAuditCommand() *cobra.Command {
 	var config audit.Config
 	network, flags := addConnectionFlags(command), command.Flags()
 	flags.Float64Var(&config.SampleFraction, "sample", 1, "the `FRACTION` of the heights to execute again, above 0 and at most 1")
+	flags.Uint64Var(&config.RecentHeightCount, "recent", 0, "check only the latest `N` heights, from state proofs alone (default: all heights)")
 	flags.StringVar(&config.AccountsPath, "accounts", "", "the accounts `FILE` of the genesis state (default: the one in --dir, or the development accounts)")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -45,7 +47,9 @@ func newAuditCommand() *cobra.Command {
 		}
 		config.OnProgress = makeAuditProgressPrinter(command.ErrOrStderr())
 		report, err := audit.Run(command.Context(), config)
-		if err != nil {
+		if errors.Is(err, genesisfile.ErrNoAccountsFile) {
+			return fmt.Errorf("%w: pass --accounts FILE, or --recent N to check the latest heights without the state", err)
+		} else if err != nil {
 			return fmt.Errorf("audit failed after %d heights: %w", report.HeightCount, err)
 		}
 		return printAuditReport(command.OutOrStdout(), report, *isJSON)
@@ -58,7 +62,7 @@ func makeAuditProgressPrinter(output io.Writer) func(audit.Report) {
 	return func(report audit.Report) {
 		if report.Seconds >= printedSeconds+auditProgressSeconds {
 			printedSeconds = report.Seconds
-			fmt.Fprintf(output, "checked %d of %d heights, %d transactions\n", report.HeightCount, report.SealedHeight, report.TransactionCount)
+			fmt.Fprintf(output, "checked %d heights and %d transactions; the sealed height is %d\n", report.HeightCount, report.TransactionCount, report.SealedHeight)
 		}
 	}
 }

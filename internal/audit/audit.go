@@ -5,6 +5,7 @@
 // again from the genesis state, or a random sample of them from the state proofs of their chunks.
 // Executors keep only recent proofs, so an audit that cannot get one starts over with the same
 // sample and the full state, which it advances by the sealed writes between sampled heights.
+// An audit of only the recent heights never loads the state.
 //
 // The voided batches of a result are compared with the chain's decisions, except at the last few
 // heights, whose seal no sealed block records yet. Memory use does not depend on the number of heights.
@@ -35,6 +36,9 @@ type Config struct {
 	// SampleFraction is the probability that a height is executed again. 0 selects all, as 1 does.
 	// The first height with transactions is always selected.
 	SampleFraction float64
+	// RecentHeightCount, if positive, limits the audit to that many of the latest heights and to state
+	// proofs. It then relies on the seal of the height before them.
+	RecentHeightCount uint64
 	// OnProgress, if not nil, receives the totals after each height.
 	OnProgress func(Report)
 }
@@ -46,7 +50,7 @@ type Report struct {
 	HeightCount      uint64 `json:"height_count"`
 	TransactionCount uint64 `json:"transaction_count"`
 	ReexecutedCount  uint64 `json:"reexecuted_count"`
-	// StateRoot is the root at height HeightCount.
+	// StateRoot is the root at the last height that passed.
 	StateRoot protocol.Hash `json:"state_root"`
 	// IsStateless is true if the sample was executed from state proofs alone.
 	IsStateless bool    `json:"stateless"`
@@ -67,7 +71,9 @@ type auditor struct {
 	Config
 	startTime  time.Time
 	sampleSeed [32]byte
-	report     Report
+	// startHeight is the height before the first audited one.
+	startHeight uint64
+	report      Report
 }
 
 // Run audits the heights up to the latest seal. An error wraps ErrMismatch for a wrong sealed
@@ -102,10 +108,15 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if a.SampleFraction < 1 {
+	if a.RecentHeightCount > 0 {
+		a.startHeight = status.SealedHeight - min(a.RecentHeightCount, status.SealedHeight)
+	}
+	if a.SampleFraction < 1 || a.RecentHeightCount > 0 {
 		a.report = Report{SealedHeight: status.SealedHeight, IsStateless: true}
 		if err := a.checkHeights(ctx, newProofChecker(a.Client), nil); !errors.Is(err, client.ErrNotFound) {
 			return err
+		} else if a.RecentHeightCount > 0 {
+			return fmt.Errorf("recent=%d reaches beyond the state proofs that executors keep, so audit fewer heights or all: %w", a.RecentHeightCount, err)
 		}
 	}
 	a.report = Report{SealedHeight: status.SealedHeight}
@@ -142,9 +153,13 @@ func (a *auditor) streamHeights(ctx context.Context, emit func(linkedHeight) boo
 	committee := a.Client.Genesis()
 	parent, hasSample := committee.MakeGenesisResult(), false
 	random := mathrand.New(mathrand.NewChaCha8(a.sampleSeed))
-	heights := client.BlockRange{FromHeight: 1, ToHeight: a.report.SealedHeight, VerifyEvidence: true}
-	var voids voidChecker
+	heights := client.BlockRange{FromHeight: max(a.startHeight, 1), ToHeight: a.report.SealedHeight, VerifyEvidence: true}
+	voids := voidChecker{startHeight: a.startHeight}
 	return a.Client.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
+		if block.Block.Header.Height == a.startHeight {
+			parent = block.Record.Approved.Result.Header
+			return nil
+		}
 		if err := checkLinks(committee, &parent, block); err != nil {
 			return newMismatchError(block, err)
 		}
@@ -161,7 +176,7 @@ func (a *auditor) streamHeights(ctx context.Context, emit func(linkedHeight) boo
 
 func (a *auditor) recordHeight(height linkedHeight) {
 	report, header := &a.report, &height.block.Record.Approved.Result.Header
-	report.HeightCount, report.StateRoot = header.Height, header.StateRoot
+	report.HeightCount, report.StateRoot = header.Height-a.startHeight, header.StateRoot
 	for _, effects := range height.block.Effects {
 		count := uint64(len(effects.Outcomes))
 		if report.TransactionCount += count; height.isSampled {

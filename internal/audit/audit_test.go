@@ -51,6 +51,32 @@ func TestCorrectLedgerPasses(t *testing.T) {
 	}
 }
 
+func TestRecentHeightsNeedOnlyTheirOwnProofs(t *testing.T) {
+	l := newLedger(t)
+	for range 3 {
+		l.sealTransfers(nil)
+	}
+	l.chunkData[0] = nil
+	config := Config{Client: l.openClient(t), RecentHeightCount: 2}
+	report, err := Run(t.Context(), config)
+	if err != nil || !report.IsStateless || report.HeightCount != 2 || report.ReexecutedCount != 2*heightTransactionCount || report.StateRoot != l.trie.Root() {
+		t.Errorf("report=%+v and err=%v, expected 2 heights from proofs", report, err)
+	}
+	config.RecentHeightCount = 100
+	if _, err := Run(t.Context(), config); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("RecentHeightCount=100: err=%v, expected ErrNotFound", err)
+	}
+}
+
+func TestWrongRecentResultIsFound(t *testing.T) {
+	l := newLedger(t)
+	l.sealTransfers(nil)
+	l.sealTransfers(func(output *execution.Output) { output.Executed.Result.Chunks[1].WorkHash[0] ^= 1 })
+	if _, err := Run(t.Context(), Config{Client: l.openClient(t), RecentHeightCount: 1}); !errors.Is(err, ErrMismatch) {
+		t.Errorf("err=%v, expected ErrMismatch", err)
+	}
+}
+
 func TestWrongSealedResultIsNamed(t *testing.T) {
 	for expectedText, forge := range map[string]func(*execution.Output){
 		"chunk 1: .EndRoot":  func(output *execution.Output) { output.Executed.Result.Chunks[1].EndRoot[0] ^= 1 },

@@ -14,11 +14,13 @@ type voidChecker struct {
 	// standing is that of the latest block, and pending holds the sets above its SealedHeight.
 	standing protocol.Standing
 	pending  []bitmap.Bitmap
+	// startHeight is the height before the first block. The sets up to it are not compared.
+	startHeight uint64
 }
 
 // addHeight takes the next block and the voided set of its result.
 func (v *voidChecker) addHeight(block *protocol.BlockHeader, voided bitmap.Bitmap) error {
-	for height := v.standing.SealedHeight + 1; height <= block.Standing.SealedHeight && len(v.pending) > 0; height++ {
+	for height := max(v.standing.SealedHeight, v.startHeight) + 1; height <= block.Standing.SealedHeight && len(v.pending) > 0; height++ {
 		if expected := v.standing.GetVoided(height); !v.pending[0].Equal(expected) {
 			return fmt.Errorf("the result of height %d voids batches %v, expected the chain's %v",
 				height, slices.Collect(v.pending[0].All()), slices.Collect(expected.All()))

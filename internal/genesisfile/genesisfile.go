@@ -5,6 +5,7 @@ package genesisfile
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 
@@ -78,6 +79,9 @@ func ReadAccounts(path string) ([]contract.Account, error) {
 	return accounts, nil
 }
 
+// ErrNoAccountsFile reports an empty path for a genesis whose accounts cannot be derived.
+var ErrNoAccountsFile = errors.New("no path is set")
+
 // LoadState builds the genesis state from the accounts file at path and checks its root. With an
 // empty path, it derives the accounts of a development network.
 func LoadState(path string, committee *protocol.Committee) (trie *state.Trie, err error) {
@@ -85,7 +89,7 @@ func LoadState(path string, committee *protocol.Committee) (trie *state.Trie, er
 	if path == "" && committee.Development {
 		accounts = DeriveAccounts(&committee.Genesis)
 	} else if path == "" {
-		return nil, fmt.Errorf("network %q needs its accounts file, %s, but no path is set", committee.Name, AccountsName)
+		return nil, fmt.Errorf("network %q needs its accounts file, %s, but %w", committee.Name, AccountsName, ErrNoAccountsFile)
 	} else if accounts, err = ReadAccounts(path); err != nil {
 		return nil, err
 	}
