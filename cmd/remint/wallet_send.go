@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"strings"
@@ -77,12 +78,15 @@ type walletSend struct {
 	operation                                    client.Operation
 	signer                                       *signerFlags
 	receiptPath, newKeyPath, publicKey, metadata string
+	isSignOnly                                   bool
 }
 
 func newWalletSendCommand(kind protocol.OperationKind) *cobra.Command {
 	command := &cobra.Command{Use: strings.ReplaceAll(kind.String(), "_", "-"), Short: operationSummaries[kind], Args: cobra.NoArgs}
 	send, flags := &walletSend{operation: client.Operation{Kind: kind}, signer: addSignerFlags(command)}, command.Flags()
 	addReceiptFlag(command, &send.receiptPath)
+	flags.BoolVar(&send.isSignOnly, "sign-only", false, "print the signed transaction in base64, and do not send it")
+	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
 	send.operation.VisitFields(func(name string, value *uint64) {
 		flagName := strings.ReplaceAll(name, "_", "-")
 		if flags.Uint64Var(value, flagName, 0, operationFields[name].usage); !operationFields[name].isOptional {
@@ -118,6 +122,9 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if err != nil {
 		return err
 	}
+	if s.isSignOnly {
+		return printSignedTransaction(session, transaction)
+	}
 	// The ID is printed first, so that it survives an interruption.
 	fmt.Fprintln(session.ErrOrStderr(), "Sending transaction", transaction.ID())
 	receipt, err := session.ledger.Submit(ctx, transaction)
@@ -139,6 +146,15 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 		err = errors.Join(err, fmt.Errorf("transaction %s with %s: %s", receipt.Status, receipt.Code, getAdvice(receipt.Code)))
 	}
 	return errors.Join(err, writeReceiptFile(s.receiptPath, event))
+}
+
+func printSignedTransaction(session *walletSession, transaction *client.Transaction) error {
+	encoded := base64.StdEncoding.EncodeToString(transaction.Bytes())
+	if session.isJSON {
+		return session.printLine(fmt.Sprintf(`{"id":"%s","transaction":"%s"}`, transaction.ID(), encoded))
+	}
+	fmt.Fprintln(session.ErrOrStderr(), "Signed transaction", transaction.ID())
+	return session.printLine(encoded)
 }
 
 // completeOperation sets the fields that are not integers, and returns the key of --new-key or nil.

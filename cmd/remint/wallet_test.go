@@ -102,6 +102,13 @@ func TestWalletVerifiesOnlyUnalteredReceipts(t *testing.T) {
 	}
 }
 
+func TestWalletSignOnlySendsNothing(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	const creation = "create-drop --dev-account 2 --drop 7 --supply 1 --price 10"
+	f.runWallet(creation+" --sign-only --json", false, `"transaction":"A`)
+	f.runWallet(creation, false, "ok: create_drop")
+}
+
 func TestWalletExplainsAnUnknownOutcome(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{DropsAnswers: true})
 	f.runWallet("transfer --dev-account 1 --to 2 --amount 5 --timeout 100ms", true, "remint wallet lookup")
