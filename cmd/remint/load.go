@@ -72,9 +72,9 @@ func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
 	}
 	config.Progress = getProgressOutput()
 	if o.tracePath != "" {
-		trace, err := os.Open(o.tracePath)
+		trace, err := openTrace(o.tracePath)
 		if err != nil {
-			return fmt.Errorf("--trace: %w", err)
+			return err
 		}
 		defer trace.Close()
 		config.Trace = trace
@@ -103,6 +103,22 @@ func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
 		return err
 	}
 	return errors.Join(err, o.output.printSummary(command.OutOrStdout(), summary))
+}
+
+// openTrace opens the trace at path, and checks its start if it is a regular file and not a pipe.
+func openTrace(path string) (*os.File, error) {
+	trace, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("--trace: %w", err)
+	}
+	info, err := trace.Stat()
+	if err == nil && info.Mode().IsRegular() {
+		err = load.CheckTrace(io.NewSectionReader(trace, 0, info.Size()))
+	}
+	if err != nil {
+		return nil, errors.Join(err, trace.Close())
+	}
+	return trace, nil
 }
 
 // getProgressOutput returns standard error if it is a terminal, and otherwise nil.

@@ -31,6 +31,12 @@ func newRootCommand() *cobra.Command {
 		newKeygenCommand(), newGenesisCommand(),
 		newWalletCommand(), newLoadCommand(), newGetCommand(), newStatusCommand(), newExportCommand(), newAuditCommand(), newCheckCommand(),
 	)
+	for _, command := range root.Commands() {
+		if !command.Runnable() {
+			// Without these, an unknown subcommand would print the help and succeed.
+			command.Args, command.RunE = cobra.NoArgs, func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+	}
 	return root
 }
 

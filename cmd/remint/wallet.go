@@ -15,8 +15,6 @@ import (
 func newWalletCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "wallet", Short: "Keep keys, send transactions and verify their outcomes",
-		// Without these, an unknown subcommand would print the help and succeed.
-		Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 		Example: "  remint wallet create-account --dir D --dev-account 1 --new-key alice.key\n" +
 			"  remint wallet buy-drop --dir D --key alice.key --drop 7 --receipt purchase.json\n" +
 			"  remint wallet verify purchase.json --genesis D/genesis.json",

@@ -16,6 +16,8 @@ import (
 
 const (
 	maxLineBytes = 64 << 10
+	// checkedEventCount keeps CheckTrace well under a second, whatever the size of the trace.
+	checkedEventCount = 100_000
 	// maxAtMs is a year, which rejects Unix times.
 	maxAtMs       = 365 * 24 * 3600 * 1000
 	byteOrderMark = "\xef\xbb\xbf"
@@ -52,6 +54,18 @@ func readTrace(trace io.Reader, shard Shard) schedule {
 			yield(event{}, fmt.Errorf("trace line %d: %w", lineNumber, err))
 		}
 	}
+}
+
+// CheckTrace returns the first error in the leading checkedEventCount events of trace, so that a run
+// of a short trace fails before it sends anything. Run finds a later error when it reaches the line.
+func CheckTrace(trace io.Reader) error {
+	eventCount := 0
+	for _, err := range readTrace(trace, Shard{}) {
+		if eventCount++; err != nil || eventCount == checkedEventCount {
+			return err
+		}
+	}
+	return nil
 }
 
 // lineParser parses consecutive trace lines. Unknown fields pass through to the history.
