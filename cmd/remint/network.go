@@ -98,7 +98,7 @@ func addRunFlags(command *cobra.Command) func(directory, host string) error {
 			return err
 		}
 		defer network.Stop()
-		fmt.Fprintf(command.OutOrStdout(), "ready: %d nodes, gateways %v\n", len(network.Manifest.Nodes), network.Manifest.Gateways)
+		fmt.Fprintf(command.OutOrStdout(), "ready: %d nodes, gateways %v\n", network.CountNodes(), network.Manifest.Gateways)
 		<-ctx.Done()
 		return nil
 	}

@@ -66,6 +66,9 @@ func Start(ctx context.Context, directory string, options StartOptions) (*Networ
 	return network, nil
 }
 
+// CountNodes returns the number of nodes that Start started, which excludes those of other hosts.
+func (n *Network) CountNodes() int { return len(n.processes) }
+
 func (n *Network) startNodes(ctx context.Context, directory string, options StartOptions) error {
 	var counts [peer.RoleCount]int
 	for index := range n.Manifest.Nodes {
@@ -76,7 +79,7 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 			continue
 		}
 		if len(n.processes) == 0 && isAnswering(ctx, entry.Monitor+"/healthz") {
-			return fmt.Errorf("a node already answers at %s: stop the running network, or use another --base-port for a new one", entry.Monitor)
+			return fmt.Errorf("a node already answers at %s: stop the running network, or generate one in a new directory with another --base-port", entry.Monitor)
 		}
 		if hasState(entry.Role) {
 			if err := restoreAccountsFile(directory); err != nil {

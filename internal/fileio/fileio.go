@@ -59,5 +59,8 @@ func DecodeJSON(path string, data []byte, value any) error {
 	if err := decoder.Decode(value); err != nil {
 		return fmt.Errorf("decode %s: %w", path, err)
 	}
+	if rest := bytes.TrimSpace(data[decoder.InputOffset():]); len(rest) > 0 {
+		return fmt.Errorf("decode %s: found %.20q after the first JSON value, expected the end of the file", path, rest)
+	}
 	return nil
 }

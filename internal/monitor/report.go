@@ -65,11 +65,15 @@ func Measure(ctx context.Context, nodes []devnet.NodeEntry, interval time.Durati
 	report := Report{}
 	for index, node := range nodes {
 		if report[node.Role] == nil {
-			report[node.Role] = &RoleReport{Rates: map[string]float64{}, Gauges: map[string]float64{}, Stages: map[string]*StageReport{}}
+			report[node.Role] = newRoleReport()
 		}
 		report[node.Role].addNode(before[index], after[index])
 	}
 	return report, nil
+}
+
+func newRoleReport() *RoleReport {
+	return &RoleReport{Rates: map[string]float64{}, Gauges: map[string]float64{}, Stages: map[string]*StageReport{}}
 }
 
 func (r *RoleReport) addNode(before, after *sample) {

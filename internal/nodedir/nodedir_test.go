@@ -1,0 +1,91 @@
+package nodedir
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func checkError(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error %v, expected %q", err, expected)
+	}
+}
+
+// writeDirectory writes the directory of consensus-0, and also returns the keys of consensus-1.
+func writeDirectory(t *testing.T) (*Directory, protocol.Identity) {
+	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 1, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 4})
+	genesis.Parameters, genesis.AccountCount = protocol.GetDefaultParameters(), 1
+	d := &Directory{
+		Path: filepath.Join(t.TempDir(), "node"), Identity: identities[peer.ID{Role: peer.Consensus}],
+		Config: Config{Role: peer.Consensus, GenesisFile: genesisfile.GenesisName, Listen: "127.0.0.1:0"},
+	}
+	requireNoError(t, d.Write())
+	requireNoError(t, genesisfile.Write(d.ResolvePath(d.Config.GenesisFile), genesis, genesisfile.DeriveAccounts(genesis)))
+	return d, identities[peer.ID{Role: peer.Consensus, Index: 1}]
+}
+
+func TestWrittenDirectoryLoadsAndIsPrivate(t *testing.T) {
+	written, _ := writeDirectory(t)
+	loaded, err := Load(written.Path)
+	requireNoError(t, err)
+	if !reflect.DeepEqual(loaded.Config, written.Config) || loaded.Identity.NodeKey.Public() != written.Identity.NodeKey.Public() {
+		t.Errorf("loaded %+v, expected %+v", loaded, written)
+	}
+	_, err = loaded.LoadGenesis()
+	requireNoError(t, err)
+	for _, path := range []string{written.Path, written.ResolvePath(keysName)} {
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s: Stat = %v, %v, expected access for the owner only", path, info, err)
+		}
+	}
+	requireNoError(t, os.WriteFile(written.ResolvePath(configName), []byte(`{"version": 2}`), 0o600))
+	_, err = Load(written.Path)
+	checkError(t, err, "config.json has version 2")
+}
+
+func TestGenesisMustMatchTheDirectory(t *testing.T) {
+	original, other := writeDirectory(t)
+	for expected, change := range map[string]func(*Directory){
+		"genesis of another chain":     func(d *Directory) { d.Config.GenesisHash[0] = 1 },
+		"is a development network":     func(d *Directory) { d.Network = "main" },
+		"share_key of consensus-0":     func(d *Directory) { d.Identity.ShareKey = other.ShareKey },
+		"lacks the vote_key":           func(d *Directory) { d.Identity.VoteKey = nil },
+		"`remint genesis join` writes": func(d *Directory) { d.Network, d.Config.GenesisFile = "main", "missing.json" },
+	} {
+		changed := *original
+		change(&changed)
+		_, err := changed.LoadGenesis()
+		checkError(t, err, expected)
+	}
+	checkError(t, original.CheckNetwork("main", false), "has development keys")
+	original.Network = "test"
+	checkError(t, original.CheckNetwork("main", false), `network "test", expected "main"`)
+	requireNoError(t, original.CheckNetwork("test", false))
+}
+
+func TestDataBelongsToOneChainAndNode(t *testing.T) {
+	d, other := writeDirectory(t)
+	requireNoError(t, os.Mkdir(d.GetDataPath(), 0o700))
+	for range 2 {
+		requireNoError(t, d.ClaimData(protocol.Hash{1}))
+	}
+	checkError(t, d.ClaimData(protocol.Hash{2}), "data of another chain")
+	d.Identity = other
+	checkError(t, d.ClaimData(protocol.Hash{1}), "data of another node")
+}
