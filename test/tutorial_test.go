@@ -1,0 +1,78 @@
+//go:build linux
+
+package test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+var runsTypeScript = flag.Bool("typescript", false, "also run the TypeScript section of the tutorial, which needs npm and its registry")
+
+const (
+	// outputSeparator precedes the output of each shell block.
+	outputSeparator = "--- next block ---\n"
+	// outputWildcard matches any text within a line of an expected output.
+	outputWildcard = "…"
+)
+
+var codeBlockPattern = regexp.MustCompile("(?ms)^```([^\n]*)\n(.*?)^```$")
+
+// convertTutorial returns one shell script with the sh blocks and the named files of markdown, and
+// the expected output of each sh block, which is the text block after it.
+func convertTutorial(t *testing.T, markdown string) (script string, expectedOutputs []string) {
+	script = "set -eu\ntrap 'kill $(jobs -p) 2>/dev/null && wait || true' EXIT\n"
+	for section := range strings.SplitSeq(markdown, "\n## ") {
+		if strings.HasPrefix(section, "TypeScript") && !*runsTypeScript {
+			continue
+		}
+		for _, match := range codeBlockPattern.FindAllStringSubmatch(section, -1) {
+			language, content := match[1], match[2]
+			switch _, fileName, isFile := strings.Cut(language, " file="); {
+			case isFile:
+				script += fmt.Sprintf("cat > %s <<'END_OF_FILE'\n%sEND_OF_FILE\n", fileName, content)
+			case language == "sh":
+				script += fmt.Sprintf("printf %%s '%s'\n%s", outputSeparator, content)
+				expectedOutputs = append(expectedOutputs, "")
+			case language == "text":
+				expectedOutputs[len(expectedOutputs)-1] = content
+			default:
+				t.Fatalf("the tutorial has a %q block, expected sh, text or a file=NAME", language)
+			}
+		}
+	}
+	return script, expectedOutputs
+}
+
+func TestTutorial(t *testing.T) {
+	directory, basePort := reserveResources(t, small.slotCount)
+	script, expectedOutputs := convertTutorial(t, string(readFile(t, "../docs/tutorial.md")))
+	script = strings.Replace(script, "remint devnet", fmt.Sprintf("remint devnet --base-port %d", basePort), 1)
+
+	var output bytes.Buffer
+	command := exec.Command("bash", "-c", script)
+	command.Dir, command.Env, command.Stdout = "..", append(os.Environ(), "TMPDIR="+directory), &output
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	logPath := filepath.Join(directory, "stderr.log")
+	if code := startProcess(t, command, logPath).waitForExit(t); code != 0 {
+		t.Fatalf("the tutorial has exit code %d, expected 0; output:\n%s\nstandard error:\n%s", code, &output, readFile(t, logPath))
+	}
+	outputs := strings.Split(output.String(), outputSeparator)[1:]
+	if len(outputs) == 0 || len(outputs) != len(expectedOutputs) {
+		t.Fatalf("%d blocks ran, expected %d", len(outputs), len(expectedOutputs))
+	}
+	for index, expected := range expectedOutputs {
+		pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(expected), outputWildcard, ".*") + "$"
+		if !regexp.MustCompile(pattern).MatchString(outputs[index]) {
+			t.Errorf("sh block %d printed:\n%sexpected:\n%s", index, outputs[index], expected)
+		}
+	}
+}
