@@ -43,7 +43,9 @@ All together, in three pairs: 27.3, 30.9 and 30.6 µs before, and 20.6, 23.6 and
 57 ms. That benchmark includes late runs, whose number varies.
 
 The interleaved hash is assembly code, because the standard library hashes one message at a time and the known
-multi-buffer library for Merkle trees takes only 64-byte inputs, whereas nodes here have 65 or 66 bytes.
+multi-buffer library for Merkle trees takes only 64-byte inputs, whereas nodes here have 65 or 66 bytes. It was removed
+again (it is in 4572603), so the totals above are about 1.8 µs too low for the current code. That is 2% of the executor's
+process, which does not pay for maintaining a cryptographic primitive under every state root.
 
 ## What failed (measured)
 

@@ -11,9 +11,6 @@ import (
 // maxSiblingCount is the depth of a tree with the largest leaf count that an int can hold.
 const maxSiblingCount = 63
 
-// maxBufferedLeafCount is the size of the subtrees that ComputeRoot hashes level by level.
-const maxBufferedLeafCount = 64
-
 // ErrInvalidPath reports a Path whose Index, Count and number of Siblings do not agree.
 var ErrInvalidPath = errors.New("invalid Merkle path")
 
@@ -21,12 +18,11 @@ var ErrInvalidPath = errors.New("invalid Merkle path")
 func ComputeRoot(leaves []Hash) Hash { return hashRoot(len(leaves), hashSubtree(leaves)) }
 
 func hashSubtree(leaves []Hash) Hash {
-	if len(leaves) <= maxBufferedLeafCount {
-		var buffer [maxBufferedLeafCount / 2]Hash
-		for level := appendParents(buffer[:0], leaves); len(level) > 1; {
-			level = appendParents(level[:0], level)
-		}
-		return buffer[0]
+	switch len(leaves) {
+	case 0:
+		return Hash{}
+	case 1:
+		return leaves[0]
 	}
 	leftCount := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
 	left, right := hashSubtree(leaves[:leftCount]), hashSubtree(leaves[leftCount:])
@@ -46,7 +42,12 @@ func NewTree(leaves []Hash) *Tree {
 	level := nodes
 	for len(level) > 1 {
 		start := len(nodes)
-		nodes = appendParents(nodes, level)
+		for index := 0; index+1 < len(level); index += 2 {
+			nodes = append(nodes, hashInner(&level[index], &level[index+1]))
+		}
+		if len(level)%2 == 1 {
+			nodes = append(nodes, level[len(level)-1])
+		}
 		level = nodes[start:]
 	}
 	return &Tree{nodes: nodes, leafCount: len(leaves), root: hashRoot(len(leaves), hashSubtree(level))}
