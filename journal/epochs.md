@@ -66,7 +66,7 @@ over the fact that its disk is intact. Without that it would wait 3 s for a laun
 
 | Run | Result |
 |---|---|
-| Simulator, 80 to 120 ms round trip, no faults, 3 seeds | Longest gap between answers 0.7, 1.1 and 1.0 s |
+| Simulator, 80 to 120 ms round trip, no faults, 30 seeds | Longest gap between answers 0.7 to 1.2 s |
 | `medium`, emulated 80 ms, 1,000 tx/s, `--work 100`, load average about 60, one run with two changes of one node per role | Longest gap 1.08 s, longest wait 2.3 s, median 0.65 s, 50,000 of 50,000 sealed, clean audit |
 | Simulator with faults and Byzantine nodes, 2,000 seeds, about 11,000 changes | 3 failures, all of one cause |
 | The same after the fix, 800 seeds, and 1,200 more in which a lag of 8 heights starts a snapshot | No failure |
