@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -112,6 +113,8 @@ func planNetwork(directory string, spec Spec) (*protocol.Genesis, []*plannedNode
 	var secret protocol.Hash
 	rand.Read(secret[:])
 	genesis, identities := devkeys.Deal(secret, size)
+	// The seed is public in any case. A fixed one lets networks of one size share an accounts file.
+	genesis.DevelopmentSeed = sha256.Sum256([]byte("remint development accounts"))
 	genesis.Parameters, genesis.AccountCount, genesis.TimeMs = spec.Parameters, spec.AccountCount, uint64(time.Now().UnixMilli())
 
 	var nodes []*plannedNode
