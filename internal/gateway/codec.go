@@ -22,14 +22,15 @@ type boundedCodec struct {
 	unmarshal     func(data []byte, message proto.Message) error
 }
 
-// withBoundedCodecs replaces every default codec of a handler.
+// withBoundedCodecs replaces every default codec of a handler. The JSON codecs reject an unknown
+// field, because a misspelled account or drop would otherwise select ID 0.
 func withBoundedCodecs() connect.HandlerOption {
 	options := []connect.HandlerOption{
 		connect.WithCodec(&boundedCodec{"proto", countBinaryFields, proto.MarshalOptions{}.MarshalAppend, proto.Unmarshal}),
 	}
 	for _, name := range []string{"json", "json; charset=utf-8"} {
 		options = append(options, connect.WithCodec(&boundedCodec{
-			name, countJSONFields, protojson.MarshalOptions{}.MarshalAppend, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal,
+			name, countJSONFields, protojson.MarshalOptions{}.MarshalAppend, protojson.Unmarshal,
 		}))
 	}
 	return connect.WithHandlerOptions(options...)

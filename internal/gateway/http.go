@@ -58,8 +58,8 @@ func (g *Gateway) Handler() http.Handler {
 	uncompressed, smallRequests := connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxQueryBytes)
 	mux := http.NewServeMux()
 	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, uncompressed, withBoundedCodecs(), connect.WithReadMaxBytes(maxRequestBytes)))
-	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, uncompressed, smallRequests))
-	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, uncompressed, smallRequests))
+	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, uncompressed, withBoundedCodecs(), smallRequests))
+	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, uncompressed, withBoundedCodecs(), smallRequests))
 	return allowAnyOrigin(s.limitRequests(explorer.Mount(mux)))
 }
 

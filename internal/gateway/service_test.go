@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -176,6 +178,20 @@ func TestServiceRejectsInvalidRequests(t *testing.T) {
 	} {
 		if connect.CodeOf(test.err) != test.expected {
 			t.Errorf("%s: error %v, expected code %s", test.name, test.err, test.expected)
+		}
+	}
+}
+
+func TestMisspelledJSONFieldIsRejected(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	_, server := n.startServer(n.addGateway(gateway.Start))
+	for _, method := range []string{"LedgerService/GetStatus", "StorefrontService/ListItems", "ExplorerService/GetPipeline"} {
+		response, err := server.Client().Post(server.URL+"/remint.v1."+method, "application/json", strings.NewReader(`{"acount": 3}`))
+		requireNoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		if response.StatusCode != http.StatusBadRequest || !strings.Contains(string(body), "acount") {
+			t.Errorf("%s: status %d and body %s, expected 400 with the field's name", method, response.StatusCode, body)
 		}
 	}
 }
