@@ -16,8 +16,8 @@ import (
 
 const (
 	maxLineBytes = 64 << 10
-	// checkedEventCount keeps CheckTrace well under a second, whatever the size of the trace.
-	checkedEventCount = 100_000
+	// checkedBytes is about 100,000 events. It bounds the time of CheckTrace, whatever the size of the trace.
+	checkedBytes = 8 << 20
 	// maxAtMs is a year, which rejects Unix times.
 	maxAtMs       = 365 * 24 * 3600 * 1000
 	byteOrderMark = "\xef\xbb\xbf"
@@ -56,12 +56,12 @@ func readTrace(trace io.Reader, shard Shard) schedule {
 	}
 }
 
-// CheckTrace returns the first error in the leading checkedEventCount events of trace, so that a run
+// CheckTrace returns the first error in the leading checkedBytes of trace, so that a run
 // of a short trace fails before it sends anything. Run finds a later error when it reaches the line.
 func CheckTrace(trace io.Reader) error {
-	eventCount := 0
-	for _, err := range readTrace(trace, Shard{}) {
-		if eventCount++; err != nil || eventCount == checkedEventCount {
+	byteCount := 0
+	for parsed, err := range readTrace(trace, Shard{}) {
+		if byteCount += len(parsed.line); err != nil || byteCount >= checkedBytes {
 			return err
 		}
 	}

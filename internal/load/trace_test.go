@@ -63,6 +63,15 @@ func TestTraceErrorsNameLineAndField(t *testing.T) {
 	}
 }
 
+func TestCheckTraceReadsOnlyTheStart(t *testing.T) {
+	line := `{"at_ms":0,"op":"get_drop","drop":1,"note":"` + strings.Repeat("x", 1000) + `"}` + "\n"
+	for lineCount, isValid := range map[int]bool{checkedBytes / 2000: false, checkedBytes / 1000: true} {
+		if err := CheckTrace(strings.NewReader(strings.Repeat(line, lineCount) + "invalid")); (err == nil) != isValid {
+			t.Errorf("lineCount=%d: error %v, expected isValid=%t", lineCount, err, isValid)
+		}
+	}
+}
+
 func FuzzTraceLineStaysJSON(f *testing.F) {
 	f.Add(`{"at_ms":0,"account":7,"op":"create_drop","drop":1,"supply":1,"price":1,"limit":2,"royalty_bps":5,"metadata":"é"} `)
 	f.Fuzz(func(t *testing.T, trace string) {
