@@ -246,8 +246,9 @@ func (l *lease) moveTo(index int) {
 	l.probeSupplier()
 }
 
-// listSources returns all executors in the order in which a pull asks them.
-func (l *lease) listSources() []peer.ID {
+// listSources returns all executors in the order in which a pull asks them. The supplier is first,
+// or second if isPushLate, because it then pushes the chunk as soon as it could answer.
+func (l *lease) listSources(isPushLate bool) []peer.ID {
 	indexes := l.env.Random().Perm(len(l.executors))
 	slices.SortStableFunc(indexes, l.compareExecutors)
 	sources := []peer.ID{makeExecutorID(l.supplier)}
@@ -257,6 +258,9 @@ func (l *lease) listSources() []peer.ID {
 				sources = appendUnique(sources, makeExecutorID(index))
 			}
 		}
+	}
+	if isPushLate && len(sources) > 1 {
+		sources[0], sources[1] = sources[1], sources[0]
 	}
 	return sources
 }

@@ -154,3 +154,17 @@ func TestRequestForPushedChunkDoesNotBlameSupplier(t *testing.T) {
 		t.Fatal("the verifier left a supplier that had pushed the chunk")
 	}
 }
+
+func TestOnlyWidenedChunkIsPulledFromSupplierFirst(t *testing.T) {
+	for _, isFirstStage := range []bool{true, false} {
+		f := newFixture(t, widenableCount, simulation.Options{})
+		supplier := f.getSupplier().ID()
+		f.sent = nil
+		f.requestChunk(0, f.makePush(1, isFirstStage))
+		f.runFor(minPullTimeout / 2)
+		index := slices.IndexFunc(f.sent, func(sent sentMessage) bool { _, isPull := sent.message.(*protocol.ChunkRequest); return isPull })
+		if f.requireVerified(1); (f.sent[index].to == supplier) == isFirstStage {
+			t.Errorf("isFirstStage=%t: the first pull went to %s, and the supplier is %s", isFirstStage, f.sent[index].to, supplier)
+		}
+	}
+}

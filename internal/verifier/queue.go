@@ -34,6 +34,8 @@ type task struct {
 
 	data                          []byte
 	isPulling, hasData, isStarted bool
+	// isFirstStage is set by a request. A pull for such a task means that the push is late.
+	isFirstStage bool
 	// isPullExhausted is true once every executor was asked, until the next request.
 	isPullExhausted bool
 	// sources holds the executors that the pull has not asked yet, and asked the last one it has.

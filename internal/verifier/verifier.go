@@ -126,7 +126,7 @@ func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest
 		if isFirstStage && v.queue.get(key) == nil {
 			v.lease.expectPush(key, time.UnixMilli(int64(request.Ticket.Header.TimeMs)))
 		}
-		v.queue.add(key, &request.Ticket, sender)
+		v.queue.add(key, &request.Ticket, sender).isFirstStage = isFirstStage
 		v.scheduleTasks()
 	})
 }
@@ -150,7 +150,7 @@ func (v *Verifier) scheduleTasks() {
 		v.runTask(t)
 	}
 	for _, t := range v.queue.takePullable() {
-		t.sources = v.lease.listSources()
+		t.sources = v.lease.listSources(t.isFirstStage)
 		v.pullData(t)
 	}
 }
