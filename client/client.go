@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -89,6 +90,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, 1100*time.Millisecond)
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, 2*time.Second)
 	c := &Client{genesis: genesis, config: config, transport: newTransport(), nonces: newNonceSource()}
+	c.seals.verifiers = cache.NewGenerational[sealKey, func() error](sealGenerationSize)
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)
 	c.committee.Store(genesis)
 	for index, address := range config.Gateways {

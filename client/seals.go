@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -20,26 +21,13 @@ type sealKey struct {
 // sealCache makes concurrent and repeated verifications of one seal share one pairing.
 type sealCache struct {
 	maxHeight atomic.Uint64
-
-	mutex             sync.Mutex
-	current, previous map[sealKey]func() error
+	verifiers *cache.Generational[sealKey, func() error]
 }
 
 // verifySeal checks seal and raises SealedHeight to its height.
 func (c *Client) verifySeal(seal *protocol.Seal) error {
-	cache, key := &c.seals, sealKey{seal.Header.ComputeID(), seal.Signature}
-	cache.mutex.Lock()
-	verify := cache.current[key]
-	if verify == nil {
-		if verify = cache.previous[key]; verify == nil {
-			verify = c.makeSealVerifier(*seal)
-		}
-		if cache.current == nil || len(cache.current) == sealGenerationSize {
-			cache.current, cache.previous = map[sealKey]func() error{}, cache.current
-		}
-		cache.current[key] = verify
-	}
-	cache.mutex.Unlock()
+	key := sealKey{seal.Header.ComputeID(), seal.Signature}
+	verify := c.seals.verifiers.GetOrCreate(key, func() func() error { return c.makeSealVerifier(*seal) })
 	return verify()
 }
 

@@ -63,11 +63,11 @@ func (h *Holder) Fetch(header protocol.BatchHeader, done func(*protocol.Batch)) 
 // GetCached returns the batch with header if it is in memory, or nil. header may be untrusted. The
 // batch is shared and read-only.
 func (h *Holder) GetCached(header *protocol.BatchHeader) *protocol.Batch {
-	return h.cache.get(header.ComputeFingerprint())
+	return h.cache.Get(header.ComputeFingerprint())
 }
 
 func (h *Holder) startFetch(f *fetch) {
-	switch batch := h.cache.get(f.fingerprint); {
+	switch batch := h.cache.Get(f.fingerprint); {
 	case batch != nil:
 		f.cancelTimer = h.env.After(0, func() { h.finishFetch(f.fingerprint, batch) })
 	case h.store.has(f.fingerprint):
@@ -132,7 +132,7 @@ func (h *Holder) acceptFetched(sender peer.ID, batch *protocol.Batch, fingerprin
 		}
 		h.fetchedBatches.Inc()
 		h.store.put(&batch.Header, fingerprint, record, nil)
-		h.cache.add(fingerprint, batch)
+		h.cacheBatch(fingerprint, batch)
 		h.finishFetch(fingerprint, batch)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -50,7 +51,7 @@ type Holder struct {
 	env    node.Env
 	config Config
 	store  *batchStore
-	cache  *batchCache
+	cache  *cache.FIFO[protocol.Hash, *protocol.Batch]
 
 	pendingBytes map[peer.ID]int
 	// replyLimits limits the bytes served to each peer, and requestLimit the node's own requests.
@@ -69,7 +70,7 @@ func NewHolder(env node.Env, config Config) (*Holder, error) {
 		return nil, err
 	}
 	h := &Holder{
-		env: env, config: config, store: store, cache: newBatchCache(0),
+		env: env, config: config, store: store, cache: cache.NewFIFO[protocol.Hash, *protocol.Batch](0),
 		pendingBytes:   map[peer.ID]int{},
 		replyLimits:    map[peer.ID]*rate.Limiter{},
 		requestLimit:   rate.NewLimiter(requestsPerSecond, requestBurst),
@@ -80,7 +81,7 @@ func NewHolder(env node.Env, config Config) (*Holder, error) {
 		storeTimer:     node.NewStageTimer(env, "batch_store"),
 	}
 	if env.Self().Role == peer.Executor {
-		h.cache = newBatchCache(executorCacheBytes)
+		h.cache = cache.NewFIFO[protocol.Hash, *protocol.Batch](executorCacheBytes)
 	}
 	node.Handle(env, h.handleOffer, peer.Collector)
 	node.Handle(env, h.handleRequest, peer.Executor, peer.Consensus)
@@ -147,7 +148,7 @@ func (h *Holder) handleOffer(sender peer.ID, offer *protocol.BatchOffer) {
 			h.env.Send(vote, sender)
 			h.storeTimer.Observe(h.env.Now().Sub(receivedAt))
 		})
-		h.cache.add(fingerprint, batch)
+		h.cacheBatch(fingerprint, batch)
 		if isNew && h.config.OnBatch != nil {
 			h.config.OnBatch(batch)
 		}
@@ -174,7 +175,7 @@ func (h *Holder) handleRequest(sender peer.ID, request *protocol.BatchRequest) {
 	if !ok {
 		return
 	}
-	batch := h.cache.get(fingerprint)
+	batch := h.cache.Get(fingerprint)
 	h.env.Go(func() {
 		if batch == nil {
 			batch = h.store.read(header, fingerprint)
@@ -197,4 +198,10 @@ func (h *Holder) getReplyLimit(id peer.ID) *rate.Limiter {
 		h.replyLimits[id] = rate.NewLimiter(bytesPerSecond, 16*mebibyte)
 	}
 	return h.replyLimits[id]
+}
+
+func (h *Holder) cacheBatch(fingerprint protocol.Hash, batch *protocol.Batch) {
+	if h.cache.Get(fingerprint) == nil {
+		h.cache.Add(fingerprint, batch, getCost(&batch.Header))
+	}
 }

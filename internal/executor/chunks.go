@@ -3,6 +3,7 @@ package executor
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -41,10 +42,8 @@ type chunkServer struct {
 	limiter *replica.Limiter
 	waiting map[uint64]*waitingList
 
-	// cache holds the chunk data of sealed results by result ID, and cacheOrder its keys, oldest first.
-	cache       map[protocol.Hash][][]byte
-	cacheOrder  []protocol.Hash
-	cachedBytes int
+	// cache holds the chunk data of sealed results by result ID.
+	cache *cache.FIFO[protocol.Hash, [][]byte]
 
 	pullCounter prometheus.Counter
 }
@@ -53,7 +52,7 @@ func newChunkServer(env node.Env, committee *protocol.Committee, primary *replic
 	c := &chunkServer{
 		env: env, primary: primary, results: results,
 		limiter: replica.NewLimiter(env, max(minPullBytesPerSecond, totalPullBytesPerSecond/len(committee.Verifiers))),
-		waiting: map[uint64]*waitingList{}, cache: map[protocol.Hash][][]byte{},
+		waiting: map[uint64]*waitingList{}, cache: cache.NewFIFO[protocol.Hash, [][]byte](maxCachedBytes),
 		pullCounter: node.NewCounter(env, "remint_executor_pulled_bytes_total", "Chunk data sent on request."),
 	}
 	node.Handle(env, c.handleRequest, peer.Verifier, peer.Gateway)
@@ -98,7 +97,7 @@ func (c *chunkServer) answerWaiting(height uint64) {
 // sendReply sends no data if the chunk is absent or sender is over its rate.
 func (c *chunkServer) sendReply(sender peer.ID, request *protocol.ChunkRequest) {
 	reply := &protocol.ChunkReply{ResultID: request.ResultID, ChunkIndex: request.ChunkIndex}
-	chunkData := c.cache[request.ResultID]
+	chunkData := c.cache.Get(request.ResultID)
 	if r := c.results.getResult(request.Height); r != nil && r.id == request.ResultID {
 		chunkData = r.output.ChunkData
 	}
@@ -111,15 +110,8 @@ func (c *chunkServer) sendReply(sender peer.ID, request *protocol.ChunkRequest) 
 }
 
 func (c *chunkServer) cacheSealed(r *result) {
-	if len(r.output.ChunkData) == 0 {
-		return
-	}
-	c.cache[r.id] = r.output.ChunkData
-	c.cacheOrder = append(c.cacheOrder, r.id)
-	c.cachedBytes += countRetainedBytes(r.output.ChunkData)
-	for ; c.cachedBytes > maxCachedBytes; c.cacheOrder = c.cacheOrder[1:] {
-		c.cachedBytes -= countRetainedBytes(c.cache[c.cacheOrder[0]])
-		delete(c.cache, c.cacheOrder[0])
+	if len(r.output.ChunkData) > 0 {
+		c.cache.Add(r.id, r.output.ChunkData, countRetainedBytes(r.output.ChunkData))
 	}
 }
 

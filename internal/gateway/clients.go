@@ -40,7 +40,7 @@ type clientLimits struct {
 }
 
 func (g *Gateway) getClientLimits(client string) *clientLimits {
-	return g.clients.getOrCreate(client, func() *clientLimits {
+	return g.clients.GetOrCreate(client, func() *clientLimits {
 		return &clientLimits{
 			requests:  rate.NewLimiter(requestsPerSecond, requestBurst),
 			unpaid:    rate.NewLimiter(unpaidPerSecond, unpaidBurst),

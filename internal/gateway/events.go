@@ -24,7 +24,7 @@ type eventChunk struct {
 // because an error is cached too.
 func (s *service) loadEvents(location events.Location) (*eventChunk, error) {
 	location.Index = 0
-	return s.chunks.getOrCreate(location, func() func() (*eventChunk, error) {
+	return s.chunks.GetOrCreate(location, func() func() (*eventChunk, error) {
 		return sync.OnceValues(func() (*eventChunk, error) {
 			record, effects, err := s.gateway.replica.GetChunk(location.Height, location.ChunkIndex)
 			if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/gateway/admission"
 	"github.com/remint/remint/internal/gateway/index"
 	"github.com/remint/remint/internal/gateway/routing"
@@ -51,7 +52,7 @@ type Gateway struct {
 	screenJobCount int
 	doubtfulBudget *rate.Limiter
 	pending        map[protocol.Hash]*pendingTransaction
-	clients        cache[string, *clientLimits]
+	clients        *cache.Generational[string, *clientLimits]
 
 	// isReady repeats IsReady for other goroutines.
 	isReady atomic.Bool
@@ -72,7 +73,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 		limiter:        admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32))),
 		chunks:         newChunkFetcher(epochEnv, config.Committee),
 		doubtfulBudget: rate.NewLimiter(doubtfulPerSecond, doubtfulBurst),
-		clients:        cache[string, *clientLimits]{generationSize: clientGenerationSize},
+		clients:        cache.NewGenerational[string, *clientLimits](clientGenerationSize),
 		pending:        map[protocol.Hash]*pendingTransaction{},
 	}
 	g.latest.Store(config.Committee)

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/gateway/explorer"
 	"github.com/remint/remint/internal/gateway/index"
@@ -36,8 +37,8 @@ type service struct {
 	requests, requestBytes, items, blockStreams, eventStreams *quota
 	slots                                                     workSlots
 	// The values of these caches load on first use.
-	chunks      cache[events.Location, func() (*eventChunk, error)]
-	chunkCounts cache[uint64, func() (int, error)]
+	chunks      *cache.Generational[events.Location, func() (*eventChunk, error)]
+	chunkCounts *cache.Generational[uint64, func() (int, error)]
 	pipeline    pipelineMonitor
 }
 
@@ -52,8 +53,9 @@ func (g *Gateway) Handler() http.Handler {
 		blockStreams: newQuota("block streams", 256, 64),
 		eventStreams: newQuota("event streams", 1024, 64),
 		slots:        newWorkSlots(),
+		chunks:       cache.NewGenerational[events.Location, func() (*eventChunk, error)](chunkGenerationSize),
+		chunkCounts:  cache.NewGenerational[uint64, func() (int, error)](chunkGenerationSize),
 	}
-	s.chunks.generationSize, s.chunkCounts.generationSize = chunkGenerationSize, chunkGenerationSize
 	// Proofs are hashes, which compression would spend CPU on without shrinking.
 	uncompressed, smallRequests := connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxQueryBytes)
 	mux := http.NewServeMux()

@@ -132,7 +132,7 @@ func (s *service) countChunks(height uint64) (int, error) {
 	if height == 0 {
 		return 0, nil
 	}
-	return s.chunkCounts.getOrCreate(height, func() func() (int, error) {
+	return s.chunkCounts.GetOrCreate(height, func() func() (int, error) {
 		return sync.OnceValues(func() (int, error) {
 			head, err := s.gateway.replica.GetHead(height)
 			if err != nil {

@@ -74,9 +74,6 @@ func HashValue(domain Domain, value wire.Coder) Hash {
 	return sha256.Sum256(wire.Append(appendDomain(make([]byte, 0, 256), domain), value))
 }
 
-// CodeHashes codes a list of at most maxCount hashes.
-func CodeHashes(c *wire.Codec, hashes *[]Hash, maxCount int) { wire.List(c, hashes, maxCount) }
-
 // MakeStatement returns the bytes that a node signs: the domain, chain and epoch, then subject and
 // numbers. Each domain has a fixed number of numbers.
 func (c *Committee) MakeStatement(domain Domain, subject Hash, numbers ...uint64) []byte {

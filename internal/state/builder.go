@@ -1,5 +1,7 @@
 package state
 
+import "github.com/remint/remint/internal/parallel"
+
 // hashJobBranchCount is the size of the subtrees that Finish distributes over the cores.
 const hashJobBranchCount = 1 << 14
 
@@ -45,7 +47,7 @@ func (b *Builder) Finish() *Trie {
 	trie := b.trie
 	*b = *NewBuilder()
 	jobs := trie.store.appendHashJobs(nil, trie.root.getEdge(), 1, nodeID(trie.store.countBranches()))
-	runJobs(len(jobs), func(index int) { trie.store.rehashSubtree(jobs[index]) })
+	parallel.ForEach(len(jobs), func(index int) { trie.store.rehashSubtree(jobs[index]) })
 	trie.store.rehashSubtree(trie.root.getEdge())
 	return trie
 }

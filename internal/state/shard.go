@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/remint/remint/internal/merkle"
+	"github.com/remint/remint/internal/parallel"
 )
 
 const (
@@ -50,7 +51,7 @@ func (t *Trie) applyInShards(steps []Step, withProofs bool) (results []StepResul
 	maxKeyCount := max(root.keyCount/(shardsPerCore*runtime.GOMAXPROCS(0)), minShardKeyCount)
 	unsplit := t.store.splitShard(nil, root, maxKeyCount)
 	slices.SortFunc(unsplit, func(a, b *shard) int { return b.keyCount - a.keyCount })
-	runJobs(len(unsplit), func(index int) { t.store.runShard(unsplit[index], withProofs) })
+	parallel.ForEach(len(unsplit), func(index int) { t.store.runShard(unsplit[index], withProofs) })
 	t.store.joinShard(root)
 	t.root = root.top
 	if withProofs {
@@ -164,7 +165,7 @@ func (s *store) joinShard(parent *shard) {
 func (s *shard) collectResults() []StepResult {
 	results := make([]StepResult, len(s.steps))
 	jobCount := min(len(results), 1+s.keyCount/(shardsPerCore*minShardKeyCount))
-	runJobs(jobCount, func(job int) {
+	parallel.ForEach(jobCount, func(job int) {
 		scratch := scratchBuffers.Get().(*[]byte)
 		defer scratchBuffers.Put(scratch)
 		for index := job; index < len(results); index += jobCount {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/storage"
@@ -40,7 +41,7 @@ type answerLog struct {
 	env          node.Env
 	store        storage.Store
 	nextSequence uint64
-	cache        *fifoCache[chunkKey, node.Message]
+	cache        *cache.FIFO[chunkKey, node.Message]
 }
 
 func openAnswerLog(env node.Env, epoch uint64) (*answerLog, error) {
@@ -48,12 +49,12 @@ func openAnswerLog(env node.Env, epoch uint64) (*answerLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &answerLog{env: env, store: store, cache: newFIFOCache[chunkKey, node.Message](retainedAnswers * answerCostBytes)}
+	l := &answerLog{env: env, store: store, cache: cache.NewFIFO[chunkKey, node.Message](retainedAnswers * answerCostBytes)}
 	var recordErr error
 	err = store.Scan(storage.MakeKey(answerTable, 0), storage.MakeKey(answerTable+1), func(key, value []byte) bool {
 		var record answerRecord
 		if recordErr = wire.Decode(value, &record); recordErr == nil && record.approval != nil {
-			l.cache.add(record.key, record.approval, answerCostBytes)
+			l.cache.Add(record.key, record.approval, answerCostBytes)
 		}
 		l.nextSequence = binary.BigEndian.Uint64(key[1:]) + 1
 		return recordErr == nil
@@ -68,7 +69,7 @@ func openAnswerLog(env node.Env, epoch uint64) (*answerLog, error) {
 }
 
 // get returns the synced answer for key, or nil.
-func (l *answerLog) get(key chunkKey) node.Message { return l.cache.get(key) }
+func (l *answerLog) get(key chunkKey) node.Message { return l.cache.Get(key) }
 
 // add stores answer, an Approval or a Challenge, and calls durable after it is synced.
 func (l *answerLog) add(key chunkKey, answer node.Message, durable func()) {
@@ -85,7 +86,7 @@ func (l *answerLog) add(key chunkKey, answer node.Message, durable func()) {
 		changes.DeleteRange(storage.MakeKey(answerTable), storage.MakeKey(answerTable, l.nextSequence-retainedAnswers))
 	}
 	l.env.Persist(l.store, &changes, func() {
-		l.cache.add(key, answer, cost)
+		l.cache.Add(key, answer, cost)
 		durable()
 	})
 }

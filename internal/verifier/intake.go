@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -50,7 +51,7 @@ type intake struct {
 	// onInvalid is called with the sender of an invalid message.
 	onInvalid func(peer.ID)
 
-	draws        *fifoCache[drawKey, drawCheck]
+	draws        *cache.FIFO[drawKey, drawCheck]
 	pendingBytes map[peer.ID]int
 	banned       map[peer.ID]bool
 
@@ -60,7 +61,7 @@ type intake struct {
 func newIntake(env node.Env, committee *protocol.Committee, onInvalid func(peer.ID)) *intake {
 	return &intake{
 		env: env, committee: committee, onInvalid: onInvalid,
-		draws:           newFIFOCache[drawKey, drawCheck](maxCachedDraws),
+		draws:           cache.NewFIFO[drawKey, drawCheck](maxCachedDraws),
 		pendingBytes:    map[peer.ID]int{},
 		banned:          map[peer.ID]bool{},
 		invalidMessages: node.NewCounter(env, "remint_verifier_invalid_messages_total", "Messages with a wrong ticket or data."),
@@ -128,7 +129,7 @@ func checkDataHash(ticket *protocol.ChunkTicket, data []byte) error {
 func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (isFirstStage bool, err error) {
 	header, self := ticket.Header, i.env.Self().Index
 	key := drawKey{header.ComputeID(), ticket.Draw}
-	checkDraw := i.draws.get(key)
+	checkDraw := i.draws.Get(key)
 	if checkDraw == nil {
 		checkDraw = sync.OnceValues(func() (*sampling.Assignment, error) {
 			if err := i.committee.VerifyDraw(key.resultID, key.draw); err != nil {
@@ -136,7 +137,7 @@ func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (isFirstSt
 			}
 			return i.committee.AssignVerifiers(&header, key.draw), nil
 		})
-		i.draws.add(key, checkDraw, 1)
+		i.draws.Add(key, checkDraw, 1)
 	}
 	return func() (bool, error) {
 		if err := ticket.Proof.Check(&ticket.Header); err != nil {

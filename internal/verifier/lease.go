@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -84,7 +85,7 @@ type lease struct {
 	cancelProbe  func()
 
 	// pushedKeys holds the chunks that suppliers pushed, whether or not they were verified.
-	pushedKeys  *fifoCache[chunkKey, bool]
+	pushedKeys  *cache.FIFO[chunkKey, bool]
 	pushTimeout time.Duration
 	// cancelPushTimer is nil unless a push is expected.
 	cancelPushTimer func()
@@ -98,7 +99,7 @@ func startLease(env node.Env, committee *protocol.Committee, onFirstAccept func(
 	l := &lease{
 		env: env, executors: make([]executorState, len(committee.Executors)), onFirstAccept: onFirstAccept,
 		supplier: noExecutor, grantor: noExecutor, pushTimeout: minPushTimeout,
-		probeTimeout: minProbeTimeout, cancelProbe: func() {}, pushedKeys: newFIFOCache[chunkKey, bool](maxRecordedPushes),
+		probeTimeout: minProbeTimeout, cancelProbe: func() {}, pushedKeys: cache.NewFIFO[chunkKey, bool](maxRecordedPushes),
 		moves: node.NewCounter(env, "remint_verifier_supplier_changes_total", "Selections of another supplier."),
 	}
 	env.Connect(committee.ListIDs(peer.Executor)...)
@@ -268,7 +269,7 @@ func (l *lease) listSources(isPushLate bool) []peer.ID {
 // expectPush notes that the first-stage chunk with key, of a block with blockTime, was requested
 // before it was pushed. The verifier leaves the supplier unless the push follows.
 func (l *lease) expectPush(key chunkKey, blockTime time.Time) {
-	if l.cancelPushTimer != nil || l.grantor != l.supplier || l.pushedKeys.get(key) ||
+	if l.cancelPushTimer != nil || l.grantor != l.supplier || l.pushedKeys.Get(key) ||
 		blockTime.Before(l.acceptedAt) || l.env.Now().Sub(blockTime) > maxExpectedAge {
 		return
 	}
@@ -286,8 +287,8 @@ func (l *lease) recordPush(sender peer.ID, key chunkKey) {
 		l.busyUntil = l.tickCount + busyTicks
 		l.postponeProbe()
 	}
-	if (sender.Index == l.supplier || sender.Index == l.grantor) && !l.pushedKeys.get(key) {
-		l.pushedKeys.add(key, true, 1)
+	if (sender.Index == l.supplier || sender.Index == l.grantor) && !l.pushedKeys.Get(key) {
+		l.pushedKeys.Add(key, true, 1)
 	}
 	e := &l.executors[sender.Index]
 	if e.expectedPush != key {

@@ -196,7 +196,7 @@ func TestAnswerLogIsBounded(t *testing.T) {
 	if err := log.store.Scan([]byte{answerTable}, []byte{answerTable + 1}, func(_, _ []byte) bool { recordCount++; return true }); err != nil {
 		t.Fatal(err)
 	}
-	if recordCount > 2*retainedAnswers || len(log.cache.values) != retainedAnswers || log.get(chunkKey{chunkIndex: answerCount - 1}) == nil {
-		t.Fatalf("%d records and %d cached answers, expected the latest %d", recordCount, len(log.cache.values), retainedAnswers)
+	if recordCount > 2*retainedAnswers || log.cache.Len() != retainedAnswers || log.get(chunkKey{chunkIndex: answerCount - 1}) == nil {
+		t.Fatalf("%d records and %d cached answers, expected the latest %d", recordCount, log.cache.Len(), retainedAnswers)
 	}
 }
