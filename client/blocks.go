@@ -162,7 +162,7 @@ func (c *Client) GetChunkData(ctx context.Context, block *SealedBlock, chunkInde
 	if chunkIndex < 0 || chunkIndex >= len(result.Chunks) {
 		return nil, fmt.Errorf("chunkIndex=%d, but height %d has %d chunks", chunkIndex, result.Header.Height, len(result.Chunks))
 	}
-	return askInTurn(ctx, c, func(ctx context.Context, g *gateway) ([]byte, error) {
+	return callWithFailover(ctx, c, func(ctx context.Context, g *gateway) ([]byte, error) {
 		request := &remintv1.GetChunkDataRequest{Height: result.Header.Height, ChunkIndex: uint32(chunkIndex)}
 		response, err := g.service.GetChunkData(ctx, connect.NewRequest(request))
 		if err != nil {

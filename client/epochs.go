@@ -19,7 +19,7 @@ type Committee = protocol.Committee
 func (c *Client) GetCommittee(ctx context.Context) (*Committee, error) {
 	for {
 		current := c.committee.Load()
-		next, err := askInTurn(ctx, c, func(ctx context.Context, g *gateway) (*Committee, error) {
+		next, err := callWithFailover(ctx, c, func(ctx context.Context, g *gateway) (*Committee, error) {
 			response, err := g.service.GetTransition(ctx, connect.NewRequest(&remintv1.GetTransitionRequest{Epoch: current.Epoch + 1}))
 			if err != nil {
 				return nil, err

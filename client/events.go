@@ -44,7 +44,7 @@ type EventFilter struct {
 // GetTransaction asks each gateway once for an executed transaction. It returns ErrNotFound if none
 // supplies it.
 func (c *Client) GetTransaction(ctx context.Context, transactionID Hash) (Event, error) {
-	return askInTurn(ctx, c, func(ctx context.Context, g *gateway) (Event, error) {
+	return callWithFailover(ctx, c, func(ctx context.Context, g *gateway) (Event, error) {
 		response, err := g.storefront.GetTransaction(ctx, connect.NewRequest(&remintv1.GetTransactionRequest{TransactionId: transactionID[:]}))
 		if err != nil {
 			return Event{}, err

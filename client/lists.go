@@ -41,7 +41,7 @@ type ItemRow struct {
 // ListItems returns the items of account, in ascending order of drop and serial.
 func (c *Client) ListItems(ctx context.Context, account uint64, page PageRequest) (Page[ItemRow], error) {
 	request := &remintv1.ListItemsRequest{Account: account, Page: page.makeMessage(), WithProofs: true}
-	return askForPage(ctx, c, func(ctx context.Context, g *gateway) (Page[ItemRow], error) {
+	return requestPage(ctx, c, func(ctx context.Context, g *gateway) (Page[ItemRow], error) {
 		response, err := g.storefront.ListItems(ctx, connect.NewRequest(request))
 		if err != nil {
 			return Page[ItemRow]{}, err
@@ -55,7 +55,7 @@ func (c *Client) ListItems(ctx context.Context, account uint64, page PageRequest
 // ListListings returns the listed items of drop, in ascending order of price and serial.
 func (c *Client) ListListings(ctx context.Context, drop uint64, page PageRequest) (Page[ItemRow], error) {
 	request := &remintv1.ListListingsRequest{Drop: drop, Page: page.makeMessage(), WithProofs: true}
-	return askForPage(ctx, c, func(ctx context.Context, g *gateway) (Page[ItemRow], error) {
+	return requestPage(ctx, c, func(ctx context.Context, g *gateway) (Page[ItemRow], error) {
 		response, err := g.storefront.ListListings(ctx, connect.NewRequest(request))
 		if err != nil {
 			return Page[ItemRow]{}, err
@@ -69,7 +69,7 @@ func (c *Client) ListListings(ctx context.Context, drop uint64, page PageRequest
 
 // ListDrops returns unproven drop IDs in ascending order. Read proves each drop.
 func (c *Client) ListDrops(ctx context.Context, page PageRequest) (Page[uint64], error) {
-	return askForPage(ctx, c, func(ctx context.Context, g *gateway) (Page[uint64], error) {
+	return requestPage(ctx, c, func(ctx context.Context, g *gateway) (Page[uint64], error) {
 		response, err := g.storefront.ListDrops(ctx, connect.NewRequest(&remintv1.ListDropsRequest{Page: page.makeMessage()}))
 		if err != nil {
 			return Page[uint64]{}, err
@@ -82,7 +82,7 @@ func (c *Client) ListDrops(ctx context.Context, page PageRequest) (Page[uint64],
 // successful ones that created it, paid it, gave it an item or bought its item.
 func (c *Client) ListTransactions(ctx context.Context, account uint64, page PageRequest) (Page[Event], error) {
 	request := &remintv1.ListTransactionsRequest{Account: account, Page: page.makeMessage(), WithReceipts: true}
-	return askForPage(ctx, c, func(ctx context.Context, g *gateway) (Page[Event], error) {
+	return requestPage(ctx, c, func(ctx context.Context, g *gateway) (Page[Event], error) {
 		response, err := g.storefront.ListTransactions(ctx, connect.NewRequest(request))
 		if err != nil {
 			return Page[Event]{}, err
@@ -97,11 +97,11 @@ func (c *Client) ListTransactions(ctx context.Context, account uint64, page Page
 	})
 }
 
-// askForPage returns the first page whose index covers every seal that c had verified before.
-func askForPage[T any](ctx context.Context, c *Client, ask func(context.Context, *gateway) (Page[T], error)) (Page[T], error) {
+// requestPage returns the first page whose index covers every seal that c had verified before.
+func requestPage[T any](ctx context.Context, c *Client, ask func(context.Context, *gateway) (Page[T], error)) (Page[T], error) {
 	minHeight := c.SealedHeight()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		page, err := askInTurn(ctx, c, ask)
+		page, err := callWithFailover(ctx, c, ask)
 		if err != nil {
 			return Page[T]{}, err
 		}

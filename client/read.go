@@ -136,7 +136,7 @@ func (c *Client) verifyAnswer(query Query, latestHeight uint64, proofs [][]byte)
 			return Answer{}, err
 		}
 		if header := &proof.Seal.Header; !query.height.isFixed {
-			// A later seal would lend its time to an old value.
+			// A later seal would give an old value a recent timestamp.
 			if header.Height != answer.Height {
 				return Answer{}, newProofError("latest value has a seal at height %d, expected %d", header.Height, answer.Height)
 			}

@@ -70,7 +70,7 @@ func (c *Client) VerifyReceipt(transactionID Hash, proof []byte) (*Receipt, erro
 // GetReceipt asks each gateway once for the receipt of an executed transaction. It returns
 // ErrNotFound if none supplies it.
 func (c *Client) GetReceipt(ctx context.Context, transactionID Hash) (*Receipt, error) {
-	return askInTurn(ctx, c, func(ctx context.Context, g *gateway) (*Receipt, error) {
+	return callWithFailover(ctx, c, func(ctx context.Context, g *gateway) (*Receipt, error) {
 		response, err := g.service.GetReceipt(ctx, connect.NewRequest(&remintv1.GetReceiptRequest{TransactionId: transactionID[:]}))
 		if err != nil {
 			return nil, err
@@ -83,9 +83,9 @@ func (c *Client) GetReceipt(ctx context.Context, transactionID Hash) (*Receipt, 
 	})
 }
 
-// askInTurn returns the first answer that ask obtains from a gateway, or ErrNotFound with the error
-// of each.
-func askInTurn[T any](ctx context.Context, c *Client, ask func(context.Context, *gateway) (T, error)) (answer T, err error) {
+// callWithFailover returns the first answer that ask obtains from a gateway, or ErrNotFound with
+// the error of each.
+func callWithFailover[T any](ctx context.Context, c *Client, ask func(context.Context, *gateway) (T, error)) (answer T, err error) {
 	if len(c.gateways) == 0 {
 		return answer, ErrNoGateways
 	}

@@ -133,10 +133,10 @@ func TestLaunchByCeremonyWithAbsentAndLyingDealers(t *testing.T) {
 
 	// Of 7 consensus nodes, f=2 are faulty: index 0 deals a wrong value, and index 1 sends nothing.
 	consensus := c.listConsensusByIndex()
-	liar, correct := consensus[0], consensus[2:]
-	c.requireRefusal("holds ceremony", "genesis", "contribute", "--shared", c.getPath("shared"), "--dir", c.getPath("nodes", liar), "--ceremony", strings.Repeat("0", 64))
-	c.runOperatorStep("contribute", liar)
-	c.corruptFirstDeal(liar)
+	faultyDealer, correct := consensus[0], consensus[2:]
+	c.requireRefusal("holds ceremony", "genesis", "contribute", "--shared", c.getPath("shared"), "--dir", c.getPath("nodes", faultyDealer), "--ceremony", strings.Repeat("0", 64))
+	c.runOperatorStep("contribute", faultyDealer)
+	c.corruptFirstDeal(faultyDealer)
 	for _, expectedCount := range []int{6, 5, 5, 5} {
 		c.runOperatorStep("contribute", correct...)
 		c.requireRefusal("consensus-1 at", "genesis", "close", "--shared", c.getPath("shared"))
@@ -147,7 +147,7 @@ func TestLaunchByCeremonyWithAbsentAndLyingDealers(t *testing.T) {
 	if output := c.runGenesis("verify", "--accounts", c.getPath("accounts.csv")); !strings.Contains(output, "[2 3 4 5 6]") {
 		t.Fatalf("verify printed %q, expected the dealers 2 to 6", output)
 	}
-	c.requireRefusal("remint genesis join", "node", "--dir", c.getPath("nodes", liar))
+	c.requireRefusal("remint genesis join", "node", "--dir", c.getPath("nodes", faultyDealer))
 
 	names := slices.DeleteFunc(c.listNodes(), func(name string) bool { return slices.Contains(consensus[:2], name) })
 	c.runOperatorStep("join", names...)

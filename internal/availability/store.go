@@ -85,10 +85,7 @@ func openBatchStore(env node.Env, committee *protocol.Committee) (*batchStore, e
 }
 
 func codeRecord(batch *protocol.Batch) wire.Coder {
-	return wire.Func(func(c *wire.Codec) {
-		c.Version("stored batch", recordVersion)
-		batch.Code(c)
-	})
+	return wire.AddVersion("stored batch", recordVersion, batch)
 }
 
 // checkAndEncode returns the stored form of batch, or nil if it does not match its header.

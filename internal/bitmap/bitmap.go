@@ -16,6 +16,14 @@ const MaxBits = 4096
 // set. Assignment shares the bytes: call Clone before modifying a copy.
 type Bitmap []byte
 
+// New returns the set of indexes.
+func New(indexes ...int) (set Bitmap) {
+	for _, index := range indexes {
+		set.Set(index)
+	}
+	return set
+}
+
 // Set adds index, which must not be negative.
 func (b *Bitmap) Set(index int) {
 	if missingCount := index>>3 + 1 - len(*b); missingCount > 0 {

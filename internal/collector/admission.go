@@ -11,7 +11,7 @@ import (
 const (
 	// maxPendingBytes bounds the submissions from their arrival to their certificate. A gateway may
 	// hold as much as is still free: one alone gets half, a second of the full load, and each further
-	// gateway finds room.
+	// gateway finds free capacity.
 	maxPendingBytes = 8 << 20
 	// submissionOverheadBytes makes the bound on bytes also a bound on the number of submissions.
 	submissionOverheadBytes = 1024

@@ -20,5 +20,5 @@
 //
 // # Persisted state
 //
-// Only the held batches. A restart forgets the batches in certification, and gateways resubmit.
+// Only the held batches. A restart discards the batches in certification, and gateways resubmit.
 package collector

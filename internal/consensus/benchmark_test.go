@@ -2,11 +2,11 @@ package consensus
 
 import (
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/remint/remint/internal/consensus/simplex"
+	"github.com/remint/remint/internal/cputime"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -26,14 +26,6 @@ func getRegionDelay(from, to peer.ID) time.Duration {
 		return 0
 	}
 	return 38 * time.Millisecond
-}
-
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // measureOrdering reports, in virtual time, the wait from the sending of a certificate to the first
@@ -71,7 +63,7 @@ func measureOrdering(b *testing.B, options networkOptions, duration time.Duratio
 		}
 	})
 	injectFault(n)
-	startCPU := getCPUTime(b)
+	startCPU := cputime.GetTotal()
 	for isLoaded, end := true, n.Now().Add(duration); isLoaded || len(sentAt) > 0; n.RunFor(certificateInterval) {
 		if header := n.submitBatch(); isLoaded {
 			sentAt[header], isLoaded = n.Now(), n.Now().Before(end)
@@ -84,7 +76,7 @@ func measureOrdering(b *testing.B, options networkOptions, duration time.Duratio
 	b.ReportMetric(float64(maxGap.Milliseconds()), "max-gap-ms")
 	b.ReportMetric(float64(n.tipHeight-firstHeight), "blocks")
 	b.ReportMetric(float64(messageCount)/nodeBlocks, "sends/node/block")
-	b.ReportMetric(float64((getCPUTime(b)-startCPU).Milliseconds())/nodeBlocks, "cpu-ms/node/block")
+	b.ReportMetric(float64((cputime.GetTotal()-startCPU).Milliseconds())/nodeBlocks, "cpu-ms/node/block")
 }
 
 func BenchmarkSteadyLoad(b *testing.B) {

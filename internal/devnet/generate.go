@@ -128,7 +128,7 @@ func planNetwork(directory string, spec Spec) (*protocol.Genesis, []*plannedNode
 		return ":" + port, advertised
 	}
 	for _, role := range []peer.Role{peer.Gateway, peer.Consensus, peer.Executor, peer.Worker, peer.Collector, peer.Verifier} {
-		for index, host := range spec.Layout.placeNodes(role) {
+		for index, host := range spec.Layout.assignHosts(role) {
 			id := peer.ID{Role: role, Index: index}
 			node := newPlannedNode(directory, id, host)
 			node.directory.Config.Listen, node.address = takeAddresses(host)

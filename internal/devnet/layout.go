@@ -107,9 +107,9 @@ func parseHost(fields []string) (Host, error) {
 	return host, nil
 }
 
-// placeNodes returns the host of each node of role, by node index. Consecutive indexes go to
+// assignHosts returns the host of each node of role, by node index. Consecutive indexes go to
 // different sites and hosts, so that a cluster spans the sites as independent operators would.
-func (l Layout) placeNodes(role peer.Role) []*Host {
+func (l Layout) assignHosts(role peer.Role) []*Host {
 	var sites []string
 	hostsBySite := map[string][][]*Host{}
 	for index := range l.Hosts {

@@ -60,7 +60,7 @@ func TestConsecutiveNodesSpanSitesAndHosts(t *testing.T) {
 	hosts, err := readHostsText(t, "a site=east collector=2\nb site=east collector=2\nc site=west collector=3\nd site=south verifier=1")
 	requireNoError(t, err)
 	var addresses string
-	for _, host := range (Layout{Hosts: hosts}).placeNodes(peer.Collector) {
+	for _, host := range (Layout{Hosts: hosts}).assignHosts(peer.Collector) {
 		addresses += host.Address
 	}
 	if expected := "acbcacb"; addresses != expected {

@@ -4,12 +4,12 @@ package execution_test
 
 import (
 	"runtime"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/cputime"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -39,19 +39,11 @@ type cpuMeter struct {
 func (m *cpuMeter) measureCall(b *testing.B, call func()) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	start := getProcessCPUTime(b)
+	start := cputime.GetTotal()
 	call()
-	m.cpuTime += getProcessCPUTime(b) - start
+	m.cpuTime += cputime.GetTotal() - start
 	runtime.ReadMemStats(&after)
 	m.allocatedBytes += after.TotalAlloc - before.TotalAlloc
-}
-
-func getProcessCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // BenchmarkExecutorCPU reports the CPU time that an engine with workers spends on a transaction of

@@ -55,7 +55,7 @@ func NewEngine(env node.Env, config Config) *Engine {
 // affects a result. batch must have passed CheckBatchHeader and CheckContent, and must not change.
 func (e *Engine) Speculate(batch *protocol.Batch) {
 	author := &e.speculator.authors[batch.Header.Author]
-	if !e.speculator.hasRoom(author) {
+	if !e.speculator.hasCapacity(author) {
 		e.metrics.shedTransactions.Add(float64(len(batch.Transactions)))
 		return
 	}

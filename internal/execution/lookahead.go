@@ -97,7 +97,7 @@ func (t *transition) planRequests(horizon int, strategy strategy) []request {
 	return requests
 }
 
-// forecast is the tentative fate of a transaction.
+// forecast is the predicted outcome of a transaction.
 type forecast uint8
 
 const (

@@ -80,9 +80,9 @@ func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics
 	}
 }
 
-// hasRoom reports whether author uses less of each limit than is free. Any number of greedy authors
-// then leaves room for one that uses little.
-func (s *speculator) hasRoom(author *authorQueue) bool {
+// hasCapacity reports whether author uses less of each limit than is free. Any number of
+// high-volume authors then leaves capacity for one that uses little.
+func (s *speculator) hasCapacity(author *authorQueue) bool {
 	return author.backlog < maxBacklog-s.backlog && author.byteCount < maxSpeculationBytes-s.byteCount
 }
 
@@ -224,7 +224,7 @@ func (s *speculator) lendResults(t *transition) {
 }
 
 // retireTransactions removes the transactions of the executed t from the predictions and, unless
-// retainsRuns is true, forgets those that have no further copy.
+// retainsRuns is true, drops those that have no further copy.
 func (s *speculator) retireTransactions(t *transition, retainsRuns bool) {
 	for _, at := range t.positions {
 		if current := s.findSpeculation(at.candidate); current != nil {

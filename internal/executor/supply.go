@@ -73,7 +73,7 @@ func (s *supplier) canSupply() bool {
 }
 
 // getCapacity returns 1.5 times an even share of the verifiers among the usable executors, rounded
-// up. That leaves room for every verifier when f executors are reachable but do not supply.
+// up. That leaves capacity for every verifier when f executors are reachable but do not supply.
 func (s *supplier) getCapacity() int {
 	usableCount, convicted := 1, s.getConvicted()
 	for _, id := range s.committee.ListIDs(peer.Executor) {

@@ -48,10 +48,10 @@ type Follower struct {
 	// tickCount is the number of StatusIntervals since the start, and the unit of all source timeouts.
 	tickCount int
 	sources   []*source
-	// pastTips holds the tip height at each of the last ticks, oldest first.
-	pastTips      [lagTicks]uint64
-	rotationCount int
-	requestCount  int
+	// recentTipHeights holds the tip height at each of the last ticks, oldest first.
+	recentTipHeights [lagTicks]uint64
+	rotationCount    int
+	requestCount     int
 	// currentUntil is the tick at which the last verified contact with a source becomes too old.
 	currentUntil int
 	// nextSealTick is the first tick at which a status-only follower verifies another seal.

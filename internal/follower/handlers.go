@@ -22,7 +22,7 @@ func (f *Follower) handleStatus(sender peer.ID, status *protocol.ChainStatus) {
 	if f.config.OnBlock == nil {
 		s.height = status.Tip.Height
 	}
-	if status.Tip.Height <= f.tip.Height && status.Tip.Height >= f.pastTips[0] {
+	if status.Tip.Height <= f.tip.Height && status.Tip.Height >= f.recentTipHeights[0] {
 		f.recordContact()
 	}
 	if !f.isStatusOnly() || !f.IsCurrent() {

@@ -17,7 +17,7 @@ const (
 	// A source is replaced after silenceTicks without a status, or if it lacks the tip of lagTicks ago.
 	silenceTicks = 3
 	lagTicks     = 3
-	// contactTicks is how long a follower stays current without news. It covers two replacements.
+	// contactTicks is how long a follower stays current without a message. It covers two replacements.
 	contactTicks = 8
 
 	rotationTicks = 5
@@ -86,14 +86,14 @@ func (f *Follower) handleTick() {
 			f.sendSubscribe(s)
 		}
 	}
-	copy(f.pastTips[:], f.pastTips[1:])
-	f.pastTips[lagTicks-1] = f.tip.Height
+	copy(f.recentTipHeights[:], f.recentTipHeights[1:])
+	f.recentTipHeights[lagTicks-1] = f.tip.Height
 }
 
 func (f *Follower) isSilent(s *source) bool { return f.tickCount-s.heardTick > silenceTicks }
 
 func (f *Follower) hasFailed(s *source) bool {
-	isBehind := f.tickCount-s.startTick > lagTicks && s.height < f.pastTips[0]
+	isBehind := f.tickCount-s.startTick > lagTicks && s.height < f.recentTipHeights[0]
 	return isBehind || f.isSilent(s) || f.isBanned(s.id) || !f.isStatusOnly() && !f.env.GetLink(s.id).Up
 }
 

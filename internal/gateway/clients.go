@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// clientGenerationSize addresses are remembered at least. A forgotten one has full budgets again.
+	// clientGenerationSize addresses are cached at least. An evicted one has full budgets again.
 	clientGenerationSize = 1 << 15
 
 	// The rates of one address. Paying transactions have none: package admission shares capacity.
@@ -35,18 +35,18 @@ const (
 
 // clientLimits holds the budgets of one address. It is safe for concurrent use.
 type clientLimits struct {
-	requests, unpaid, forgeries, doubtful *rate.Limiter
-	slots                                 workSlots
+	requests, unpaid, forgeries, conditional *rate.Limiter
+	slots                                    workSlots
 }
 
 func (g *Gateway) getClientLimits(client string) *clientLimits {
 	return g.clients.GetOrCreate(client, func() *clientLimits {
 		return &clientLimits{
-			requests:  rate.NewLimiter(requestsPerSecond, requestBurst),
-			unpaid:    rate.NewLimiter(unpaidPerSecond, unpaidBurst),
-			forgeries: rate.NewLimiter(forgeriesPerSecond, forgeryBurst),
-			doubtful:  rate.NewLimiter(doubtfulPerSecond/2, doubtfulBurst/2),
-			slots:     newWorkSlots(),
+			requests:    rate.NewLimiter(requestsPerSecond, requestBurst),
+			unpaid:      rate.NewLimiter(unpaidPerSecond, unpaidBurst),
+			forgeries:   rate.NewLimiter(forgeriesPerSecond, forgeryBurst),
+			conditional: rate.NewLimiter(conditionalPerSecond/2, conditionalBurst/2),
+			slots:       newWorkSlots(),
 		}
 	})
 }

@@ -48,11 +48,11 @@ type Gateway struct {
 	chunks    *chunkFetcher
 	metrics   metrics
 
-	screenQueue    []*submission
-	screenJobCount int
-	doubtfulBudget *rate.Limiter
-	pending        map[protocol.Hash]*pendingTransaction
-	clients        *cache.Generational[string, *clientLimits]
+	screenQueue       []*submission
+	screenJobCount    int
+	conditionalBudget *rate.Limiter
+	pending           map[protocol.Hash]*pendingTransaction
+	clients           *cache.Generational[string, *clientLimits]
 
 	// isReady repeats IsReady for other goroutines.
 	isReady atomic.Bool
@@ -69,12 +69,12 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	env := cmp.Or(config.ProcessEnv, epochEnv)
 	g := &Gateway{
 		env: env, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env),
-		router:         routing.NewRouter(epochEnv, config.Committee),
-		limiter:        admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32))),
-		chunks:         newChunkFetcher(epochEnv, config.Committee),
-		doubtfulBudget: rate.NewLimiter(doubtfulPerSecond, doubtfulBurst),
-		clients:        cache.NewGenerational[string, *clientLimits](clientGenerationSize),
-		pending:        map[protocol.Hash]*pendingTransaction{},
+		router:            routing.NewRouter(epochEnv, config.Committee),
+		limiter:           admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32))),
+		chunks:            newChunkFetcher(epochEnv, config.Committee),
+		conditionalBudget: rate.NewLimiter(conditionalPerSecond, conditionalBurst),
+		clients:           cache.NewGenerational[string, *clientLimits](clientGenerationSize),
+		pending:           map[protocol.Hash]*pendingTransaction{},
 	}
 	g.latest.Store(config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))

@@ -42,7 +42,7 @@ type service struct {
 	pipeline    pipelineMonitor
 }
 
-// Handler returns the client API, which speaks Connect, gRPC and gRPC-Web. Each handler has its own
+// Handler returns the client API, which serves Connect, gRPC and gRPC-Web. Each handler has its own
 // quotas. It is safe for concurrent use.
 func (g *Gateway) Handler() http.Handler {
 	s := &service{

@@ -28,14 +28,14 @@ func (s *service) prefilter(ctx context.Context, client string, transactions []p
 	var refusals []Update
 	var repeated []int
 	limits, now := g.getClientLimits(client), g.env.Now()
-	doubtfulCount := int(limits.doubtful.TokensAt(now))
+	conditionalCount := int(limits.conditional.TokensAt(now))
 	for index, v := range verdicts {
 		switch {
 		case v.code == protocol.CodeNone:
 			remaining = append(remaining, index)
 			continue
-		case v.isDoubtful() && doubtfulCount > 0:
-			doubtfulCount--
+		case v.isConditional() && conditionalCount > 0:
+			conditionalCount--
 			remaining = append(remaining, index)
 			continue
 		case v.isNonceUsed:

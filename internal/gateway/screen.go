@@ -18,8 +18,8 @@ const (
 	signatureBatchSize    = 64
 	// The budget for transactions that the sealed state would skip but an unsealed one may fix. One
 	// address may use half of it.
-	doubtfulPerSecond = 500
-	doubtfulBurst     = 4000
+	conditionalPerSecond = 500
+	conditionalBurst     = 4000
 )
 
 // verdict is the result of screening one transaction.
@@ -108,7 +108,7 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 				g.addUpdate(w, *v.answer)
 			case p != nil:
 				p.waiters = append(p.waiters, w)
-			case v.code == protocol.CodeNone || v.isDoubtful() && s.limits.doubtful.AllowN(now, 1) && !g.limiter.IsOverloaded() && g.doubtfulBudget.AllowN(now, 1):
+			case v.code == protocol.CodeNone || v.isConditional() && s.limits.conditional.AllowN(now, 1) && !g.limiter.IsOverloaded() && g.conditionalBudget.AllowN(now, 1):
 				p = &pendingTransaction{id: v.id, waiters: []waiter{w}}
 				g.pending[v.id] = p
 				attempts = append(attempts, g.startAttempt(p, raw, s.arrivedAt))
@@ -123,8 +123,8 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 	g.sendUpdates(submissions...)
 }
 
-// isDoubtful reports whether the transaction could execute after one that is not sealed yet.
-func (v *verdict) isDoubtful() bool {
+// isConditional reports whether the transaction could execute after one that is not sealed yet.
+func (v *verdict) isConditional() bool {
 	return !v.isNonceUsed &&
 		slices.Contains([]protocol.Code{protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee}, v.code)
 }

@@ -93,7 +93,7 @@ func (g *gateway) Submit(ctx context.Context, request *connect.Request[remintv1.
 func (g *gateway) makeOutcome(receipt []byte) *remintv1.SealedOutcome {
 	if g.faults.AlterReceipt != nil {
 		var decoded protocol.Receipt
-		checkError(wire.Decode(receipt, &decoded))
+		panicOnError(wire.Decode(receipt, &decoded))
 		g.faults.AlterReceipt(&decoded)
 		receipt = wire.Encode(&decoded)
 	}

@@ -43,18 +43,18 @@ func New() *Ledger {
 	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{}), func(genesis *protocol.Genesis) {
 		genesis.AccountCount, genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = AccountCount, 1, protocol.MaxBatchTransactions
 		l.trie, err = contract.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true)
-		checkError(err)
+		panicOnError(err)
 		genesis.StateRoot = l.trie.Root()
 	})
-	checkError(err)
+	panicOnError(err)
 	l.GenesisFile, err = json.Marshal(&l.chain.Committee.Genesis)
-	checkError(err)
+	panicOnError(err)
 	l.seal = l.chain.GetSeal()
 	l.Seal()
 	return l
 }
 
-func checkError(err error) {
+func panicOnError(err error) {
 	if err != nil {
 		panic(err)
 	}
@@ -90,7 +90,7 @@ func (l *Ledger) Seal(transactions ...protocol.RawTransaction) (receipts [][]byt
 	l.seal = protocol.Seal{Header: result.Header, Signature: l.chain.SignByThreshold(l.chain.Committee.MakeSealStatement(result.Header.ComputeID()))}
 	for chunkIndex, chunk := range result.Chunks {
 		checked, err := chunk.CheckEffects(&executed.Effects[chunkIndex])
-		checkError(err)
+		panicOnError(err)
 		chunkProof := protocol.ChunkProof{Chunk: chunk, Path: result.BuildChunkTree().Prove(chunkIndex)}
 		for index, outcome := range executed.Effects[chunkIndex].Outcomes {
 			id := checked.TransactionIDs[index]

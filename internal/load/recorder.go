@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/cputime"
 )
 
 // recorder builds the history and the Report. Requests arrive in schedule order, so only one second
@@ -47,7 +47,7 @@ func (r *recorder) addSealGap(elapsed, gap time.Duration) {
 	second := r.getSecond(int(elapsed / time.Second))
 	second.MaxSealGapMs = max(second.MaxSealGapMs, Milliseconds(toMilliseconds(gap)))
 	if r.cpuStartTime.IsZero() && elapsed >= r.config.Warmup {
-		r.cpuStartTime, r.cpuStart = r.startTime.Add(elapsed), getCPUTime()
+		r.cpuStartTime, r.cpuStart = r.startTime.Add(elapsed), cputime.GetTotal()
 	}
 }
 
@@ -124,13 +124,7 @@ func (r *recorder) finish() (*Report, error) {
 	defer r.mutex.Unlock()
 	r.encodeCurrent()
 	if !r.cpuStartTime.IsZero() {
-		r.report.CPUCores = (getCPUTime() - r.cpuStart).Seconds() / time.Since(r.cpuStartTime).Seconds()
+		r.report.CPUCores = (cputime.GetTotal() - r.cpuStart).Seconds() / time.Since(r.cpuStartTime).Seconds()
 	}
 	return &r.report, r.encodeErr
-}
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

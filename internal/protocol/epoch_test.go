@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/eddsa"
@@ -41,7 +42,7 @@ func makeTransition(t testing.TB, change *Change, convicted ...int) *Transition 
 	decision, parent := MakeEndDecision(changeData), committee.MakeGenesisBlock().Header
 	quorum := signByVotes(peer.Consensus, committee.MakeDecisionStatement(decision), 0, 1, 2)
 	block := Block{Payload: Payload{Decisions: []CertifiedDecision{{Decision: decision, Quorum: quorum}}}}
-	parent.Standing.ConvictedExecutors = makeBitmap(convicted...)
+	parent.Standing.ConvictedExecutors = bitmap.New(convicted...)
 	standing, err := committee.ComputeStanding(&parent, &block.Payload)
 	if err != nil {
 		t.Fatal(err)
@@ -101,7 +102,7 @@ func TestCheckChange(t *testing.T) {
 	} {
 		change := makeChange()
 		test.alter(change)
-		err := committee.CheckChange(change, &Standing{ConvictedExecutors: makeBitmap(test.convicted...)})
+		err := committee.CheckChange(change, &Standing{ConvictedExecutors: bitmap.New(test.convicted...)})
 		if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error=%v, expected %q", name, err, test.expected)
 		}
@@ -121,7 +122,7 @@ func TestTransitionGivesNextEpoch(t *testing.T) {
 	if next.Epoch != 1 || next.GenesisHash != committee.GenesisHash || next.Executors[0] != candidates.Executors[0] || len(next.Executors) != 9 {
 		t.Errorf("Epoch=%d with executors %v, expected 1, and 9 with the joining one first", next.Epoch, next.Executors)
 	}
-	if first := next.MakeFirstBlock().Header; first.Height != 2 || first.Standing.EndHeight != 0 || !first.Standing.ConvictedExecutors.Equal(makeBitmap(4)) {
+	if first := next.MakeFirstBlock().Header; first.Height != 2 || first.Standing.EndHeight != 0 || !first.Standing.ConvictedExecutors.Equal(bitmap.New(4)) {
 		t.Errorf("the first block is %+v, expected height 2 and executor 5 convicted as 4", first)
 	}
 	if next.FindByHeight(1) != committee || next.FindByHeight(2) != next || next.VerifyRecord(&transition.Record) != nil {

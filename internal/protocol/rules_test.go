@@ -13,13 +13,6 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-func makeBitmap(indexes ...int) (set bitmap.Bitmap) {
-	for _, index := range indexes {
-		set.Set(index)
-	}
-	return set
-}
-
 func checkCertificate(certificate *Certificate) error {
 	return cmp.Or(committee.CheckHolders(certificate, &Standing{}), committee.VerifyCertificateSignatures(certificate))
 }
@@ -70,7 +63,7 @@ func TestConvictionsLowerExecutorQuorumToTwo(t *testing.T) {
 		{[]int{4, 5, 6, 7, 8}, []int{0, 1}, true},
 		{[]int{4, 5, 6, 7, 8}, []int{0, 4}, false},
 	} {
-		err := committee.CheckHolders(makeCertificate(header, []int{0, 1, 2, 3}, test.signers), &Standing{ConvictedExecutors: makeBitmap(test.convicted...)})
+		err := committee.CheckHolders(makeCertificate(header, []int{0, 1, 2, 3}, test.signers), &Standing{ConvictedExecutors: bitmap.New(test.convicted...)})
 		if (err == nil) != test.isValid {
 			t.Errorf("%+v: error %v", test, err)
 		}
@@ -97,7 +90,7 @@ func TestApprovedResultNeedsBothDefences(t *testing.T) {
 		"approval of other chunk": replaceApprovers(1, sample...),
 		"unknown verifier":        func(a *ApprovedResult) { a.Approvals[0].Signers.Set(len(committee.Verifiers)) },
 		"unknown demoted verifier": func(a *ApprovedResult) {
-			a.Result.Header.Demoted = makeBitmap(len(committee.Verifiers))
+			a.Result.Header.Demoted = bitmap.New(len(committee.Verifiers))
 			*a = approveResult(a.Result)
 		},
 	})
@@ -114,7 +107,7 @@ func TestResultMustCoverBlockAndChainRoots(t *testing.T) {
 		"other time":       func(r *Result) { r.Header.TimeMs++ },
 		"other demoted":    func(r *Result) { r.Header.Demoted.Set(1) },
 		"omitted chunk":    rebuild(nil, func(chunks []Chunk) []Chunk { return chunks[:2] }),
-		"voided batch run": rebuild(makeBitmap(2), slices.Clone),
+		"voided batch run": rebuild(bitmap.New(2), slices.Clone),
 		"root gap":         rebuild(nil, func(chunks []Chunk) []Chunk { chunks[1].StartRoot[0]++; return chunks }),
 		"repeated batch":   rebuild(nil, func(chunks []Chunk) []Chunk { chunks[1].BatchesHash = chunks[0].BatchesHash; return chunks }),
 	})
@@ -126,7 +119,7 @@ func TestChunksAreLongestRunsOfLiveBatches(t *testing.T) {
 		block.Payload.Batches = append(block.Payload.Batches, BatchHeader{TransactionCount: count})
 	}
 	var counts [][]int
-	for _, headers := range committee.SplitChunks(&block, makeBitmap(3)) {
+	for _, headers := range committee.SplitChunks(&block, bitmap.New(3)) {
 		counts = append(counts, nil)
 		for _, header := range headers {
 			counts[len(counts)-1] = append(counts[len(counts)-1], header.TransactionCount)
@@ -143,7 +136,7 @@ func certifyDecision(kind DecisionKind, height uint64, index int) CertifiedDecis
 }
 
 func makeReport(signer int, height uint64, silent ...int) SilenceReport {
-	report := SilenceReport{Height: height, Silent: makeBitmap(silent...)}
+	report := SilenceReport{Height: height, Silent: bitmap.New(silent...)}
 	report.Signer = signByNodes(peer.Consensus, committee.MakeSilenceStatement(&report), signer)[0]
 	return report
 }
@@ -160,7 +153,7 @@ func TestPayloadRules(t *testing.T) {
 	}
 	expected := Standing{
 		SealedHeight: 12, KeptHeight: 13, Voids: []Void{{Height: 13}, {Height: 13, BatchIndex: 1}},
-		Demoted: makeBitmap(2, 9), ConvictedExecutors: makeBitmap(4), ConvictedVerifiers: makeBitmap(9),
+		Demoted: bitmap.New(2, 9), ConvictedExecutors: bitmap.New(4), ConvictedVerifiers: bitmap.New(9),
 	}
 	if actual, err := committee.ComputeStanding(parent, valid); err != nil || !slices.Equal(wire.Encode(&actual), wire.Encode(&expected)) {
 		t.Fatalf("standing %+v with error %v, expected %+v", actual, err, expected)
@@ -200,7 +193,7 @@ func TestAtMostFVerifiersAreDemoted(t *testing.T) {
 	for index := range all {
 		all[index] = index
 	}
-	demoted := committee.ComputeDemoted([]SilenceReport{makeReport(0, 0, all...), makeReport(1, 0, all...), makeReport(2, 0, 62)}, makeBitmap(63))
+	demoted := committee.ComputeDemoted([]SilenceReport{makeReport(0, 0, all...), makeReport(1, 0, all...), makeReport(2, 0, 62)}, bitmap.New(63))
 	if demoted.Count() != committee.GetFaultBound(peer.Verifier) || !demoted.Has(62) || !demoted.Has(63) {
 		t.Fatalf("demoted %v, expected f verifiers that include the convicted and the most reported", slices.Collect(demoted.All()))
 	}

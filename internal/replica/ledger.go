@@ -113,7 +113,7 @@ func (l *ledger) restoreState(config *Config) error {
 }
 
 // loadTrie returns the entries to which the archive above replayHeight applies: the sealed state of
-// the stopped ledger in memory, or else the checkpoint, or else nil. l takes that ledger's place.
+// the stopped ledger in memory, or else the checkpoint, or else nil. l replaces that ledger.
 func (l *ledger) loadTrie(memory *Memory) (trie *state.Trie, replayHeight uint64, err error) {
 	var stopped *ledger
 	if memory != nil {

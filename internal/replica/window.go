@@ -43,7 +43,7 @@ type partState struct {
 	data       *checkedPart
 	byteCount  int
 	isChecking bool
-	// asked holds the executors that were asked, whose replies stay welcome after a timeout.
+	// asked holds the executors that were asked, whose replies are still accepted after a timeout.
 	asked        bitmap.Bitmap
 	timeoutCount int
 	// source and cancelTimeout are set while a request is unanswered.

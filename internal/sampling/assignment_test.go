@@ -8,15 +8,8 @@ import (
 	"github.com/remint/remint/internal/bitmap"
 )
 
-func newBitmap(indexes ...int) (set bitmap.Bitmap) {
-	for _, index := range indexes {
-		set.Set(index)
-	}
-	return set
-}
-
 func TestPermutationIsPinned(t *testing.T) {
-	actual := NewAssignment([32]byte{1}, 10, newBitmap(4), 30).GetSample(1, len(ComputeStages(10, 1, 30))-1)
+	actual := NewAssignment([32]byte{1}, 10, bitmap.New(4), 30).GetSample(1, len(ComputeStages(10, 1, 30))-1)
 	if expected := []int{7, 1, 6, 3, 8, 0, 9, 2, 5, 4}; !slices.Equal(actual, expected) {
 		t.Fatalf("order=%v, expected %v", actual, expected)
 	}
@@ -54,7 +47,7 @@ func TestDrawBelowRejectsBiasedOutputs(t *testing.T) {
 
 func TestSamplesAndRanksAgree(t *testing.T) {
 	for _, verifierCount := range []int{1, 2, 4, 7, 76, 546} {
-		for _, demoted := range []bitmap.Bitmap{nil, newBitmap(0, 3, 70, 4000)} {
+		for _, demoted := range []bitmap.Bitmap{nil, bitmap.New(0, 3, 70, 4000)} {
 			assignment := NewAssignment([32]byte{2}, verifierCount, demoted, 30)
 			for _, chunkIndex := range []int{0, 1, 20, 21, math.MaxInt, -1} {
 				order := assignment.GetSample(chunkIndex, len(assignment.Stages())-1)
@@ -84,7 +77,7 @@ func TestFirstSamplesPartitionTheVerifiers(t *testing.T) {
 	assignment := NewAssignment([32]byte{3}, 546, nil, 30)
 	var sampled bitmap.Bitmap
 	for chunkIndex := range 546 / 26 {
-		sampled = sampled.Union(newBitmap(assignment.GetSample(chunkIndex, 0)...))
+		sampled = sampled.Union(bitmap.New(assignment.GetSample(chunkIndex, 0)...))
 	}
 	if sampled.Count() != 546 {
 		t.Fatalf("21 chunks sample %d verifiers, expected 546", sampled.Count())
@@ -93,18 +86,18 @@ func TestFirstSamplesPartitionTheVerifiers(t *testing.T) {
 
 func TestIsApprovedAtEachThreshold(t *testing.T) {
 	const chunkIndex = 23
-	assignment := NewAssignment([32]byte{4}, 546, newBitmap(5, 6, 7), 30)
+	assignment := NewAssignment([32]byte{4}, 546, bitmap.New(5, 6, 7), 30)
 	for stageIndex, stage := range assignment.Stages() {
 		// The highest ranks of the sample satisfy no earlier stage.
 		approvers := assignment.GetSample(chunkIndex, stageIndex)[stage.getSlack():]
-		if !assignment.IsApproved(chunkIndex, newBitmap(approvers...)) {
+		if !assignment.IsApproved(chunkIndex, bitmap.New(approvers...)) {
 			t.Errorf("stage %v rejects ApprovalCount approvals", stage)
 		}
-		if assignment.IsApproved(chunkIndex, newBitmap(approvers[1:]...).Union(newBitmap(546, 547))) {
+		if assignment.IsApproved(chunkIndex, bitmap.New(approvers[1:]...).Union(bitmap.New(546, 547))) {
 			t.Errorf("stage %v accepts ApprovalCount-1 approvals", stage)
 		}
 	}
-	if assignment.IsApproved(chunkIndex+1, newBitmap(assignment.GetSample(chunkIndex, 0)...)) {
+	if assignment.IsApproved(chunkIndex+1, bitmap.New(assignment.GetSample(chunkIndex, 0)...)) {
 		t.Error("the first sample of one chunk approves the next chunk")
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 const hugePageBytes = 2 << 20
 
-// adviseHugePages asks for transparent huge pages, which spare a random lookup most of its TLB
+// adviseHugePages asks for transparent huge pages, which save a random lookup most of its TLB
 // misses. A kernel that refuses costs only speed, so errors are ignored.
 func adviseHugePages[T any](page []T) {
 	memory := unsafe.Slice((*byte)(unsafe.Pointer(&page[0])), len(page)*int(unsafe.Sizeof(page[0])))

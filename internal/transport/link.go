@@ -49,7 +49,7 @@ func (l *link) sendFrame(frame []byte, now time.Time) bool {
 	return l.enqueueFrame(frame, now)
 }
 
-// enqueueFrame reports whether the queue had room for frame.
+// enqueueFrame reports whether the queue had capacity for frame.
 func (l *link) enqueueFrame(frame []byte, now time.Time) bool {
 	l.expireFrames(now)
 	if l.queue.bytes >= l.limits.queueBytes {

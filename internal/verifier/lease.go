@@ -45,7 +45,7 @@ const (
 	// timeout doubles on each expiry, so that verifiers stop moving if every executor is slow.
 	minPushTimeout = 250 * time.Millisecond
 	maxPushTimeout = 16 * time.Second
-	// maxExpectedAge keeps a replayed request for an old chunk from discrediting the supplier.
+	// maxExpectedAge keeps a replayed request for an old chunk from counting against the supplier.
 	maxExpectedAge = time.Minute
 	// maxRecordedPushes covers maxExpectedAge at the full load.
 	maxRecordedPushes = 1024

@@ -108,6 +108,14 @@ func (c *Codec) Version(format string, supported uint8) {
 	}
 }
 
+// AddVersion returns a Coder of the version of format, followed by value.
+func AddVersion(format string, supported uint8, value Coder) Coder {
+	return Func(func(c *Codec) {
+		c.Version(format, supported)
+		value.Code(c)
+	})
+}
+
 // Uint codes a non-negative integer and rejects one that overflows T.
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int](c *Codec, value *T) {
 	if !c.decoding {

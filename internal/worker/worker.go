@@ -1,4 +1,4 @@
-// Package worker lends the cores of a machine to one executor.
+// Package worker runs the signature checks and contract work of one executor on another machine.
 //
 // A worker receives an execution.Job with transactions and their input values, checks the
 // signatures, runs the contract and answers with an execution.JobResult. It holds no ledger state,

@@ -12,7 +12,7 @@ import { requireValue } from "./vectors.js";
 
 export const runCommand = promisify(execFile);
 const BASE_PORT = process.env.REMINT_BASE_PORT ?? "12000";
-/** Generous, because a test asserts outcomes and never speed. */
+/** Long, because a test asserts outcomes and never speed. */
 export const TIMEOUT_MS = 120_000;
 
 interface Manifest {

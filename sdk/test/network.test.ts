@@ -103,8 +103,8 @@ test("two devices send 3,000 concurrent transactions from one account", async ()
 });
 
 test("the answers of a forging gateway are rejected and its transactions execute once", async () => {
-  const deceived = devnet.createClient([FORGING_GATEWAY]);
-  const results = await Promise.allSettled(Array.from({ length: 6 }, () => getBalance(20, deceived)));
+  const forgeryClient = devnet.createClient([FORGING_GATEWAY]);
+  const results = await Promise.allSettled(Array.from({ length: 6 }, () => getBalance(20, forgeryClient)));
   assert.ok(results.some(({ status }) => status === "rejected"));
   for (const result of results) {
     if (result.status === "fulfilled") assert.equal(result.value, BALANCE);

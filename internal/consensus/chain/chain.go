@@ -29,10 +29,7 @@ func EncodeRecord(value wire.Coder) []byte { return wire.Encode(addVersion(value
 func DecodeRecord(data []byte, value wire.Coder) error { return wire.Decode(data, addVersion(value)) }
 
 func addVersion(value wire.Coder) wire.Coder {
-	return wire.Func(func(c *wire.Codec) {
-		c.Version("consensus record", recordVersion)
-		value.Code(c)
-	})
+	return wire.AddVersion("consensus record", recordVersion, value)
 }
 
 type blockRecord struct {

@@ -23,7 +23,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// recentSealCount is the number of verified seals remembered, to spare voters a pairing.
+// recentSealCount is the number of verified seals cached, which saves voters a pairing.
 const recentSealCount = 32
 
 // Chain is the finalized chain.

@@ -193,7 +193,7 @@ func (a *aggregator) joinLaterRounds() {
 // node's. A round whose aggregators are all disconnected has no timeout.
 func (a *aggregator) hasRoundStarted(height uint64, waitTime time.Duration) bool {
 	s := a.sealer
-	timeout := s.getStuckTimeout() * 3 / 2
+	timeout := s.getStallTimeout() * 3 / 2
 	for round := 0; waitTime >= 0; round++ {
 		aggregators := s.committee.ListAggregators(height, round)
 		if slices.Contains(aggregators, s.env.Self()) {

@@ -3,24 +3,16 @@ package sealing
 import (
 	"fmt"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/cputime"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
 
 var fullSize = networkOptions{consensusCount: 64, executorCount: 10, verifierCount: 546}
-
-func getProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		panic(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // timedEnv sums the CPU time of a node's handlers, timers and work, and counts its messages.
 type timedEnv struct {
@@ -31,9 +23,9 @@ type timedEnv struct {
 
 func (e *timedEnv) wrapCallback(callback func()) func() {
 	return func() {
-		if startTime := getProcessCPUTime(); callback != nil {
+		if startTime := cputime.GetTotal(); callback != nil {
 			callback()
-			e.busyTime += getProcessCPUTime() - startTime
+			e.busyTime += cputime.GetTotal() - startTime
 		}
 	}
 }

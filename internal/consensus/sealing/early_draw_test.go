@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -90,9 +91,9 @@ func TestEarlyShareNeedsValidResultAndUnspentAttempts(t *testing.T) {
 	shares := recordMessages[*protocol.DrawShare](n)
 	n.reportFinalizeVotes(block)
 	malformed, first, second := n.executors.makeResult(1, 1), n.executors.makeResult(1, 2), n.executors.makeResult(1, 3)
-	malformed.result.Header.Demoted = makeBitmap(1)
+	malformed.result.Header.Demoted = bitmap.New(1)
 	malformed.id = malformed.result.Header.ComputeID()
-	for _, r := range []*scriptedResult{malformed, makeScriptedResult(n.committee, &parent, block, makeBitmap(1), 0), first, second} {
+	for _, r := range []*scriptedResult{malformed, makeScriptedResult(n.committee, &parent, block, bitmap.New(1), 0), first, second} {
 		// Exactly f+1 executors sign, so one share spends every attempt.
 		n.executors.signResult(r, 0, 1)
 		n.world.RunFor(200 * time.Millisecond)

@@ -277,16 +277,9 @@ func isType[M node.Message](message node.Message) bool {
 	return isMatch
 }
 
-func makeBitmap(indexes ...int) (set bitmap.Bitmap) {
-	for _, index := range indexes {
-		set.Set(index)
-	}
-	return set
-}
-
 func expectSet(t testing.TB, name string, actual bitmap.Bitmap, expected ...int) {
 	t.Helper()
-	if !actual.Equal(makeBitmap(expected...)) {
+	if !actual.Equal(bitmap.New(expected...)) {
 		t.Fatalf("%s=%v, expected %v", name, slices.Collect(actual.All()), expected)
 	}
 }

@@ -40,7 +40,7 @@ func (m *sealVote) Code(c *wire.Codec) {
 	m.Share.Code(c)
 }
 
-// sealStatus carries the sender's sealed height. A stuck node broadcasts it, and the peers that are
+// sealStatus carries the sender's sealed height. A stalled node broadcasts it, and the peers that are
 // ahead answer with theirs.
 type sealStatus struct {
 	Height uint64

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -67,7 +68,7 @@ func FuzzMessages(f *testing.F) {
 
 // FuzzStoredValue checks that a corrupt stored value is an error or is loaded, without a panic.
 func FuzzStoredValue(f *testing.F) {
-	for kind, value := range []wire.Coder{&attemptRecord{}, &protocol.ApprovedResult{}, new(makeBitmap(1)), &protocol.Hash{}} {
+	for kind, value := range []wire.Coder{&attemptRecord{}, &protocol.ApprovedResult{}, new(bitmap.New(1)), &protocol.Hash{}} {
 		f.Add(uint64(kind), wire.Encode(addVersion(value)))
 	}
 	f.Fuzz(func(t *testing.T, kind uint64, value []byte) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -57,7 +58,7 @@ func splitVotes(t *testing.T, attestingCount int) *testNetwork {
 	for _, vote := range *votes {
 		voters = append(voters, vote.sender.Index)
 	}
-	expectSet(t, "voters", makeBitmap(voters...), []int{0, 1, 2, 3}[attestingCount:]...)
+	expectSet(t, "voters", bitmap.New(voters...), []int{0, 1, 2, 3}[attestingCount:]...)
 	n.expectSealedHeight(0)
 	return n
 }

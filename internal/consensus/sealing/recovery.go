@@ -12,8 +12,8 @@ import (
 const (
 	// retriedHeights is the number of lowest unsealed heights whose messages are repeated.
 	retriedHeights = 32
-	// minStuckTimeout is the least time without a seal after which messages are repeated.
-	minStuckTimeout = 400 * time.Millisecond
+	// minStallTimeout is the least time without a seal after which messages are repeated.
+	minStallTimeout = 400 * time.Millisecond
 	// maxRetryDelay caps the backoff of repeated messages.
 	maxRetryDelay = 4 * time.Second
 	// sealRequestTimeout is the time after which another peer is asked for seal records.
@@ -40,16 +40,16 @@ func computeBackoff(base time.Duration, retryCount int, limit time.Duration) tim
 	return max(base, min(base<<min(retryCount, 10), limit))
 }
 
-func (s *Sealer) getStuckTimeout() time.Duration {
-	return max(minStuckTimeout, s.aggregator.latencies.getTimeout())
+func (s *Sealer) getStallTimeout() time.Duration {
+	return max(minStallTimeout, s.aggregator.latencies.getTimeout())
 }
 
-// retryStuckHeights fetches the seals that exist elsewhere and, if the sealed height has not risen
+// retryStalledHeights fetches the seals that exist elsewhere and, if the sealed height has not risen
 // for a timeout, repeats what other nodes may lack.
-func (s *Sealer) retryStuckHeights() {
+func (s *Sealer) retryStalledHeights() {
 	now, r := s.env.Now(), &s.recovery
 	if s.getSealedHeight() >= s.tip.Height {
-		r.retryAt = now.Add(s.getStuckTimeout())
+		r.retryAt = now.Add(s.getStallTimeout())
 		return
 	}
 	lowest := s.getHeight(s.getSealedHeight() + 1)
@@ -57,7 +57,7 @@ func (s *Sealer) retryStuckHeights() {
 	if now.Before(r.retryAt) {
 		return
 	}
-	r.retryAt = now.Add(computeBackoff(s.getStuckTimeout(), r.retryCount, maxRetryDelay))
+	r.retryAt = now.Add(computeBackoff(s.getStallTimeout(), r.retryCount, maxRetryDelay))
 	r.retryCount++
 	s.env.Send(&sealStatus{Height: s.getSealedHeight()}, s.peers...)
 	// Nobody can vote above a height that lacks approvals, so repeats there would only add load.
@@ -85,7 +85,7 @@ func (s *Sealer) repeatAttestations(state *heightState) {
 // repeatVote repeats the node's vote for the approved candidate c, and forwards the approved result
 // to the peers that have not voted for it.
 func (s *Sealer) repeatVote(state *heightState, c *candidate) {
-	if state.seal != nil || s.env.Now().Sub(c.approvedAt) < s.getStuckTimeout()/2 {
+	if state.seal != nil || s.env.Now().Sub(c.approvedAt) < s.getStallTimeout()/2 {
 		return
 	}
 	if c.vote != nil {

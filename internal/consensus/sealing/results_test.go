@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -71,9 +72,9 @@ func TestMalformedResultGetsNoShare(t *testing.T) {
 		"broken roots":    func(r *protocol.Result) { r.Chunks[1].StartRoot[0] ^= 1 },
 		"other parent":    func(r *protocol.Result) { r.Header.Parent[0] ^= 1 },
 		"other block":     func(r *protocol.Result) { r.Header.BlockID[0] ^= 1 },
-		"chosen demotion": func(r *protocol.Result) { r.Header.Demoted = makeBitmap(1) },
+		"chosen demotion": func(r *protocol.Result) { r.Header.Demoted = bitmap.New(1) },
 		"chosen void": func(r *protocol.Result) {
-			r.Chunks, r.Header.Voided, r.Header.StateRoot = r.Chunks[:1], makeBitmap(1), r.Chunks[0].EndRoot
+			r.Chunks, r.Header.Voided, r.Header.StateRoot = r.Chunks[:1], bitmap.New(1), r.Chunks[0].EndRoot
 		},
 	} {
 		n := newTestNetwork(t, networkOptions{})

@@ -167,7 +167,7 @@ func (s *Sealer) markFaulty(id peer.ID, reason string) {
 }
 
 func (s *Sealer) handleTick() {
-	s.retryStuckHeights()
+	s.retryStalledHeights()
 	s.aggregator.joinLaterRounds()
 	s.decisions.resendVotes()
 	s.silence.broadcastReport()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -100,7 +101,7 @@ func TestInvalidApprovedResultGetsNoVote(t *testing.T) {
 		"executor quorum":    func(a *protocol.ApprovedResult) { a.Executors = a.Executors[:1] },
 		"draw":               func(a *protocol.ApprovedResult) { a.Draw = a.Approvals[0].Signature },
 		"approval signature": func(a *protocol.ApprovedResult) { a.Approvals[0].Signature = a.Draw },
-		"approval count":     func(a *protocol.ApprovedResult) { a.Approvals[0].Signers = makeBitmap(0) },
+		"approval count":     func(a *protocol.ApprovedResult) { a.Approvals[0].Signers = bitmap.New(0) },
 		"missing chunk":      func(a *protocol.ApprovedResult) { a.Approvals = a.Approvals[:1] },
 	} {
 		source := newTestNetwork(t, networkOptions{})
@@ -242,7 +243,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	n.runBlocksUntil("the seal of height 20", 0, func(standing *protocol.Standing) bool { return standing.SealedHeight >= 20 })
 	n.waitUntilSealed()
 	standing := n.getTip().Standing
-	if !isSubset(standing.ConvictedExecutors, makeBitmap(0)) || !isSubset(standing.ConvictedVerifiers, makeBitmap(3)) {
+	if !isSubset(standing.ConvictedExecutors, bitmap.New(0)) || !isSubset(standing.ConvictedVerifiers, bitmap.New(3)) {
 		t.Fatalf("seed %d: standing %+v convicts an honest node", seed, standing)
 	}
 	return n.world.TraceHash()

@@ -45,10 +45,7 @@ func (r *attemptRecord) Code(c *wire.Codec) {
 }
 
 func addVersion(value wire.Coder) wire.Coder {
-	return wire.Func(func(c *wire.Codec) {
-		c.Version("sealing store", storeVersion)
-		value.Code(c)
-	})
+	return wire.AddVersion("sealing store", storeVersion, value)
 }
 
 func decodeValue(data []byte, value wire.Coder) error { return wire.Decode(data, addVersion(value)) }

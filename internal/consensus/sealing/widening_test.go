@@ -22,7 +22,7 @@ func TestWideningSealsWithThirdFaulty(t *testing.T) {
 	t.Parallel()
 	for _, behavior := range []verifierBehavior{silentVerifier, stallingVerifier, invalidSignatureVerifier} {
 		n := newTestNetwork(t, networkOptions{verifierCount: 546})
-		broken := makeBitmap(n.breakVerifiers(behavior, 181)...)
+		broken := bitmap.New(n.breakVerifiers(behavior, 181)...)
 		n.finalizeBlock(2)
 		n.waitUntilSealed()
 		for chunkIndex, approval := range n.records[1].Approved.Approvals {
@@ -95,7 +95,7 @@ func TestDemotionAndReadmission(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{verifierCount: 25})
 	expectDemoted := func(description string, verifiers ...int) {
-		expected := makeBitmap(verifiers...)
+		expected := bitmap.New(verifiers...)
 		n.runBlocksUntil(description, 2, func(standing *protocol.Standing) bool { return standing.Demoted.Equal(expected) })
 	}
 	first, second := []int{0, 1, 2, 3, 4, 5, 6, 7}, []int{0, 1, 2, 3, 20, 21, 22, 23}

@@ -41,7 +41,7 @@
 // On every start a node sends a fresh nonce to all others, and signs nothing until the rule below
 // lets it. Each reply holds the responder's highest certificate and finalization, the requester's
 // highest vote of each kind, and whether the responder is informed, that is, has a rejoin record. A
-// valid vote or certificate that bears the node's signature in an open view, but is not on its disk,
+// valid vote or certificate that has the node's signature in an open view, but is not on its disk,
 // shows that the disk is old. The node then deletes its record, which makes the disk count as empty.
 //
 //   - Intact disk: it resumes after q-1 informed replies. Nodes reply during their own rejoin, so this

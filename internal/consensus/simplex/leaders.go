@@ -91,7 +91,8 @@ func (e *Engine) penalizeLeader(view uint64) {
 	state.skipThroughView = view + uint64(len(e.peers))<<(2*state.failureCount)
 }
 
-// recordSuccess ends the backoff when view is finalized, and forgives a leader that did not fail.
+// recordSuccess ends the backoff when view is finalized, and clears the penalty of a leader that
+// did not fail.
 func (e *Engine) recordSuccess(view uint64) {
 	e.pacemaker.timeoutCount = 0
 	if r := e.rounds[view]; r != nil && !r.failed {

@@ -203,7 +203,7 @@ func (e *Engine) indexCertificate(certificate *Certificate) {
 	}
 }
 
-// closeViews forgets the rounds up to lastView and adds the deletion of their records to batch.
+// closeViews drops the rounds up to lastView and adds the deletion of their records to batch.
 func (e *Engine) closeViews(batch *storage.Batch, lastView uint64) {
 	batch.Delete(makeBallotKey(certificateTable, e.finalized.Ballot))
 	for _, view := range e.listViews() {

@@ -120,8 +120,8 @@ func (l *Limiter) updateOverload(now time.Time, networkBacklog uint64) {
 	}
 	entryWait := l.getTargetWait() + entryMargin
 	isSaturated := l.trend.isSaturated(now, uint64(l.inFlightCount), entryWait) || l.networkTrend.isSaturated(now, networkBacklog, entryWait)
-	// An old transaction among prompt ones was lost by a collector.
-	isLate := oldestAge > maxFaultAge && !l.trend.isPrompt(now) || !l.sealedBlockTime.IsZero() && now.Sub(l.sealedBlockTime) > maxFaultAge
+	// An old transaction among ones that seal on time was lost by a collector.
+	isLate := oldestAge > maxFaultAge && !l.trend.isSealingOnTime(now) || !l.sealedBlockTime.IsZero() && now.Sub(l.sealedBlockTime) > maxFaultAge
 	isBacklogged := (isSaturated || isLate) && l.inFlightCount > l.computeLimit(entryWait)
 	if isBacklogged || networkBacklog >= uint64(l.window) {
 		l.isOverloaded = true

@@ -62,9 +62,9 @@ func (t *waitTrend) recordWait(now time.Time, wait time.Duration, count int) {
 
 func (t *waitTrend) getPreviousWait() time.Duration { return t.previous.getMeanWait() }
 
-// isPrompt reports whether transactions are being sealed within lateWait. Two samples must disagree,
-// because one may hold only resubmitted transactions.
-func (t *waitTrend) isPrompt(now time.Time) bool {
+// isSealingOnTime reports whether transactions are being sealed within lateWait. Two samples must
+// disagree, because one may hold only resubmitted transactions.
+func (t *waitTrend) isSealingOnTime(now time.Time) bool {
 	latest := t.getLatest()
 	return now.Sub(latest.startedAt) <= lateWait && min(latest.getMeanWait(), t.getPreviousWait()) <= lateWait
 }
@@ -72,7 +72,7 @@ func (t *waitTrend) isPrompt(now time.Time) bool {
 // isSaturated reports whether the pipeline is saturated and needs over maxWait to seal backlog.
 func (t *waitTrend) isSaturated(now time.Time, backlog uint64, maxWait time.Duration) bool {
 	latest := t.getLatest()
-	if len(t.samples) <= segmentCount || now.Sub(latest.startedAt) > maxSealGap || t.isPrompt(now) {
+	if len(t.samples) <= segmentCount || now.Sub(latest.startedAt) > maxSealGap || t.isSealingOnTime(now) {
 		return false
 	}
 	span, lastIndex := latest.startedAt.Sub(t.samples[0].startedAt), len(t.samples)-1

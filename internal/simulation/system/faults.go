@@ -220,14 +220,14 @@ func (r *run) dropMessageTypes() func() {
 // withholdBatches keeps batches from one executor and results from some consensus nodes, so that
 // attestations of a missing batch race with seal votes.
 func (r *run) withholdBatches() func() {
-	starved := pickOne(r.random, r.committee.ListIDs(peer.Executor)...)
+	excludedExecutor := pickOne(r.random, r.committee.ListIDs(peer.Executor)...)
 	uninformedCount := 1 + r.random.IntN(len(r.committee.Consensus))
 	return r.addFilter(func(to peer.ID, message node.Message) bool {
 		switch message.(type) {
 		case *protocol.BatchReply:
 			return true
 		case *protocol.BatchOffer:
-			return to == starved
+			return to == excludedExecutor
 		}
 		_, isResult := message.(*protocol.SignedResult)
 		return to.Index < uninformedCount && (isResult || message.Spec().Type == approvedNoticeType)

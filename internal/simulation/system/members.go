@@ -44,7 +44,7 @@ type member struct {
 	isTwin    bool
 	// isFaulty means that the member counts against the fault bound of its role.
 	isFaulty bool
-	// hadOldDisk excuses conflicting votes, because a rollback need not be detectable.
+	// hadOldDisk permits conflicting votes, because a rollback need not be detectable.
 	hadOldDisk bool
 }
 

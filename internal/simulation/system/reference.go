@@ -168,20 +168,20 @@ func (h *sequentialHost) Subtract(key state.Key, amount uint64) bool {
 }
 
 func (h *sequentialHost) Add(key state.Key, amount, limit uint64) bool {
-	hasRoom := amount <= limit && h.getCounter(key) <= limit-amount
-	if hasRoom {
+	isWithinLimit := amount <= limit && h.getCounter(key) <= limit-amount
+	if isWithinLimit {
 		h.Credit(key, amount)
 	}
-	return hasRoom
+	return isWithinLimit
 }
 
 func (h *sequentialHost) Allocate(counter state.Key, limit uint64, record []byte) bool {
 	index := h.getCounter(counter)
-	hasRoom := h.Add(counter, 1, limit)
-	if hasRoom {
+	isWithinLimit := h.Add(counter, 1, limit)
+	if isWithinLimit {
 		h.values[contract.MakeAllocatedKey(counter, index)], h.allocated = record, index
 	}
-	return hasRoom
+	return isWithinLimit
 }
 
 func (h *sequentialHost) SetPublicKey(key state.Key, publicKey eddsa.PublicKey) {

@@ -108,7 +108,7 @@ export class Session {
 
   /** Throws unless seal is the seal of height, is recent, and height is at least minHeight. */
   checkFreshness(seal: Seal, height: bigint, minHeight: bigint): void {
-    // A later seal would lend its time to an old value.
+    // A later seal would give an old value a recent timestamp.
     if (seal.height !== height)
       throw new InvalidProofError(`the latest answer has a seal at height ${seal.height}, expected ${height}`);
     if (height < minHeight)
