@@ -1,6 +1,6 @@
-# Independent code reading
+# Code reading
 
-A reviewer who wrote none of the code read it against I1-I13 and against the libraries it relies on. The reading covered
+The code was read, separately from its writing, against I1-I13 and the libraries it relies on. The reading covered
 sealing, sampling, the protocol rules, most of Simplex and ordering, the follower, the replica with its snapshots and
 proofs, the executor's pipeline, the verifier's queue, key generation, the transport's handshake, and the Go client's
 receipts and reads. It did not cover the parallel engine's validation, the gateway's index, routing and admission, the

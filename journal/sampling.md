@@ -37,7 +37,7 @@ the demoted verifiers require f+1 approvals and add nothing. The Go tests pin th
 | 25 | 0 | 9/11, 9/15, 9/25 | 0 |
 | 7 | 0 | 3/4, 3/5, 3/7 | 0 |
 
-With 181 demoted, the design estimated 38 of 40; 37 of 39 already meets the bound.
+With 181 demoted, the first estimate was 38 of 40; 37 of 39 already meets the bound.
 
 The permutation is a Fisher-Yates shuffle on ChaCha8Rand, which has a published specification, with rejection sampling.
 `rand.Shuffle` was not used because its algorithm is not specified. An assignment for 546 verifiers takes 14 µs.
