@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// A peer gets each request or transition at most once per repeatInterval, and at most
-	// maxRoleSends of them go to one role in that time.
-	repeatInterval = 250 * time.Millisecond
-	maxRoleSends   = 1024
+	// A peer gets each request or transition at most once per repeatInterval, and at most maxPeerSends
+	// of them in that time. Only the anonymous gateways share a limit, so no member can exclude another.
+	repeatInterval       = 250 * time.Millisecond
+	maxPeerSends         = 4
+	maxGatewayRecipients = 1024
 	// Messages that wait for their epoch are charged their MaxBytes, up to these bounds.
 	maxBufferedBytes       = 32 << 20
 	maxSenderBufferedBytes = 4 << 20
@@ -31,9 +32,8 @@ type bufferedMessage struct {
 	envelope *Envelope
 }
 
-// sendKey identifies a request or transition for one recipient.
+// sendKey identifies a request or transition.
 type sendKey struct {
-	recipient   peer.ID
 	messageType node.MessageType
 	epoch       uint64
 }
@@ -47,7 +47,7 @@ type exchange struct {
 	bufferedBytes       int
 	senderBufferedBytes map[peer.ID]int
 
-	recentSends [peer.RoleCount]map[sendKey]bool
+	recentSends [peer.RoleCount]map[peer.ID][]sendKey
 	// subscribers holds the senders of the latest Subscribe messages, oldest first.
 	subscribers []peer.ID
 	// isChecking holds the senders whose transition is being verified.
@@ -124,15 +124,17 @@ func (s *Supervisor) deliverBuffered() {
 
 // sendLimited sends message, which concerns epoch, unless recipient has just been sent the same.
 func (s *Supervisor) sendLimited(message node.Message, epoch uint64, recipient peer.ID) {
-	recent, key := &s.exchange.recentSends[recipient.Role], sendKey{recipient, message.Spec().Type, epoch}
-	if recipient == s.env.Self() || (*recent)[key] || len(*recent) >= maxRoleSends {
+	recent, key := &s.exchange.recentSends[recipient.Role], sendKey{message.Spec().Type, epoch}
+	sent := (*recent)[recipient]
+	if recipient == s.env.Self() || slices.Contains(sent, key) || len(sent) >= maxPeerSends ||
+		recipient.Role == peer.Gateway && len(sent) == 0 && len(*recent) >= maxGatewayRecipients {
 		return
 	}
 	if *recent == nil {
-		*recent = map[sendKey]bool{}
+		*recent = map[peer.ID][]sendKey{}
 		s.env.After(repeatInterval, func() { *recent = nil })
 	}
-	(*recent)[key] = true
+	(*recent)[recipient] = append(sent, key)
 	s.env.Send(message, recipient)
 }
 

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -24,6 +25,17 @@ var (
 	executorID          = peer.ID{Role: peer.Executor}
 )
 
+// makeRecord seals the empty block with header in the epoch of committee.
+func makeRecord(committee *protocol.Committee, header *protocol.BlockHeader) protocol.SealRecord {
+	result := protocol.NewResult(&protocol.ResultHeader{}, header, nil, nil)
+	resultID := result.Header.ComputeID()
+	signature := protocol.NodeSignature{Signature: identities[executorID].NodeKey.Sign(committee.MakeResultStatement(resultID))}
+	return protocol.SealRecord{
+		Approved:  protocol.ApprovedResult{Result: result, Executors: []protocol.NodeSignature{signature}},
+		Signature: identities[consensusID].ShareKey.Sign(committee.MakeSealStatement(resultID)),
+	}
+}
+
 // endEpoch returns the epoch after committee, with the same members.
 func endEpoch(t *testing.T, committee *protocol.Committee) *protocol.Committee {
 	changeData, _ := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: committee.GenesisHash, Epoch: committee.Epoch + 1, ClusterSize: 1})
@@ -32,13 +44,7 @@ func endEpoch(t *testing.T, committee *protocol.Committee) *protocol.Committee {
 	certified.Quorum.Signature, certified.Quorum.Signers = bls.Aggregate([]bls.Share{{Signature: vote}})
 	block := protocol.Block{Payload: protocol.Payload{Decisions: []protocol.CertifiedDecision{certified}}}
 	block.Header = protocol.BlockHeader{Height: committee.GetBaseHeight() + 2, PayloadHash: block.Payload.ComputeHash()}
-	result := protocol.NewResult(&protocol.ResultHeader{}, &block.Header, nil, nil)
-	resultID := result.Header.ComputeID()
-	signature := protocol.NodeSignature{Signature: identities[executorID].NodeKey.Sign(committee.MakeResultStatement(resultID))}
-	next, err := committee.ApplyTransition(&protocol.Transition{ChangeData: changeData, Block: block, Record: protocol.SealRecord{
-		Approved:  protocol.ApprovedResult{Result: result, Executors: []protocol.NodeSignature{signature}},
-		Signature: identities[consensusID].ShareKey.Sign(committee.MakeSealStatement(resultID)),
-	}})
+	next, err := committee.ApplyTransition(&protocol.Transition{ChangeData: changeData, Block: block, Record: makeRecord(committee, &block.Header)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -127,6 +133,47 @@ func TestForgedTransitionDelaysNoOther(t *testing.T) {
 	world.AddNode(consensusID, nil).Env().Send(&transitionNotice{Transition: *genuine}, verifierID)
 	if world.RunFor(time.Second); !slices.Equal(n.startedEpochs, []uint64{0, 1}) {
 		t.Fatalf("startedEpochs=%v, expected [0 1]", n.startedEpochs)
+	}
+}
+
+func TestFaultyThirdDoesNotExcludeTransitionRequests(t *testing.T) {
+	const faultyCount, epochCount = 181, 6
+	committee, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	for range epochCount {
+		committee = endEpoch(t, committee)
+	}
+	startNode(t, world, consensusID, executorID, committee)
+	noticeCounts := map[peer.ID]int{}
+	world.SetFilter(func(_, recipient peer.ID, message node.Message) bool {
+		_, isNotice := message.(*transitionNotice)
+		if isNotice {
+			noticeCounts[recipient]++
+		}
+		return !isNotice
+	})
+	honest := world.AddNode(verifierID, nil)
+	for index := 1; index <= faultyCount; index++ {
+		faulty := world.AddNode(peer.ID{Role: peer.Verifier, Index: index}, nil)
+		for epoch := range uint64(epochCount) {
+			faulty.Env().Send(&transitionRequest{Epoch: epoch}, consensusID)
+		}
+	}
+	world.RunFor(repeatInterval / 2)
+	honest.Env().Send(&transitionRequest{Epoch: epochCount - 1}, consensusID)
+	if world.RunFor(time.Second); len(noticeCounts) != faultyCount+1 || noticeCounts[verifierID] != 1 {
+		t.Errorf("%d verifiers got a notice and %s got %d, expected %d and 1", len(noticeCounts), verifierID, noticeCounts[verifierID], faultyCount+1)
+	}
+}
+
+func TestTransitionSignedInEarlierEpochIsInvalid(t *testing.T) {
+	first := makeFirstEpoch(t)
+	second := endEpoch(t, first)
+	// The decision is genuine. The block is not, and only the executor of epoch 0 has signed its result.
+	forged := *endEpoch(t, second).Transition
+	forged.Block.Header.Height = second.GetBaseHeight()
+	forged.Record = makeRecord(first, &forged.Block.Header)
+	if _, err := second.ApplyTransition(&forged); !errors.Is(err, protocol.ErrInvalid) {
+		t.Errorf("error=%v for a transition at the base height, expected ErrInvalid", err)
 	}
 }
 

@@ -38,6 +38,10 @@ func (c *Committee) ApplyTransition(transition *Transition) (*Committee, error) 
 	if seal.Header.BlockID != last.Header.ComputeID() || !last.Payload.HasDecision(MakeEndDecision(transition.ChangeData)) {
 		return nil, newInvalidError("transition at height %d: the sealed block does not approve the change", seal.Header.Height)
 	}
+	// At a lower height, VerifyRecord would accept the executor signatures of an earlier epoch.
+	if seal.Header.Height <= c.GetBaseHeight() {
+		return nil, newInvalidError("transition at height %d: expected more than the base height %d", seal.Header.Height, c.GetBaseHeight())
+	}
 	// The decision's quorum is checked too, so the shares of an earlier epoch cannot appoint members.
 	if err := cmp.Or(last.CheckPayloadHash(), c.VerifyRecord(&transition.Record), c.VerifyPayloadSignatures(&last.Payload)); err != nil {
 		return nil, err
