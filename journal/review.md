@@ -76,3 +76,41 @@ These have no test of their own:
 - Acknowledgements before the author has stored its batch. The author registers a batch before it sends any offer.
 - The largest legal chunk, end to end. By calculation, 128 transactions of 8 keys at full depth take about 5 of the 8 MiB.
 - Disk use in a soak run, and equal peak memory at 5,000 and 100,000 blocks behind.
+
+## Second reading: epochs, the early draw and the remainder
+
+Another reviewer, who also wrote none of the code, read package `epoch`, changes and transitions, the handover in consensus,
+executors, replicas and gateways, the resharing, the audit and the early draw. The reading also covered the engine's replay
+of runs and its worker jobs, the gateway's screening, routing, limiter and index lookups, the verifier's lease, and the
+SDK's proofs, reads and submissions. It did not cover the engine's lookahead and predictions, which only choose runs, the
+index's lists, the transport's peer updates or the membership commands' flags. Within the assumptions of
+[guarantees.md](../docs/guarantees.md), it found no way to a wrong seal, a replayed signature or an accepted forgery.
+
+Each defect was reproduced by its test before the fix.
+
+| Defect | Effect | Fix and test |
+|---|---|---|
+| All peers of a role shared 1,024 transition notices per 250 ms, and each peer could take one per past epoch. | From epoch 6, 181 faulty verifiers could use the whole limit, so that a verifier which missed the push got no transition. It is the cause of the first reading's defects again. | A limit per peer. `TestFaultyThirdDoesNotExcludeTransitionRequests` |
+| A transition's record was checked against the epoch of its own height, which had no lower bound. | With a genuine decision, an earlier epoch's shares and executor keys could end the current epoch at a forged block. That needs keys beyond the assumption. | The height must exceed the base height. `TestTransitionSignedInEarlierEpochIsInvalid` |
+
+### Open, from reading only
+
+- **The handover proves the last heights, not the whole epoch.** The one honest signer of the last result may have pruned or
+  skipped earlier ones. If every other honest executor is behind its first height and f executors withhold, one refusal does
+  not start a snapshot, which needs f+1 or a lag that makes it cheaper. Sealing would stop. No test has reached this.
+- Executors sign the result of any voted block from one source. Whoever has an old quorum of shares and one current consensus
+  node can therefore get current executor signatures for a forged block. Only the seal key's assumption excludes that.
+- Nodes do not check that a change's `share_keys` interpolate to the seal key. `approve` derives them from the verified
+  rounds, so this matters only for a change that a quorum of operators wrote by other means.
+- Gateways share the limit of 1,024 recipients of notices, and any sender can help fill the 32 MiB of messages that wait
+  for their epoch. The latter costs only retries.
+
+### Checked without a finding
+
+| Part | Reason |
+|---|---|
+| Early draw | A share needs the synced Finalize vote for that very block, a child of the tip without decisions. Attempts include the block ID. Blocks from an epoch's last on have no chunks, and so no draw. |
+| Seals across epochs | A seal vote needs the finalized block, whose `Standing` shows the end, so no old member votes above it. |
+| Erasure | `Persist` applies its batch before it returns, and a new role waits for the old one's jobs, so no old write follows the erasure. |
+| Speculative runs | A run is used only if every recorded answer replays, the time included. The transaction ID covers the signature. Job IDs start at random in each epoch, so a worker's late result matches nothing. |
+| SDK | A read at a given height ignores the gateway's height. A latest read needs the seal of that same height. `ExpiredError` needs an unused nonce under a seal after the expiry. |
