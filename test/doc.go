@@ -2,8 +2,7 @@
 // package: it uses only the remint binary, its files, its monitor endpoints and the public client.
 //
 // Each scenario asserts that its fault happened, and then that the promises of docs/guarantees.md
-// held. No scenario asserts a speed. The tests need Linux, and loopback ports 16000 to 28999
-// and 26000 to 26099.
+// held. No scenario asserts a speed. The tests need Linux, and loopback ports 16000 to 28999.
 //
 //	go test ./test                             crashes, pauses, disks and overload; runs on 2 cores
 //	go test -tags byzantine ./test             also Byzantine nodes; runs on 2 cores

@@ -88,28 +88,34 @@ var operationStages = []string{`
 	null                        "op":"get_drop","drop":3
 `}
 
-func TestEveryOperationAndFailureCode(t *testing.T) {
-	n := startNetwork(t, small, nil)
+// runOperationStages requires the expected answer to each line of operationStages.
+func (n *network) runOperationStages() {
+	n.Helper()
 	for _, stage := range operationStages {
 		var lines []traceLine
 		for text := range strings.Lines(strings.TrimSpace(stage)) {
 			expected, fields, _ := strings.Cut(strings.TrimSpace(text), " ")
 			line := traceLine{"at_ms": 0, "expected": expected}
-			for name, value := range decodeJSON[map[string]json.RawMessage](t, []byte("{"+fields+"}")) {
+			for name, value := range decodeJSON[map[string]json.RawMessage](n.T, []byte("{"+fields+"}")) {
 				line[name] = value
 			}
 			lines = append(lines, line)
 		}
 		records := n.runTrace(lines).readHistory()
 		if len(records) != len(lines) {
-			t.Fatalf("the history has %d records, expected %d", len(records), len(lines))
+			n.Fatalf("the history has %d records, expected %d", len(records), len(lines))
 		}
 		for _, record := range records {
 			if actual := strings.TrimSuffix(record.Status+":"+record.Code, ":") + string(record.Value); actual != record.Expected {
-				t.Errorf("%s of account=%d has the answer %s, expected %s", record.Op, record.Account, actual, record.Expected)
+				n.Errorf("%s of account=%d has the answer %s, expected %s", record.Op, record.Account, actual, record.Expected)
 			}
 		}
 	}
+}
+
+func TestEveryOperationAndFailureCode(t *testing.T) {
+	n := startNetwork(t, small, nil)
+	n.runOperationStages()
 	n.checkPromises()
 	for index, url := range n.Gateways {
 		output := runCommand(t, "get", "account", "2", "--dir", n.directory, "--gateway", url, "--height", "0", "--json")

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/hex"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/wire"
+)
+
+// The stored ledgers in test/testdata are too small for a checkpoint, a snapshot or pruning, so the
+// version 1 records of those are pinned here.
+func TestPinnedRecordsLoad(t *testing.T) {
+	decodeHex := func(parts ...string) []byte {
+		data, err := hex.DecodeString(strings.Join(parts, ""))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return data
+	}
+	padHex := func(prefix string, size int) string { return prefix + strings.Repeat("00", size-len(prefix)/2) }
+	var batch storage.Batch
+	batch.Set([]byte("m"), decodeHex("01", "02", "07"))
+	batch.Set(decodeHex("70", "0000000000000002", padHex("", 18)), decodeHex("01", padHex("05", 18), "02abcd", "06"))
+	batch.Set([]byte("s"), decodeHex("01", "01", "07", padHex("11", 32), padHex("22", 32), "00", "09", "00", padHex("33", 32), padHex("44", 32), padHex("55", 48), "08", "0a"))
+	store := storage.NewMemory()
+	if err := store.Apply(&batch); err != nil {
+		t.Fatal(err)
+	}
+
+	c := &checkpointer{store: store}
+	trie, err := c.loadTrie()
+	if expected := (manifest{Generation: 2, BaseHeight: 7}); err != nil || c.latest != expected {
+		t.Fatalf("manifest=%+v and error=%v, expected %+v", c.latest, err, expected)
+	}
+	if leaf := trie.Get(state.Key{5}); trie.Len() != 1 || !bytes.Equal(leaf.Value, []byte{0xab, 0xcd}) || leaf.Height != 6 {
+		t.Errorf("leaf=%+v among %d, expected only the value abcd of height 6", leaf, trie.Len())
+	}
+
+	header := protocol.ResultHeader{Height: 7, Parent: protocol.Hash{0x11}, BlockID: protocol.Hash{0x22}, TimeMs: 9, StateRoot: protocol.Hash{0x33}, ChunksRoot: protocol.Hash{0x44}}
+	expectedRecord := snapshotRecord{Seal: protocol.Seal{Header: header, Signature: bls.Signature{0x55}}, CompleteHeight: 8, OrderedTransactions: 10}
+	var record snapshotRecord
+	if _, err := loadRecord(store, snapshotTable, &record); err != nil || !reflect.DeepEqual(record, expectedRecord) {
+		t.Errorf("snapshot record=%+v and error=%v, expected %+v", record, err, expectedRecord)
+	}
+
+	var loaded extent
+	expectedExtent := extent{FirstHeight: 8, OldFirstHeight: 1, OldLastHeight: 3}
+	if err := wire.Decode(decodeHex("01", "08", "01", "03"), &loaded); err != nil || loaded != expectedExtent {
+		t.Errorf("extent=%+v and error=%v, expected %+v", loaded, err, expectedExtent)
+	}
+}
