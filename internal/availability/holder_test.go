@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -78,9 +79,8 @@ func (f *fixture) recordMessage(from, _ peer.ID, message node.Message) {
 
 func (f *fixture) runFor(duration time.Duration) {
 	f.Helper()
-	if f.world.RunFor(duration); f.world.Err() != nil {
-		f.Fatal(f.world.Err())
-	}
+	f.world.RunFor(duration)
+	require.NoError(f, f.world.Err())
 }
 
 // makeBatch returns a new batch of transactionCount transactions of the largest size.

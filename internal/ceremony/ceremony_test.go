@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/remint/remint/internal/bls"
@@ -18,6 +17,7 @@ import (
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 )
 
 var (
@@ -31,26 +31,14 @@ type fixture struct {
 	nodes  [peer.RoleCount][]*nodedir.Directory
 }
 
-func (f *fixture) requireNoError(err error) {
-	if f.Helper(); err != nil {
-		f.Fatal(err)
-	}
-}
-
-func (f *fixture) requireError(err error, expected string) {
-	if f.Helper(); err == nil || !strings.Contains(err.Error(), expected) {
-		f.Fatalf("error=%v, expected one with %q", err, expected)
-	}
-}
-
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, shared: t.TempDir()}
-	f.requireNoError(os.Mkdir(filepath.Join(f.shared, registrationsName), 0o700))
+	require.NoError(f, os.Mkdir(filepath.Join(f.shared, registrationsName), 0o700))
 	for role, count := range map[peer.Role]int{peer.Collector: 14, peer.Consensus: 4, peer.Executor: 1, peer.Verifier: 1} {
 		for _, id := range peer.ListIDs(role, count) {
 			node, err := CreateNode(t.TempDir(), NodeSpec{Network: terms.Network, Role: role, Address: id.String() + ".invalid:1"})
-			f.requireNoError(err)
-			f.requireNoError(os.Link(node.ResolvePath(RegistrationName), filepath.Join(f.shared, registrationsName, id.String()+".json")))
+			require.NoError(f, err)
+			require.NoError(f, os.Link(node.ResolvePath(RegistrationName), filepath.Join(f.shared, registrationsName, id.String()+".json")))
 			f.nodes[role] = append(f.nodes[role], node)
 		}
 	}
@@ -60,9 +48,9 @@ func newFixture(t *testing.T) *fixture {
 // closeRounds runs the ceremony until round is open.
 func (f *fixture) closeRounds(round dkg.Round) *Ceremony {
 	c, err := Initialize(f.shared, terms, accounts)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	for c.Session.Round() != round {
-		f.requireNoError(c.CloseRound(f.contributeAll(c)))
+		require.NoError(f, c.CloseRound(f.contributeAll(c)))
 	}
 	return c
 }
@@ -70,7 +58,7 @@ func (f *fixture) closeRounds(round dkg.Round) *Ceremony {
 func (f *fixture) contributeAll(c *Ceremony) []dkg.Message {
 	for _, node := range f.nodes[peer.Consensus] {
 		_, err := c.Contribute(node)
-		f.requireNoError(err)
+		require.NoError(f, err)
 	}
 	messages, _ := c.CollectMessages()
 	return messages
@@ -79,10 +67,10 @@ func (f *fixture) contributeAll(c *Ceremony) []dkg.Message {
 func (f *fixture) replaceText(name, old, replacement string) {
 	path := filepath.Join(f.shared, name)
 	data, err := os.ReadFile(path)
-	if f.requireNoError(err); !bytes.Contains(data, []byte(old)) {
+	if require.NoError(f, err); !bytes.Contains(data, []byte(old)) {
 		f.Fatalf("%s does not contain %q", path, old)
 	}
-	f.requireNoError(os.WriteFile(path, bytes.Replace(data, []byte(old), []byte(replacement), 1), 0o600))
+	require.NoError(f, os.WriteFile(path, bytes.Replace(data, []byte(old), []byte(replacement), 1), 0o600))
 }
 
 func TestInitializeRejectsBadRegistration(t *testing.T) {
@@ -95,22 +83,22 @@ func TestInitializeRejectsBadRegistration(t *testing.T) {
 		f := newFixture(t)
 		f.replaceText("registrations/collector-3.json", edit[0], edit[1])
 		_, err := Initialize(f.shared, terms, accounts)
-		f.requireError(err, expected)
-		f.requireError(err, "collector-3.json")
+		require.ErrorContains(f, err, expected)
+		require.ErrorContains(f, err, "collector-3.json")
 	}
 	f := newFixture(t)
-	f.requireNoError(os.Link(f.nodes[peer.Verifier][0].ResolvePath(RegistrationName), filepath.Join(f.shared, registrationsName, "copy.json")))
+	require.NoError(f, os.Link(f.nodes[peer.Verifier][0].ResolvePath(RegistrationName), filepath.Join(f.shared, registrationsName, "copy.json")))
 	_, err := Initialize(f.shared, terms, accounts)
-	f.requireError(err, "have the same address")
+	require.ErrorContains(f, err, "have the same address")
 }
 
 func TestRosterIsIndependentOfFileNames(t *testing.T) {
 	f := newFixture(t)
 	first := f.closeRounds(dkg.Deal)
 	_, err := Initialize(f.shared, terms, accounts)
-	f.requireError(err, "needs a new shared directory")
-	f.requireNoError(os.Remove(filepath.Join(f.shared, rosterName)))
-	f.requireNoError(os.Rename(filepath.Join(f.shared, "registrations/verifier-0.json"), filepath.Join(f.shared, "registrations/a.json")))
+	require.ErrorContains(f, err, "needs a new shared directory")
+	require.NoError(f, os.Remove(filepath.Join(f.shared, rosterName)))
+	require.NoError(f, os.Rename(filepath.Join(f.shared, "registrations/verifier-0.json"), filepath.Join(f.shared, "registrations/a.json")))
 	if second := f.closeRounds(dkg.Deal); first.ID != second.ID {
 		t.Fatalf("ID=%s, expected %s", second.ID, first.ID)
 	}
@@ -120,12 +108,12 @@ func TestBeaconAssignsClusters(t *testing.T) {
 	f := newFixture(t)
 	c := f.closeRounds(dkg.Finished)
 	committee, err := c.VerifyGenesis()
-	f.requireNoError(err)
+	require.NoError(f, err)
 	if sizes := fmt.Sprint(len(committee.Clusters), len(committee.Clusters[0]), len(committee.Clusters[1]), len(committee.Clusters[2])); sizes != "3 5 5 4" {
 		t.Fatalf("cluster count and sizes are %s, expected 3 5 5 4", sizes)
 	}
 	other, err := c.Roster.makeGenesis(c.Session.Key(), bls.Signature{1})
-	if f.requireNoError(err); slices.Equal(other.Collectors, committee.Collectors) {
+	if require.NoError(f, err); slices.Equal(other.Collectors, committee.Collectors) {
 		t.Fatal("another beacon gives the same clusters")
 	}
 }
@@ -135,56 +123,56 @@ func TestEditedFilesAreDetected(t *testing.T) {
 	c := f.closeRounds(dkg.Finished)
 	f.replaceText(genesisfile.GenesisName, `"fee": 1`, `"fee": 2`)
 	_, err := c.VerifyGenesis()
-	f.requireError(err, "but the ceremony gives")
+	require.ErrorContains(f, err, "but the ceremony gives")
 	f.replaceText(genesisfile.AccountsName, "\x07", "\x08")
 	_, err = c.Join(f.nodes[peer.Executor][0])
-	f.requireError(err, "but the roster has")
+	require.ErrorContains(f, err, "but the roster has")
 	f.replaceText(rosterName, `"fee": 1`, `"fee": 2`)
 	_, err = Open(f.shared)
-	f.requireError(err, "did not sign")
+	require.ErrorContains(f, err, "did not sign")
 }
 
 // A second confirmation would let whoever closes the rounds choose among several beacons.
 func TestNodeConfirmsOnlyOneTranscript(t *testing.T) {
 	f := newFixture(t)
 	f.contributeAll(f.closeRounds(dkg.Confirm))
-	f.requireNoError(os.Remove(filepath.Join(f.shared, "3-justify.json")))
+	require.NoError(f, os.Remove(filepath.Join(f.shared, "3-justify.json")))
 	c, err := Open(f.shared)
-	f.requireNoError(err)
-	f.requireNoError(c.CloseRound(f.contributeAll(c)[1:]))
+	require.NoError(f, err)
+	require.NoError(f, c.CloseRound(f.contributeAll(c)[1:]))
 	_, err = c.Contribute(f.nodes[peer.Consensus][0])
-	f.requireError(err, "a closed round changed")
+	require.ErrorContains(f, err, "a closed round changed")
 }
 
 func TestNodeRefusesOtherKeysAndChains(t *testing.T) {
 	f, other := newFixture(t), newFixture(t)
 	c, node := f.closeRounds(dkg.Finished), f.nodes[peer.Consensus][0]
 	_, err := CreateNode(node.Path, NodeSpec{})
-	f.requireError(err, "is not empty")
+	require.ErrorContains(f, err, "is not empty")
 	_, err = c.Join(other.nodes[peer.Consensus][0])
-	f.requireError(err, "the roster has no consensus")
+	require.ErrorContains(f, err, "the roster has no consensus")
 	committee, err := c.Join(node)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	node, err = nodedir.Load(node.Path)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	requireRefusal := func(expected string, alter func(*nodedir.Directory)) {
 		altered := *node
 		alter(&altered)
 		_, err := altered.LoadGenesis()
-		f.requireError(err, expected)
+		require.ErrorContains(f, err, expected)
 	}
 	_, err = node.LoadGenesis()
-	f.requireNoError(err)
+	require.NoError(f, err)
 	requireRefusal("has development keys", func(d *nodedir.Directory) { d.Network = "" })
 	requireRefusal(`keys for network "other"`, func(d *nodedir.Directory) { d.Network = "other" })
 	requireRefusal("genesis of another chain", func(d *nodedir.Directory) { d.Config.GenesisHash[0] ^= 1 })
 	requireRefusal("lacks the vote_key or share_key", func(d *nodedir.Directory) { d.Identity.ShareKey = d.Identity.VoteKey })
-	f.requireError(node.CheckNetwork(terms.Network, true), "is a development network")
+	require.ErrorContains(f, node.CheckNetwork(terms.Network, true), "is a development network")
 
-	f.requireNoError(os.Mkdir(node.GetDataPath(), 0o700))
-	f.requireNoError(node.ClaimData(committee.GenesisHash))
-	f.requireNoError(node.ClaimData(committee.GenesisHash))
-	f.requireError(node.ClaimData(protocol.Hash{1}), "data of another chain")
+	require.NoError(f, os.Mkdir(node.GetDataPath(), 0o700))
+	require.NoError(f, node.ClaimData(committee.GenesisHash))
+	require.NoError(f, node.ClaimData(committee.GenesisHash))
+	require.ErrorContains(f, node.ClaimData(protocol.Hash{1}), "data of another chain")
 	node.Identity = f.nodes[peer.Consensus][1].Identity
-	f.requireError(node.ClaimData(committee.GenesisHash), "data of another node")
+	require.ErrorContains(f, node.ClaimData(committee.GenesisHash), "data of another node")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -123,9 +124,8 @@ func (f *fixture) finalizeBlock(standing protocol.Standing) {
 
 func (f *fixture) runFor(duration time.Duration) {
 	f.Helper()
-	if f.world.RunFor(duration); f.world.Err() != nil {
-		f.Fatal(f.world.Err())
-	}
+	f.world.RunFor(duration)
+	require.NoError(f, f.world.Err())
 }
 
 func (f *fixture) setFault(fault holderFault, role peer.Role, indexes ...int) {

@@ -8,20 +8,21 @@ import (
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 )
 
 // makeSpec describes 4 nodes on host a and 18 on host b. No test connects to these addresses.
 func makeSpec(t *testing.T) Spec {
 	hosts, err := readHostsText(t, "a site=east gateway=1 executor=1 worker=2\nb site=west consensus=4 executor=3 collector=4 verifier=4 worker=3")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return Spec{Layout: Layout{Hosts: hosts, ClusterSize: 4}, AccountCount: 10, Parameters: protocol.GetDefaultParameters(), BasePort: 9000}
 }
 
 func generateNetwork(t *testing.T) (directory string, manifest *Manifest) {
 	directory = t.TempDir()
-	requireNoError(t, Generate(directory, makeSpec(t)))
+	require.NoError(t, Generate(directory, makeSpec(t)))
 	manifest, err := ReadManifest(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return directory, manifest
 }
 
@@ -33,9 +34,9 @@ func TestGeneratedNodesHaveDistinctPortsAndMatchingKeys(t *testing.T) {
 	addresses := map[string]bool{}
 	for _, entry := range manifest.Nodes {
 		node, err := nodedir.Load(getNodePath(directory, entry.Name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = node.LoadGenesis()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		addresses[entry.Host+node.Config.Listen], addresses[entry.Host+node.Config.MonitorListen] = true, true
 		if entry.Role != peer.Executor {
 			continue
@@ -65,7 +66,7 @@ func TestInvalidSpecGeneratesNothing(t *testing.T) {
 	} {
 		directory, spec := t.TempDir(), makeSpec(t)
 		change(&spec)
-		if checkError(t, Generate(directory, spec), expected); IsGenerated(directory) {
+		if require.ErrorContains(t, Generate(directory, spec), expected); IsGenerated(directory) {
 			t.Errorf("%s: IsGenerated=true, expected false", expected)
 		}
 	}
@@ -74,11 +75,11 @@ func TestInvalidSpecGeneratesNothing(t *testing.T) {
 func TestGenerateRepeatsOnlyAnInterruptedCall(t *testing.T) {
 	directory, _ := generateNetwork(t)
 	manifestPath := filepath.Join(directory, manifestName)
-	checkError(t, Generate(directory, makeSpec(t)), "already holds a network")
-	requireNoError(t, os.Remove(manifestPath))
-	requireNoError(t, Generate(directory, makeSpec(t)))
+	require.ErrorContains(t, Generate(directory, makeSpec(t)), "already holds a network")
+	require.NoError(t, os.Remove(manifestPath))
+	require.NoError(t, Generate(directory, makeSpec(t)))
 
-	requireNoError(t, os.Remove(manifestPath))
-	requireNoError(t, os.Mkdir(filepath.Join(getNodePath(directory, "executor-0"), "data"), 0o700))
-	checkError(t, Generate(directory, makeSpec(t)), "already holds a network")
+	require.NoError(t, os.Remove(manifestPath))
+	require.NoError(t, os.Mkdir(filepath.Join(getNodePath(directory, "executor-0"), "data"), 0o700))
+	require.ErrorContains(t, Generate(directory, makeSpec(t)), "already holds a network")
 }

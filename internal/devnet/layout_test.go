@@ -4,29 +4,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func checkError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error %v, expected %q", err, expected)
-	}
-}
 
 func readHostsText(t *testing.T, text string) ([]Host, error) {
 	path := filepath.Join(t.TempDir(), "hosts")
-	requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return ReadHosts(path)
 }
 
@@ -52,13 +38,13 @@ func TestHostsFileErrorsNameTheLine(t *testing.T) {
 		"a verifier=1":          "host a is already on line 1",
 	} {
 		_, err := readHostsText(t, "a executor=1\n\n"+line)
-		checkError(t, err, "line 3: "+expected)
+		require.ErrorContains(t, err, "line 3: "+expected)
 	}
 }
 
 func TestConsecutiveNodesSpanSitesAndHosts(t *testing.T) {
 	hosts, err := readHostsText(t, "a site=east collector=2\nb site=east collector=2\nc site=west collector=3\nd site=south verifier=1")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var addresses string
 	for _, host := range (Layout{Hosts: hosts}).assignHosts(peer.Collector) {
 		addresses += host.Address

@@ -12,6 +12,7 @@ import (
 
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/require"
 )
 
 // prepareNetwork generates a network whose nodes run script. Their monitor answers only on paths.
@@ -26,9 +27,9 @@ func prepareNetwork(t *testing.T, script string, paths ...string) (directory str
 	for index := range manifest.Nodes {
 		manifest.Nodes[index].Monitor = monitor.URL
 	}
-	requireNoError(t, manifest.write(directory))
+	require.NoError(t, manifest.write(directory))
 	options = StartOptions{Executable: filepath.Join(directory, "node.sh"), Host: "a"}
-	requireNoError(t, os.WriteFile(options.Executable, []byte("#!/bin/sh\n"+script), 0o700))
+	require.NoError(t, os.WriteFile(options.Executable, []byte("#!/bin/sh\n"+script), 0o700))
 	return directory, options
 }
 
@@ -36,18 +37,18 @@ func TestNodesOfOneHostStartStopAndResume(t *testing.T) {
 	directory, options := prepareNetwork(t, "exec sleep 60", "/startupz", "/readyz")
 	accountsPath := filepath.Join(directory, genesisfile.AccountsName)
 	accounts, err := os.ReadFile(accountsPath)
-	requireNoError(t, err)
-	requireNoError(t, os.Remove(accountsPath))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(accountsPath))
 	for range 2 {
 		network, err := Start(t.Context(), directory, options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(network.Stop)
-		requireNoError(t, network.WaitUntilReady(t.Context()))
+		require.NoError(t, network.WaitUntilReady(t.Context()))
 		if network.CountNodes() != 4 {
 			t.Errorf("CountNodes=%d, expected the 4 of host a", network.CountNodes())
 		}
 		manifest, err := ReadManifest(directory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkProcesses := func(isStarted bool) {
 			for _, entry := range manifest.Nodes {
 				if isRunning := entry.PID != 0 && syscall.Kill(entry.PID, 0) == nil; isRunning != (isStarted && entry.Host == "a") {
@@ -70,18 +71,18 @@ func TestEarlyExitReportsTheLastLogLine(t *testing.T) {
 		return map[peer.ID][]string{{Role: peer.Executor}: {"--unknown"}}[id]
 	}
 	network, err := Start(t.Context(), directory, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer network.Stop()
 	err = network.WaitUntilReady(t.Context())
-	checkError(t, err, "executor-0 stopped (exit status 3)")
-	checkError(t, err, "ends with: invalid flag --unknown")
+	require.ErrorContains(t, err, "executor-0 stopped (exit status 3)")
+	require.ErrorContains(t, err, "ends with: invalid flag --unknown")
 }
 
 func TestStartRefusesARunningNetworkAndAnUnknownHost(t *testing.T) {
 	directory, options := prepareNetwork(t, "exit 1", "/healthz")
 	_, err := Start(t.Context(), directory, options)
-	checkError(t, err, "a node already answers")
+	require.ErrorContains(t, err, "a node already answers")
 	options.Host = "c"
 	_, err = Start(t.Context(), directory, options)
-	checkError(t, err, `no node on host "c"`)
+	require.ErrorContains(t, err, `no node on host "c"`)
 }

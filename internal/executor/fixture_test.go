@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica/chaintest"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
 )
@@ -90,9 +91,8 @@ func newNetwork(t *testing.T, starts ...func(node.Env, Config) error) *network {
 
 func (n *network) runFor(duration time.Duration) {
 	n.Helper()
-	if n.world.RunFor(duration); n.world.Err() != nil {
-		n.Fatal(n.world.Err())
-	}
+	n.world.RunFor(duration)
+	require.NoError(n, n.world.Err())
 }
 
 // listSent returns the messages of type M that the executor with index sent to recipient.

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 )
 
@@ -30,7 +31,7 @@ func TestEveryLieIsDetectable(t *testing.T) {
 	}
 	for _, requestedHeight := range []*uint64{nil, new(uint64(0))} {
 		height, values, err := g.ReadValues(keys, requestedHeight)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index, value := range values {
 			if proven, err := n.verifyValue(value.Proof, keys[index], height); err == nil && bytes.Equal(proven, value.Value) {
 				t.Errorf("key %d at height %d proves its claimed value, expected a lie", index, height)

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/roles"
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
@@ -43,13 +44,6 @@ type postingEnv struct {
 
 func (e postingEnv) Post(callback func()) { e.posted <- callback }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newNetwork(t testing.TB, accountCount int) *network {
 	n := &network{TB: t, world: simulation.NewWorld(1, simulation.Options{})}
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 2, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 4})
@@ -59,12 +53,12 @@ func newNetwork(t testing.TB, accountCount int) *network {
 	}
 	n.loadGenesis = func() (*state.Trie, error) { return contract.BuildGenesisState(accounts, true) }
 	trie, err := n.loadGenesis()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	genesis.TimeMs, genesis.StateRoot, genesis.AccountCount = uint64(n.world.Now().UnixMilli()), trie.Root(), uint64(accountCount)
 	// Each block costs pairings, so a long interval keeps the tests quick.
 	genesis.Parameters.Work, genesis.Parameters.BlockIntervalMs, genesis.Parameters.WindowTransactions = 1, 200, 2000
 	n.committee, err = protocol.NewCommittee(genesis)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, role := range []peer.Role{peer.Consensus, peer.Executor, peer.Verifier, peer.Collector} {
 		for _, id := range n.committee.ListIDs(role) {
 			n.world.AddNode(id, func(env node.Env) error {

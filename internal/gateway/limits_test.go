@@ -10,6 +10,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -54,7 +55,7 @@ func TestUnpaidFloodSkipsScreeningAndSparesPayingTransactions(t *testing.T) {
 	ctx, api := n.serveAPI(g)
 
 	responses, err := collectStream(api.Submit(ctx, connect.NewRequest(&remintv1.SubmitRequest{Transactions: [][]byte{unsigned, executed, paying}})))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var updates [3]*remintv1.TransactionUpdate
 	for _, response := range responses {
 		for _, update := range response.Updates {

@@ -9,6 +9,7 @@ import (
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 )
 
@@ -27,7 +28,7 @@ func TestReadsAreProvenAtEveryHeight(t *testing.T) {
 	sealedHeight, expectedBalance := g.GetStatus().Seal.Header.Height, uint64(devkeys.AccountBalance)
 	for height := range sealedHeight + 1 {
 		_, values, err := g.ReadValues(keys, &height)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index, value := range values {
 			if proven, err := n.verifyValue(value.Proof, keys[index], height); err != nil || !bytes.Equal(proven, value.Value) {
 				t.Fatalf("key %d at height %d has value %x but proves %x; error: %v", index, height, value.Value, proven, err)

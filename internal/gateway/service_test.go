@@ -20,6 +20,7 @@ import (
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -82,7 +83,7 @@ func TestServiceFollowsATransaction(t *testing.T) {
 	ctx, api := n.serveAPI(g)
 
 	responses, err := collectStream(api.Submit(ctx, connect.NewRequest(&remintv1.SubmitRequest{Transactions: [][]byte{{1}, transaction}})))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var updates [2]*remintv1.TransactionUpdate
 	for _, response := range responses {
 		for _, update := range response.Updates {
@@ -96,12 +97,12 @@ func TestServiceFollowsATransaction(t *testing.T) {
 
 	id := transaction.ComputeID()
 	found, err := api.GetReceipt(ctx, connect.NewRequest(&remintv1.GetReceiptRequest{TransactionId: id[:]}))
-	if requireNoError(t, err); !bytes.Equal(found.Msg.Outcome.Receipt, outcome.Receipt) {
+	if require.NoError(t, err); !bytes.Equal(found.Msg.Outcome.Receipt, outcome.Receipt) {
 		t.Errorf("GetReceipt returned %v, expected %v", found.Msg.Outcome, outcome)
 	}
 
 	status, err := api.GetStatus(ctx, connect.NewRequest(&remintv1.GetStatusRequest{}))
-	if requireNoError(t, err); !status.Msg.Ready || status.Msg.SealedHeight < outcome.Height || status.Msg.SealedTransactions != 1 {
+	if require.NoError(t, err); !status.Msg.Ready || status.Msg.SealedHeight < outcome.Height || status.Msg.SealedTransactions != 1 {
 		t.Errorf("status %v, expected one transaction sealed by height %d", status.Msg, outcome.Height)
 	}
 
@@ -112,9 +113,9 @@ func TestServiceFollowsATransaction(t *testing.T) {
 		{Target: &remintv1.Query_Nonce{Nonce: &remintv1.NonceID{Account: 1, Nonce: 3}}},
 		{Target: &remintv1.Query_Drop{Drop: 1}},
 	}}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	answers := read.Msg.Answers
-	requireNoError(t, getError(n.verifyValue(answers[1].Proofs[0], contract.MakeAccountKey(1), read.Msg.Height)))
+	require.NoError(t, getError(n.verifyValue(answers[1].Proofs[0], contract.MakeAccountKey(1), read.Msg.Height)))
 	if answers[0].GetDrop().GetMinted() != keyedAccountCount || answers[1].GetAccount().GetBalance() != devkeys.AccountBalance-10 ||
 		answers[2].GetItem().GetOwner() != 2 || !answers[3].GetNonceUsed() || answers[4].Value != nil {
 		t.Errorf("answers %v do not match the state", answers)
@@ -122,20 +123,20 @@ func TestServiceFollowsATransaction(t *testing.T) {
 
 	// The stream starts in the archive and then follows new seals.
 	stream, err := api.StreamBlocks(ctx, connect.NewRequest(&remintv1.StreamBlocksRequest{FromHeight: outcome.Height}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	blocks := make([]protocol.SealedBlock, read.Msg.Height-outcome.Height+3)
 	for index := range blocks {
 		if !stream.Receive() {
 			t.Fatalf("the stream ended after %d blocks: %v", index, stream.Err())
 		}
-		requireNoError(t, wire.Decode(stream.Msg().Block, &blocks[index]))
+		require.NoError(t, wire.Decode(stream.Msg().Block, &blocks[index]))
 		if height, expected := blocks[index].Block.Header.Height, outcome.Height+uint64(index); height != expected {
 			t.Fatalf("streamed height %d, expected %d", height, expected)
 		}
 	}
 
 	chunk, err := api.GetChunkData(ctx, connect.NewRequest(&remintv1.GetChunkDataRequest{Height: outcome.Height}))
-	if requireNoError(t, err); protocol.HashChunkData(chunk.Msg.Data) != blocks[0].Record.Approved.Result.Chunks[0].DataHash {
+	if require.NoError(t, err); protocol.HashChunkData(chunk.Msg.Data) != blocks[0].Record.Approved.Result.Chunks[0].DataHash {
 		t.Error("the chunk data does not match the sealed DataHash")
 	}
 }
@@ -187,9 +188,9 @@ func TestMisspelledJSONFieldIsRejected(t *testing.T) {
 	_, server := n.startServer(n.addGateway(gateway.Start))
 	for _, method := range []string{"LedgerService/GetStatus", "StorefrontService/ListItems", "ExplorerService/GetPipeline"} {
 		response, err := server.Client().Post(server.URL+"/remint.v1."+method, "application/json", strings.NewReader(`{"acount": 3}`))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		body, err := io.ReadAll(response.Body)
-		requireNoError(t, errors.Join(err, response.Body.Close()))
+		require.NoError(t, errors.Join(err, response.Body.Close()))
 		if response.StatusCode != http.StatusBadRequest || !strings.Contains(string(body), "acount") {
 			t.Errorf("%s: status %d and body %s, expected 400 with the field's name", method, response.StatusCode, body)
 		}

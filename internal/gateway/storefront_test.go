@@ -16,6 +16,7 @@ import (
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 )
 
 // runMarket seals a drop in which account 2 buys 5 items and lists 4, and account 3 buys 2 of those.
@@ -45,9 +46,9 @@ func (n *network) runMarket(g *testGateway) (transactions []protocol.RawTransact
 // openClient returns a client of urls that ignores the age of the simulator's clock.
 func (n *network) openClient(urls ...string) *client.Client {
 	genesis, err := json.Marshal(&n.committee.Genesis)
-	requireNoError(n, err)
+	require.NoError(n, err)
 	ledger, err := client.New(genesis, client.Config{Gateways: urls, PreferredCount: 1, MaxStaleness: math.MaxInt64})
-	requireNoError(n, err)
+	require.NoError(n, err)
 	n.Cleanup(ledger.Close)
 	return ledger
 }
@@ -57,7 +58,7 @@ func collectPages[T any](t *testing.T, ctx context.Context, list func(context.Co
 	t.Helper()
 	for request := (client.PageRequest{Limit: 2}); ; {
 		page, err := list(ctx, id, request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if rows, request.Cursor = append(rows, page.Rows...), page.NextCursor; page.NextCursor == "" {
 			return rows
 		}
@@ -154,7 +155,7 @@ func TestEventsResumeFromEveryCursor(t *testing.T) {
 	}
 
 	transaction, err := ledger.ParseTransaction(last)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ledger.SubmitAsync(ctx, transaction, 1, func(*client.Receipt, error) {})
 	if live := collectEvents(t, ctx, ledger, all[eventCount-1].Cursor, client.EventFilter{}, 1)[0]; live.Transaction.ID() != transaction.ID() {
 		t.Errorf("the next event is %s, expected the new transaction %s", live.Transaction.ID(), transaction.ID())
@@ -169,23 +170,23 @@ func TestExplorerDescribesAHeight(t *testing.T) {
 	api := remintv1connect.NewExplorerServiceClient(server.Client(), server.URL)
 
 	block, err := api.GetHeight(ctx, connect.NewRequest(&remintv1.GetHeightRequest{Height: height}))
-	if requireNoError(t, err); len(block.Msg.Chunks) != 1 || len(block.Msg.Chunks[0].Approvers) == 0 || len(block.Msg.Executors) < 2 {
+	if require.NoError(t, err); len(block.Msg.Chunks) != 1 || len(block.Msg.Chunks[0].Approvers) == 0 || len(block.Msg.Executors) < 2 {
 		t.Errorf("height %v, expected one approved chunk", block.Msg)
 	}
 	chunk, err := api.ListChunkEvents(ctx, connect.NewRequest(&remintv1.ListChunkEventsRequest{Height: height}))
-	if requireNoError(t, err); len(chunk.Msg.Events) != 1 || chunk.Msg.Events[0].Operation.GetAmount() != 1 || chunk.Msg.Events[0].Operation.Drop != nil {
+	if require.NoError(t, err); len(chunk.Msg.Events) != 1 || chunk.Msg.Events[0].Operation.GetAmount() != 1 || chunk.Msg.Events[0].Operation.Drop != nil {
 		t.Errorf("events %v, expected one transfer", chunk.Msg.Events)
 	}
 	heights, err := api.ListHeights(ctx, connect.NewRequest(&remintv1.ListHeightsRequest{Page: &remintv1.Page{Cursor: fmt.Sprint(height)}}))
-	if requireNoError(t, err); uint64(len(heights.Msg.Heights)) != height || heights.Msg.Heights[0].TransactionCount != 1 || heights.Msg.NextCursor != "" {
+	if require.NoError(t, err); uint64(len(heights.Msg.Heights)) != height || heights.Msg.Heights[0].TransactionCount != 1 || heights.Msg.NextCursor != "" {
 		t.Errorf("heights %v, expected %d to 1", heights.Msg, height)
 	}
 	pipeline, err := api.GetPipeline(ctx, connect.NewRequest(&remintv1.GetPipelineRequest{}))
-	if requireNoError(t, err); pipeline.Msg.SealedTransactions != 1 || len(pipeline.Msg.Refusals) != 1 || pipeline.Msg.Refusals[0].Code != "malformed" {
+	if require.NoError(t, err); pipeline.Msg.SealedTransactions != 1 || len(pipeline.Msg.Refusals) != 1 || pipeline.Msg.Refusals[0].Code != "malformed" {
 		t.Errorf("pipeline %v, expected one sealed and one malformed transaction", pipeline.Msg)
 	}
 	genesis, err := api.GetGenesis(ctx, connect.NewRequest(&remintv1.GetGenesisRequest{}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if committee, err := protocol.ParseGenesis([]byte(genesis.Msg.Genesis)); err != nil || committee.GenesisHash != n.committee.GenesisHash {
 		t.Errorf("the genesis file differs; error: %v", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 )
 
 func TestResubmissionReturnsFirstReceipt(t *testing.T) {
@@ -137,7 +138,7 @@ func TestOverloadIsRefusedAtOnceAndSlotsAreReleased(t *testing.T) {
 		n.world.RunFor(2 * time.Second)
 		admittedCounts = append(admittedCounts, window+1-len(updates))
 		_, err := g.FindReceipt(transaction.ComputeID())
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	if admittedCounts[0] == 0 || admittedCounts[0] != admittedCounts[1] {
 		t.Fatalf("admittedCounts=%v, expected equal counts and no update after cancel", admittedCounts)

@@ -4,28 +4,14 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"strings"
 	"testing"
 
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func checkError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error %v, expected %q", err, expected)
-	}
-}
 
 // writeDirectory writes the directory of consensus-0, and also returns the keys of consensus-1.
 func writeDirectory(t *testing.T) (*Directory, protocol.Identity) {
@@ -35,28 +21,28 @@ func writeDirectory(t *testing.T) (*Directory, protocol.Identity) {
 		Path: filepath.Join(t.TempDir(), "node"), Identity: identities[peer.ID{Role: peer.Consensus}],
 		Config: Config{Role: peer.Consensus, GenesisFile: genesisfile.GenesisName, Listen: "127.0.0.1:0"},
 	}
-	requireNoError(t, d.Write())
-	requireNoError(t, genesisfile.Write(d.ResolvePath(d.Config.GenesisFile), genesis, genesisfile.DeriveAccounts(genesis)))
+	require.NoError(t, d.Write())
+	require.NoError(t, genesisfile.Write(d.ResolvePath(d.Config.GenesisFile), genesis, genesisfile.DeriveAccounts(genesis)))
 	return d, identities[peer.ID{Role: peer.Consensus, Index: 1}]
 }
 
 func TestWrittenDirectoryLoadsAndIsPrivate(t *testing.T) {
 	written, _ := writeDirectory(t)
 	loaded, err := Load(written.Path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !reflect.DeepEqual(loaded.Config, written.Config) || loaded.Identity.NodeKey.Public() != written.Identity.NodeKey.Public() {
 		t.Errorf("loaded %+v, expected %+v", loaded, written)
 	}
 	_, err = loaded.LoadGenesis()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range []string{written.Path, written.ResolvePath(keysName)} {
 		if info, err := os.Stat(path); err != nil || info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s: Stat = %v, %v, expected access for the owner only", path, info, err)
 		}
 	}
-	requireNoError(t, os.WriteFile(written.ResolvePath(configName), []byte(`{"version": 2}`), 0o600))
+	require.NoError(t, os.WriteFile(written.ResolvePath(configName), []byte(`{"version": 2}`), 0o600))
 	_, err = Load(written.Path)
-	checkError(t, err, "config.json has version 2")
+	require.ErrorContains(t, err, "config.json has version 2")
 }
 
 func TestGenesisMustMatchTheDirectory(t *testing.T) {
@@ -71,21 +57,21 @@ func TestGenesisMustMatchTheDirectory(t *testing.T) {
 		changed := *original
 		change(&changed)
 		_, err := changed.LoadGenesis()
-		checkError(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
-	checkError(t, original.CheckNetwork("main", false), "has development keys")
+	require.ErrorContains(t, original.CheckNetwork("main", false), "has development keys")
 	original.Network = "test"
-	checkError(t, original.CheckNetwork("main", false), `network "test", expected "main"`)
-	requireNoError(t, original.CheckNetwork("test", false))
+	require.ErrorContains(t, original.CheckNetwork("main", false), `network "test", expected "main"`)
+	require.NoError(t, original.CheckNetwork("test", false))
 }
 
 func TestDataBelongsToOneChainAndNode(t *testing.T) {
 	d, other := writeDirectory(t)
-	requireNoError(t, os.Mkdir(d.GetDataPath(), 0o700))
+	require.NoError(t, os.Mkdir(d.GetDataPath(), 0o700))
 	for range 2 {
-		requireNoError(t, d.ClaimData(protocol.Hash{1}))
+		require.NoError(t, d.ClaimData(protocol.Hash{1}))
 	}
-	checkError(t, d.ClaimData(protocol.Hash{2}), "data of another chain")
+	require.ErrorContains(t, d.ClaimData(protocol.Hash{2}), "data of another chain")
 	d.Identity = other
-	checkError(t, d.ClaimData(protocol.Hash{1}), "data of another node")
+	require.ErrorContains(t, d.ClaimData(protocol.Hash{1}), "data of another node")
 }

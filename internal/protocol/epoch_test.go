@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/peer"
 	. "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica/chaintest"
 )
 
 // candidates holds nodes that are not members.
@@ -49,7 +50,7 @@ func makeTransition(t testing.TB, change *Change, convicted ...int) *Transition 
 	}
 	block.Header = BlockHeader{View: 1, Height: 1, Standing: standing, PayloadHash: block.Payload.ComputeHash()}
 	result := NewResult(new(committee.MakeGenesisResult()), &block.Header, nil, nil)
-	seal := signByThreshold(committee.MakeSealStatement(result.Header.ComputeID()))
+	seal := chaintest.SignByThreshold(committee, identities, committee.MakeSealStatement(result.Header.ComputeID()))
 	return &Transition{ChangeData: changeData, Block: block, Record: SealRecord{Approved: approveResult(result), Signature: seal}}
 }
 
@@ -162,7 +163,7 @@ func TestAlteredTransitionIsInvalid(t *testing.T) {
 			certified.Quorum = signByVotes(peer.Consensus, committee.MakeDecisionStatement(certified.Decision), 0, 1)
 			v.Block.Header.PayloadHash = v.Block.Payload.ComputeHash()
 			result := NewResult(new(committee.MakeGenesisResult()), &v.Block.Header, nil, nil)
-			v.Record = SealRecord{Approved: approveResult(result), Signature: signByThreshold(committee.MakeSealStatement(result.Header.ComputeID()))}
+			v.Record = SealRecord{Approved: approveResult(result), Signature: chaintest.SignByThreshold(committee, identities, committee.MakeSealStatement(result.Header.ComputeID()))}
 		},
 	})
 }

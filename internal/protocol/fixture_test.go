@@ -9,6 +9,7 @@ import (
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica/chaintest"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
 )
@@ -55,15 +56,6 @@ func signByVotes(role peer.Role, statement []byte, indexes ...int) (quorum proto
 	return quorum
 }
 
-func signByThreshold(statement []byte) bls.Signature {
-	var shares []bls.Share
-	for _, id := range committee.ListIDs(peer.Consensus) {
-		shares = append(shares, bls.Share{Index: id.Index, Signature: identities[id].ShareKey.Sign(statement)})
-	}
-	signature, _, _ := bls.CombineValid(committee.SealKey, committee.ShareKeys, committee.GetQuorum(), statement, shares)
-	return signature
-}
-
 func makeTransaction(kind protocol.OperationKind) protocol.Transaction {
 	transaction := protocol.Transaction{ChainID: committee.ChainID, Account: 300, Nonce: 7, ExpiryMs: 1 << 40, Operation: protocol.Operation{Kind: kind}}
 	transaction.Operation.VisitFields(func(name string, value *uint64) { *value = uint64(len(name)) << 6 })
@@ -82,7 +74,7 @@ func approveResult(result protocol.Result) protocol.ApprovedResult {
 	resultID := result.Header.ComputeID()
 	approved := protocol.ApprovedResult{
 		Result: result, Executors: signByNodes(peer.Executor, committee.MakeResultStatement(resultID), 0, 2, 4, 9),
-		Draw: signByThreshold(committee.MakeDrawStatement(resultID)),
+		Draw: chaintest.SignByThreshold(committee, identities, committee.MakeDrawStatement(resultID)),
 	}
 	assignment := committee.AssignVerifiers(&result.Header, approved.Draw)
 	for index := range result.Chunks {
@@ -127,7 +119,7 @@ func makeSample() *sample {
 	}
 	s.Block.Header = protocol.BlockHeader{View: 6, Height: sampleHeight, TimeMs: 1000, PayloadHash: s.Block.Payload.ComputeHash()}
 	result := protocol.NewResult(&s.parent, &s.Block.Header, nil, chunks)
-	s.Record = protocol.SealRecord{Approved: approveResult(result), Signature: signByThreshold(committee.MakeSealStatement(result.Header.ComputeID()))}
+	s.Record = protocol.SealRecord{Approved: approveResult(result), Signature: chaintest.SignByThreshold(committee, identities, committee.MakeSealStatement(result.Header.ComputeID()))}
 	seal, chunkProof, last := s.Record.GetSeal(), result.MakeTickets(bls.Signature{})[2].Proof, s.Effects[2]
 	s.receipt = protocol.Receipt{
 		Seal: seal, Chunk: chunkProof, TransactionID: last.Batches[0].Transactions[1].ComputeID(), Outcome: last.Outcomes[1], Path: outcomeTree.Prove(1),

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/peer"
 	. "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica/chaintest"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -80,11 +81,13 @@ func TestApprovedResultNeedsBothDefences(t *testing.T) {
 		}
 	}
 	checkAlterations(t, &valid, committee.VerifyApprovedResult, map[string]func(*ApprovedResult){
-		"f executors":             func(a *ApprovedResult) { a.Executors = a.Executors[1:] },
-		"repeated executor":       func(a *ApprovedResult) { a.Executors[1] = a.Executors[0] },
-		"unapproved chunk":        func(a *ApprovedResult) { a.Approvals = a.Approvals[:2] },
-		"omitted chunk":           func(a *ApprovedResult) { a.Approvals, a.Result.Chunks = a.Approvals[:2], a.Result.Chunks[:2] },
-		"seal as draw":            func(a *ApprovedResult) { a.Draw = signByThreshold(committee.MakeSealStatement(resultID)) },
+		"f executors":       func(a *ApprovedResult) { a.Executors = a.Executors[1:] },
+		"repeated executor": func(a *ApprovedResult) { a.Executors[1] = a.Executors[0] },
+		"unapproved chunk":  func(a *ApprovedResult) { a.Approvals = a.Approvals[:2] },
+		"omitted chunk":     func(a *ApprovedResult) { a.Approvals, a.Result.Chunks = a.Approvals[:2], a.Result.Chunks[:2] },
+		"seal as draw": func(a *ApprovedResult) {
+			a.Draw = chaintest.SignByThreshold(committee, identities, committee.MakeSealStatement(resultID))
+		},
 		"too few approvals":       replaceApprovers(0, sample[:approvalCount-1]...),
 		"unsampled approver":      replaceApprovers(0, append(slices.Clone(sample[:approvalCount-1]), assignment.GetSample(0, 1)[len(sample)])...),
 		"approval of other chunk": replaceApprovers(1, sample...),
@@ -203,7 +206,9 @@ func TestOnlyGenesisResultNeedsNoSealSignature(t *testing.T) {
 	checkAlterations(t, &Seal{Header: committee.MakeGenesisResult()}, committee.VerifySeal, map[string]func(*Seal){
 		"other root":   func(s *Seal) { s.Header.StateRoot[0]++ },
 		"other height": func(s *Seal) { s.Header.Height++ },
-		"draw as seal": func(s *Seal) { s.Signature = signByThreshold(committee.MakeDrawStatement(s.Header.ComputeID())) },
+		"draw as seal": func(s *Seal) {
+			s.Signature = chaintest.SignByThreshold(committee, identities, committee.MakeDrawStatement(s.Header.ComputeID()))
+		},
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
 )
 
@@ -32,13 +33,13 @@ func BenchmarkApplyAndSync(b *testing.B) {
 					batch.Set(key, value)
 				}
 				startedAt := time.Now()
-				requireNoError(b, errors.Join(store.Apply(&batch), store.Sync()))
+				require.NoError(b, errors.Join(store.Apply(&batch), store.Sync()))
 				latencies = append(latencies, time.Since(startedAt))
 			}
 			slices.Sort(latencies)
 			b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
 			b.ReportMetric(latencies[len(latencies)-1].Seconds()*1000, "max-ms")
-			requireNoError(b, store.Close())
+			require.NoError(b, store.Close())
 		})
 	}
 }

@@ -11,24 +11,18 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openPebble(t testing.TB, directory string, profile storage.Profile) *storage.Pebble {
 	store, err := storage.Open(directory, profile, slog.Default())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
 func listEntries(t *testing.T, scan func(start, end []byte, visit func(key, value []byte) bool) error, start, end []byte, limit int) (entries []string) {
-	requireNoError(t, scan(start, end, func(key, value []byte) bool {
+	require.NoError(t, scan(start, end, func(key, value []byte) bool {
 		entries = append(entries, string(key)+"="+string(value))
 		return len(entries) < limit
 	}))
@@ -56,7 +50,7 @@ func requireSameReads(t *testing.T, random *rand.Rand, actual, expected storage.
 	t.Helper()
 	start, end, limit := drawKey(random), drawKey(random), 1+random.IntN(40)
 	actualValue, actualFound, err := actual.Get(start)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectedValue, expectedFound, _ := expected.Get(start)
 	if actualFound != expectedFound || !bytes.Equal(actualValue, expectedValue) {
 		t.Fatalf("Get(%x) differs", start)
@@ -78,9 +72,9 @@ func TestPebbleMatchesMemoryAcrossReopening(t *testing.T) {
 			for range 100 {
 				requireSameReads(t, random, store, memory)
 				batch := drawBatch(random)
-				requireNoError(t, errors.Join(store.Apply(batch), memory.Apply(batch)))
+				require.NoError(t, errors.Join(store.Apply(batch), memory.Apply(batch)))
 			}
-			requireNoError(t, errors.Join(store.Sync(), store.Close()))
+			require.NoError(t, errors.Join(store.Sync(), store.Close()))
 			if _, _, err := store.Get([]byte{1}); !errors.Is(err, storage.ErrClosed) {
 				t.Fatalf("Get after Close returned %v, expected ErrClosed", err)
 			}
@@ -90,7 +84,7 @@ func TestPebbleMatchesMemoryAcrossReopening(t *testing.T) {
 
 func TestOpenRejectsOtherFormat(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.Mkdir(filepath.Join(directory, "format-2"), 0o700))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "format-2"), 0o700))
 	if _, err := storage.Open(directory, storage.Small, slog.Default()); !errors.Is(err, storage.ErrUnsupportedFormat) {
 		t.Fatalf("Open returned %v, expected ErrUnsupportedFormat", err)
 	}
@@ -104,13 +98,13 @@ func TestCrashKeepsSyncedBatchesAndPrefixOfOthers(t *testing.T) {
 		var states []string
 		var finishSync func() error
 		for count := 1; count <= batchCount; count++ {
-			requireNoError(t, store.Apply(drawBatch(random)))
+			require.NoError(t, store.Apply(drawBatch(random)))
 			states = append(states, fmt.Sprint(listEntries(t, store.Scan, nil, nil, 100)))
 			if count == syncedCount {
 				finishSync = store.BeginSync()
 			}
 		}
-		requireNoError(t, finishSync())
+		require.NoError(t, finishSync())
 		clone := store.Clone()
 		store.Crash(random)
 		state := fmt.Sprint(listEntries(t, store.Scan, nil, nil, 100))

@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica/chaintest"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -39,13 +40,6 @@ type chain struct {
 	writes []map[state.Key]protocol.ValueProof
 }
 
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newChain(t *testing.T) *chain {
 	c := &chain{}
 	var err error
@@ -54,10 +48,10 @@ func newChain(t *testing.T) *chain {
 		genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = 1, 3
 		genesis.Collectors[1].Address, genesis.Collectors[1].Site = "127.0.0.1:9002", "zürich"
 		c.trie, err = contract.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true)
-		checkError(t, err)
+		require.NoError(t, err)
 		genesis.StateRoot = c.trie.Root()
 	})
-	checkError(t, err)
+	require.NoError(t, err)
 	c.committee, c.seals = c.signer.Committee, []protocol.Seal{c.signer.GetSeal()}
 	return c
 }
@@ -95,7 +89,7 @@ func (c *chain) sealBlock(t *testing.T, requests []request) (vectors []transacti
 	for chunkIndex, chunk := range result.Chunks {
 		effects := &executed.Effects[chunkIndex]
 		checked, err := chunk.CheckEffects(effects)
-		checkError(t, err)
+		require.NoError(t, err)
 		chunkProof := protocol.ChunkProof{Chunk: chunk, Path: result.BuildChunkTree().Prove(chunkIndex)}
 		for index, outcome := range effects.Outcomes {
 			v := &remaining[index]

@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
 )
@@ -130,13 +131,13 @@ func generateVectors(t *testing.T) *vectorFile {
 
 func TestVectorsAreCurrent(t *testing.T) {
 	expected, err := json.MarshalIndent(generateVectors(t), "", "  ")
-	checkError(t, err)
+	require.NoError(t, err)
 	expected = append(expected, '\n')
 	if *update {
-		checkError(t, os.WriteFile(vectorsPath, expected, 0o644))
+		require.NoError(t, os.WriteFile(vectorsPath, expected, 0o644))
 	}
 	actual, err := os.ReadFile(vectorsPath)
-	checkError(t, err)
+	require.NoError(t, err)
 	if !bytes.Equal(actual, expected) {
 		t.Fatalf("%s is out of date: run `go test ./internal/vectors -update`, then `npm test` in sdk", vectorsPath)
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica/chaintest"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -108,18 +110,8 @@ func (f *fixture) addExecutor(id peer.ID) {
 
 func (f *fixture) runFor(duration time.Duration) {
 	f.Helper()
-	if f.world.RunFor(duration); f.world.Err() != nil {
-		f.Fatal(f.world.Err())
-	}
-}
-
-func (f *fixture) signByThreshold(statement []byte) bls.Signature {
-	var shares []bls.Share
-	for _, id := range f.committee.ListIDs(peer.Consensus)[:f.committee.GetQuorum()] {
-		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].ShareKey.Sign(statement)})
-	}
-	signature, _, _ := bls.CombineValid(f.committee.SealKey, f.committee.ShareKeys, len(shares), statement, shares)
-	return signature
+	f.world.RunFor(duration)
+	require.NoError(f, f.world.Err())
 }
 
 // drawResult draws a result of one chunk that commits to data, and gives data to the executors.
@@ -129,7 +121,7 @@ func (f *fixture) drawResult(height uint64, chunk protocol.Chunk, data []byte) *
 	result := protocol.NewResult(&protocol.ResultHeader{}, block, nil, []protocol.Chunk{chunk})
 	resultID := result.Header.ComputeID()
 	f.chunkData[resultID] = data
-	return &protocol.ChunkPush{Ticket: result.MakeTickets(f.signByThreshold(f.committee.MakeDrawStatement(resultID)))[0], Data: data}
+	return &protocol.ChunkPush{Ticket: result.MakeTickets(chaintest.SignByThreshold(f.committee, f.identities, f.committee.MakeDrawStatement(resultID)))[0], Data: data}
 }
 
 // makePush returns a correct chunk at height, whose first sample holds the verifier if isFirstStage.
@@ -146,7 +138,7 @@ func (f *fixture) makePush(height uint64, isFirstStage bool) *protocol.ChunkPush
 
 func (f *fixture) makeSeal(height uint64) protocol.Seal {
 	header := protocol.ResultHeader{Height: height}
-	return protocol.Seal{Header: header, Signature: f.signByThreshold(f.committee.MakeSealStatement(header.ComputeID()))}
+	return protocol.Seal{Header: header, Signature: chaintest.SignByThreshold(f.committee, f.identities, f.committee.MakeSealStatement(header.ComputeID()))}
 }
 
 // getSupplier returns the one running executor that holds the verifier's lease.

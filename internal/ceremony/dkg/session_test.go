@@ -5,7 +5,6 @@ package dkg
 import (
 	"bytes"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/drand/kyber/share"
@@ -15,6 +14,7 @@ import (
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -29,18 +29,6 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture { return &fixture{t, map[eddsa.PublicKey]protocol.Identity{}} }
 
-func (f *fixture) requireNoError(err error) {
-	if f.Helper(); err != nil {
-		f.Fatal(err)
-	}
-}
-
-func (f *fixture) requireError(err error, expected string) {
-	if f.Helper(); err == nil || !strings.Contains(err.Error(), expected) {
-		f.Fatalf("error=%v, expected one with %q", err, expected)
-	}
-}
-
 // startSession makes the nodes with numbers the holders.
 func (f *fixture) startSession(id byte, previous *Key, numbers ...byte) *Session {
 	config := Config{ID: protocol.Hash{id}, Previous: previous}
@@ -50,13 +38,13 @@ func (f *fixture) startSession(id byte, previous *Key, numbers ...byte) *Session
 		config.Holders = append(config.Holders, Holder{NodeKey: nodeKey.Public(), EncryptionKey: DeriveEncryptionKey(nodeKey).Public()})
 	}
 	s, err := NewSession(config)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	return s
 }
 
 func (f *fixture) makeMessage(s *Session, sender int) Message {
 	message, err := s.MakeMessage(f.identities[s.ListSenders()[sender]])
-	f.requireNoError(err)
+	require.NoError(f, err)
 	return message
 }
 
@@ -65,7 +53,7 @@ func (f *fixture) collectMessages(s *Session, faults map[byte]fault) (messages [
 	for sender, key := range s.ListSenders() {
 		nodeKey, message := f.identities[key].NodeKey, f.makeMessage(s, sender)
 		content, err := s.openMessage(message)
-		f.requireNoError(err)
+		require.NoError(f, err)
 		if alter := faults[nodeKey.Seed()[0]]; alter != nil {
 			if content = alter(s.round, content); content == nil {
 				continue
@@ -82,14 +70,14 @@ func (f *fixture) collectMessages(s *Session, faults map[byte]fault) (messages [
 // finishSession closes all rounds, installs the shares, and checks that exactly a threshold of them signs.
 func (f *fixture) finishSession(s *Session, faults map[byte]fault) *Key {
 	for s.round != Finished {
-		f.requireNoError(s.CloseRound(f.collectMessages(s, faults)))
+		require.NoError(f, s.CloseRound(f.collectMessages(s, faults)))
 	}
 	key, message, threshold := s.Key(), []byte("seal"), s.getThreshold()
 	var shares []bls.Share
 	for holder, publicKey := range key.NodeKeys {
 		nodeKey := f.identities[publicKey].NodeKey
 		shareKey, err := s.RecoverShare(nodeKey)
-		f.requireNoError(err)
+		require.NoError(f, err)
 		f.identities[publicKey] = protocol.Identity{NodeKey: nodeKey, ShareKey: shareKey}
 		shares = append(shares, bls.Share{Index: holder, Signature: shareKey.Sign(message)})
 	}
@@ -175,7 +163,7 @@ func TestResharingKeepsGroupKey(t *testing.T) {
 	identity := f.identities[second.NodeKeys[0]]
 	f.identities[second.NodeKeys[0]] = protocol.Identity{NodeKey: identity.NodeKey, ShareKey: bls.NewPrivateKey([32]byte{1})}
 	s := f.startSession(3, second, 2, 9, 4, 5)
-	f.requireError(s.CheckMessage(f.makeMessage(s, 0)), "not the dealer's share key")
+	require.ErrorContains(f, s.CheckMessage(f.makeMessage(s, 0)), "not the dealer's share key")
 	f.identities[second.NodeKeys[0]] = identity
 	third := f.finishSession(s, map[byte]fault{8: corruptValues(1, 2), 7: sendNothing})
 	if !bytes.Equal(first.GroupKey.Bytes(), second.GroupKey.Bytes()) || !bytes.Equal(first.GroupKey.Bytes(), third.GroupKey.Bytes()) {
@@ -190,22 +178,22 @@ func TestRoundNeedsQuorumOfThisTranscript(t *testing.T) {
 	f := newFixture(t)
 	s, fork, other := f.startSession(1, nil, 0, 1, 2, 3), f.startSession(1, nil, 0, 1, 2, 3), f.startSession(2, nil, 0, 1, 2, 3)
 	deals := f.collectMessages(s, nil)
-	f.requireError(s.CloseRound(deals[:2]), "2 valid messages, expected 3")
-	f.requireError(s.CloseRound([]Message{deals[0], deals[1], deals[1]}), "ascending")
-	f.requireError(other.CloseRound(deals), "did not sign")
-	f.requireNoError(s.CloseRound(deals))
-	f.requireNoError(fork.CloseRound(deals[:3]))
-	f.requireError(fork.CloseRound(f.collectMessages(s, nil)), "did not sign")
+	require.ErrorContains(f, s.CloseRound(deals[:2]), "2 valid messages, expected 3")
+	require.ErrorContains(f, s.CloseRound([]Message{deals[0], deals[1], deals[1]}), "ascending")
+	require.ErrorContains(f, other.CloseRound(deals), "did not sign")
+	require.NoError(f, s.CloseRound(deals))
+	require.NoError(f, fork.CloseRound(deals[:3]))
+	require.ErrorContains(f, fork.CloseRound(f.collectMessages(s, nil)), "did not sign")
 }
 
 func TestHolderWithOmittedComplaintDoesNotConfirm(t *testing.T) {
 	f := newFixture(t)
 	s := f.startSession(1, nil, 0, 1, 2, 3)
 	for s.round != Confirm {
-		f.requireNoError(s.CloseRound(f.collectMessages(s, map[byte]fault{0: corruptValues(3), 3: sendNothing})))
+		require.NoError(f, s.CloseRound(f.collectMessages(s, map[byte]fault{0: corruptValues(3), 3: sendNothing})))
 	}
 	_, err := s.MakeMessage(f.identities[s.holders[3]])
-	f.requireError(err, "holder 3 has no share")
+	require.ErrorContains(f, err, "holder 3 has no share")
 }
 
 // TestAgreementWithKyber runs node 0 with kyber's own Pedersen DKG, and the others with a Session.
@@ -221,9 +209,9 @@ func TestAgreementWithKyber(t *testing.T) {
 		config.NewNodes = append(config.NewNodes, kyberdkg.Node{Index: uint32(index), Public: importElement(suite.Point(), holder.EncryptionKey)})
 	}
 	reference, err := kyberdkg.NewDistKeyHandler(config)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	ownBundle, err := reference.Deals()
-	f.requireNoError(err)
+	require.NoError(f, err)
 	key := f.finishSession(s, map[byte]fault{0: sendNothing})
 	var bundles []*kyberdkg.DealBundle
 	for _, dealer := range s.ListQualified() {
@@ -233,11 +221,11 @@ func TestAgreementWithKyber(t *testing.T) {
 		})
 	}
 	complaints, err := reference.ProcessDeals(bundles)
-	if f.requireNoError(err); complaints != nil {
+	if require.NoError(f, err); complaints != nil {
 		t.Fatalf("kyber complains: %s", complaints)
 	}
 	result, _, err := reference.ProcessResponses(nil)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	// Kyber always counts its own deal, which the Session did not receive.
 	if !suite.Point().Sub(result.Key.Public(), ownBundle.Public[0]).Equal(importElement(suite.Point(), key.GroupKey)) {
 		t.Fatal("kyber computes another group key")
@@ -251,7 +239,7 @@ func FuzzSignedPayload(f *testing.F) {
 	for round := range Finished {
 		s := setup.startSession(1, nil, 0, 1, 2, 3)
 		for _, messages := range closedRounds {
-			setup.requireNoError(s.CloseRound(messages))
+			require.NoError(setup, s.CloseRound(messages))
 		}
 		sessions, closedRounds = append(sessions, s), append(closedRounds, setup.collectMessages(s, map[byte]fault{0: corruptValues(1)}))
 		f.Add(uint8(round), closedRounds[round][0].Payload)
@@ -278,13 +266,13 @@ func TestZeroShareDoesNotAbortGeneration(t *testing.T) {
 	coefficients := s.derivePolynomial(faulty).Coefficients()
 	coefficients[1].Sub(coefficients[1], ownShare) // Share 0 is at x = 1.
 	content, err := s.dealPolynomial(share.CoefficientsToPriPoly(suite, coefficients), 0)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	deals[0] = s.signMessage(faulty.NodeKey, 0, wire.Encode(content))
-	f.requireNoError(s.CloseRound(deals))
+	require.NoError(f, s.CloseRound(deals))
 	for s.round != Confirm {
-		f.requireNoError(s.CloseRound(f.collectMessages(s, nil)))
+		require.NoError(f, s.CloseRound(f.collectMessages(s, nil)))
 	}
 	_, err = s.RecoverShare(faulty.NodeKey)
-	f.requireError(err, "zero")
-	f.requireNoError(s.CloseRound([]Message{f.makeMessage(s, 1), f.makeMessage(s, 2), f.makeMessage(s, 3)}))
+	require.ErrorContains(f, err, "zero")
+	require.NoError(f, s.CloseRound([]Message{f.makeMessage(s, 1), f.makeMessage(s, 2), f.makeMessage(s, 3)}))
 }

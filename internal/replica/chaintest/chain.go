@@ -197,10 +197,15 @@ func (c *Chain) signByAll(role peer.Role, keys []*bls.PublicKey, statement []byt
 
 // SignByThreshold returns the signature of statement by the seal key.
 func (c *Chain) SignByThreshold(statement []byte) bls.Signature {
+	return SignByThreshold(c.Committee, c.Identities, statement)
+}
+
+// SignByThreshold combines the shares of a quorum of identities into the signature of statement.
+func SignByThreshold(committee *protocol.Committee, identities map[peer.ID]protocol.Identity, statement []byte) bls.Signature {
 	var shares []bls.Share
-	for _, id := range c.Committee.ListIDs(peer.Consensus)[:c.Committee.GetQuorum()] {
-		shares = append(shares, bls.Share{Index: id.Index, Signature: c.Identities[id].ShareKey.Sign(statement)})
+	for _, id := range committee.ListIDs(peer.Consensus)[:committee.GetQuorum()] {
+		shares = append(shares, bls.Share{Index: id.Index, Signature: identities[id].ShareKey.Sign(statement)})
 	}
-	signature, _, _ := bls.CombineValid(c.Committee.SealKey, c.Committee.ShareKeys, len(shares), statement, shares)
+	signature, _, _ := bls.CombineValid(committee.SealKey, committee.ShareKeys, len(shares), statement, shares)
 	return signature
 }
