@@ -92,12 +92,12 @@ Each defect was reproduced by its test before the fix.
 |---|---|---|
 | All peers of a role shared 1,024 transition notices per 250 ms, and each peer could take one per past epoch. | From epoch 6, 181 faulty verifiers could use the whole limit, so that a verifier which missed the push got no transition. It is the cause of the first reading's defects again. | A limit per peer. `TestFaultyThirdDoesNotExcludeTransitionRequests` |
 | A transition's record was checked against the epoch of its own height, which had no lower bound. | With a genuine decision, an earlier epoch's shares and executor keys could end the current epoch at a forged block. That needs keys beyond the assumption. | The height must exceed the base height. `TestTransitionSignedInEarlierEpochIsInvalid` |
+| The one honest signer of an epoch's last result may have pruned or skipped earlier heights, and a snapshot needed f+1 refusals or a long lag. | If the other honest executors were behind its first height, f silent executors halted sealing for good, because consensus had erased the records. The test scripts that state; no random schedule has been seen to reach it. | Below the epoch's base, one refusal starts a snapshot after 10 s without a commit. `TestOneExecutorWithoutOldHeightsSufficesAfterAnEpoch` |
 
 ### Open, from reading only
 
-- **The handover proves the last heights, not the whole epoch.** The one honest signer of the last result may have pruned or
-  skipped earlier ones. If every other honest executor is behind its first height and f executors withhold, one refusal does
-  not start a snapshot, which needs f+1 or a lag that makes it cheaper. Sealing would stop. No test has reached this.
+- The handover proves the last heights, not the whole epoch. In the third defect's case the state survives, but the earlier
+  blocks remain only on faulty executors and on gateways, which do not serve executors.
 - Executors sign the result of any voted block from one source. Whoever has an old quorum of shares and one current consensus
   node can therefore get current executor signatures for a forged block. Only the seal key's assumption excludes that.
 - Nodes do not check that a change's `share_keys` interpolate to the seal key. `approve` derives them from the verified

@@ -75,6 +75,8 @@ type core struct {
 	// snapshots starts no sync before snapshotAllowedAt.
 	snapshots         *snapshotClient
 	snapshotAllowedAt time.Time
+	// committedAt is the time of the last commit, or of the epoch's start on this node.
+	committedAt time.Time
 	// nextRecordHeight is the height of the next seal record from the follower.
 	nextRecordHeight uint64
 	// isCommitting is true during a commit, a rollback or a snapshot sync.
@@ -97,7 +99,7 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 // followEpoch starts everything that depends on the members of config.Committee.
 func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot func(*slot)) {
 	config, advance := &c.config, c.advance
-	c.env = env
+	c.env, c.committedAt = env, env.Now()
 	counters := newPartCounters(env)
 	c.window = newWindow(env, config.Committee, counters, maxPulledChunks, advance)
 	c.window.resetBase(c.ledger.getHeight())
@@ -134,6 +136,7 @@ func (c *core) updateSealRange() {
 func (c *core) commitBlocks(blocks []*Sealed, isExecuted bool, onCommitted func()) {
 	c.isCommitting = true
 	c.ledger.commitBlocks(blocks, isExecuted, func() {
+		c.committedAt = c.env.Now()
 		c.window.advanceBase(c.ledger.getHeight())
 		if onCommitted != nil {
 			onCommitted()

@@ -16,6 +16,8 @@ const (
 	defaultSnapshotOverhead = 10 * time.Second
 	// snapshotRetryDelay is the time for which replay continues after an abandoned snapshot.
 	snapshotRetryDelay = 30 * time.Second
+	// historyStallTimeout is the time without a commit after which an earlier epoch counts as unavailable.
+	historyStallTimeout = 10 * time.Second
 )
 
 // isSnapshotCheaper compares a snapshot with the replay of heightCount heights. It assumes that
@@ -29,13 +31,15 @@ func (c *core) isSnapshotCheaper(heightCount uint64) bool {
 }
 
 // isSnapshotDue reports whether a snapshot at baseHeight is cheaper than replay, or at least one
-// honest executor no longer has the next height.
+// honest executor no longer has the next height. Only one honest executor need have the end of an
+// earlier epoch, so one refusal suffices there once replay has stalled.
 func (c *core) isSnapshotDue(baseHeight uint64) bool {
 	height := c.ledger.getHeight()
 	if baseHeight <= height || c.ledger.checkpointer.running || c.env.Now().Before(c.snapshotAllowedAt) {
 		return false
 	}
-	if c.window.countPrunedSources() > c.config.Committee.GetFaultBound(peer.Executor) {
+	isHistoryStalled := c.isBeforeEpoch() && c.env.Now().Sub(c.committedAt) > historyStallTimeout
+	if prunedCount := c.window.countPrunedSources(); prunedCount > c.config.Committee.GetFaultBound(peer.Executor) || prunedCount > 0 && isHistoryStalled {
 		return true
 	}
 	return baseHeight > height+maxReadyLag && c.ledger.state.isComplete() && c.isSnapshotCheaper(baseHeight-height)
