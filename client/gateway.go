@@ -177,36 +177,6 @@ func (g *gateway) getSilenceTimeout() time.Duration {
 	return g.client.config.SilenceTimeout * time.Duration(min(1<<min(g.silenceCount, maxBackoffShift), maxSilenceFactor))
 }
 
-// watchdog cancels a request whose gateway is silent.
-type watchdog struct {
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	timer   *time.Timer
-	timeout time.Duration
-}
-
-func startWatchdog(parent context.Context, timeout time.Duration) *watchdog {
-	ctx, cancel := context.WithCancelCause(parent)
-	return &watchdog{ctx: ctx, cancel: cancel, timeout: timeout, timer: time.AfterFunc(timeout, func() { cancel(errSilent) })}
-}
-
-// guard runs receive under the timeout. Time between calls is the client's own and does not count.
-func (w *watchdog) guard(receive func() bool) bool {
-	w.timer.Reset(w.timeout)
-	defer w.timer.Stop()
-	return receive()
-}
-
-// stop ends the request and returns err, or errSilent if the timeout caused err.
-func (w *watchdog) stop(err error) error {
-	w.timer.Stop()
-	w.cancel(nil)
-	if err != nil && !errors.Is(err, ErrInvalidProof) && errors.Is(context.Cause(w.ctx), errSilent) {
-		return errSilent
-	}
-	return err
-}
-
 func sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):

@@ -85,7 +85,7 @@ func (b *blockExecution) start() {
 			return
 		}
 		b.transition, b.horizonCredit = t, len(t.positions)
-		b.engine.speculator.lendResults(t)
+		b.engine.speculator.attachResults(t)
 		b.startPass()
 	})
 }

@@ -197,9 +197,9 @@ func (s *speculator) acceptResult(current *speculation, result taskResult) {
 	}
 }
 
-// lendResults gives t the finished speculations of its transactions, marks those in flight, whose
+// attachResults gives t the finished speculations of its transactions, marks those in flight, whose
 // results the caller must forward, and cancels those that have not started.
-func (s *speculator) lendResults(t *transition) {
+func (s *speculator) attachResults(t *transition) {
 	// Nearly all of the time is cache misses, so the chunks are read in parallel.
 	canceled := make([][]*speculation, len(t.chunks))
 	parallel.ForEach(len(t.chunks), func(chunkIndex int) {

@@ -1,11 +1,8 @@
 package gateway
 
 import (
-	"context"
-	"runtime"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 )
 
@@ -22,15 +19,6 @@ const (
 	// A forgery has a bad signature, which makes its whole batch cost about three times as much.
 	forgeriesPerSecond = 20
 	forgeryBurst       = 2000
-)
-
-// workClass selects a pool of slots for the CPU work of requests.
-type workClass int
-
-const (
-	stateWork workClass = iota
-	archiveWork
-	workClassCount
 )
 
 // clientLimits holds the budgets of one address. It is safe for concurrent use.
@@ -56,26 +44,4 @@ func chargeBudget(budget *rate.Limiter, now time.Time) {
 	if budget.TokensAt(now) > -float64(budget.Burst()) {
 		budget.ReserveN(now, 1)
 	}
-}
-
-// workSlots lets each class of work use half of the cores.
-type workSlots [workClassCount]*semaphore.Weighted
-
-func newWorkSlots() (slots workSlots) {
-	for class := range slots {
-		slots[class] = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
-	}
-	return slots
-}
-
-// runWork runs work for client when a slot of class is free. One address can use every slot, but its
-// further requests wait in its own queue, so another address waits for at most one round.
-func (s *service) runWork(ctx context.Context, client string, class workClass, work func() error) error {
-	for _, slots := range [...]*semaphore.Weighted{s.gateway.getClientLimits(client).slots[class], s.slots[class]} {
-		if err := slots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer slots.Release(1)
-	}
-	return work()
 }

@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -13,8 +11,6 @@ import (
 	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/gateway/explorer"
-	"github.com/remint/remint/internal/gateway/index"
-	"github.com/remint/remint/internal/replica"
 )
 
 const (
@@ -143,28 +139,4 @@ func callOnLoop[T any](ctx context.Context, g *Gateway, start func(deliver func(
 	case <-ctx.Done():
 		return value, ctx.Err()
 	}
-}
-
-func newError(code connect.Code, format string, arguments ...any) error {
-	return connect.NewError(code, fmt.Errorf(format, arguments...))
-}
-
-// convertError gives an error of the Gateway its Connect code.
-func convertError(err error) error {
-	code := connect.CodeInternal
-	switch {
-	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		return err
-	case errors.Is(err, ErrNotReady), errors.Is(err, index.ErrLagging), errors.Is(err, replica.ErrIncomplete):
-		code = connect.CodeUnavailable
-	case errors.Is(err, replica.ErrNotRetained):
-		code = connect.CodeFailedPrecondition
-	case errors.Is(err, ErrNotSealed):
-		code = connect.CodeOutOfRange
-	case errors.Is(err, ErrNotFound), errors.Is(err, replica.ErrNotFound):
-		code = connect.CodeNotFound
-	case errors.Is(err, ErrRateLimited):
-		code = connect.CodeResourceExhausted
-	}
-	return connect.NewError(code, err)
 }

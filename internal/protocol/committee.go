@@ -7,11 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/wire"
 )
 
 // ErrInvalid is wrapped by every error that reports a well-formed value which breaks a rule.
@@ -171,59 +169,4 @@ func (c *Committee) ListAggregators(height uint64, round int) []peer.ID {
 		aggregators[index] = part[(source.Uint64()>>32+uint64(round)*roundStride)%uint64(len(part))]
 	}
 	return aggregators
-}
-
-// QuorumSignature is the aggregate of the VoteKey signatures of Signers on one statement.
-type QuorumSignature struct {
-	Signers   bitmap.Bitmap
-	Signature bls.Signature
-}
-
-// Code implements wire.Coder.
-func (q *QuorumSignature) Code(c *wire.Codec) {
-	q.Signers.Code(c)
-	q.Signature.Code(c)
-}
-
-// VerifyQuorum checks that a consensus quorum signed statement.
-func (c *Committee) VerifyQuorum(statement []byte, quorum QuorumSignature) error {
-	if count := quorum.Signers.Count(); count < c.GetQuorum() {
-		return newInvalidError("quorum signature: %d signers, expected at least %d", count, c.GetQuorum())
-	}
-	if !bls.VerifyAggregate(c.ConsensusKeys, quorum.Signers, statement, quorum.Signature) {
-		return newInvalidError("quorum signature")
-	}
-	return nil
-}
-
-// NodeSignature is the Ed25519 signature of the node with Index in a role known from the context.
-type NodeSignature struct {
-	Index     int
-	Signature eddsa.Signature
-}
-
-// Code implements wire.Coder.
-func (s *NodeSignature) Code(c *wire.Codec) {
-	wire.Uint(c, &s.Index)
-	s.Signature.Code(c)
-}
-
-// VerifyNodeSignature reports whether the registered node id signed statement.
-func (c *Committee) VerifyNodeSignature(id peer.ID, statement []byte, signature eddsa.Signature) bool {
-	members := c.GetMembers(id.Role)
-	return id.Index >= 0 && id.Index < len(members) && eddsa.Verify(members[id.Index].NodeKey, statement, signature)
-}
-
-// addSignatures adds signatures to batch, after checking that their signers exist and ascend.
-func (c *Committee) addSignatures(batch *eddsa.Batch, role peer.Role, statement []byte, signatures []NodeSignature) error {
-	members := c.GetMembers(role)
-	previous := -1
-	for _, signature := range signatures {
-		if signature.Index <= previous || signature.Index >= len(members) {
-			return newInvalidError("%s signer %d: expected ascending indexes below %d", role, signature.Index, len(members))
-		}
-		previous = signature.Index
-		batch.Add(members[signature.Index].NodeKey, statement, signature.Signature)
-	}
-	return nil
 }

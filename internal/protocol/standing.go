@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/remint/remint/internal/bitmap"
@@ -94,89 +93,6 @@ func (s *Standing) GetVoided(height uint64) bitmap.Bitmap {
 	return voided
 }
 
-// DecisionKind says what a consensus quorum attests. The numbers are part of the format.
-type DecisionKind uint8
-
-// The kinds of Decision. In a conviction, Index is the node and Height is 0.
-const (
-	// VoidBatch voids the batch with Index at Height.
-	VoidBatch DecisionKind = iota
-	// KeepHeight ends voiding at Height, where a result with Index voided batches was approved.
-	KeepHeight
-	// ConvictWrongResult convicts an executor that signed a result which failed a challenge,
-	// contradicts the sealed one, or conflicts with another of its own.
-	ConvictWrongResult
-	// ConvictFalseChallenge convicts a verifier that challenged a correct chunk.
-	ConvictFalseChallenge
-	// ConvictWrongApproval convicts a verifier that approved a wrong chunk or signed a wrong tag.
-	ConvictWrongApproval
-	// EndEpoch approves the Change with ChangeID, and makes its block the last of the epoch. Height and
-	// Index are 0.
-	EndEpoch
-)
-
-var decisionNames = []string{"void_batch", "keep_height", "wrong_result", "false_challenge", "wrong_approval", "end_epoch"}
-
-func (k DecisionKind) String() string { return getName(decisionNames, k) }
-
-// Decision is a change to Standing that each signer checked for itself.
-type Decision struct {
-	Kind   DecisionKind
-	Height uint64
-	Index  int
-	// ChangeID is zero except in EndEpoch.
-	ChangeID Hash
-}
-
-// Code implements wire.Coder.
-func (d *Decision) Code(c *wire.Codec) {
-	wire.Uint(c, &d.Kind)
-	if d.Kind > EndEpoch {
-		c.Reject("unknown decision kind %d", uint8(d.Kind))
-	}
-	wire.Uint(c, &d.Height)
-	wire.Uint(c, &d.Index)
-	if d.Kind == EndEpoch {
-		d.ChangeID.Code(c)
-	}
-}
-
-// MakeDecisionStatement returns a consensus node's vote for decision.
-func (c *Committee) MakeDecisionStatement(decision Decision) []byte {
-	return c.MakeStatement(DomainDecision, decision.ChangeID, uint64(decision.Kind), decision.Height, uint64(decision.Index))
-}
-
-// CertifiedDecision is a decision with the votes of a quorum.
-type CertifiedDecision struct {
-	Decision Decision
-	Quorum   QuorumSignature
-}
-
-// Code implements wire.Coder.
-func (d *CertifiedDecision) Code(c *wire.Codec) {
-	d.Decision.Code(c)
-	d.Quorum.Code(c)
-}
-
-// SilenceReport lists the verifiers that a consensus node, at finalized Height, finds silent.
-type SilenceReport struct {
-	Height uint64
-	Silent bitmap.Bitmap
-	Signer NodeSignature
-}
-
-// Code implements wire.Coder.
-func (r *SilenceReport) Code(c *wire.Codec) {
-	wire.Uint(c, &r.Height)
-	r.Silent.Code(c)
-	r.Signer.Code(c)
-}
-
-// MakeSilenceStatement returns the signed bytes of report.
-func (c *Committee) MakeSilenceStatement(report *SilenceReport) []byte {
-	return c.MakeStatement(DomainSilenceReport, HashValue(DomainSilenceReport, &report.Silent), report.Height)
-}
-
 // Allows reports whether decision is applicable to s and changes it.
 func (s *Standing) Allows(decision Decision) bool {
 	switch decision.Kind {
@@ -251,32 +167,6 @@ func (c *Committee) ComputeStanding(parent *BlockHeader, payload *Payload) (Stan
 		standing.Demoted = c.ComputeDemoted(payload.SilenceReports, standing.ConvictedVerifiers)
 	}
 	return standing, nil
-}
-
-// ComputeDemoted returns at most f verifiers: the convicted, then those that the most reports
-// name. A verifier needs f+1 reports, so faulty consensus nodes alone cannot demote it.
-func (c *Committee) ComputeDemoted(reports []SilenceReport, convicted bitmap.Bitmap) bitmap.Bitmap {
-	counts := make([]int, len(c.Verifiers))
-	var candidates []int
-	for verifier := range counts {
-		for _, report := range reports {
-			if report.Silent.Has(verifier) {
-				counts[verifier]++
-			}
-		}
-		if convicted.Has(verifier) {
-			counts[verifier] = len(c.Consensus) + 1
-		}
-		if counts[verifier] > c.GetFaultBound(peer.Consensus) {
-			candidates = append(candidates, verifier)
-		}
-	}
-	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(counts[b], counts[a]) })
-	var demoted bitmap.Bitmap
-	for _, verifier := range candidates[:min(len(candidates), c.GetFaultBound(peer.Verifier))] {
-		demoted.Set(verifier)
-	}
-	return demoted
 }
 
 // VerifyPayloadSignatures verifies the decisions and silence reports of payload. The caller
