@@ -50,7 +50,7 @@ func DeriveNodeKey(secret protocol.Hash, id peer.ID) *eddsa.PrivateKey {
 // Deal returns a development genesis with default parameters and the identities of its nodes. The
 // caller sets the addresses, TimeMs, AccountCount and StateRoot. The genesis does not reveal secret.
 func Deal(secret protocol.Hash, size Size) (*protocol.Genesis, map[peer.ID]protocol.Identity) {
-	sealKey, shares := bls.Deal(deriveSeed(secret, "seal", 0), size.Consensus, size.Consensus-(size.Consensus-1)/3)
+	sealKey, shares := bls.Deal(deriveSeed(secret, "seal", 0), size.Consensus, size.Consensus-peer.ComputeFaultBound(size.Consensus))
 	genesis := &protocol.Genesis{
 		Version: protocol.Version, Name: "devnet", Development: true, DevelopmentSeed: deriveSeed(secret, "accounts", 0),
 		Parameters: protocol.GetDefaultParameters(), SealKey: sealKey,

@@ -24,9 +24,9 @@
 // # Chunks
 //
 // A transaction is congested if a key that it may read was written CongestionLimit times in its
-// chunk by contract.Host.Write (Amend does not count). A chunk's writes are the keys whose value it changed. Its proof
-// covers exactly the keys that its admissions and valid runs accessed. Its work digest is the
-// Merkle root of the digests of its executed transactions.
+// chunk by contract.Host.Write (Amend does not count). A chunk's writes are the keys whose value it
+// changed. Its proof covers exactly the keys that its admissions and valid runs accessed. Its work
+// digest is the Merkle root of the digests of its executed transactions.
 //
 // # Workers
 //

@@ -63,3 +63,6 @@ func ListIDs(role Role, count int) []ID {
 	}
 	return ids
 }
+
+// ComputeFaultBound returns f, the largest number below a third of nodeCount.
+func ComputeFaultBound(nodeCount int) int { return (nodeCount - 1) / 3 }

@@ -139,7 +139,9 @@ func (c *Committee) ListIDs(role peer.Role) []peer.ID {
 }
 
 // GetFaultBound returns f, the largest number below a third of role.
-func (c *Committee) GetFaultBound(role peer.Role) int { return (len(c.GetMembers(role)) - 1) / 3 }
+func (c *Committee) GetFaultBound(role peer.Role) int {
+	return peer.ComputeFaultBound(len(c.GetMembers(role)))
+}
 
 // GetQuorum returns the size of a consensus quorum, which is also the threshold of SealKey.
 func (c *Committee) GetQuorum() int { return len(c.Consensus) - c.GetFaultBound(peer.Consensus) }

@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/remint/remint/internal/follower"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
@@ -63,142 +60,6 @@ func (s *Sealed) getEncodedEffects(chunkIndex int) []byte {
 		return s.encodedEffects[chunkIndex]
 	}
 	return encodeEffects(&s.Block.Effects[chunkIndex])
-}
-
-// core is the part that Replica and Primary share.
-type core struct {
-	env      node.Env
-	config   Config
-	ledger   *ledger
-	window   *window
-	follower *follower.Follower
-	// snapshots starts no sync before snapshotAllowedAt.
-	snapshots         *snapshotClient
-	snapshotAllowedAt time.Time
-	// committedAt is the time of the last commit, or of the epoch's start on this node.
-	committedAt time.Time
-	// nextRecordHeight is the height of the next seal record from the follower.
-	nextRecordHeight uint64
-	// isCommitting is true during a commit, a rollback or a snapshot sync.
-	isCommitting bool
-	// advance starts whatever work has become possible.
-	advance func()
-}
-
-// open restores the ledger and starts the follower. onSlot, if not nil, sees each new record.
-func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*protocol.Block), onSlot func(*slot)) (err error) {
-	c.config, c.advance = config, advance
-	if c.ledger, err = openLedger(cmp.Or(config.ProcessEnv, env), &config); err != nil {
-		return fmt.Errorf("open ledger: %w", err)
-	}
-	c.snapshots = &snapshotClient{ledger: c.ledger}
-	c.followEpoch(env, onBlock, onSlot)
-	return nil
-}
-
-// followEpoch starts everything that depends on the members of config.Committee.
-func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot func(*slot)) {
-	config, advance := &c.config, c.advance
-	c.env, c.committedAt = env, env.Now()
-	counters := newPartCounters(env)
-	c.window = newWindow(env, config.Committee, counters, maxPulledChunks, advance)
-	c.window.resetBase(c.ledger.getHeight())
-	c.snapshots.followEpoch(env, config.Committee)
-	startBackfill(env, config.Committee, c.ledger, counters, func() bool {
-		return c.ledger.state.isComplete() && c.GetNetworkHeight() <= c.ledger.getHeight()+maxReadyLag
-	})
-	c.nextRecordHeight = c.ledger.getHeight() + 1
-	evidence := newEvidenceChecker(env, config.Committee, c.window)
-	onSeal := func(record *protocol.SealRecord) {
-		c.nextRecordHeight = record.Approved.Result.Header.Height + 1
-		if s := c.window.addRecord(record); s != nil && onSlot != nil {
-			onSlot(s)
-		}
-		evidence.startChecks()
-		advance()
-	}
-	c.follower = follower.New(env, follower.Config{Committee: config.Committee, OnBlock: onBlock, OnSeal: onSeal, OnStatus: advance})
-	if c.updateSealRange(); c.isBeforeEpoch() {
-		startHistoryFetcher(c)
-	}
-}
-
-// isBeforeEpoch reports whether the ledger lacks heights of earlier epochs.
-func (c *core) isBeforeEpoch() bool { return c.ledger.getHeight() < c.config.Committee.GetBaseHeight() }
-
-func (c *core) updateSealRange() {
-	if c.nextRecordHeight > c.config.Committee.GetBaseHeight() {
-		c.follower.SetSealRange(c.nextRecordHeight, c.ledger.getHeight()+windowHeights)
-	}
-}
-
-// commitBlocks makes blocks the next sealed heights, calls onCommitted and then delivers them.
-func (c *core) commitBlocks(blocks []*Sealed, isExecuted bool, onCommitted func()) {
-	c.isCommitting = true
-	c.ledger.commitBlocks(blocks, isExecuted, func() {
-		c.committedAt = c.env.Now()
-		c.window.advanceBase(c.ledger.getHeight())
-		if onCommitted != nil {
-			onCommitted()
-		}
-		if c.config.OnSealed != nil {
-			for _, sealed := range blocks {
-				c.config.OnSealed(sealed)
-			}
-		}
-		c.isCommitting = false
-		c.updateSealRange()
-		c.advance()
-	})
-}
-
-// GetNetworkHeight returns the highest height that is known to be sealed.
-func (c *core) GetNetworkHeight() uint64 {
-	return max(c.follower.GetLatestSeal().Header.Height, c.follower.GetTip().Standing.SealedHeight, c.nextRecordHeight-1)
-}
-
-// Follower returns the follower of the consensus chain. The caller must not set its seal range.
-func (c *core) Follower() *follower.Follower { return c.follower }
-
-// GetSeal returns the seal of the local sealed state. It is safe for concurrent use.
-func (c *core) GetSeal() protocol.Seal { return *c.ledger.state.seal.Load() }
-
-// GetFirstHeight returns the height from which the archive is complete. It is safe for concurrent use.
-func (c *core) GetFirstHeight() uint64 { return c.ledger.archive.firstHeight.Load() }
-
-// GetBlock returns the sealed block at height. Its error wraps ErrNotFound for height 0 and heights
-// that are not archived yet, and ErrNotRetained for older ones. It is safe for concurrent use.
-func (c *core) GetBlock(height uint64) (*protocol.SealedBlock, error) {
-	block, err := c.ledger.archive.getHead(height)
-	if err != nil {
-		return nil, err
-	}
-	for index := range block.Record.Approved.Result.Chunks {
-		effects, err := c.ledger.archive.getEffects(height, index)
-		if err != nil {
-			return nil, err
-		}
-		block.Effects = append(block.Effects, *effects)
-	}
-	return block, nil
-}
-
-// GetHead is GetBlock without the Effects.
-func (c *core) GetHead(height uint64) (*protocol.SealedBlock, error) {
-	return c.ledger.archive.getHead(height)
-}
-
-// GetChunk is GetBlock for one chunk, without reading the others.
-func (c *core) GetChunk(height uint64, chunkIndex int) (*protocol.SealRecord, *protocol.ChunkEffects, error) {
-	head, err := c.ledger.archive.getHead(height)
-	if err != nil {
-		return nil, nil, err
-	}
-	effects, err := c.ledger.archive.getEffects(height, chunkIndex)
-	if err != nil {
-		return nil, nil, err
-	}
-	return &head.Record, effects, nil
 }
 
 // Replica is a copy of the sealed state and of all sealed blocks, built without execution. Its

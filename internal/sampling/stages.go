@@ -13,6 +13,8 @@ import (
 	"math/big"
 	"slices"
 	"sync"
+
+	"github.com/remint/remint/internal/peer"
 )
 
 const (
@@ -64,7 +66,7 @@ func ComputeStages(verifierCount, demotedCount, securityBits int) []Stage {
 // than 3/4, so the union bound proves the contract of ComputeStages. A stage that requires f+1
 // approvals has no risk, so no stage requires more.
 func (p parameters) deriveStages() []Stage {
-	faultyCount := (p.verifierCount - 1) / 3
+	faultyCount := peer.ComputeFaultBound(p.verifierCount)
 	activeCount := p.verifierCount - p.demotedCount
 	maxSize := min(activeCount, p.verifierCount-1)
 	last := Stage{SampleSize: p.verifierCount, ApprovalCount: faultyCount + 1}

@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/parallel"
+	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -105,7 +106,7 @@ func (s *Session) applyComplaints(payloads []payload) error {
 		}
 	}
 	for dealer, deal := range s.deals {
-		if deal != nil && len(deal.complainers) > computeFaultBound(len(s.holders)) {
+		if deal != nil && len(deal.complainers) > peer.ComputeFaultBound(len(s.holders)) {
 			s.deals[dealer] = nil
 		}
 	}
@@ -159,7 +160,7 @@ func (s *Session) applyJustifications(payloads []payload) error {
 		qualifiedCount++
 	}
 	// One correct dealer keeps a new key secret, but only a threshold of shares defines an old one.
-	requiredCount := computeFaultBound(len(s.dealers)) + 1
+	requiredCount := peer.ComputeFaultBound(len(s.dealers)) + 1
 	if s.config.Previous != nil {
 		requiredCount = computeQuorum(len(s.dealers))
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/parallel"
+	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -117,9 +118,7 @@ func NewSession(config Config) (*Session, error) {
 	return s, nil
 }
 
-func computeFaultBound(nodeCount int) int { return (nodeCount - 1) / 3 }
-
-func computeQuorum(nodeCount int) int { return nodeCount - computeFaultBound(nodeCount) }
+func computeQuorum(nodeCount int) int { return nodeCount - peer.ComputeFaultBound(nodeCount) }
 
 // getThreshold returns the number of new shares that make a signature.
 func (s *Session) getThreshold() int { return computeQuorum(len(s.holders)) }
