@@ -52,6 +52,29 @@ func TestSlowStarterDoesNotAbstain(t *testing.T) {
 	n.requireProgress()
 }
 
+// The first leader sends a vote that no peer receives, and loses its disk while all nodes restart.
+// The audit fails if it votes for another block in view 1.
+func TestEmptyDiskBeforeFirstCertificate(t *testing.T) {
+	forEachSeed(t, 4, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, seed, networkOptions{size: makeSize(4), simulation: simulation.Options{Network: healthyNetwork}})
+		leader := simplex.NewLeaderSchedule(n.committee).GetLeader(1)
+		n.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+			_, isVotes := message.(*simplex.Votes)
+			return !isVotes
+		})
+		hasVoted := func() bool { return n.votes[voteKey{leader, 1, true}].View == 1 }
+		if !n.RunUntil(hasVoted, progressTimeout) {
+			t.Fatalf("node %d sent no Notarize vote in view 1", leader)
+		}
+		n.machines[leader].RestoreDisk(nil)
+		for _, machine := range n.machines {
+			machine.Restart()
+		}
+		n.SetFilter(nil)
+		n.requireProgress()
+	})
+}
+
 func TestRunIsDeterministic(t *testing.T) {
 	t.Parallel()
 	computeTrace := func() uint64 {

@@ -33,8 +33,8 @@
 // # Persisted state
 //
 // The store holds the highest finalization; the certificates and own votes of later views; the
-// unfinalized blocks that the node voted for, with their ancestors; and the rejoin record. A vote is
-// sent after a sync that also covers all earlier writes.
+// unfinalized blocks that the node voted for, with their ancestors; the rejoin record; and the launch
+// votes of the peers. A vote is sent after a sync that also covers all earlier writes.
 //
 // # Rejoin (I4)
 //
@@ -44,10 +44,14 @@
 // valid vote or certificate that has the node's signature in an open view, but is not on its disk,
 // shows that the disk is old. The node then deletes its record, which makes the disk count as empty.
 //
+// A node with a synced record adds a launch vote to its requests, which each responder syncs before it
+// replies and returns ever after. So q-1 nodes hold that vote before the node signs any other in a new
+// network or epoch, and an empty disk is detected even if no certificate has formed.
+//
 //   - Intact disk: it resumes after q-1 informed replies. Nodes reply during their own rejoin, so this
 //     succeeds with f others silent or with all restarting at once.
 //   - Empty disk, and no reply shows a certificate or a vote of the node: the network is new. After
-//     q-1 replies it writes a record and continues as with an intact disk, but waits up to launchTimeout
+//     q-1 replies it syncs a record and starts again as with an intact disk, but waits up to launchTimeout
 //     for all nodes to be informed, so that nodes which start together need not abstain.
 //   - Any other empty disk: it waits for q informed replies from other nodes, and records the view C
 //     of the highest certificate. It then abstains from Nullify through view C+1, from Notarize through

@@ -101,6 +101,8 @@ type peerState struct {
 	// view is the highest view that the peer claimed to be in.
 	view        uint64
 	latestVotes [kindCount]Vote
+	// launchSignature is the synced, unverified signature of the peer on launchBallot, or nil.
+	launchSignature *bls.Signature
 	// heardAt and heardStep are the time and the pacemaker's step of the peer's last current vote.
 	heardAt   time.Time
 	heardStep uint64

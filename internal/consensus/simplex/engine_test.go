@@ -146,6 +146,19 @@ func TestNoFinalizeAfterNullifyAndRestart(t *testing.T) {
 	}
 }
 
+// A crash keeps a random prefix of the unsynced writes, so the test repeats it.
+func TestRejoinRecordSurvivesPowerLossBeforeFirstVote(t *testing.T) {
+	f := newFixture(t)
+	for crashIndex := range 64 {
+		f.subject.RestartWithEmptyDisk()
+		f.RunFor(50 * time.Millisecond)
+		f.subject.Restart()
+		if f.engine.record == nil || len(f.sentVotes) > 0 {
+			t.Fatalf("record=%v and sentVotes=%v after crash %d, expected a record and no votes", f.engine.record, f.sentVotes, crashIndex)
+		}
+	}
+}
+
 // The subject finalizes view 2 and loses that vote. Its peers know only the certificate of view 1.
 func TestLostFinalizeVoteExcludesNullify(t *testing.T) {
 	for _, diskKind := range []string{"empty", "old"} {
@@ -182,7 +195,7 @@ func FuzzMessages(fuzzer *testing.F) {
 	votes, certificates := []Vote{{Ballot: ballot}}, []Certificate{{Ballot: ballot}}
 	for _, message := range []node.Message{
 		proposal, &Votes{View: 9, Votes: votes}, &certificateRequest{}, &certificateReply{certificates}, &fetchRequest{},
-		&fetchReply{proposal.Block}, &rejoinRequest{}, &rejoinReply{Certificates: certificates, Votes: votes},
+		&fetchReply{proposal.Block}, &rejoinRequest{LaunchSignature: new(bls.Signature)}, &rejoinReply{Certificates: certificates, Votes: votes},
 		&protocol.BlockRequest{}, &protocol.FinalizedBlocks{Blocks: []protocol.Block{proposal.Block}},
 	} {
 		fuzzer.Add(uint8(message.Spec().Type), wire.Encode(message))

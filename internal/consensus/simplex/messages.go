@@ -146,10 +146,18 @@ func (*fetchReply) Spec() node.MessageSpec {
 func (m *fetchReply) Code(c *wire.Codec) { m.Block.Code(c) }
 
 // rejoinRequest starts the check of I4.
-type rejoinRequest struct{ Nonce uint64 }
+type rejoinRequest struct {
+	Nonce uint64
+	// LaunchSignature signs launchBallot. It is nil while the requester has no rejoin record.
+	LaunchSignature *bls.Signature
+}
 
-func (*rejoinRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 70, MaxBytes: 16} }
-func (m *rejoinRequest) Code(c *wire.Codec)   { wire.Uint(c, &m.Nonce) }
+func (*rejoinRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 70, MaxBytes: 128} }
+
+func (m *rejoinRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Nonce)
+	wire.Optional(c, &m.LaunchSignature)
+}
 
 type rejoinReply struct {
 	Nonce uint64
@@ -157,7 +165,7 @@ type rejoinReply struct {
 	Informed bool
 	// Certificates holds the responder's latest finalization and its highest certificate.
 	Certificates []Certificate
-	// Votes holds the requester's highest vote of each kind.
+	// Votes holds the requester's highest vote of each kind and its launch vote.
 	Votes []Vote
 }
 
@@ -167,5 +175,5 @@ func (m *rejoinReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
 	c.Bool(&m.Informed)
 	wire.List(c, &m.Certificates, 2)
-	wire.List(c, &m.Votes, int(kindCount))
+	wire.List(c, &m.Votes, int(kindCount)+1)
 }

@@ -70,7 +70,7 @@ func (e *Engine) sendRejoinRequests() {
 	state := e.rejoin
 	state.retry.update(e.env, state.nonce, 0, rejoinRetryDelay, func() {
 		recipients := slices.DeleteFunc(slices.Clone(e.others), func(id peer.ID) bool { return state.informed.Has(id.Index) })
-		e.env.Send(&rejoinRequest{Nonce: state.nonce}, recipients...)
+		e.env.Send(&rejoinRequest{Nonce: state.nonce, LaunchSignature: e.signLaunchBallot()}, recipients...)
 	})
 }
 
@@ -89,21 +89,27 @@ func (e *Engine) getHighestCertificate() *Certificate {
 
 // handleRejoinRequest answers also during this node's own rejoin, so that all can restart at once.
 func (e *Engine) handleRejoinRequest(sender peer.ID, request *rejoinRequest) {
-	if !e.allowRequest(sender) {
-		return
+	if e.allowRequest(sender) {
+		e.persistLaunchVote(sender.Index, request.LaunchSignature, func() { e.sendRejoinReply(sender, request.Nonce) })
 	}
-	reply := &rejoinReply{Nonce: request.Nonce, Informed: e.record != nil}
+}
+
+func (e *Engine) sendRejoinReply(requester peer.ID, nonce uint64) {
+	reply := &rejoinReply{Nonce: nonce, Informed: e.record != nil}
 	for _, certificate := range slices.Compact([]*Certificate{e.finalized, e.getHighestCertificate()}) {
 		if certificate.View > 0 {
 			reply.Certificates = append(reply.Certificates, *certificate)
 		}
 	}
-	for _, vote := range e.peers[sender.Index].latestVotes {
+	for _, vote := range e.peers[requester.Index].latestVotes {
 		if vote.View > 0 {
 			reply.Votes = append(reply.Votes, vote)
 		}
 	}
-	e.env.Send(reply, sender)
+	if signature := e.peers[requester.Index].launchSignature; signature != nil {
+		reply.Votes = append(reply.Votes, Vote{launchBallot, *signature})
+	}
+	e.env.Send(reply, requester)
 }
 
 func (e *Engine) handleRejoinReply(sender peer.ID, reply *rejoinReply) {
@@ -121,7 +127,7 @@ func (e *Engine) handleRejoinReply(sender peer.ID, reply *rejoinReply) {
 	var valid bool
 	e.env.Go(func() { valid = e.verifyRejoinEvidence(votes, certificates) }, func() {
 		e.peers[sender.Index].verifyingRejoin = false
-		if !valid || e.rejoin == nil {
+		if !valid || e.rejoin == nil || reply.Nonce != state.nonce {
 			return
 		}
 		state.responders.Set(sender.Index)
@@ -135,6 +141,9 @@ func (e *Engine) handleRejoinReply(sender peer.ID, reply *rejoinReply) {
 
 // isMissingVote reports whether the disk lacks a record of ballot, should the node have signed it.
 func (e *Engine) isMissingVote(ballot Ballot) bool {
+	if ballot == launchBallot {
+		return e.record == nil
+	}
 	if ballot.View <= e.finalized.View || e.record.mayHaveForgotten(ballot.Kind, ballot.View) {
 		return false
 	}
@@ -198,22 +207,25 @@ func (e *Engine) finishRejoinIfDecided() {
 // awaitLaunch makes the node informed with an empty history, and delays its first vote.
 func (e *Engine) awaitLaunch() {
 	state := e.rejoin
-	e.storeRecord(&rejoinRecord{})
-	state.awaitingLaunch = true
-	e.env.After(launchTimeout, func() {
-		state.awaitingLaunch = false
+	// Earlier replies do not acknowledge the launch vote, so the requests start again.
+	state.retry.clear()
+	state.nonce, state.informed, state.awaitingLaunch = e.env.Random().Uint64(), nil, true
+	e.persistRecord(&rejoinRecord{}, func() {
+		e.env.After(launchTimeout, func() {
+			state.awaitingLaunch = false
+			e.finishRejoinIfDecided()
+		})
+		e.sendRejoinRequests()
 		e.finishRejoinIfDecided()
 	})
-	state.retry.clear()
-	e.sendRejoinRequests()
-	e.finishRejoinIfDecided()
 }
 
-func (e *Engine) storeRecord(record *rejoinRecord) {
+// persistRecord syncs record at once: a power loss that dropped it would count as a lost disk.
+func (e *Engine) persistRecord(record *rejoinRecord, durable func()) {
 	e.record = record
 	var batch storage.Batch
 	batch.Set([]byte{rejoinTable}, chain.EncodeRecord(record))
-	e.applyBatch(&batch)
+	e.env.Persist(e.Store, &batch, durable)
 }
 
 // finishRejoin stores record ahead of everything that a catch-up or a vote will write.
@@ -221,7 +233,7 @@ func (e *Engine) finishRejoin(record *rejoinRecord) {
 	state := e.rejoin
 	state.retry.clear()
 	e.rejoin = nil
-	e.storeRecord(record)
+	e.persistRecord(record, nil)
 	e.addCertificate(state.finalized)
 	e.addCertificate(state.highest)
 	if e.readyView = e.finalized.View; record.floor != nil {

@@ -13,6 +13,7 @@ import (
 // The key prefixes of the engine's records.
 const (
 	certificateTable = 'c'
+	launchTable      = 'l'
 	blockTable       = 'p'
 	rejoinTable      = 'r'
 	voteTable        = 'v'
@@ -48,6 +49,7 @@ func (e *Engine) loadState() error {
 	e.rejoin = &rejoinState{}
 	return cmp.Or(
 		scanTable(e.Store, rejoinTable, func(record *rejoinRecord) { e.record = record }),
+		scanTable(e.Store, launchTable, e.indexLaunchRecord),
 		scanTable(e.Store, certificateTable, e.indexCertificate),
 		scanTable(e.Store, voteTable, func(vote *Vote) { e.addOwnVote(*vote) }),
 		scanTable(e.Store, blockTable, func(block *protocol.Block) { e.addBlock(block.Header.ComputeID(), block).stored = true }),
