@@ -70,6 +70,12 @@ var buildBinary = sync.OnceValue(func() error {
 // reserveResources makes t parallel, and waits for requestedSlots and a block of ports.
 func reserveResources(t *testing.T, requestedSlots int64) (directory string, basePort int) {
 	t.Helper()
+	return reserveSlots(t, requestedSlots), lockPortBlock(t, firstPort, blockPortCount, portBlockCount)
+}
+
+// reserveSlots makes t parallel, waits for requestedSlots and returns a new directory.
+func reserveSlots(t *testing.T, requestedSlots int64) string {
+	t.Helper()
 	t.Parallel()
 	requireNoError(t, buildBinary())
 	requestedSlots = min(requestedSlots, slotCount)
@@ -85,7 +91,7 @@ func reserveResources(t *testing.T, requestedSlots int64) (directory string, bas
 		}
 	})
 	requireNoError(t, err)
-	return directory, lockPortBlock(t, firstPort, blockPortCount, portBlockCount)
+	return directory
 }
 
 // lockPortBlock returns the first free port of a block. Listening on the port before it locks the

@@ -22,7 +22,7 @@ type changingNetwork struct {
 }
 
 func startChangingNetwork(t *testing.T, faults ...fault) *changingNetwork {
-	directory, _ := reserveResources(t, small.slotCount)
+	directory := reserveSlots(t, small.slotCount)
 	basePort := lockPortBlock(t, membershipFirstPort, membershipBlockPortCount, membershipBlockCount)
 	c := &changingNetwork{network: newNetwork(t, directory), nextPort: basePort + membershipBlockPortCount/2}
 	c.generateAndStart(small, basePort, faults)

@@ -36,8 +36,7 @@ var minimal = topology{"collector=4 consensus=4 verifier=4 gateway=1 worker=1", 
 
 // reserveStoredNetwork returns a network without files, once no other test uses the fixed ports.
 func reserveStoredNetwork(t *testing.T) *network {
-	directory, _ := reserveResources(t, minimal.slotCount)
-	n := newNetwork(t, directory)
+	n := newNetwork(t, reserveSlots(t, minimal.slotCount))
 	n.waitUntil(fmt.Sprintf("port %d is free", storedLockPort), func() bool {
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", storedLockPort))
 		if err == nil {
