@@ -79,7 +79,7 @@ These have no test of their own:
 
 ## Second reading: epochs, the early draw and the remainder
 
-Another reviewer, who also wrote none of the code, read package `epoch`, changes and transitions, the handover in consensus,
+A second reading, also separate from the writing, covered package `epoch`, changes and transitions, the handover in consensus,
 executors, replicas and gateways, the resharing, the audit and the early draw. The reading also covered the engine's replay
 of runs and its worker jobs, the gateway's screening, routing, limiter and index lookups, the verifier's lease, and the
 SDK's proofs, reads and submissions. It did not cover the engine's lookahead and predictions, which only choose runs, the

@@ -116,7 +116,7 @@ func (c *ceremonyRun) transferToFirstAccount(ledger *client.Client, expectedBala
 }
 
 func TestLaunchByCeremonyWithAbsentAndLyingDealers(t *testing.T) {
-	directory, _ := reserveResources(t, small.slotCount)
+	directory := reserveSlots(t, small.slotCount)
 	c := &ceremonyRun{network: newNetwork(t, directory)}
 	requireNoError(t, os.MkdirAll(c.getPath("shared", "registrations"), 0o700))
 	for role, count := range map[string]int{"collector": 8, "consensus": 7, "executor": 4, "verifier": 7, "gateway": 1} {
