@@ -59,8 +59,34 @@ verifiers, and withhold chunk data from the honest ones so that no challenge hid
 
 With the `byzantine` and `fakecrypto` tags, and after that fix, 29,500 seeds passed, on three successive versions of the
 roles. The slowest recovery took 34 s of virtual time. Of four slow ones that were examined, each kept sealing while it
-drained a backlog through the window of 128 transactions. A seed costs about 0.2 s of CPU, so 100,000 should take about
-21 minutes on 16 cores (extrapolated, not run).
+drained a backlog through the window of 128 transactions.
+
+Seeds 0 to 99,999 then ran on commit 91e8e92, in 15 minutes, and two failed. Both runs were inside the fault bounds, and
+both defects were in the rejoin of a consensus node before its first certificate. Commit e13319d fixes them.
+
+- **Seed 15993: sealing stopped at height 2 while 824 blocks were finalized.** The rejoin record was written without a
+  sync, on the grounds that the first vote syncs it. A node crashed 3 s after its start without having voted, lost the
+  record, and abstained through height 3 as after a lost disk. With two Byzantine nodes of seven, that height could get
+  only four of five draw shares. The record is now synced when it is written.
+- **Seed 53843: two Notarize votes in view 1.** The leader voted, a power loss erased that vote from its peers' memory,
+  and its disk was then emptied. No reply showed a certificate or a vote, so it took the network for new. The node
+  counted against f, so no fork was possible, but I4 promises more. The other options for it were only reasoned about.
+
+| Option for seed 53843 | Verdict |
+|---|---|
+| Only sync the rejoin record | It does not help: a late starter and a node with an erased disk still get the same replies. |
+| Exempt an empty disk in the checker, like an old one | It weakens a guarantee that can be kept. |
+| An unsigned flag in the reply, that the requester had joined | One faulty node could make all others abstain at launch. |
+| A signed launch vote that q-1 peers sync before the node's first vote | Chosen. It costs one sync at each peer, once per node and epoch. |
+
+The fix changes every schedule, so a passing replay of the two seeds proves nothing. The regression tests build each
+schedule directly, and fail without it: `TestRejoinRecordSurvivesPowerLossBeforeFirstVote` and
+`TestEmptyDiskBeforeFirstCertificate`. With the fix, seeds 0 to 3,999 and 1,000 seeds of `TestEpochSeeds` passed. The
+100,000 were not run again.
+
+The slowest recovery of the 100,000 took 66 s (seed 18049). For a minute it sealed one or two heights every 8 s, and in
+the interval that was examined the delay was one node's `KeepHeight` vote. That vote waits for the stall timeout, which
+follows approval latencies, so samples from the fault period are the suspected cause (not confirmed, not fixed).
 
 ## Not covered
 
