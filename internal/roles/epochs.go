@@ -15,6 +15,7 @@ type epochRole interface {
 }
 
 // Supervise calls start for config.Committee and for each later epoch that includes the node.
+// Its result has no Role, which would keep the first epoch's caches in memory for the life of the process.
 func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env, Config) (Running, error)) (Running, error) {
 	if env.Self().Role == peer.Worker {
 		return start(env, config)
@@ -40,7 +41,6 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 	if err := supervisor.Start(); err != nil {
 		return Running{}, err
 	}
-	running := current
-	running.IsReady = func() bool { return supervisor.IsRunning() && (current.IsReady == nil || current.IsReady()) }
-	return running, nil
+	isReady := func() bool { return supervisor.IsRunning() && (current.IsReady == nil || current.IsReady()) }
+	return Running{IsReady: isReady, Handler: current.Handler}, nil
 }
