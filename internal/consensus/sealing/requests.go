@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/peer"
@@ -14,8 +15,10 @@ const (
 	// the median time, up to maxAcknowledgementPace.
 	acknowledgementMargin  = 50 * time.Millisecond
 	maxAcknowledgementPace = 300 * time.Millisecond
-	// minWorkTimeout covers a pull from a failed supplier, a second pull and the verification.
-	minWorkTimeout = 600 * time.Millisecond
+	// minWorkTimeout covers a pull from a failed supplier, a second pull, and the queue that a loss of
+	// machines causes.
+	minWorkTimeout = 1500 * time.Millisecond
+	minRepeatDelay = 600 * time.Millisecond
 	// minOutageTimeout applies until half of the first approvals have arrived. The cause is then
 	// overload, missing data or this node's own connection, which more verifiers would not help.
 	minOutageTimeout = 3 * time.Second
@@ -72,6 +75,14 @@ func (a *aggregation) remindVerifiers(chunkIndex int) {
 	a.sendRequests(chunkIndex, due)
 }
 
+// remindSuspects asks the suspects of the first sample without waiting for the reminder's time.
+func (a *aggregation) remindSuspects(chunkIndex int) {
+	chunk := &a.chunks[chunkIndex]
+	a.sendRequests(chunkIndex, slices.DeleteFunc(a.assignment.GetSample(chunkIndex, 0), func(verifier int) bool {
+		return chunk.approvers.Has(verifier) || chunk.requests[verifier] != nil || !a.sealer.silence.isSuspected(verifier)
+	}))
+}
+
 func (a *aggregation) sendRequests(chunkIndex int, verifiers []int) {
 	if len(verifiers) == 0 {
 		return
@@ -86,7 +97,7 @@ func (a *aggregation) sendRequests(chunkIndex int, verifiers []int) {
 			chunk.requests[verifier] = &request{sentAt: now}
 		}
 		r := chunk.requests[verifier]
-		r.repeatAt = now.Add(computeBackoff(minWorkTimeout, r.sendCount, maxRetryDelay))
+		r.repeatAt = now.Add(computeBackoff(minRepeatDelay, r.sendCount, maxRetryDelay))
 		r.sendCount++
 		recipients[index] = peer.ID{Role: peer.Verifier, Index: verifier}
 	}

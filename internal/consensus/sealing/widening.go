@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/remint/remint/internal/peer"
 )
 
 const (
@@ -18,10 +20,27 @@ const (
 	minAnswerRate = 2.0 / 3
 	// deviationMargin is the number of standard deviations by which a chosen stage should pass.
 	deviationMargin = 1.5
+	// maxSuspectedStage is the widest stage that absences alone justify. Busy verifiers are absent
+	// too, so a wider one would add load, make more of them absent, and widen further.
+	maxSuspectedStage = 1
 	// spareApprovals is the number of approvals requested beyond a stage's threshold, so that the
 	// slowest verifiers do not delay the chunk.
 	spareApprovals = 2
 )
+
+// failureRule selects the verifiers whose approvals an aggregator no longer expects: the overdue
+// ones, those known to be silent or faulty, and optionally those that are only absent from recent
+// results.
+type failureRule struct {
+	timeouts         requestTimeouts
+	includesSuspects bool
+}
+
+func (a *aggregation) hasFailed(verifier int, r *request, rule failureRule) bool {
+	s := a.sealer
+	isConfirmed := s.silence.isSilent(verifier) || s.faulty[peer.ID{Role: peer.Verifier, Index: verifier}]
+	return r.isOverdue(s.env.Now(), rule.timeouts) || s.silence.isSuspected(verifier) && (isConfirmed || rule.includesSuspects)
+}
 
 // scheduleReview runs reviewChunks for as long as the result awaits approvals, because a passed
 // chunk can still lose an invalid approval.
@@ -41,7 +60,8 @@ func (a *aggregation) reviewChunks() {
 	if a.candidate.result.Header.Height > a.sealer.getSealedHeight()+widenedHeights {
 		return
 	}
-	isReminderDue, timeouts := a.isReminderDue(), a.computeTimeouts()
+	isReminderDue, confirmed := a.isReminderDue(), failureRule{timeouts: a.computeTimeouts()}
+	suspected := failureRule{timeouts: confirmed.timeouts, includesSuspects: true}
 	for chunkIndex := range a.chunks {
 		if a.chunks[chunkIndex].passed {
 			continue
@@ -49,23 +69,26 @@ func (a *aggregation) reviewChunks() {
 		if isReminderDue {
 			a.remindVerifiers(chunkIndex)
 		}
-		if !a.canPass(chunkIndex, timeouts) {
-			a.widenChunk(chunkIndex, timeouts)
+		if !a.canPass(chunkIndex, confirmed) {
+			a.widenChunk(chunkIndex, confirmed, len(a.assignment.Stages())-1)
+		} else if !a.canPass(chunkIndex, suspected) {
+			a.remindSuspects(chunkIndex)
+			a.widenChunk(chunkIndex, suspected, min(maxSuspectedStage, len(a.assignment.Stages())-1))
 		}
 	}
 }
 
 // splitSample returns the number of approvals in a stage that have arrived or are still expected,
 // and the verifiers of the stage that have not been asked.
-func (a *aggregation) splitSample(chunkIndex, stage int, timeouts requestTimeouts) (expectedCount int, unasked []int) {
-	chunk, now := &a.chunks[chunkIndex], a.sealer.env.Now()
+func (a *aggregation) splitSample(chunkIndex, stage int, rule failureRule) (expectedCount int, unasked []int) {
+	chunk := &a.chunks[chunkIndex]
 	for rank, verifier := range a.assignment.GetSample(chunkIndex, stage) {
 		switch r := chunk.requests[verifier]; {
 		case chunk.approvers.Has(verifier):
 			expectedCount++
 		case r == nil && rank >= a.assignment.Stages()[0].SampleSize:
 			unasked = append(unasked, verifier)
-		case !a.sealer.silence.isSuspected(verifier) && !r.isOverdue(now, timeouts):
+		case !a.hasFailed(verifier, r, rule):
 			expectedCount++
 		}
 	}
@@ -73,26 +96,26 @@ func (a *aggregation) splitSample(chunkIndex, stage int, timeouts requestTimeout
 }
 
 // canPass reports whether the expected approvals satisfy one of the stages reached so far.
-func (a *aggregation) canPass(chunkIndex int, timeouts requestTimeouts) bool {
+func (a *aggregation) canPass(chunkIndex int, rule failureRule) bool {
 	for stage := range a.chunks[chunkIndex].stage + 1 {
-		if expectedCount, _ := a.splitSample(chunkIndex, stage, timeouts); expectedCount >= a.assignment.Stages()[stage].ApprovalCount {
+		if expectedCount, _ := a.splitSample(chunkIndex, stage, rule); expectedCount >= a.assignment.Stages()[stage].ApprovalCount {
 			return true
 		}
 	}
 	return false
 }
 
-// widenChunk moves a chunk to the first stage that is likely to pass, and asks only as many of its
-// verifiers as that takes. If no stage is, it asks all.
-func (a *aggregation) widenChunk(chunkIndex int, timeouts requestTimeouts) {
-	stages, answerRate := a.assignment.Stages(), a.estimateAnswerRate(timeouts)
-	for stage := a.chunks[chunkIndex].stage; stage < len(stages); stage++ {
-		expectedCount, unasked := a.splitSample(chunkIndex, stage, timeouts)
+// widenChunk moves a chunk to the first stage up to maxStage that is likely to pass, and asks only
+// as many of its verifiers as that takes. If it reaches the last stage without one, it asks all.
+func (a *aggregation) widenChunk(chunkIndex int, rule failureRule, maxStage int) {
+	stages, answerRate := a.assignment.Stages(), a.estimateAnswerRate(rule.timeouts)
+	for stage := a.chunks[chunkIndex].stage; stage <= maxStage; stage++ {
+		expectedCount, unasked := a.splitSample(chunkIndex, stage, rule)
 		missingCount := stages[stage].ApprovalCount - expectedCount
 		usable := slices.DeleteFunc(slices.Clone(unasked), a.sealer.silence.isSuspected)
 		if computeRequestCount(missingCount, answerRate) <= len(usable) {
 			unasked = usable[:min(len(usable), computeRequestCount(missingCount+spareApprovals, answerRate))]
-		} else if stage < len(stages)-1 {
+		} else if stage < len(stages)-1 || rule.includesSuspects {
 			continue
 		}
 		a.setStage(chunkIndex, stage)

@@ -74,6 +74,24 @@ func TestBusyVerifiersAreNotReplaced(t *testing.T) {
 	}
 }
 
+func TestAbsentButBusyVerifiersWidenByOneStageAtMost(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	for _, verifier := range n.breakVerifiers(busyVerifier, 25) {
+		for _, sealer := range n.sealers {
+			sealer.silence.verifiers[verifier].absenceCount = suspectAbsenceCount
+		}
+	}
+	n.finalizeBlock(4)
+	n.waitUntilSealed()
+	aggregator := n.sealers[n.committee.ListAggregators(1, 0)[0].Index].aggregator
+	for chunkIndex, chunk := range aggregator.aggregations[n.executors.getCorrect(1).id].chunks {
+		if chunk.stage > maxSuspectedStage {
+			t.Errorf("chunk %d is at stage %d, expected at most %d", chunkIndex, chunk.stage, maxSuspectedStage)
+		}
+	}
+}
+
 func TestAbsentVerifiersCauseWideningAtDraw(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
