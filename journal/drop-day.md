@@ -1,0 +1,67 @@
+# The full-size runs
+
+All runs have 900 operator nodes, 6,000,000 accounts and `--work 5000`, on 8-core machines. `docs/performance.md` describes
+the machines and has the final figures. This entry has every full-size run in order, the failed ones included.
+
+## Roofline before the first run
+
+The contract takes 620 µs on these machines, against 480 µs on the development machine. With about 110 µs for signatures,
+proofs and pairings, 26 verifications of 25,000 tx/s need 480 cores, and each executor 17. Verifiers receive 850 bytes per
+transaction, so each executor sends 57 MB/s. The path had 11.6 wide-area delays, or 465 ms. The first plan gave the verifiers
+576 cores; measuring the contract raised that to 728.
+
+## Runs
+
+| Commit | Verifier cores | Scenario | Result |
+|---|---|---|---|
+| b3d0d55 | 728 | Step to 25,000 tx/s, 22 s | p50 820 ms, p99 1,096 ms. Verifier machines 72% busy, the slowest 89%; draw to approval 339 ms |
+| b3d0d55 | 728 | Power loss, 55 s | Failed. The wait grew to 7 s and 36,036 transactions were refused |
+| 231e4dc | about 1,400 | 40,000 tx/s in one site, first load | p99 3,111 ms |
+| 231e4dc | about 1,400 | 50,000, 40,000 and 45,000 tx/s | p99 4,239, 859 and 1,602 ms |
+| 231e4dc | about 1,400 | f Byzantine nodes in every role, 40 s | p99 2,198 ms |
+| e954c9a | 880 | Step to 25,000 tx/s, 300 s | p50 578 ms, p99 680 ms; draw to approval 140 ms |
+| e954c9a | 880 | Power loss, 86 s | Worst 10 s 4,932 ms, gap 2,530 ms, no refusal |
+| b9912c0 on consensus nodes and restarted nodes | 880 | Power loss, 40 s | Worst 10 s 3,246 ms, gap 1,571 ms |
+
+The step's p99 fell from 1,096 to 680 ms through more verifier cores, the early draw and less executor CPU together. The
+stages suggest about 200 ms for the cores and 40 ms for the draw at the median; they were not run separately at this size.
+
+## Why the first power loss overloaded the network
+
+The guess was that 28% spare capacity covers the loss of a tenth. It does not, because demotion also widens the first stage
+from 26 to 29: the other 492 verifiers each do 24% more. The slower machines saturated, waits passed the client's 2 s hedge
+delay, and hedged copies added a sixth to the load. The hedges now have a budget ([overload.md](overload.md)), and the
+verifiers have 880 cores.
+
+## Why the second one missed
+
+The network recovered by itself in 14 s, but about 350 chunks were widened to 112 verifiers or more, 60 of them to all 546.
+The same code had widened none that far on 154 cores. Two rules fed on themselves. A verifier that had acknowledged counted as
+failed after 600 ms, while queues reached 1.1 s. And a verifier that was absent from three approved results counted as failed
+at the draw, although widening itself makes busy verifiers absent.
+
+b9912c0 raises the work timeout to 1.5 s, and lets absences alone widen by one stage only. The two were measured together.
+About 35 chunks then went to 112 or more, and the queue's p99 fell to 418 ms. The price is that a faulty verifier which
+acknowledges and stalls costs 1.5 s until it is found silent.
+
+The remaining gap of 1.57 s equals the work timeout, and those 35 chunks are about two heights. So a third of their samples
+had not approved after 1.5 s, which matches the dead tenth plus the verifiers of the two dead executors. Why their pulls were
+that slow is not known. A lease move takes about 400 ms in simulation, and the smaller network does not show the gap.
+
+## Capacity
+
+At 50,000 tx/s the executors took 110 ms per 100 ms block, and ran some contracts themselves. About 16 chunks a second were
+widened to stages 3 and 4, and verifiers used 1,030 cores instead of about 860. Lease changes rose to 84 a second, and some
+executors reached their limit of 82 verifiers.
+
+The first run at 40,000 tx/s was far worse than the same rate a minute later. The guess is that the executors' heaps and page
+caches were touching new memory, which is slow in a virtual machine. It was not confirmed. The 50,000 run came between the two
+and may have had the same handicap.
+
+## What the smaller rehearsals found
+
+- A gateway used its 8 best authors even if only 2 were near, which cost 75 ms at the median (101 against 26 ms to the batch).
+- All three aggregators were in one region, and widening collapsed under load: see [sealing.md](sealing.md).
+- Half of the ordered transactions were hedged duplicates under overload: see [overload.md](overload.md). With that fixed,
+  4 times the capacity sealed 75% of it at `--work 1000` and 85% at `--work 5000`, where a skipped duplicate costs less in proportion.
+- Two runs of the step sent nothing, because their start time had passed before the command reached 162 machines.
