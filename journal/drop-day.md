@@ -42,7 +42,9 @@ at the draw, although widening itself makes busy verifiers absent.
 
 b9912c0 raises the work timeout to 1.5 s, and lets absences alone widen by one stage only. The two were measured together.
 About 35 chunks then went to 112 or more, and the queue's p99 fell to 418 ms. The price is that a faulty verifier which
-acknowledges and stalls costs 1.5 s until it is found silent.
+acknowledges and stalls costs 1.5 s until it is found silent. On 154 cores at 3,000 tx/s, with a third of the verifiers
+doing that in 5 s periods and f faulty nodes in every other role, the p99 went from 1,411 ms (b857f0d) to 2,337 ms. That is
+inside the 4 s target, and the power loss is the likelier event.
 
 The remaining gap of 1.57 s equals the work timeout, and those 35 chunks are about two heights. So a third of their samples
 had not approved after 1.5 s, which matches the dead tenth plus the verifiers of the two dead executors. Why their pulls were
@@ -65,3 +67,13 @@ and may have had the same handicap.
 - Half of the ordered transactions were hedged duplicates under overload: see [overload.md](overload.md). With that fixed,
   4 times the capacity sealed 75% of it at `--work 1000` and 85% at `--work 5000`, where a skipped duplicate costs less in proportion.
 - Two runs of the step sent nothing, because their start time had passed before the command reached 162 machines.
+
+## Power loss of every machine
+
+On 154 cores with b9912c0, `market` at 2,000 tx/s with every transaction sent twice, and 300 reads/s: one region was cut off in
+one direction for 4 s, and 4 s later all 25 operator machines lost power. They restarted after 3 s, one executor with an empty
+disk. Sealing resumed about 3 s after the restart, and waits were normal 8 s later. 98,602 transactions got receipts, 1,398 were
+refused and none timed out. The three clients' histories and a full audit showed no violation.
+
+In the 4 s between the two faults only a few hundred transactions were sealed, so recovery from a partition that stops sealing
+is slower than it should be. The simulator has a similar case ([simulation.md](simulation.md)). It was not examined.
