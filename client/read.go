@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,19 +38,6 @@ type read struct {
 	minHeight uint64
 	// rejected holds the gateways that rejected the query or forged an answer. It requires mutex.
 	rejected gatewaySet
-	// lowHeightCount is the number of answers below minHeight.
-	lowHeightCount atomic.Int32
-}
-
-// handleLowHeight asks g again before it turns to the other gateways. Seals reach nearby gateways a
-// few milliseconds apart, and the next gateway may be in another region.
-func (r *read) handleLowHeight(g *gateway, height uint64) {
-	const maxRepeatCount = 4
-	if r.lowHeightCount.Add(1) <= maxRepeatCount {
-		time.AfterFunc(minRetryDelay, func() { r.enqueue(g) })
-		return
-	}
-	r.handleFailure(g, fmt.Errorf("gateway %s: %w: height %d, expected at least %d", g.address, ErrStale, height, r.minHeight))
 }
 
 func (r *read) handleFailure(g *gateway, failure error) {
@@ -89,7 +75,8 @@ func (g *gateway) completeReads(height queryHeight, reads []*read) {
 			break
 		}
 		if !height.isFixed && answer.Height < r.minHeight {
-			r.handleLowHeight(g, answer.Height)
+			// Seals reach gateways at slightly different times, so this is no reason to avoid g.
+			r.handleFailure(g, fmt.Errorf("gateway %s: %w: height %d, expected at least %d", g.address, ErrStale, answer.Height, r.minHeight))
 		} else {
 			r.finish(answer, nil)
 		}

@@ -77,3 +77,12 @@ refused and none timed out. The three clients' histories and a full audit showed
 
 In the 4 s between the two faults only a few hundred transactions were sealed, so recovery from a partition that stops sealing
 is slower than it should be. The simulator has a similar case ([simulation.md](simulation.md)). It was not examined.
+
+## The tail of reads
+
+At full size, 150,000 reads/s on 6 gateways had a p99 of 36, 145 and 241 ms in the three regions. A read must reach the highest
+seal that its client has seen, and a gateway that is a little behind sends the client to the next one. The guess was that this
+reached distant gateways, at 80 ms each. 48c53c4 asked the same gateway again, up to 4 times 10 ms apart, and was worse in each
+of three alternating runs: 173, 248 and 110 ms against 63, 33 and 71 ms (136 cores, 6 gateways, 8,000 tx/s, `--work 100`,
+1,000,000 accounts). The next gateway is normally the other near one, which has the seal. The change was removed, and the cause
+at full size remains unknown.
