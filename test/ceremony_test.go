@@ -19,19 +19,20 @@ import (
 
 const (
 	ceremonyNetwork, ceremonyFirstPort    = "ceremony-test", 26000
-	ceremonyAccountCount, ceremonyBalance = 3, 500
+	ceremonyAccountCount, ceremonyBalance = 3, 1_000_000
 )
 
 // ceremonyRun is a network whose node directories are each made by their own commands.
 type ceremonyRun struct {
 	*network
-	id        string
-	portCount int
+	id string
+	// lastPort is the highest port in use.
+	lastPort int
 }
 
 func (c *ceremonyRun) takeAddress() string {
-	c.portCount++
-	return fmt.Sprintf("127.0.0.1:%d", ceremonyFirstPort+c.portCount)
+	c.lastPort++
+	return fmt.Sprintf("127.0.0.1:%d", c.lastPort)
 }
 
 func (c *ceremonyRun) createNodes(role string, count int, flags ...string) {
@@ -115,11 +116,10 @@ func (c *ceremonyRun) transferToFirstAccount(ledger *client.Client, expectedBala
 	}
 }
 
-func TestLaunchByCeremonyWithAbsentAndLyingDealers(t *testing.T) {
-	directory := reserveSlots(t, small.slotCount)
-	c := &ceremonyRun{network: newNetwork(t, directory)}
-	requireNoError(t, os.MkdirAll(c.getPath("shared", "registrations"), 0o700))
-	for role, count := range map[string]int{"collector": 8, "consensus": 7, "executor": 4, "verifier": 7, "gateway": 1} {
+// initializeCeremony creates the node directories and the accounts file, and fixes the roster.
+func (c *ceremonyRun) initializeCeremony(consensusCount int) {
+	requireNoError(c.T, os.MkdirAll(c.getPath("shared", "registrations"), 0o700))
+	for role, count := range map[string]int{"collector": 8, "consensus": consensusCount, "executor": 4, "verifier": 7, "gateway": 1} {
 		c.createNodes(role, count)
 	}
 	c.createNodes("worker", 1, "--executor", c.getPath("nodes", "executor-0"))
@@ -130,6 +130,32 @@ func TestLaunchByCeremonyWithAbsentAndLyingDealers(t *testing.T) {
 	c.writeFile(c.getPath("accounts.csv"), []byte(table))
 	c.id = strings.Fields(c.runGenesis("init", "--network", ceremonyNetwork, "--accounts", c.getPath("accounts.csv"),
 		"--cluster-size", strconv.Itoa(small.clusterSize), "--work", "100", "--block-interval-ms", "200"))[1]
+}
+
+// launchNodes joins and starts names, and returns a client of their network.
+func (c *ceremonyRun) launchNodes(names ...string) *client.Client {
+	c.Helper()
+	c.runOperatorStep("join", names...)
+	c.startNodes(names...)
+	c.waitUntilReady(names...)
+	ledger, err := client.New(readFile(c.T, c.getPath("shared", "genesis.json")), client.Config{Gateways: c.Gateways})
+	requireNoError(c.T, err)
+	c.Cleanup(ledger.Close)
+	return ledger
+}
+
+func (c *ceremonyRun) getClientFlags() []string {
+	return []string{"--genesis", c.getPath("shared", "genesis.json"), "--gateway", c.Gateways[0]}
+}
+
+func (c *ceremonyRun) runAudit() {
+	c.Helper()
+	runCommand(c.T, append([]string{"audit", "--accounts", c.getPath("shared", "accounts.bin")}, c.getClientFlags()...)...)
+}
+
+func TestLaunchByCeremonyWithAbsentAndLyingDealers(t *testing.T) {
+	c := &ceremonyRun{network: newNetwork(t, reserveSlots(t, small.slotCount)), lastPort: ceremonyFirstPort}
+	c.initializeCeremony(7)
 
 	// Of 7 consensus nodes, f=2 are faulty: index 0 deals a wrong value, and index 1 sends nothing.
 	consensus := c.listConsensusByIndex()
@@ -150,12 +176,7 @@ func TestLaunchByCeremonyWithAbsentAndLyingDealers(t *testing.T) {
 	c.requireRefusal("remint genesis join", "node", "--dir", c.getPath("nodes", faultyDealer))
 
 	names := slices.DeleteFunc(c.listNodes(), func(name string) bool { return slices.Contains(consensus[:2], name) })
-	c.runOperatorStep("join", names...)
-	c.startNodes(names...)
-	c.waitUntilReady(names...)
-	ledger, err := client.New(readFile(t, c.getPath("shared", "genesis.json")), client.Config{Gateways: c.Gateways})
-	requireNoError(t, err)
-	defer ledger.Close()
+	ledger := c.launchNodes(names...)
 	c.transferToFirstAccount(ledger, ceremonyBalance+20)
 
 	// The nodes that missed rounds still get shares: a seal now needs both of them.
@@ -165,7 +186,7 @@ func TestLaunchByCeremonyWithAbsentAndLyingDealers(t *testing.T) {
 	c.waitForMetric("remint_sealing_height", c.sumMetric("remint_consensus_finalized_height", correct[0])+abstentionHeightCount, correct[0])
 	c.killNodes(correct[:2]...)
 	c.transferToFirstAccount(ledger, ceremonyBalance+40)
-	runCommand(t, "audit", "--genesis", c.getPath("shared", "genesis.json"), "--gateway", c.Gateways[0], "--accounts", c.getPath("shared", "accounts.bin"))
+	c.runAudit()
 
 	requireNoError(t, os.RemoveAll(c.getDataPath(correct[0])))
 	requireNoError(t, os.Rename(c.getDataPath(correct[1]), c.getDataPath(correct[0])))

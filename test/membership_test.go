@@ -3,6 +3,7 @@
 package test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -12,10 +13,14 @@ import (
 
 const membershipFirstPort, membershipBlockPortCount, membershipBlockCount = 28000, 200, 5
 
-// changingNetwork is a development network whose members change through `remint membership`.
+// changingNetwork is a network whose members change through `remint membership`.
 type changingNetwork struct {
 	*network
 	nextPort int
+	// networkName and clientFlags are empty for a development network. clientFlags select the genesis
+	// file and the gateways.
+	networkName string
+	clientFlags []string
 	// epoch is that of the latest proposal, and proposalID its ID.
 	epoch      int
 	proposalID string
@@ -51,28 +56,45 @@ func (c *changingNetwork) publishRegistration(name string) {
 // createNode makes the keys of a joining node, and returns its name.
 func (c *changingNetwork) createNode(role string) string {
 	name, monitor := fmt.Sprintf("%s-epoch%d", role, c.epoch), c.takeAddress()
-	runCommand(c.T, "keygen", "--dir", c.getPath("nodes", name), "--network", "devnet", "--role", role, "--address", c.takeAddress(), "--monitor-listen", monitor)
+	runCommand(c.T, "keygen", "--dir", c.getPath("nodes", name), "--network", cmp.Or(c.networkName, "devnet"), "--role", role, "--address", c.takeAddress(), "--monitor-listen", monitor)
 	c.Nodes = append(c.Nodes, nodeEntry{Name: name, Role: role, Monitor: "http://" + monitor})
 	c.publishRegistration(name)
 	return name
 }
 
+func (c *changingNetwork) makeProposeArguments(flags []string) []string {
+	clientFlags := c.clientFlags
+	if clientFlags == nil {
+		clientFlags = []string{"--dir", c.directory}
+	}
+	return slices.Concat([]string{"membership", "propose", "--shared", c.getSharedPath()}, clientFlags, flags)
+}
+
 func (c *changingNetwork) proposeChange(flags ...string) string {
 	c.Helper()
-	output := string(runCommand(c.T, append([]string{"membership", "propose", "--dir", c.directory, "--shared", c.getSharedPath()}, flags...)...))
+	output := string(runCommand(c.T, c.makeProposeArguments(flags)...))
 	c.proposalID = strings.Fields(output)[1]
 	return output
 }
 
 func (c *changingNetwork) requireRefusedProposal(expected string, flags ...string) {
 	c.Helper()
-	c.requireRefusal(expected, append([]string{"membership", "propose", "--dir", c.directory, "--shared", c.getSharedPath()}, flags...)...)
+	c.requireRefusal(expected, c.makeProposeArguments(flags)...)
 }
 
 func (c *changingNetwork) runOperatorStep(step string, names ...string) {
 	c.Helper()
 	for _, name := range names {
 		runCommand(c.T, "membership", step, "--shared", c.getSharedPath(), "--proposal", c.proposalID, "--dir", c.getPath("nodes", name))
+	}
+}
+
+// runResharing runs all four rounds with the current and joining consensus nodes in names.
+func (c *changingNetwork) runResharing(names ...string) {
+	c.Helper()
+	for range 4 {
+		c.runOperatorStep("contribute", names...)
+		runCommand(c.T, "membership", "close", "--shared", c.getSharedPath())
 	}
 }
 
@@ -109,10 +131,7 @@ func TestReplaceNodeOfEachRoleUnderLoad(t *testing.T) {
 		c.publishRegistration(name)
 	}
 	c.proposeChange("--leave", strings.Join(leaving, ","))
-	for range 4 {
-		c.runOperatorStep("contribute", append(slices.Clone(current), joining[1])...)
-		runCommand(t, "membership", "close", "--shared", c.getSharedPath())
-	}
+	c.runResharing(append(slices.Clone(current), joining[1])...)
 	c.runOperatorStep("join", joining...)
 	c.startNodes(joining...)
 
