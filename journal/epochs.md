@@ -76,3 +76,9 @@ happens when `epochs/` is lost and `data/` is restored. The node now waits for t
 
 The audit's comparison of voided sets with the chain needed an exception. Voids of the closing blocks are in the
 sealed results but not in the ledger's blocks, so at the end of an epoch a result may void more than they show.
+
+## A test that exceeded the fault bound
+
+`TestReplaceNodeOfEachRoleAfterCeremony` once stopped sealing for good. It killed a second of four consensus nodes 0.6 s after
+the epoch began. The joining node had entered the epoch 20 ms after the others, had not yet completed its rejoin, and so still
+counted against f. The test now waits until that node is ready and 30 heights have passed, and then kills the same node.

@@ -112,6 +112,11 @@ func TestReplaceNodeOfEachRoleAfterCeremony(t *testing.T) {
 	c.waitForIncrease("remint_executor_transactions_total", joining[2])
 	c.waitForIncrease("remint_verifier_chunks_total", joining[3])
 
+	// The consensus node that joined counts against f until it has caught up and, if it missed the
+	// epoch's first views, until its abstention of 18 views has ended.
+	c.waitUntil("the new consensus node to be ready", func() bool { return c.countLogLines("consensus is ready", joining[1]) > 0 })
+	c.waitForMetric("remint_sealing_height", c.sumMetric("remint_consensus_finalized_height", current[2])+30, joining[1])
+
 	// Every block and seal now needs the consensus node that joined.
 	c.killNodes(current[1])
 	c.waitForIncrease("remint_executor_transactions_total", joining[2])
