@@ -159,6 +159,7 @@ func (l *lease) handleReply(sender peer.ID, reply *protocol.SupplyReply) {
 		l.env.Send(&protocol.SupplyRequest{Cancel: true}, makeExecutorID(l.grantor))
 	}
 	l.grantor, l.acceptedAt = l.supplier, l.env.Now()
+	l.env.Logger().Debug("holding a lease", "executor", l.grantor)
 	// The empty reply opens the bulk connection before the first push needs it.
 	l.env.Send(&protocol.ChunkRequest{}, sender)
 	if l.onFirstAccept != nil {
@@ -242,6 +243,7 @@ func (l *lease) moveTo(index int) {
 		return
 	}
 	l.moves.Inc()
+	l.env.Logger().Debug("requesting a lease", "executor", index, "previous", l.supplier)
 	l.stopPushTimer()
 	l.supplier, l.answeredTick, l.executors[index].hasMissedProbe = index, l.tickCount, false
 	l.probeSupplier()

@@ -29,8 +29,8 @@ type task struct {
 	key    chunkKey
 	ticket protocol.ChunkTicket
 	// senders are the nodes that pushed or requested the chunk.
-	senders              []peer.ID
-	requestedAt, readyAt time.Time
+	senders                       []peer.ID
+	addedAt, requestedAt, readyAt time.Time
 
 	data                          []byte
 	isPulling, hasData, isStarted bool
@@ -95,7 +95,7 @@ func (q *taskQueue) get(key chunkKey) *task {
 func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, sender peer.ID) *task {
 	t := q.get(key)
 	if t == nil {
-		t = &task{key: key, ticket: *ticket, pullTimeout: minPullTimeout, cancelPull: func() {}}
+		t = &task{key: key, ticket: *ticket, addedAt: q.env.Now(), pullTimeout: minPullTimeout, cancelPull: func() {}}
 		index := len(q.tasks)
 		for index > 0 && q.tasks[index-1].getHeight() > ticket.Header.Height {
 			index--

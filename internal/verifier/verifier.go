@@ -158,6 +158,8 @@ func (v *Verifier) scheduleTasks() {
 func (v *Verifier) runTask(t *task) {
 	v.runningCount++
 	v.queueTimer.Observe(v.env.Now().Sub(t.readyAt))
+	v.env.Logger().Debug("verifying a chunk", "height", t.getHeight(), "chunk", t.key.chunkIndex, "senders", t.senders,
+		"pulled_from", t.asked, "data_wait", t.readyAt.Sub(t.addedAt), "queue_wait", v.env.Now().Sub(t.readyAt))
 	var answer node.Message
 	v.env.Go(func() {
 		runtime.Gosched() // The writers of the previous answer run first.

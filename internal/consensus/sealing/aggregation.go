@@ -130,6 +130,8 @@ func (a *aggregation) combineApprovals() {
 		}
 		if approved != nil {
 			s.metrics.drawToApproved.Observe(s.env.Now().Sub(a.startedAt))
+			s.env.Logger().Debug("approved a result", "height", approved.Result.Header.Height, "chunk_count", len(a.chunks),
+				"age", s.env.Now().Sub(a.startedAt), "median_time", a.medianTime)
 			if s.awaitsApprovals(a.candidate) {
 				s.env.Send(&approvedNotice{Approved: *approved}, s.peers...)
 				s.acceptApproved(a.candidate.id, approved)

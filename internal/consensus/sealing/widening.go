@@ -154,6 +154,8 @@ func (a *aggregation) estimateAnswerRate(timeouts requestTimeouts) float64 {
 func (a *aggregation) setStage(chunkIndex, stage int) {
 	if chunk := &a.chunks[chunkIndex]; stage > chunk.stage {
 		chunk.stage = stage
+		a.sealer.env.Logger().Debug("widening a sample", "height", a.candidate.result.Header.Height, "chunk", chunkIndex, "stage", stage,
+			"approval_count", len(chunk.received), "age", a.sealer.env.Now().Sub(a.startedAt), "median_time", a.medianTime)
 		a.sealer.metrics.widenedChunks.WithLabelValues(strconv.Itoa(stage)).Inc()
 	}
 }
