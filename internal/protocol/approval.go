@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
@@ -123,55 +124,105 @@ func (a *ApprovedResult) Code(c *wire.Codec) {
 	wire.List(c, &a.Approvals, MaxBlockBatches)
 }
 
+// HasApproval reports whether a holds the approvals of a chunk. A partial result, which nodes exchange
+// while other chunks are still being verified, has no signers for those chunks.
+func (a *ApprovedResult) HasApproval(chunkIndex int) bool {
+	return chunkIndex < len(a.Approvals) && len(a.Approvals[chunkIndex].Signers) > 0
+}
+
+// IsComplete reports whether a holds the approvals of every chunk.
+func (a *ApprovedResult) IsComplete() bool {
+	for chunkIndex := range a.Result.Chunks {
+		if !a.HasApproval(chunkIndex) {
+			return false
+		}
+	}
+	return true
+}
+
 // VerifyApprovedResult checks the executor quorum, the draw and the approvals of approved. The
 // caller also checks the result itself, with CheckResult.
 func (c *Committee) VerifyApprovedResult(approved *ApprovedResult) error {
-	header := &approved.Result.Header
+	if !approved.IsComplete() {
+		return newInvalidError("result at height %d: a chunk has no approvals", approved.Result.Header.Height)
+	}
+	_, err := c.MergeApprovals(nil, approved)
+	return err
+}
+
+// MergeApprovals returns verified with the approvals that only received has, after checking them.
+// verified is nil or valid evidence of the same result, and both may be partial. Whatever verified
+// already holds is taken from it and ignored in received. Neither argument is modified.
+func (c *Committee) MergeApprovals(verified, received *ApprovedResult) (*ApprovedResult, error) {
+	var batch signatureBatch
+	header := &received.Result.Header
 	resultID := header.ComputeID()
+	if verified == nil {
+		if err := c.verifyExecutors(received, resultID); err != nil {
+			return nil, err
+		}
+		if len(received.Approvals) == 0 {
+			return received, nil
+		}
+		if err := c.checkDemoted(header.Demoted); err != nil {
+			return nil, err
+		}
+		verified = &ApprovedResult{
+			Result: received.Result, Executors: received.Executors, Draw: received.Draw, Approvals: make([]QuorumSignature, len(received.Approvals)),
+		}
+		batch.addSignature(c.SealKey, c.MakeDrawStatement(resultID), received.Draw)
+	}
+	merged, assignment := *verified, c.AssignVerifiers(&verified.Result.Header, verified.Draw)
+	merged.Approvals = slices.Clone(verified.Approvals)
+	var signerKeys []*bls.PublicKey
+	for chunkIndex := range merged.Approvals {
+		if verified.HasApproval(chunkIndex) || !received.HasApproval(chunkIndex) {
+			continue
+		}
+		approval := received.Approvals[chunkIndex]
+		if approval.Signers.Limit() > len(c.Verifiers) || !assignment.IsApproved(chunkIndex, approval.Signers) {
+			return nil, newInvalidError("approvals of chunk %d at height %d: no sampling stage is satisfied", chunkIndex, header.Height)
+		}
+		signerKeys = signerKeys[:0]
+		for verifier := range approval.Signers.All() {
+			signerKeys = append(signerKeys, c.VerifierKeys[verifier])
+		}
+		batch.addSignature(bls.AggregateKeys(signerKeys), c.MakeApprovalStatement(resultID, chunkIndex), approval.Signature)
+		merged.Approvals[chunkIndex] = approval
+	}
+	if !bls.VerifyMany(batch.keys, batch.statements, batch.signatures) {
+		return nil, newInvalidError("draw or approval signature at height %d", header.Height)
+	}
+	return &merged, nil
+}
+
+// signatureBatch holds the arguments of bls.VerifyMany.
+type signatureBatch struct {
+	keys       []*bls.PublicKey
+	statements [][]byte
+	signatures []bls.Signature
+}
+
+func (b *signatureBatch) addSignature(key *bls.PublicKey, statement []byte, signature bls.Signature) {
+	b.keys, b.statements, b.signatures = append(b.keys, key), append(b.statements, statement), append(b.signatures, signature)
+}
+
+// verifyExecutors checks the chunks of approved against its header, and the executor quorum.
+func (c *Committee) verifyExecutors(approved *ApprovedResult, resultID Hash) error {
+	height := approved.Result.Header.Height
 	if err := approved.Result.CheckChunksRoot(); err != nil {
 		return err
 	}
 	if len(approved.Executors) < c.GetResultQuorum() || len(approved.Approvals) != len(approved.Result.Chunks) {
 		return newInvalidError("result at height %d: %d executor signatures and %d approvals, expected %d and %d",
-			header.Height, len(approved.Executors), len(approved.Approvals), c.GetResultQuorum(), len(approved.Result.Chunks))
+			height, len(approved.Executors), len(approved.Approvals), c.GetResultQuorum(), len(approved.Result.Chunks))
 	}
 	var batch eddsa.Batch
 	if err := c.addSignatures(&batch, peer.Executor, c.MakeResultStatement(resultID), approved.Executors); err != nil {
 		return err
 	}
 	if allValid, _ := batch.Verify(); !allValid {
-		return newInvalidError("executor signature at height %d", header.Height)
-	}
-	if len(approved.Approvals) == 0 {
-		return nil
-	}
-	return c.verifyApprovals(approved, resultID)
-}
-
-func (c *Committee) verifyApprovals(approved *ApprovedResult, resultID Hash) error {
-	header := &approved.Result.Header
-	if err := c.checkDemoted(header.Demoted); err != nil {
-		return err
-	}
-	keys := []*bls.PublicKey{c.SealKey}
-	statements := [][]byte{c.MakeDrawStatement(resultID)}
-	signatures := []bls.Signature{approved.Draw}
-	assignment := c.AssignVerifiers(header, approved.Draw)
-	var signerKeys []*bls.PublicKey
-	for chunkIndex, approval := range approved.Approvals {
-		if approval.Signers.Limit() > len(c.Verifiers) || !assignment.IsApproved(chunkIndex, approval.Signers) {
-			return newInvalidError("approvals of chunk %d at height %d: no sampling stage is satisfied", chunkIndex, header.Height)
-		}
-		signerKeys = signerKeys[:0]
-		for verifier := range approval.Signers.All() {
-			signerKeys = append(signerKeys, c.VerifierKeys[verifier])
-		}
-		keys = append(keys, bls.AggregateKeys(signerKeys))
-		statements = append(statements, c.MakeApprovalStatement(resultID, chunkIndex))
-		signatures = append(signatures, approval.Signature)
-	}
-	if !bls.VerifyMany(keys, statements, signatures) {
-		return newInvalidError("draw or approval signature at height %d", header.Height)
+		return newInvalidError("executor signature at height %d", height)
 	}
 	return nil
 }

@@ -163,12 +163,28 @@ const (
 // every consensus node without a wide-area delay. The choices are independent, so that a faulty
 // third holds a whole round at only 1 height in 27. Successive rounds reach every node.
 func (c *Committee) ListAggregators(height uint64, round int) []peer.ID {
-	nodeCount := len(c.Consensus)
-	aggregators := make([]peer.ID, min(aggregatorCount, c.GetFaultBound(peer.Consensus)+1))
+	aggregators := make([]peer.ID, c.countParts())
 	source := rand.NewPCG(height, height)
 	for index := range aggregators {
-		part := c.consensusBySite[index*nodeCount/len(aggregators) : (index+1)*nodeCount/len(aggregators)]
+		part := c.getPart(index)
 		aggregators[index] = part[(source.Uint64()>>32+uint64(round)*roundStride)%uint64(len(part))]
 	}
 	return aggregators
+}
+
+// ListNeighbors returns the other consensus nodes in the part that ListAggregators takes id from.
+func (c *Committee) ListNeighbors(id peer.ID) []peer.ID {
+	for index := range c.countParts() {
+		if part := c.getPart(index); slices.Contains(part, id) {
+			return slices.DeleteFunc(slices.Clone(part), func(other peer.ID) bool { return other == id })
+		}
+	}
+	return nil
+}
+
+func (c *Committee) countParts() int { return min(aggregatorCount, c.GetFaultBound(peer.Consensus)+1) }
+
+func (c *Committee) getPart(index int) []peer.ID {
+	nodeCount, partCount := len(c.Consensus), c.countParts()
+	return c.consensusBySite[index*nodeCount/partCount : (index+1)*nodeCount/partCount]
 }

@@ -1,23 +1,21 @@
 package sealing
 
 import (
-	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/parallel"
-	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/sampling"
 )
 
 // aggregation collects the approvals of one drawn result.
 type aggregation struct {
-	sealer     *Sealer
-	candidate  *candidate
-	executors  []protocol.NodeSignature
-	draw       bls.Signature
+	sealer    *Sealer
+	candidate *candidate
+	// verified holds the executor quorum, the draw and the sums that have been verified. It is
+	// replaced and never modified.
+	verified   *protocol.ApprovedResult
 	assignment *sampling.Assignment
 	tickets    []protocol.ChunkTicket
 	chunks     []chunkApprovals
@@ -47,7 +45,10 @@ type chunkApprovals struct {
 // newAggregation reads only the immutable fields of c, so it can run off the event loop.
 func newAggregation(s *Sealer, c *candidate, executors []protocol.NodeSignature, draw bls.Signature) *aggregation {
 	return &aggregation{
-		sealer: s, candidate: c, executors: executors, draw: draw,
+		sealer: s, candidate: c,
+		verified: &protocol.ApprovedResult{
+			Result: c.result, Executors: executors, Draw: draw, Approvals: make([]protocol.QuorumSignature, len(c.result.Chunks)),
+		},
 		assignment: s.committee.AssignVerifiers(&c.result.Header, draw),
 		tickets:    c.result.MakeTickets(draw),
 		chunks:     make([]chunkApprovals, len(c.result.Chunks)),
@@ -104,85 +105,5 @@ func (a *aggregation) recordLatency(latency time.Duration) {
 	}
 	if a.firstStageCount++; a.medianTime == 0 && 2*a.firstStageCount >= len(a.chunks)*a.assignment.Stages()[0].SampleSize {
 		a.medianTime = max(latency, time.Millisecond)
-	}
-}
-
-// combineApprovals builds and broadcasts the approved result, if every chunk has passed.
-func (a *aggregation) combineApprovals() {
-	s := a.sealer
-	if a.combining || slices.ContainsFunc(a.chunks, func(chunk chunkApprovals) bool { return !chunk.passed }) || !s.awaitsApprovals(a.candidate) {
-		return
-	}
-	a.combining = true
-	shares := make([][]bls.Share, len(a.chunks))
-	for chunkIndex, chunk := range a.chunks {
-		for _, received := range chunk.received {
-			shares[chunkIndex] = append(shares[chunkIndex], bls.Share{Index: received.verifier, Signature: received.approval.Signature})
-		}
-	}
-	var approved *protocol.ApprovedResult
-	var invalid []int
-	s.env.Go(func() { approved, invalid = a.buildApproved(shares) }, func() {
-		a.combining = false
-		for _, verifier := range invalid {
-			s.markFaulty(peer.ID{Role: peer.Verifier, Index: verifier}, "invalid approval")
-			a.removeApprover(verifier)
-		}
-		if approved != nil {
-			s.metrics.drawToApproved.Observe(s.env.Now().Sub(a.startedAt))
-			s.env.Logger().Debug("approved a result", "height", approved.Result.Header.Height, "chunk_count", len(a.chunks),
-				"age", s.env.Now().Sub(a.startedAt), "median_time", a.medianTime)
-			if s.awaitsApprovals(a.candidate) {
-				s.env.Send(&approvedNotice{Approved: *approved}, s.peers...)
-				s.acceptApproved(a.candidate.id, approved)
-			}
-		} else if len(invalid) > 0 && s.awaitsApprovals(a.candidate) {
-			a.reviewChunks()
-			a.combineApprovals()
-		}
-	})
-}
-
-// buildApproved runs off the event loop. It verifies the sums of shares with one multi-pairing, and
-// bisects each chunk only if that fails. approved is nil if the valid shares do not suffice.
-func (a *aggregation) buildApproved(shares [][]bls.Share) (approved *protocol.ApprovedResult, invalid []int) {
-	committee := a.sealer.committee
-	approved = &protocol.ApprovedResult{
-		Result: a.candidate.result, Executors: a.executors, Draw: a.draw, Approvals: make([]protocol.QuorumSignature, len(shares)),
-	}
-	parallel.ForEach(len(shares), func(chunkIndex int) {
-		approval := &approved.Approvals[chunkIndex]
-		approval.Signature, approval.Signers = bls.Aggregate(shares[chunkIndex])
-	})
-	if committee.VerifyApprovedResult(approved) == nil {
-		return approved, nil
-	}
-	chunkInvalid := make([][]int, len(shares))
-	parallel.ForEach(len(shares), func(chunkIndex int) {
-		approval, statement := &approved.Approvals[chunkIndex], committee.MakeApprovalStatement(a.candidate.id, chunkIndex)
-		approval.Signature, approval.Signers, chunkInvalid[chunkIndex] = bls.AggregateValid(committee.VerifierKeys, statement, shares[chunkIndex])
-	})
-	invalid = slices.Concat(chunkInvalid...)
-	for chunkIndex, approval := range approved.Approvals {
-		if !a.assignment.IsApproved(chunkIndex, approval.Signers) {
-			return nil, invalid
-		}
-	}
-	return approved, invalid
-}
-
-// removeApprover discards the approvals of verifier.
-func (a *aggregation) removeApprover(verifier int) {
-	for chunkIndex := range a.chunks {
-		chunk := &a.chunks[chunkIndex]
-		if !chunk.approvers.Has(verifier) {
-			continue
-		}
-		chunk.received = slices.DeleteFunc(chunk.received, func(received receivedApproval) bool { return received.verifier == verifier })
-		chunk.approvers = nil
-		for _, received := range chunk.received {
-			chunk.approvers.Set(received.verifier)
-		}
-		chunk.passed = a.assignment.IsApproved(chunkIndex, chunk.approvers)
 	}
 }

@@ -12,9 +12,10 @@
 //     or be a child of the tip that has the node's synced Finalize vote and no decisions (I9). Other
 //     results wait, up to 16 heights above the tip. Seal votes always wait for the finalization.
 //  2. An aggregator that has the DrawNotice collects Approval messages until every chunk passes a
-//     stage, verifies their sums with one multi-pairing and broadcasts an approvedNotice.
-//  3. Each node verifies one notice, syncs it and broadcasts a sealVote. A quorum of votes
-//     interpolates to the seal.
+//     stage. It verifies their sums in batches as they pass, and sends its neighbors a partial
+//     approvedNotice after each batch. It broadcasts the complete one.
+//  3. Each node verifies one sum per chunk, syncs the approved result and broadcasts a sealVote. A
+//     quorum of votes interpolates to the seal.
 //
 // # Timeouts
 //

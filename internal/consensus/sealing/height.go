@@ -70,6 +70,8 @@ type candidate struct {
 	committedAt time.Time
 	approved    *protocol.ApprovedResult
 	approvedAt  time.Time
+	// partial holds the verified part of the approvals that peers have sent, or nil.
+	partial *protocol.ApprovedResult
 	// shared and voted are set when the record is written, and the signatures once it is synced.
 	shared, voted bool
 	drawShare     *protocol.DrawShare

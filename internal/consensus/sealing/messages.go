@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
@@ -11,8 +12,11 @@ import (
 const maxMessageVotes = 256
 
 // approvedNotice carries an approved result from an aggregator, or from any holder after a timeout.
+// An aggregator first sends its neighbors partial ones, which they verify while it waits for the rest.
 type approvedNotice struct {
 	Approved protocol.ApprovedResult
+	// Late holds the verifiers that are missing from a sum only because it was formed early.
+	Late bitmap.Bitmap
 }
 
 // Spec implements node.Message. The notice is on the critical path and usually about 6 KB.
@@ -21,7 +25,10 @@ func (*approvedNotice) Spec() node.MessageSpec {
 }
 
 // Code implements wire.Coder.
-func (m *approvedNotice) Code(c *wire.Codec) { m.Approved.Code(c) }
+func (m *approvedNotice) Code(c *wire.Codec) {
+	m.Approved.Code(c)
+	m.Late.Code(c)
+}
 
 // sealVote carries the sender's share of a seal.
 type sealVote struct {

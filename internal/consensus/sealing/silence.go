@@ -83,14 +83,16 @@ func (t *silenceTracker) isSuspected(verifier int) bool {
 // recordApprovers counts the absences in a verified approved result. A node sees every height this
 // way, but aggregates only a few. Absences alone demote nobody, because they ignore late approvals
 // and a faulty aggregator can cause them.
-func (t *silenceTracker) recordApprovers(approved *protocol.ApprovedResult) {
+func (t *silenceTracker) recordApprovers(approved *protocol.ApprovedResult, late bitmap.Bitmap) {
 	if len(approved.Approvals) == 0 {
 		return
 	}
 	assignment := t.sealer.committee.AssignVerifiers(&approved.Result.Header, approved.Draw)
 	for chunkIndex, approval := range approved.Approvals {
 		for _, verifier := range assignment.GetSample(chunkIndex, 0) {
-			t.verifiers[verifier].absenceCount++
+			if t.verifiers[verifier].absenceCount++; late.Has(verifier) {
+				t.verifiers[verifier].absenceCount = 0
+			}
 		}
 		for verifier := range approval.Signers.All() {
 			t.verifiers[verifier].absenceCount = 0
