@@ -88,14 +88,18 @@ func CombineValid(group *PublicKey, shareKeys []*PublicKey, threshold int, messa
 func interpolateShares(shares []Share) *blst.P1Affine {
 	numerators, denominator := computeLagrangeCoefficients(shares)
 	points, scalars := make([]*blst.P1Affine, len(shares)), make([]*blst.Scalar, len(shares))
-	bitCount := 0
-	for offset, share := range shares {
+	parallel.ForEach(len(shares), func(offset int) {
+		signature := shares[offset].Signature
 		if numerators[offset].Sign() != denominator.Sign() {
-			share.Signature[0] ^= signFlag // Negating the point keeps the scalar short.
+			signature[0] ^= signFlag // Negating the point keeps the scalar short.
 		}
-		if points[offset] = share.Signature.decompress(); points[offset] == nil {
-			return nil
-		}
+		points[offset] = signature.decompress()
+	})
+	if slices.Contains(points, nil) {
+		return nil
+	}
+	bitCount := 0
+	for offset := range shares {
 		scalars[offset] = reduceToScalar(numerators[offset])
 		bitCount = max(bitCount, numerators[offset].BitLen())
 	}

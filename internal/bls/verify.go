@@ -17,8 +17,9 @@ const (
 	blstSuccess = 0
 	// coefficientBits sets the probability, 2^-64, that VerifyMany accepts an invalid signature.
 	coefficientBits = 64
-	// pairsPerMillerLoop is the number of pairs that share one Miller loop in blst.
-	pairsPerMillerLoop = 8
+	// minPartPairs is the least number of pairs for which VerifyMany uses another core. Each part
+	// repeats the squarings of the Miller loop, which cost half as much as a pair.
+	minPartPairs = 2
 )
 
 var negatedGenerator = new(blst.P2).Sub(blst.P2Generator()).ToAffine()
@@ -64,7 +65,7 @@ func VerifyMany(keys []*PublicKey, messages [][]byte, signatures []Signature) bo
 	case count == 1:
 		return Verify(keys[0], messages[0], signatures[0])
 	}
-	partCount := min(runtime.GOMAXPROCS(0), (count+pairsPerMillerLoop-1)/pairsPerMillerLoop)
+	partCount := min(runtime.GOMAXPROCS(0), (count+minPartPairs-1)/minPartPairs)
 	parts := make([]blst.Pairing, partCount)
 	parallel.ForEach(partCount, func(index int) {
 		start, end := index*count/partCount, (index+1)*count/partCount
