@@ -82,8 +82,7 @@ func (t *Transport) dialPeer(entry Peer, dialled lane) (*connection, error) {
 	}
 	name := t.listProtocolNames()[dialled]
 	c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}, outbound: true}
-	c.tls = tls.Client(c.socket, t.makeTLSConfig(name))
-	if err = t.completeHandshake(c); err == nil && c.key != entry.Key {
+	if err = t.completeHandshake(c, tls.Client, t.makeTLSConfig(name)); err == nil && c.key != entry.Key {
 		err = fmt.Errorf("%w %x, expected %x", errUnexpectedKey, c.key, entry.Key)
 	} else if err != nil && strings.Contains(err.Error(), "no application protocol") {
 		// Package tls does not export the type of a received alert.
@@ -96,13 +95,33 @@ func (t *Transport) dialPeer(entry Peer, dialled lane) (*connection, error) {
 	return c, nil
 }
 
-// completeHandshake sets the connection's key, incarnation and lane. The caller checks the key.
-func (t *Transport) completeHandshake(c *connection) error {
+// handshakeSocket fails a handshake that exceeds maxHandshakeBytes.
+type handshakeSocket struct {
+	*socket
+	readByteCount int
+	isComplete    bool
+}
+
+func (s *handshakeSocket) Read(buffer []byte) (int, error) {
+	if !s.isComplete && s.readByteCount > maxHandshakeBytes {
+		return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
+	}
+	count, err := s.socket.Read(buffer)
+	s.readByteCount += count
+	return count, err
+}
+
+// completeHandshake sets the connection's session, key, incarnation and lane. newSession is tls.Client
+// or tls.Server. The caller checks the key.
+func (t *Transport) completeHandshake(c *connection, newSession func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
+	limited := &handshakeSocket{socket: c.socket}
+	c.tls = newSession(limited, config)
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		return err
 	}
+	limited.isComplete = true
 	state := c.tls.ConnectionState()
 	laneIndex := slices.Index(t.listProtocolNames(), state.NegotiatedProtocol)
 	if laneIndex < 0 {

@@ -1,13 +1,10 @@
 package transport
 
-import (
-	"net"
-	"net/netip"
-	"sync"
-)
+import "net"
 
-// LimitListener returns a listener that closes each connection above maxTotal open ones, or above
-// maxPerAddress from one IPv4 address or IPv6 /64 network other than loopback.
+// LimitListener returns a listener with at most maxTotal open connections, and maxPerAddress from one
+// IPv4 address or IPv6 /64 network other than loopback. At maxTotal, a new connection replaces the
+// oldest one of the address that holds the most, if that holds at least 2 more than its own.
 func LimitListener(listener *net.TCPListener, maxTotal, maxPerAddress int) net.Listener {
 	return &limitedListener{listener, newAddressLimiter(maxTotal, maxPerAddress)}
 }
@@ -24,12 +21,8 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		address := tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-		if address.Is6() && !address.IsLoopback() {
-			address = netip.PrefixFrom(address, 64).Masked().Addr()
-		}
-		if l.limiter.acquire(address) {
-			return &limitedConnection{tcp, sync.OnceFunc(func() { l.limiter.release(address) })}, nil
+		if release, admitted := l.limiter.acquireSlot(tcp); admitted {
+			return &limitedConnection{tcp, release}, nil
 		}
 		_ = tcp.Close() // Nothing was sent on it.
 	}

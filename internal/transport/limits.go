@@ -59,6 +59,9 @@ const (
 	// selfPendingBytes bounds a node's unreleased messages to itself.
 	selfPendingBytes = 128 * mebibyte
 
+	// maxHandshakeBytes replaces the 256 KiB that package tls buffers for an unauthenticated certificate.
+	maxHandshakeBytes = 8 * kibibyte
+
 	// The limits per address do not apply to loopback. One machine may host many registered nodes.
 	maxHandshakes                     = 1024
 	maxHandshakesPerAddress           = 256

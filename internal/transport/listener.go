@@ -11,7 +11,9 @@ import (
 
 func (t *Transport) acceptConnections() {
 	config := t.makeServerConfig()
-	handshakes := newAddressLimiter(maxHandshakes, maxHandshakesPerAddress)
+	// The addresses of the directory have their own handshake slots, which no other address can take.
+	registeredHandshakes := newAddressLimiter(maxHandshakes, maxHandshakesPerAddress)
+	otherHandshakes := newAddressLimiter(maxHandshakes, maxHandshakesPerAddress)
 	anonymous := newAddressLimiter(maxAnonymousConnections, maxAnonymousConnectionsPerAddress)
 	for {
 		tcp, err := t.config.Listener.Accept()
@@ -23,20 +25,23 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}}
-		address := tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-		if !handshakes.acquire(address) {
+		address, handshakes := tcp.RemoteAddr(), otherHandshakes
+		if t.isRegisteredAddress(getRemoteAddress(tcp)) {
+			handshakes = registeredHandshakes
+		}
+		release, admitted := handshakes.acquireSlot(tcp)
+		if !admitted {
 			c.close()
 			continue
 		}
 		t.goroutines.Go(func() {
-			defer handshakes.release(address)
+			defer release()
 			// A failure leaves the listener's own keep-alive period in effect.
 			_ = c.socket.SetKeepAlivePeriod(keepAliveInterval)
-			c.tls = tls.Server(c.socket, config)
-			if err := t.completeHandshake(c); err != nil {
+			if err := t.completeHandshake(c, tls.Server, config); err != nil {
 				c.close()
 				t.config.Logger.Debug("inbound handshake failed", "address", address, "error", err)
-			} else if err := t.admitConnection(c, address, anonymous); err != nil {
+			} else if err := t.admitConnection(c, anonymous); err != nil {
 				c.close()
 				t.logWarning("inbound connection refused", "address", address, "error", err)
 			}
@@ -44,8 +49,14 @@ func (t *Transport) acceptConnections() {
 	}
 }
 
+func (t *Transport) isRegisteredAddress(address netip.Addr) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.registeredAddresses[address]
+}
+
 // admitConnection gives an authenticated inbound connection to the remote that its key identifies.
-func (t *Transport) admitConnection(c *connection, address netip.Addr, anonymous *addressLimiter) error {
+func (t *Transport) admitConnection(c *connection, anonymous *addressLimiter) error {
 	id, registered := t.findID(c.key)
 	switch {
 	case c.key == t.publicKey:
@@ -54,13 +65,15 @@ func (t *Transport) admitConnection(c *connection, address netip.Addr, anonymous
 		t.getRemote(id).links[c.lane].addConnection(c, func() {})
 	case !t.config.AllowAnonymous:
 		return fmt.Errorf("%w %x: it is not in the directory", errUnexpectedKey, c.key)
-	case !anonymous.acquire(address):
-		return fmt.Errorf("anonymous connections exceed %d, or %d per address", anonymous.maxTotal, anonymous.maxPerAddress)
 	default:
+		release, admitted := anonymous.acquireSlot(c.socket)
+		if !admitted {
+			return fmt.Errorf("anonymous connections exceed the address's share of %d, or %d per address", anonymous.maxTotal, anonymous.maxPerAddress)
+		}
 		r := t.acquireAnonymous(c.key)
 		r.links[c.lane].addConnection(c, func() {
 			t.releaseAnonymous(r)
-			anonymous.release(address)
+			release()
 		})
 	}
 	return nil

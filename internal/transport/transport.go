@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -73,6 +74,8 @@ type Transport struct {
 	remotes            map[peer.ID]*remote
 	anonymous          map[[32]byte]*remote
 	nextAnonymousIndex int
+	// registeredAddresses holds the IP addresses that the directory has ever listed.
+	registeredAddresses map[netip.Addr]bool
 	// monitored holds the peers named in Connect. It is append-only.
 	monitored []*remote
 }
@@ -96,6 +99,8 @@ func New(ctx context.Context, config Config) (*Transport, error) {
 		ctx:         ctx,
 		remotes:     map[peer.ID]*remote{},
 		anonymous:   map[[32]byte]*remote{},
+
+		registeredAddresses: map[netip.Addr]bool{},
 	}
 	for index := range config.Peers {
 		if err := t.addPeer(&config.Peers[index]); err != nil {
@@ -119,6 +124,7 @@ func (t *Transport) addPeer(entry *Peer) error {
 		t.nextAnonymousIndex = max(t.nextAnonymousIndex, entry.ID.Index+1)
 	}
 	t.directory[entry.ID], t.idsByKey[entry.Key] = entry, entry.ID
+	t.registeredAddresses[peer.ParseAddress(entry.Address)] = true
 	return nil
 }
 
@@ -129,7 +135,7 @@ func (t *Transport) UpdatePeers(peers []Peer) error {
 	defer t.mutex.Unlock()
 	for _, entry := range peers {
 		if known := t.directory[entry.ID]; known != nil && known.Key == entry.Key {
-			t.directory[entry.ID] = &entry
+			t.directory[entry.ID], t.registeredAddresses[peer.ParseAddress(entry.Address)] = &entry, true
 		} else if err := t.addPeer(&entry); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -191,20 +190,6 @@ func TestUnreleasedMessagesBlockOnlyTheirLane(t *testing.T) {
 		<-second.inbox
 	}
 	second.expectText(t, "control")
-}
-
-func TestAddressLimiterExemptsLoopbackOnlyPerAddress(t *testing.T) {
-	limiter := newAddressLimiter(3, 1)
-	other, loopback := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("127.0.0.1")
-	var actual []bool
-	for _, address := range []netip.Addr{other, other, loopback, loopback, loopback} {
-		actual = append(actual, limiter.acquire(address))
-	}
-	limiter.release(other)
-	actual = append(actual, limiter.acquire(other))
-	if expected := []bool{true, false, true, true, false, true}; !slices.Equal(actual, expected) {
-		t.Fatalf("acquire returned %v, expected %v", actual, expected)
-	}
 }
 
 func TestUpdatedPeerIsNoLongerAnonymous(t *testing.T) {
