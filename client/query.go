@@ -36,9 +36,21 @@ type Answer struct {
 	Item        *Item
 	Drop        *Drop
 	IsNonceUsed bool
+	Trace       ReadTrace
 
 	// sealedTime is the time of the block at Height. Only a latest-height read sets it.
 	sealedTime time.Time
+}
+
+// ReadTrace describes how a Client obtained an Answer.
+type ReadTrace struct {
+	// FailureCount is the number of earlier attempts, which failed or found a gateway behind.
+	FailureCount int
+	// IsFallback is true if Config.PreferredCount excludes the gateway that answered.
+	IsFallback bool
+	// RequestTime is the round trip of the last request, and VerificationTime the time from its
+	// response to the answer.
+	RequestTime, VerificationTime time.Duration
 }
 
 // Value returns the account, item or drop of the answer, or nil.

@@ -1,16 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // Read returns the verified answer to query.
@@ -37,10 +36,12 @@ type read struct {
 	// minHeight is the least height of a latest-height answer.
 	minHeight uint64
 	// rejected holds the gateways that rejected the query or forged an answer. It requires mutex.
-	rejected gatewaySet
+	rejected     gatewaySet
+	failureCount atomic.Int32
 }
 
 func (r *read) handleFailure(g *gateway, failure error) {
+	r.failureCount.Add(1)
 	r.mutex.Lock()
 	if isRejection(failure) || errors.Is(failure, ErrInvalidProof) {
 		r.rejected |= g.bit
@@ -66,21 +67,43 @@ func (g *gateway) sendReads(reads []*read) {
 	}
 }
 
+// answerSource derives answers from one response.
+type answerSource interface {
+	// verifyAnswer returns the answer to r, which has index in the request. It returns errBehind if
+	// that answer would be below r.minHeight.
+	verifyAnswer(index int, r *read) (Answer, error)
+}
+
 func (g *gateway) completeReads(height queryHeight, reads []*read) {
-	response, err := g.requestAnswers(height, reads)
-	for err == nil && len(reads) > 0 {
+	queries := make([]*remintv1.Query, len(reads))
+	for index, r := range reads {
+		queries[index] = r.query.makeMessage()
+	}
+	var source answerSource
+	var err error
+	sentTime := time.Now()
+	if height.isFixed {
+		source, err = g.requestPastValues(queries, height.value)
+	} else {
+		least := slices.MinFunc(reads, func(a, b *read) int { return cmp.Compare(a.minHeight, b.minHeight) })
+		source, err = g.requestLatestProof(queries, least.minHeight)
+	}
+	receivedTime, preferredCount := time.Now(), g.client.config.PreferredCount
+	for index := 0; err == nil && len(reads) > 0; index++ {
 		var answer Answer
-		r := reads[0]
-		if answer, err = g.client.verifyAnswer(r.query, response.Height, response.Answers[0].GetProofs()); err != nil {
-			break
-		}
-		if !height.isFixed && answer.Height < r.minHeight {
+		switch answer, err = source.verifyAnswer(index, reads[0]); {
+		case err == nil:
+			answer.Trace = ReadTrace{
+				FailureCount: int(reads[0].failureCount.Load()), IsFallback: preferredCount > 0 && g.bit>>preferredCount != 0,
+				RequestTime: receivedTime.Sub(sentTime), VerificationTime: time.Since(receivedTime),
+			}
+			reads[0].finish(answer, nil)
+			reads = reads[1:]
+		case errors.Is(err, errBehind):
 			// Seals reach gateways at slightly different times, so this is no reason to avoid g.
-			r.handleFailure(g, fmt.Errorf("gateway %s: %w: height %d, expected at least %d", g.address, ErrStale, answer.Height, r.minHeight))
-		} else {
-			r.finish(answer, nil)
+			reads[0].handleFailure(g, fmt.Errorf("gateway %s: %w", g.address, err))
+			reads, err = reads[1:], nil
 		}
-		reads, response.Answers = reads[1:], response.Answers[1:]
 	}
 	if err != nil {
 		err = g.recordFailure(err)
@@ -88,65 +111,4 @@ func (g *gateway) completeReads(height queryHeight, reads []*read) {
 			r.handleFailure(g, err)
 		}
 	}
-}
-
-// requestAnswers returns a response with one unverified answer for each of reads.
-func (g *gateway) requestAnswers(height queryHeight, reads []*read) (*remintv1.ReadResponse, error) {
-	request := &remintv1.ReadRequest{Queries: make([]*remintv1.Query, len(reads))}
-	for index, r := range reads {
-		request.Queries[index] = r.query.makeMessage()
-	}
-	timeout := g.getSilenceTimeout()
-	if height.isFixed {
-		// A past value comes from the gateway's disk.
-		request.Height, timeout = &height.value, maxSilenceFactor*g.client.config.SilenceTimeout
-	}
-	watchdog := startWatchdog(g.client.ctx, timeout)
-	response, err := g.service.Read(watchdog.ctx, connect.NewRequest(request))
-	if err := watchdog.stop(err); err != nil {
-		return nil, err
-	}
-	if answerCount := len(response.Msg.GetAnswers()); answerCount != len(reads) {
-		return nil, newProofError("%d answers, expected %d", answerCount, len(reads))
-	}
-	return response.Msg, nil
-}
-
-// verifyAnswer derives the answer to query from proofs alone. latestHeight is the gateway's claim.
-func (c *Client) verifyAnswer(query Query, latestHeight uint64, proofs [][]byte) (Answer, error) {
-	answer := Answer{Height: latestHeight}
-	if query.height.isFixed {
-		answer.Height = query.height.value
-	}
-	keys := query.makeKeys()
-	if len(proofs) != len(keys) {
-		return Answer{}, newProofError("%d value proofs, expected %d", len(proofs), len(keys))
-	}
-	values := make([][]byte, len(keys))
-	for index, key := range keys {
-		var proof protocol.ValueProof
-		err := wire.Decode(proofs[index], &proof)
-		if err == nil {
-			values[index], err = proof.GetValue(key, answer.Height)
-		}
-		if err != nil {
-			return Answer{}, newProofError("value at height %d: %w", answer.Height, err)
-		}
-		if err := c.verifySeal(&proof.Seal); err != nil {
-			return Answer{}, err
-		}
-		if header := &proof.Seal.Header; !query.height.isFixed {
-			// A later seal would give an old value a recent timestamp.
-			if header.Height != answer.Height {
-				return Answer{}, newProofError("latest value has a seal at height %d, expected %d", header.Height, answer.Height)
-			}
-			answer.sealedTime = time.UnixMilli(int64(header.TimeMs))
-		}
-	}
-	if age := time.Since(answer.sealedTime); !query.height.isFixed && age > c.config.MaxStaleness {
-		return Answer{}, fmt.Errorf("%w: height %d is %s old, expected at most MaxStaleness=%s",
-			ErrStale, answer.Height, age.Round(time.Millisecond), c.config.MaxStaleness)
-	}
-	err := query.decodeValues(values, &answer)
-	return answer, err
 }

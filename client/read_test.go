@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -51,36 +52,76 @@ func TestReadReturnsProvenValues(t *testing.T) {
 }
 
 func TestReadRejectsForgeries(t *testing.T) {
-	alterProof := func(alter func(*protocol.ValueProof)) func(*remintv1.ReadResponse) {
-		return func(response *remintv1.ReadResponse) {
+	alterValue := func(alter func(*protocol.ValueProof)) ledgertest.Faults {
+		return ledgertest.Faults{AlterRead: func(response *remintv1.ReadResponse) {
 			var proof protocol.ValueProof
 			if err := wire.Decode(response.Answers[0].Proofs[0], &proof); err != nil {
 				t.Error(err)
 			}
 			alter(&proof)
 			response.Answers[0].Proofs[0] = wire.Encode(&proof)
-		}
+		}}
+	}
+	alterLatest := func(alter func(seal *protocol.Seal, stateProof []byte) []byte) ledgertest.Faults {
+		return ledgertest.Faults{AlterLatest: func(response *remintv1.ProveLatestResponse) {
+			var seal protocol.Seal
+			if err := wire.Decode(response.Seal, &seal); err != nil {
+				t.Error(err)
+			}
+			response.StateProof = alter(&seal, response.StateProof)
+			response.Seal = wire.Encode(&seal)
+		}}
+	}
+	raiseBalance := func(proof []byte) []byte {
+		return bytes.Replace(proof, []byte{0x0f, 0x42, 0x40}, []byte{0x0f, 0x42, 0x41}, 1)
 	}
 	ledger := ledgertest.New()
 	honest := startGateway(t, ledger, ledgertest.Faults{})
-	for name, forge := range map[string]func(*remintv1.ReadResponse){
-		"no answer":      func(r *remintv1.ReadResponse) { r.Answers = nil },
-		"no proof":       func(r *remintv1.ReadResponse) { r.Answers[0].Proofs = nil },
-		"later height":   func(r *remintv1.ReadResponse) { r.Height++ },
-		"earlier height": func(r *remintv1.ReadResponse) { r.Height-- },
-		"seal time":      alterProof(func(p *protocol.ValueProof) { p.Seal.Header.TimeMs++ }),
-		"balance": alterProof(func(p *protocol.ValueProof) {
-			p.StateProof = bytes.Replace(p.StateProof, []byte{0x0f, 0x42, 0x40}, []byte{0x0f, 0x42, 0x41}, 1)
-		}),
+	for name, faults := range map[string]ledgertest.Faults{
+		"past without answer":  {AlterRead: func(r *remintv1.ReadResponse) { r.Answers = nil }},
+		"past without proof":   {AlterRead: func(r *remintv1.ReadResponse) { r.Answers[0].Proofs = nil }},
+		"past seal time":       alterValue(func(p *protocol.ValueProof) { p.Seal.Header.TimeMs++ }),
+		"past balance":         alterValue(func(p *protocol.ValueProof) { p.StateProof = raiseBalance(p.StateProof) }),
+		"latest without seal":  {AlterLatest: func(r *remintv1.ProveLatestResponse) { r.Seal = nil }},
+		"latest without proof": alterLatest(func(*protocol.Seal, []byte) []byte { return nil }),
+		"latest height":        alterLatest(func(s *protocol.Seal, proof []byte) []byte { s.Header.Height++; return proof }),
+		"latest seal time":     alterLatest(func(s *protocol.Seal, proof []byte) []byte { s.Header.TimeMs++; return proof }),
+		"latest balance":       alterLatest(func(_ *protocol.Seal, proof []byte) []byte { return raiseBalance(proof) }),
+		// This proof is valid, but reveals only the root.
+		"latest omits the key": alterLatest(func(s *protocol.Seal, _ []byte) []byte { return append([]byte{1, 0}, s.Header.StateRoot[:]...) }),
 	} {
 		t.Run(name, func(t *testing.T) {
-			lying := startGateway(t, ledger, ledgertest.Faults{AlterRead: forge})
-			if _, err := openClient(t, ledger, lying).Read(makeContext(t), client.QueryAccount(1)); !errors.Is(err, client.ErrInvalidProof) {
+			lying, query := startGateway(t, ledger, faults), client.QueryAccount(1)
+			if faults.AlterRead != nil {
+				query = query.AtHeight(1)
+			}
+			if _, err := openClient(t, ledger, lying).Read(makeContext(t), query); !errors.Is(err, client.ErrInvalidProof) {
 				t.Errorf("Read = %v, expected ErrInvalidProof", err)
 			}
-			checkBalance(t, openClient(t, ledger, lying, honest), 1, 1_000_000)
+			answer, err := openClient(t, ledger, lying, honest).Read(makeContext(t), query)
+			if err != nil || answer.Account.Balance != 1_000_000 || answer.Trace.FailureCount != 1 || !answer.Trace.IsFallback {
+				t.Errorf("Read = %+v, %v, expected balance 1000000 from the second gateway", answer, err)
+			}
 		})
 	}
+}
+
+func TestConcurrentReadsGetTheirOwnAnswers(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	var group sync.WaitGroup
+	for index := range uint64(64) {
+		// Each item is read twice, and in descending order.
+		serial := (63 - index) / 2
+		group.Add(1)
+		c.ReadAsync(makeContext(t), client.QueryItem(0, serial), func(answer client.Answer, err error) {
+			defer group.Done()
+			if err != nil || answer.Item == nil || answer.Item.Owner != serial || answer.Trace.FailureCount != 0 || answer.Trace.IsFallback {
+				t.Errorf("item %d = %+v, %v, expected owner %d from the first attempt", serial, answer, err, serial)
+			}
+		})
+	}
+	group.Wait()
 }
 
 func TestReadReflectsEarlierReceipt(t *testing.T) {
@@ -100,12 +141,12 @@ func TestReadRejectsOldSeal(t *testing.T) {
 	ctx, cancel := context.WithCancel(makeContext(t))
 	defer cancel()
 	var readCount atomic.Int64
-	cancelOnRetry := func(*remintv1.ReadResponse) {
+	cancelOnRetry := func(*remintv1.ProveLatestResponse) {
 		if readCount.Add(1) == 3 {
 			cancel()
 		}
 	}
-	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{AlterRead: cancelOnRetry}))
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{AlterLatest: cancelOnRetry}))
 	if _, err := c.Read(ctx, client.QueryAccount(1)); !errors.Is(err, client.ErrStale) {
 		t.Errorf("Read = %v, expected ErrStale", err)
 	}

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/cache"
@@ -43,4 +45,13 @@ func (c *Client) makeSealVerifier(seal protocol.Seal) func() error {
 			}
 		}
 	})
+}
+
+// checkSealAge returns ErrStale if header is too old to count as the latest.
+func (c *Client) checkSealAge(header *protocol.ResultHeader) error {
+	if age := time.Since(time.UnixMilli(int64(header.TimeMs))); age > c.config.MaxStaleness {
+		return fmt.Errorf("%w: height %d is %s old, expected at most MaxStaleness=%s",
+			ErrStale, header.Height, age.Round(time.Millisecond), c.config.MaxStaleness)
+	}
+	return nil
 }

@@ -38,6 +38,10 @@ func StartByzantine(env node.Env, config Config, behavior string) (*Gateway, err
 		forgeValue(value, lieCount.Add(1))
 		reportFault()
 	}
+	g.alterLatest = func(proof *LatestProof) {
+		forgeLatest(proof, lieCount.Add(1))
+		reportFault()
+	}
 	return g, nil
 }
 
@@ -63,6 +67,14 @@ func forgeUpdate(update *Update, turn uint64) {
 		return
 	}
 	update.Receipt = wire.Encode(&receipt)
+}
+
+func forgeLatest(proof *LatestProof, turn uint64) {
+	if turn%2 == 0 || proof.StateProof == nil {
+		proof.Seal.Header.Height++
+	} else {
+		proof.StateProof[len(proof.StateProof)-1] ^= 1
+	}
 }
 
 func forgeValue(value *ProvenValue, turn uint64) {

@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/remint/remint/internal/contract"
@@ -27,6 +28,13 @@ func TestEveryLieIsDetectable(t *testing.T) {
 	for index, update := range n.submitAndWait(g, transactions...) {
 		if receipt, err := n.verifyReceipt(update.Receipt); err == nil && (receipt.Outcome == update.Outcome || receipt.Outcome.Reason != protocol.CodeNone) {
 			t.Errorf("transaction %d proves %+v and claims %+v, expected a false claim without a proof", index, receipt.Outcome, update.Outcome)
+		}
+	}
+	for range 2 {
+		proof, err := g.ProveLatest(slices.Clone(keys), 0)
+		require.NoError(t, err)
+		if _, err := state.OpenProof(proof.Seal.Header.StateRoot, proof.StateProof); err == nil && n.committee.VerifySeal(&proof.Seal) == nil {
+			t.Error("the latest proof is valid, expected a lie")
 		}
 	}
 	for _, requestedHeight := range []*uint64{nil, new(uint64(0))} {

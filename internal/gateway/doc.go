@@ -24,8 +24,8 @@
 //
 // # Concurrency
 //
-// Submit, GetStatus, FetchChunkData and IsReady run on the loop. ReadValues and FindReceipt are safe
-// for concurrent use. Handler is a shell around these methods.
+// Submit, GetStatus, FetchChunkData and IsReady run on the loop. ReadValues, ProveLatest and
+// FindReceipt are safe for concurrent use. Handler is a shell around these methods.
 //
 // # Persisted state
 //

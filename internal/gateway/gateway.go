@@ -59,9 +59,10 @@ type Gateway struct {
 	// nextSeal is closed and replaced at each sealed height.
 	nextSeal atomic.Pointer[chan struct{}]
 
-	// alterUpdate and alterValue, if not nil, edit each answer before it leaves.
+	// alterUpdate, alterValue and alterLatest, if not nil, edit each answer before it leaves.
 	alterUpdate func(*Update)
 	alterValue  func(*ProvenValue)
+	alterLatest func(*LatestProof)
 }
 
 // Start restores the sealed state and starts to follow the network.
@@ -70,7 +71,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g := &Gateway{
 		env: env, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env),
 		router:            routing.NewRouter(epochEnv, config.Committee),
-		limiter:           admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32))),
+		limiter:           admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32)), env.Random()),
 		chunks:            newChunkFetcher(epochEnv, config.Committee),
 		conditionalBudget: rate.NewLimiter(conditionalPerSecond, conditionalBurst),
 		clients:           cache.NewGenerational[string, *clientLimits](clientGenerationSize),

@@ -22,6 +22,8 @@ type metrics struct {
 	refused                             *prometheus.CounterVec
 	inFlight, inFlightLimit             prometheus.Gauge
 	screenTimer, receiptTimer           node.StageTimer
+	// readTimer spans a ProveLatest request, of which readLockTimer is the wait for the state.
+	readTimer, readLockTimer node.StageTimer
 }
 
 func newMetrics(env node.Env) metrics {
@@ -41,5 +43,7 @@ func newMetrics(env node.Env) metrics {
 		inFlightLimit: node.NewGauge(env, inFlightLimitMetric, "Current limit on admitted transactions."),
 		screenTimer:   node.NewStageTimer(env, "gateway_arrival_to_screened"),
 		receiptTimer:  node.NewStageTimer(env, "gateway_arrival_to_receipt"),
+		readTimer:     node.NewStageTimer(env, "gateway_read"),
+		readLockTimer: node.NewStageTimer(env, "gateway_read_state_lock"),
 	}
 }

@@ -67,6 +67,34 @@ func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height 
 	return height, values, nil
 }
 
+// LatestProof is the latest seal with a state proof against it, or nil for none.
+type LatestProof struct {
+	Seal       protocol.Seal
+	StateProof []byte
+}
+
+// ProveLatest proves keys, which it reorders, unless the latest seal is below minHeight. It returns
+// ErrNotReady while the gateway catches up. It is safe for concurrent use.
+func (g *Gateway) ProveLatest(keys []state.Key, minHeight uint64) (proof LatestProof, err error) {
+	if !g.isReady.Load() {
+		return proof, ErrNotReady
+	}
+	slices.SortFunc(keys, state.CompareKeys)
+	distinctKeys := slices.Compact(keys)
+	requestedAt := g.env.Now()
+	err = g.replica.ReadSealed(func(trie *state.Trie, seal *protocol.Seal) {
+		g.metrics.readLockTimer.Observe(g.env.Now().Sub(requestedAt))
+		if proof.Seal = *seal; seal.Header.Height >= minHeight {
+			proof.StateProof = trie.Prove(distinctKeys)
+			g.metrics.reads.Add(float64(len(keys)))
+		}
+	})
+	if err == nil && g.alterLatest != nil {
+		g.alterLatest(&proof)
+	}
+	return proof, err
+}
+
 // checkSealed returns an error if height exceeds sealedHeight, the local one.
 func (g *Gateway) checkSealed(height, sealedHeight uint64) error {
 	if height <= sealedHeight {

@@ -9,6 +9,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/wire"
 )
 
 func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.ReadRequest]) (*connect.Response[remintv1.ReadResponse], error) {
@@ -18,14 +19,9 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 		return nil, err
 	}
 	defer release()
-	keys := make([]state.Key, 0, len(queries))
-	keyCounts := make([]int, len(queries))
-	for index, query := range queries {
-		previousCount := len(keys)
-		keys = appendKeys(keys, query)
-		if keyCounts[index] = len(keys) - previousCount; keyCounts[index] == 0 {
-			return nil, newError(connect.CodeInvalidArgument, "query %d has no target: expected account, item, drop or nonce", index)
-		}
+	keys, keyCounts, err := listKeys(queries)
+	if err != nil {
+		return nil, err
 	}
 	response := &remintv1.ReadResponse{Answers: make([]*remintv1.Answer, len(queries))}
 	var values []ProvenValue
@@ -45,6 +41,42 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 		return nil, convertError(err)
 	}
 	return connect.NewResponse(response), nil
+}
+
+func (s *service) ProveLatest(ctx context.Context, request *connect.Request[remintv1.ProveLatestRequest]) (*connect.Response[remintv1.ProveLatestResponse], error) {
+	g, client, arrivedAt := s.gateway, identifyClient(request.Peer().Addr), s.gateway.env.Now()
+	release, err := s.acquireItems(client, "queries", len(request.Msg.Queries))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	keys, _, err := listKeys(request.Msg.Queries)
+	if err != nil {
+		return nil, err
+	}
+	var proof LatestProof
+	err = s.runWork(ctx, client, stateWork, func() (err error) {
+		proof, err = g.ProveLatest(keys, request.Msg.MinHeight)
+		return err
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	g.metrics.readTimer.Observe(g.env.Now().Sub(arrivedAt))
+	return connect.NewResponse(&remintv1.ProveLatestResponse{Seal: wire.Encode(&proof.Seal), StateProof: proof.StateProof}), nil
+}
+
+// listKeys returns the concatenated state keys of queries, and their number for each query.
+func listKeys(queries []*remintv1.Query) (keys []state.Key, keyCounts []int, err error) {
+	keys, keyCounts = make([]state.Key, 0, 2*len(queries)), make([]int, len(queries))
+	for index, query := range queries {
+		previousCount := len(keys)
+		keys = appendKeys(keys, query)
+		if keyCounts[index] = len(keys) - previousCount; keyCounts[index] == 0 {
+			return nil, nil, newError(connect.CodeInvalidArgument, "query %d has no target: expected account, item, drop or nonce", index)
+		}
+	}
+	return keys, keyCounts, nil
 }
 
 // appendKeys appends the state keys of query, in the order of its proofs.

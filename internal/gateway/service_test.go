@@ -21,6 +21,7 @@ import (
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
+	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -119,6 +120,27 @@ func TestServiceFollowsATransaction(t *testing.T) {
 	if answers[0].GetDrop().GetMinted() != keyedAccountCount || answers[1].GetAccount().GetBalance() != devkeys.AccountBalance-10 ||
 		answers[2].GetItem().GetOwner() != 2 || !answers[3].GetNonceUsed() || answers[4].Value != nil {
 		t.Errorf("answers %v do not match the state", answers)
+	}
+
+	latestRequest := &remintv1.ProveLatestRequest{MinHeight: outcome.Height}
+	for _, account := range []uint64{2, 1, 1 << 40, 1} {
+		latestRequest.Queries = append(latestRequest.Queries, &remintv1.Query{Target: &remintv1.Query_Account{Account: account}})
+	}
+	latest, err := api.ProveLatest(ctx, connect.NewRequest(latestRequest))
+	require.NoError(t, err)
+	var seal protocol.Seal
+	require.NoError(t, errors.Join(wire.Decode(latest.Msg.Seal, &seal), n.committee.VerifySeal(&seal)))
+	partial, err := state.OpenProof(seal.Header.StateRoot, latest.Msg.StateProof)
+	require.NoError(t, err)
+	for account, expected := range map[uint64]uint64{1: devkeys.AccountBalance - 10, 1 << 40: 0} {
+		if leaf, err := partial.Get(contract.MakeAccountKey(account)); err != nil || contract.GetCounter(leaf.Value) != expected {
+			t.Errorf("account %d is proven as %x, %v, expected balance %d", account, leaf.Value, err, expected)
+		}
+	}
+	latestRequest.MinHeight = 1 << 40
+	latest, err = api.ProveLatest(ctx, connect.NewRequest(latestRequest))
+	if require.NoError(t, err); wire.Decode(latest.Msg.Seal, &seal) != nil || len(latest.Msg.StateProof) > 0 {
+		t.Errorf("response %v below min_height, expected only a seal", latest.Msg)
 	}
 
 	// The stream starts in the archive and then follows new seals.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,9 +32,10 @@ type Faults struct {
 	IgnoresTransactions bool
 	// HidesExecution answers a duplicate with its own skip and not with the first outcome.
 	HidesExecution bool
-	// AlterReceipt and AlterRead forge answers.
+	// AlterReceipt, AlterRead and AlterLatest forge answers.
 	AlterReceipt func(*protocol.Receipt)
 	AlterRead    func(*remintv1.ReadResponse)
+	AlterLatest  func(*remintv1.ProveLatestResponse)
 }
 
 // StartGateway serves l on a loopback port until the caller closes the server. It proves a past
@@ -125,6 +127,25 @@ func (g *gateway) Read(_ context.Context, request *connect.Request[remintv1.Read
 	}
 	if g.faults.AlterRead != nil {
 		g.faults.AlterRead(response)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (g *gateway) ProveLatest(_ context.Context, request *connect.Request[remintv1.ProveLatestRequest]) (*connect.Response[remintv1.ProveLatestResponse], error) {
+	l := g.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var keys []state.Key
+	for _, query := range request.Msg.Queries {
+		keys = append(keys, listKeys(query)...)
+	}
+	slices.SortFunc(keys, state.CompareKeys)
+	response := &remintv1.ProveLatestResponse{Seal: wire.Encode(&l.seal)}
+	if l.seal.Header.Height >= request.Msg.MinHeight {
+		response.StateProof = l.trie.Prove(slices.Compact(keys))
+	}
+	if g.faults.AlterLatest != nil {
+		g.faults.AlterLatest(response)
 	}
 	return connect.NewResponse(response), nil
 }

@@ -79,10 +79,7 @@ func (r *recorder) addRequest(completed *request) {
 	counts, wait, isAnswered := &r.getSecond(r.currentIndex).Counts, completed.completedTime-completed.dueTime, completed.isAnswered()
 	r.current.sendLags.addSample(completed.sentTime-completed.dueTime, true)
 	if completed.isRead() {
-		r.current.readWaits.addSample(wait, isAnswered)
-		if counts.ReadCount++; !isAnswered {
-			counts.UnansweredReadCount++
-		}
+		r.addRead(completed, counts, wait)
 		return
 	}
 	r.current.waits.addSample(wait, isAnswered)
@@ -108,6 +105,23 @@ func (r *recorder) addRequest(completed *request) {
 		if r.report.Due.addTime(toMilliseconds(completed.dueTime)); completed.isSealed() {
 			r.report.Sealed.addTime(toMilliseconds(completed.completedTime))
 		}
+	}
+}
+
+func (r *recorder) addRead(completed *request, counts *Counts, wait time.Duration) {
+	r.current.readWaits.addSample(wait, completed.isAnswered())
+	if counts.ReadCount++; !completed.isAnswered() {
+		counts.UnansweredReadCount++
+		return
+	}
+	trace := &completed.trace
+	r.current.readRequests.addSample(trace.RequestTime, true)
+	r.current.readVerifications.addSample(trace.VerificationTime, true)
+	if trace.FailureCount > 0 {
+		counts.RetriedReadCount++
+	}
+	if trace.IsFallback {
+		counts.FallbackReadCount++
 	}
 }
 

@@ -52,6 +52,10 @@ type Counts struct {
 	// ReadCount includes UnansweredReadCount.
 	ReadCount           int64 `json:"read_count"`
 	UnansweredReadCount int64 `json:"unanswered_read_count"`
+	// RetriedReadCount counts the answered reads that needed several attempts, and FallbackReadCount
+	// those that a gateway outside the preferred ones answered.
+	RetriedReadCount  int64 `json:"retried_read_count"`
+	FallbackReadCount int64 `json:"fallback_read_count"`
 }
 
 func (c *Counts) merge(other Counts) {
@@ -63,6 +67,8 @@ func (c *Counts) merge(other Counts) {
 	c.TimeoutCount += other.TimeoutCount
 	c.ReadCount += other.ReadCount
 	c.UnansweredReadCount += other.UnansweredReadCount
+	c.RetriedReadCount += other.RetriedReadCount
+	c.FallbackReadCount += other.FallbackReadCount
 }
 
 // Second describes the events that were due in one second.
@@ -72,6 +78,9 @@ type Second struct {
 	OutsideDropWaits Samples `json:"outside_drop_waits"`
 	ReadWaits        Samples `json:"read_waits"`
 	SendLags         Samples `json:"send_lags"`
+	// ReadRequests and ReadVerifications hold the two times of each answer's client.ReadTrace.
+	ReadRequests      Samples `json:"read_requests"`
+	ReadVerifications Samples `json:"read_verifications"`
 	// ReceiptCount and MaxSealGapMs describe what arrived in this second, whenever it was due.
 	ReceiptCount int64        `json:"receipt_count"`
 	MaxSealGapMs Milliseconds `json:"max_seal_gap_ms"`
@@ -80,12 +89,14 @@ type Second struct {
 // distributions is the decoded form of the Samples of one or more seconds.
 type distributions struct {
 	waits, outsideDropWaits, readWaits, sendLags distribution
+	readRequests, readVerifications              distribution
 }
 
 // visitSamples pairs each distribution of d with its Samples in second.
 func (d *distributions) visitSamples(second *Second, visit func(*distribution, *Samples) error) error {
 	return errors.Join(visit(&d.waits, &second.Waits), visit(&d.outsideDropWaits, &second.OutsideDropWaits),
-		visit(&d.readWaits, &second.ReadWaits), visit(&d.sendLags, &second.SendLags))
+		visit(&d.readWaits, &second.ReadWaits), visit(&d.sendLags, &second.SendLags),
+		visit(&d.readRequests, &second.ReadRequests), visit(&d.readVerifications, &second.ReadVerifications))
 }
 
 func (d *distributions) merge(other *distributions) {
@@ -93,6 +104,8 @@ func (d *distributions) merge(other *distributions) {
 	d.outsideDropWaits.merge(&other.outsideDropWaits)
 	d.readWaits.merge(&other.readWaits)
 	d.sendLags.merge(&other.sendLags)
+	d.readRequests.merge(&other.readRequests)
+	d.readVerifications.merge(&other.readVerifications)
 }
 
 // ReadReport reads the file that Config.Report received.

@@ -33,6 +33,7 @@ type request struct {
 	code   string
 	height uint64
 	value  any
+	trace  client.ReadTrace
 }
 
 func (r *request) isAnswered() bool { return r.status != statusRefused && r.status != statusTimeout }
@@ -66,7 +67,7 @@ func (r *request) send(ctx context.Context, ledger *client.Client, onResult func
 			if err != nil {
 				r.setError(err)
 			} else {
-				r.status, r.height, r.value = client.StatusOK, answer.Height, answer.Value()
+				r.status, r.height, r.value, r.trace = client.StatusOK, answer.Height, answer.Value(), answer.Trace
 			}
 			onResult()
 		})

@@ -24,7 +24,11 @@ type Summary struct {
 	OutsideDropP99Ms Milliseconds `json:"outside_drop_p99_ms,omitzero"`
 	// MaxSealGapMs is the longest time for which a generator verified no higher seal.
 	MaxSealGapMs Milliseconds `json:"max_seal_gap_ms"`
+	ReadP50Ms    Milliseconds `json:"read_p50_ms"`
 	ReadP99Ms    Milliseconds `json:"read_p99_ms"`
+	// The last request of a read and the verification of its answer are parts of its wait.
+	ReadRequestP99Ms      Milliseconds `json:"read_request_p99_ms"`
+	ReadVerificationP99Ms Milliseconds `json:"read_verification_p99_ms"`
 	// The send lag is the generator's own share of a wait. GeneratorCPUCores is that of the busiest one.
 	SendLagP99Ms      Milliseconds `json:"send_lag_p99_ms"`
 	SendLagMaxMs      Milliseconds `json:"send_lag_max_ms"`
@@ -90,7 +94,9 @@ func Summarize(first *Report, others ...*Report) (Summary, error) {
 
 func (s *Summary) setPercentiles(total *distributions) {
 	s.P50Ms, s.P99Ms, s.MaxMs = total.waits.computePercentile(50), total.waits.computePercentile(99), total.waits.computePercentile(100)
-	s.OutsideDropP99Ms, s.ReadP99Ms = total.outsideDropWaits.computePercentile(99), total.readWaits.computePercentile(99)
+	s.OutsideDropP99Ms = total.outsideDropWaits.computePercentile(99)
+	s.ReadP50Ms, s.ReadP99Ms = total.readWaits.computePercentile(50), total.readWaits.computePercentile(99)
+	s.ReadRequestP99Ms, s.ReadVerificationP99Ms = total.readRequests.computePercentile(99), total.readVerifications.computePercentile(99)
 	s.SendLagP99Ms, s.SendLagMaxMs = total.sendLags.computePercentile(99), total.sendLags.computePercentile(100)
 }
 

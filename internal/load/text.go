@@ -18,7 +18,10 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintf(table, "longest seal gap\t%s\n", s.MaxSealGapMs)
 	if s.ReadCount > 0 {
-		fmt.Fprintf(table, "reads\t%d: %d unanswered, p99 %s\n", s.ReadCount, s.UnansweredReadCount, s.ReadP99Ms)
+		fmt.Fprintf(table, "reads\t%d: %d unanswered, %d retried, %d from a fallback gateway\n",
+			s.ReadCount, s.UnansweredReadCount, s.RetriedReadCount, s.FallbackReadCount)
+		fmt.Fprintf(table, "read wait\tp50 %s, p99 %s; p99 of the last request %s, of its verification %s\n",
+			s.ReadP50Ms, s.ReadP99Ms, s.ReadRequestP99Ms, s.ReadVerificationP99Ms)
 	}
 	fmt.Fprintf(table, "generator\tsend lag p99 %s, max %s, %.2f cores\n", s.SendLagP99Ms, s.SendLagMaxMs, s.GeneratorCPUCores)
 	return table.Flush()

@@ -80,8 +80,13 @@ func (c *core) updateSealRange() {
 // commitBlocks makes blocks the next sealed heights, calls onCommitted and then delivers them.
 func (c *core) commitBlocks(blocks []*Sealed, isExecuted bool, onCommitted func()) {
 	c.isCommitting = true
+	startedAt := c.env.Now()
+	for _, sealed := range blocks {
+		c.ledger.commitWaitTimer.Observe(startedAt.Sub(c.window.slots[sealed.Block.Block.Header.Height].recordedAt))
+	}
 	c.ledger.commitBlocks(blocks, isExecuted, func() {
 		c.committedAt = c.env.Now()
+		c.ledger.commitTimer.Observe(c.committedAt.Sub(startedAt))
 		c.window.advanceBase(c.ledger.getHeight())
 		if onCommitted != nil {
 			onCommitted()

@@ -33,6 +33,8 @@ type ledger struct {
 	retainedHeights     uint64
 
 	sealedHeightGauge, firstHeightGauge prometheus.Gauge
+	// commitWaitTimer spans the wait of a seal record for its evidence check, its parts and earlier heights.
+	commitWaitTimer, commitTimer node.StageTimer
 }
 
 // Memory holds the ledger of a process between epochs. The zero value is empty.
@@ -52,6 +54,8 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 		env: env, archive: archive{archiveStore, new(atomic.Uint64)}, retainedHeights: config.RetainedHeights,
 		sealedHeightGauge: node.NewGauge(env, "remint_replica_sealed_height", "Highest sealed height in the local state."),
 		firstHeightGauge:  node.NewGauge(env, "remint_replica_first_height", "Height from which the archive is complete."),
+		commitWaitTimer:   node.NewStageTimer(env, "replica_seal_to_commit"),
+		commitTimer:       node.NewStageTimer(env, "replica_commit"),
 	}
 	l.checkpointer = &checkpointer{
 		env: env, store: checkpointStore, archive: l.archive, minBytes: cmp.Or(config.checkpointBytes, defaultCheckpointBytes),

@@ -32,10 +32,11 @@ const (
 
 // slot collects the seal record and the parts of one height, which arrive in any order.
 type slot struct {
-	record   *protocol.SealRecord
-	resultID protocol.Hash
-	evidence evidenceState
-	parts    []partState
+	record     *protocol.SealRecord
+	recordedAt time.Time
+	resultID   protocol.Hash
+	evidence   evidenceState
+	parts      []partState
 }
 
 // partState is the progress of one part.
@@ -154,7 +155,7 @@ func (w *window) addRecord(record *protocol.SealRecord) *slot {
 	if s == nil {
 		return nil
 	}
-	s.record, s.resultID = record, header.ComputeID()
+	s.record, s.resultID, s.recordedAt = record, header.ComputeID(), w.env.Now()
 	for index := range s.parts {
 		if part := &s.parts[index]; part.data != nil && part.data.resultID != s.resultID {
 			w.dropPart(part)

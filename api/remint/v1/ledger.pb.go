@@ -746,6 +746,115 @@ func (x *ReadResponse) GetAnswers() []*Answer {
 	return nil
 }
 
+type ProveLatestRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024 queries.
+	Queries []*Query `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	// The least height that the client accepts.
+	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveLatestRequest) Reset() {
+	*x = ProveLatestRequest{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveLatestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveLatestRequest) ProtoMessage() {}
+
+func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveLatestRequest.ProtoReflect.Descriptor instead.
+func (*ProveLatestRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ProveLatestRequest) GetQueries() []*Query {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *ProveLatestRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+type ProveLatestResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateway's latest seal.
+	Seal []byte `protobuf:"bytes,1,opt,name=seal,proto3" json:"seal,omitempty"`
+	// A state proof of every key of the queries against the seal. It is empty if the seal is below
+	// min_height.
+	StateProof    []byte `protobuf:"bytes,2,opt,name=state_proof,json=stateProof,proto3" json:"state_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveLatestResponse) Reset() {
+	*x = ProveLatestResponse{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveLatestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveLatestResponse) ProtoMessage() {}
+
+func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveLatestResponse.ProtoReflect.Descriptor instead.
+func (*ProveLatestResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ProveLatestResponse) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *ProveLatestResponse) GetStateProof() []byte {
+	if x != nil {
+		return x.StateProof
+	}
+	return nil
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One value proof for each state key of the query.
@@ -765,7 +874,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +886,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +899,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetProofs() [][]byte {
@@ -881,7 +990,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1002,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1015,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Account) GetBalance() uint64 {
@@ -934,7 +1043,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1055,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1068,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -992,7 +1101,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1113,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1126,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -1084,7 +1193,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1205,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1218,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 type GetStatusResponse struct {
@@ -1131,7 +1240,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1252,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1265,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -1241,7 +1350,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1362,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1375,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -1292,7 +1401,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1413,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1426,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -1337,7 +1446,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1458,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1471,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -1388,7 +1497,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1509,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1522,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -1433,7 +1542,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1554,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1567,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -1478,7 +1587,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1599,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1612,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -1558,7 +1667,15 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\"S\n" +
 	"\fReadResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
-	"\aanswers\x18\x02 \x03(\v2\x11.remint.v1.AnswerR\aanswers\"\xc8\x01\n" +
+	"\aanswers\x18\x02 \x03(\v2\x11.remint.v1.AnswerR\aanswers\"_\n" +
+	"\x12ProveLatestRequest\x12*\n" +
+	"\aqueries\x18\x01 \x03(\v2\x10.remint.v1.QueryR\aqueries\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\"J\n" +
+	"\x13ProveLatestResponse\x12\x12\n" +
+	"\x04seal\x18\x01 \x01(\fR\x04seal\x12\x1f\n" +
+	"\vstate_proof\x18\x02 \x01(\fR\n" +
+	"stateProof\"\xc8\x01\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12.\n" +
 	"\aaccount\x18\x02 \x01(\v2\x12.remint.v1.AccountH\x00R\aaccount\x12%\n" +
@@ -1617,12 +1734,13 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x15GetTransitionResponse\x12\x1e\n" +
 	"\n" +
 	"transition\x18\x01 \x01(\fR\n" +
-	"transition2\x94\x04\n" +
+	"transition2\xe2\x04\n" +
 	"\rLedgerService\x12?\n" +
 	"\x06Submit\x12\x18.remint.v1.SubmitRequest\x1a\x19.remint.v1.SubmitResponse0\x01\x12I\n" +
 	"\n" +
 	"GetReceipt\x12\x1c.remint.v1.GetReceiptRequest\x1a\x1d.remint.v1.GetReceiptResponse\x127\n" +
-	"\x04Read\x12\x16.remint.v1.ReadRequest\x1a\x17.remint.v1.ReadResponse\x12F\n" +
+	"\x04Read\x12\x16.remint.v1.ReadRequest\x1a\x17.remint.v1.ReadResponse\x12L\n" +
+	"\vProveLatest\x12\x1d.remint.v1.ProveLatestRequest\x1a\x1e.remint.v1.ProveLatestResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.remint.v1.GetStatusRequest\x1a\x1c.remint.v1.GetStatusResponse\x12Q\n" +
 	"\fStreamBlocks\x12\x1e.remint.v1.StreamBlocksRequest\x1a\x1f.remint.v1.StreamBlocksResponse0\x01\x12O\n" +
 	"\fGetChunkData\x12\x1e.remint.v1.GetChunkDataRequest\x1a\x1f.remint.v1.GetChunkDataResponse\x12R\n" +
@@ -1640,7 +1758,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -1654,18 +1772,20 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*ItemID)(nil),                // 9: remint.v1.ItemID
 	(*NonceID)(nil),               // 10: remint.v1.NonceID
 	(*ReadResponse)(nil),          // 11: remint.v1.ReadResponse
-	(*Answer)(nil),                // 12: remint.v1.Answer
-	(*Account)(nil),               // 13: remint.v1.Account
-	(*Item)(nil),                  // 14: remint.v1.Item
-	(*Drop)(nil),                  // 15: remint.v1.Drop
-	(*GetStatusRequest)(nil),      // 16: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 17: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 18: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 19: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 20: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 21: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 22: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 23: remint.v1.GetTransitionResponse
+	(*ProveLatestRequest)(nil),    // 12: remint.v1.ProveLatestRequest
+	(*ProveLatestResponse)(nil),   // 13: remint.v1.ProveLatestResponse
+	(*Answer)(nil),                // 14: remint.v1.Answer
+	(*Account)(nil),               // 15: remint.v1.Account
+	(*Item)(nil),                  // 16: remint.v1.Item
+	(*Drop)(nil),                  // 17: remint.v1.Drop
+	(*GetStatusRequest)(nil),      // 18: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 19: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 20: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 21: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 22: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 23: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 24: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 25: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -1675,29 +1795,32 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	8,  // 4: remint.v1.ReadRequest.queries:type_name -> remint.v1.Query
 	9,  // 5: remint.v1.Query.item:type_name -> remint.v1.ItemID
 	10, // 6: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
-	12, // 7: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
-	13, // 8: remint.v1.Answer.account:type_name -> remint.v1.Account
-	14, // 9: remint.v1.Answer.item:type_name -> remint.v1.Item
-	15, // 10: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	0,  // 11: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
-	5,  // 12: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
-	7,  // 13: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
-	16, // 14: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	18, // 15: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	20, // 16: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	22, // 17: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 18: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	6,  // 19: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	11, // 20: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	17, // 21: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	19, // 22: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	21, // 23: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	23, // 24: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 7: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
+	8,  // 8: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
+	15, // 9: remint.v1.Answer.account:type_name -> remint.v1.Account
+	16, // 10: remint.v1.Answer.item:type_name -> remint.v1.Item
+	17, // 11: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	0,  // 12: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
+	5,  // 13: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
+	7,  // 14: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
+	12, // 15: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
+	18, // 16: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	20, // 17: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	22, // 18: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	24, // 19: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 20: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	6,  // 21: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	11, // 22: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	13, // 23: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	19, // 24: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	21, // 25: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	23, // 26: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	25, // 27: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_ledger_proto_init() }
@@ -1716,21 +1839,21 @@ func file_remint_v1_ledger_proto_init() {
 		(*Query_Drop)(nil),
 		(*Query_Nonce)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
 		(*Answer_NonceUsed)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,9 @@ const (
 	LedgerServiceGetReceiptProcedure = "/remint.v1.LedgerService/GetReceipt"
 	// LedgerServiceReadProcedure is the fully-qualified name of the LedgerService's Read RPC.
 	LedgerServiceReadProcedure = "/remint.v1.LedgerService/Read"
+	// LedgerServiceProveLatestProcedure is the fully-qualified name of the LedgerService's ProveLatest
+	// RPC.
+	LedgerServiceProveLatestProcedure = "/remint.v1.LedgerService/ProveLatest"
 	// LedgerServiceGetStatusProcedure is the fully-qualified name of the LedgerService's GetStatus RPC.
 	LedgerServiceGetStatusProcedure = "/remint.v1.LedgerService/GetStatus"
 	// LedgerServiceStreamBlocksProcedure is the fully-qualified name of the LedgerService's
@@ -62,6 +65,9 @@ type LedgerServiceClient interface {
 	GetReceipt(context.Context, *connect.Request[v1.GetReceiptRequest]) (*connect.Response[v1.GetReceiptResponse], error)
 	// Read returns values with proofs, in the order of the queries.
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
+	// ProveLatest returns one proof for all queries at the latest sealed height. It is several times
+	// shorter than the proofs of Read, and the client derives the values from it.
+	ProveLatest(context.Context, *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error)
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// StreamBlocks streams sealed heights in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest]) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
@@ -100,6 +106,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Read")),
 			connect.WithClientOptions(opts...),
 		),
+		proveLatest: connect.NewClient[v1.ProveLatestRequest, v1.ProveLatestResponse](
+			httpClient,
+			baseURL+LedgerServiceProveLatestProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ProveLatest")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+LedgerServiceGetStatusProcedure,
@@ -132,6 +144,7 @@ type ledgerServiceClient struct {
 	submit        *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	getReceipt    *connect.Client[v1.GetReceiptRequest, v1.GetReceiptResponse]
 	read          *connect.Client[v1.ReadRequest, v1.ReadResponse]
+	proveLatest   *connect.Client[v1.ProveLatestRequest, v1.ProveLatestResponse]
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	streamBlocks  *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
 	getChunkData  *connect.Client[v1.GetChunkDataRequest, v1.GetChunkDataResponse]
@@ -151,6 +164,11 @@ func (c *ledgerServiceClient) GetReceipt(ctx context.Context, req *connect.Reque
 // Read calls remint.v1.LedgerService.Read.
 func (c *ledgerServiceClient) Read(ctx context.Context, req *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
 	return c.read.CallUnary(ctx, req)
+}
+
+// ProveLatest calls remint.v1.LedgerService.ProveLatest.
+func (c *ledgerServiceClient) ProveLatest(ctx context.Context, req *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error) {
+	return c.proveLatest.CallUnary(ctx, req)
 }
 
 // GetStatus calls remint.v1.LedgerService.GetStatus.
@@ -182,6 +200,9 @@ type LedgerServiceHandler interface {
 	GetReceipt(context.Context, *connect.Request[v1.GetReceiptRequest]) (*connect.Response[v1.GetReceiptResponse], error)
 	// Read returns values with proofs, in the order of the queries.
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
+	// ProveLatest returns one proof for all queries at the latest sealed height. It is several times
+	// shorter than the proofs of Read, and the client derives the values from it.
+	ProveLatest(context.Context, *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error)
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// StreamBlocks streams sealed heights in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error
@@ -216,6 +237,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Read")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceProveLatestHandler := connect.NewUnaryHandler(
+		LedgerServiceProveLatestProcedure,
+		svc.ProveLatest,
+		connect.WithSchema(ledgerServiceMethods.ByName("ProveLatest")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetStatusHandler := connect.NewUnaryHandler(
 		LedgerServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -248,6 +275,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetReceiptHandler.ServeHTTP(w, r)
 		case LedgerServiceReadProcedure:
 			ledgerServiceReadHandler.ServeHTTP(w, r)
+		case LedgerServiceProveLatestProcedure:
+			ledgerServiceProveLatestHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatusProcedure:
 			ledgerServiceGetStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamBlocksProcedure:
@@ -275,6 +304,10 @@ func (UnimplementedLedgerServiceHandler) GetReceipt(context.Context, *connect.Re
 
 func (UnimplementedLedgerServiceHandler) Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.LedgerService.Read is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ProveLatest(context.Context, *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.LedgerService.ProveLatest is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/ledger.proto.
  */
 export const file_remint_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiPwoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZSKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCJ8CgVRdWVyeRIRCgdhY2NvdW50GAEgASgESAASIQoEaXRlbRgCIAEoCzIRLnJlbWludC52MS5JdGVtSURIABIOCgRkcm9wGAMgASgESAASIwoFbm9uY2UYBCABKAsyEi5yZW1pbnQudjEuTm9uY2VJREgAQggKBnRhcmdldCImCgZJdGVtSUQSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiKQoHTm9uY2VJRBIPCgdhY2NvdW50GAEgASgEEg0KBW5vbmNlGAIgASgEIkIKDFJlYWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIgoHYW5zd2VycxgCIAMoCzIRLnJlbWludC52MS5BbnN3ZXIioAEKBkFuc3dlchIOCgZwcm9vZnMYASADKAwSJQoHYWNjb3VudBgCIAEoCzISLnJlbWludC52MS5BY2NvdW50SAASHwoEaXRlbRgDIAEoCzIPLnJlbWludC52MS5JdGVtSAASHwoEZHJvcBgEIAEoCzIPLnJlbWludC52MS5Ecm9wSAASFAoKbm9uY2VfdXNlZBgFIAEoCEgAQgcKBXZhbHVlIi4KB0FjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpwdWJsaWNfa2V5GAIgASgMIjMKBEl0ZW0SDQoFb3duZXIYASABKAQSEgoFcHJpY2UYAiABKARIAIgBAUIICgZfcHJpY2UikwEKBERyb3ASDwoHY3JlYXRvchgBIAEoBBIOCgZzdXBwbHkYAiABKAQSDgoGbWludGVkGAMgASgEEg0KBXByaWNlGAQgASgEEg0KBWxpbWl0GAUgASgEEhMKC3JveWFsdHlfYnBzGAYgASgEEhUKDXN0YXJ0X3RpbWVfbXMYByABKAQSEAoIbWV0YWRhdGEYCCABKAwiEgoQR2V0U3RhdHVzUmVxdWVzdCKFAgoRR2V0U3RhdHVzUmVzcG9uc2USFAoMZ2VuZXNpc19oYXNoGAEgASgMEg0KBXJlYWR5GAIgASgIEhYKDm9yZGVyZWRfaGVpZ2h0GAMgASgEEhUKDXNlYWxlZF9oZWlnaHQYBCABKAQSDAoEc2VhbBgFIAEoDBIcChRvcmRlcmVkX3RyYW5zYWN0aW9ucxgGIAEoBBIbChNzZWFsZWRfdHJhbnNhY3Rpb25zGAcgASgEEhsKE2NvbnZpY3RlZF9leGVjdXRvcnMYCCADKA0SGwoTY29udmljdGVkX3ZlcmlmaWVycxgJIAMoDRIZChFkZW1vdGVkX3ZlcmlmaWVycxgKIAMoDSJQChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhYKCXRvX2hlaWdodBgCIAEoBEgAiAEBQgwKCl90b19oZWlnaHQiJQoUU3RyZWFtQmxvY2tzUmVzcG9uc2USDQoFYmxvY2sYASABKAwiOgoTR2V0Q2h1bmtEYXRhUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEwoLY2h1bmtfaW5kZXgYAiABKA0iJAoUR2V0Q2h1bmtEYXRhUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIlChRHZXRUcmFuc2l0aW9uUmVxdWVzdBINCgVlcG9jaBgBIAEoBCIrChVHZXRUcmFuc2l0aW9uUmVzcG9uc2USEgoKdHJhbnNpdGlvbhgBIAEoDDKUBAoNTGVkZ2VyU2VydmljZRI/CgZTdWJtaXQSGC5yZW1pbnQudjEuU3VibWl0UmVxdWVzdBoZLnJlbWludC52MS5TdWJtaXRSZXNwb25zZTABEkkKCkdldFJlY2VpcHQSHC5yZW1pbnQudjEuR2V0UmVjZWlwdFJlcXVlc3QaHS5yZW1pbnQudjEuR2V0UmVjZWlwdFJlc3BvbnNlEjcKBFJlYWQSFi5yZW1pbnQudjEuUmVhZFJlcXVlc3QaFy5yZW1pbnQudjEuUmVhZFJlc3BvbnNlEkYKCUdldFN0YXR1cxIbLnJlbWludC52MS5HZXRTdGF0dXNSZXF1ZXN0GhwucmVtaW50LnYxLkdldFN0YXR1c1Jlc3BvbnNlElEKDFN0cmVhbUJsb2NrcxIeLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1Jlc3BvbnNlMAESTwoMR2V0Q2h1bmtEYXRhEh4ucmVtaW50LnYxLkdldENodW5rRGF0YVJlcXVlc3QaHy5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVzcG9uc2USUgoNR2V0VHJhbnNpdGlvbhIfLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVxdWVzdBogLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVzcG9uc2VCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw");
+  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiPwoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZSKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCJ8CgVRdWVyeRIRCgdhY2NvdW50GAEgASgESAASIQoEaXRlbRgCIAEoCzIRLnJlbWludC52MS5JdGVtSURIABIOCgRkcm9wGAMgASgESAASIwoFbm9uY2UYBCABKAsyEi5yZW1pbnQudjEuTm9uY2VJREgAQggKBnRhcmdldCImCgZJdGVtSUQSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiKQoHTm9uY2VJRBIPCgdhY2NvdW50GAEgASgEEg0KBW5vbmNlGAIgASgEIkIKDFJlYWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIgoHYW5zd2VycxgCIAMoCzIRLnJlbWludC52MS5BbnN3ZXIiSwoSUHJvdmVMYXRlc3RSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEgoKbWluX2hlaWdodBgCIAEoBCI4ChNQcm92ZUxhdGVzdFJlc3BvbnNlEgwKBHNlYWwYASABKAwSEwoLc3RhdGVfcHJvb2YYAiABKAwioAEKBkFuc3dlchIOCgZwcm9vZnMYASADKAwSJQoHYWNjb3VudBgCIAEoCzISLnJlbWludC52MS5BY2NvdW50SAASHwoEaXRlbRgDIAEoCzIPLnJlbWludC52MS5JdGVtSAASHwoEZHJvcBgEIAEoCzIPLnJlbWludC52MS5Ecm9wSAASFAoKbm9uY2VfdXNlZBgFIAEoCEgAQgcKBXZhbHVlIi4KB0FjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpwdWJsaWNfa2V5GAIgASgMIjMKBEl0ZW0SDQoFb3duZXIYASABKAQSEgoFcHJpY2UYAiABKARIAIgBAUIICgZfcHJpY2UikwEKBERyb3ASDwoHY3JlYXRvchgBIAEoBBIOCgZzdXBwbHkYAiABKAQSDgoGbWludGVkGAMgASgEEg0KBXByaWNlGAQgASgEEg0KBWxpbWl0GAUgASgEEhMKC3JveWFsdHlfYnBzGAYgASgEEhUKDXN0YXJ0X3RpbWVfbXMYByABKAQSEAoIbWV0YWRhdGEYCCABKAwiEgoQR2V0U3RhdHVzUmVxdWVzdCKFAgoRR2V0U3RhdHVzUmVzcG9uc2USFAoMZ2VuZXNpc19oYXNoGAEgASgMEg0KBXJlYWR5GAIgASgIEhYKDm9yZGVyZWRfaGVpZ2h0GAMgASgEEhUKDXNlYWxlZF9oZWlnaHQYBCABKAQSDAoEc2VhbBgFIAEoDBIcChRvcmRlcmVkX3RyYW5zYWN0aW9ucxgGIAEoBBIbChNzZWFsZWRfdHJhbnNhY3Rpb25zGAcgASgEEhsKE2NvbnZpY3RlZF9leGVjdXRvcnMYCCADKA0SGwoTY29udmljdGVkX3ZlcmlmaWVycxgJIAMoDRIZChFkZW1vdGVkX3ZlcmlmaWVycxgKIAMoDSJQChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhYKCXRvX2hlaWdodBgCIAEoBEgAiAEBQgwKCl90b19oZWlnaHQiJQoUU3RyZWFtQmxvY2tzUmVzcG9uc2USDQoFYmxvY2sYASABKAwiOgoTR2V0Q2h1bmtEYXRhUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEwoLY2h1bmtfaW5kZXgYAiABKA0iJAoUR2V0Q2h1bmtEYXRhUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIlChRHZXRUcmFuc2l0aW9uUmVxdWVzdBINCgVlcG9jaBgBIAEoBCIrChVHZXRUcmFuc2l0aW9uUmVzcG9uc2USEgoKdHJhbnNpdGlvbhgBIAEoDDLiBAoNTGVkZ2VyU2VydmljZRI/CgZTdWJtaXQSGC5yZW1pbnQudjEuU3VibWl0UmVxdWVzdBoZLnJlbWludC52MS5TdWJtaXRSZXNwb25zZTABEkkKCkdldFJlY2VpcHQSHC5yZW1pbnQudjEuR2V0UmVjZWlwdFJlcXVlc3QaHS5yZW1pbnQudjEuR2V0UmVjZWlwdFJlc3BvbnNlEjcKBFJlYWQSFi5yZW1pbnQudjEuUmVhZFJlcXVlc3QaFy5yZW1pbnQudjEuUmVhZFJlc3BvbnNlEkwKC1Byb3ZlTGF0ZXN0Eh0ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVxdWVzdBoeLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlc3BvbnNlEkYKCUdldFN0YXR1cxIbLnJlbWludC52MS5HZXRTdGF0dXNSZXF1ZXN0GhwucmVtaW50LnYxLkdldFN0YXR1c1Jlc3BvbnNlElEKDFN0cmVhbUJsb2NrcxIeLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1Jlc3BvbnNlMAESTwoMR2V0Q2h1bmtEYXRhEh4ucmVtaW50LnYxLkdldENodW5rRGF0YVJlcXVlc3QaHy5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVzcG9uc2USUgoNR2V0VHJhbnNpdGlvbhIfLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVxdWVzdBogLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVzcG9uc2VCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw");
 
 /**
  * @generated from message remint.v1.SubmitRequest
@@ -320,6 +320,59 @@ export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
   messageDesc(file_remint_v1_ledger, 11);
 
 /**
+ * @generated from message remint.v1.ProveLatestRequest
+ */
+export type ProveLatestRequest = Message<"remint.v1.ProveLatestRequest"> & {
+  /**
+   * At most 1,024 queries.
+   *
+   * @generated from field: repeated remint.v1.Query queries = 1;
+   */
+  queries: Query[];
+
+  /**
+   * The least height that the client accepts.
+   *
+   * @generated from field: uint64 min_height = 2;
+   */
+  minHeight: bigint;
+};
+
+/**
+ * Describes the message remint.v1.ProveLatestRequest.
+ * Use `create(ProveLatestRequestSchema)` to create a new message.
+ */
+export const ProveLatestRequestSchema: GenMessage<ProveLatestRequest> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 12);
+
+/**
+ * @generated from message remint.v1.ProveLatestResponse
+ */
+export type ProveLatestResponse = Message<"remint.v1.ProveLatestResponse"> & {
+  /**
+   * The gateway's latest seal.
+   *
+   * @generated from field: bytes seal = 1;
+   */
+  seal: Uint8Array;
+
+  /**
+   * A state proof of every key of the queries against the seal. It is empty if the seal is below
+   * min_height.
+   *
+   * @generated from field: bytes state_proof = 2;
+   */
+  stateProof: Uint8Array;
+};
+
+/**
+ * Describes the message remint.v1.ProveLatestResponse.
+ * Use `create(ProveLatestResponseSchema)` to create a new message.
+ */
+export const ProveLatestResponseSchema: GenMessage<ProveLatestResponse> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 13);
+
+/**
  * @generated from message remint.v1.Answer
  */
 export type Answer = Message<"remint.v1.Answer"> & {
@@ -367,7 +420,7 @@ export type Answer = Message<"remint.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 12);
+  messageDesc(file_remint_v1_ledger, 14);
 
 /**
  * @generated from message remint.v1.Account
@@ -389,7 +442,7 @@ export type Account = Message<"remint.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 13);
+  messageDesc(file_remint_v1_ledger, 15);
 
 /**
  * @generated from message remint.v1.Item
@@ -413,7 +466,7 @@ export type Item = Message<"remint.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 14);
+  messageDesc(file_remint_v1_ledger, 16);
 
 /**
  * @generated from message remint.v1.Drop
@@ -465,7 +518,7 @@ export type Drop = Message<"remint.v1.Drop"> & {
  * Use `create(DropSchema)` to create a new message.
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 15);
+  messageDesc(file_remint_v1_ledger, 17);
 
 /**
  * @generated from message remint.v1.GetStatusRequest
@@ -478,7 +531,7 @@ export type GetStatusRequest = Message<"remint.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 16);
+  messageDesc(file_remint_v1_ledger, 18);
 
 /**
  * @generated from message remint.v1.GetStatusResponse
@@ -542,7 +595,7 @@ export type GetStatusResponse = Message<"remint.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 17);
+  messageDesc(file_remint_v1_ledger, 19);
 
 /**
  * @generated from message remint.v1.StreamBlocksRequest
@@ -568,7 +621,7 @@ export type StreamBlocksRequest = Message<"remint.v1.StreamBlocksRequest"> & {
  * Use `create(StreamBlocksRequestSchema)` to create a new message.
  */
 export const StreamBlocksRequestSchema: GenMessage<StreamBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 18);
+  messageDesc(file_remint_v1_ledger, 20);
 
 /**
  * @generated from message remint.v1.StreamBlocksResponse
@@ -585,7 +638,7 @@ export type StreamBlocksResponse = Message<"remint.v1.StreamBlocksResponse"> & {
  * Use `create(StreamBlocksResponseSchema)` to create a new message.
  */
 export const StreamBlocksResponseSchema: GenMessage<StreamBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 19);
+  messageDesc(file_remint_v1_ledger, 21);
 
 /**
  * @generated from message remint.v1.GetChunkDataRequest
@@ -607,7 +660,7 @@ export type GetChunkDataRequest = Message<"remint.v1.GetChunkDataRequest"> & {
  * Use `create(GetChunkDataRequestSchema)` to create a new message.
  */
 export const GetChunkDataRequestSchema: GenMessage<GetChunkDataRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 20);
+  messageDesc(file_remint_v1_ledger, 22);
 
 /**
  * @generated from message remint.v1.GetChunkDataResponse
@@ -624,7 +677,7 @@ export type GetChunkDataResponse = Message<"remint.v1.GetChunkDataResponse"> & {
  * Use `create(GetChunkDataResponseSchema)` to create a new message.
  */
 export const GetChunkDataResponseSchema: GenMessage<GetChunkDataResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 21);
+  messageDesc(file_remint_v1_ledger, 23);
 
 /**
  * @generated from message remint.v1.GetTransitionRequest
@@ -643,7 +696,7 @@ export type GetTransitionRequest = Message<"remint.v1.GetTransitionRequest"> & {
  * Use `create(GetTransitionRequestSchema)` to create a new message.
  */
 export const GetTransitionRequestSchema: GenMessage<GetTransitionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 22);
+  messageDesc(file_remint_v1_ledger, 24);
 
 /**
  * @generated from message remint.v1.GetTransitionResponse
@@ -662,7 +715,7 @@ export type GetTransitionResponse = Message<"remint.v1.GetTransitionResponse"> &
  * Use `create(GetTransitionResponseSchema)` to create a new message.
  */
 export const GetTransitionResponseSchema: GenMessage<GetTransitionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 23);
+  messageDesc(file_remint_v1_ledger, 25);
 
 /**
  * LedgerService is the client API of a gateway. A gateway is untrusted: fields named receipt,
@@ -702,6 +755,17 @@ export const LedgerService: GenService<{
     methodKind: "unary";
     input: typeof ReadRequestSchema;
     output: typeof ReadResponseSchema;
+  },
+  /**
+   * ProveLatest returns one proof for all queries at the latest sealed height. It is several times
+   * shorter than the proofs of Read, and the client derives the values from it.
+   *
+   * @generated from rpc remint.v1.LedgerService.ProveLatest
+   */
+  proveLatest: {
+    methodKind: "unary";
+    input: typeof ProveLatestRequestSchema;
+    output: typeof ProveLatestResponseSchema;
   },
   /**
    * @generated from rpc remint.v1.LedgerService.GetStatus

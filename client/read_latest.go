@@ -1,0 +1,73 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/wire"
+)
+
+// errBehind reports a recent seal that is lower than one that the Client had verified before a read.
+var errBehind = fmt.Errorf("%w: the gateway is behind this client", ErrStale)
+
+// latestProof answers latest-height reads from one seal and one state proof.
+type latestProof struct {
+	client   *Client
+	response *remintv1.ProveLatestResponse
+	// header and partial are set once they are verified.
+	header  *protocol.ResultHeader
+	partial *state.Partial
+}
+
+func (g *gateway) requestLatestProof(queries []*remintv1.Query, minHeight uint64) (answerSource, error) {
+	watchdog := startWatchdog(g.client.ctx, g.getSilenceTimeout())
+	response, err := g.service.ProveLatest(watchdog.ctx, connect.NewRequest(&remintv1.ProveLatestRequest{Queries: queries, MinHeight: minHeight}))
+	if err := watchdog.stop(err); err != nil {
+		return nil, err
+	}
+	return &latestProof{client: g.client, response: response.Msg}, nil
+}
+
+func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
+	if p.header == nil {
+		if p.header, err = p.client.verifyRecentSeal(p.response.GetSeal()); err != nil {
+			return answer, err
+		}
+	}
+	if p.header.Height < r.minHeight {
+		return answer, fmt.Errorf("%w: height %d, expected at least %d", errBehind, p.header.Height, r.minHeight)
+	}
+	if p.partial == nil {
+		if p.partial, err = state.OpenProof(p.header.StateRoot, p.response.GetStateProof()); err != nil {
+			return answer, newProofError("state at height %d: %w", p.header.Height, err)
+		}
+	}
+	var values [][]byte
+	for _, key := range r.query.makeKeys() {
+		leaf, err := p.partial.Get(key)
+		if err != nil {
+			return answer, newProofError("value at height %d: %w", p.header.Height, err)
+		}
+		values = append(values, leaf.Value)
+	}
+	answer = Answer{Height: p.header.Height, sealedTime: time.UnixMilli(int64(p.header.TimeMs))}
+	err = r.query.decodeValues(values, &answer)
+	return answer, err
+}
+
+// verifyRecentSeal returns the header of an encoded seal, unless it is older than Config.MaxStaleness.
+func (c *Client) verifyRecentSeal(data []byte) (*protocol.ResultHeader, error) {
+	var seal protocol.Seal
+	if err := wire.Decode(data, &seal); err != nil {
+		return nil, newProofError("seal: %w", err)
+	}
+	if err := c.verifySeal(&seal); err != nil {
+		return nil, err
+	}
+	return &seal.Header, c.checkSealAge(&seal.Header)
+}

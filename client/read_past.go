@@ -1,0 +1,69 @@
+package client
+
+import (
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+// pastValues answers reads at a fixed height from one value proof for each key.
+type pastValues struct {
+	client  *Client
+	answers []*remintv1.Answer
+}
+
+func (g *gateway) requestPastValues(queries []*remintv1.Query, height uint64) (answerSource, error) {
+	// A past value comes from the gateway's disk.
+	watchdog := startWatchdog(g.client.ctx, maxSilenceFactor*g.client.config.SilenceTimeout)
+	response, err := g.service.Read(watchdog.ctx, connect.NewRequest(&remintv1.ReadRequest{Queries: queries, Height: &height}))
+	if err := watchdog.stop(err); err != nil {
+		return nil, err
+	}
+	if answerCount := len(response.Msg.GetAnswers()); answerCount != len(queries) {
+		return nil, newProofError("%d answers, expected %d", answerCount, len(queries))
+	}
+	return &pastValues{client: g.client, answers: response.Msg.GetAnswers()}, nil
+}
+
+func (p *pastValues) verifyAnswer(index int, r *read) (Answer, error) {
+	return p.client.verifyAnswer(r.query, r.query.height.value, p.answers[index].GetProofs())
+}
+
+// verifyAnswer derives the answer to query from proofs alone. latestHeight is the gateway's claim.
+func (c *Client) verifyAnswer(query Query, latestHeight uint64, proofs [][]byte) (Answer, error) {
+	answer := Answer{Height: latestHeight}
+	if query.height.isFixed {
+		answer.Height = query.height.value
+	}
+	keys := query.makeKeys()
+	if len(proofs) != len(keys) {
+		return Answer{}, newProofError("%d value proofs, expected %d", len(proofs), len(keys))
+	}
+	values := make([][]byte, len(keys))
+	for index, key := range keys {
+		var proof protocol.ValueProof
+		err := wire.Decode(proofs[index], &proof)
+		if err == nil {
+			values[index], err = proof.GetValue(key, answer.Height)
+		}
+		if err != nil {
+			return Answer{}, newProofError("value at height %d: %w", answer.Height, err)
+		}
+		if err := c.verifySeal(&proof.Seal); err != nil {
+			return Answer{}, err
+		}
+		if header := &proof.Seal.Header; !query.height.isFixed {
+			// A later seal would give an old value a recent timestamp.
+			if header.Height != answer.Height {
+				return Answer{}, newProofError("latest value has a seal at height %d, expected %d", header.Height, answer.Height)
+			}
+			if err := c.checkSealAge(header); err != nil {
+				return Answer{}, err
+			}
+		}
+	}
+	err := query.decodeValues(values, &answer)
+	return answer, err
+}
