@@ -93,8 +93,8 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 	attempts := make([]*routing.Transaction, 0, len(verdicts))
 	for _, s := range submissions {
 		g.metrics.screenTimer.Observe(now.Sub(s.arrivedAt))
-		for index, raw := range s.transactions {
-			v, w := &verdicts[index], waiter{s, index}
+		for offset, raw := range s.transactions {
+			v, w := &verdicts[offset], waiter{s, s.getIndex(offset)}
 			p := g.pending[v.id]
 			if v.code != protocol.CodeNone {
 				chargeBudget(s.limits.unpaid, now)

@@ -44,11 +44,16 @@ type submission struct {
 	limits    *clientLimits
 	// transactions holds the admitted transactions until they are screened.
 	transactions []protocol.RawTransaction
+	// The admitted transactions begin at firstIndex and wrap around at totalCount.
+	firstIndex, totalCount int
 	// deliver is nil after the client has left.
 	deliver func([]Update)
 	// unsent collects the updates of one event.
 	unsent []Update
 }
+
+// getIndex returns the index in the submission of the transaction at offset from firstIndex.
+func (s *submission) getIndex(offset int) int { return (s.firstIndex + offset) % s.totalCount }
 
 // waiter is one admitted copy of a transaction. It keeps its admission slot even if the client
 // leaves, so that disconnecting does not bypass the limit.
@@ -71,7 +76,7 @@ type pendingTransaction struct {
 // receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
 // must not block or call Submit. cancel stops the deliveries and retries, and is called on the loop.
 func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, deliver func([]Update)) (cancel func()) {
-	s := &submission{arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client)}
+	s := &submission{arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client), totalCount: len(transactions)}
 	g.metrics.submitted.Add(float64(len(transactions)))
 	admittedCount, refusal := 0, RefusalUnavailable
 	if s.limits.forgeries.TokensAt(s.arrivedAt) < 0 {
@@ -82,8 +87,14 @@ func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, 
 		refusal = RefusalOverloaded
 	}
 	if admittedCount > 0 {
-		// The copy lets the refused transactions be collected.
-		s.transactions = slices.Clone(transactions[:admittedCount])
+		// With a prefix, gateways that get the same request would order the same transactions.
+		if admittedCount < len(transactions) {
+			s.firstIndex = g.env.Random().IntN(len(transactions))
+		}
+		s.transactions = make([]protocol.RawTransaction, admittedCount)
+		for offset := range s.transactions {
+			s.transactions[offset] = transactions[s.getIndex(offset)]
+		}
 		g.screenQueue = append(g.screenQueue, s)
 		g.startScreening()
 	}
@@ -91,7 +102,7 @@ func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, 
 		retryDelay := minRetryDelay + g.drawDelay(minRetryDelay)
 		s.unsent = make([]Update, refusedCount)
 		for offset := range s.unsent {
-			s.unsent[offset] = Update{Index: admittedCount + offset, Refusal: refusal, RetryDelay: retryDelay}
+			s.unsent[offset] = Update{Index: s.getIndex(admittedCount + offset), Refusal: refusal, RetryDelay: retryDelay}
 		}
 		g.metrics.refused.WithLabelValues(refusal).Add(float64(refusedCount))
 		g.sendUpdates(s)

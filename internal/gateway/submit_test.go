@@ -131,8 +131,13 @@ func TestOverloadIsRefusedAtOnceAndSlotsAreReleased(t *testing.T) {
 	for nonce := range uint64(2) {
 		transaction := n.signTransfer(1, nonce, 1)
 		updates, cancel := n.startSubmission(g, slices.Repeat([]protocol.RawTransaction{transaction}, window+1)...)
-		if last := updates[window]; last.Refusal != gateway.RefusalOverloaded || last.RetryDelay == 0 {
-			t.Fatalf("update %+v, expected overloaded with a retry delay before Submit returns", last)
+		if len(updates) == 0 {
+			t.Fatal("no update before Submit returned, expected refusals")
+		}
+		for _, update := range updates {
+			if update.Refusal != gateway.RefusalOverloaded || update.RetryDelay == 0 {
+				t.Fatalf("update %+v, expected overloaded with a retry delay", update)
+			}
 		}
 		cancel()
 		n.world.RunFor(2 * time.Second)

@@ -6,10 +6,15 @@
 // sealing is continuous, or they have exceeded what a fault may cause.
 // The limit is then that rate times a target wait, which by Little's law holds the wait near the
 // target at any capacity. Under that limit, clients get max-min fair shares.
+//
+// As in random early detection, the probability of admission falls from 1 at half of the limit to 0
+// at the limit. A hard limit would open on all gateways at each seal, so they would admit the same
+// copies of a transaction, in a burst that becomes one large block and the next burst.
 package admission
 
 import (
 	"container/list"
+	"math/rand/v2"
 	"time"
 )
 
@@ -37,6 +42,7 @@ const (
 // Limiter counts transactions from admission to answer. It is not safe for concurrent use.
 type Limiter struct {
 	window        int
+	random        *rand.Rand
 	inFlightCount int
 	clientCounts  map[string]int
 	// tickets holds each *Ticket with transactions in flight, oldest first.
@@ -69,8 +75,8 @@ type Ticket struct {
 }
 
 // NewLimiter returns a limiter that never has more than window transactions in flight.
-func NewLimiter(window int) *Limiter {
-	return &Limiter{window: window, clientCounts: map[string]int{}}
+func NewLimiter(window int, random *rand.Rand) *Limiter {
+	return &Limiter{window: window, random: random, clientCounts: map[string]int{}}
 }
 
 // Admit returns how many of count transactions from client may proceed. If that is not 0, the
@@ -78,7 +84,7 @@ func NewLimiter(window int) *Limiter {
 // unsealed transactions from all gateways.
 func (l *Limiter) Admit(now time.Time, client string, count int, networkBacklog uint64) (admittedCount int, ticket *Ticket) {
 	l.updateOverload(now, networkBacklog)
-	admittedCount = max(min(count, l.countFreeSlots(client)), 0)
+	admittedCount = l.countAdmitted(client, count)
 	if admittedCount < count {
 		l.lastRefusedAt = now
 	}
@@ -96,10 +102,10 @@ func (l *Limiter) Admit(now time.Time, client string, count int, networkBacklog 
 	return admittedCount, ticket
 }
 
-// countFreeSlots lets a client below its fair share exceed the limit, which then stays closed to
+// countAdmitted lets a client below its fair share exceed the limit, which then stays closed to
 // the clients above their share until they have drained. In overload the shares shrink with the excess,
 // because every refused client turns to another gateway, where it is below its share.
-func (l *Limiter) countFreeSlots(client string) int {
+func (l *Limiter) countAdmitted(client string, count int) int {
 	limit := l.GetLimit()
 	ownCount, isActive := l.clientCounts[client]
 	clientCount := len(l.clientCounts)
@@ -110,7 +116,17 @@ func (l *Limiter) countFreeSlots(client string) int {
 	if l.isOverloaded && l.inFlightCount > limit {
 		share = share * limit / l.inFlightCount
 	}
-	return min(max(limit-l.inFlightCount, share-ownCount), l.window-l.inFlightCount)
+	if l.isOverloaded {
+		probability := max(computeProbability(l.inFlightCount, limit), computeProbability(ownCount, share))
+		// The random term rounds without bias, so that a single transaction has the same probability.
+		count = int(float64(count)*probability + l.random.Float64())
+	}
+	return max(min(count, max(limit-l.inFlightCount, share-ownCount), l.window-l.inFlightCount), 0)
+}
+
+// computeProbability returns the probability of admission when usedCount of limit slots are in use.
+func computeProbability(usedCount, limit int) float64 {
+	return min(2*float64(limit-usedCount)/float64(max(limit, 1)), 1)
 }
 
 func (l *Limiter) updateOverload(now time.Time, networkBacklog uint64) {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -38,10 +39,14 @@ type totals struct {
 	clientSealedCounts                        map[string]int
 }
 
+func newLimiter(window, seed int) *Limiter {
+	return NewLimiter(window, rand.New(rand.NewPCG(uint64(seed), 0)))
+}
+
 func newModel(gatewayCount, capacity int) *model {
 	m := &model{now: time.Unix(1e9, 0), capacity: capacity, delay: pipelineDelay, sealInterval: tick}
-	for range gatewayCount {
-		m.limiters = append(m.limiters, NewLimiter(window))
+	for index := range gatewayCount {
+		m.limiters = append(m.limiters, newLimiter(window, index))
 	}
 	return m
 }
@@ -186,7 +191,7 @@ func TestOnsetOfOverloadIsBounded(t *testing.T) {
 
 func TestIdleGatewayRefusesSpillover(t *testing.T) {
 	for _, sealInterval := range []time.Duration{200 * time.Millisecond, 2 * time.Second} {
-		m, idle := newModel(1, 10_000), NewLimiter(10*window)
+		m, idle := newModel(1, 10_000), newLimiter(10*window, 1)
 		m.sealInterval, m.idleLimiters = sealInterval, []*Limiter{idle}
 		for !m.limiters[0].IsOverloaded() {
 			m.runLoad(tick, 40_000)
@@ -277,7 +282,7 @@ func TestHeavyClientDoesNotDisplaceLightClient(t *testing.T) {
 }
 
 func TestWindowBoundsAllClients(t *testing.T) {
-	limiter, now := NewLimiter(1000), time.Unix(1e9, 0)
+	limiter, now := newLimiter(1000, 0), time.Unix(1e9, 0)
 	var tickets []*Ticket
 	for client := range 2000 {
 		admittedCount, ticket := limiter.Admit(now, fmt.Sprint(client), 100, 0)
