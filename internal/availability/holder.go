@@ -131,7 +131,7 @@ func (h *Holder) handleOffer(sender peer.ID, offer *protocol.BatchOffer) {
 		h.refusedOffers.Inc()
 		return
 	}
-	receivedAt, vote := h.env.Now(), &protocol.AvailabilityVote{Fingerprint: fingerprint}
+	receivedAt, vote := h.env.Now(), &protocol.AvailabilityVote{Header: batch.Header}
 	var record []byte
 	h.env.Go(func() {
 		if record = checkAndEncode(batch); record != nil {
@@ -145,7 +145,7 @@ func (h *Holder) handleOffer(sender peer.ID, offer *protocol.BatchOffer) {
 		}
 		isNew := h.store.put(&batch.Header, fingerprint, record, func() {
 			release()
-			h.env.Send(vote, sender)
+			h.env.Send(vote, offer.ListVoteRecipients(committee)...)
 			h.storeTimer.Observe(h.env.Now().Sub(receivedAt))
 		})
 		h.cacheBatch(fingerprint, batch)

@@ -69,7 +69,8 @@ func (f *fixture) recordMessage(from, _ peer.ID, message node.Message) {
 	}
 	switch message := message.(type) {
 	case *protocol.AvailabilityVote:
-		f.voted[message.Fingerprint] = f.committee.VerifyNodeSignature(from, f.committee.MakeAvailabilityStatement(message.Fingerprint), message.Signature)
+		fingerprint := message.Header.ComputeFingerprint()
+		f.voted[fingerprint] = f.committee.VerifyNodeSignature(from, f.committee.MakeAvailabilityStatement(fingerprint), message.Signature)
 	case *protocol.BatchReply:
 		f.served = append(f.served, message.Batch)
 	case *protocol.BatchRequest:

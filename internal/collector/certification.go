@@ -27,25 +27,22 @@ const (
 
 // certification is a batch from its offer to the last repeat of its certificate.
 type certification struct {
-	header      protocol.BatchHeader
+	tally
 	fingerprint protocol.Hash
 	startedAt   time.Time
 	// offer and submissions are nil once the batch is certified.
 	offer       *protocol.BatchOffer
 	submissions []*submission
-	// votes holds the first vote of each holder, in order of arrival.
-	votes       []vote
-	isVerifying bool
-	certificate *protocol.Certificate
 	cancelTimer func()
 }
 
 func (c *Collector) startCertification(batch protocol.Batch, submissions []*submission) {
 	fingerprint := batch.Header.ComputeFingerprint()
 	state := &certification{
-		header: batch.Header, fingerprint: fingerprint, startedAt: c.env.Now(),
-		offer: &protocol.BatchOffer{Batch: batch}, submissions: submissions,
+		fingerprint: fingerprint, startedAt: c.env.Now(),
+		offer: &protocol.BatchOffer{Batch: batch, Assemblers: c.selectAssemblers()}, submissions: submissions,
 	}
+	state.tally = tally{header: batch.Header, onCertificate: func(certificate *protocol.Certificate) { c.publishCertificate(state, certificate) }}
 	// A resubmission can yield the same batch. It starts again, on behalf of both requests.
 	if previous := c.certifications[fingerprint]; previous != nil {
 		previous.cancelTimer()
@@ -87,6 +84,9 @@ func (c *Collector) recordDuration(duration time.Duration) {
 
 // publishCertificate sends the first certificate of a batch, or a replacement.
 func (c *Collector) publishCertificate(state *certification, certificate *protocol.Certificate) {
+	if c.certifications[state.fingerprint] != state {
+		return
+	}
 	c.env.Send(&protocol.CertificateNotice{Certificate: *certificate}, c.committee.ListIDs(peer.Consensus)...)
 	if state.certificate == nil {
 		duration := c.env.Now().Sub(state.startedAt)
@@ -98,7 +98,6 @@ func (c *Collector) publishCertificate(state *certification, certificate *protoc
 		}
 		state.offer, state.submissions = nil, nil
 	}
-	state.certificate = certificate
 	state.cancelTimer()
 	c.scheduleRepeat(state, 1)
 }
@@ -125,6 +124,6 @@ func (c *Collector) handleStatus() {
 	c.convicted = convicted
 	compareHashes := func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) }
 	for _, fingerprint := range slices.SortedFunc(maps.Keys(c.certifications), compareHashes) {
-		c.certifyIfPossible(c.certifications[fingerprint])
+		c.certifyIfPossible(&c.certifications[fingerprint].tally)
 	}
 }

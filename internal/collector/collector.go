@@ -56,6 +56,13 @@ type Collector struct {
 	certifyDuration time.Duration
 	convicted       bitmap.Bitmap
 
+	// assemblies holds the votes for batches of other authors, and assemblyCounts how many of them each
+	// holder has started.
+	assemblies     map[protocol.BatchHeader]*tally
+	assemblyCounts map[peer.ID]int
+	// nearConsensus holds the consensus nodes of the collector's site.
+	nearConsensus []peer.ID
+
 	metrics metrics
 }
 
@@ -79,6 +86,9 @@ func Start(env node.Env, config Config) (*Collector, error) {
 		env: env, committee: config.Committee, newBatch: protocol.NewBatch, cancelPacing: func() {},
 		gatewayBytes:   map[peer.ID]int{},
 		certifications: map[protocol.Hash]*certification{},
+		assemblies:     map[protocol.BatchHeader]*tally{},
+		assemblyCounts: map[peer.ID]int{},
+		nearConsensus:  listNearConsensus(config.Committee, env.Self().Index),
 		metrics: metrics{
 			transactions:        node.NewCounter(env, "remint_collector_transactions_total", "Transactions put in a batch."),
 			invalidTransactions: node.NewCounter(env, "remint_collector_invalid_transactions_total", "Transactions dropped as invalid."),

@@ -82,7 +82,7 @@ func TestBatchWithoutQuorumIsRefused(t *testing.T) {
 		// A collector of another cluster cannot complete the majority.
 		outsider, fingerprint := peer.ID{Role: peer.Collector, Index: 7}, f.replies[id][0].Fingerprint
 		signature := f.identities[outsider].NodeKey.Sign(f.committee.MakeAvailabilityStatement(fingerprint))
-		f.nodes[outsider].Env().Send(&protocol.AvailabilityVote{Fingerprint: fingerprint, Signature: signature}, authorID)
+		f.nodes[outsider].Env().Send(&protocol.AvailabilityVote{Header: f.batches[fingerprint].Header, Signature: signature}, authorID)
 		if f.requireIdle(); !f.isRefused(id) || len(f.certificates) > 0 {
 			t.Fatalf("faulty %s quorum: replies %+v and %d certificates, expected a refusal and none", role, f.replies[id], len(f.certificates))
 		}

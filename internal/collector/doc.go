@@ -6,7 +6,11 @@
 // checks, puts the rest in a batch, and answers with a SubmitReply at once. It sends a BatchOffer
 // to its cluster, itself included, and to all executors. Their AvailabilityVotes form a certificate,
 // which a CertificateNotice carries to every consensus node. If the votes do not arrive, a second
-// SubmitReply refuses the request, and that attempt sends no certificate.
+// SubmitReply refuses the request, although an assembler may have certified the batch.
+//
+// The offer names an assembler for each distant site: a member of the cluster there. Holders send it a
+// copy of their votes, and it sends its own certificate to the consensus nodes of its site. They get it
+// after one wide-area delay, and the author's after three.
 //
 // An empty SubmitRequest is a probe. It is answered like any other, and opens the connections that
 // an author needs. A collector that no gateway uses keeps only the two of its follower.
@@ -17,6 +21,7 @@
 //
 // Gateways are untrusted, and any number of the cluster may be faulty (I1): a collector that cannot
 // gather a certificate refuses, and the gateway uses another cluster. A SubmitReply promises nothing.
+// A faulty assembler only leaves its site to wait for the author's certificate.
 //
 // # Persisted state
 //

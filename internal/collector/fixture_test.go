@@ -2,6 +2,7 @@ package collector
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 )
+
+// siteCount is the number of sites. A node is in the site of its index modulo siteCount.
+const siteCount = 3
 
 var authorID = peer.ID{Role: peer.Collector}
 
@@ -46,6 +50,11 @@ func newFixture(t *testing.T) *fixture {
 	world := simulation.NewWorld(1, simulation.Options{})
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 2, ClusterSize: 7, Consensus: 4, Executors: 10, Verifiers: 1})
 	genesis.TimeMs = uint64(world.Now().UnixMilli())
+	for _, members := range [][]protocol.Member{genesis.Collectors, genesis.Consensus} {
+		for index := range members {
+			members[index].Site = strconv.Itoa(index % siteCount)
+		}
+	}
 	committee, err := protocol.NewCommittee(genesis)
 	if err != nil {
 		t.Fatal(err)
@@ -76,10 +85,10 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) startHolder(env node.Env) error {
-	node.Handle(env, func(sender peer.ID, offer *protocol.BatchOffer) {
-		vote := &protocol.AvailabilityVote{Fingerprint: offer.Batch.Header.ComputeFingerprint()}
-		f.batches[vote.Fingerprint] = offer.Batch
-		statement := f.committee.MakeAvailabilityStatement(vote.Fingerprint)
+	node.Handle(env, func(_ peer.ID, offer *protocol.BatchOffer) {
+		vote, fingerprint := &protocol.AvailabilityVote{Header: offer.Batch.Header}, offer.Batch.Header.ComputeFingerprint()
+		f.batches[fingerprint] = offer.Batch
+		statement := f.committee.MakeAvailabilityStatement(fingerprint)
 		switch f.faults[env.Self()] {
 		case silent:
 			return
@@ -87,7 +96,7 @@ func (f *fixture) startHolder(env node.Env) error {
 			statement = nil
 		}
 		vote.Signature = f.identities[env.Self()].NodeKey.Sign(statement)
-		env.Send(vote, sender)
+		env.Send(vote, offer.ListVoteRecipients(f.committee)...)
 	}, peer.Collector)
 	return nil
 }
@@ -176,7 +185,7 @@ func (f *fixture) getCertifiedBatch(requestID uint64) protocol.Batch {
 func (f *fixture) requireIdle() {
 	f.Helper()
 	f.runFor(15 * time.Second)
-	if c := f.collector; c.pendingBytes != 0 || len(c.gatewayBytes)+len(c.certifications)+len(c.queue) > 0 {
-		f.Fatalf("an idle collector holds %d bytes and %d certifications", c.pendingBytes, len(c.certifications))
+	if c := f.collector; c.pendingBytes != 0 || len(c.gatewayBytes)+len(c.certifications)+len(c.assemblies)+len(c.queue) > 0 {
+		f.Fatalf("an idle collector holds %d bytes and %d certifications and assemblies", c.pendingBytes, len(c.certifications)+len(c.assemblies))
 	}
 }

@@ -16,15 +16,34 @@ type vote struct {
 	isInvalid bool
 }
 
-func (s *certification) findVote(signer peer.ID) int {
+// tally turns the votes for one batch into a certificate, at its author or at an assembler.
+type tally struct {
+	header protocol.BatchHeader
+	// votes holds the first vote of each holder, in order of arrival.
+	votes       []vote
+	isVerifying bool
+	certificate *protocol.Certificate
+	// onCertificate is called with the first certificate and each replacement, before certificate is set.
+	onCertificate func(*protocol.Certificate)
+}
+
+func (s *tally) findVote(signer peer.ID) int {
 	return slices.IndexFunc(s.votes, func(v vote) bool { return v.signer == signer })
 }
 
-func (s *certification) hasVoted(signer peer.ID) bool { return s.findVote(signer) >= 0 }
+func (s *tally) hasVoted(signer peer.ID) bool { return s.findVote(signer) >= 0 }
 
 func (c *Collector) handleVote(sender peer.ID, message *protocol.AvailabilityVote) {
-	state := c.certifications[message.Fingerprint]
-	if state == nil || state.hasVoted(sender) || !slices.Contains(c.holders, sender) {
+	if !slices.Contains(c.holders, sender) {
+		return
+	}
+	var state *tally
+	if message.Header.Author != c.env.Self().Index {
+		state = c.joinAssembly(sender, message.Header)
+	} else if own := c.certifications[message.Header.ComputeFingerprint()]; own != nil {
+		state = &own.tally
+	}
+	if state == nil || state.hasVoted(sender) {
 		return
 	}
 	state.votes = append(state.votes, vote{signer: sender, signature: message.Signature})
@@ -32,7 +51,7 @@ func (c *Collector) handleVote(sender peer.ID, message *protocol.AvailabilityVot
 }
 
 // certifyIfPossible verifies and publishes a certificate, if the batch lacks a valid one.
-func (c *Collector) certifyIfPossible(state *certification) {
+func (c *Collector) certifyIfPossible(state *tally) {
 	if state.isVerifying || state.certificate != nil && c.hasEnoughHolders(state.certificate) {
 		return
 	}
@@ -42,15 +61,15 @@ func (c *Collector) certifyIfPossible(state *certification) {
 	}
 	state.isVerifying = true
 	var invalid []peer.ID
-	c.env.Go(func() { invalid = c.listInvalidSigners(state.fingerprint, votes) }, func() {
-		if state.isVerifying = false; c.certifications[state.fingerprint] != state {
-			return
-		}
+	c.env.Go(func() { invalid = c.listInvalidSigners(state.header.ComputeFingerprint(), votes) }, func() {
+		state.isVerifying = false
 		for _, signer := range invalid {
 			state.votes[state.findVote(signer)].isInvalid = true
 		}
 		if len(invalid) == 0 {
-			c.publishCertificate(state, makeCertificate(state.header, votes))
+			certificate := makeCertificate(state.header, votes)
+			state.onCertificate(certificate)
+			state.certificate = certificate
 		}
 		c.certifyIfPossible(state)
 	})
@@ -58,7 +77,7 @@ func (c *Collector) certifyIfPossible(state *certification) {
 
 // selectVotes returns the fewest votes that form a certificate, or nil. Every consensus node
 // verifies each of them.
-func (c *Collector) selectVotes(state *certification) []vote {
+func (c *Collector) selectVotes(state *tally) []vote {
 	votes := slices.DeleteFunc(slices.Clone(state.votes), func(v vote) bool { return v.isInvalid })
 	if !c.hasEnoughHolders(makeCertificate(state.header, votes)) {
 		return nil

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,9 +37,12 @@ func TestBlockValidity(t *testing.T) {
 	n.sendNotice(finalized)
 	n.RunFor(time.Second)
 	// The node rebuilds the ordered set from its disk. Its tip then stays fixed.
-	n.machines[0].Isolate()
+	n.SetFilter(func(from, to peer.ID, _ node.Message) bool { return from.Role == peer.Collector && to.Index == 0 })
 	n.machines[0].Restart()
-	pending, fresh := n.makeCertificate(100), n.makeCertificate(100)
+	pending, fresh, pooled := n.makeCertificate(100), n.makeCertificate(100), n.makeCertificate(100)
+	n.sendNotice(pooled)
+	n.RunFor(100 * time.Millisecond)
+	pooled.Executors = fresh.Executors
 	ancestor := &makeProposal(n.nodes[0].chain.GetTip(), pending).Block
 	parent := &ancestor.Header
 	alter := func(change func(*simplex.Proposal)) *simplex.Proposal {
@@ -62,6 +66,7 @@ func TestBlockValidity(t *testing.T) {
 		{"too few holders", "executors signed", alter(func(p *simplex.Proposal) { p.Evidence[0].Executors = p.Evidence[0].Executors[:1] })},
 		{"repeated holder", "ascending", alter(func(p *simplex.Proposal) { p.Evidence[0].Executors[1] = p.Evidence[0].Executors[0] })},
 		{"wrong signature", "signature", alter(func(p *simplex.Proposal) { p.Evidence[0].Executors = fresh.Executors })},
+		{"wrong signature of a pooled batch", "", makeProposal(parent, pooled)},
 		{"wrong total", "totals", alter(func(p *simplex.Proposal) { p.Block.Header.OrderedBytes-- })},
 		{"sealed height without a seal", "Standing", alter(func(p *simplex.Proposal) { p.Block.Header.Standing.SealedHeight = 1 })},
 		{"unsigned seal", "seal signature", alter(func(p *simplex.Proposal) {
@@ -98,6 +103,34 @@ func TestInvalidNoticeAffectsOnlyItsAuthor(t *testing.T) {
 	n.sendNotice(valid)
 	if n.RunFor(time.Second); n.orderedAt[forged.Header] != 0 || n.orderedAt[valid.Header] == 0 {
 		t.Fatalf("heights: forged=%d, valid=%d; expected only the valid batch", n.orderedAt[forged.Header], n.orderedAt[valid.Header])
+	}
+}
+
+func TestAssemblerAnswersForItsOwnNotices(t *testing.T) {
+	t.Parallel()
+	size := makeSize(4)
+	size.ClusterSize = 3
+	n := newNetwork(t, 1, networkOptions{size: size})
+	n.requireProgress()
+	first, second := n.makeCertificate(100), n.makeCertificate(100)
+	sendFrom := func(sender int, certificate protocol.Certificate) {
+		n.collectors[sender].Env().Send(&protocol.CertificateNotice{Certificate: certificate}, n.committee.ListIDs(peer.Consensus)...)
+	}
+	listAssemblers := func(author int) []int {
+		return slices.DeleteFunc(slices.Clone(n.committee.GetCluster(author)), func(index int) bool { return index == author })
+	}
+	forged := first
+	forged.Executors = second.Executors
+	sendFrom(listAssemblers(first.Header.Author)[0], forged)
+	// The authors are in different clusters.
+	sendFrom(first.Header.Author, second)
+	if n.RunFor(time.Second); n.orderedAt[first.Header]+n.orderedAt[second.Header] != 0 {
+		t.Fatal("a forged certificate or one from another cluster was ordered")
+	}
+	n.sendNotice(first)
+	sendFrom(listAssemblers(second.Header.Author)[0], second)
+	if n.RunFor(time.Second); n.orderedAt[first.Header] == 0 || n.orderedAt[second.Header] == 0 {
+		t.Fatalf("heights: %d from the author and %d from an assembler, expected both to be ordered", n.orderedAt[first.Header], n.orderedAt[second.Header])
 	}
 }
 

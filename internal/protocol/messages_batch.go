@@ -1,8 +1,11 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -44,9 +47,14 @@ func (m *SubmitReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.RetryDelayMs)
 }
 
+// MaxAssemblers bounds the copies of an AvailabilityVote that an author can request.
+const MaxAssemblers = 4
+
 // BatchOffer carries a batch from its author to the cluster and the executors.
 type BatchOffer struct {
 	Batch Batch
+	// Assemblers holds the indexes of the other members of the cluster that also get the votes.
+	Assemblers []int
 }
 
 // Spec implements node.Message.
@@ -55,24 +63,41 @@ func (*BatchOffer) Spec() node.MessageSpec {
 }
 
 // Code implements wire.Coder.
-func (m *BatchOffer) Code(c *wire.Codec) { m.Batch.Code(c) }
+func (m *BatchOffer) Code(c *wire.Codec) {
+	m.Batch.Code(c)
+	wire.ListFunc(c, &m.Assemblers, MaxAssemblers, wire.Uint[int])
+}
 
-// AvailabilityVote answers a BatchOffer after the batch is synced.
+// ListVoteRecipients returns the assemblers that are in the author's cluster, then the author. The
+// header must have passed CheckBatchHeader.
+func (m *BatchOffer) ListVoteRecipients(committee *Committee) (recipients []peer.ID) {
+	author := m.Batch.Header.Author
+	for _, index := range committee.GetCluster(author) {
+		if index != author && slices.Contains(m.Assemblers, index) {
+			recipients = append(recipients, peer.ID{Role: peer.Collector, Index: index})
+		}
+	}
+	return append(recipients, peer.ID{Role: peer.Collector, Index: author})
+}
+
+// AvailabilityVote answers a BatchOffer after the batch is synced. It carries the header, because it
+// may reach an assembler before the offer does.
 type AvailabilityVote struct {
-	Fingerprint Hash
-	Signature   eddsa.Signature
+	Header    BatchHeader
+	Signature eddsa.Signature
 }
 
 // Spec implements node.Message.
-func (*AvailabilityVote) Spec() node.MessageSpec { return node.MessageSpec{Type: 4, MaxBytes: 128} }
+func (*AvailabilityVote) Spec() node.MessageSpec { return node.MessageSpec{Type: 4, MaxBytes: 160} }
 
 // Code implements wire.Coder.
 func (m *AvailabilityVote) Code(c *wire.Codec) {
-	m.Fingerprint.Code(c)
+	m.Header.Code(c)
 	m.Signature.Code(c)
 }
 
-// CertificateNotice carries a certificate from its author to every consensus node.
+// CertificateNotice carries a certificate from its author to every consensus node, or from an
+// assembler to those of its site.
 type CertificateNotice struct {
 	Certificate Certificate
 }

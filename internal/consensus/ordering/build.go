@@ -48,9 +48,6 @@ func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader) protocol.Pa
 func (o *Orderer) selectEntries(d *draft) (selected []*entry, isLimited bool) {
 	signatureCount := 0
 	for _, e := range o.pool.queue {
-		if !e.verified {
-			continue
-		}
 		err := d.addBatch(e.certificate)
 		if err == nil {
 			selected = append(selected, e)

@@ -2,8 +2,8 @@
 // payloads and checks those of other leaders (I3, I6).
 //
 // A block is valid on top of its ancestors if:
-//   - each batch has a certificate, sent with the proposal, that passes CheckHolders under the
-//     parent's Standing and whose signatures verify;
+//   - each batch has a certificate that passes CheckHolders under the parent's Standing and whose
+//     signatures verify. The proposal carries one, which a voter verifies unless its pool has one;
 //   - Height <= ExpiryHeight <= Height+MaxBatchLifetime for each batch;
 //   - no batch appears twice in the block or appears in an ancestor;
 //   - it has at most MaxBlockBatches batches and MaxBlockTransactions transactions, and its totals
@@ -52,7 +52,8 @@ type Config struct {
 type Orderer struct {
 	env node.Env
 	Config
-	pool pool
+	inbox inbox
+	pool  pool
 	// ordered holds the finalized batches that have not expired, by ExpiryHeight.
 	ordered map[uint64]map[protocol.BatchHeader]struct{}
 	// convictionCount is the number of convicted executors when the pool was last checked.
@@ -67,10 +68,8 @@ type Orderer struct {
 func New(env node.Env, config Config) (*Orderer, error) {
 	o := &Orderer{
 		env: env, Config: config, ordered: map[uint64]map[protocol.BatchHeader]struct{}{},
-		pool: pool{
-			env: env, committee: config.Committee, onWork: config.OnWork,
-			entries: map[protocol.BatchHeader]*entry{}, authors: make([]authorState, len(config.Committee.Collectors)),
-		},
+		inbox:         inbox{senders: make([]senderState, len(config.Committee.Collectors))},
+		pool:          pool{entries: map[protocol.BatchHeader]*entry{}, authors: make([]authorState, len(config.Committee.Collectors))},
 		proposalTimer: node.NewStageTimer(env, "certificate_to_proposal"), standingGauges: newStandingGauges(env),
 	}
 	tipHeight := config.Chain.GetTip().Height
@@ -83,18 +82,6 @@ func New(env node.Env, config Config) (*Orderer, error) {
 	}
 	node.Handle(env, o.handleNotice, peer.Collector)
 	return o, nil
-}
-
-// handleNotice admits a certificate from its author. It allows an extra lifetime, because the
-// author's tip may be ahead of this node's.
-func (o *Orderer) handleNotice(sender peer.ID, notice *protocol.CertificateNotice) {
-	certificate, tip := &notice.Certificate, o.Chain.GetTip()
-	header := certificate.Header
-	if header.Author == sender.Index && header.ExpiryHeight > tip.Height && header.ExpiryHeight <= tip.Height+2*protocol.MaxBatchLifetime &&
-		!o.isOrdered(header) && o.Committee.CheckHolders(certificate, &tip.Standing) == nil &&
-		len(certificate.Collectors) <= len(o.Committee.GetCluster(header.Author)) && len(certificate.Executors) <= len(o.Committee.Executors) {
-		o.pool.add(certificate)
-	}
 }
 
 func (o *Orderer) isOrdered(header protocol.BatchHeader) bool {

@@ -25,18 +25,21 @@ func (o *Orderer) RememberSeal(seal *protocol.Seal) {
 }
 
 // VerifyBlock checks block as a child of ancestors, and calls done with the result in a later
-// event. It verifies only the signatures that this node has not verified before.
+// event. It verifies no certificate of a batch for which the pool has a valid one.
 func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, evidence []protocol.Certificate, done func(error)) {
 	if err := o.checkRules(ancestors, block, evidence); err != nil {
 		o.env.After(0, func() { done(err) })
 		return
 	}
 	var unverified []*protocol.Certificate
+	standing := &o.getParent(ancestors).Standing
 	for index := range evidence {
-		if !o.pool.hasVerified(&evidence[index]) {
+		// The pooled certificate may have other signers, since each site assembles its own.
+		e := o.pool.entries[evidence[index].Header]
+		if e == nil || o.Committee.CheckHolders(e.certificate, standing) != nil {
 			unverified = append(unverified, &evidence[index])
 		}
-		if e := o.pool.entries[evidence[index].Header]; e != nil && !e.proposed {
+		if e != nil && !e.proposed {
 			e.proposed = true
 			o.proposalTimer.Observe(o.env.Now().Sub(e.arrivedAt))
 		}

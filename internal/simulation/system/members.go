@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"strings"
 
 	"github.com/remint/remint/internal/consensus"
@@ -25,6 +26,7 @@ const (
 	accountCount   = 6
 	accountBalance = 1_000_000
 	gatewayCount   = 2
+	siteCount      = 3
 	// collusionVerifierCount is large enough that the first stage needs at most f approvals.
 	collusionVerifierCount = 49
 )
@@ -88,6 +90,12 @@ func (r *run) startMembers(seed uint64) error {
 	}
 	binary.BigEndian.PutUint64(r.secret[:], seed)
 	genesis, identities := devkeys.Deal(r.secret, size)
+	// Sites make authors name assemblers.
+	for _, members := range [][]protocol.Member{genesis.Collectors, genesis.Consensus} {
+		for index := range members {
+			members[index].Site = strconv.Itoa(index % siteCount)
+		}
+	}
 	var accounts []contract.Account
 	for _, key := range devkeys.DeriveAccountKeys(genesis.DevelopmentSeed, accountCount) {
 		accounts = append(accounts, contract.Account{PublicKey: key, Balance: accountBalance})
