@@ -2,26 +2,30 @@ package gateway
 
 import (
 	"io"
-	"net/netip"
 	"sync"
 
 	"connectrpc.com/connect"
+
+	"github.com/remint/remint/internal/peer"
 )
 
 // identifyClient returns the IPv4 address or the IPv6 /64 network of remoteAddress.
 func identifyClient(remoteAddress string) string {
-	addressPort, err := netip.ParseAddrPort(remoteAddress)
-	if err != nil {
-		return remoteAddress
+	switch address := peer.ParseAddress(remoteAddress); {
+	case address.Is4():
+		return address.String()
+	case address.Is6():
+		return address.String() + "/64"
 	}
-	address := addressPort.Addr().Unmap()
-	if address.Is6() {
-		return netip.PrefixFrom(address, 64).Masked().String()
-	}
-	return address.String()
+	return remoteAddress
 }
 
-// quota bounds a resource overall and per client. It is safe for concurrent use.
+// reservedClientCount is the number of clients that share the reserve of a quota.
+const reservedClientCount = 512
+
+// quota bounds a resource overall and per client. Above totalLimit it has a reserve of half as much, for
+// clients that hold little, so that a few addresses cannot exclude the others. It is safe for
+// concurrent use.
 type quota struct {
 	name                    string
 	totalLimit, clientLimit int
@@ -42,7 +46,11 @@ func (q *quota) acquire(client string, count int) (release func(), err error) {
 	if q.clientCounts[client]+count > q.clientLimit {
 		return nil, newError(connect.CodeResourceExhausted, "address %s exceeds the limit of %d %s per address", client, q.clientLimit, q.name)
 	}
-	if q.totalCount+count > q.totalLimit {
+	limit, reserve := q.totalLimit, q.totalLimit/2
+	if q.clientCounts[client]+count <= max(reserve/reservedClientCount, 1) {
+		limit += reserve
+	}
+	if q.totalCount+count > limit {
 		return nil, newError(connect.CodeResourceExhausted, "the gateway is at its limit of %d %s", q.totalLimit, q.name)
 	}
 	q.addCount(client, count)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -22,6 +23,24 @@ func TestQuotaBoundsEachClientAndTheTotal(t *testing.T) {
 	if release(); q.totalCount != 0 || len(q.clientCounts) != 0 {
 		t.Errorf("totalCount=%d with %d clients after the release, expected 0", q.totalCount, len(q.clientCounts))
 	}
+}
+
+func TestFullQuotaHasAReserveForSmallClients(t *testing.T) {
+	const totalLimit, smallCount = 1 << 16, 64
+	q := newQuota("units", totalLimit, totalLimit/2)
+	expectAdmission := func(client string, count int, expected bool) {
+		t.Helper()
+		if _, err := q.acquire(client, count); (err == nil) != expected {
+			t.Fatalf("acquire(%q, %d) has error %v, expected admission=%t", client, count, err, expected)
+		}
+	}
+	expectAdmission("first", totalLimit/2, true)
+	expectAdmission("second", totalLimit/2, true)
+	for index := range reservedClientCount {
+		expectAdmission(fmt.Sprint(index), smallCount, true)
+		expectAdmission(fmt.Sprint(index), 1, false)
+	}
+	expectAdmission("last", 1, false)
 }
 
 func TestMeteredBodyStopsAtTheQuota(t *testing.T) {
