@@ -168,6 +168,8 @@ func (s *walletSend) completeOperation() (newKey *walletKey, err error) {
 	case kind == protocol.CreateAccount || kind == protocol.RotateKey:
 		if err = s.operation.PublicKey.UnmarshalText([]byte(s.publicKey)); err != nil {
 			err = fmt.Errorf("--public-key: %w: use the output of `remint wallet new-key`", err)
+		} else if !s.operation.PublicKey.IsSecure() {
+			err = fmt.Errorf("--public-key %s is not a curve point or has small order, so nobody or anybody could sign for it", s.publicKey)
 		}
 	}
 	return newKey, err

@@ -84,6 +84,11 @@ func TestWalletProtectsKeyFiles(t *testing.T) {
 	f.runWallet("buy-drop --key a.key --account 1 --drop 7", true, "chmod 600")
 }
 
+func TestWalletRefusesKeysOfSmallOrder(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("rotate-key --dev-account 1 --public-key "+strings.Repeat("0", 64), true, "small order")
+}
+
 func TestWalletVerifiesOnlyUnalteredReceipts(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	f.runWallet("transfer --dev-account 1 --to 2 --amount 5 --receipt r.json", false, "ok")

@@ -92,6 +92,12 @@ func TestInitializeRejectsBadRegistration(t *testing.T) {
 	require.ErrorContains(f, err, "have the same address")
 }
 
+// The zero signature is valid for the zero key under ZIP-215.
+func TestNodeKeyOfSmallOrderIsRejected(t *testing.T) {
+	registration := Registration{Version: formatVersion, Network: "test", Role: peer.Executor, Member: protocol.Member{Address: "executor.invalid:1"}}
+	require.ErrorContains(t, registration.Verify("test"), "small order")
+}
+
 func TestRosterIsIndependentOfFileNames(t *testing.T) {
 	f := newFixture(t)
 	first := f.closeRounds(dkg.Deal)

@@ -68,6 +68,8 @@ func (r *Registration) Verify(network string) error {
 		return errors.New("exactly the consensus nodes and verifiers have a vote_key, and exactly the consensus nodes an encryption_key")
 	case max(len(r.Network), len(r.Address), len(r.Site)) > maxLabelBytes:
 		return fmt.Errorf("network, address and site must each have at most %d bytes", maxLabelBytes)
+	case !r.NodeKey.IsSecure():
+		return fmt.Errorf("node_key=%s is not a curve point or has small order: make keys with `remint keygen`", r.NodeKey)
 	case !eddsa.Verify(r.NodeKey, r.makeStatement(), r.Signature):
 		return fmt.Errorf("signature does not match node_key=%s: the registration was edited", r.NodeKey)
 	case r.VoteKey != nil && !bls.VerifyPossession(r.VoteKey, r.Possession):

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/remint/remint/internal/wire"
@@ -17,6 +18,14 @@ type PublicKey [ed25519.PublicKeySize]byte
 
 // Code implements wire.Coder.
 func (k *PublicKey) Code(c *wire.Codec) { c.Fixed(k[:]) }
+
+// IsSecure reports whether the key is a curve point that does not have small order. Under ZIP-215
+// anybody can sign for a key of small order, such as the zero value.
+func (k PublicKey) IsSecure() bool {
+	var point curve.EdwardsPoint
+	_, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&k))
+	return err == nil && !point.IsSmallOrder()
+}
 
 // String returns the key in hexadecimal.
 func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }

@@ -11,12 +11,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/parallel"
 )
 
@@ -66,7 +64,7 @@ func parseAccounts(source io.Reader) ([]contract.Account, error) {
 		return nil, fmt.Errorf("no account follows the header on line %d", layout.headerLine)
 	}
 	accounts, lines, isKeyValid := make([]contract.Account, len(rows)), make([]int, len(rows)), make([]bool, len(rows))
-	parallel.ForEach(len(rows), func(index int) { isKeyValid[index] = isSecureKey(rows[index].PublicKey) })
+	parallel.ForEach(len(rows), func(index int) { isKeyValid[index] = rows[index].PublicKey.IsSecure() })
 	for index, row := range rows {
 		switch {
 		case !isKeyValid[index]:
@@ -79,12 +77,6 @@ func parseAccounts(source io.Reader) ([]contract.Account, error) {
 		accounts[row.id], lines[row.id] = row.Account, row.line
 	}
 	return accounts, nil
-}
-
-func isSecureKey(key eddsa.PublicKey) bool {
-	var point curve.EdwardsPoint
-	_, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&key))
-	return err == nil && !point.IsSmallOrder()
 }
 
 func newTableReader(source io.Reader, delimiter rune) *csv.Reader {
