@@ -123,9 +123,6 @@ func (r *Rounds) publishMessage(node *nodedir.Directory, identity protocol.Ident
 	if err := r.Session.CheckMessage(message); err != nil {
 		return "", fmt.Errorf("a closed round changed after this node signed %s, so this ceremony must be abandoned: %w", recordPath, err)
 	}
-	if err := fileio.SyncDirectory(node.Path); err != nil {
-		return "", err
-	}
 	path := r.getMessagePath(message.Sender)
 	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return "", err

@@ -13,10 +13,22 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// WriteAtomically replaces the file at path with the synced data, so that a crash leaves either
-// the old or the new content.
+// WriteAtomically durably replaces the file at path with data, so that a crash leaves either the old
+// or the new content. The file gets mode, less the umask. renameio.WriteFile would keep the mode of the
+// old file, and so could publish a new secret.
 func WriteAtomically(path string, data []byte, mode fs.FileMode) error {
-	return renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path)))
+	directory := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(mode))
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil {
+		err = file.CloseAtomicallyReplace()
+	}
+	if err != nil {
+		return errors.Join(err, file.Cleanup())
+	}
+	return SyncDirectory(directory)
 }
 
 // SyncDirectory makes the names in the directory at path durable.

@@ -13,10 +13,10 @@ type settings struct {
 	Port int `json:"port"`
 }
 
-func TestWriteJSONReplacesTheFile(t *testing.T) {
+func TestWriteJSONReplacesContentAndMode(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "settings.json")
-	if err := errors.Join(WriteJSON(path, settings{12345}, 0o600), WriteJSON(path, settings{2}, 0o600), SyncDirectory(directory)); err != nil {
+	if err := errors.Join(WriteJSON(path, settings{12345}, 0o600), os.Chmod(path, 0o644), WriteJSON(path, settings{2}, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if err := WriteJSON(path, make(chan int), 0o600); err == nil {

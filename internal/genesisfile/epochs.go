@@ -48,6 +48,5 @@ func SaveEpochs(directory string, committee *protocol.Committee) error {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), SaveEpochs(directory, committee.Previous)); err != nil {
 		return err
 	}
-	return errors.Join(fileio.WriteAtomically(path, wire.Encode(committee.Transition), 0o644),
-		fileio.SyncDirectory(filepath.Dir(path)), fileio.SyncDirectory(directory))
+	return errors.Join(fileio.WriteAtomically(path, wire.Encode(committee.Transition), 0o644), fileio.SyncDirectory(directory))
 }
