@@ -66,7 +66,7 @@ func (p *Proposal) Join(node *nodedir.Directory, accountsPath string) error {
 
 func (p *Proposal) installGenesis(node *nodedir.Directory, accountsPath string) error {
 	genesis := p.Committee.FindByEpoch(0)
-	if err := node.CheckNetwork(genesis.Name, false); err != nil {
+	if err := cmp.Or(node.CheckNetwork(genesis.Name, false), genesis.VerifyPossessions()); err != nil {
 		return err
 	}
 	if genesis.Development {

@@ -75,7 +75,7 @@ func Generate(directory string, spec Spec) error {
 	if err := errors.Join(writeErrors...); err != nil {
 		return err
 	}
-	var manifest Manifest
+	manifest := Manifest{Version: manifestVersion}
 	for _, node := range nodes {
 		manifest.Nodes = append(manifest.Nodes, node.entry)
 		if node.entry.Role == peer.Gateway {

@@ -1,16 +1,21 @@
 package devnet
 
 import (
+	"fmt"
 	"path/filepath"
 
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/peer"
 )
 
-const manifestName = "cluster.json"
+const (
+	manifestName    = "cluster.json"
+	manifestVersion = 1
+)
 
 // Manifest is the content of cluster.json, which lists the nodes of a network.
 type Manifest struct {
+	Version  int         `json:"version"`
 	Gateways []string    `json:"gateways"`
 	Nodes    []NodeEntry `json:"nodes"`
 }
@@ -29,8 +34,13 @@ type NodeEntry struct {
 
 // ReadManifest reads the manifest of the network in directory.
 func ReadManifest(directory string) (*Manifest, error) {
-	var manifest Manifest
-	return &manifest, fileio.ReadJSON(filepath.Join(directory, manifestName), &manifest)
+	// The field is optional in version 1.
+	manifest, path := Manifest{Version: 1}, filepath.Join(directory, manifestName)
+	err := fileio.ReadJSON(path, &manifest)
+	if manifest.Version != manifestVersion {
+		return nil, fmt.Errorf("%s has version %d, expected %d", path, manifest.Version, manifestVersion)
+	}
+	return &manifest, err
 }
 
 func (m *Manifest) write(directory string) error {

@@ -57,6 +57,12 @@ func (d *Directory) checkGenesis(committee *protocol.Committee) error {
 		return fmt.Errorf("%s has hash %s, but %s has genesis_hash=%s: it is the genesis of another chain",
 			d.ResolvePath(d.Config.GenesisFile), committee.GenesisHash, configName, expected)
 	}
+	// A node gets its genesis_hash from a command that has verified the proofs, and development keys are public.
+	if d.Config.GenesisHash == (protocol.Hash{}) && !committee.Development {
+		if err := committee.VerifyPossessions(); err != nil {
+			return fmt.Errorf("%s: %w", d.ResolvePath(d.Config.GenesisFile), err)
+		}
+	}
 	for index, member := range committee.GetMembers(d.Config.Role) {
 		if member.NodeKey != d.Identity.NodeKey.Public() {
 			continue
@@ -81,7 +87,7 @@ func (d *Directory) ClaimData(genesisHash protocol.Hash) error {
 	path := filepath.Join(d.GetDataPath(), ownerName)
 	switch err := fileio.ReadJSON(path, &owner); {
 	case errors.Is(err, fs.ErrNotExist):
-		return errors.Join(fileio.WriteJSON(path, expected, 0o600), fileio.SyncDirectory(d.GetDataPath()))
+		return fileio.WriteJSON(path, expected, 0o600)
 	case err != nil:
 		return err
 	case owner.Version != expected.Version:

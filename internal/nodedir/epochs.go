@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,12 @@ const (
 )
 
 var errNoShare = errors.New("no share_key")
+
+// shareFile is the content of EPOCH-ID.share.
+type shareFile struct {
+	Version  int             `json:"version"`
+	ShareKey *bls.PrivateKey `json:"share_key"`
+}
 
 // LoadCommittee returns the latest epoch that the node has saved.
 func (d *Directory) LoadCommittee() (*protocol.Committee, error) {
@@ -51,7 +58,7 @@ func (d *Directory) writeChangeFile(epoch uint64, changeData []byte, suffix stri
 		return err
 	}
 	name := fmt.Sprintf("%d-%s%s", epoch, protocol.MakeEndDecision(changeData).ChangeID, suffix)
-	return errors.Join(fileio.WriteAtomically(filepath.Join(path, name), content, 0o600), fileio.SyncDirectory(path), fileio.SyncDirectory(d.Path))
+	return errors.Join(fileio.WriteAtomically(filepath.Join(path, name), content, 0o600), fileio.SyncDirectory(d.Path))
 }
 
 // ApproveChange makes the consensus node vote for the change that starts epoch.
@@ -61,7 +68,7 @@ func (d *Directory) ApproveChange(epoch uint64, changeData []byte) error {
 
 // AddShare keeps shareKey until the node enters epoch.
 func (d *Directory) AddShare(epoch uint64, changeData []byte, shareKey *bls.PrivateKey) error {
-	text, err := shareKey.MarshalText()
+	text, err := json.Marshal(shareFile{Version: formatVersion, ShareKey: shareKey})
 	if err != nil {
 		return err
 	}
@@ -100,14 +107,20 @@ func (d *Directory) LoadIdentity(committee *protocol.Committee) (protocol.Identi
 		return identity, err
 	}
 	identity.ShareKey = stored.Identity.ShareKey
+	// A share of another version is an error other than errNoShare, so that SaveCommittee does not delete it.
+	missingErr := fmt.Errorf("%w of %s in epoch %d: run `remint membership join`", errNoShare, id, committee.Epoch)
 	for _, text := range addedShares {
-		if shareKey := new(bls.PrivateKey); shareKey.UnmarshalText(text) == nil && isKeyPair(shareKey, committee.ShareKeys[id.Index]) {
-			identity.ShareKey = shareKey
+		var share shareFile
+		decodeErr := json.Unmarshal(text, &share)
+		if share.Version > formatVersion {
+			missingErr = fmt.Errorf("a %s file in %s has version %d, expected %d", shareSuffix, changesName, share.Version, formatVersion)
+		} else if decodeErr == nil && isKeyPair(share.ShareKey, committee.ShareKeys[id.Index]) {
+			identity.ShareKey = share.ShareKey
 		}
 	}
 	if !isKeyPair(identity.ShareKey, committee.ShareKeys[id.Index]) {
 		identity.ShareKey = nil
-		return identity, fmt.Errorf("%s: %w of %s in epoch %d: run `remint membership join`", d.Path, errNoShare, id, committee.Epoch)
+		return identity, fmt.Errorf("%s: %w", d.Path, missingErr)
 	}
 	return identity, nil
 }

@@ -77,10 +77,7 @@ func (d *Directory) Write() error {
 		return err
 	}
 	d.Config.Version = formatVersion
-	if err := fileio.WriteJSON(d.ResolvePath(configName), d.Config, 0o600); err != nil {
-		return err
-	}
-	return fileio.SyncDirectory(d.Path)
+	return fileio.WriteJSON(d.ResolvePath(configName), d.Config, 0o600)
 }
 
 // Load reads the node directory at path.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -63,6 +64,39 @@ func TestGenesisMustMatchTheDirectory(t *testing.T) {
 	original.Network = "test"
 	require.ErrorContains(t, original.CheckNetwork("main", false), `network "test", expected "main"`)
 	require.NoError(t, original.CheckNetwork("test", false))
+}
+
+func TestGenesisWithoutPinnedHashNeedsProofsOfPossession(t *testing.T) {
+	d, _ := writeDirectory(t)
+	committee, err := d.LoadGenesis()
+	require.NoError(t, err)
+	genesis := committee.Genesis
+	genesis.Development, genesis.Name, d.Network = false, "main", "main"
+	loadGenesis := func() error {
+		require.NoError(t, fileio.WriteJSON(d.ResolvePath(d.Config.GenesisFile), genesis, 0o644))
+		_, err := d.LoadGenesis()
+		return err
+	}
+	require.NoError(t, loadGenesis())
+	genesis.Verifiers[1].Possession = genesis.Verifiers[0].Possession
+	require.ErrorContains(t, loadGenesis(), "proof of possession of verifier-1")
+}
+
+func TestShareFileHasAVersion(t *testing.T) {
+	d, other := writeDirectory(t)
+	committee, err := d.LoadGenesis()
+	require.NoError(t, err)
+	require.NoError(t, d.AddShare(0, nil, d.Identity.ShareKey))
+	d.Identity.ShareKey = other.ShareKey
+	require.NoError(t, d.Write())
+	_, err = d.LoadIdentity(committee)
+	require.NoError(t, err)
+
+	require.NoError(t, d.writeChangeFile(0, nil, shareSuffix, []byte(`{"version": 2, "share_key": "another encoding"}`)))
+	require.ErrorContains(t, d.SaveCommittee(committee), "has version 2, expected 1")
+	if shareCount := len(d.readChangeFiles(shareSuffix)); shareCount != 1 {
+		t.Errorf("%d share files remain, expected 1", shareCount)
+	}
 }
 
 func TestDataBelongsToOneChainAndNode(t *testing.T) {
