@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ceremony"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/nodedir"
@@ -32,8 +33,8 @@ func addSharedFlag(command *cobra.Command) *string {
 	return shared
 }
 
-func newShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show", Short: "Print the latest epoch and its members, verified from the genesis file", Args: cobra.NoArgs}
+// setCommitteeAction adds the connection flags to command, and makes it run action on the latest epoch.
+func setCommitteeAction(command *cobra.Command, action func(*client.Client, *protocol.Committee) error) {
 	network := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ledger, err := network.openClient()
@@ -45,6 +46,13 @@ func newShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		return action(ledger, committee)
+	}
+}
+
+func newShowCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show", Short: "Print the latest epoch and its members, verified from the genesis file", Args: cobra.NoArgs}
+	setCommitteeAction(command, func(_ *client.Client, committee *protocol.Committee) error {
 		fmt.Fprintf(command.OutOrStdout(), "epoch %d, above height %d\n", committee.Epoch, committee.GetBaseHeight())
 		for role := range peer.Gateway {
 			for index, member := range committee.GetMembers(role) {
@@ -52,7 +60,7 @@ func newShowCommand() *cobra.Command {
 			}
 		}
 		return nil
-	}
+	})
 	return command
 }
 
@@ -84,20 +92,11 @@ func newProposeCommand() *cobra.Command {
 		Use: "propose --shared DIRECTORY", Args: cobra.NoArgs,
 		Short: "Fix the next epoch: the nodes in registrations/ join or move, and --leave and the convicted leave",
 	}
-	network, shared := addConnectionFlags(command), addSharedFlag(command)
+	shared := addSharedFlag(command)
 	var terms ceremony.ProposalTerms
 	leaving := command.Flags().StringSlice("leave", nil, "the `NAME` or node key of a member, as in `show` (repeatable)")
 	command.Flags().IntVar(&terms.ClusterSize, "cluster-size", 0, "least collectors in a cluster (default: as in the smallest one)")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		ledger, err := network.openClient()
-		if err != nil {
-			return err
-		}
-		defer ledger.Close()
-		committee, err := ledger.GetCommittee(command.Context())
-		if err != nil {
-			return err
-		}
+	setCommitteeAction(command, func(ledger *client.Client, committee *protocol.Committee) error {
 		status, err := ledger.GetStatus(command.Context())
 		if err != nil {
 			return err
@@ -115,7 +114,7 @@ func newProposeCommand() *cobra.Command {
 			return err
 		}
 		return printProposal(command.OutOrStdout(), proposal)
-	}
+	})
 	return command
 }
 
