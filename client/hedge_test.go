@@ -115,11 +115,24 @@ func TestOverloadEndsRoundAtTwoRefusals(t *testing.T) {
 		s.openCopyCount++
 		attempts = append(attempts, g)
 	}
+	s.overdueGateway.Store(f.client.gateways[0])
 	s.hedge()
 	for index := 0; index < len(attempts); index++ {
 		s.handleRefusal(attempts[index], &RefusalError{Code: RefusalOverloaded})
 	}
 	if len(attempts) != conclusiveOverloadCount || s.isDone.Load() || s.active != 1 {
 		t.Fatalf("%d attempts with isDone=%t and active=%b, expected 2 and the original still open", len(attempts), s.isDone.Load(), s.active)
+	}
+}
+
+func TestRefusedCopyIsNotReplacedWhileAnotherIsOpen(t *testing.T) {
+	f := newHedgeFixture(t, 0, 0)
+	s, gateways := f.newSubmission(time.Now()), f.client.gateways
+	s.startAttempt(gateways[1])
+	if s.handleRefusal(gateways[1], &RefusalError{Code: RefusalOverloaded}); f.attemptCount != 1 || s.isDone.Load() {
+		t.Fatalf("attemptCount=%d isDone=%t after the refusal, expected 1 and false", f.attemptCount, s.isDone.Load())
+	}
+	if s.handleFailure(gateways[0], errSilent, true); f.attemptCount != 2 {
+		t.Fatalf("attemptCount=%d after the open copy failed, expected 2", f.attemptCount)
 	}
 }

@@ -123,8 +123,15 @@ func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {
 			s.tried = 1<<len(s.client.gateways) - 1
 		}
 	}
+	// While another copy is open and not overdue, a replacement could only be ordered twice.
+	isRedundant := refusal.IsTemporary() && s.openCopyCount > 0 && s.overdueGateway.Load() == nil
+	if isRedundant {
+		s.active &^= g.bit
+	}
 	s.mutex.Unlock()
-	s.continueAfter(g, refusal, max(refusal.RetryDelay, failureBackoff))
+	if !isRedundant {
+		s.continueAfter(g, refusal, max(refusal.RetryDelay, failureBackoff))
+	}
 }
 
 // handleFailure handles an attempt that ended without an answer.
