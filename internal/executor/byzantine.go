@@ -43,6 +43,8 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		return fmt.Errorf("unknown executor behavior %q: expected one of %v", behavior, Behaviors)
 	}
 	reportFault := node.NewFaultReporter(env, behavior)
+	// Chunks that workers forward would bypass the filters on Send.
+	config.WorkerKeys = nil
 	if behavior == "withhold" {
 		_, err := Start(withholdingEnv{env, reportFault}, config)
 		return err

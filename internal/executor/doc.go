@@ -12,6 +12,7 @@
 //	DrawNotice     to the first aggregators  and to every consensus node with each repeat
 //	SupplyRequest  from verifiers            a lease on their first-stage chunks; see SupplyReply
 //	ChunkPush      to leasing verifiers      right after the draw, and on a new lease for unsealed results
+//	RelayRequest   to workers                at a high rate, a ChunkPush to forward; see RelayOffer
 //	ChunkRequest   from verifiers, gateways  unsealed or recently sealed chunks; see ChunkReply
 //	MissingBatch   to every consensus node   while nobody serves an ordered batch
 //	WorkReveal     to the first aggregators  after the seal, from two executors per height

@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/availability"
 	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -33,6 +34,8 @@ type Config struct {
 	RetainedHeights uint64
 	// Workers are the stateless nodes that share this executor's computation.
 	Workers []peer.ID
+	// WorkerKeys holds the node key of each of Workers. If it is empty, they forward no chunks.
+	WorkerKeys []eddsa.PublicKey
 	// Memory, if not nil, keeps the state between the epochs of a process.
 	Memory *replica.Memory
 }
@@ -89,6 +92,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 		return nil, fmt.Errorf("start batch holder: %w", err)
 	}
 	e.supplier = newSupplier(env, config.Committee, e.primary, &e.results)
+	e.supplier.relay = startRelay(env, &config, e.supplier.getLessees)
 	e.drawer = newDrawer(env, config.Committee, e.primary, &e.results, e.handleDraw)
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
 	e.early = earlyQueue{blocks: map[uint64]*earlyBlock{}, penaltyEnds: make([]time.Time, len(config.Committee.Consensus))}

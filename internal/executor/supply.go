@@ -28,19 +28,18 @@ type supplier struct {
 	committee *protocol.Committee
 	primary   *replica.Primary
 	results   *resultList
+	relay     *relay
 	// leaseEnds and backlogTimes are indexed by verifier.
 	leaseEnds, backlogTimes []time.Time
 
-	leaseGauge  prometheus.Gauge
-	pushCounter prometheus.Counter
+	leaseGauge prometheus.Gauge
 }
 
 func newSupplier(env node.Env, committee *protocol.Committee, primary *replica.Primary, results *resultList) *supplier {
 	s := &supplier{
 		env: env, committee: committee, primary: primary, results: results,
 		leaseEnds: make([]time.Time, len(committee.Verifiers)), backlogTimes: make([]time.Time, len(committee.Verifiers)),
-		leaseGauge:  node.NewGauge(env, "remint_executor_supplied_verifiers", "Verifiers that lease this executor."),
-		pushCounter: node.NewCounter(env, "remint_executor_pushed_bytes_total", "Chunk data pushed to verifiers."),
+		leaseGauge: node.NewGauge(env, "remint_executor_supplied_verifiers", "Verifiers that lease this executor."),
 	}
 	node.Handle(env, s.handleRequest, peer.Verifier)
 	return s
@@ -126,19 +125,13 @@ func (s *supplier) pushBacklog(verifier peer.ID) {
 
 func (s *supplier) sendChunks(r *result, lessees bitmap.Bitmap) {
 	output, draw, seal := r.output, r.draw, s.primary.Follower().GetLatestSeal()
-	s.env.Go(func() {
-		assignment := draw.getAssignment()
-		for chunkIndex, ticket := range draw.getTickets() {
-			var recipients []peer.ID
-			for _, verifier := range assignment.GetSample(chunkIndex, 0) {
-				if lessees.Has(verifier) {
-					recipients = append(recipients, peer.ID{Role: peer.Verifier, Index: verifier})
-				}
-			}
-			if len(recipients) > 0 {
-				s.env.Send(&protocol.ChunkPush{Ticket: ticket, Data: output.ChunkData[chunkIndex], Seal: seal}, recipients...)
-				s.pushCounter.Add(float64(len(recipients) * len(output.ChunkData[chunkIndex])))
+	s.relay.sendChunks(len(output.ChunkData), func(chunkIndex int) delivery {
+		d := delivery{push: &protocol.ChunkPush{Ticket: draw.getTickets()[chunkIndex], Data: output.ChunkData[chunkIndex], Seal: seal}}
+		for _, verifier := range draw.getAssignment().GetSample(chunkIndex, 0) {
+			if lessees.Has(verifier) {
+				d.recipients = append(d.recipients, peer.ID{Role: peer.Verifier, Index: verifier})
 			}
 		}
-	}, nil)
+		return d
+	})
 }

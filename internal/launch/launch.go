@@ -139,6 +139,9 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 	}
 	for index, partner := range config.Partners {
 		hostConfig.Peers = append(hostConfig.Peers, transport.Peer{ID: peer.ID{Role: partnerRole, Index: index}, Address: partner.Address, Key: partner.NodeKey})
+		if partnerRole == peer.Worker {
+			roleConfig.WorkerKeys = append(roleConfig.WorkerKeys, partner.NodeKey)
+		}
 	}
 	return hostConfig, roleConfig, nil
 }

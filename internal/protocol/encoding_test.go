@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -21,7 +22,7 @@ var codedValues = []wire.Coder{
 	&SubmitRequest{}, &SubmitReply{}, &BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
 	&MissingBatch{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
 	&SignedResult{}, &DrawShare{}, &DrawNotice{}, &SupplyRequest{}, &SupplyReply{}, &ChunkPush{}, &VerifyRequest{}, &VerifyAcknowledgement{},
-	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{},
+	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{}, &RelayOffer{}, &RelayRequest{}, &RelayAcknowledgement{}, &RelayedPush{},
 	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{}, &Transition{},
 }
 
@@ -170,7 +171,10 @@ func TestLargestMessagesFitMaxBytes(t *testing.T) {
 	for range MaxVoids {
 		standing.Voids = append(standing.Voids, Void{Height: 1 << 63, BatchIndex: MaxBlockBatches - 1})
 	}
+	relayed := RelayedPush{Push: &ChunkPush{Ticket: ticket, Data: data[:MaxRelayedDataBytes], Seal: Seal{Header: header}}}
+	recipients := slices.Repeat([]RelayRecipient{{Index: MaxRoleSize, Address: data[:MaxRelayAddressBytes]}}, MaxRelayRecipients)
 	for _, message := range []node.Message{
+		&relayed, &RelayRequest{Recipients: recipients, Relayed: relayed},
 		&SubmitRequest{Transactions: transactions}, &BatchOffer{Batch: NewBatch(0, 0, transactions)}, &BatchReply{Batch: NewBatch(0, 0, transactions)},
 		&SignedResult{Result: result}, &VerifyRequest{Ticket: ticket}, &ChunkPush{Ticket: ticket, Data: data, Seal: Seal{Header: header}},
 		&ChunkReply{Data: data}, &Challenge{Ticket: ticket, Data: data}, &WorkReveal{WorkDigests: make([]Hash, MaxBlockBatches)},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/collector"
 	"github.com/remint/remint/internal/consensus"
+	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/executor"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/node"
@@ -26,6 +27,7 @@ type Config struct {
 	// RetainedHeights is the least number of recent sealed heights to keep. 0 keeps all.
 	RetainedHeights uint64
 	Workers         []peer.ID
+	WorkerKeys      []eddsa.PublicKey
 	// ListChanges is that of consensus.Config, and requires Supervise.
 	ListChanges func() [][]byte
 
@@ -54,7 +56,10 @@ func (c Config) forConsensus() consensus.Config {
 }
 
 func (c Config) forExecutor() executor.Config {
-	return executor.Config{Committee: c.Committee, Identity: c.Identity, LoadGenesis: c.LoadGenesis, Workers: c.Workers, Memory: c.memory, RetainedHeights: c.RetainedHeights}
+	return executor.Config{
+		Committee: c.Committee, Identity: c.Identity, LoadGenesis: c.LoadGenesis, Workers: c.Workers, WorkerKeys: c.WorkerKeys,
+		Memory: c.memory, RetainedHeights: c.RetainedHeights,
+	}
 }
 
 func (c Config) forVerifier() verifier.Config {

@@ -149,6 +149,9 @@ func (p *process) Connect(peers ...peer.ID) {
 	}
 }
 
+// BindPeer implements node.Env. It has no effect, because a simulated node has one ID everywhere.
+func (p *process) BindPeer(peer.ID, [32]byte, string) error { return nil }
+
 // GetLink implements node.Env. A link is up while the peer runs and no partition separates the two.
 func (p *process) GetLink(id peer.ID) node.Link {
 	w := p.world

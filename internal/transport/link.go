@@ -194,7 +194,8 @@ func (l *link) addConnection(c *connection, onClosed func()) {
 		t.metrics.connections.Dec()
 		onClosed()
 	})
-	if t.ctx.Err() != nil {
+	// BindPeer may have replaced the key during the handshake.
+	if t.ctx.Err() != nil || c.key != r.Key {
 		c.close()
 		return
 	}

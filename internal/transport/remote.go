@@ -14,9 +14,11 @@ type remote struct {
 	links [laneCount]*link
 	// referenceCount is the number of connections of an anonymous peer, under the transport's mutex.
 	referenceCount int
+	// isBound is true for a peer of BindPeer, under the transport's mutex.
+	isBound bool
 
-	// mutex guards Address, the fields below, the links and their connections. It is never held during I/O
-	// that can block, and the transport's mutex is never taken under it.
+	// mutex guards Address, Key, the fields below, the links and their connections. It is never held during
+	// I/O that can block, and the transport's mutex is never taken under it.
 	mutex       sync.Mutex
 	persistent  bool
 	incarnation uint64

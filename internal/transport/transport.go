@@ -134,6 +134,8 @@ func (t *Transport) UpdatePeers(peers []Peer) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, entry := range peers {
+		// A faulty executor may have offered the key of a joining member as a worker's.
+		t.unbindKey(entry.Key)
 		if known := t.directory[entry.ID]; known != nil && known.Key == entry.Key {
 			t.directory[entry.ID], t.registeredAddresses[peer.ParseAddress(entry.Address)] = &entry, true
 		} else if err := t.addPeer(&entry); err != nil {

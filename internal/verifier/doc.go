@@ -10,6 +10,9 @@
 // a Challenge, goes to the first aggregators of the height and to every requester. Each push
 // carries the supplier's latest seal, which removes the waiting chunks of sealed heights.
 //
+// A busy supplier names its workers in a RelayOffer. The verifier then admits their connections,
+// treats each RelayedPush as the supplier's own push, and acknowledges it to the supplier.
+//
 // # Faults
 //
 // Any executor may withhold or corrupt data. The verifier uses only data with the committed

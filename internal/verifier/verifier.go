@@ -46,6 +46,8 @@ type Verifier struct {
 	runningCount int
 	// isCheckingSeal is true while a seal that would end waiting tasks is verified.
 	isCheckingSeal bool
+	// relayingExecutor is the index of the executor whose workers may push, or noExecutor.
+	relayingExecutor int
 
 	chunks, transactions, challenges, pulls prometheus.Counter
 	queueTimer, verifyTimer                 node.StageTimer
@@ -58,7 +60,7 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 		return nil, err
 	}
 	v := &Verifier{
-		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers, queue: newTaskQueue(env),
+		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers, queue: newTaskQueue(env), relayingExecutor: noExecutor,
 		chunks:       node.NewCounter(env, "remint_verifier_chunks_total", "Chunks verified."),
 		transactions: node.NewCounter(env, "remint_verifier_transactions_total", "Transactions in the chunks verified."),
 		challenges:   node.NewCounter(env, "remint_verifier_challenges_total", "Chunks found wrong."),
@@ -69,6 +71,8 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	v.lease = startLease(env, config.Committee, func() { v.warmConnections(0) })
 	v.intake = newIntake(env, config.Committee, v.lease.reportFault)
 	node.Handle(env, v.handlePush, peer.Executor)
+	node.Handle(env, v.handleRelayOffer, peer.Executor)
+	node.Handle(env, v.handleRelayedPush, peer.Worker)
 	node.Handle(env, v.handleRequest, peer.Consensus)
 	node.Handle(env, v.handleChunkReply, peer.Executor)
 	return v, nil

@@ -5,6 +5,9 @@
 // signs nothing and persists nothing. It belongs to the executor's operator and is trusted to
 // compute correctly: a wrong answer makes that executor faulty. A crash, a delay or a lost message
 // costs the executor a retry.
+//
+// A worker also forwards the chunk of a RelayRequest to the verifiers that the request describes.
+// They acknowledge it to the executor, so the worker keeps only its connections to them.
 package worker
 
 import (
@@ -46,6 +49,7 @@ func Start(env node.Env, config Config) (*Worker, error) {
 		drops:  node.NewCounter(env, "remint_worker_dropped_jobs_total", "Jobs dropped because the queue was full."),
 	}
 	node.Handle(env, w.handleJob, peer.Executor)
+	node.Handle(env, w.handleRelayRequest, peer.Executor)
 	return w, nil
 }
 
@@ -58,4 +62,15 @@ func (w *Worker) handleJob(sender peer.ID, job *execution.Job) {
 		w.jobs.Inc()
 		w.env.Send(result, sender)
 	})
+}
+
+func (w *Worker) handleRelayRequest(_ peer.ID, request *protocol.RelayRequest) {
+	var recipients []peer.ID
+	for _, recipient := range request.Recipients {
+		id := peer.ID{Role: peer.Verifier, Index: recipient.Index}
+		if id.Index < protocol.MaxRoleSize && w.env.BindPeer(id, recipient.NodeKey, string(recipient.Address)) == nil {
+			recipients = append(recipients, id)
+		}
+	}
+	w.env.Send(&request.Relayed, recipients...)
 }

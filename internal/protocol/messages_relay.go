@@ -1,0 +1,103 @@
+package protocol
+
+import (
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/wire"
+)
+
+const (
+	// MaxRelayWorkers bounds the workers through which an executor pushes, and so a verifier's
+	// connections to workers.
+	MaxRelayWorkers = 8
+	// MaxRelayedDataBytes is the largest ChunkPush.Data that goes through a worker. A full chunk of
+	// marketplace transactions has about a quarter of it.
+	MaxRelayedDataBytes = 500 << 10
+	// MaxRelayRecipients and MaxRelayAddressBytes bound the recipients of a RelayRequest.
+	MaxRelayRecipients   = 256
+	MaxRelayAddressBytes = 300
+
+	maxRelayedPushBytes = MaxRelayedDataBytes + 8<<10
+)
+
+// RelayOffer tells a lessee the node keys of the workers that may push for the sending executor.
+// It replaces the previous offer.
+type RelayOffer struct {
+	WorkerKeys []eddsa.PublicKey
+}
+
+// Spec implements node.Message.
+func (*RelayOffer) Spec() node.MessageSpec { return node.MessageSpec{Type: 130, MaxBytes: 512} }
+
+// Code implements wire.Coder.
+func (m *RelayOffer) Code(c *wire.Codec) { wire.List(c, &m.WorkerKeys, MaxRelayWorkers) }
+
+// RelayRecipient describes a verifier to a worker, which does not follow the membership.
+type RelayRecipient struct {
+	Index   int
+	Address []byte
+	NodeKey eddsa.PublicKey
+}
+
+// Code implements wire.Coder.
+func (r *RelayRecipient) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Index)
+	c.Bytes(&r.Address, MaxRelayAddressBytes)
+	r.NodeKey.Code(c)
+}
+
+// RelayRequest asks a worker to send Relayed to Recipients.
+type RelayRequest struct {
+	Recipients []RelayRecipient
+	Relayed    RelayedPush
+}
+
+// Spec implements node.Message. The bulk lane to a worker carries jobs, which must not queue behind
+// chunks, and the control lane is otherwise idle.
+func (*RelayRequest) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 131, MaxBytes: maxRelayedPushBytes + MaxRelayRecipients*(MaxRelayAddressBytes+64)}
+}
+
+// Code implements wire.Coder.
+func (m *RelayRequest) Code(c *wire.Codec) {
+	wire.List(c, &m.Recipients, MaxRelayRecipients)
+	m.Relayed.Code(c)
+}
+
+// RelayAcknowledgement tells an executor that a verifier has received the RelayedPush that carried it.
+type RelayAcknowledgement struct {
+	Round uint64
+	Index int
+}
+
+// Spec implements node.Message.
+func (*RelayAcknowledgement) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 132, MaxBytes: 32}
+}
+
+// Code implements wire.Coder.
+func (m *RelayAcknowledgement) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Round)
+	wire.Uint(c, &m.Index)
+}
+
+// RelayedPush goes from a worker to a verifier, which handles Push as if the executor had sent it.
+type RelayedPush struct {
+	// Epoch is the executor's. The messages of workers are delivered in any epoch.
+	Epoch           uint64
+	Acknowledgement RelayAcknowledgement
+	// Push is nil in a probe of the route.
+	Push *ChunkPush
+}
+
+// Spec implements node.Message.
+func (*RelayedPush) Spec() node.MessageSpec {
+	return node.MessageSpec{Type: 133, Bulk: true, MaxBytes: maxRelayedPushBytes}
+}
+
+// Code implements wire.Coder.
+func (m *RelayedPush) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Epoch)
+	m.Acknowledgement.Code(c)
+	wire.Optional(c, &m.Push)
+}
