@@ -79,15 +79,14 @@ func (b *blockInput) applySummaries(trie *state.Trie, summaries []chunkSummary) 
 		output.WorkDigests = append(output.WorkDigests, summary.workDigest)
 	}
 	root := trie.Root()
-	results := trie.ApplySteps(steps)
-	for index := range chunks {
-		chunks[index].StartRoot, chunks[index].EndRoot, root = root, results[index].Root, results[index].Root
-	}
 	output.ChunkData = make([][]byte, len(chunks))
-	parallel.ForEach(len(chunks), func(index int) {
-		output.ChunkData[index] = encodeChunkData(summaries[index].effects.Batches, results[index].Proof)
+	endRoots := trie.ApplySteps(steps, func(index int, proof []byte) {
+		output.ChunkData[index] = encodeChunkData(summaries[index].effects.Batches, proof)
 		chunks[index].DataHash = protocol.HashChunkData(output.ChunkData[index])
 	})
+	for index := range chunks {
+		chunks[index].StartRoot, chunks[index].EndRoot, root = root, endRoots[index], endRoots[index]
+	}
 	output.Executed.Result = protocol.NewResult(&b.parent, &b.block.Header, b.voided, chunks)
 	return output
 }

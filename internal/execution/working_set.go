@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 )
@@ -53,9 +54,14 @@ type workingSet struct {
 	arena    arena
 }
 
-// getShard returns the shard of key, from the low bytes of its ID and sub-ID.
+// getShard returns the shard of key. The keys of one account share it, as they share their path in
+// the trie. The items of one drop are spread.
 func (w *workingSet) getShard(key *state.Key) *slotShard {
-	return w.shards[int(key[8]^key[state.KeySize-1])&(len(w.shards)-1)]
+	id, serial, isItem := contract.ParseItemKey(*key)
+	if isItem {
+		id ^= serial
+	}
+	return w.shards[int(id&0xff)&(len(w.shards)-1)]
 }
 
 // getSlot returns the loaded slot of key.

@@ -100,7 +100,11 @@ func BenchmarkMarketplace(b *testing.B) {
 	trie := market.trie
 	for _, stepCount := range []int{20, 80} {
 		market.runWithSteps(b, "ApplySteps", stepCount, func(b *testing.B, steps []Step) {
-			b.ReportMetric(float64(len(trie.ApplySteps(steps)[0].Proof)), "B/proof")
+			trie.ApplySteps(steps, func(index int, proof []byte) {
+				if index == 0 {
+					b.ReportMetric(float64(len(proof)), "B/proof")
+				}
+			})
 		})
 	}
 	market.runWithSteps(b, "ProveAndUpdate", 20, func(_ *testing.B, steps []Step) {

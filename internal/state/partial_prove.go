@@ -12,5 +12,5 @@ func (p *Partial) Prove(keys []Key) ([]byte, error) {
 	if len(keys) == 0 || p.root.node == noNode {
 		return proof, nil
 	}
-	return p.store.appendNode(proof, p.root.node, &keyPath{}, keys), nil
+	return p.store.appendProof(proof, p.root, keys), nil
 }

@@ -45,26 +45,6 @@ func appendProofHeader(proof []byte, root subtree, keyCount int) []byte {
 	return proof
 }
 
-// appendNode appends the encoding of node, revealing the paths of at least one ascending key.
-func (s *store) appendNode(proof []byte, node nodeID, path *keyPath, keys []Key) []byte {
-	if !node.isBranch() {
-		return appendLeaf(proof, path, s.getKey(node), s.getLeaf(node))
-	}
-	current := s.getBranch(node)
-	left, right := splitKeys(keys, current.bit)
-	proof = appendBranchHeader(proof, current.bit-path.firstBit, len(left), len(right))
-	for side, childKeys := range [2][]Key{left, right} {
-		if len(childKeys) == 0 {
-			proof = append(proof, s.getHashes(node)[side][:]...)
-			continue
-		}
-		path.descend(current.bit, uint8(side))
-		proof = s.appendNode(proof, current.children[side], path, childKeys)
-	}
-	path.ascend(current.bit)
-	return proof
-}
-
 func appendBranchHeader(proof []byte, bitDelta uint8, leftKeyCount, rightKeyCount int) []byte {
 	kind := min(leftKeyCount, 1) | min(rightKeyCount, 1)<<1
 	return binary.AppendUvarint(proof, uint64(bitDelta)<<kindBits|uint64(kind))

@@ -2,9 +2,13 @@ package state
 
 import "runtime"
 
-// interleavedKeyCount is the number of lookups that advance together, enough to occupy every
-// outstanding cache miss that a core supports.
-const interleavedKeyCount = 64
+const (
+	// interleavedKeyCount is the number of lookups that advance together. Even with three keys per ID,
+	// they occupy every outstanding cache miss that a core supports.
+	interleavedKeyCount = 128
+	// idBits is the length of the table and the ID of a Key.
+	idBits = 72
+)
 
 // findLeaf returns the leaf that the bits of key lead to from node, or noNode.
 func (s *store) findLeaf(node nodeID, key *Key) nodeID {
@@ -23,24 +27,46 @@ func (s *store) matchLeaf(nearest nodeID, key *Key) Leaf {
 	return s.getLeaf(nearest)
 }
 
-// findLeaves is findLeaf for at most interleavedKeyCount keys. It advances them one level at a
-// time, so that their cache misses overlap. With prefetchHashes, it also loads the hashes on the
-// paths into the cache.
+// findLeaves is findLeaf for at most interleavedKeyCount keys. Consecutive keys with the same table
+// and ID share the lookup of those bits. With prefetchHashes, it also loads the hashes on the paths
+// into the cache.
 func (s *store) findLeaves(top nodeID, keys []Key, prefetchHashes bool) (nodes [interleavedKeyCount]nodeID) {
+	var isFirst [interleavedKeyCount]bool
+	for index := range keys {
+		if isFirst[index] = index == 0 || findCritBit(&keys[index-1], &keys[index]) < idBits; isFirst[index] {
+			nodes[index] = top
+		}
+	}
+	s.advanceLookups(&nodes, keys, idBits, prefetchHashes)
+	for index := range keys {
+		if !isFirst[index] {
+			nodes[index] = nodes[index-1]
+		}
+	}
+	s.advanceLookups(&nodes, keys, keyBits, prefetchHashes)
+	return nodes
+}
+
+// advanceLookups moves each of nodes along its key while it is a branch on a bit below endBit. The
+// lookups advance one level at a time, so that their cache misses overlap.
+func (s *store) advanceLookups(nodes *[interleavedKeyCount]nodeID, keys []Key, endBit uint8, prefetchHashes bool) {
 	// The first activeCount elements are the unfinished lookups: the index in keys, and the branch.
 	var indexes [interleavedKeyCount]uint8
 	var branches [interleavedKeyCount]*branch
 	var addresses [2 * interleavedKeyCount]*byte
 	activeCount := 0
 	for index := range keys {
-		if nodes[index] = top; top.isBranch() {
-			indexes[index], branches[index], activeCount = uint8(index), s.getBranch(top), activeCount+1
+		if nodes[index].isBranch() {
+			indexes[activeCount], branches[activeCount], activeCount = uint8(index), s.getBranch(nodes[index]), activeCount+1
 		}
 	}
 	for activeCount > 0 {
 		nextCount, pending := 0, addresses[:0]
 		for position, index := range indexes[:activeCount] {
 			current := branches[position]
+			if current.bit >= endBit {
+				continue
+			}
 			node := current.children[keys[index].getBit(current.bit)]
 			if nodes[index] = node; node.isBranch() {
 				next := s.getBranch(node)
@@ -49,13 +75,14 @@ func (s *store) findLeaves(top nodeID, keys []Key, prefetchHashes bool) (nodes [
 					pending = append(pending, &s.getHashes(node)[0][0])
 				}
 			} else if node != noNode {
-				pending = append(pending, &s.getRecord(node)[0])
+				// Most records span two cache lines.
+				record := s.getRecord(node)
+				pending = append(pending, &record[0], &record[typicalRecordBytes-1])
 			}
 		}
 		loadAddresses(pending)
 		activeCount = nextCount
 	}
-	return nodes
 }
 
 // loadAddresses brings addresses into the cache. Go has no prefetch intrinsic, so a load whose result

@@ -38,9 +38,10 @@ type shard struct {
 	scratch   *[]byte       // The pooled buffer that holds fragments.
 }
 
-// applyInShards applies steps and returns their results if withProofs is set, which requires a
-// non-empty trie.
-func (t *Trie) applyInShards(steps []Step, withProofs bool) (results []StepResult) {
+// applyInShards applies steps and returns the root after each. useProof, if not nil, is as in
+// ApplySteps and requires a non-empty trie.
+func (t *Trie) applyInShards(steps []Step, useProof func(stepIndex int, proof []byte)) []merkle.Hash {
+	withProofs := useProof != nil
 	root := &shard{top: t.root, steps: steps}
 	writes := make([][]Entry, len(steps))
 	for index, step := range steps {
@@ -55,12 +56,12 @@ func (t *Trie) applyInShards(steps []Step, withProofs bool) (results []StepResul
 	t.store.joinShard(root)
 	t.root = root.top
 	if withProofs {
-		results = root.collectResults()
+		root.assembleProofs(useProof)
 	}
 	for _, finished := range unsplit {
 		scratchBuffers.Put(finished.scratch)
 	}
-	return results
+	return root.hashes[1:]
 }
 
 // splitShard splits parent recursively, towards maxKeyCount keys, and appends the unsplit shards.
@@ -106,7 +107,7 @@ func (s *store) isSplittable(target *shard) bool {
 // runShard proves and applies every step in an unsplit shard.
 func (s *store) runShard(target *shard, withProofs bool) {
 	target.scratch = scratchBuffers.Get().(*[]byte)
-	encoded := (*target.scratch)[:0]
+	visitor := traversal{store: s, proof: (*target.scratch)[:0]}
 	top := target.top // A local copy shares no cache line with the sibling shard.
 	target.hashes = append(make([]merkle.Hash, 0, len(target.steps)+1), top.hash)
 	target.fragments = make([][]byte, len(target.steps))
@@ -115,22 +116,22 @@ func (s *store) runShard(target *shard, withProofs bool) {
 		if index == prefetchedCount {
 			prefetchedCount += s.prefetchSteps(top.node, target.steps[index:])
 		}
-		if withProofs && len(step.Keys) > 0 {
-			path, start := target.path, len(encoded)
-			encoded = s.appendNode(encoded, top.node, &path, step.Keys)
-			target.fragments[index] = encoded[start:]
+		if start := len(visitor.proof); withProofs && len(step.Keys) > 0 {
+			visitor.applyStep(top.getEdge(), target.path, step)
+			target.fragments[index] = visitor.proof[start:]
+		} else {
+			s.writeEntries(top.getEdge(), step.Writes)
 		}
-		s.writeEntries(top.getEdge(), step.Writes)
 		target.hashes = append(target.hashes, top.hash)
 	}
-	target.top, *target.scratch = top, encoded
+	target.top, *target.scratch = top, visitor.proof
 }
 
 // prefetchSteps loads the paths of the first steps into the cache and returns the number of those
 // steps, at least one. It combines small steps to have enough cache misses to overlap.
 func (s *store) prefetchSteps(top nodeID, steps []Step) (stepCount int) {
-	keys := make([]Key, 0, 4*interleavedKeyCount)
-	for ; stepCount < len(steps) && len(keys) < 2*interleavedKeyCount; stepCount++ {
+	keys := make([]Key, 0, 2*interleavedKeyCount)
+	for ; stepCount < len(steps) && len(keys) < interleavedKeyCount*3/4; stepCount++ {
 		keys = append(keys, steps[stepCount].Keys...)
 	}
 	for start := 0; start < len(keys); start += interleavedKeyCount {
@@ -161,23 +162,21 @@ func (s *store) joinShard(parent *shard) {
 	parent.hashes[len(parent.steps)] = parent.top.hash
 }
 
-// collectResults assembles the proofs of the top shard.
-func (s *shard) collectResults() []StepResult {
-	results := make([]StepResult, len(s.steps))
-	jobCount := min(len(results), 1+s.keyCount/(shardsPerCore*minShardKeyCount))
+// assembleProofs passes the proofs of the top shard to useProof.
+func (s *shard) assembleProofs(useProof func(stepIndex int, proof []byte)) {
+	jobCount := min(len(s.steps), 1+s.keyCount/(2*minShardKeyCount))
 	parallel.ForEach(jobCount, func(job int) {
 		scratch := scratchBuffers.Get().(*[]byte)
 		defer scratchBuffers.Put(scratch)
-		for index := job; index < len(results); index += jobCount {
+		for index := job; index < len(s.steps); index += jobCount {
 			keyCount := len(s.steps[index].Keys)
 			*scratch = appendProofHeader((*scratch)[:0], subtree{s.top.node, s.hashes[index]}, keyCount)
 			if keyCount > 0 {
 				*scratch = s.appendFragments(*scratch, index)
 			}
-			results[index] = StepResult{Proof: slices.Clone(*scratch), Root: s.hashes[index+1]}
+			useProof(index, *scratch)
 		}
 	})
-	return results
 }
 
 // appendFragments appends the encoding of the shard in the proof of the step at stepIndex.

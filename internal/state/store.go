@@ -28,7 +28,9 @@ type hashPair [2]merkle.Hash
 // A leaf is a record of whole slots: key, varint value length, varint height, value.
 const (
 	recordSlotBytes = 8
-	maxRecordBytes  = KeySize + binary.MaxVarintLen16 + binary.MaxVarintLen64 + MaxValueBytes
+	// typicalRecordBytes is the size of the record of an account.
+	typicalRecordBytes = 64
+	maxRecordBytes     = KeySize + binary.MaxVarintLen16 + binary.MaxVarintLen64 + MaxValueBytes
 )
 
 // store holds nodes without pointers. After reserveNodes, disjoint subtrees may be modified

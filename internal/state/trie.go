@@ -64,7 +64,7 @@ func (t *Trie) Prove(keys []Key) []byte {
 	if len(keys) == 0 || t.root.node == noNode {
 		return proof
 	}
-	return t.store.appendNode(proof, t.root.node, &keyPath{}, keys)
+	return t.store.appendProof(proof, t.root, keys)
 }
 
 // Update writes copies of entries, whose keys must be strictly ascending. An absent Leaf deletes
@@ -75,7 +75,7 @@ func (t *Trie) Update(entries []Entry) {
 	for index := range entries {
 		keys[index] = entries[index].Key
 	}
-	t.applyInShards([]Step{{Keys: keys, Writes: entries}}, false)
+	t.applyInShards([]Step{{Keys: keys, Writes: entries}}, nil)
 }
 
 // Step is one state transition to prove. Both lists are strictly ascending.
@@ -84,27 +84,23 @@ type Step struct {
 	Writes []Entry // Updates and insertions of some of Keys. No Leaf may be absent.
 }
 
-// StepResult is what a verifier needs to repeat a Step.
-type StepResult struct {
-	Proof []byte      // The proof of Keys against the root before the step.
-	Root  merkle.Hash // The root after the step.
-}
-
-// ApplySteps has the same effect and results as Prove and then Update for each step in turn, but
-// uses several cores.
-func (t *Trie) ApplySteps(steps []Step) []StepResult {
+// ApplySteps has the effect of Prove and then Update for each step in turn, but uses several cores.
+// It returns the root after each step. It calls useProof, possibly concurrently, with the proof of
+// each step's Keys against the root before the step. proof is valid only during that call.
+func (t *Trie) ApplySteps(steps []Step, useProof func(stepIndex int, proof []byte)) []merkle.Hash {
 	for _, step := range steps {
 		requireAscendingKeys(step.Keys)
 		requireValidWrites(step.Writes, false)
 	}
-	results := make([]StepResult, 0, len(steps))
+	roots := make([]merkle.Hash, 0, len(steps))
 	// An empty trie has no node to prove, so its steps run one at a time.
 	for ; len(steps) > 0 && t.root.node == noNode; steps = steps[1:] {
-		proof := t.Prove(steps[0].Keys)
+		useProof(len(roots), t.Prove(steps[0].Keys))
 		t.Update(steps[0].Writes)
-		results = append(results, StepResult{Proof: proof, Root: t.Root()})
+		roots = append(roots, t.Root())
 	}
-	return append(results, t.applyInShards(steps, true)...)
+	laterRoots := t.applyInShards(steps, func(index int, proof []byte) { useProof(len(roots)+index, proof) })
+	return append(roots, laterRoots...)
 }
 
 func requireAscendingKeys(keys []Key) {

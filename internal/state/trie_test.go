@@ -92,14 +92,15 @@ func TestApplyStepsMatchesReference(t *testing.T) {
 				slices.SortFunc(keys, CompareKeys)
 				steps[index].Keys = slices.Compact(keys)
 			}
-			results := trie.ApplySteps(steps)
+			proofs := make([][]byte, len(steps))
+			roots := trie.ApplySteps(steps, func(index int, proof []byte) { proofs[index] = slices.Clone(proof) })
 			for index, step := range steps {
-				if proof := expected.proveKeys(step.Keys); !bytes.Equal(results[index].Proof, proof) {
-					t.Fatalf("step %d has Proof %x, expected %x", index, results[index].Proof, proof)
+				if proof := expected.proveKeys(step.Keys); !bytes.Equal(proofs[index], proof) {
+					t.Fatalf("step %d has proof %x, expected %x", index, proofs[index], proof)
 				}
 				expected.applyWrites(step.Writes)
-				if root := expected.computeRoot(); results[index].Root != root {
-					t.Fatalf("step %d has Root %s, expected %s", index, results[index].Root, root)
+				if root := expected.computeRoot(); roots[index] != root {
+					t.Fatalf("step %d has root %s, expected %s", index, roots[index], root)
 				}
 			}
 			requireState(t, trie, expected)
@@ -165,7 +166,7 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 				}
 				requireState(t, trie, reference{valid.Key: valid.Leaf})
 			}()
-			trie.ApplySteps([]Step{{Keys: []Key{valid.Key, entry.Key}, Writes: []Entry{valid, entry}}})
+			trie.ApplySteps([]Step{{Keys: []Key{valid.Key, entry.Key}, Writes: []Entry{valid, entry}}}, func(int, []byte) {})
 		})
 	}
 }

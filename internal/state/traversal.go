@@ -1,0 +1,122 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+)
+
+// traversal encodes the proof of a Step and applies its writes in one visit of the paths. A node is
+// encoded on the way down, before any write under it, and hashed on the way up.
+type traversal struct {
+	*store
+	proof  []byte
+	path   keyPath
+	writes []Entry
+	// appliedCount counts the elements of writes that have reached a leaf.
+	appliedCount int
+	// insertions holds the new keys whose branch belongs above the current node.
+	insertions []insertion
+}
+
+// insertion is a new key, and the bit in which it differs from the leaf that it leads to.
+type insertion struct {
+	entry   *Entry
+	critBit uint8
+}
+
+// appendProof appends the encoding of root, revealing the paths of at least one ascending key.
+func (s *store) appendProof(proof []byte, root subtree, keys []Key) []byte {
+	t := traversal{store: s, proof: proof}
+	t.applyStep(root.getEdge(), keyPath{}, Step{Keys: keys})
+	return t.proof
+}
+
+// applyStep appends the encoding of the non-empty subtree at top to proof, and applies the writes.
+// step has at least one key, no write may insert a branch above top, and the caller must have
+// reserved the nodes.
+func (t *traversal) applyStep(top edge, path keyPath, step Step) {
+	t.path, t.writes, t.appliedCount = path, step.Writes, 0
+	if t.visitNode(top, step.Keys); t.appliedCount != len(step.Writes) {
+		panic(fmt.Sprintf("apply step: Keys has %d of the %d keys of Writes", t.appliedCount, len(step.Writes)))
+	}
+}
+
+// visitNode reports whether the subtree at top has changed.
+func (t *traversal) visitNode(top edge, keys []Key) (isChanged bool) {
+	firstBit, firstInsertion := t.path.firstBit, len(t.insertions)
+	if node := *top.node; node.isBranch() {
+		current, hashes := t.getBranch(node), t.getHashes(node)
+		left, right := splitKeys(keys, current.bit)
+		t.proof = appendBranchHeader(t.proof, current.bit-firstBit, len(left), len(right))
+		if len(left) == 0 {
+			t.proof = append(t.proof, hashes[0][:]...)
+		} else {
+			t.path.descend(current.bit, 0)
+			isChanged = t.visitNode(edge{&current.children[0], &hashes[0]}, left)
+		}
+		if len(right) == 0 {
+			t.proof = append(t.proof, hashes[1][:]...)
+		} else {
+			t.path.descend(current.bit, 1)
+			isChanged = t.visitNode(edge{&current.children[1], &hashes[1]}, right) || isChanged
+		}
+		if t.path.ascend(current.bit); isChanged {
+			*top.hash = hashBranch(current.bit, hashes)
+		}
+	} else {
+		isChanged = t.visitLeaf(top, keys)
+	}
+	return len(t.insertions) > firstInsertion && t.insertKeys(top, firstBit, firstInsertion) || isChanged
+}
+
+// visitLeaf reports whether it has replaced the leaf at top. The other written keys become insertions.
+func (t *traversal) visitLeaf(top edge, keys []Key) (isChanged bool) {
+	leafKey := *t.getKey(*top.node)
+	t.proof = appendLeaf(t.proof, &t.path, &leafKey, t.getLeaf(*top.node))
+	for _, key := range keys {
+		entry := t.findWrite(key)
+		if entry == nil {
+			continue
+		}
+		t.appliedCount++
+		if critBit := findCritBit(&leafKey, &entry.Key); critBit < keyBits {
+			t.insertions = append(t.insertions, insertion{entry, critBit})
+			continue
+		}
+		top.storeSubtree(subtree{t.replaceLeaf(*top.node, entry), hashLeaf(&entry.Key, entry.Leaf)})
+		isChanged = true
+	}
+	return isChanged
+}
+
+// findWrite returns the write of key, or nil. Keys nearly always reach the leaves in ascending order.
+func (t *traversal) findWrite(key Key) *Entry {
+	index := t.appliedCount
+	if index == len(t.writes) {
+		return nil
+	}
+	isFound := t.writes[index].Key == key
+	if !isFound {
+		index, isFound = slices.BinarySearchFunc(t.writes, key, func(entry Entry, key Key) int { return CompareKeys(entry.Key, key) })
+	}
+	if !isFound {
+		return nil
+	}
+	return &t.writes[index]
+}
+
+// insertKeys applies those of insertions[firstInsertion:] whose branch belongs at top, where the
+// lowest possible bit is firstBit, and reports whether there were any.
+func (t *traversal) insertKeys(top edge, firstBit uint8, firstInsertion int) bool {
+	count, remaining := len(t.insertions), t.insertions[:firstInsertion]
+	for _, next := range t.insertions[firstInsertion:] {
+		if next.critBit < firstBit {
+			remaining = append(remaining, next)
+		} else {
+			t.putEntry(top, next.entry)
+		}
+	}
+	t.insertions = remaining
+	t.rehashSubtree(top)
+	return len(remaining) < count
+}
