@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -100,7 +101,13 @@ func (r *run) startMembers(seed uint64) error {
 	for _, key := range devkeys.DeriveAccountKeys(genesis.DevelopmentSeed, accountCount) {
 		accounts = append(accounts, contract.Account{PublicKey: key, Balance: accountBalance})
 	}
-	loadGenesis := func() (*state.Trie, error) { return contract.BuildGenesisState(accounts, true) }
+	loadGenesis := func() (*state.Trie, error) {
+		trie, err := contract.BuildGenesisState(accounts, true)
+		if err == nil && r.extraEntries != nil {
+			trie.Update(r.extraEntries)
+		}
+		return trie, err
+	}
 	trie, err := loadGenesis()
 	if err != nil {
 		return err
@@ -108,7 +115,7 @@ func (r *run) startMembers(seed uint64) error {
 	genesis.TimeMs, genesis.AccountCount, genesis.StateRoot = uint64(r.world.Now().UnixMilli()), accountCount, trie.Root()
 	parameters := &genesis.Parameters
 	parameters.Work, parameters.CongestionLimit, parameters.WindowTransactions = 1, 2, protocol.MaxBatchTransactions
-	parameters.ChunkTransactions = pickOne(r.random, 4, 32)
+	parameters.ChunkTransactions = cmp.Or(r.chunkTransactions, pickOne(r.random, 4, 32))
 	if r.committee, err = protocol.NewCommittee(genesis); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/roles"
 	"github.com/remint/remint/internal/simulation"
+	"github.com/remint/remint/internal/state"
 )
 
 const (
@@ -50,10 +51,14 @@ type run struct {
 	isCollusion, isHealed bool
 	// isFaultFree excludes twins and Byzantine members.
 	isFaultFree bool
-	filters     []*messageFilter
-	checker     *checker
-	client      *client
-	report      Report
+	// extraEntries extends the genesis state, and chunkTransactions replaces the drawn parameter unless it is 0.
+	extraEntries      []state.Entry
+	chunkTransactions int
+
+	filters []*messageFilter
+	checker *checker
+	client  *client
+	report  Report
 }
 
 // Run simulates seed and returns the first violation. log, if not nil, receives the faults, the

@@ -3,9 +3,16 @@
 package system
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 )
 
 func TestExecutorsRecoverHeightsThatNoneArchived(t *testing.T) {
@@ -27,6 +34,54 @@ func TestExecutorsRecoverHeightsThatNoneArchived(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestLostBatchIsVoidedAndSealedWithinFiveSeconds(t *testing.T) {
+	for seed := range uint64(12) {
+		_, err := runScenario(seed, nil, func(r *run) error {
+			r.client = startClient(r, 0)
+			r.world.After(warmUpDuration, r.client.submitNew)
+			lostHeader, err := r.loseNextBatch()
+			if err != nil {
+				return err
+			}
+			if isOrdered, err := r.runUntil(func() bool { return r.checker.isOrdered[lostHeader] }, time.Minute); err != nil || !isOrdered {
+				return cmp.Or(err, errors.New("the lost batch is not ordered"))
+			}
+			height, orderedAt := uint64(len(r.checker.chain)-1), r.world.Now()
+			isSealed, err := r.runUntil(func() bool { return r.checker.getSealedHeight() >= height }, 5*time.Second)
+			if voidCount := r.report.Counts["void_batch"]; err != nil || !isSealed || voidCount == 0 {
+				return cmp.Or(err, fmt.Errorf("isSealed=%t with %d voids at height %d, expected a seal and a void within 5 s", isSealed, voidCount, height))
+			}
+			t.Logf("seed %d: sealed %s after the ordering", seed, r.world.Now().Sub(orderedAt))
+			r.checker.checkVoids()
+			return r.checkLiveness()
+		}, func(r *run) { r.isFaultFree = true })
+		require.NoError(t, err)
+	}
+}
+
+// loseNextBatch waits for a certificate and erases the disks of all executors. No other holder serves
+// its batch.
+func (r *run) loseNextBatch() (header protocol.BatchHeader, err error) {
+	r.addFilter(func(_ peer.ID, message node.Message) bool {
+		switch message := message.(type) {
+		case *protocol.CertificateNotice:
+			header = cmp.Or(header, message.Certificate.Header)
+		case *protocol.BatchReply:
+			return message.Batch.Header == header
+		case *protocol.BatchOffer:
+			return message.Batch.Header == header
+		}
+		return false
+	})
+	_, err = r.runUntil(func() bool { return header.TransactionCount > 0 }, time.Minute)
+	for _, m := range r.members {
+		if m.ID().Role == peer.Executor {
+			m.RestartWithEmptyDisk()
+		}
+	}
+	return header, err
 }
 
 func TestVoidedTransactionsExecuteAfterResubmission(t *testing.T) {
