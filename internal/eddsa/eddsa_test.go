@@ -5,6 +5,7 @@ package eddsa
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -88,10 +89,15 @@ func TestTextEncoding(t *testing.T) {
 	}
 }
 
-func BenchmarkBatch128(b *testing.B) {
-	messages := signMessages(128)
-	b.ReportAllocs()
-	for b.Loop() {
-		verifyBatch(messages)
+func BenchmarkBatch(b *testing.B) {
+	for _, count := range []int{16, 24, 42, 84, 128} {
+		b.Run(fmt.Sprintf("count=%d", count), func(b *testing.B) {
+			messages := signMessages(count)
+			b.ReportAllocs()
+			for b.Loop() {
+				verifyBatch(messages)
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "us/signature")
+		})
 	}
 }

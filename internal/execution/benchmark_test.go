@@ -122,27 +122,6 @@ func benchmarkEngine(b *testing.B, w workload, size int) {
 	b.ReportMetric(float64(allocatedBytes)/count, "B/tx")
 }
 
-// BenchmarkVerifyChunk compares VerifyChunk without contract work with the signature check alone.
-func BenchmarkVerifyChunk(b *testing.B) {
-	g := newBenchmarkTraffic(b, 0)
-	next := g.generateBlock(workloads[2], 1, protocol.MaxBatchTransactions, benchmarkBatchSize)
-	output := execution.ExecuteBlock(g.committee, benchmarkTrie, &protocol.ResultHeader{}, next.block, nil, next.batches)
-	b.Run("chunk", func(b *testing.B) {
-		b.ReportAllocs()
-		for b.Loop() {
-			if _, err := execution.VerifyChunk(g.committee, &output.Executed.Result.Header, &output.Executed.Result.Chunks[0], output.ChunkData[0]); err != nil {
-				b.Fatal(err)
-			}
-		}
-	})
-	b.Run("signatures", func(b *testing.B) {
-		b.ReportAllocs()
-		for b.Loop() {
-			protocol.CheckTransactions(g.committee.ChainID, protocol.ListTransactions(next.batches))
-		}
-	})
-}
-
 // BenchmarkWorkerMessages reports the messages of 10,000 speculated drop transactions, and times
 // the executor's encoding of the jobs and decoding of the results.
 func BenchmarkWorkerMessages(b *testing.B) {

@@ -14,26 +14,36 @@ import (
 type chunkExecution struct {
 	batches    []protocol.Batch
 	candidates []candidate
+	loader     slotLoader
 	outcomes   []protocol.Outcome
 	digests    []protocol.Hash
 	// accesses is the result of workingSet.closeChunk.
 	accesses []protocol.Write
 }
 
+// allocateChunkExecution returns a chunk of count transactions that has no candidates yet.
+func allocateChunkExecution(batches []protocol.Batch, count int) *chunkExecution {
+	return &chunkExecution{batches: batches, outcomes: make([]protocol.Outcome, 0, count), digests: make([]protocol.Hash, 0, count)}
+}
+
 // newChunkExecution parses the transactions of batches. With checkSignatures it also verifies them.
 func newChunkExecution(chainID protocol.ChainID, batches []protocol.Batch, checkSignatures bool) *chunkExecution {
 	transactions := protocol.ListTransactions(batches)
-	count := len(transactions)
-	chunk := &chunkExecution{batches: batches, outcomes: make([]protocol.Outcome, 0, count), digests: make([]protocol.Hash, 0, count)}
+	chunk := allocateChunkExecution(batches, len(transactions))
 	if !checkSignatures {
 		chunk.parseCandidates(chainID, transactions)
 		return chunk
 	}
-	chunk.candidates = make([]candidate, count)
-	for index, checked := range protocol.CheckTransactions(chainID, transactions) {
-		chunk.candidates[index] = candidate{CheckedTransaction: checked, raw: transactions[index], isChecked: true}
-	}
+	chunk.candidates = make([]candidate, len(transactions))
+	checkCandidates(chunk.candidates, chainID, transactions)
 	return chunk
+}
+
+// checkCandidates sets candidates to transactions, whose signatures it verifies as one batch.
+func checkCandidates(candidates []candidate, chainID protocol.ChainID, transactions []protocol.RawTransaction) {
+	for index, checked := range protocol.CheckTransactions(chainID, transactions) {
+		candidates[index] = candidate{CheckedTransaction: checked, raw: transactions[index], isChecked: true}
+	}
 }
 
 // parseCandidates replaces the candidates, in their memory, with the unchecked transactions.

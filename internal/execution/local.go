@@ -18,7 +18,8 @@ const (
 var frugalStrategy = strategy{getWriterLimit: func(unchangedCount int) int { return 1 + unchangedCount/4 }}
 
 // localDriver serves the requests of a transition on the calling machine, without barriers: a
-// thread that finishes a run commits what it can and plans the next runs.
+// thread that finds no request commits what it can and plans the next runs. A plan executes its whole
+// horizon tentatively, so one plan per run would repeat that work for every thread.
 type localDriver struct {
 	maxHorizon int
 	// mutex guards the remaining fields. changed signals new requests or completion.
@@ -31,7 +32,7 @@ type localDriver struct {
 
 // executeLocally commits all of t, whose transactions must be checked, on up to threadCount cores.
 func executeLocally(t *transition, threadCount int) {
-	d := &localDriver{transition: t, maxHorizon: 2*threadCount - 1}
+	d := &localDriver{transition: t, maxHorizon: 3*threadCount - 2}
 	d.changed.L = &d.mutex
 	d.advanceTransition()
 	if !d.isFinished {
@@ -55,8 +56,9 @@ func (d *localDriver) serveRequests() {
 		d.mutex.Unlock()
 		run := runContract(&next.candidate.CheckedTransaction, &next.inputs, t.timeMs, t.parameters.Work)
 		d.mutex.Lock()
-		t.acceptResult(next.candidate, taskResult{run: run})
-		d.advanceTransition()
+		if t.acceptResult(next.candidate, taskResult{run: run}); len(d.requests) == 0 {
+			d.advanceTransition()
+		}
 	}
 }
 
@@ -67,5 +69,5 @@ func (d *localDriver) advanceTransition() {
 		return
 	}
 	horizon := initialHorizon + t.committedCount - commitsPerWastedRun*t.lookahead.wastedRunCount
-	d.requests = append(d.requests, t.planRequests(max(1, min(horizon, d.maxHorizon)), frugalStrategy)...)
+	d.requests = t.planRequests(max(1, min(horizon, d.maxHorizon)), frugalStrategy)
 }

@@ -6,13 +6,18 @@ import (
 	"fmt"
 	"runtime"
 
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
 )
 
-// maxVerifyThreads bounds the cores of one verification, and with them the runs at risk of waste.
-const maxVerifyThreads = 8
+const (
+	// maxVerifyThreads bounds the cores of one verification, and with them the runs at risk of waste.
+	maxVerifyThreads = 8
+	// minPartSignatures is the least size of a signature batch, which takes about as long as the proof.
+	minPartSignatures = 24
+)
 
 var (
 	// ErrWrongData reports data that does not have the chunk's DataHash. It proves nothing about the chunk.
@@ -44,7 +49,8 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 	if err != nil {
 		return nil, err
 	}
-	partial, err := state.OpenProof(chunk.StartRoot, decoded.Proof)
+	threadCount := min(runtime.GOMAXPROCS(0), maxVerifyThreads)
+	execution, partial, err := checkInputs(committee.ChainID, chunk.StartRoot, decoded, threadCount)
 	if err != nil {
 		return nil, err
 	}
@@ -55,9 +61,8 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 			leaves[index], _ = partial.Get(key)
 		}
 	}
-	execution := newChunkExecution(committee.ChainID, decoded.Batches, true)
 	t := newTransition(&committee.Parameters, header.Height, header.TimeMs, []*chunkExecution{execution}, source)
-	executeLocally(t, min(runtime.GOMAXPROCS(0), maxVerifyThreads))
+	executeLocally(t, threadCount)
 	summary := execution.summarize(header.Height)
 	proof, err := partial.Prove(summary.step.Keys)
 	if err != nil {
@@ -69,6 +74,25 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 	}
 	summary.chunk.EndRoot, err = partial.ComputeRoot(summary.step.Writes)
 	return &summary, err
+}
+
+// checkInputs opens the proof of data on one thread while the others verify its signatures.
+func checkInputs(chainID protocol.ChainID, root protocol.Hash, data *protocol.ChunkData, threadCount int,
+) (execution *chunkExecution, partial *state.Partial, err error) {
+	transactions := protocol.ListTransactions(data.Batches)
+	count := len(transactions)
+	execution = allocateChunkExecution(data.Batches, count)
+	execution.candidates = make([]candidate, count)
+	partCount := max(min(count/minPartSignatures, threadCount-1), 1)
+	parallel.ForEach(partCount+1, func(index int) {
+		if index == partCount {
+			partial, err = state.OpenProof(root, data.Proof)
+			return
+		}
+		start, end := index*count/partCount, (index+1)*count/partCount
+		checkCandidates(execution.candidates[start:end], chainID, transactions[start:end])
+	})
+	return execution, partial, err
 }
 
 func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data []byte) (*protocol.ChunkData, error) {
