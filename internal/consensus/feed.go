@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -12,23 +11,17 @@ import (
 // maxGatewaySubscribers bounds the anonymous subscribers. The registry bounds the others.
 const maxGatewaySubscribers = 256
 
-type subscription struct {
-	subscriber peer.ID
-	topics     protocol.Subscribe
-	expiresAt  time.Time
-}
-
 // feed pushes blocks, seals and status to subscribers.
 type feed struct {
-	env       node.Env
-	getStatus func() *protocol.ChainStatus
-	started   bool
-	// subscriptions has executors first, because their copy of a block is on the critical path.
-	subscriptions []subscription
+	env           node.Env
+	getStatus     func() *protocol.ChainStatus
+	started       bool
+	subscriptions *node.Leases[protocol.Subscribe]
 }
 
 func newFeed(env node.Env, getStatus func() *protocol.ChainStatus) *feed {
 	f := &feed{env: env, getStatus: getStatus}
+	f.subscriptions = node.NewLeases[protocol.Subscribe](env, protocol.SubscriptionLease, maxGatewaySubscribers)
 	node.Handle(env, f.handleSubscribe, peer.Collector, peer.Executor, peer.Verifier, peer.Gateway)
 	return f
 }
@@ -43,35 +36,16 @@ func (f *feed) start() {
 }
 
 func (f *feed) handleSubscribe(sender peer.ID, topics *protocol.Subscribe) {
-	now, gatewayCount := f.env.Now(), 0
-	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s subscription) bool {
-		isObsolete := s.subscriber == sender || now.After(s.expiresAt)
-		if !isObsolete && s.subscriber.Role == peer.Gateway {
-			gatewayCount++
-		}
-		return isObsolete
-	})
-	if sender.Role == peer.Gateway && gatewayCount >= maxGatewaySubscribers {
-		return
-	}
-	index := len(f.subscriptions)
-	if sender.Role == peer.Executor {
-		index = 0
-	}
-	f.subscriptions = slices.Insert(f.subscriptions, index, subscription{sender, *topics, now.Add(protocol.SubscriptionLease)})
-	if f.started {
+	if f.subscriptions.RenewLease(sender, *topics) && f.started {
 		f.env.Send(f.getStatus(), sender)
 	}
 }
 
-func (f *feed) listSubscribers(isSelected func(topics protocol.Subscribe) bool) (subscribers []peer.ID) {
-	now := f.env.Now()
-	for _, s := range f.subscriptions {
-		if f.started && isSelected(s.topics) && !now.After(s.expiresAt) {
-			subscribers = append(subscribers, s.subscriber)
-		}
+func (f *feed) listSubscribers(isSelected func(topics protocol.Subscribe) bool) []peer.ID {
+	if !f.started {
+		return nil
 	}
-	return subscribers
+	return f.subscriptions.ListHolders(isSelected)
 }
 
 func (f *feed) pushStatus(isSelected func(topics protocol.Subscribe) bool) {

@@ -9,6 +9,7 @@ package node
 import (
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -75,6 +76,8 @@ type Link struct {
 	Up bool
 	// RoundTrip is the smallest recent round-trip time, valid while Up.
 	RoundTrip time.Duration
+	// Address is the peer.ParseAddress of a connected anonymous gateway, which needs no Connect.
+	Address netip.Addr
 }
 
 // MessageType numbers the messages. Package protocol lists the ranges.

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -19,11 +17,6 @@ const (
 	maxPendingReads = 4 * maxSourceRequests
 )
 
-type lease struct {
-	gateway   peer.ID
-	expiresAt time.Time
-}
-
 // server gives an executor's blocks to gateways and to other executors.
 type server struct {
 	env     node.Env
@@ -31,12 +24,13 @@ type server struct {
 	// getUnsealed returns the executor's own result at a height that is not archived yet, or nil.
 	getUnsealed  func(height uint64) *protocol.ExecutedBlock
 	limiter      *Limiter
-	leases       []lease
+	leases       *node.Leases[struct{}]
 	pendingReads [peer.RoleCount]int
 }
 
 func newServer(env node.Env, a archive, getUnsealed func(uint64) *protocol.ExecutedBlock) *server {
 	s := &server{env: env, archive: a, getUnsealed: getUnsealed, limiter: NewLimiter(env, partBytesPerSecond)}
+	s.leases = node.NewLeases[struct{}](env, streamLease, maxStreams)
 	node.Handle(env, s.handleStreamRequest, peer.Gateway)
 	node.Handle(env, s.handlePartRequest, peer.Gateway, peer.Executor)
 	node.Handle(env, s.handleSealRequest, peer.Gateway, peer.Executor)
@@ -44,22 +38,16 @@ func newServer(env node.Env, a archive, getUnsealed func(uint64) *protocol.Execu
 }
 
 func (s *server) handleStreamRequest(sender peer.ID, request *StreamRequest) {
-	now := s.env.Now()
-	s.leases = slices.DeleteFunc(s.leases, func(l lease) bool { return l.gateway == sender || now.After(l.expiresAt) })
-	if !request.Cancel && len(s.leases) < maxStreams {
-		s.leases = append(s.leases, lease{gateway: sender, expiresAt: now.Add(streamLease)})
+	if request.Cancel {
+		s.leases.CancelLease(sender)
+	} else {
+		s.leases.RenewLease(sender, struct{}{})
 	}
 }
 
 // pushBlock sends executed to the gateways that hold a lease.
 func (s *server) pushBlock(executed *protocol.ExecutedBlock) {
-	var gateways []peer.ID
-	now := s.env.Now()
-	for _, l := range s.leases {
-		if !now.After(l.expiresAt) {
-			gateways = append(gateways, l.gateway)
-		}
-	}
+	gateways := s.leases.ListHolders(nil)
 	if len(gateways) == 0 {
 		return
 	}

@@ -70,7 +70,7 @@ func (t *Transport) admitConnection(c *connection, anonymous *addressLimiter) er
 		if !admitted {
 			return fmt.Errorf("anonymous connections exceed the address's share of %d, or %d per address", anonymous.maxTotal, anonymous.maxPerAddress)
 		}
-		r := t.acquireAnonymous(c.key)
+		r := t.acquireAnonymous(c.key, getRemoteAddress(c.socket))
 		r.links[c.lane].addConnection(c, func() {
 			t.releaseAnonymous(r)
 			release()
@@ -80,7 +80,7 @@ func (t *Transport) admitConnection(c *connection, anonymous *addressLimiter) er
 }
 
 // acquireAnonymous returns the gateway with key, under a new index unless it is connected already.
-func (t *Transport) acquireAnonymous(key [32]byte) *remote {
+func (t *Transport) acquireAnonymous(key [32]byte, address netip.Addr) *remote {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	r := t.anonymous[key]
@@ -89,6 +89,7 @@ func (t *Transport) acquireAnonymous(key [32]byte) *remote {
 			t.nextAnonymousIndex++
 		}
 		r = newRemote(t, Peer{ID: peer.ID{Role: peer.Gateway, Index: t.nextAnonymousIndex}, Key: key}, &anonymousLimits)
+		r.sourceAddress = address
 		t.nextAnonymousIndex++
 		t.anonymous[key], t.remotes[r.ID] = r, r
 	}

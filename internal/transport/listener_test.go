@@ -74,6 +74,9 @@ func TestEightAddressesDoNotExcludeAGateway(t *testing.T) {
 	gateway := startNode(t, makeGatewayConfig(config.Peers, 0))
 	gateway.sendText(controlSpec, "request", firstID)
 	id := server.expectText(t, "request")
+	if address := server.GetLink(id).Address.String(); address != "127.0.0.1" {
+		t.Errorf("Address=%s, expected 127.0.0.1", address)
+	}
 	server.sendText(bulkSpec, "reply", id)
 	gateway.expectText(t, "reply")
 	for index := range 8 {

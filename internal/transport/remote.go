@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -12,6 +13,8 @@ type remote struct {
 	// delay is the emulated one-way delay to the peer.
 	delay time.Duration
 	links [laneCount]*link
+	// sourceAddress is the address of an anonymous peer's first connection.
+	sourceAddress netip.Addr
 	// referenceCount is the number of connections of an anonymous peer, under the transport's mutex.
 	referenceCount int
 	// isBound is true for a peer of BindPeer, under the transport's mutex.

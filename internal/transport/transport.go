@@ -232,7 +232,9 @@ func (t *Transport) GetLink(id peer.ID) node.Link {
 		return node.Link{Up: true}
 	}
 	if r := t.getRemote(id); r != nil {
-		return r.getLink(time.Now())
+		state := r.getLink(time.Now())
+		state.Address = r.sourceAddress
+		return state
 	}
 	return node.Link{}
 }
