@@ -15,7 +15,7 @@ import (
 func Aggregate(shares []Share) (aggregate Signature, signers bitmap.Bitmap) {
 	points := make([]*blst.P1Affine, 0, len(shares))
 	for _, share := range shares {
-		if point := share.Signature.decompress(); point != nil {
+		if point := share.decompress(); point != nil {
 			points = append(points, point)
 			signers.Set(share.Index)
 		}
@@ -38,7 +38,7 @@ func AggregateValid(keys []*PublicKey, message []byte, shares []Share) (aggregat
 	sum := verifiedSum{hash: hashMessage(message, signatureDomain), invalid: invalid}
 	terms := make([]term, 0, len(shares))
 	for _, share := range shares {
-		if point := share.Signature.decompress(); point != nil {
+		if point := share.decompress(); point != nil {
 			terms = append(terms, term{index: share.Index, key: &keys[share.Index].point, signature: point})
 		} else {
 			sum.invalid = append(sum.invalid, share.Index)

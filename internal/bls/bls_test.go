@@ -30,7 +30,7 @@ func newCommittee(count, threshold int) committee {
 	c.group, c.private = Deal([32]byte{1}, count, threshold)
 	for index, key := range c.private {
 		c.keys = append(c.keys, key.Public())
-		c.shares = append(c.shares, Share{index, key.Sign(testMessage)})
+		c.shares = append(c.shares, Share{Index: index, Signature: key.Sign(testMessage)})
 	}
 	return c
 }
@@ -186,7 +186,7 @@ func TestAggregateOfOppositeKeysVerifies(t *testing.T) {
 	negated, _ := new(blst.Scalar).Sub(&key.scalar)
 	opposite := newPrivateKeyFromScalar(negated)
 	keys := []*PublicKey{key.Public(), opposite.Public()}
-	aggregate, signers, _ := AggregateValid(keys, testMessage, []Share{{0, key.Sign(testMessage)}, {1, opposite.Sign(testMessage)}})
+	aggregate, signers, _ := AggregateValid(keys, testMessage, []Share{{Signature: key.Sign(testMessage)}, {Index: 1, Signature: opposite.Sign(testMessage)}})
 	if !VerifyAggregate(keys, signers, testMessage, aggregate) {
 		t.Fatalf("aggregate of signers=%x does not verify", signers)
 	}
@@ -233,7 +233,7 @@ func TestTally(t *testing.T) {
 	}
 	shares := tally.Shares()
 	tally.Reject([]int{2, 3, -1})
-	if expected := []Share{{2, Signature{2}}, {5, Signature{5}}}; !slices.Equal(shares, expected) {
+	if expected := []Share{{Index: 2, Signature: Signature{2}}, {Index: 5, Signature: Signature{5}}}; !slices.Equal(shares, expected) {
 		t.Errorf("shares=%v, expected %v", shares, expected)
 	}
 	if tally.Add(2, Signature{}) || tally.Add(3, Signature{}) || tally.Has(2) || !tally.Has(5) || tally.Count() != 1 {

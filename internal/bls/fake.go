@@ -95,6 +95,9 @@ func AggregateKeys(keys []*PublicKey) *PublicKey {
 	return sum
 }
 
+// ComputeHint returns the zero Hint.
+func (Signature) ComputeHint() Hint { return Hint{} }
+
 // Aggregate sums shares without verifying them.
 func Aggregate(shares []Share) (aggregate Signature, signers bitmap.Bitmap) {
 	var sum uint64

@@ -29,6 +29,13 @@ func (s *Signature) UnmarshalText(text []byte) error {
 	return wire.DecodeHex("BLS signature", s[:], text)
 }
 
+// Hint is the y coordinate of a Signature, which spares its recipient the square root of the
+// decompression. A wrong or zero Hint affects only speed.
+type Hint [48]byte
+
+// Code implements wire.Coder.
+func (h *Hint) Code(c *wire.Codec) { c.Fixed(h[:]) }
+
 // VerifyAggregate reports whether signature is the aggregate for message of exactly the keys
 // that signers indexes. It returns false if signers is empty or exceeds keys.
 func VerifyAggregate(keys []*PublicKey, signers bitmap.Bitmap, message []byte, signature Signature) bool {

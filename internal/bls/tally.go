@@ -11,6 +11,8 @@ import (
 type Share struct {
 	Index     int
 	Signature Signature
+	// Hint is optional.
+	Hint Hint
 }
 
 // Tally collects at most one unverified share per signer for one message. The caller must
@@ -24,11 +26,16 @@ type Tally struct {
 // Add stores a share and returns true, unless index was added or rejected before or is outside
 // [0, bitmap.MaxBits).
 func (t *Tally) Add(index int, signature Signature) bool {
-	if !t.markSeen(index) {
+	return t.AddShare(Share{Index: index, Signature: signature})
+}
+
+// AddShare is Add for a share that may have a Hint.
+func (t *Tally) AddShare(share Share) bool {
+	if !t.markSeen(share.Index) {
 		return false
 	}
-	offset, _ := t.findShare(index)
-	t.shares = slices.Insert(t.shares, offset, Share{Index: index, Signature: signature})
+	offset, _ := t.findShare(share.Index)
+	t.shares = slices.Insert(t.shares, offset, share)
 	return true
 }
 
@@ -76,7 +83,7 @@ func normalizeShares(keys []*PublicKey, shares []Share) (usable []Share, invalid
 	var tally Tally
 	for _, share := range shares {
 		if hasKey(keys, share.Index) {
-			tally.Add(share.Index, share.Signature)
+			tally.AddShare(share)
 		} else {
 			invalid = append(invalid, share.Index)
 		}
