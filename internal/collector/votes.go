@@ -99,7 +99,7 @@ func (c *Collector) listInvalidSigners(fingerprint protocol.Hash, votes []vote) 
 	statement := c.committee.MakeAvailabilityStatement(fingerprint)
 	var batch eddsa.Batch
 	for _, v := range votes {
-		batch.Add(c.committee.GetMembers(v.signer.Role)[v.signer.Index].NodeKey, statement, v.signature)
+		batch.AddCached(c.committee.GetMembers(v.signer.Role)[v.signer.Index].NodeKey, statement, v.signature)
 	}
 	if allValid, valid := batch.Verify(); !allValid {
 		for index, v := range votes {

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -26,9 +27,13 @@ func signMessages(count int) []signedMessage {
 }
 
 func verifyBatch(messages []signedMessage) (allValid bool, valid []bool) {
+	return verifyBatchWith((*Batch).Add, messages)
+}
+
+func verifyBatchWith(add func(*Batch, PublicKey, []byte, Signature), messages []signedMessage) (allValid bool, valid []bool) {
 	var batch Batch
 	for _, signed := range messages {
-		batch.Add(signed.Key, signed.Message, signed.Signature)
+		add(&batch, signed.Key, signed.Message, signed.Signature)
 	}
 	return batch.Verify()
 }
@@ -58,6 +63,9 @@ func TestBatchAndSingleVerificationAgree(t *testing.T) {
 			messages := signMessages(count)
 			test.modify(&messages[count/2])
 			allValid, valid := verifyBatch(messages)
+			if allCached, cached := verifyBatchWith((*Batch).AddCached, messages); allCached != allValid || !slices.Equal(cached, valid) {
+				t.Fatalf("%s, count=%d: AddCached yields %v, expected %v", name, count, cached, valid)
+			}
 			for index, signed := range messages {
 				expected := index != count/2 || test.isValid
 				single := Verify(signed.Key, signed.Message, signed.Signature)

@@ -36,6 +36,11 @@ func (b *Batch) Add(key PublicKey, message []byte, signature Signature) {
 	b.valid = append(b.valid, Verify(key, message, signature))
 }
 
+// AddCached is Add.
+func (b *Batch) AddCached(key PublicKey, message []byte, signature Signature) {
+	b.Add(key, message, signature)
+}
+
 // Verify returns the validity of each signature in the order of Add.
 func (b *Batch) Verify() (allValid bool, valid []bool) {
 	return !slices.Contains(b.valid, false), b.valid

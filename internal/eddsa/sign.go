@@ -2,7 +2,16 @@
 
 package eddsa
 
-import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+import (
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+)
+
+// keyCacheSize covers the collectors and executors of the reference network, at about 1.5 kB each.
+const keyCacheSize = 1024
+
+// keyCache holds decompressed keys with their tables. It affects only speed.
+var keyCache = cache.NewVerifier(cache.NewLRUCache(keyCacheSize))
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
@@ -25,6 +34,11 @@ func (b *Batch) Add(key PublicKey, message []byte, signature Signature) {
 	// By default the library builds a table for each of the first 94 keys, which is used once in
 	// a small batch and never in a larger one.
 	b.verifier.ForceNoPublicKeyExpansion().AddWithOptions(key[:], message, signature[:], zip215)
+}
+
+// AddCached is Add for one of a few recurring keys, such as a node's. It is faster once key is cached.
+func (b *Batch) AddCached(key PublicKey, message []byte, signature Signature) {
+	keyCache.AddWithOptions(&b.verifier, key[:], message, signature[:], zip215)
 }
 
 // Verify returns the validity of each signature in the order of Add. An empty batch is valid.

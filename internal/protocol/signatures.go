@@ -58,7 +58,7 @@ func (c *Committee) addSignatures(batch *eddsa.Batch, role peer.Role, statement 
 			return newInvalidError("%s signer %d: expected ascending indexes below %d", role, signature.Index, len(members))
 		}
 		previous = signature.Index
-		batch.Add(members[signature.Index].NodeKey, statement, signature.Signature)
+		batch.AddCached(members[signature.Index].NodeKey, statement, signature.Signature)
 	}
 	return nil
 }
