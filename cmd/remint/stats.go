@@ -14,6 +14,7 @@ func newStatsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "stats --dir DIRECTORY", Short: "Measure CPU and memory by role, and the time of each pipeline stage", Args: cobra.NoArgs}
 	directory := addDirectoryFlag(command, "the network's directory")
 	interval := command.Flags().Duration("interval", 10*time.Second, "how long to measure")
+	scrapeCount := command.Flags().Int("scrapes", 2, "readings in the interval; more than 2 print memory over time")
 	verbose := command.Flags().Bool("verbose", false, "also print every counter and gauge")
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -21,7 +22,7 @@ func newStatsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := monitor.Measure(command.Context(), manifest.Nodes, *interval)
+		report, err := monitor.Measure(command.Context(), manifest.Nodes, *interval, *scrapeCount)
 		if err != nil {
 			return err
 		}

@@ -20,6 +20,9 @@ const (
 	cpuMetric    = "process_cpu_seconds_total"
 	memoryMetric = "process_resident_memory_bytes"
 	mebibyte     = 1 << 20
+
+	minScrapeCount = 2
+	maxScrapeCount = 10_000
 )
 
 // Report holds the summary of each role.
@@ -33,10 +36,18 @@ type RoleReport struct {
 	Cores        float64 `json:"cores"`
 	MaxCores     float64 `json:"max_cores"`
 	MaxMemoryMiB float64 `json:"max_memory_mib"`
+	// MemoryTimeline has an entry for each scrape.
+	MemoryTimeline []MemoryEntry `json:"memory_timeline"`
 	// Rates holds the sum per second of each counter, and Gauges the maximum of each gauge.
 	Rates  map[string]float64      `json:"rates"`
 	Gauges map[string]float64      `json:"gauges"`
 	Stages map[string]*StageReport `json:"stages"`
+}
+
+// MemoryEntry is the resident memory of a role's largest node, at a time from the start of the interval.
+type MemoryEntry struct {
+	Seconds float64 `json:"seconds"`
+	MaxMiB  float64 `json:"max_mib"`
 }
 
 // StageReport is the distribution of a stage's duration. Percentiles are interpolated in buckets
@@ -52,24 +63,48 @@ type StageReport struct {
 	cumulativeCounts map[float64]uint64
 }
 
-// Measure scrapes nodes twice, interval apart, and summarizes the difference.
-func Measure(ctx context.Context, nodes []devnet.NodeEntry, interval time.Duration) (Report, error) {
-	deadline := time.After(interval)
-	before := scrapeNodes(ctx, nodes)
-	select {
-	case <-deadline:
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+// Measure scrapes nodes scrapeCount times, evenly over interval. It summarizes the difference between
+// the first and the last scrape, and the memory at each.
+func Measure(ctx context.Context, nodes []devnet.NodeEntry, interval time.Duration, scrapeCount int) (Report, error) {
+	if scrapeCount < minScrapeCount || scrapeCount > maxScrapeCount {
+		return nil, fmt.Errorf("scrapes=%d, expected %d to %d", scrapeCount, minScrapeCount, maxScrapeCount)
 	}
-	after := scrapeNodes(ctx, nodes)
 	report := Report{}
-	for index, node := range nodes {
-		if report[node.Role] == nil {
-			report[node.Role] = newRoleReport()
+	for _, node := range nodes {
+		report[node.Role] = newRoleReport()
+	}
+	startTime := time.Now()
+	first := scrapeNodes(ctx, nodes)
+	report.addMemory(0, nodes, first)
+	var last []*sample
+	for index := 1; index < scrapeCount; index++ {
+		offset := interval * time.Duration(index) / time.Duration(scrapeCount-1)
+		select {
+		case <-time.After(time.Until(startTime.Add(offset))):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
 		}
-		report[node.Role].addNode(before[index], after[index])
+		last = scrapeNodes(ctx, nodes)
+		report.addMemory(offset, nodes, last)
+	}
+	for index, node := range nodes {
+		report[node.Role].addNode(first[index], last[index])
 	}
 	return report, nil
+}
+
+// addMemory extends each role's timeline by samples, which is indexed like nodes.
+func (r Report) addMemory(offset time.Duration, nodes []devnet.NodeEntry, samples []*sample) {
+	maxima := map[peer.Role]float64{}
+	for index, node := range nodes {
+		if samples[index] != nil {
+			maxima[node.Role] = max(maxima[node.Role], samples[index].gauges[memoryMetric]/mebibyte)
+		}
+	}
+	for role, report := range r {
+		report.MemoryTimeline = append(report.MemoryTimeline, MemoryEntry{Seconds: offset.Seconds(), MaxMiB: maxima[role]})
+		report.MaxMemoryMiB = max(report.MaxMemoryMiB, maxima[role])
+	}
 }
 
 func newRoleReport() *RoleReport {
@@ -86,7 +121,6 @@ func (r *RoleReport) addNode(before, after *sample) {
 	seconds := after.time.Sub(before.time).Seconds()
 	cores := (after.counters[cpuMetric] - before.counters[cpuMetric]) / seconds
 	r.Cores, r.MaxCores = r.Cores+cores, max(r.MaxCores, cores)
-	r.MaxMemoryMiB = max(r.MaxMemoryMiB, before.gauges[memoryMetric]/mebibyte, after.gauges[memoryMetric]/mebibyte)
 	for name, value := range after.counters {
 		if increase := value - before.counters[name]; strings.HasPrefix(name, "remint_") && increase > 0 {
 			r.Rates[name] += increase / seconds
@@ -141,6 +175,7 @@ func (r Report) WriteTables(output io.Writer, verbose bool) error {
 		report := r[role]
 		fmt.Fprintf(table, "%s\t%d\t%d\t%.2f\t%.2f\t%.0f\n", role, report.NodeCount, report.DownCount, report.Cores, report.MaxCores, report.MaxMemoryMiB)
 	}
+	r.writeMemoryTimeline(table, roles)
 	fmt.Fprintln(table, "\nrole\tstage\tcount\tmean ms\tp50 ms\tp99 ms")
 	for _, role := range roles {
 		for _, name := range slices.Sorted(maps.Keys(r[role].Stages)) {
@@ -159,4 +194,22 @@ func (r Report) WriteTables(output io.Writer, verbose bool) error {
 		}
 	}
 	return table.Flush()
+}
+
+// writeMemoryTimeline writes a row for each scrape, if there were any between the first and the last.
+func (r Report) writeMemoryTimeline(table io.Writer, roles []peer.Role) {
+	if len(roles) == 0 || len(r[roles[0]].MemoryTimeline) <= minScrapeCount {
+		return
+	}
+	fmt.Fprint(table, "\nsecond")
+	for _, role := range roles {
+		fmt.Fprintf(table, "\t%s MiB", role)
+	}
+	for index, entry := range r[roles[0]].MemoryTimeline {
+		fmt.Fprintf(table, "\n%.1f", entry.Seconds)
+		for _, role := range roles {
+			fmt.Fprintf(table, "\t%.0f", r[role].MemoryTimeline[index].MaxMiB)
+		}
+	}
+	fmt.Fprintln(table)
 }

@@ -56,12 +56,10 @@ func TestReportCoversOnlyTheInterval(t *testing.T) {
 	for _, scale := range []float64{2, 1} {
 		n := startFakeNode(t)
 		n.cpuSeconds.Add(1000)
-		n.memoryBytes.Set(scale * 100 * mebibyte)
 		n.stages.WithLabelValues("seal").Observe(50)
 		n.stages.WithLabelValues("idle").Observe(1)
 		report.addNode(n.measureChange(t, func() {
 			n.cpuSeconds.Add(scale * 5)
-			n.memoryBytes.Set(mebibyte)
 			n.height.Set(scale * 7)
 			n.refusals.WithLabelValues("overloaded").Add(scale * 100)
 			for range 2 {
@@ -77,7 +75,7 @@ func TestReportCoversOnlyTheInterval(t *testing.T) {
 	stage := report.Stages["seal"]
 	for name, values := range map[string][2]float64{
 		"NodeCount": {float64(report.NodeCount), 3}, "DownCount": {float64(report.DownCount), 1},
-		"Cores": {report.Cores, 1.5}, "MaxCores": {report.MaxCores, 1}, "MaxMemoryMiB": {report.MaxMemoryMiB, 200},
+		"Cores": {report.Cores, 1.5}, "MaxCores": {report.MaxCores, 1},
 		"rate": {report.Rates["remint_refused_total overloaded"], 30}, "gauge": {report.Gauges["remint_height"], 14},
 		"stage count": {float64(len(report.Stages)), 1}, "Count": {float64(stage.Count), 4},
 		"MeanMs": {stage.MeanMs, 225}, "P50Ms": {stage.P50Ms, 200}, "P99Ms": {stage.P99Ms, 396},
@@ -100,7 +98,7 @@ func TestNodeWithoutMetricsCountsAsDown(t *testing.T) {
 	broken := httptest.NewServer(http.NotFoundHandler())
 	defer broken.Close()
 	nodes := []devnet.NodeEntry{{Role: peer.Verifier, Monitor: startFakeNode(t).url}, {Role: peer.Verifier, Monitor: broken.URL}}
-	report, err := Measure(t.Context(), nodes, time.Millisecond)
+	report, err := Measure(t.Context(), nodes, time.Millisecond, minScrapeCount)
 	var tables strings.Builder
 	if err != nil || report.WriteTables(&tables, true) != nil {
 		t.Fatal(err)
@@ -108,5 +106,27 @@ func TestNodeWithoutMetricsCountsAsDown(t *testing.T) {
 	row := strings.Fields(strings.Split(tables.String(), "\n")[1])
 	if expected := []string{"verifier", "2", "1", "0.00", "0.00", "0"}; !slices.Equal(row, expected) {
 		t.Errorf("row %v, expected %v", row, expected)
+	}
+}
+
+func TestMemoryTimelineFollowsLargestNode(t *testing.T) {
+	constant, varying := startFakeNode(t), startFakeNode(t)
+	constant.memoryBytes.Set(20 * mebibyte)
+	nodes := []devnet.NodeEntry{{Role: peer.Verifier, Monitor: constant.url}, {Role: peer.Verifier, Monitor: varying.url}}
+	report := Report{peer.Verifier: newRoleReport()}
+	for index, mebibytes := range []float64{10, 90, 30} {
+		varying.memoryBytes.Set(mebibytes * mebibyte)
+		report.addMemory(time.Duration(index)*time.Second, nodes, scrapeNodes(t.Context(), nodes))
+	}
+	var tables strings.Builder
+	if err := report.WriteTables(&tables, false); err != nil {
+		t.Fatal(err)
+	}
+	timeline := strings.Join(strings.Fields(strings.Split(tables.String(), "\n\n")[1]), " ")
+	if expected := "second verifier MiB 0.0 20 1.0 90 2.0 30"; timeline != expected || report[peer.Verifier].MaxMemoryMiB != 90 {
+		t.Errorf("timeline %q and MaxMemoryMiB=%v, expected %q and 90", timeline, report[peer.Verifier].MaxMemoryMiB, expected)
+	}
+	if _, err := Measure(t.Context(), nodes, time.Second, 1); err == nil {
+		t.Error("Measure accepted scrapeCount=1, expected an error")
 	}
 }
