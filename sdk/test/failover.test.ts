@@ -96,6 +96,37 @@ test("a withheld outcome is obtained from another gateway", async (context) => {
   assert.equal((await client.submitTransaction(transfer)).status, "ok");
 });
 
+test("a stalled network gets only the budget of trial hedges", async (context) => {
+  context.mock.method(performance, "now", () => 0);
+  let hedgeCount = 0;
+  const countHedges: Script = (router) =>
+    router.rpc(LedgerService.method.submit, async function* ({ transactions }, { signal }) {
+      hedgeCount += transactions.length;
+      while (!signal.aborted) yield await setTimeout(10, {});
+    });
+  const client = createScriptedClient(context, [scriptSubmissions(() => undefined), countHedges]);
+  await Promise.all(
+    Array.from({ length: 100 }, () =>
+      assert.rejects(client.submitTransaction(transfer, { timeoutMs: 2000 }), sdk.TimeoutError),
+    ),
+  );
+  assert.equal(hedgeCount, 20);
+});
+
+test("submissions beyond the hedge budget leave a withholding gateway", async (context) => {
+  // The clock advances too slowly to refill the budget.
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => (nowMs += 1e-6));
+  const answerAll: Script = (router) =>
+    router.rpc(LedgerService.method.submit, async function* ({ transactions }) {
+      await setTimeout(0);
+      yield { updates: transactions.map((_, index) => ({ index, update: { case: "outcome", value: outcome } })) };
+    });
+  const client = createScriptedClient(context, [scriptSubmissions(() => undefined), answerAll]);
+  const receipts = await Promise.all(Array.from({ length: 100 }, () => client.submitTransaction(transfer)));
+  assert.ok(receipts.every(({ status }) => status === "ok"));
+});
+
 test("an overloaded gateway is retried", async (context) => {
   let requestCount = 0;
   const getUpdate = (): Update =>

@@ -5,6 +5,7 @@ import type { Query } from "../protocol/query.js";
 import type { Seal } from "../protocol/seal.js";
 import { Verifier, type Answer } from "../verifier.js";
 import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isRejection } from "./gateway.js";
+import { HedgePolicy } from "./hedging.js";
 import {
   checkDuration,
   computeRetryDelay,
@@ -24,7 +25,7 @@ export interface NetworkOptions {
   maxStalenessMs?: number;
   /** The time without any response after which a request moves to another gateway. The default is 3 s. */
   silenceTimeoutMs?: number;
-  /** The time without an outcome after which a transaction also goes to another gateway. The default is 3 s. */
+  /** The time without an outcome after which a transaction may also go to another gateway. The default is 3 s. */
   hedgeDelayMs?: number;
   /** Replaces the transport over fetch, for example with HTTP/2 from @connectrpc/connect-node. */
   createTransport?: (url: string) => Transport;
@@ -42,7 +43,7 @@ export class Session {
   readonly verifier: Verifier;
   readonly maxStalenessMs: number;
   readonly silenceTimeoutMs: number;
-  readonly hedgeDelayMs: number;
+  readonly hedging: HedgePolicy;
   private readonly timeoutMs: number;
   private readonly gateways: Gateway[];
 
@@ -51,7 +52,7 @@ export class Session {
     this.timeoutMs = checkDuration("timeoutMs", options.timeoutMs ?? 30_000);
     this.maxStalenessMs = checkDuration("maxStalenessMs", options.maxStalenessMs ?? 30_000);
     this.silenceTimeoutMs = checkDuration("silenceTimeoutMs", options.silenceTimeoutMs ?? 3000);
-    this.hedgeDelayMs = checkDuration("hedgeDelayMs", options.hedgeDelayMs ?? 3000);
+    this.hedging = new HedgePolicy(checkDuration("hedgeDelayMs", options.hedgeDelayMs ?? 3000));
     if (options.gateways.length === 0) throw new RangeError("gateways is empty, expected at least one URL");
     this.gateways = options.gateways.map((url) => {
       if (!/^https?:\/\/[^/\s]/.test(url))

@@ -35,6 +35,7 @@ export function fetchReceipt(session: Session, deadline: Deadline, transactionId
  */
 export class Submission {
   private readonly attempts = new Map<Gateway, Promise<Attempt>>();
+  private readonly startTimeMs = performance.now();
   private lookupCount = 0;
 
   constructor(
@@ -45,6 +46,7 @@ export class Submission {
 
   async waitForReceipt(): Promise<Receipt> {
     const { session, deadline, attempts } = this;
+    const startHeight = session.verifier.sealedHeight;
     for (let roundCount = 0; ; roundCount++) {
       const tried = new Set(attempts.keys());
       let delayMs = computeRetryDelay(roundCount);
@@ -59,17 +61,30 @@ export class Submission {
           await waitForDelay(delayMs, deadline.signal);
           break;
         }
-        const attempt = await waitForFirst(attempts.values(), session.hedgeDelayMs * (roundCount + 1), deadline.signal);
+        const attempt = await this.waitForAttempt(session.hedging.delayMs * (roundCount + 1));
         if (attempt) attempts.delete(attempt.gateway);
         if (attempt && "code" in attempt)
           delayMs = Math.max(delayMs, Math.min(attempt.retryDelayMs, MAX_RETRY_DELAY_MS));
         const receipt = await this.evaluateAttempt(attempt);
         if (!receipt) continue;
-        for (const slowGateway of [...tried].slice(0, attempt ? [...tried].indexOf(attempt.gateway) : 0)) {
-          if (attempts.has(slowGateway)) slowGateway.recordFailure(new Error("a later copy was answered first"));
-        }
+        if (!attempt) return receipt;
+        const bypassed = [...tried].slice(0, [...tried].indexOf(attempt.gateway)).filter((slow) => attempts.has(slow));
+        for (const slowGateway of bypassed) slowGateway.recordFailure(new Error("a later copy was answered first"));
+        // The receipt of a transaction that was sealed before the call shows nothing about the queue.
+        if (receipt.height > startHeight)
+          session.hedging.recordExecution(performance.now(), this.startTimeMs, attempt.gateway, bypassed);
         return receipt;
       }
+    }
+  }
+
+  /** Returns the next result of a copy, or undefined once timeoutMs has passed and another copy is allowed. */
+  private async waitForAttempt(timeoutMs: number): Promise<Attempt | undefined> {
+    const { session, deadline, attempts } = this;
+    for (let delayMs = timeoutMs; ; delayMs = session.hedging.delayMs / 4) {
+      const attempt = await waitForFirst(attempts.values(), delayMs, deadline.signal);
+      if (attempt || session.hedging.allowHedge(performance.now(), this.startTimeMs, [...attempts.keys()]))
+        return attempt;
     }
   }
 
