@@ -117,22 +117,31 @@ func (*VerifyRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 22
 // Code implements wire.Coder.
 func (m *VerifyRequest) Code(c *wire.Codec) { m.Ticket.Code(c) }
 
-// VerifyAcknowledgement answers a VerifyRequest for a chunk that the verifier has not finished.
-type VerifyAcknowledgement struct {
+// ChunkReference identifies a chunk of a result.
+type ChunkReference struct {
 	ResultID   Hash
 	ChunkIndex int
 }
+
+// Code implements wire.Coder.
+func (r *ChunkReference) Code(c *wire.Codec) {
+	r.ResultID.Code(c)
+	wire.Uint(c, &r.ChunkIndex)
+}
+
+// VerifyAcknowledgement answers a VerifyRequest for a chunk that the verifier has not finished.
+type VerifyAcknowledgement struct{ ChunkReference }
 
 // Spec implements node.Message.
 func (*VerifyAcknowledgement) Spec() node.MessageSpec {
 	return node.MessageSpec{Type: 28, MaxBytes: 64}
 }
 
-// Code implements wire.Coder.
-func (m *VerifyAcknowledgement) Code(c *wire.Codec) {
-	m.ResultID.Code(c)
-	wire.Uint(c, &m.ChunkIndex)
-}
+// VerifyRelease tells a late verifier that the sender no longer needs its approval of a chunk.
+type VerifyRelease struct{ ChunkReference }
+
+// Spec implements node.Message.
+func (*VerifyRelease) Spec() node.MessageSpec { return node.MessageSpec{Type: 31, MaxBytes: 64} }
 
 // ChunkRequest asks an executor for chunk data. Verifiers send it for unsealed results, and
 // gateways for recently sealed ones.

@@ -31,8 +31,7 @@ type answerRecord struct {
 // Code implements wire.Coder.
 func (r *answerRecord) Code(c *wire.Codec) {
 	c.Version("verifier answer", recordVersion)
-	r.key.resultID.Code(c)
-	wire.Uint(c, &r.key.chunkIndex)
+	r.key.Code(c)
 	wire.Optional(c, &r.approval)
 }
 

@@ -8,7 +8,8 @@
 // names any other chunk, whose data the verifier pulls with ChunkRequest, and is acknowledged at once,
 // so that a busy verifier is not replaced. The answer, an Approval or
 // a Challenge, goes to the first aggregators of the height and to every requester. Each push
-// carries the supplier's latest seal, which removes the waiting chunks of sealed heights.
+// carries the supplier's latest seal, which removes the waiting chunks of sealed heights. A chunk
+// named in a VerifyRelease has passed without this verifier, and yields to all others.
 //
 // A busy supplier names its workers in a RelayOffer. The verifier then admits their connections,
 // treats each RelayedPush as the supplier's own push, and acknowledges it to the supplier.

@@ -157,6 +157,10 @@ func (f *fixture) requestChunk(consensusIndex int, push *protocol.ChunkPush) {
 	f.consensus[consensusIndex].Env().Send(&protocol.VerifyRequest{Ticket: push.Ticket}, verifierID)
 }
 
+func (f *fixture) releaseChunk(consensusIndex int, push *protocol.ChunkPush) {
+	f.consensus[consensusIndex].Env().Send(&protocol.VerifyRelease{ChunkReference: makeChunkKey(&push.Ticket)}, verifierID)
+}
+
 // listApprovalRecipients returns the recipient of each approval of push, after checking the approval.
 func (f *fixture) listApprovalRecipients(push *protocol.ChunkPush) (recipients []peer.ID) {
 	f.Helper()

@@ -25,14 +25,10 @@ const (
 	banDuration = 30 * time.Second
 )
 
-// chunkKey identifies a chunk of a result.
-type chunkKey struct {
-	resultID   protocol.Hash
-	chunkIndex int
-}
+type chunkKey = protocol.ChunkReference
 
 func makeChunkKey(ticket *protocol.ChunkTicket) chunkKey {
-	return chunkKey{ticket.Header.ComputeID(), ticket.Proof.Path.Index}
+	return chunkKey{ResultID: ticket.Header.ComputeID(), ChunkIndex: ticket.Proof.Path.Index}
 }
 
 // drawKey includes the signature, so that a forged draw cannot shadow the genuine one.

@@ -47,7 +47,7 @@ func TestBusyVerifiersFailOverByProbe(t *testing.T) {
 	f.runFor(4 * time.Second)
 	var affected []*lease
 	for _, l := range leases {
-		if l.recordPush(makeExecutorID(l.supplier), chunkKey{chunkIndex: 1}); l.supplier < 2 {
+		if l.recordPush(makeExecutorID(l.supplier), chunkKey{ChunkIndex: 1}); l.supplier < 2 {
 			affected = append(affected, l)
 		}
 	}

@@ -27,7 +27,7 @@ func (v *Verifier) pullData(t *task) {
 	}
 	t.asked, t.sources = t.sources[0], t.sources[1:]
 	v.pulls.Inc()
-	v.env.Send(&protocol.ChunkRequest{Height: t.getHeight(), ResultID: t.key.resultID, ChunkIndex: t.key.chunkIndex}, t.asked)
+	v.env.Send(&protocol.ChunkRequest{Height: t.getHeight(), ResultID: t.key.ResultID, ChunkIndex: t.key.ChunkIndex}, t.asked)
 	t.cancelPull = v.env.After(t.pullTimeout, func() {
 		t.pullTimeout = min(t.pullTimeout*3/2, maxPullTimeout)
 		v.pullData(t)
@@ -35,7 +35,7 @@ func (v *Verifier) pullData(t *task) {
 }
 
 func (v *Verifier) handleChunkReply(sender peer.ID, reply *protocol.ChunkReply) {
-	t := v.queue.get(chunkKey{reply.ResultID, reply.ChunkIndex})
+	t := v.queue.get(chunkKey{ResultID: reply.ResultID, ChunkIndex: reply.ChunkIndex})
 	if t == nil || t.hasData {
 		return
 	}

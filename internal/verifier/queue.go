@@ -36,6 +36,8 @@ type task struct {
 	isPulling, hasData, isStarted bool
 	// isFirstStage is set by a request. A pull for such a task means that the push is late.
 	isFirstStage bool
+	// isSurplus is true from a release that left no request until the next request.
+	isSurplus bool
 	// isPullExhausted is true once every executor was asked, until the next request.
 	isPullExhausted bool
 	// sources holds the executors that the pull has not asked yet, and asked the last one it has.
@@ -72,7 +74,7 @@ type taskQueue struct {
 func newTaskQueue(env node.Env) *taskQueue {
 	return &taskQueue{
 		env: env, senderTurns: map[peer.ID]int{},
-		shedCount: node.NewCounter(env, "remint_verifier_shed_chunks_total", "Chunks dropped as sealed, too old or beyond the queue's bound."),
+		shedCount: node.NewCounter(env, "remint_verifier_shed_chunks_total", "Chunks dropped as sealed, released, too old or beyond the queue's bound."),
 	}
 }
 
@@ -103,10 +105,22 @@ func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, sender peer.
 		q.tasks = slices.Insert(q.tasks, index, t)
 	}
 	t.senders, t.requestedAt = appendUnique(t.senders, sender), q.env.Now()
+	t.isSurplus = t.isSurplus && sender.Role != peer.Consensus
 	if t.isPullExhausted {
 		t.isPulling, t.isPullExhausted = false, false
 	}
 	return t
+}
+
+// release withdraws the request of aggregator for t, if it has not started. A task without other
+// requests is dropped, or if it was pushed, waits until no other is ready.
+func (q *taskQueue) release(t *task, aggregator peer.ID) {
+	if t.isStarted {
+		return
+	}
+	t.senders = slices.DeleteFunc(t.senders, func(id peer.ID) bool { return id == aggregator })
+	t.isSurplus = !slices.ContainsFunc(t.senders, func(id peer.ID) bool { return id.Role == peer.Consensus })
+	q.dropTasks(func(t *task) bool { return len(t.senders) == 0 })
 }
 
 func (q *taskQueue) remove(t *task) {
@@ -133,15 +147,16 @@ func (q *taskQueue) hasWaitingTask(maxHeight uint64) bool {
 
 func (q *taskQueue) countReady() (readyCount int) {
 	for _, t := range q.tasks {
-		if t.hasData && !t.isStarted {
+		if t.hasData && !t.isStarted && !t.isSurplus {
 			readyCount++
 		}
 	}
 	return readyCount
 }
 
-// takeReady marks a task with data as started and returns it, or returns nil. The role that has
-// waited longest goes first, within it the sender, and of that sender's tasks the lowest.
+// takeReady marks a task with data as started and returns it, or returns nil. Surplus tasks go
+// last. The role that has waited longest goes first, within it the sender, and of that sender's
+// tasks the lowest.
 func (q *taskQueue) takeReady() *task {
 	var best *task
 	var bestSender peer.ID
@@ -150,7 +165,7 @@ func (q *taskQueue) takeReady() *task {
 			continue
 		}
 		for _, sender := range t.senders {
-			if best == nil || q.compareTurns(sender, bestSender) < 0 {
+			if best == nil || best.isSurplus && !t.isSurplus || best.isSurplus == t.isSurplus && q.compareTurns(sender, bestSender) < 0 {
 				best, bestSender = t, sender
 			}
 		}

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,6 +75,7 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	node.Handle(env, v.handleRelayOffer, peer.Executor)
 	node.Handle(env, v.handleRelayedPush, peer.Worker)
 	node.Handle(env, v.handleRequest, peer.Consensus)
+	node.Handle(env, v.handleRelease, peer.Consensus)
 	node.Handle(env, v.handleChunkReply, peer.Executor)
 	return v, nil
 }
@@ -122,7 +124,7 @@ func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest
 	if v.repeatAnswer(key, sender) {
 		return
 	}
-	v.env.Send(&protocol.VerifyAcknowledgement{ResultID: key.resultID, ChunkIndex: key.chunkIndex}, sender)
+	v.env.Send(&protocol.VerifyAcknowledgement{ChunkReference: key}, sender)
 	v.intake.checkRequest(sender, &request.Ticket, func(isFirstStage bool) {
 		if v.repeatAnswer(key, sender) {
 			return
@@ -133,6 +135,15 @@ func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest
 		v.queue.add(key, &request.Ticket, sender).isFirstStage = isFirstStage
 		v.scheduleTasks()
 	})
+}
+
+// handleRelease heeds only a node that awaits the chunk. Any other's request overrides it.
+func (v *Verifier) handleRelease(sender peer.ID, release *protocol.VerifyRelease) {
+	t := v.queue.get(release.ChunkReference)
+	if t != nil && (slices.Contains(t.senders, sender) || slices.Contains(v.config.Committee.ListAggregators(t.getHeight(), 0), sender)) {
+		v.queue.release(t, sender)
+		v.scheduleTasks()
+	}
 }
 
 func (v *Verifier) repeatAnswer(key chunkKey, requester peer.ID) bool {
@@ -162,7 +173,7 @@ func (v *Verifier) scheduleTasks() {
 func (v *Verifier) runTask(t *task) {
 	v.runningCount++
 	v.queueTimer.Observe(v.env.Now().Sub(t.readyAt))
-	v.env.Logger().Debug("verifying a chunk", "height", t.getHeight(), "chunk", t.key.chunkIndex, "senders", t.senders,
+	v.env.Logger().Debug("verifying a chunk", "height", t.getHeight(), "chunk", t.key.ChunkIndex, "senders", t.senders,
 		"pulled_from", t.asked, "data_wait", t.readyAt.Sub(t.addedAt), "queue_wait", v.env.Now().Sub(t.readyAt))
 	var answer node.Message
 	v.env.Go(func() {
@@ -198,16 +209,16 @@ func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, dat
 		return signApproval(v.config, ticket.Header.Height, key, protocol.ComputeTag(workDigest, self))
 	}
 	v.challenges.Inc()
-	v.env.Logger().Warn("challenging a chunk", "height", ticket.Header.Height, "chunk", key.chunkIndex, "error", err)
-	signature := v.config.Identity.NodeKey.Sign(committee.MakeChallengeStatement(key.resultID, key.chunkIndex))
+	v.env.Logger().Warn("challenging a chunk", "height", ticket.Header.Height, "chunk", key.ChunkIndex, "error", err)
+	signature := v.config.Identity.NodeKey.Sign(committee.MakeChallengeStatement(key.ResultID, key.ChunkIndex))
 	return &protocol.Challenge{Ticket: *ticket, Data: data, Challenger: protocol.NodeSignature{Index: self, Signature: signature}}
 }
 
 func signApproval(config Config, height uint64, key chunkKey, tag protocol.Hash) *protocol.Approval {
 	return &protocol.Approval{
-		Height: height, ResultID: key.resultID, ChunkIndex: key.chunkIndex, Tag: tag,
-		Signature:    config.Identity.VoteKey.Sign(config.Committee.MakeApprovalStatement(key.resultID, key.chunkIndex)),
-		TagSignature: config.Identity.NodeKey.Sign(config.Committee.MakeTagStatement(key.resultID, key.chunkIndex, tag)),
+		Height: height, ResultID: key.ResultID, ChunkIndex: key.ChunkIndex, Tag: tag,
+		Signature:    config.Identity.VoteKey.Sign(config.Committee.MakeApprovalStatement(key.ResultID, key.ChunkIndex)),
+		TagSignature: config.Identity.NodeKey.Sign(config.Committee.MakeTagStatement(key.ResultID, key.ChunkIndex, tag)),
 	}
 }
 

@@ -147,6 +147,27 @@ func TestReplayedRequestsDoNotStarvePushes(t *testing.T) {
 	}
 }
 
+func TestReleasedChunkYieldsUntilRequested(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	resume := f.holdVerification()
+	running, surplus, requestedAgain, widened := f.makePush(1, true), f.makePush(2, true), f.makePush(3, true), f.makePush(4, false)
+	for _, push := range []*protocol.ChunkPush{running, surplus, requestedAgain, f.makePush(5, true)} {
+		f.pushChunk(push)
+		f.runFor(20 * time.Millisecond)
+	}
+	for _, push := range []*protocol.ChunkPush{surplus, requestedAgain, widened} {
+		f.requestChunk(0, push)
+		f.runFor(20 * time.Millisecond)
+		f.releaseChunk(0, push)
+		f.runFor(20 * time.Millisecond)
+	}
+	f.requestChunk(1, requestedAgain)
+	f.runFor(20 * time.Millisecond)
+	resume()
+	f.runFor(time.Second)
+	f.requireVerified(1, 3, 5, 2)
+}
+
 func TestOnlyValidSealDropsWaitingChunks(t *testing.T) {
 	for _, isValid := range []bool{true, false} {
 		f := newFixture(t, widenableCount, simulation.Options{})
@@ -173,7 +194,7 @@ func TestFullQueueShedsHeaviestSender(t *testing.T) {
 	queue, light, heavy := f.verifier.queue, f.consensus[0].ID(), f.consensus[1].ID()
 	queue.add(chunkKey{}, &protocol.ChunkTicket{}, light)
 	for index := range 100 {
-		queue.add(chunkKey{chunkIndex: index + 1}, &protocol.ChunkTicket{}, heavy).setData(make([]byte, 1<<20), f.world.Now())
+		queue.add(chunkKey{ChunkIndex: index + 1}, &protocol.ChunkTicket{}, heavy).setData(make([]byte, 1<<20), f.world.Now())
 		if queue.shedTasks(); queue.countWaitingBytes() > maxQueueBytes || queue.get(chunkKey{}) == nil {
 			t.Fatalf("the queue has %d bytes of at most %d, or lost the task of the light sender", queue.countWaitingBytes(), maxQueueBytes)
 		}
@@ -188,7 +209,7 @@ func TestAnswerLogIsBounded(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
 	const answerCount = 3*retainedAnswers + 1
 	for index := range answerCount {
-		f.verifier.answers.add(chunkKey{chunkIndex: index}, &protocol.Approval{ChunkIndex: index}, func() {})
+		f.verifier.answers.add(chunkKey{ChunkIndex: index}, &protocol.Approval{ChunkIndex: index}, func() {})
 	}
 	f.runFor(time.Second)
 	f.verifierNode.Restart()
@@ -196,7 +217,7 @@ func TestAnswerLogIsBounded(t *testing.T) {
 	if err := log.store.Scan([]byte{answerTable}, []byte{answerTable + 1}, func(_, _ []byte) bool { recordCount++; return true }); err != nil {
 		t.Fatal(err)
 	}
-	if recordCount > 2*retainedAnswers || log.cache.Len() != retainedAnswers || log.get(chunkKey{chunkIndex: answerCount - 1}) == nil {
+	if recordCount > 2*retainedAnswers || log.cache.Len() != retainedAnswers || log.get(chunkKey{ChunkIndex: answerCount - 1}) == nil {
 		t.Fatalf("%d records and %d cached answers, expected the latest %d", recordCount, log.cache.Len(), retainedAnswers)
 	}
 }

@@ -40,6 +40,9 @@ type chunkApprovals struct {
 	approvers bitmap.Bitmap
 	passed    bool
 	requests  map[int]*request
+	// replaced holds the verifiers for whose failure the chunk was widened.
+	replaced   bitmap.Bitmap
+	isReleased bool
 }
 
 // newAggregation reads only the immutable fields of c, so it can run off the event loop.
@@ -94,9 +97,12 @@ func (a *aggregation) addApproval(verifier int, approval *protocol.Approval) {
 	}
 	if !chunk.passed && len(chunk.received) >= stages[0].ApprovalCount && a.assignment.IsApproved(chunkIndex, chunk.approvers) {
 		chunk.passed = true
+		a.releaseVerifiers(chunkIndex)
 		a.combineApprovals()
 	}
 }
+
+func (a *aggregation) getAge() time.Duration { return a.sealer.env.Now().Sub(a.startedAt) }
 
 // recordLatency notes the time of a first-stage approval.
 func (a *aggregation) recordLatency(latency time.Duration) {

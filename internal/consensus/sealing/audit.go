@@ -98,7 +98,9 @@ func (a *aggregation) scoreVerifiers(chunkIndex int, tags []signedTag) {
 		}
 	}
 	for _, verifier := range verifiers {
-		a.sealer.silence.recordOutcome(verifier, answered.Has(verifier))
+		if silence := a.sealer.silence; answered.Has(verifier) || a.chunks[chunkIndex].replaced.Has(verifier) || !silence.isExcusable(verifier) {
+			silence.recordOutcome(verifier, answered.Has(verifier))
+		}
 	}
 }
 

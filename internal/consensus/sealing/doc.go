@@ -20,7 +20,7 @@
 // # Timeouts
 //
 // An aggregator reminds late verifiers with VerifyRequest. It widens a chunk only for those that do
-// not acknowledge or stay late, and by one stage for those absent from recent approved results. Later
+// not acknowledge or stay late, and sends VerifyRelease to those that a chunk no longer needs. Later
 // rounds of aggregators join at the lowest unsealed heights. While the sealed height does not rise,
 // a node repeats its votes, forwards its approved results and broadcasts a sealStatus to find a
 // peer for its SealRequest, so one honest holder of the evidence suffices.

@@ -18,6 +18,11 @@ const (
 	// minWorkTimeout covers a pull from a failed supplier, a second pull, and the queue that a loss of
 	// machines causes.
 	minWorkTimeout = 1500 * time.Millisecond
+	// The work timeout is also workTimeoutFactor times the median time. If even the median verifier
+	// has a queue, replacements would only lengthen all queues.
+	workTimeoutFactor = 6
+	// minReleaseAge keeps releases out of the normal path, where a late verifier has already started.
+	minReleaseAge  = 250 * time.Millisecond
 	minRepeatDelay = 600 * time.Millisecond
 	// minOutageTimeout applies until half of the first approvals have arrived. The cause is then
 	// overload, missing data or this node's own connection, which more verifiers would not help.
@@ -49,13 +54,13 @@ func (a *aggregation) computeTimeouts() requestTimeouts {
 	}
 	acknowledgement := max(a.roundTrip*5/4+acknowledgementMargin, min(a.medianTime, maxAcknowledgementPace))
 	// The share of the age keeps a node that loses its connections from widening through all stages.
-	acknowledgement = max(acknowledgement, a.sealer.env.Now().Sub(a.startedAt)/3)
-	return requestTimeouts{acknowledgement, max(minWorkTimeout, 2*a.medianTime, acknowledgement)}
+	acknowledgement = max(acknowledgement, a.getAge()/3)
+	return requestTimeouts{acknowledgement, max(minWorkTimeout, workTimeoutFactor*a.medianTime, acknowledgement)}
 }
 
 // isReminderDue is always true in later rounds, because verifiers answer only the first one unasked.
 func (a *aggregation) isReminderDue() bool {
-	age := a.sealer.env.Now().Sub(a.startedAt)
+	age := a.getAge()
 	if a.medianTime == 0 {
 		return !a.isFirstRound || age >= a.sealer.aggregator.latencies.getTimeout()
 	}
@@ -75,12 +80,34 @@ func (a *aggregation) remindVerifiers(chunkIndex int) {
 	a.sendRequests(chunkIndex, due)
 }
 
-// remindSuspects asks the suspects of the first sample without waiting for the reminder's time.
+// remindSuspects asks the suspects of the first sample before the reminder's time, if the chunk
+// cannot pass without them. Their acknowledgements tell the busy ones from the dead.
 func (a *aggregation) remindSuspects(chunkIndex int) {
+	chunk, first := &a.chunks[chunkIndex], a.assignment.Stages()[0]
+	suspects := slices.DeleteFunc(a.assignment.GetSample(chunkIndex, 0), func(verifier int) bool {
+		return chunk.approvers.Has(verifier) || !a.sealer.silence.isSuspected(verifier)
+	})
+	if first.SampleSize-len(suspects) < first.ApprovalCount {
+		a.sendRequests(chunkIndex, slices.DeleteFunc(suspects, func(verifier int) bool { return chunk.requests[verifier] != nil }))
+	}
+}
+
+// releaseVerifiers tells the verifiers that still owe an approval of a chunk, once, that it is not
+// needed. A verifier with a backlog then skips it, so that the slowest machines do the least work.
+func (a *aggregation) releaseVerifiers(chunkIndex int) {
 	chunk := &a.chunks[chunkIndex]
-	a.sendRequests(chunkIndex, slices.DeleteFunc(a.assignment.GetSample(chunkIndex, 0), func(verifier int) bool {
-		return chunk.approvers.Has(verifier) || chunk.requests[verifier] != nil || !a.sealer.silence.isSuspected(verifier)
-	}))
+	if chunk.isReleased || a.getAge() < minReleaseAge || a.candidate.result.Header.Height <= a.sealer.getSealedHeight() {
+		return
+	}
+	chunk.isReleased = true
+	var recipients []peer.ID
+	for rank, verifier := range a.assignment.GetSample(chunkIndex, chunk.stage) {
+		isAwaited := chunk.requests[verifier] != nil || a.isFirstRound && rank < a.assignment.Stages()[0].SampleSize
+		if isAwaited && !chunk.approvers.Has(verifier) {
+			recipients = append(recipients, peer.ID{Role: peer.Verifier, Index: verifier})
+		}
+	}
+	a.sealer.env.Send(&protocol.VerifyRelease{ChunkReference: protocol.ChunkReference{ResultID: a.candidate.id, ChunkIndex: chunkIndex}}, recipients...)
 }
 
 func (a *aggregation) sendRequests(chunkIndex int, verifiers []int) {

@@ -243,7 +243,7 @@ func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTa
 		env.Send(task.answer, sender)
 	} else if isRequest {
 		task.recipients.Set(sender.Index)
-		env.Send(&protocol.VerifyAcknowledgement{ResultID: key.resultID, ChunkIndex: key.chunkIndex}, sender)
+		env.Send(&protocol.VerifyAcknowledgement{ChunkReference: protocol.ChunkReference{ResultID: key.resultID, ChunkIndex: key.chunkIndex}}, sender)
 	}
 }
 

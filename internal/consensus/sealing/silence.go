@@ -22,6 +22,10 @@ const (
 	// verifier is suspected. A slow verifier is absent only if its chunk is among the last to pass.
 	suspectAbsenceCount = 3
 
+	// maxExcusedAbsences is the number of consecutive absences up to which a miss that delayed no chunk
+	// is excused. A slow verifier skips the chunks that pass without it, but approves others.
+	maxExcusedAbsences = 12
+
 	reportInterval = time.Second
 	reportLifetime = 5 * time.Second
 
@@ -73,11 +77,19 @@ func (t *silenceTracker) isSilent(verifier int) bool {
 	return !t.verifiers[verifier].silentSince.IsZero()
 }
 
-// isSuspected reports whether an aggregator should not count on an approval of verifier.
+// isExcluded reports whether an aggregator should not count on an approval of verifier.
+func (t *silenceTracker) isExcluded(verifier int) bool {
+	return t.verifiers[verifier].absenceCount > 0 && t.isSilent(verifier) || t.sealer.faulty[peer.ID{Role: peer.Verifier, Index: verifier}]
+}
+
+// isSuspected reports whether verifier is excluded, or absent from recent results. It may only be busy.
 func (t *silenceTracker) isSuspected(verifier int) bool {
-	absenceCount := t.verifiers[verifier].absenceCount
-	return absenceCount >= suspectAbsenceCount || (absenceCount > 0 && t.isSilent(verifier)) ||
-		t.sealer.faulty[peer.ID{Role: peer.Verifier, Index: verifier}]
+	return t.verifiers[verifier].absenceCount >= suspectAbsenceCount || t.isExcluded(verifier)
+}
+
+// isExcusable reports whether verifier has recently contributed to an approved result.
+func (t *silenceTracker) isExcusable(verifier int) bool {
+	return t.verifiers[verifier].absenceCount < maxExcusedAbsences && !t.isSilent(verifier)
 }
 
 // recordApprovers counts the absences in a verified approved result. A node sees every height this

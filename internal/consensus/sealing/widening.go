@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/bitmap"
 )
 
 const (
@@ -18,37 +18,33 @@ const (
 	maxReviewInterval = time.Second
 	// minAnswerRate is the rate with a faulty third. A lower one is not the verifiers' doing.
 	minAnswerRate = 2.0 / 3
-	// deviationMargin is the number of standard deviations by which a chosen stage should pass.
+	// deviationMargin is the number of standard deviations by which the requested approvals should suffice.
 	deviationMargin = 1.5
-	// maxSuspectedStage is the widest stage that absences alone justify. Busy verifiers are absent
-	// too, so a wider one would add load, make more of them absent, and widen further.
-	maxSuspectedStage = 1
 	// spareApprovals is the number of approvals requested beyond a stage's threshold, so that the
 	// slowest verifiers do not delay the chunk.
 	spareApprovals = 2
 )
 
-// failureRule selects the verifiers whose approvals an aggregator no longer expects: the overdue
-// ones, those known to be silent or faulty, and optionally those that are only absent from recent
-// results.
-type failureRule struct {
-	timeouts         requestTimeouts
-	includesSuspects bool
-}
-
-func (a *aggregation) hasFailed(verifier int, r *request, rule failureRule) bool {
-	s := a.sealer
-	isConfirmed := s.silence.isSilent(verifier) || s.faulty[peer.ID{Role: peer.Verifier, Index: verifier}]
-	return r.isOverdue(s.env.Now(), rule.timeouts) || s.silence.isSuspected(verifier) && (isConfirmed || rule.includesSuspects)
+// hasFailed reports whether the approval of verifier is no longer expected. r may be nil.
+func (a *aggregation) hasFailed(verifier int, r *request, timeouts requestTimeouts) bool {
+	return r.isOverdue(a.sealer.env.Now(), timeouts) || a.sealer.silence.isExcluded(verifier)
 }
 
 // scheduleReview runs reviewChunks for as long as the result awaits approvals, because a passed
-// chunk can still lose an invalid approval.
+// chunk can still lose an invalid approval, and until the late verifiers are released.
 func (a *aggregation) scheduleReview() {
-	age := a.sealer.env.Now().Sub(a.startedAt)
-	a.sealer.env.After(min(max(age/16, minReviewInterval), maxReviewInterval), func() {
-		if a.sealer.awaitsApprovals(a.candidate) {
+	s := a.sealer
+	s.env.After(min(max(a.getAge()/16, minReviewInterval), maxReviewInterval), func() {
+		isOpen := s.awaitsApprovals(a.candidate)
+		if isOpen {
 			a.reviewChunks()
+		}
+		for chunkIndex := range a.chunks {
+			if !isOpen || a.chunks[chunkIndex].passed {
+				a.releaseVerifiers(chunkIndex)
+			}
+		}
+		if isOpen || a.getAge() < minReleaseAge {
 			a.scheduleReview()
 		}
 	})
@@ -60,66 +56,73 @@ func (a *aggregation) reviewChunks() {
 	if a.candidate.result.Header.Height > a.sealer.getSealedHeight()+widenedHeights {
 		return
 	}
-	isReminderDue, confirmed := a.isReminderDue(), failureRule{timeouts: a.computeTimeouts()}
-	suspected := failureRule{timeouts: confirmed.timeouts, includesSuspects: true}
+	isReminderDue, timeouts := a.isReminderDue(), a.computeTimeouts()
 	for chunkIndex := range a.chunks {
 		if a.chunks[chunkIndex].passed {
 			continue
 		}
 		if isReminderDue {
 			a.remindVerifiers(chunkIndex)
-		}
-		if !a.canPass(chunkIndex, confirmed) {
-			a.widenChunk(chunkIndex, confirmed, len(a.assignment.Stages())-1)
-		} else if !a.canPass(chunkIndex, suspected) {
+		} else {
 			a.remindSuspects(chunkIndex)
-			a.widenChunk(chunkIndex, suspected, min(maxSuspectedStage, len(a.assignment.Stages())-1))
+		}
+		if !a.canPass(chunkIndex, timeouts) {
+			a.widenChunk(chunkIndex, timeouts)
 		}
 	}
 }
 
-// splitSample returns the number of approvals in a stage that have arrived or are still expected,
-// and the verifiers of the stage that have not been asked.
-func (a *aggregation) splitSample(chunkIndex, stage int, rule failureRule) (expectedCount int, unasked []int) {
+// sampleSplit divides the verifiers of a stage.
+type sampleSplit struct {
+	// expectedCount is the number of approvals that have arrived or are still expected.
+	expectedCount   int
+	failed, unasked []int
+}
+
+func (a *aggregation) splitSample(chunkIndex, stage int, timeouts requestTimeouts) (split sampleSplit) {
 	chunk := &a.chunks[chunkIndex]
 	for rank, verifier := range a.assignment.GetSample(chunkIndex, stage) {
 		switch r := chunk.requests[verifier]; {
 		case chunk.approvers.Has(verifier):
-			expectedCount++
+			split.expectedCount++
 		case r == nil && rank >= a.assignment.Stages()[0].SampleSize:
-			unasked = append(unasked, verifier)
-		case !a.hasFailed(verifier, r, rule):
-			expectedCount++
+			split.unasked = append(split.unasked, verifier)
+		case a.hasFailed(verifier, r, timeouts):
+			split.failed = append(split.failed, verifier)
+		default:
+			split.expectedCount++
 		}
 	}
-	return expectedCount, unasked
+	return split
 }
 
 // canPass reports whether the expected approvals satisfy one of the stages reached so far.
-func (a *aggregation) canPass(chunkIndex int, rule failureRule) bool {
+func (a *aggregation) canPass(chunkIndex int, timeouts requestTimeouts) bool {
 	for stage := range a.chunks[chunkIndex].stage + 1 {
-		if expectedCount, _ := a.splitSample(chunkIndex, stage, rule); expectedCount >= a.assignment.Stages()[stage].ApprovalCount {
+		if a.splitSample(chunkIndex, stage, timeouts).expectedCount >= a.assignment.Stages()[stage].ApprovalCount {
 			return true
 		}
 	}
 	return false
 }
 
-// widenChunk moves a chunk to the first stage up to maxStage that is likely to pass, and asks only
-// as many of its verifiers as that takes. If it reaches the last stage without one, it asks all.
-func (a *aggregation) widenChunk(chunkIndex int, rule failureRule, maxStage int) {
-	stages, answerRate := a.assignment.Stages(), a.estimateAnswerRate(rule.timeouts)
-	for stage := a.chunks[chunkIndex].stage; stage <= maxStage; stage++ {
-		expectedCount, unasked := a.splitSample(chunkIndex, stage, rule)
-		missingCount := stages[stage].ApprovalCount - expectedCount
-		usable := slices.DeleteFunc(slices.Clone(unasked), a.sealer.silence.isSuspected)
-		if computeRequestCount(missingCount, answerRate) <= len(usable) {
-			unasked = usable[:min(len(usable), computeRequestCount(missingCount+spareApprovals, answerRate))]
-		} else if stage < len(stages)-1 || rule.includesSuspects {
+// widenChunk moves a chunk to the first stage that more likely passes than not, and asks only as
+// many of its verifiers as that takes. A stage that fails wastes no work, because the stages are
+// nested. If it reaches the last stage without one, it asks all.
+func (a *aggregation) widenChunk(chunkIndex int, timeouts requestTimeouts) {
+	chunk, stages, answerRate := &a.chunks[chunkIndex], a.assignment.Stages(), a.estimateAnswerRate(timeouts)
+	for stage := chunk.stage; stage < len(stages); stage++ {
+		split := a.splitSample(chunkIndex, stage, timeouts)
+		missingCount := stages[stage].ApprovalCount - split.expectedCount
+		usable := slices.DeleteFunc(slices.Clone(split.unasked), a.sealer.silence.isExcluded)
+		if float64(missingCount) <= float64(len(usable))*answerRate {
+			split.unasked = usable[:min(len(usable), computeRequestCount(missingCount+spareApprovals, answerRate))]
+		} else if stage < len(stages)-1 {
 			continue
 		}
+		chunk.replaced = chunk.replaced.Union(bitmap.New(split.failed...))
 		a.setStage(chunkIndex, stage)
-		a.sendRequests(chunkIndex, unasked)
+		a.sendRequests(chunkIndex, split.unasked)
 		return
 	}
 }
@@ -134,13 +137,13 @@ func computeRequestCount(approvalCount int, answerRate float64) int {
 	}
 }
 
-// estimateAnswerRate returns the share of the unsuspected first-stage verifiers, in all chunks,
-// that are not overdue.
+// estimateAnswerRate returns the share of the first-stage verifiers, in all chunks, that are not
+// overdue. Those that are excluded do not count.
 func (a *aggregation) estimateAnswerRate(timeouts requestTimeouts) float64 {
 	verifierCount, overdueCount, now := 0, 0, a.sealer.env.Now()
 	for chunkIndex, chunk := range a.chunks {
 		for _, verifier := range a.assignment.GetSample(chunkIndex, 0) {
-			if a.sealer.silence.isSuspected(verifier) {
+			if a.sealer.silence.isExcluded(verifier) {
 				continue
 			}
 			if verifierCount++; !chunk.approvers.Has(verifier) && chunk.requests[verifier].isOverdue(now, timeouts) {
@@ -155,7 +158,7 @@ func (a *aggregation) setStage(chunkIndex, stage int) {
 	if chunk := &a.chunks[chunkIndex]; stage > chunk.stage {
 		chunk.stage = stage
 		a.sealer.env.Logger().Debug("widening a sample", "height", a.candidate.result.Header.Height, "chunk", chunkIndex, "stage", stage,
-			"approval_count", len(chunk.received), "age", a.sealer.env.Now().Sub(a.startedAt), "median_time", a.medianTime)
+			"approval_count", len(chunk.received), "age", a.getAge(), "median_time", a.medianTime)
 		a.sealer.metrics.widenedChunks.WithLabelValues(strconv.Itoa(stage)).Inc()
 	}
 }

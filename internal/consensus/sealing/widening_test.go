@@ -65,34 +65,22 @@ func TestReminderReplacesLostPush(t *testing.T) {
 
 func TestBusyVerifiersAreNotReplaced(t *testing.T) {
 	t.Parallel()
-	n := newTestNetwork(t, networkOptions{verifierCount: 76})
-	n.breakVerifiers(busyVerifier, 25)
-	n.finalizeBlock(4)
-	n.waitUntilSealed()
-	if count := n.sumCounter("widened_chunks"); count > 0 || n.sumCounter("verify_requests") == 0 {
-		t.Fatalf("widened_chunks=%d, expected reminders only", count)
-	}
-}
-
-func TestAbsentButBusyVerifiersWidenByOneStageAtMost(t *testing.T) {
-	t.Parallel()
-	n := newTestNetwork(t, networkOptions{verifierCount: 76})
-	for _, verifier := range n.breakVerifiers(busyVerifier, 25) {
-		for _, sealer := range n.sealers {
-			sealer.silence.verifiers[verifier].absenceCount = suspectAbsenceCount
+	for _, absenceCount := range []int{0, suspectAbsenceCount} {
+		n := newTestNetwork(t, networkOptions{verifierCount: 76})
+		for _, verifier := range n.breakVerifiers(busyVerifier, 25) {
+			for _, sealer := range n.sealers {
+				sealer.silence.verifiers[verifier].absenceCount = absenceCount
+			}
 		}
-	}
-	n.finalizeBlock(4)
-	n.waitUntilSealed()
-	aggregator := n.sealers[n.committee.ListAggregators(1, 0)[0].Index].aggregator
-	for chunkIndex, chunk := range aggregator.aggregations[n.executors.getCorrect(1).id].chunks {
-		if chunk.stage > maxSuspectedStage {
-			t.Errorf("chunk %d is at stage %d, expected at most %d", chunkIndex, chunk.stage, maxSuspectedStage)
+		n.finalizeBlock(4)
+		n.waitUntilSealed()
+		if count := n.sumCounter("widened_chunks"); count > 0 || n.sumCounter("verify_requests") == 0 {
+			t.Errorf("absenceCount=%d: widened_chunks=%d, expected reminders only", absenceCount, count)
 		}
 	}
 }
 
-func TestAbsentVerifiersCauseWideningAtDraw(t *testing.T) {
+func TestAbsentVerifiersAreRemindedAtDraw(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(silentVerifier, 0, 1, 2, 3)
@@ -103,10 +91,59 @@ func TestAbsentVerifiersCauseWideningAtDraw(t *testing.T) {
 	n.finalizeBlock(8)
 	r := n.executors.getCorrect(4)
 	n.world.RunUntil(func() bool { return n.sealers[0].aggregator.aggregations[r.id] != nil }, testTimeout)
-	if !slices.ContainsFunc(n.sealers[0].aggregator.aggregations[r.id].chunks, func(chunk chunkApprovals) bool { return chunk.stage > 0 }) {
-		t.Fatal("no chunk is widened at the start of the aggregation")
+	if !slices.ContainsFunc(n.sealers[0].aggregator.aggregations[r.id].chunks, func(chunk chunkApprovals) bool { return len(chunk.requests) > 0 }) {
+		t.Fatal("no verifier is reminded at the start of the aggregation")
 	}
 	n.waitUntilSealed()
+}
+
+func TestOnlyUnneededVerifiersAreReleased(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	n.breakVerifiers(busyVerifier, 25)
+	releasedByChunk := make([]bitmap.Bitmap, 4)
+	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		if release, isRelease := message.(*protocol.VerifyRelease); isRelease {
+			releasedByChunk[release.ChunkIndex].Set(to.Index)
+		}
+		return true
+	})
+	n.finalizeBlock(len(releasedByChunk))
+	n.waitUntilSealed()
+	approved := &n.records[1].Approved
+	assignment := n.committee.AssignVerifiers(&approved.Result.Header, approved.Draw)
+	for chunkIndex, released := range releasedByChunk {
+		sample := bitmap.New(assignment.GetSample(chunkIndex, 0)...)
+		expectSet(t, "released or approving verifiers", released.Union(approved.Approvals[chunkIndex].Signers), slices.Collect(sample.All())...)
+		for verifier := range released.All() {
+			if n.verifiers.behaviors[verifier] != busyVerifier {
+				t.Errorf("chunk %d: prompt verifier %d was released", chunkIndex, verifier)
+			}
+		}
+	}
+}
+
+func TestSkippingUnneededChunksDoesNotDemote(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	// The verifier answers at every third height, and the others make up for it.
+	n.world.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+		approval, isApproval := message.(*protocol.Approval)
+		return !isApproval || from.Index != 3 || approval.Height%3 == 0
+	})
+	n.world.SetLinkDelay(func(from, _ peer.ID) time.Duration {
+		if from.Role == peer.Verifier && from.Index != 3 {
+			return 200 * time.Millisecond
+		}
+		return 0
+	})
+	n.runBlocks(45, 3)
+	n.waitUntilSealed()
+	for index, sealer := range n.sealers {
+		if score := sealer.silence.verifiers[3].missScore; score > 0 {
+			t.Errorf("consensus node %d: missScore=%.2f, expected 0", index, score)
+		}
+	}
 }
 
 func TestDemotionAndReadmission(t *testing.T) {
