@@ -160,12 +160,17 @@ func (l *lease) handleReply(sender peer.ID, reply *protocol.SupplyReply) {
 	}
 	l.grantor, l.acceptedAt = l.supplier, l.env.Now()
 	l.env.Logger().Debug("holding a lease", "executor", l.grantor)
-	// The empty reply opens the bulk connection before the first push needs it.
-	l.env.Send(&protocol.ChunkRequest{}, sender)
+	l.warmBulkConnection(l.grantor)
 	if l.onFirstAccept != nil {
 		l.onFirstAccept()
 		l.onFirstAccept = nil
 	}
+}
+
+// warmBulkConnection requests no chunk, so that the empty reply opens the connection. From another
+// region, the handshake would otherwise make the first push or pull miss its timeout.
+func (l *lease) warmBulkConnection(index int) {
+	l.env.Send(&protocol.ChunkRequest{}, makeExecutorID(index))
 }
 
 // postponeProbe is called when the supplier has shown that it is alive.
@@ -214,8 +219,13 @@ func (l *lease) chooseReplacement(near []int) int {
 func (l *lease) selectSupplier(choose func(near []int) int) {
 	var reachable []int
 	for index := range l.executors {
-		if l.executors[index].link = l.env.GetLink(makeExecutorID(index)); l.executors[index].link.Up {
-			reachable = append(reachable, index)
+		e := &l.executors[index]
+		wasUp := e.link.Up
+		if e.link = l.env.GetLink(makeExecutorID(index)); !e.link.Up {
+			continue
+		}
+		if reachable = append(reachable, index); !wasUp {
+			l.warmBulkConnection(index)
 		}
 	}
 	if len(reachable) == 0 {
