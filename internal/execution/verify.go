@@ -55,7 +55,7 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 		return nil, err
 	}
 	// A key that the proof lacks reads as absent, because a prefetch or a guess may name a key that
-	// the chunk never accesses. Prove rejects the chunk below if it did access one.
+	// the chunk never accesses. ApplyStep rejects the chunk below if it did access one.
 	source := func(keys []state.Key, leaves []state.Leaf) {
 		for index, key := range keys {
 			leaves[index], _ = partial.Get(key)
@@ -64,7 +64,7 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 	t := newTransition(&committee.Parameters, header.Height, header.TimeMs, []*chunkExecution{execution}, source)
 	executeLocally(t, threadCount)
 	summary := execution.summarize(header.Height)
-	proof, err := partial.Prove(summary.step.Keys)
+	proof, endRoot, err := partial.ApplyStep(summary.step)
 	if err != nil {
 		return nil, err
 	}
@@ -72,8 +72,8 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 	if !bytes.Equal(proof, decoded.Proof) {
 		return nil, fmt.Errorf("the proof has %d bytes, expected the canonical %d", len(decoded.Proof), len(proof))
 	}
-	summary.chunk.EndRoot, err = partial.ComputeRoot(summary.step.Writes)
-	return &summary, err
+	summary.chunk.EndRoot = endRoot
+	return &summary, nil
 }
 
 // checkInputs opens the proof of data on one thread while the others verify its signatures.

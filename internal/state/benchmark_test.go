@@ -126,7 +126,7 @@ func BenchmarkMarketplace(b *testing.B) {
 		for b.Loop() {
 			partial, err := OpenProof(trie.Root(), proof)
 			if err == nil {
-				_, err = partial.ComputeRoot(step.Writes)
+				_, _, err = partial.ApplyStep(step)
 			}
 			if err != nil {
 				b.Fatal(err)

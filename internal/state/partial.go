@@ -11,6 +11,9 @@ import (
 // a Partial, and allows 2,800 keys at the greatest depth and value length.
 const MaxProofBytes = 16 << 20
 
+// proofBytesPerBranch is below the usual ratio, about 33, which leaves room for a step's insertions.
+const proofBytesPerBranch = 26
+
 var (
 	// ErrInvalidProof reports a proof that is malformed or does not hash to the given root.
 	ErrInvalidProof = errors.New("invalid state proof")
@@ -18,15 +21,18 @@ var (
 	ErrMissingProof = errors.New("key is not covered by the state proof")
 )
 
-// Partial is the verified part of a trie that a proof reveals. It is immutable.
+// Partial is the verified part of a trie that a proof reveals. Only ApplyStep modifies it.
 type Partial struct {
 	store *store
 	root  subtree
+	// proofBytes is the length of the opened proof.
+	proofBytes int
 }
 
 // OpenProof verifies proof against root, or returns ErrInvalidProof. The result does not alias proof.
 func OpenProof(root merkle.Hash, proof []byte) (*Partial, error) {
 	decoder := proofDecoder{store: newStore(), remaining: proof}
+	decoder.store.reserveNodes(min(len(proof), MaxProofBytes)/proofBytesPerBranch, 0)
 	top := decoder.decodeProof()
 	if decoder.err != nil {
 		return nil, decoder.err
@@ -34,7 +40,7 @@ func OpenProof(root merkle.Hash, proof []byte) (*Partial, error) {
 	if top.hash != root {
 		return nil, fmt.Errorf("%w: root is %s, expected %s", ErrInvalidProof, top.hash, root)
 	}
-	return &Partial{store: decoder.store, root: top}, nil
+	return &Partial{store: decoder.store, root: top, proofBytes: len(proof)}, nil
 }
 
 // Get returns the read-only leaf of key, the zero Leaf if key is proven absent, or ErrMissingProof.
@@ -46,20 +52,26 @@ func (p *Partial) Get(key Key) (Leaf, error) {
 	return p.store.matchLeaf(nearest, &key), nil
 }
 
-// ComputeRoot returns the root that the complete trie has after writes, which are applied in order.
-// It returns ErrMissingProof for a key that the proof does not cover, and ErrInvalidEntry for an
-// absent or oversized value.
-func (p *Partial) ComputeRoot(writes []Entry) (merkle.Hash, error) {
-	for index := range writes {
-		if err := checkValue(&writes[index], false); err != nil {
-			return merkle.Hash{}, err
-		}
-		if _, err := p.Get(writes[index].Key); err != nil {
-			return merkle.Hash{}, err
+// ApplyStep returns the proof and the root that Trie.ApplySteps gives for step, and afterwards p holds
+// the writes. The proof equals the opened one exactly if that reveals nothing but step.Keys. It returns
+// ErrMissingProof for a key that p does not cover, and ErrInvalidEntry for an absent or oversized value.
+func (p *Partial) ApplyStep(step Step) (proof []byte, root merkle.Hash, err error) {
+	for _, key := range step.Keys {
+		if _, err := p.Get(key); err != nil {
+			return nil, root, err
 		}
 	}
-	modified, root := p.store.clone(), p.root
-	modified.reserveWrites(writes)
-	modified.writeEntries(root.getEdge(), writes)
-	return root.hash, nil
+	for index := range step.Writes {
+		if err := checkValue(&step.Writes[index], false); err != nil {
+			return nil, root, err
+		}
+	}
+	p.store.reserveWrites(step.Writes)
+	visitor := traversal{store: p.store, proof: appendProofHeader(make([]byte, 0, p.proofBytes), p.root, len(step.Keys))}
+	if len(step.Keys) == 0 || p.root.node == noNode {
+		p.store.writeEntries(p.root.getEdge(), step.Writes)
+	} else {
+		visitor.applyStep(p.root.getEdge(), keyPath{}, step)
+	}
+	return visitor.proof, p.root.hash, nil
 }

@@ -28,18 +28,18 @@ func TestPartialMatchesTrie(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		writes := random.drawWrites(keys, 0.7)
-		trie.Update(writes)
-		if root, err := partial.ComputeRoot(writes); err != nil || root != trie.Root() {
-			t.Fatalf("ComputeRoot returned %s and %v, expected %s", root, err, trie.Root())
-		}
-		// ComputeRoot left partial unchanged, and any other key is either correct or missing.
+		// Any other key is either correct or missing.
 		for index, key := range slices.Concat(keys, expected.listKeys(), random.drawKeys(100)) {
 			if leaf, err := partial.Get(key); err == nil {
 				requireLeaf(t, key, leaf, expected[key])
 			} else if index < len(keys) || !errors.Is(err, ErrMissingProof) {
 				t.Fatalf("Get(%x) returned %v", key, err)
 			}
+		}
+		writes := random.drawWrites(keys, 0.7)
+		trie.Update(writes)
+		if encoded, root, err := partial.ApplyStep(Step{keys, writes}); err != nil || root != trie.Root() || !bytes.Equal(encoded, proof) {
+			t.Fatalf("ApplyStep returned proof %x, root %s and %v, expected %x and %s", encoded, root, err, proof, trie.Root())
 		}
 	})
 }
@@ -61,7 +61,7 @@ func TestPartialRefusesUncoveredAndInvalidWrites(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := partial.ComputeRoot([]Entry{test.write}); !errors.Is(err, test.expected) {
+		if _, _, err := partial.ApplyStep(Step{[]Key{test.write.Key}, []Entry{test.write}}); !errors.Is(err, test.expected) {
 			t.Errorf("keys=%x, write=%x: error is %v, expected %v", test.keys, test.write.Key, err, test.expected)
 		}
 	}
@@ -113,17 +113,24 @@ func FuzzOpenProof(f *testing.F) {
 				t.Fatalf("proof %x re-encodes as %x", proof, encoded)
 			}
 		}
-		var writes []Entry
+		var step Step
 		for _, key := range keys {
-			writes = append(writes, Entry{key, Leaf{Value: []byte{1}}})
+			neighbor := key
 			for index := range min(len(keyBytes), KeySize) {
-				key[index] ^= keyBytes[index]
+				neighbor[index] ^= keyBytes[index]
 			}
-			if _, err := partial.Get(key); err == nil {
-				writes = append(writes, Entry{key, Leaf{Value: []byte{2}}})
+			for _, written := range []Key{key, neighbor} {
+				if _, err := partial.Get(written); err == nil {
+					step.Keys = append(step.Keys, written)
+				}
 			}
 		}
-		if _, err := partial.ComputeRoot(writes); err != nil {
+		slices.SortFunc(step.Keys, CompareKeys)
+		step.Keys = slices.Compact(step.Keys)
+		for _, key := range step.Keys {
+			step.Writes = append(step.Writes, Entry{key, Leaf{Value: []byte{1}}})
+		}
+		if _, _, err := partial.ApplyStep(step); err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -1,9 +1,7 @@
 package state
 
-import "slices"
-
 // slab is an array in pages of 1<<maxShift elements. Page 0 starts with 1<<minShift elements and
-// doubles until it is full-size. A small slab is therefore cheap, a large one has at most one unused
+// at least doubles until it is full-size. A small slab is therefore cheap, a large one has at most one unused
 // page, and addressing needs no conditional branch.
 type slab[T any] struct {
 	pages              [][]T
@@ -25,7 +23,7 @@ func (s *slab[T]) getRun(index int) []T {
 // invalidates pointers to elements.
 func (s *slab[T]) grow(count int) {
 	for pageSize := 1 << s.maxShift; s.capacity < count; {
-		size := min(max(2*s.capacity, 1<<s.minShift), pageSize)
+		size := min(max(2*s.capacity, count, 1<<s.minShift), pageSize)
 		page := make([]T, size+s.padding)
 		if size == pageSize {
 			adviseHugePages(page)
@@ -37,13 +35,4 @@ func (s *slab[T]) grow(count int) {
 			s.pages, s.capacity = append(s.pages, page), s.capacity+size
 		}
 	}
-}
-
-func (s *slab[T]) clone() slab[T] {
-	result := *s
-	result.pages = make([][]T, len(s.pages))
-	for index, page := range s.pages {
-		result.pages[index] = slices.Clone(page)
-	}
-	return result
 }

@@ -28,9 +28,7 @@ type hashPair [2]merkle.Hash
 // A leaf is a record of whole slots: key, varint value length, varint height, value.
 const (
 	recordSlotBytes = 8
-	// typicalRecordBytes is the size of the record of an account.
-	typicalRecordBytes = 64
-	maxRecordBytes     = KeySize + binary.MaxVarintLen16 + binary.MaxVarintLen64 + MaxValueBytes
+	maxRecordBytes  = KeySize + binary.MaxVarintLen16 + binary.MaxVarintLen64 + MaxValueBytes
 )
 
 // store holds nodes without pointers. After reserveNodes, disjoint subtrees may be modified
@@ -50,14 +48,6 @@ func newStore() *store {
 		hashes:   slab[hashPair]{minShift: 4, maxShift: 18},
 		records:  slab[byte]{minShift: 10, maxShift: 24, padding: maxRecordBytes},
 	}
-}
-
-// clone returns a deep copy, in which freed slots are not reused.
-func (s *store) clone() *store {
-	result := &store{branches: s.branches.clone(), hashes: s.hashes.clone(), records: s.records.clone()}
-	result.branchSlots.usedCount.Store(s.branchSlots.usedCount.Load())
-	result.recordSlots.usedCount.Store(s.recordSlots.usedCount.Load())
-	return result
 }
 
 // reserveNodes must precede the allocation of up to branchCount branches and recordSlotCount slots.
