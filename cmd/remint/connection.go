@@ -30,6 +30,19 @@ func addConnectionFlags(command *cobra.Command) *connection {
 	return c
 }
 
+// setClientAction adds the connection flags to command, and makes it run action with an open client.
+func setClientAction(command *cobra.Command, action func(ledger *client.Client) error) {
+	network := addConnectionFlags(command)
+	command.RunE = func(*cobra.Command, []string) error {
+		ledger, err := network.openClient()
+		if err != nil {
+			return err
+		}
+		defer ledger.Close()
+		return action(ledger)
+	}
+}
+
 // openClient returns a client for the selected network. The caller closes it.
 func (c *connection) openClient() (*client.Client, error) {
 	genesisPath, config := c.genesisPath, c.config

@@ -33,21 +33,15 @@ func addSharedFlag(command *cobra.Command) *string {
 	return shared
 }
 
-// setCommitteeAction adds the connection flags to command, and makes it run action on the latest epoch.
+// setCommitteeAction is setClientAction for an action that also needs the latest epoch.
 func setCommitteeAction(command *cobra.Command, action func(*client.Client, *protocol.Committee) error) {
-	network := addConnectionFlags(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		ledger, err := network.openClient()
-		if err != nil {
-			return err
-		}
-		defer ledger.Close()
+	setClientAction(command, func(ledger *client.Client) error {
 		committee, err := ledger.GetCommittee(command.Context())
 		if err != nil {
 			return err
 		}
 		return action(ledger, committee)
-	}
+	})
 }
 
 func newShowCommand() *cobra.Command {

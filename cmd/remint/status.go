@@ -6,18 +6,14 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/remint/remint/client"
 )
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Print the ordered and sealed heights", Args: cobra.NoArgs}
-	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		ledger, err := connection.openClient()
-		if err != nil {
-			return err
-		}
-		defer ledger.Close()
+	setClientAction(command, func(ledger *client.Client) error {
 		status, err := ledger.GetStatus(command.Context())
 		if err != nil {
 			return err
@@ -32,6 +28,6 @@ func newStatusCommand() *cobra.Command {
 			status.SealedHeight, status.SealedTransactions, time.Since(status.SealedTime).Round(time.Millisecond),
 			status.StateRoot, status.ConvictedExecutors, status.ConvictedVerifiers, status.DemotedVerifiers)
 		return err
-	}
+	})
 	return command
 }
