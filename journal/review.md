@@ -28,6 +28,8 @@ messages do not show which one did.
 
 ## Open, from reading only
 
+The third reading, below, fixed all but the third of these and the shared rates.
+
 - **Gateways are anonymous and share fixed limits** at each node: 512 connections (64 per address), 256 subscriptions, 12
   block streams, and the rates of block and page requests. Eight addresses can exclude every gateway that is not connected
   yet. Sealing continues, but clients get no service. The remedy is a list of reserved gateway keys in a node's configuration.
@@ -69,13 +71,12 @@ Tests were matched to the reports by name and scope.
 | A poison transaction | `TestByzantineAuthors`, `FuzzVerifyChunk` |
 | Replay of a failed transaction; a wrong "expired" | `TestNonceIsUsedAtMostOnce`, `TestExpiryNeedsProof` |
 | A flood of purchases | `TestOverloadKeepsThroughputAndRecovers`, `TestFullWindowRefusesAndRecovers` |
+| Split certificates in two views | `TestSplitCertificatesInTwoViews` |
+| An approval that arrives between timeouts | `TestEveryOrderOfApprovalsAndTimeoutsSeals` |
+| Acknowledgements before the author has stored its batch | `TestVotesBeforeTheAuthorsSyncAreCounted` |
+| The largest legal chunk | `TestLargestChunkIsSealed` |
 
-These have no test of their own:
-
-- Split certificates in two views, and an approval that arrives between timeouts. Only random schedules reach them.
-- Acknowledgements before the author has stored its batch. The author registers a batch before it sends any offer.
-- The largest legal chunk, end to end. By calculation, 128 transactions of 8 keys at full depth take about 5 of the 8 MiB.
-- Disk use in a soak run, and equal peak memory at 5,000 and 100,000 blocks behind.
+Disk use in a soak run, and equal peak memory at 5,000 and 100,000 blocks behind, have no test: neither fits in seconds.
 
 ## Second reading: epochs, the early draw and the remainder
 
@@ -114,3 +115,65 @@ Each defect was reproduced by its test before the fix.
 | Erasure | `Persist` applies its batch before it returns, and a new role waits for the old one's jobs, so no old write follows the erasure. |
 | Speculative runs | A run is used only if every recorded answer replays, the time included. The transaction ID covers the signature. Job IDs start at random in each epoch, so a worker's late result matches nothing. |
 | SDK | A read at a given height ignores the gateway's height. A latest read needs the seal of that same height. `ExpiredError` needs an unused nonce under a seal after the expiry. |
+
+## Third reading: libraries, the launch vote and anonymous limits
+
+A third reading, also separate from the writing, compared the calls into blst, curve25519-voi, Pebble, crypto/tls, Connect
+and renameio with those libraries' source, and covered key generation, file modes, e13319d and b9912c0. It did not read the
+key generation's rounds again. It found no way to a wrong seal or an accepted forgery.
+
+| Defect | Effect | Fix and test |
+|---|---|---|
+| `renameio.WriteFile` ignores its mode argument if the file exists. | A `keys.json` restored with mode 0644 kept it when the next share was written. | `NewPendingFile`. `TestWriteJSONReplacesContentAndMode` |
+| It does not sync the directory either, and the wallet did not. | A power loss could leave the empty placeholder of a key that an account already used. | `WriteAtomically` syncs it. No test: that needs a real power loss. |
+| Only the accounts table refused keys of small order. | The zero signature is valid for the zero key under ZIP-215. `rotate-key --public-key 00...` gave the account to anybody, and such a node could register. | `TestWalletRefusesKeysOfSmallOrder`, `TestNodeKeyOfSmallOrderIsRejected` |
+| crypto/tls buffers a certificate of 256 KiB before any authentication. | By calculation, 256 MiB in 1,024 handshakes, twice a verifier's budget. | 8 KiB per handshake. `TestOversizedHandshakeIsRefused` |
+| The peer port counted each IPv6 address by itself. | One /64 had no limit per address. | `TestAddressLimiterAdmission` |
+| Neither a node nor `membership join` verified the proofs of possession of a genesis. | A file from another source could hold a rogue key. | A node without `genesis_hash` does, and so does `join`. `TestGenesisWithoutPinnedHashNeedsProofsOfPossession` covers the former. |
+
+### Anonymous limits
+
+The known defect was that 8 addresses could take all gateway connections, and 4 all handshakes or API connections. Five
+listener tests, which use loopback addresses, failed on the old code. Reading on showed that fixing only that would gain
+nothing: 2 addresses could take the API's quotas, and 1 an executor's 12 streams. One could also take all 256
+subscriptions, because a lease outlives its connection and each new key is a new gateway.
+
+| Option (all reasoned) | Consequence |
+|---|---|
+| Reserved gateway keys in the configuration | Protects nobody by default, and no player. |
+| Lower limits per address | Raises the attacker's cost only linearly, and breaks proxies and machines with many nodes. |
+| An address may hold as much as remains free | Addresses that arrive in turn take 1/2, 1/4 and so on: 9 exhaust 512. |
+| Evict from the address that holds the most | Chosen for connections and leases. It needs a difference of 2, or full nodes would evict in a loop. |
+| A reserve for small holders | Chosen for API quotas, where an eviction would have to cancel a request and would free its memory late. |
+
+The limiter scans its slots, instead of keeping a heap: 30 to 33 µs per connection with 16,384 slots in use (measured, three
+runs), and only while it is full. It evicts the oldest connection. Preferring an idle one would cost a clock reading per
+read, to choose better among the connections of the address that is already above its share.
+
+Still shared by all gateways: an executor's rates for pulled blocks and pages. [security.md](../docs/security.md) lists the rest.
+
+### Checked without a finding
+
+| Part | Reason |
+|---|---|
+| blst | `PairingRawAggregate` checks nothing, so `verifyPoint` rejects the key at infinity and validates the signature first. The batch call skips a signature at infinity, but rejects that key, so the product is not 1. `P1AffinesAdd` panics on an empty list, which every caller excludes. |
+| curve25519-voi | Batch and single verification decode through the same two functions and both test for small order. Coefficients come from `crypto/rand`. |
+| Pebble | A log record without data is not an empty batch, so it is synced. A rotation closes the old log before it creates the next. `Open` flushes what it replays, so a vote that is resent after a crash is durable. |
+| crypto/tls | `InsecureSkipVerify` skips only the chain. The key is compared before any frame is sent or read. |
+| Connect | This version also bounds the body of an error. The client disables the transport's own decompression. |
+| e13319d | The record is synced before the first launch vote, a responder syncs before it replies, and the new nonce discards earlier replies. A certificate made of launch votes has view 0, which is never new. |
+| b9912c0 | It changes only whom an aggregator asks and when, so I9's thresholds are untouched. Each suspect still gets a request, becomes overdue, and then widens through all stages. |
+
+The launch vote is weaker than its description was: its q-1 holders and the next q-1 responders share only f nodes, so f
+faulty ones can hide it. That is f+1 faults with the lost disk, and the package documentation now says so. A node that joins
+after the first certificate sends no launch vote until its next start, and counts against f meanwhile.
+
+Open, from reading only: a peer that `UpdatePeers` registers between the lookup of its key and its admission as a gateway
+stays a gateway until either side dials again.
+
+### Measured in the simulator
+
+- The largest chunk that the test can build has 2,798,008 of the 8,388,608 bytes: 128 resales, each with 6 keys that have a
+  sibling at every bit. The earlier estimate of 5 MiB assumed 8 keys with separate paths. The first attempt gave 2.1 MB,
+  probably because the gateway's admission split the batch, so the test sends it to a collector.
+- With the disks of all executors erased, a lost batch's height was voided and sealed 2.6 to 3.4 s after its ordering, in 12 seeds.

@@ -46,7 +46,8 @@
 //
 // A node with a synced record adds a launch vote to its requests, which each responder syncs before it
 // replies and returns ever after. So q-1 nodes hold that vote before the node signs any other in a new
-// network or epoch, and an empty disk is detected even if no certificate has formed.
+// network or epoch, and an empty disk is detected even if no certificate has formed. Those nodes share
+// at least f with any q-1 responders, so detection needs the lost disk to be one of at most f faults.
 //
 //   - Intact disk: it resumes after q-1 informed replies. Nodes reply during their own rejoin, so this
 //     succeeds with f others silent or with all restarting at once.
