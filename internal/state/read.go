@@ -75,9 +75,7 @@ func (s *store) advanceLookups(nodes *[interleavedKeyCount]nodeID, keys []Key, e
 					pending = append(pending, &s.getHashes(node)[0][0])
 				}
 			} else if node != noNode {
-				// Most records span two cache lines.
-				record := s.getRecord(node)
-				pending = append(pending, &record[0], &record[typicalRecordBytes-1])
+				pending = append(pending, &s.getRecord(node)[0])
 			}
 		}
 		loadAddresses(pending)
