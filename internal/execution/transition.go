@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"runtime"
 	"slices"
 
 	"github.com/remint/remint/internal/contract"
@@ -11,13 +10,10 @@ import (
 )
 
 const (
-	// minShardTransactions and maxShardCount bound the number of shards, each of which scans all
-	// transactions.
-	minShardTransactions, maxShardCount = 128, 8
 	// loadGroupSize is the number of slots that are loaded together, while they are in the cache.
 	loadGroupSize = 120
-	// slotsPerTransaction covers an account, its nonces, its purchases and a new item.
-	slotsPerTransaction = 4
+	// maxDeclaredSlots covers the inputs of a transaction, its nonces and the key that it allocates.
+	maxDeclaredSlots = contract.MaxInputs + 2
 )
 
 // candidate is a distinct transaction of a block. All of its copies share it.
@@ -37,6 +33,10 @@ type candidate struct {
 	inputs                        [contract.MaxInputs]*slot
 	nonces                        *slot
 	readable, writable, allocator *slot
+	// allocated, if not nil, is the slot that the transaction allocates if the allocationRank earlier
+	// candidates with its allocator all succeed.
+	allocated      *slot
+	allocationRank int32
 
 	// The remaining fields are the lookahead's.
 	isInFlight, wasRefused, isHedged bool
@@ -79,28 +79,28 @@ func (t *transition) reset(parameters *protocol.Parameters, height, timeMs uint6
 	for _, chunk := range chunks {
 		count += len(chunk.candidates)
 	}
-	shardCount := 1
-	for 2*shardCount <= min(count/minShardTransactions, runtime.GOMAXPROCS(0), maxShardCount) {
-		shardCount *= 2
+	if clear(t.candidates); t.candidates == nil {
+		t.candidates = make(map[protocol.Hash]*candidate, count)
 	}
-	if len(t.shards) != shardCount {
-		t.shards, t.candidates = make([]*slotShard, shardCount), make(map[protocol.Hash]*candidate, count)
-		for index := range t.shards {
-			t.shards[index] = new(slotShard)
-		}
-	}
-	clear(t.candidates)
 	*t = transition{
-		workingSet: workingSet{source: source, shards: t.shards, journal: t.journal[:0], accessed: t.accessed[:0]},
+		workingSet: workingSet{source: source, table: t.table, loader: t.loader, journal: t.journal[:0], accessed: t.accessed[:0]},
 		parameters: parameters, height: height, timeMs: timeMs, chunks: chunks,
 		positions: slices.Grow(t.positions[:0], count), candidates: t.candidates,
 	}
+	t.table.reset(maxDeclaredSlots * count)
+	t.loader.reset()
+	parallel.ForEach(len(chunks), func(index int) { t.loadInputs(chunks[index]) })
 	for chunkIndex, chunk := range chunks {
 		for index := range chunk.candidates {
 			t.positions = append(t.positions, position{t.addCandidate(&chunk.candidates[index]), int32(chunkIndex)})
 		}
 	}
-	parallel.ForEach(shardCount, func(index int) { t.fillShard(t.shards[index]) })
+	if len(chunks) > 1 {
+		parallel.ForEach(len(chunks), func(index int) { t.loadAllocations(chunks[index]) })
+	}
+	for _, chunk := range chunks {
+		t.declaredCount += chunk.loader.slotCount
+	}
 	t.feePool = t.getSlot(contract.MakeFeePoolKey())
 }
 
@@ -111,33 +111,45 @@ func (t *transition) addCandidate(c *candidate) *candidate {
 		return first
 	}
 	t.candidates[c.ID], c.copyCount = c, 1
+	if c.allocator != nil {
+		c.allocationRank = c.allocator.allocationCount
+		c.allocator.allocationCount++
+	}
 	return c
 }
 
-// fillShard loads the slots of shard and links the candidates to them. Calls for different shards
-// write different fields.
-func (t *transition) fillShard(shard *slotShard) {
-	shard.reset(slotsPerTransaction * len(t.positions) / len(t.shards))
+// loadInputs links the candidates of chunk to their slots. Calls for different chunks may be
+// concurrent, and the slots are loaded when all have returned.
+func (t *transition) loadInputs(chunk *chunkExecution) {
+	loader := &chunk.loader
+	loader.reset()
 	var buffer [contract.MaxInputs]contract.Input
-	for _, at := range t.positions {
-		c := at.candidate
+	for index := range chunk.candidates {
+		c := &chunk.candidates[index]
 		if c.Code != protocol.CodeNone {
 			continue
 		}
-		if key := contract.MakeNonceKey(c.Account, c.Nonce); t.getShard(&key) == shard {
-			c.nonces = shard.declareSlot(key)
+		c.nonces = loader.declareSlot(&t.table, contract.MakeNonceKey(c.Account, c.Nonce))
+		for inputIndex, input := range contract.AppendInputs(buffer[:0], &c.Transaction) {
+			c.setInput(inputIndex, input.Access, loader.declareSlot(&t.table, input.Key))
 		}
-		inputs := contract.AppendInputs(buffer[:0], &c.Transaction)
-		for index := range inputs {
-			if input := &inputs[index]; t.getShard(&input.Key) == shard {
-				c.setInput(index, input.Access, shard.declareSlot(input.Key))
-			}
-		}
-		if len(shard.unloaded) >= loadGroupSize {
-			shard.loadSlots(t.source)
+		if len(loader.unloaded) >= loadGroupSize {
+			loader.loadSlots(t.source)
 		}
 	}
-	shard.loadSlots(t.source)
+	loader.loadSlots(t.source)
+}
+
+// loadAllocations loads the slots that chunk will probably allocate, which commitPrefix would
+// otherwise do on one core. Calls for different chunks may be concurrent.
+func (t *transition) loadAllocations(chunk *chunkExecution) {
+	for index := range chunk.candidates {
+		if c := &chunk.candidates[index]; c.allocator != nil && c.copyCount > 0 {
+			allocatedIndex := contract.GetCounter(c.allocator.value) + uint64(c.allocationRank)
+			c.allocated = chunk.loader.declareSlot(&t.table, contract.MakeAllocatedKey(c.allocator.key, allocatedIndex))
+		}
+	}
+	chunk.loader.loadSlots(t.source)
 }
 
 func (c *candidate) setInput(index int, access contract.Access, input *slot) {
@@ -152,7 +164,7 @@ func (c *candidate) setInput(index int, access contract.Access, input *slot) {
 	}
 }
 
-// getCandidateSlot is getSlot without a map lookup for the keys that c declared.
+// getCandidateSlot is getSlot without a table lookup for the keys that c declared.
 func (t *transition) getCandidateSlot(c *candidate, key state.Key) *slot {
 	for _, input := range c.inputs {
 		if input != nil && input.key == key {
@@ -161,6 +173,9 @@ func (t *transition) getCandidateSlot(c *candidate, key state.Key) *slot {
 	}
 	if c.nonces.key == key {
 		return c.nonces
+	}
+	if c.allocated != nil && c.allocated.key == key {
+		return c.allocated
 	}
 	return t.getSlot(key)
 }
@@ -266,7 +281,7 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 			target.unchangedCount++
 		case call.kind == callAllocate && run.code == protocol.CodeNone:
 			allocated = contract.GetCounter(target.value)
-			t.access(t.getSlot(contract.MakeAllocatedKey(call.key, allocated))).value = call.value
+			t.access(t.getCandidateSlot(at.candidate, contract.MakeAllocatedKey(call.key, allocated))).value = call.value
 		}
 		target.value = next
 	}

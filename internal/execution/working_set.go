@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 )
@@ -33,6 +32,8 @@ type slot struct {
 	key state.Key
 	// isAccessed is set while the slot is in workingSet.accessed.
 	isAccessed bool
+	// allocationCount counts the candidates that have the slot as their allocator.
+	allocationCount int32
 	// old is the leaf at the start of the open chunk.
 	old      state.Leaf
 	conflict conflict
@@ -47,28 +48,20 @@ type journalEntry struct {
 // tentative changes can be undone and committed ones enter the chunk's proof.
 type workingSet struct {
 	source leafSource
-	// shards has a power of two as its length.
-	shards   []*slotShard
-	journal  []journalEntry
-	accessed []*slot
-	arena    arena
-}
-
-// getShard returns the shard of key. The keys of one account share it, as they share their path in
-// the trie. The items of one drop are spread.
-func (w *workingSet) getShard(key *state.Key) *slotShard {
-	id, serial, isItem := contract.ParseItemKey(*key)
-	if isItem {
-		id ^= serial
-	}
-	return w.shards[int(id&0xff)&(len(w.shards)-1)]
+	table  slotTable
+	// loader adds the slots that no chunk declared. declaredCount counts those of the chunks.
+	loader        slotLoader
+	declaredCount int
+	journal       []journalEntry
+	accessed      []*slot
+	arena         arena
 }
 
 // getSlot returns the loaded slot of key.
 func (w *workingSet) getSlot(key state.Key) *slot {
-	shard := w.getShard(&key)
-	declared := shard.declareSlot(key)
-	shard.loadSlots(w.source)
+	w.table.reserveSlots(w.declaredCount + w.loader.slotCount + 1)
+	declared := w.loader.declareSlot(&w.table, key)
+	w.loader.loadSlots(w.source)
 	return declared
 }
 
