@@ -22,8 +22,9 @@ type result struct {
 	signed      *protocol.SignedResult
 	draw        *drawnSample
 	isCombining bool
-	repeatAt    time.Time
-	repeatCount int
+	// sentAt is the time of the last of sendCount sends, and repeatAt that of the next.
+	sentAt, repeatAt time.Time
+	sendCount        int
 }
 
 func newResult(output *execution.Output, executedAt time.Time) *result {

@@ -24,6 +24,10 @@ const (
 	// The first repeat comes after three times the usual time to a seal, and the delay then doubles.
 	minRepeatDelay = 500 * time.Millisecond
 	maxRepeatDelay = 4 * time.Second
+	// While nothing is sealed, the lowest result is repeated every probeInterval, without backoff. A seal
+	// after minOutageDuration shows that messages arrive again, so it ends the backoff of the others.
+	probeInterval     = 400 * time.Millisecond
+	minOutageDuration = time.Second
 )
 
 // signer signs results and sends them until they are sealed.
@@ -36,6 +40,7 @@ type signer struct {
 	prunedHeight uint64
 	// sealDelay is the moving average of the time from a result to its seal.
 	sealDelay time.Duration
+	sealedAt  time.Time
 	// timerAt is the time of the scheduled call of repeatResults, or zero.
 	timerAt     time.Time
 	cancelTimer func()
@@ -81,27 +86,28 @@ func (s *signer) signResult(r *result) {
 
 func (s *signer) sendResult(r *result) {
 	s.env.Send(r.signed, s.consensus...)
-	if r.draw != nil && r.repeatCount > 0 {
+	if r.draw != nil && r.sendCount > 0 {
 		s.env.Send(r.makeDrawNotice(), s.consensus...)
 	}
-	r.repeatAt = s.env.Now().Add(min(max(3*s.sealDelay, minRepeatDelay)<<min(r.repeatCount, 3), maxRepeatDelay))
-	r.repeatCount++
+	r.sentAt = s.env.Now()
+	r.repeatAt = r.sentAt.Add(min(max(3*s.sealDelay, minRepeatDelay)<<min(r.sendCount, 3), maxRepeatDelay))
+	r.sendCount++
 }
 
 // repeatResults sends those of the lowest results again whose seal is overdue.
 func (s *signer) repeatResults() {
 	now := s.env.Now()
-	for _, r := range s.results.results[:min(len(s.results.results), repeatedResultCount)] {
+	for index, r := range s.results.results[:min(len(s.results.results), repeatedResultCount)] {
 		if r.signed == nil {
 			continue
 		}
-		if !now.Before(r.repeatAt) {
+		if !now.Before(s.getRepeatTime(r, index == 0)) {
 			s.sendResult(r)
 		}
-		if s.timerAt.IsZero() || r.repeatAt.Before(s.timerAt) {
+		if repeatAt := s.getRepeatTime(r, index == 0); s.timerAt.IsZero() || repeatAt.Before(s.timerAt) {
 			s.cancelTimer()
-			s.timerAt = r.repeatAt
-			s.cancelTimer = s.env.After(r.repeatAt.Sub(now), func() {
+			s.timerAt = repeatAt
+			s.cancelTimer = s.env.After(repeatAt.Sub(now), func() {
 				s.timerAt = time.Time{}
 				s.repeatResults()
 			})
@@ -109,11 +115,26 @@ func (s *signer) repeatResults() {
 	}
 }
 
+func (s *signer) getRepeatTime(r *result, isLowest bool) time.Time {
+	if !isLowest {
+		return r.repeatAt
+	}
+	idleDuration := max(s.sealedAt.Sub(r.sentAt), 0)
+	return r.sentAt.Add(min(idleDuration+probeInterval, r.repeatAt.Sub(r.sentAt)))
+}
+
 // recordSeal adapts the repeat delay to the time that r took to be sealed.
 func (s *signer) recordSeal(r *result) {
+	now := s.env.Now()
 	if r.signed != nil {
-		s.sealDelay += (min(s.env.Now().Sub(r.readyAt), maxRepeatDelay) - s.sealDelay) / 8
+		s.sealDelay += (min(now.Sub(r.readyAt), maxRepeatDelay) - s.sealDelay) / 8
 	}
+	if now.Sub(s.sealedAt) >= minOutageDuration {
+		for _, unsealed := range s.results.results {
+			unsealed.repeatAt = unsealed.sentAt.Add(minRepeatDelay)
+		}
+	}
+	s.sealedAt = now
 }
 
 // pruneRecords deletes the records up to durableHeight, which is never executed again.

@@ -21,6 +21,9 @@ const (
 	loggedLag = 4 * maxExecutionLag
 	// catchUpTimeout is the least time without progress after which a catch-up yields to execution.
 	catchUpTimeout = 2 * time.Second
+	// fallbackHeights is the number of heights that are then executed. It covers all that executors
+	// can sign above their archives, so that one timeout suffices.
+	fallbackHeights = 128
 )
 
 // PrimaryConfig configures a Primary. All of its own callbacks are required.
@@ -238,7 +241,7 @@ func (p *Primary) startCatchUpTimer() {
 			p.startCatchUpTimer()
 			return
 		}
-		p.isCatchingUp, p.catchUpHeight, p.fallbackHeight = false, 0, p.GetHead().Height+maxExecutionLag
+		p.isCatchingUp, p.catchUpHeight, p.fallbackHeight = false, 0, p.GetHead().Height+fallbackHeights
 		p.advancePrimary()
 	})
 }

@@ -14,6 +14,8 @@ const (
 	maxEarlyApprovals = 256
 	// laterRoundHeights is the number of lowest unsealed heights at which later rounds join.
 	laterRoundHeights = 16
+	// minRoundTimeout is the least time for which the next round waits for a connected aggregator.
+	minRoundTimeout = 600 * time.Millisecond
 )
 
 // aggregator starts the aggregations of this node and routes approvals to them.
@@ -193,7 +195,7 @@ func (a *aggregator) joinLaterRounds() {
 // node's. A round whose aggregators are all disconnected has no timeout.
 func (a *aggregator) hasRoundStarted(height uint64, waitTime time.Duration) bool {
 	s := a.sealer
-	timeout := s.getStallTimeout() * 3 / 2
+	timeout := max(minRoundTimeout, a.latencies.getTimeout()*3/2)
 	for round := 0; waitTime >= 0; round++ {
 		aggregators := s.committee.ListAggregators(height, round)
 		if slices.Contains(aggregators, s.env.Self()) {

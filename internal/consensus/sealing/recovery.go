@@ -12,8 +12,9 @@ import (
 const (
 	// retriedHeights is the number of lowest unsealed heights whose messages are repeated.
 	retriedHeights = 32
-	// minStallTimeout is the least time without a seal after which messages are repeated.
-	minStallTimeout = 400 * time.Millisecond
+	// probeInterval is the time without a seal after which messages are repeated. Those of the lowest
+	// height have no backoff, which would delay the end of a partition.
+	probeInterval = 400 * time.Millisecond
 	// maxRetryDelay caps the backoff of repeated messages.
 	maxRetryDelay = 4 * time.Second
 	// sealRequestTimeout is the time after which another peer is asked for seal records.
@@ -24,8 +25,9 @@ const (
 
 // recovery is the state of the retries and of the catch-up.
 type recovery struct {
-	retryAt    time.Time
-	retryCount int
+	// The lowest unsealed height is repeated at probeAt, and the others too from retryAt on.
+	probeAt, retryAt time.Time
+	retryCount       int
 	// peerHeights holds the sealed height that each peer claimed since it was last asked.
 	peerHeights map[peer.ID]uint64
 	// askedPeers holds the peers with an unanswered SealRequest, oldest first.
@@ -40,8 +42,10 @@ func computeBackoff(base time.Duration, retryCount int, limit time.Duration) tim
 	return max(base, min(base<<min(retryCount, 10), limit))
 }
 
-func (s *Sealer) getStallTimeout() time.Duration {
-	return max(minStallTimeout, s.aggregator.latencies.getTimeout())
+func (s *Sealer) restartStallTimers() {
+	r := &s.recovery
+	r.probeAt = s.env.Now().Add(probeInterval)
+	r.retryAt, r.retryCount = r.probeAt, 0
 }
 
 // retryStalledHeights fetches the seals that exist elsewhere and, if the sealed height has not risen
@@ -49,20 +53,23 @@ func (s *Sealer) getStallTimeout() time.Duration {
 func (s *Sealer) retryStalledHeights() {
 	now, r := s.env.Now(), &s.recovery
 	if s.getSealedHeight() >= s.tip.Height {
-		r.retryAt = now.Add(s.getStallTimeout())
+		s.restartStallTimers()
 		return
 	}
 	lowest := s.getHeight(s.getSealedHeight() + 1)
 	s.requestSeals()
-	if now.Before(r.retryAt) {
+	if now.Before(r.probeAt) {
 		return
 	}
-	r.retryAt = now.Add(computeBackoff(s.getStallTimeout(), r.retryCount, maxRetryDelay))
-	r.retryCount++
+	heightCount := uint64(1)
+	if r.probeAt = now.Add(probeInterval); !now.Before(r.retryAt) {
+		heightCount, r.retryAt = retriedHeights, now.Add(computeBackoff(probeInterval, r.retryCount, maxRetryDelay))
+		r.retryCount++
+	}
 	s.env.Send(&sealStatus{Height: s.getSealedHeight()}, s.peers...)
 	// Nobody can vote above a height that lacks approvals, so repeats there would only add load.
 	isVotable := true
-	for _, state := range s.listLowestHeights(retriedHeights) {
+	for _, state := range s.listLowestHeights(heightCount) {
 		s.repeatAttestations(state)
 		c := state.findApproved()
 		if isVotable = isVotable && c != nil; isVotable {
@@ -85,7 +92,7 @@ func (s *Sealer) repeatAttestations(state *heightState) {
 // repeatVote repeats the node's vote for the approved candidate c, and forwards the approved result
 // to the peers that have not voted for it.
 func (s *Sealer) repeatVote(state *heightState, c *candidate) {
-	if state.seal != nil || s.env.Now().Sub(c.approvedAt) < s.getStallTimeout()/2 {
+	if state.seal != nil || s.env.Now().Sub(c.approvedAt) < probeInterval/2 {
 		return
 	}
 	if c.vote != nil {

@@ -122,6 +122,6 @@ func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
 func (s *Sealer) setSeal(seal protocol.Seal) {
 	s.seal, s.sealedID = seal, seal.Header.ComputeID()
 	s.recentSealed = append(s.recentSealed[max(len(s.recentSealed)+1-recentSealCount, 0):], seal.Header)
-	s.recovery.retryAt, s.recovery.retryCount = s.env.Now().Add(s.getStallTimeout()), 0
+	s.restartStallTimers()
 	s.metrics.sealedHeight.Set(float64(seal.Header.Height))
 }

@@ -16,8 +16,11 @@ const (
 	latencyFactor  = 4
 	backoffFactor  = 1.5
 	maxViewTimeout = time.Minute
-	// maxRetryDelay bounds the backoff of repeated votes and requests.
-	maxRetryDelay = 2 * time.Second
+	// resendInterval has no backoff, which would delay the end of a partition. A repeat costs less than
+	// the views that it stands in for.
+	resendInterval = 250 * time.Millisecond
+	// maxRetryDelay bounds the backoff of repeated requests.
+	maxRetryDelay = 500 * time.Millisecond
 )
 
 // pacemaker computes timeouts. They affect only speed (I2).
@@ -93,13 +96,13 @@ func (e *Engine) handleTimeout() {
 		e.failView(e.view)
 		e.signVotes()
 	}
-	e.scheduleResend(e.pacemaker.getBaseTimeout())
+	e.scheduleResend()
 }
 
-func (e *Engine) scheduleResend(delay time.Duration) {
-	e.viewTimer.set(e.env, delay, func() {
+func (e *Engine) scheduleResend() {
+	e.viewTimer.set(e.env, resendInterval, func() {
 		e.resendVotes()
-		e.scheduleResend(max(delay, min(2*delay, maxRetryDelay)))
+		e.scheduleResend()
 	})
 }
 
