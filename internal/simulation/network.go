@@ -159,7 +159,7 @@ func (p *process) GetLink(id peer.ID) node.Link {
 		return node.Link{Up: true}
 	}
 	for _, other := range w.nodesByID[id] {
-		responsive := other.IsRunning() && !other.process.paused
+		responsive := other.IsRunning() && !other.process.paused || w.Now().Before(other.linksDownAt)
 		if p.connected[id] && responsive && !w.isBlocked(p.node, other) && !w.isBlocked(other, p.node) {
 			return node.Link{Up: true, RoundTrip: w.getBaseDelay(p.Self(), id) + w.getBaseDelay(id, p.Self())}
 		}

@@ -25,6 +25,8 @@ type Node struct {
 	disk      Disk
 	writeErr  error
 	clockSkew atomicDuration
+	// linksDownAt is the time from which the links to a crashed node are down.
+	linksDownAt time.Time
 }
 
 // Disk is the content of a node's stores, by name.
@@ -78,6 +80,12 @@ func (n *Node) Crash() {
 	for _, name := range slices.Sorted(maps.Keys(n.disk)) {
 		n.disk[name].Crash(n.world.random)
 	}
+}
+
+// CrashSilently is Crash, but the links to n stay up for detectionDelay, as until a ping times out.
+func (n *Node) CrashSilently(detectionDelay time.Duration) {
+	n.Crash()
+	n.linksDownAt = n.world.Now().Add(detectionDelay)
 }
 
 // Restart crashes the node, unless it has crashed already, and starts a new process.

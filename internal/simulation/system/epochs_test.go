@@ -2,8 +2,6 @@ package system
 
 import (
 	"fmt"
-	"io"
-	"os"
 	"regexp"
 	"testing"
 	"time"
@@ -12,13 +10,9 @@ import (
 )
 
 func TestEpochSeeds(t *testing.T) {
-	var log io.Writer
-	if *logsNodes {
-		log = os.Stdout
-	}
 	counts := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
-		report, err := runScenario(seed, log, (*run).runEpochPhases)
+		report, err := runScenario(seed, getLog(), (*run).runEpochPhases)
 		if err != nil {
 			t.Errorf("%v\nreplay with the same build tags and: -run TestEpochSeeds -first-seed %d -seed-count 1 -log", err, seed)
 			if regexp.MustCompile(*stopPattern).MatchString(err.Error()) {

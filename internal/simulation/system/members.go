@@ -81,10 +81,10 @@ func (e observedEnv) Fail(err error) {
 
 // startMembers draws the genesis and the permanent faults, and starts every node.
 func (r *run) startMembers(seed uint64) error {
-	size := devkeys.Size{
+	size := cmp.Or(r.size, devkeys.Size{
 		Clusters: 2, ClusterSize: 3, Consensus: pickOne(r.random, 4, 4, 4, 5, 7),
 		Executors: pickOne(r.random, 4, 4, 4, 4, 7), Verifiers: pickOne(r.random, 4, 4, 7, 13),
-	}
+	})
 	if r.isCollusion = !r.isFaultFree && len(listBehaviors(peer.Executor)) > 0 && r.random.IntN(25) == 0; r.isCollusion {
 		size.Verifiers = collusionVerifierCount
 		r.startCollusion()

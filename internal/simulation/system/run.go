@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/roles"
@@ -30,6 +32,11 @@ type Report struct {
 	TraceHash uint64
 	// RecoveryTime is the virtual time from the end of the faults until liveness was shown.
 	RecoveryTime time.Duration
+	// FirstSealTime is the part of RecoveryTime before the next seal, and MaxSealGap the longest
+	// part without a seal while a transaction had no answer.
+	FirstSealTime, MaxSealGap time.Duration
+	// BacklogTime is the part before the seal of the height that was finalized when the faults ended.
+	BacklogTime time.Duration
 	// Counts holds the number of each fault, Byzantine behaviour, decision and kind of progress.
 	Counts map[string]int
 }
@@ -51,6 +58,8 @@ type run struct {
 	isCollusion, isHealed bool
 	// isFaultFree excludes twins and Byzantine members.
 	isFaultFree bool
+	// size, if not zero, replaces the drawn size of the network.
+	size devkeys.Size
 	// extraEntries extends the genesis state, and chunkTransactions replaces the drawn parameter unless it is 0.
 	extraEntries      []state.Entry
 	chunkTransactions int
@@ -157,7 +166,11 @@ func (r *run) checkLiveness() error {
 	r.isHealed = true
 	r.restartStopped()
 	r.client.submitNew()
-	isAnswered, err := r.runUntil(func() bool { return r.client.pendingCount == 0 }, livenessTimeout)
+	recordSeals := r.startSealTiming()
+	isAnswered, err := r.runUntil(func() bool {
+		recordSeals()
+		return r.client.pendingCount == 0
+	}, livenessTimeout)
 	if err != nil {
 		return err
 	}
@@ -180,6 +193,24 @@ func (r *run) checkLiveness() error {
 	}
 	r.report.RecoveryTime = r.world.Now().Sub(healedAt)
 	return nil
+}
+
+// startSealTiming returns a function that updates the report's seal times after each event.
+func (r *run) startSealTiming() (recordSeals func()) {
+	startedAt, sealedAt := r.world.Now(), r.world.Now()
+	sealedHeight, backlogHeight := r.checker.getSealedHeight(), uint64(len(r.checker.chain)-1)
+	return func() {
+		if r.checker.getSealedHeight() == sealedHeight {
+			return
+		}
+		now, report := r.world.Now(), &r.report
+		report.FirstSealTime = cmp.Or(report.FirstSealTime, now.Sub(startedAt))
+		report.MaxSealGap = max(report.MaxSealGap, now.Sub(sealedAt))
+		if sealedHeight < backlogHeight {
+			report.BacklogTime = now.Sub(startedAt)
+		}
+		sealedHeight, sealedAt = r.checker.getSealedHeight(), now
+	}
 }
 
 func pickOne[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }

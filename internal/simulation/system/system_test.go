@@ -2,6 +2,7 @@ package system
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"regexp"
@@ -14,6 +15,7 @@ var (
 	firstSeed   = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
 	seedCount   = flag.Uint64("seed-count", 1, "number of seeds of TestSeeds")
 	stopPattern = flag.String("stop-at", "", "TestSeeds stops after the first violation that matches this regular expression")
+	printsTimes = flag.Bool("times", false, "print each seed with its first seal, seal gap, backlog and recovery times in milliseconds")
 	logsNodes   = flag.Bool("log", false, "print the faults, the messages and the logs of all nodes")
 )
 
@@ -24,22 +26,33 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func TestSeeds(t *testing.T) {
-	var log io.Writer
+func getLog() io.Writer {
 	if *logsNodes {
-		log = os.Stdout
+		return os.Stdout
 	}
+	return nil
+}
+
+func printTimes(seed uint64, report Report) {
+	if *printsTimes && report.RecoveryTime > 0 {
+		fmt.Println(seed, report.FirstSealTime.Milliseconds(), report.MaxSealGap.Milliseconds(),
+			report.BacklogTime.Milliseconds(), report.RecoveryTime.Milliseconds())
+	}
+}
+
+func TestSeeds(t *testing.T) {
 	counts, stop := map[string]int{}, regexp.MustCompile(*stopPattern)
 	var slowest Report
 	var slowestSeed uint64
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		report, err := Run(seed, log)
+		report, err := Run(seed, getLog())
 		if err != nil {
 			t.Errorf("%v\nreplay with the same build tags and: -run TestSeeds -first-seed %d -seed-count 1 -log", err, seed)
 			if stop.MatchString(err.Error()) {
 				return
 			}
 		}
+		printTimes(seed, report)
 		counts["seed"]++
 		for name, count := range report.Counts {
 			counts[name] += count

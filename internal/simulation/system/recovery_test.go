@@ -1,0 +1,68 @@
+//go:build fakecrypto
+
+package system
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/simulation"
+)
+
+// The times in this file are virtual, so their bounds count message delays and timeouts.
+
+// useRegions gives a run honest members in siteCount regions with a round trip of 80 ms.
+func useRegions(size devkeys.Size) func(*run) {
+	return func(r *run) {
+		r.isFaultFree, r.size, r.network = true, size, simulation.Network{Delay: time.Millisecond, Jitter: time.Millisecond}
+		r.world.SetNetwork(r.network)
+		r.world.SetLinkDelay(func(from, to peer.ID) time.Duration {
+			if from.Index%siteCount == to.Index%siteCount {
+				return 0
+			}
+			return 39 * time.Millisecond
+		})
+	}
+}
+
+// startSteadyClient submits one transaction per interval until the faults end.
+func startSteadyClient(r *run, interval time.Duration) {
+	r.client = startClient(r, 0)
+	r.client.maxGroupSize = 1
+	var submitNext func()
+	submitNext = func() {
+		if !r.isHealed {
+			r.client.submitNew()
+			r.world.After(interval, submitNext)
+		}
+	}
+	submitNext()
+}
+
+func TestSealingResumesAfterRegionalPartition(t *testing.T) {
+	const maxGap = 1500 * time.Millisecond
+	size := devkeys.Size{Clusters: 2, ClusterSize: 3, Consensus: 7, Executors: 7, Verifiers: 13}
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
+		report, err := runScenario(seed, getLog(), func(r *run) error {
+			startSteadyClient(r, 80*time.Millisecond)
+			r.world.RunFor(r.drawDuration(3*time.Second, 4*time.Second))
+			// Region 0 has more than f consensus nodes, executors and verifiers.
+			var sides [2][]*simulation.Node
+			for _, m := range r.members {
+				side := min(m.ID().Index%siteCount, 1)
+				sides[side] = append(sides[side], m.Node)
+			}
+			for _, side := range pickOne(r.random, []int{0}, []int{1}, []int{0, 1}) {
+				r.world.PartitionOneWay(sides[side], sides[1-side])
+			}
+			r.world.RunFor(r.drawDuration(time.Second, 10*time.Second))
+			r.world.Heal()
+			return r.checkLiveness()
+		}, useRegions(size))
+		if printTimes(seed, report); err != nil || report.MaxSealGap > maxGap {
+			t.Errorf("seed %d: error=%v and MaxSealGap=%s, expected at most %s", seed, err, report.MaxSealGap, maxGap)
+		}
+	}
+}
