@@ -60,7 +60,8 @@ type Config struct {
 type Engine struct {
 	env node.Env
 	Config
-	self   int
+	self int
+	// others lists the nodes of other sites first, because messages to them are on the critical path.
 	others []peer.ID
 	peers  []peerState
 
@@ -84,6 +85,9 @@ type Engine struct {
 	// unsigned holds the ballots that were cast but not yet given to the signer.
 	unsigned []Ballot
 	signing  bool
+	// outgoing holds a synced Finalize vote until holdTimer expires or another vote joins it.
+	outgoing  Votes
+	holdTimer timer
 	// awaitingWork is true while the node, as a leader, delays a block that has no work.
 	awaitingWork bool
 
@@ -127,6 +131,8 @@ type round struct {
 	cast    [kindCount]*Ballot
 	synced  [kindCount]*Vote
 	votedAt time.Time
+	// prepared holds signatures for the proposals, whose ballots need not be cast.
+	prepared []hintedVote
 	// proposals holds at most two of the leader's proposals, which have different parents.
 	proposals []*candidate
 	// failed is true once the leader misbehaved or timed out.
@@ -154,12 +160,16 @@ func Start(env node.Env, config Config) (*Engine, error) {
 			finalization:   node.NewStageTimer(env, "proposal_to_finalization"),
 		},
 	}
+	var near []peer.ID
 	for _, id := range config.Committee.ListIDs(peer.Consensus) {
 		e.peers = append(e.peers, peerState{requestLimiter: rate.NewLimiter(requestsPerSecond, requestsPerSecond)})
-		if id.Index != e.self {
+		if members := config.Committee.Consensus; members[id.Index].Site != members[e.self].Site {
 			e.others = append(e.others, id)
+		} else if id.Index != e.self {
+			near = append(near, id)
 		}
 	}
+	e.others = append(e.others, near...)
 	if err := e.loadState(); err != nil {
 		return nil, err
 	}

@@ -108,15 +108,25 @@ type Votes struct {
 	// View is the sender's current view, from which a recipient learns that it is behind.
 	View  uint64
 	Votes []Vote
+	// Hints holds the hints of the signatures of a prefix of Votes.
+	Hints []bls.Hint
+}
+
+func (m *Votes) getHint(index int) bls.Hint {
+	if index < len(m.Hints) {
+		return m.Hints[index]
+	}
+	return bls.Hint{}
 }
 
 // Spec implements node.Message.
-func (*Votes) Spec() node.MessageSpec { return node.MessageSpec{Type: 65, MaxBytes: 4 << 10} }
+func (*Votes) Spec() node.MessageSpec { return node.MessageSpec{Type: 65, MaxBytes: 6 << 10} }
 
 // Code implements wire.Coder.
 func (m *Votes) Code(c *wire.Codec) {
 	wire.Uint(c, &m.View)
 	wire.List(c, &m.Votes, maxMessageVotes)
+	wire.List(c, &m.Hints, maxMessageVotes)
 }
 
 // certificateRequest asks for the latest finalization and the certificates from FromView.

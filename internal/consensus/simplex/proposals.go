@@ -77,6 +77,7 @@ func (e *Engine) verifyProposal(c *candidate) {
 		finish(err)
 		return
 	}
+	e.prepareVotes(c)
 	e.Application.VerifyBlock(ancestors, c.Block, evidence, func(err error) {
 		finish(err)
 		e.advance()
