@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/remint/remint/internal/devnet"
+	"github.com/remint/remint/internal/launch"
 )
 
 func newDevnetCommand() *cobra.Command {
@@ -49,6 +50,9 @@ func newDevnetCommand() *cobra.Command {
 		}
 		if spec.Layout = profile.MakeLayout(); !flags.Changed("accounts") {
 			spec.AccountCount = profile.Accounts
+		}
+		if command.Flags().Changed("emulate-round-trip") {
+			spec.GetSite = launch.GetEmulatedSite
 		}
 		if err := devnet.Generate(*directory, spec); err != nil {
 			return err

@@ -30,6 +30,8 @@ type Spec struct {
 	Parameters   protocol.Parameters
 	// BasePort is the first port on each host. Each node takes two, and gateways come first.
 	BasePort int
+	// GetSite, if not nil, replaces the site of its host as the registered site of a node.
+	GetSite func(peer.ID) string
 }
 
 // plannedNode is a node whose directory is not written yet.
@@ -135,6 +137,9 @@ func planNetwork(directory string, spec Spec) (*protocol.Genesis, []*plannedNode
 			if role < peer.Gateway {
 				member := &genesis.GetMembers(role)[index]
 				node.directory.Identity, member.Address, member.Site = identities[id], node.address, host.Site
+				if spec.GetSite != nil {
+					member.Site = spec.GetSite(id)
+				}
 			} else {
 				node.directory.Identity.NodeKey = devkeys.DeriveNodeKey(secret, id)
 			}

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/remint/remint/internal/peer"
@@ -17,17 +18,21 @@ type Emulation struct {
 	RoundTrip time.Duration
 }
 
+// GetEmulatedSite returns the label of the region in which an Emulation places the node id.
+func GetEmulatedSite(id peer.ID) string { return fmt.Sprintf("region%d", getRegion(id)) }
+
+func getRegion(id peer.ID) int {
+	if id.Role == peer.Gateway {
+		return 0
+	}
+	return id.Index % emulatedRegionCount
+}
+
 // makeDelayFunc places a registered node in the region of its index modulo three, and gateways in
 // region 0. Workers are beside their executor.
 func (e Emulation) makeDelayFunc(self peer.ID) func(peer.ID) time.Duration {
 	if e.RoundTrip == 0 || self.Role == peer.Worker {
 		return nil
-	}
-	getRegion := func(id peer.ID) int {
-		if id.Role == peer.Gateway {
-			return 0
-		}
-		return id.Index % emulatedRegionCount
 	}
 	return func(to peer.ID) time.Duration {
 		if to.Role == peer.Worker || getRegion(to) == getRegion(self) {
