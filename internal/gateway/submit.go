@@ -87,11 +87,7 @@ func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, 
 		refusal = RefusalOverloaded
 	}
 	if admittedCount > 0 {
-		// With a prefix, gateways that get the same request would order the same transactions.
-		if admittedCount < len(transactions) {
-			s.firstIndex = g.env.Random().IntN(len(transactions))
-		}
-		s.transactions = make([]protocol.RawTransaction, admittedCount)
+		s.firstIndex, s.transactions = s.ticket.FirstIndex, make([]protocol.RawTransaction, admittedCount)
 		for offset := range s.transactions {
 			s.transactions[offset] = transactions[s.getIndex(offset)]
 		}

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -27,11 +26,10 @@ type block struct {
 }
 
 // blockModel is a pipeline that is bound by its verifiers. Each client sends its requests to several
-// gateways, which admit a run of transactions from a random index, as gateway.Submit does.
+// gateways.
 type blockModel struct {
 	now      time.Time
 	capacity int
-	random   *rand.Rand
 	limiters []*Limiter
 	open     block
 	unsealed []block
@@ -47,7 +45,7 @@ type blockTotals struct {
 }
 
 func newBlockModel(seed, capacity int) *blockModel {
-	m := &blockModel{now: time.Unix(1e9, 0), capacity: capacity, random: rand.New(rand.NewPCG(uint64(seed), 1))}
+	m := &blockModel{now: time.Unix(1e9, 0), capacity: capacity}
 	for index := range limiterCount {
 		m.limiters = append(m.limiters, newLimiter(window, seed*limiterCount+index))
 	}
@@ -78,9 +76,8 @@ func (m *blockModel) submitRequest(client, count, copyCount int) (refusedCount i
 	for copyIndex := range copyCount {
 		limiter := m.limiters[(client+copyIndex)%limiterCount]
 		admittedCount, ticket := limiter.Admit(m.now, fmt.Sprint(client), count, uint64(m.backlog))
-		firstIndex := m.random.IntN(count)
 		for offset := range admittedCount {
-			admittedIndexes[(firstIndex+offset)%count] = true
+			admittedIndexes[(ticket.FirstIndex+offset)%count] = true
 			m.open.entries = append(m.open.entries, entry{limiter, ticket})
 		}
 	}

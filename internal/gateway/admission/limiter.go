@@ -7,9 +7,9 @@
 // The limit is then that rate times a target wait, which by Little's law holds the wait near the
 // target at any capacity. Under that limit, clients get max-min fair shares.
 //
-// As in random early detection, the probability of admission falls from 1 at half of the limit to 0
-// at the limit. A hard limit would open on all gateways at each seal, so they would admit the same
-// copies of a transaction, in a burst that becomes one large block and the next burst.
+// In overload, free slots are released gradually, to a random part of each request. Released at once,
+// they would open on all gateways at each seal, which would then order the same copies of a
+// transaction, in a burst that becomes one large block and the next burst.
 package admission
 
 import (
@@ -44,7 +44,9 @@ type Limiter struct {
 	window        int
 	random        *rand.Rand
 	inFlightCount int
-	clientCounts  map[string]int
+	credit        credit
+	// clients holds those with transactions in flight.
+	clients map[string]*clientState
 	// tickets holds each *Ticket with transactions in flight, oldest first.
 	tickets list.List
 
@@ -63,8 +65,17 @@ type Limiter struct {
 	lastRefusedAt time.Time
 }
 
+type clientState struct {
+	inFlightCount int
+	credit        credit
+}
+
 // Ticket stands for the admitted transactions of one submission.
 type Ticket struct {
+	// FirstIndex is the index of the first, from which the rest follow and wrap around. With a prefix,
+	// gateways that get the same request would order the same transactions.
+	FirstIndex int
+
 	client         string
 	admittedAt     time.Time
 	remainingCount int
@@ -76,15 +87,20 @@ type Ticket struct {
 
 // NewLimiter returns a limiter that never has more than window transactions in flight.
 func NewLimiter(window int, random *rand.Rand) *Limiter {
-	return &Limiter{window: window, random: random, clientCounts: map[string]int{}}
+	return &Limiter{window: window, random: random, clients: map[string]*clientState{}}
 }
 
-// Admit returns how many of count transactions from client may proceed. If that is not 0, the
-// caller calls Complete or Cancel with ticket once for each. networkBacklog is the number of
-// unsealed transactions from all gateways.
+// Admit returns how many of count transactions from client may proceed. If that is not 0, they begin
+// at ticket.FirstIndex, and the caller calls Complete or Cancel with ticket once for each.
+// networkBacklog is the number of unsealed transactions from all gateways.
 func (l *Limiter) Admit(now time.Time, client string, count int, networkBacklog uint64) (admittedCount int, ticket *Ticket) {
 	l.updateOverload(now, networkBacklog)
-	admittedCount = l.countAdmitted(client, count)
+	share, own := l.computeShare(client), l.clients[client]
+	if own == nil {
+		// With a whole share at once, clients that each send one transaction would bypass the credit.
+		own = &clientState{credit: credit{count: float64(share / 2), updatedAt: now}}
+	}
+	admittedCount = max(min(count, l.countUsableSlots(now, own, share)), 0)
 	if admittedCount < count {
 		l.lastRefusedAt = now
 	}
@@ -96,37 +112,40 @@ func (l *Limiter) Admit(now time.Time, client string, count int, networkBacklog 
 		client: client, admittedAt: now, remainingCount: admittedCount,
 		sealedCount: l.sealedCount, wasUnloaded: backlog < max(l.networkRate.peak*maxUnloadedQueueing.Seconds(), baseLimit),
 	}
+	if admittedCount < count {
+		ticket.FirstIndex = l.random.IntN(count)
+	}
 	ticket.element = l.tickets.PushBack(ticket)
 	l.inFlightCount += admittedCount
-	l.clientCounts[client] += admittedCount
+	own.inFlightCount += admittedCount
+	l.clients[client] = own
+	l.credit.spend(admittedCount)
+	own.credit.spend(admittedCount)
 	return admittedCount, ticket
 }
 
-// countAdmitted lets a client below its fair share exceed the limit, which then stays closed to
-// the clients above their share until they have drained. In overload the shares shrink with the excess,
-// because every refused client turns to another gateway, where it is below its share.
-func (l *Limiter) countAdmitted(client string, count int) int {
-	limit := l.GetLimit()
-	ownCount, isActive := l.clientCounts[client]
-	clientCount := len(l.clientCounts)
-	if !isActive {
+// computeShare returns the fair share of client. In overload the shares shrink with the excess over the
+// limit, because every refused client turns to another gateway, where it is below its share.
+func (l *Limiter) computeShare(client string) int {
+	limit, clientCount := l.GetLimit(), len(l.clients)
+	if l.clients[client] == nil {
 		clientCount++
 	}
 	share := max(limit/clientCount, 1)
 	if l.isOverloaded && l.inFlightCount > limit {
 		share = share * limit / l.inFlightCount
 	}
-	if l.isOverloaded {
-		probability := max(computeProbability(l.inFlightCount, limit), computeProbability(ownCount, share))
-		// The random term rounds without bias, so that a single transaction has the same probability.
-		count = int(float64(count)*probability + l.random.Float64())
-	}
-	return max(min(count, max(limit-l.inFlightCount, share-ownCount), l.window-l.inFlightCount), 0)
+	return share
 }
 
-// computeProbability returns the probability of admission when usedCount of limit slots are in use.
-func computeProbability(usedCount, limit int) float64 {
-	return min(2*float64(limit-usedCount)/float64(max(limit, 1)), 1)
+// countUsableSlots lets a client below its share exceed the limit, which then stays closed to the
+// clients above their share until they have drained.
+func (l *Limiter) countUsableSlots(now time.Time, own *clientState, share int) int {
+	commonCount, ownCount := l.GetLimit()-l.inFlightCount, share-own.inFlightCount
+	if l.isOverloaded {
+		commonCount, ownCount = l.credit.refill(now, commonCount), own.credit.refill(now, ownCount)
+	}
+	return min(max(commonCount, ownCount), l.window-l.inFlightCount)
 }
 
 func (l *Limiter) updateOverload(now time.Time, networkBacklog uint64) {
@@ -186,8 +205,9 @@ func (l *Limiter) Complete(now time.Time, ticket *Ticket) {
 // Cancel releases one transaction of ticket that ended without passing through the pipeline.
 func (l *Limiter) Cancel(ticket *Ticket) {
 	l.inFlightCount--
-	if l.clientCounts[ticket.client]--; l.clientCounts[ticket.client] == 0 {
-		delete(l.clientCounts, ticket.client)
+	own := l.clients[ticket.client]
+	if own.inFlightCount--; own.inFlightCount == 0 {
+		delete(l.clients, ticket.client)
 	}
 	if ticket.remainingCount--; ticket.remainingCount == 0 {
 		l.tickets.Remove(ticket.element)

@@ -230,6 +230,20 @@ func TestSlowPipelineRecoversFromLongStall(t *testing.T) {
 	t.Logf("refusedCount=%d", recovery.refusedCount)
 }
 
+func TestOverloadEndsAtAnyUnloadedWait(t *testing.T) {
+	for delay := 1200 * time.Millisecond; delay <= 4*time.Second; delay += 200 * time.Millisecond {
+		m := newModel(1, 6000)
+		m.runLoad(5*time.Second, 3000)
+		m.runLoad(15*time.Second, 24_000)
+		m.delay = delay
+		recovery := m.runLoad(80*time.Second, 5000)
+		if result := m.runLoad(5*time.Second, 5000); result.refusedCount != 0 {
+			t.Errorf("delay=%s: refusedCount=%d, expected 0", delay, result.refusedCount)
+		}
+		t.Logf("delay=%s: refusedCount=%d during the recovery", delay, recovery.refusedCount)
+	}
+}
+
 func TestLateCopyDoesNotRaiseLimit(t *testing.T) {
 	m := newModel(1, 10_000)
 	m.sealInterval = time.Second
@@ -296,7 +310,7 @@ func TestWindowBoundsAllClients(t *testing.T) {
 	for _, ticket := range tickets {
 		limiter.Cancel(ticket)
 	}
-	if count := limiter.CountInFlight() + len(limiter.clientCounts) + limiter.tickets.Len(); count != 0 {
+	if count := limiter.CountInFlight() + len(limiter.clients) + limiter.tickets.Len(); count != 0 {
 		t.Fatalf("%d entries remain after all releases, expected 0", count)
 	}
 }
