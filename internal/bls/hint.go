@@ -3,13 +3,22 @@
 package bls
 
 import (
+	"math/big"
 	"slices"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-// encodingFlags masks the compression, infinity and sign bits in the first byte of a point.
-const encodingFlags = 0xe0
+const (
+	// encodingFlags masks the compression, infinity and sign bits in the first byte of a point.
+	encodingFlags = 0xe0
+	// signFlag is the one of them that selects y or -y.
+	signFlag = 0x20
+)
+
+// fieldModulus is the prime of the coordinates.
+var fieldModulus, _ = new(big.Int).SetString(
+	"1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab", 16)
 
 // ComputeHint returns the Hint of s, or zero if s is not a curve point.
 func (s Signature) ComputeHint() Hint {
@@ -31,4 +40,11 @@ func (s *Share) decompress() *blst.P1Affine {
 		}
 	}
 	return s.Signature.decompress()
+}
+
+// negate replaces the point of s with its opposite. A correct Hint stays correct.
+func (s *Share) negate() {
+	s.Signature[0] ^= signFlag
+	y := new(big.Int).SetBytes(s.Hint[:])
+	y.Mod(y.Neg(y), fieldModulus).FillBytes(s.Hint[:])
 }

@@ -38,3 +38,23 @@ func BenchmarkAggregate43WithHints(b *testing.B) {
 		AggregateValid(c.keys, testMessage, shares)
 	}
 }
+
+func TestNegatedShareKeepsCorrectHint(t *testing.T) {
+	for _, share := range newCommittee(4, 3).shares {
+		share.Hint = share.Signature.ComputeHint()
+		if share.negate(); share.Hint != share.Signature.ComputeHint() {
+			t.Errorf("Hint=%x, expected %x", share.Hint, share.Signature.ComputeHint())
+		}
+	}
+}
+
+func BenchmarkCombine43WithHints(b *testing.B) {
+	c := newCommittee(64, 43)
+	shares := c.selectShares(rand.New(rand.NewPCG(5, 6)), 43)
+	for index := range shares {
+		shares[index].Hint = shares[index].Signature.ComputeHint()
+	}
+	for b.Loop() {
+		CombineValid(c.group, c.keys, 43, testMessage, shares)
+	}
+}

@@ -13,12 +13,8 @@ import (
 	"github.com/remint/remint/internal/parallel"
 )
 
-const (
-	// scalarBits is the bit length of the group order.
-	scalarBits = 255
-	// signFlag is the bit of the first byte of a compressed point that selects y or -y.
-	signFlag = 0x20
-)
+// scalarBits is the bit length of the group order.
+const scalarBits = 255
 
 var dealDomain = []byte("remint/bls/deal/v1")
 
@@ -65,7 +61,7 @@ func CombineValid(group *PublicKey, shareKeys []*PublicKey, threshold int, messa
 	isValid := make([]bool, len(shares))
 	parallel.ForEach(len(shares), func(offset int) {
 		share := shares[offset]
-		isValid[offset] = verifyPoint(&shareKeys[share.Index].point, hash, share.Signature.decompress())
+		isValid[offset] = verifyPoint(&shareKeys[share.Index].point, hash, share.decompress())
 	})
 	var valid []Share
 	for offset, share := range shares {
@@ -88,18 +84,14 @@ func CombineValid(group *PublicKey, shareKeys []*PublicKey, threshold int, messa
 func interpolateShares(shares []Share) *blst.P1Affine {
 	numerators, denominator := computeLagrangeCoefficients(shares)
 	points, scalars := make([]*blst.P1Affine, len(shares)), make([]*blst.Scalar, len(shares))
-	parallel.ForEach(len(shares), func(offset int) {
-		signature := shares[offset].Signature
-		if numerators[offset].Sign() != denominator.Sign() {
-			signature[0] ^= signFlag // Negating the point keeps the scalar short.
-		}
-		points[offset] = signature.decompress()
-	})
-	if slices.Contains(points, nil) {
-		return nil
-	}
 	bitCount := 0
-	for offset := range shares {
+	for offset, share := range shares {
+		if numerators[offset].Sign() != denominator.Sign() {
+			share.negate() // Negating the point keeps the scalar short.
+		}
+		if points[offset] = share.decompress(); points[offset] == nil {
+			return nil
+		}
 		scalars[offset] = reduceToScalar(numerators[offset])
 		bitCount = max(bitCount, numerators[offset].BitLen())
 	}

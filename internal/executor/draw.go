@@ -3,6 +3,7 @@ package executor
 import (
 	"sync"
 
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -50,6 +51,9 @@ type drawer struct {
 	results   *resultList
 	onDraw    func(*result)
 	heights   map[uint64]*heightShares
+	// faulty holds the consensus nodes that sent an invalid share. Their later shares are ignored,
+	// because each costs a pairing for every share of its height.
+	faulty bitmap.Bitmap
 }
 
 func newDrawer(env node.Env, committee *protocol.Committee, primary *replica.Primary, results *resultList, onDraw func(*result)) *drawer {
@@ -59,7 +63,8 @@ func newDrawer(env node.Env, committee *protocol.Committee, primary *replica.Pri
 }
 
 func (d *drawer) handleShare(sender peer.ID, share *protocol.DrawShare) {
-	if sealedHeight := d.primary.GetSealedHeight(); share.Height <= sealedHeight || share.Height-sealedHeight > maxShareDistance {
+	sealedHeight := d.primary.GetSealedHeight()
+	if d.faulty.Has(sender.Index) || share.Height <= sealedHeight || share.Height-sealedHeight > maxShareDistance {
 		return
 	}
 	shares := d.heights[share.Height]
@@ -78,7 +83,7 @@ func (d *drawer) handleShare(sender peer.ID, share *protocol.DrawShare) {
 		}
 		shares.tallies[share.ResultID] = &bls.Tally{}
 	}
-	if shares.tallies[share.ResultID].Add(sender.Index, share.Share) && isOwn {
+	if shares.tallies[share.ResultID].AddShare(bls.Share{Index: sender.Index, Signature: share.Share, Hint: share.Hint}) && isOwn {
 		d.combineShares(r)
 	}
 }
@@ -103,6 +108,7 @@ func (d *drawer) combineShares(r *result) {
 	}, func() {
 		r.isCombining = false
 		tally.Reject(invalid)
+		d.faulty = d.faulty.Union(bitmap.New(invalid...))
 		switch {
 		case !d.results.isLive(r):
 		case isValid:

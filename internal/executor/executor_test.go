@@ -37,6 +37,12 @@ func TestResultIsSignedDrawnSuppliedAndRevealed(t *testing.T) {
 		if len(notices) != 1 || n.committee.VerifyDraw(request.ResultID, notices[0].Draw) != nil {
 			t.Fatalf("executor %d sent %d draw notices, expected a valid one", index, len(notices))
 		}
+		if faulty := n.executors[index].drawer.faulty; faulty.Limit() > 1 {
+			t.Fatalf("executor %d ignores the shares of %v, expected at most consensus node 0", index, slices.Collect(faulty.All()))
+		}
+	}
+	if !slices.ContainsFunc(n.executors, func(e *Executor) bool { return e.drawer.faulty.Has(0) }) {
+		t.Fatal("no executor ignores consensus node 0 after its invalid share")
 	}
 	var expectedIndexes, pushedIndexes []int
 	assignment := n.committee.AssignVerifiers(header, n.chain.SignByThreshold(n.committee.MakeDrawStatement(request.ResultID)))

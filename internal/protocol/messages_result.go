@@ -30,16 +30,18 @@ type DrawShare struct {
 	Height   uint64
 	ResultID Hash
 	Share    bls.Signature
+	Hint     bls.Hint
 }
 
 // Spec implements node.Message.
-func (*DrawShare) Spec() node.MessageSpec { return node.MessageSpec{Type: 17, MaxBytes: 128} }
+func (*DrawShare) Spec() node.MessageSpec { return node.MessageSpec{Type: 17, MaxBytes: 192} }
 
 // Code implements wire.Coder.
 func (m *DrawShare) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	m.ResultID.Code(c)
 	m.Share.Code(c)
+	m.Hint.Code(c)
 }
 
 // DrawNotice carries a draw from an executor to the first aggregators, and with each repeated
@@ -189,6 +191,7 @@ type Approval struct {
 	Signature    bls.Signature
 	Tag          Hash
 	TagSignature eddsa.Signature
+	Hint         bls.Hint
 }
 
 // Spec implements node.Message.
@@ -196,6 +199,12 @@ func (*Approval) Spec() node.MessageSpec { return node.MessageSpec{Type: 25, Max
 
 // Code implements wire.Coder.
 func (m *Approval) Code(c *wire.Codec) {
+	m.CodeStored(c)
+	m.Hint.Code(c)
+}
+
+// CodeStored codes the fields that a verifier stores, which are all but Hint.
+func (m *Approval) CodeStored(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	m.ResultID.Code(c)
 	wire.Uint(c, &m.ChunkIndex)

@@ -25,7 +25,7 @@ const (
 // again if it is requested after a restart.
 type answerRecord struct {
 	key      chunkKey
-	approval *protocol.Approval
+	approval *storedApproval
 }
 
 // Code implements wire.Coder.
@@ -34,6 +34,12 @@ func (r *answerRecord) Code(c *wire.Codec) {
 	r.key.Code(c)
 	wire.Optional(c, &r.approval)
 }
+
+// storedApproval is an approval in its stored encoding.
+type storedApproval protocol.Approval
+
+// Code implements wire.Coder.
+func (a *storedApproval) Code(c *wire.Codec) { (*protocol.Approval)(a).CodeStored(c) }
 
 // answerLog holds the latest answers, on disk by sequence number and in memory by chunk.
 type answerLog struct {
@@ -53,7 +59,7 @@ func openAnswerLog(env node.Env, epoch uint64) (*answerLog, error) {
 	err = store.Scan(storage.MakeKey(answerTable, 0), storage.MakeKey(answerTable+1), func(key, value []byte) bool {
 		var record answerRecord
 		if recordErr = wire.Decode(value, &record); recordErr == nil && record.approval != nil {
-			l.cache.Add(record.key, record.approval, answerCostBytes)
+			l.cache.Add(record.key, (*protocol.Approval)(record.approval), answerCostBytes)
 		}
 		l.nextSequence = binary.BigEndian.Uint64(key[1:]) + 1
 		return recordErr == nil
@@ -75,7 +81,7 @@ func (l *answerLog) add(key chunkKey, answer node.Message, durable func()) {
 	record, cost := answerRecord{key: key}, answerCostBytes
 	switch answer := answer.(type) {
 	case *protocol.Approval:
-		record.approval = answer
+		record.approval = (*storedApproval)(answer)
 	case *protocol.Challenge:
 		cost += len(answer.Data)
 	}

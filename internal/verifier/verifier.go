@@ -215,9 +215,9 @@ func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, dat
 }
 
 func signApproval(config Config, height uint64, key chunkKey, tag protocol.Hash) *protocol.Approval {
+	signature := config.Identity.VoteKey.Sign(config.Committee.MakeApprovalStatement(key.ResultID, key.ChunkIndex))
 	return &protocol.Approval{
-		Height: height, ResultID: key.ResultID, ChunkIndex: key.ChunkIndex, Tag: tag,
-		Signature:    config.Identity.VoteKey.Sign(config.Committee.MakeApprovalStatement(key.ResultID, key.ChunkIndex)),
+		Height: height, ResultID: key.ResultID, ChunkIndex: key.ChunkIndex, Signature: signature, Hint: signature.ComputeHint(), Tag: tag,
 		TagSignature: config.Identity.NodeKey.Sign(config.Committee.MakeTagStatement(key.ResultID, key.ChunkIndex, tag)),
 	}
 }

@@ -68,7 +68,8 @@ func (a *aggregation) selectBatch() (batch []chunkShares) {
 	}
 	for index := range batch {
 		for _, received := range a.chunks[batch[index].chunkIndex].received {
-			batch[index].shares = append(batch[index].shares, bls.Share{Index: received.verifier, Signature: received.approval.Signature})
+			share := bls.Share{Index: received.verifier, Signature: received.approval.Signature, Hint: received.approval.Hint}
+			batch[index].shares = append(batch[index].shares, share)
 		}
 	}
 	return batch

@@ -35,16 +35,18 @@ type sealVote struct {
 	Height   uint64
 	ResultID protocol.Hash
 	Share    bls.Signature
+	Hint     bls.Hint
 }
 
 // Spec implements node.Message.
-func (*sealVote) Spec() node.MessageSpec { return node.MessageSpec{Type: 97, MaxBytes: 128} }
+func (*sealVote) Spec() node.MessageSpec { return node.MessageSpec{Type: 97, MaxBytes: 192} }
 
 // Code implements wire.Coder.
 func (m *sealVote) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	m.ResultID.Code(c)
 	m.Share.Code(c)
+	m.Hint.Code(c)
 }
 
 // sealStatus carries the sender's sealed height. A stalled node broadcasts it, and the peers that are

@@ -227,7 +227,7 @@ func (s *Sealer) shareDraw(state *heightState, c *candidate) {
 	state.addAttempts(record)
 	batch := s.makeHeightBatch(state, kindAttempt, c.id, record)
 	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeDrawStatement(c.id), func(share bls.Signature) {
-		c.drawShare = &protocol.DrawShare{Height: state.height, ResultID: c.id, Share: share}
+		c.drawShare = &protocol.DrawShare{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
 		s.env.Send(c.drawShare, s.executors...)
 	})
 }

@@ -24,7 +24,7 @@ func (s *Sealer) voteForSeal(state *heightState, c *candidate) {
 	c.voted, c.voteSigning = true, true
 	batch := s.makeHeightBatch(state, kindVote, c.id, c.approved)
 	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeSealStatement(c.id), func(share bls.Signature) {
-		c.vote = &sealVote{Height: state.height, ResultID: c.id, Share: share}
+		c.vote = &sealVote{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
 		s.env.Send(c.vote, s.peers...)
 		s.handleSealVote(s.env.Self(), c.vote)
 	})
@@ -48,7 +48,7 @@ func (s *Sealer) combineVotes(state *heightState, resultID protocol.Hash) {
 	shares := make([]bls.Share, 0, len(state.votes))
 	for index, vote := range state.votes {
 		if vote.ResultID == resultID && !s.faulty[peer.ID{Role: peer.Consensus, Index: index}] {
-			shares = append(shares, bls.Share{Index: index, Signature: vote.Share})
+			shares = append(shares, bls.Share{Index: index, Signature: vote.Share, Hint: vote.Hint})
 		}
 	}
 	if len(shares) < quorum {

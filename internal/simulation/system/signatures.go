@@ -50,6 +50,7 @@ func (c *checker) checkSignatures(signer peer.ID, epoch uint64, message node.Mes
 		wire.Uint(codec, new(uint64))
 		resultID.Code(codec)
 		new(bls.Signature).Code(codec)
+		new(bls.Hint).Code(codec)
 	}))
 	if err != nil || c.results[resultID] == nil {
 		c.reportViolation("unknown result: %s voted to seal %s (decoding error: %v)", signer, resultID, err)
