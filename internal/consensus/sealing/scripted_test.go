@@ -262,8 +262,9 @@ func (v *scriptedVerifiers) computeAnswer(verifier int, ticket *protocol.ChunkTi
 	if behavior == invalidSignatureVerifier {
 		statement[0] ^= 1
 	}
+	signature := identity.VoteKey.Sign(statement)
 	return &protocol.Approval{
-		Height: ticket.Header.Height, ResultID: resultID, ChunkIndex: chunkIndex, Signature: identity.VoteKey.Sign(statement),
+		Height: ticket.Header.Height, ResultID: resultID, ChunkIndex: chunkIndex, Signature: signature, Hint: signature.ComputeHint(),
 		Tag: tag, TagSignature: identity.NodeKey.Sign(committee.MakeTagStatement(resultID, chunkIndex, tag)),
 	}
 }
