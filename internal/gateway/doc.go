@@ -10,6 +10,9 @@
 // may fix it. Copies of a pending transaction share it. Package routing has it ordered, and the seal
 // of its block produces the receipt. A congested skip is resubmitted while a client waits.
 //
+// The receipt of an executed transaction leaves before the replica commits its block. Lookups that
+// arrive in between wait for that commit.
+//
 // An address whose transactions keep failing the screening has them checked against the state first,
 // without a signature check or an admission slot. One that sends bad signatures is rate limited.
 //

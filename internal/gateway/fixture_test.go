@@ -119,6 +119,9 @@ func (n *network) submitAndWait(g *testGateway, transactions ...protocol.RawTran
 	n.Helper()
 	updates, _ := n.startSubmission(g, transactions...)
 	n.waitUntil("all transactions have an update", func() bool { return len(updates) == len(transactions) })
+	for _, update := range updates {
+		n.waitUntil("the state includes the receipt", func() bool { return g.GetStatus().Seal.Header.Height >= update.Height })
+	}
 	return updates
 }
 

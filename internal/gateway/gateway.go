@@ -20,8 +20,12 @@ import (
 	"github.com/remint/remint/internal/state"
 )
 
-// readinessInterval is how often readiness is published while no seal arrives.
-const readinessInterval = 200 * time.Millisecond
+const (
+	// readinessInterval is how often readiness is published while no seal arrives.
+	readinessInterval = 200 * time.Millisecond
+	// commitTimeout bounds the wait of a request for a commit, which normally takes a few milliseconds.
+	commitTimeout = 500 * time.Millisecond
+)
 
 // Config configures a gateway.
 type Config struct {
@@ -56,6 +60,8 @@ type Gateway struct {
 
 	// isReady repeats IsReady for other goroutines.
 	isReady atomic.Bool
+	// answeredHeight is the highest height of which receipts may have been sent before its commit.
+	answeredHeight atomic.Uint64
 	// nextSeal is closed and replaced at each sealed height.
 	nextSeal atomic.Pointer[chan struct{}]
 
@@ -81,7 +87,8 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g.nextSeal.Store(new(make(chan struct{})))
 	var err error
 	g.replica, err = replica.Follow(epochEnv, replica.Config{
-		Committee: config.Committee, LoadGenesis: config.LoadGenesis, OnSealed: g.handleSealed, ProcessEnv: env,
+		Committee: config.Committee, LoadGenesis: config.LoadGenesis, ProcessEnv: env,
+		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed,
 		OnBlock:         func(block *protocol.Block) { g.router.HandleBlock(block) },
 		RetainedHeights: config.RetainedHeights, IsConsumerBusy: func() bool { return g.index.IsBusy() },
 	})
@@ -146,6 +153,19 @@ func (g *Gateway) waitForSeal(ctx context.Context, height uint64) error {
 		}
 	}
 	return nil
+}
+
+// waitForAnswered returns once the state and the archive include every receipt sent so far, up to
+// maxHeight. A client that does not compare heights then still reads its own writes. It returns after
+// commitTimeout at the latest, and is safe for concurrent use.
+func (g *Gateway) waitForAnswered(ctx context.Context, maxHeight uint64) {
+	if height := min(g.answeredHeight.Load(), maxHeight); height > g.getSealedHeight() {
+		ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+		defer cancel()
+		startedAt := g.env.Now()
+		_ = g.waitForSeal(ctx, height)
+		g.metrics.commitWaitTimer.Observe(g.env.Now().Sub(startedAt))
+	}
 }
 
 // getSealedHead returns the block at height without its effects. It is safe for concurrent use.

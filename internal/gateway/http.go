@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
 
+	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/events"
@@ -54,11 +56,24 @@ func (g *Gateway) Handler() http.Handler {
 	}
 	// Proofs are hashes, which compression would spend CPU on without shrinking.
 	uncompressed, smallRequests := connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxQueryBytes)
+	shared := connect.WithHandlerOptions(uncompressed, withBoundedCodecs(), connect.WithInterceptors(connect.UnaryInterceptorFunc(g.delayUntilAnswered)))
 	mux := http.NewServeMux()
-	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, uncompressed, withBoundedCodecs(), connect.WithReadMaxBytes(maxRequestBytes)))
-	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, uncompressed, withBoundedCodecs(), smallRequests))
-	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, uncompressed, withBoundedCodecs(), smallRequests))
+	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, shared, connect.WithReadMaxBytes(maxRequestBytes)))
+	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, shared, smallRequests))
+	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, shared, smallRequests))
 	return allowAnyOrigin(s.limitRequests(explorer.Mount(mux)))
+}
+
+// delayUntilAnswered applies waitForAnswered to every unary method.
+func (g *Gateway) delayUntilAnswered(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		maxHeight := uint64(math.MaxUint64)
+		if latest, hasMinHeight := request.Any().(*remintv1.ProveLatestRequest); hasMinHeight {
+			maxHeight = latest.MinHeight
+		}
+		g.waitForAnswered(ctx, maxHeight)
+		return next(ctx, request)
+	}
 }
 
 // allowAnyOrigin serves CORS. The API has no cookies or other ambient authority.

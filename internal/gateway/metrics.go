@@ -24,6 +24,8 @@ type metrics struct {
 	screenTimer, receiptTimer           node.StageTimer
 	// readTimer spans a ProveLatest request, of which readLockTimer is the wait for the state.
 	readTimer, readLockTimer node.StageTimer
+	// commitWaitTimer counts only the requests that waitForAnswered delayed.
+	commitWaitTimer node.StageTimer
 }
 
 func newMetrics(env node.Env) metrics {
@@ -39,11 +41,12 @@ func newMetrics(env node.Env) metrics {
 		reads:     node.NewCounter(env, "remint_gateway_reads_total", "State keys read with a proof."),
 		refused: promauto.With(env.Metrics()).NewCounterVec(prometheus.CounterOpts{
 			Name: refusedMetric, Help: "Submitted transactions answered with a refusal."}, []string{"code"}),
-		inFlight:      node.NewGauge(env, inFlightMetric, "Admitted transactions without an answer."),
-		inFlightLimit: node.NewGauge(env, inFlightLimitMetric, "Current limit on admitted transactions."),
-		screenTimer:   node.NewStageTimer(env, "gateway_arrival_to_screened"),
-		receiptTimer:  node.NewStageTimer(env, "gateway_arrival_to_receipt"),
-		readTimer:     node.NewStageTimer(env, "gateway_read"),
-		readLockTimer: node.NewStageTimer(env, "gateway_read_state_lock"),
+		inFlight:        node.NewGauge(env, inFlightMetric, "Admitted transactions without an answer."),
+		inFlightLimit:   node.NewGauge(env, inFlightLimitMetric, "Current limit on admitted transactions."),
+		screenTimer:     node.NewStageTimer(env, "gateway_arrival_to_screened"),
+		receiptTimer:    node.NewStageTimer(env, "gateway_arrival_to_receipt"),
+		readTimer:       node.NewStageTimer(env, "gateway_read"),
+		readLockTimer:   node.NewStageTimer(env, "gateway_read_state_lock"),
+		commitWaitTimer: node.NewStageTimer(env, "gateway_read_commit_wait"),
 	}
 }

@@ -21,22 +21,26 @@ type match struct {
 	update  Update
 }
 
-// handleSealed answers the pending transactions of a sealed block. It is on the critical path, so
-// the index is stored only afterwards.
+// handleAssembled answers the pending transactions that a sealed block executed. Their receipts need
+// neither the block's evidence nor its state, so they do not wait for the commit.
+func (g *Gateway) handleAssembled(sealed *replica.Sealed) {
+	g.answeredHeight.Store(sealed.Block.Block.Header.Height)
+	if matches := make([][]match, len(sealed.Checked)); g.collectMatches(sealed, matches, false) {
+		g.sendReceipts(sealed, matches)
+	}
+}
+
+// handleSealed answers the remaining pending transactions of a committed block: the skipped ones,
+// whose earlier copies the index must rule out, and those that arrived after handleAssembled.
 func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	g.index.Add(sealed)
 	matches := make([][]match, len(sealed.Checked))
 	// An executed copy takes precedence over a skipped one, wherever each is in the block.
 	hasExecuted := g.collectMatches(sealed, matches, false)
-	hasSkipped := g.collectMatches(sealed, matches, true)
-	if hasExecuted || hasSkipped {
-		g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() {
-			g.answerMatches(slices.Concat(matches...))
-			g.index.Flush()
-		})
-	} else {
-		g.index.Flush()
+	if hasSkipped := g.collectMatches(sealed, matches, true); hasExecuted || hasSkipped {
+		g.sendReceipts(sealed, matches)
 	}
+	g.index.Flush()
 	g.router.HandleSealed(&sealed.Block.Block)
 	g.recordSealLag(&sealed.Block.Block)
 	g.IsReady()
@@ -73,6 +77,10 @@ func (g *Gateway) collectMatches(sealed *replica.Sealed, matches [][]match, isSk
 		}
 	}
 	return hasMatch
+}
+
+func (g *Gateway) sendReceipts(sealed *replica.Sealed, matches [][]match) {
+	g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() { g.answerMatches(slices.Concat(matches...)) })
 }
 
 // buildReceipts fills the update of each match. It runs off the loop.

@@ -181,10 +181,19 @@ func (n *network) executeNext(e *testExecutor, env node.Env) {
 func (n *network) addGateway(index int) *testGateway {
 	g := &testGateway{deliveredAt: map[uint64]time.Time{}}
 	g.Node = n.world.AddNode(peer.ID{Role: peer.Gateway, Index: index}, func(env node.Env) (err error) {
-		var lastHeight uint64
+		var lastHeight, assembledHeight uint64
 		config := n.template
 		config.LoadGenesis, config.IsConsumerBusy = n.loadGenesis, func() bool { return g.isBusy }
 		config.OnSkipped = func(height uint64) { lastHeight = height }
+		config.OnAssembled = func(sealed *Sealed) {
+			header := &sealed.Block.Record.Approved.Result.Header
+			expected := n.sealed[header.Height]
+			if header.Height <= max(assembledHeight, lastHeight) || header.Height > g.replica.GetSeal().Header.Height+maxAssembledLead ||
+				header.ComputeID() != expected.Result.Header.ComputeID() || len(sealed.Checked) != len(expected.Effects) {
+				n.Fatalf("assembled height %d after %d with the state at %d, expected a sealed block shortly above both", header.Height, assembledHeight, lastHeight)
+			}
+			assembledHeight = header.Height
+		}
 		config.OnSealed = func(sealed *Sealed) {
 			lastHeight++
 			if height := sealed.Block.Block.Header.Height; height != lastHeight || g.replica.GetSeal().Header.Height < height ||

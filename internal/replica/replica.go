@@ -12,6 +12,8 @@ import (
 const (
 	// maxReadyLag is the number of heights that a ready replica may be behind the latest seal.
 	maxReadyLag = 64
+	// maxAssembledLead bounds the heights that OnAssembled may be ahead of the state.
+	maxAssembledLead = 8
 	// consumerRetryDelay is the time after which a busy consumer is asked again.
 	consumerRetryDelay = 5 * time.Millisecond
 )
@@ -29,6 +31,10 @@ type Config struct {
 	// OnSealed receives each height above the one that GetSeal returns after the constructor, in
 	// order. The state and the archive already include it.
 	OnSealed func(*Sealed)
+	// OnAssembled receives, on a Replica, a height as soon as its seal and content are verified, which
+	// is before OnSealed. The evidence of its record is unchecked, and the state and the archive lack it.
+	// Heights ascend, but may be omitted.
+	OnAssembled func(*Sealed)
 	// OnSkipped receives, in place of OnSealed, each height that a snapshot has replaced.
 	OnSkipped func(height uint64)
 	// OnBlock receives finalized blocks in ascending order. A Replica skips old ones.
@@ -73,6 +79,8 @@ type Replica struct {
 	hasReadyHeight  bool
 	nextBlockHeight uint64
 	retryScheduled  bool
+	// assembledHeight is the last height that OnAssembled received.
+	assembledHeight uint64
 }
 
 // Follow restores the sealed state from disk and then keeps it at the latest seal.
@@ -124,6 +132,9 @@ func (r *Replica) ReadSealed(read func(trie *state.Trie, seal *protocol.Seal)) e
 }
 
 func (r *Replica) advanceReplica() {
+	if r.config.OnAssembled != nil {
+		r.deliverAssembled()
+	}
 	r.commitComplete()
 	networkHeight := r.GetNetworkHeight()
 	isLagging := networkHeight > r.ledger.getHeight()+maxReadyLag
@@ -136,6 +147,18 @@ func (r *Replica) advanceReplica() {
 	}
 	if r.config.OnBlock != nil {
 		r.updateBlockRange()
+	}
+}
+
+func (r *Replica) deliverAssembled() {
+	sealedHeight := r.ledger.getHeight()
+	for height := max(r.assembledHeight, sealedHeight) + 1; height <= sealedHeight+maxAssembledLead; height++ {
+		sealed := r.window.assembleBlock(height)
+		if sealed == nil {
+			return
+		}
+		r.assembledHeight = height
+		r.config.OnAssembled(sealed)
 	}
 }
 

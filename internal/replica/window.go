@@ -321,22 +321,32 @@ func (w *window) scheduleRetry() {
 	}
 }
 
-// listComplete returns the complete blocks that follow the base height, for one commit.
+// assembleBlock returns the block at height, or nil without its record and all of its parts. The
+// record's evidence may be unchecked.
+func (w *window) assembleBlock(height uint64) *Sealed {
+	s := w.slots[height]
+	if s == nil || s.record == nil || !s.hasAllParts((*partState).isChecked) {
+		return nil
+	}
+	sealed := &Sealed{Block: &protocol.SealedBlock{Record: *s.record, Block: s.parts[0].data.block}}
+	for _, part := range s.parts[:countParts(s.countChunks())] {
+		sealed.Block.Effects = append(sealed.Block.Effects, part.data.effects...)
+		sealed.encodedEffects = append(sealed.encodedEffects, part.data.encoded...)
+		sealed.Checked = append(sealed.Checked, part.data.checked...)
+	}
+	return sealed
+}
+
+// listComplete returns the blocks with valid evidence that follow the base height, for one commit.
 func (w *window) listComplete() []*Sealed {
 	var blocks []*Sealed
 	chunkCount := 0
-	for height := w.baseHeight + 1; w.getRecord(height) != nil && chunkCount < maxCommitChunks; height++ {
-		s := w.slots[height]
-		if !s.evidence.isValid || !s.hasAllParts((*partState).isChecked) {
+	for height := w.baseHeight + 1; w.getRecord(height) != nil && w.slots[height].evidence.isValid && chunkCount < maxCommitChunks; height++ {
+		sealed := w.assembleBlock(height)
+		if sealed == nil {
 			break
 		}
-		sealed := &Sealed{Block: &protocol.SealedBlock{Record: *s.record, Block: s.parts[0].data.block}}
-		for _, part := range s.parts[:countParts(s.countChunks())] {
-			sealed.Block.Effects = append(sealed.Block.Effects, part.data.effects...)
-			sealed.encodedEffects = append(sealed.encodedEffects, part.data.encoded...)
-			sealed.Checked = append(sealed.Checked, part.data.checked...)
-		}
-		blocks, chunkCount = append(blocks, sealed), chunkCount+s.countChunks()
+		blocks, chunkCount = append(blocks, sealed), chunkCount+len(sealed.Checked)
 	}
 	return blocks
 }
