@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
 const mebibyte = 1 << 20
@@ -41,7 +40,8 @@ func makeOptions(profile Profile) *pebble.Options {
 		options.LBaseMaxBytes = 256 * mebibyte
 		options.L0CompactionThreshold = 8
 		options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
-		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+		// Each block is one system call in a compaction, and one decompression per level in a scan.
+		options.Levels[0].BlockSize = 16 << 10
 		compression = pebble.DBCompressionFastest
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })

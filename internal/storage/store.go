@@ -25,7 +25,7 @@ const (
 	Small Profile = iota
 	// Bulk suits tens of MB/s of large values under ascending keys.
 	Bulk
-	// Index suits about 200,000 small writes per second under random keys, with point lookups.
+	// Index suits about 200,000 small writes per second under random keys, with short scans.
 	Index
 )
 

@@ -2,6 +2,8 @@ package index
 
 import (
 	"encoding/binary"
+	"iter"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -57,40 +59,71 @@ type segment struct {
 	// byteCount belongs to the writer.
 	byteCount int
 
-	// mutex guards buckets, whose existing bytes never change.
-	mutex   sync.RWMutex
-	buckets [postingTableCount][][]byte
+	// mutex guards logs, whose existing postings never change. A log is nil while it is empty.
+	mutex sync.RWMutex
+	logs  [postingTableCount]*postingLog
+}
+
+// postingLog holds the postings of one table in ledger order, and links those of each bucket. An
+// insertion touches only the two ends and newest, which stay in the cache. Positions count from 1.
+type postingLog struct {
+	postings []byte
+	// previous holds, for each posting, the position of the one before it in its bucket, or 0.
+	previous []uint32
+	newest   [bucketCount]uint32
 }
 
 // addPosting requires mutex.
 func (s *segment) addPosting(table postingTable, key []byte, values ...uint64) {
-	if s.buckets[table] == nil {
-		s.buckets[table] = make([][]byte, bucketCount)
+	if s.logs[table] == nil {
+		s.logs[table] = &postingLog{}
+	}
+	log := s.logs[table]
+	if count := len(log.previous); count == cap(log.previous) {
+		// Doubling copies less than the growth of append.
+		log.previous, log.postings = slices.Grow(log.previous, count), slices.Grow(log.postings, len(log.postings))
 	}
 	bucket, fingerprint := hashKey(s.seed, key)
-	postings := binary.LittleEndian.AppendUint32(s.buckets[table][bucket], fingerprint)
+	log.postings = binary.LittleEndian.AppendUint32(log.postings, fingerprint)
 	for _, value := range values {
-		postings = binary.BigEndian.AppendUint64(postings, value)
+		log.postings = binary.BigEndian.AppendUint64(log.postings, value)
 	}
-	s.buckets[table][bucket] = postings
+	log.previous = append(log.previous, log.newest[bucket])
+	log.newest[bucket] = uint32(len(log.previous))
 	s.byteCount += table.getPostingBytes()
 }
 
-func (s *segment) getBucket(table postingTable, bucket uint16) []byte {
+// listBucket returns the postings that a bucket has now, newest first.
+func (s *segment) listBucket(table postingTable, bucket uint16) iter.Seq[[]byte] {
+	var postings []byte
+	var previous []uint32
+	var newest uint32
 	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.buckets[table] == nil {
-		return nil
+	if log := s.logs[table]; log != nil {
+		postings, previous, newest = log.postings, log.previous, log.newest[bucket]
 	}
-	return s.buckets[table][bucket]
+	s.mutex.RUnlock()
+	postingBytes := table.getPostingBytes()
+	return func(yield func([]byte) bool) {
+		for position := newest; position != 0 && yield(postings[int(position-1)*postingBytes:][:postingBytes]); {
+			position = previous[position-1]
+		}
+	}
 }
 
 // addRows adds the segment, which ends at lastHeight, to batch.
 func (s *segment) addRows(batch *storage.Batch, lastHeight uint64) {
+	// Each row is filled from its end, so that it is in ledger order.
+	rows, start := make([]byte, s.byteCount), s.byteCount
 	for table := range postingTableCount {
-		for bucket, postings := range s.buckets[table] {
-			if len(postings) > 0 {
-				batch.Set(makeBucketKey(table, uint16(bucket), lastHeight), postings)
+		for bucket := range uint16(bucketCount) {
+			end := start
+			for posting := range s.listBucket(table, bucket) {
+				start -= len(posting)
+				copy(rows[start:], posting)
+			}
+			if start < end {
+				batch.Set(makeBucketKey(table, bucket, lastHeight), rows[start:end])
 			}
 		}
 	}
@@ -124,16 +157,20 @@ func (s *segment) scanPostings(store storage.Store, query postingQuery, visit fu
 	}
 	// The end excludes s itself, which may have been stored since the caller obtained it.
 	start, end := makeBucketKey(query.table, bucket, query.minHeight), makeBucketKey(query.table, bucket, s.baseHeight+1)
-	unstored := s.getBucket(query.table, bucket)
+	unstored := s.listBucket(query.table, bucket)
 	if query.isNewestFirst {
-		if !visitBucket(nil, unstored) {
-			return nil
+		for posting := range unstored {
+			if !visitBucket(nil, posting) {
+				return nil
+			}
 		}
 		return store.ScanReverse(start, end, visitBucket)
 	}
-	err := store.Scan(start, end, visitBucket)
-	if err == nil {
-		visitBucket(nil, unstored)
+	if err := store.Scan(start, end, visitBucket); err != nil {
+		return err
 	}
-	return err
+	for _, posting := range slices.Backward(slices.Collect(unstored)) {
+		visitBucket(nil, posting)
+	}
+	return nil
 }
