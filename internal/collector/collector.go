@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/follower"
 	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -21,6 +22,8 @@ const (
 	// batchLifetime is the distance from the tip to ExpiryHeight. It leaves the rest of
 	// MaxBatchLifetime unused, so that a batch is not held longer than a stale tip requires.
 	batchLifetime = 200
+	// checkPartSize is the number of signatures that one core verifies together.
+	checkPartSize = 24
 )
 
 // Config configures a Collector.
@@ -130,12 +133,16 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 
 // selectValid runs off the loop.
 func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protocol.RawTransaction {
-	valid := make([]protocol.RawTransaction, 0, len(transactions))
-	for index, checked := range protocol.CheckTransactions(c.committee.ChainID, transactions) {
-		if checked.Code == protocol.CodeNone {
-			valid = append(valid, transactions[index])
+	parts := slices.Collect(slices.Chunk(transactions, checkPartSize))
+	validParts := make([][]protocol.RawTransaction, len(parts))
+	parallel.ForEach(len(parts), func(partIndex int) {
+		for index, checked := range protocol.CheckTransactions(c.committee.ChainID, parts[partIndex]) {
+			if checked.Code == protocol.CodeNone {
+				validParts[partIndex] = append(validParts[partIndex], parts[partIndex][index])
+			}
 		}
-	}
+	})
+	valid := slices.Concat(validParts...)
 	c.metrics.invalidTransactions.Add(float64(len(transactions) - len(valid)))
 	return valid
 }
