@@ -102,6 +102,10 @@ func (e *Engine) RetainRuns() (release func()) {
 
 // deliverResults passes each result to the speculator and to the current block, by transaction ID.
 func (e *Engine) deliverResults(job *Job, results []taskResult) {
+	if job.onVerified != nil {
+		job.onVerified(results[0].code == protocol.CodeNone)
+		return
+	}
 	runCount := 0
 	for index, result := range results {
 		if result.run != nil {

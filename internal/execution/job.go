@@ -16,6 +16,7 @@ const (
 	// The estimated core time of each part of a task. They size jobs and credits, nothing else.
 	iterationCost = 100 * time.Nanosecond
 	checkCost     = 20 * time.Microsecond
+	approvalCost  = 500 * time.Microsecond
 	taskCost      = 3 * time.Microsecond
 )
 
@@ -32,10 +33,12 @@ const (
 )
 
 // task is a signature check, a run, or a check followed by a run if the transaction passes it.
+// With evidence, it is the check of that instead, whose failure is protocol.CodeBadSignature.
 type task struct {
 	raw                  protocol.RawTransaction
 	needsCheck, needsRun bool
 	inputs               inputValues
+	evidence             *protocol.ApprovedResult
 	// id is the transaction ID, and speculation the owner of a speculative task. Neither is transmitted.
 	id          protocol.Hash
 	speculation *speculation
@@ -49,6 +52,7 @@ func (t *task) Code(c *wire.Codec) {
 	for index := range t.inputs {
 		c.Bytes(&t.inputs[index], state.MaxValueBytes)
 	}
+	wire.Optional(c, &t.evidence)
 }
 
 func (t *task) estimateCost(work uint64) time.Duration {
@@ -58,6 +62,9 @@ func (t *task) estimateCost(work uint64) time.Duration {
 	}
 	if t.needsRun {
 		cost += time.Duration(work) * iterationCost
+	}
+	if t.evidence != nil {
+		cost += time.Duration(len(t.evidence.Approvals)) * approvalCost
 	}
 	return cost
 }
@@ -88,6 +95,8 @@ type Job struct {
 	priority priority
 	timeMs   uint64
 	tasks    []task
+	// onVerified, which is not transmitted, is set if the only task has evidence.
+	onVerified func(isValid bool)
 }
 
 // Spec implements node.Message.

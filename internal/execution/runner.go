@@ -126,6 +126,9 @@ func (r *Runner) checkSignatures(tasks []task, results []taskResult) {
 
 func (r *Runner) runTasks(tasks []task, results []taskResult, timeMs uint64) {
 	for index := range tasks {
+		if evidence := tasks[index].evidence; evidence != nil && r.committee.VerifyApprovedResult(evidence) != nil {
+			results[index].code = protocol.CodeBadSignature
+		}
 		if !tasks[index].needsRun || results[index].code != protocol.CodeNone {
 			continue
 		}

@@ -45,6 +45,7 @@ type engine interface {
 	Speculate(batch *protocol.Batch)
 	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
 	RetainRuns() (release func())
+	DelegateEvidence(approved *protocol.ApprovedResult, done func(isValid bool)) (isDelegated bool)
 }
 
 // Executor is a running executor. Its methods may be called only from the loop.
@@ -75,6 +76,9 @@ func Start(env node.Env, config Config) (*Executor, error) {
 		Config: replica.Config{
 			Committee: config.Committee, LoadGenesis: config.LoadGenesis, Memory: config.Memory, RetainedHeights: config.RetainedHeights,
 			OnSealed: e.handleSealed, OnSkipped: e.releaseHeight, OnBlock: e.handleBlock,
+			DelegateEvidence: func(approved *protocol.ApprovedResult, done func(bool)) bool {
+				return e.engine.DelegateEvidence(approved, done)
+			},
 		},
 		OnChange: e.advancePipeline, OnRollback: e.handleRollback, OnConflict: e.handleConflict,
 	})

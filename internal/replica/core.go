@@ -53,7 +53,7 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 		return c.ledger.state.isComplete() && c.GetNetworkHeight() <= c.ledger.getHeight()+maxReadyLag
 	})
 	c.nextRecordHeight = c.ledger.getHeight() + 1
-	evidence := newEvidenceChecker(env, config.Committee, c.window)
+	evidence := newEvidenceChecker(env, config, c.window)
 	onSeal := func(record *protocol.SealRecord) {
 		c.nextRecordHeight = record.Approved.Result.Header.Height + 1
 		if s := c.window.addRecord(record); s != nil && onSlot != nil {

@@ -40,6 +40,7 @@ type evidenceCopy struct {
 type evidenceChecker struct {
 	env        node.Env
 	committee  *protocol.Committee
+	delegate   func(*protocol.ApprovedResult, func(isValid bool)) bool
 	window     *window
 	checkCount int
 	// nextHeight is the lowest height whose first check has not started.
@@ -49,8 +50,8 @@ type evidenceChecker struct {
 	faulty bitmap.Bitmap
 }
 
-func newEvidenceChecker(env node.Env, committee *protocol.Committee, w *window) *evidenceChecker {
-	e := &evidenceChecker{env: env, committee: committee, window: w, nextHeight: w.baseHeight + 1}
+func newEvidenceChecker(env node.Env, config *Config, w *window) *evidenceChecker {
+	e := &evidenceChecker{env: env, committee: config.Committee, delegate: config.DelegateEvidence, window: w, nextHeight: w.baseHeight + 1}
 	node.Handle(env, e.handleRecords, peer.Consensus)
 	return e
 }
@@ -68,10 +69,8 @@ func (e *evidenceChecker) startChecks() {
 func (e *evidenceChecker) checkEvidence(s *slot, unchecked evidenceCopy) {
 	e.checkCount++
 	s.evidence.isChecking = true
-	approved, resultID, isValid := unchecked.approved, s.resultID, false
-	e.env.Go(func() {
-		isValid = approved.Result.Header.ComputeID() == resultID && e.committee.VerifyApprovedResult(approved) == nil
-	}, func() {
+	approved := unchecked.approved
+	finishCheck := func(isValid bool) {
 		e.checkCount--
 		s.evidence.isChecking = false
 		if isValid {
@@ -89,7 +88,11 @@ func (e *evidenceChecker) checkEvidence(s *slot, unchecked evidenceCopy) {
 		}
 		e.startChecks()
 		e.window.onChange()
-	})
+	}
+	isValid := approved.Result.Header.ComputeID() == s.resultID
+	if !isValid || e.delegate == nil || !e.delegate(approved, finishCheck) {
+		e.env.Go(func() { isValid = isValid && e.committee.VerifyApprovedResult(approved) == nil }, func() { finishCheck(isValid) })
+	}
 }
 
 func (e *evidenceChecker) checkNextCopy(s *slot) {

@@ -41,6 +41,9 @@ type Config struct {
 	OnBlock func(*protocol.Block)
 	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
 	IsConsumerBusy func() bool
+	// DelegateEvidence may take over Committee.VerifyApprovedResult. If it returns true, it calls done
+	// in a later event.
+	DelegateEvidence func(approved *protocol.ApprovedResult, done func(isValid bool)) bool
 
 	// ProcessEnv, which outlives the epoch, is required for Replica.EnterEpoch.
 	ProcessEnv node.Env

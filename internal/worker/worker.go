@@ -4,7 +4,7 @@
 // signatures, runs the contract and answers with an execution.JobResult. It holds no ledger state,
 // signs nothing and persists nothing. It belongs to the executor's operator and is trusted to
 // compute correctly: a wrong answer makes that executor faulty. A crash, a delay or a lost message
-// costs the executor a retry.
+// costs the executor a retry. A job may also hold the approvals of a seal record to check.
 //
 // A worker also forwards the chunk of a RelayRequest to the verifiers that the request describes.
 // They acknowledge it to the executor, so the worker keeps only its connections to them.
