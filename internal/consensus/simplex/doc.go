@@ -26,6 +26,9 @@
 //     that are disconnected, have stopped voting or failed recently, so their views cost no delay.
 //   - It signs Nullify at once after an invalid or conflicting proposal, f+1 Nullify votes, or f+1
 //     Notarize votes for other blocks than its own.
+//   - It computes its signatures for a proposal in advance. One counts as signed only when its ballot is
+//     cast, since it never leaves memory otherwise. A synced Finalize vote may wait maxFinalizeHold for
+//     the next vote, to share its message.
 //   - Certificates are not relayed. Each Votes message names the sender's view and is repeated while a
 //     view lasts, and a node that stays behind requests the certificates. It fetches missing blocks by
 //     ID, and finalized history in bounded runs.
