@@ -214,6 +214,7 @@ func (e *Executor) confirmResult(height uint64) {
 	}
 	e.primary.PushBlock(executed)
 	r.finalizedAt, r.readyAt = pending.finalizedAt, e.env.Now()
+	e.env.Logger().Debug("executed a finalized block", "height", height, "chunk_count", len(executed.Effects), "delay", r.readyAt.Sub(r.finalizedAt))
 	if len(executed.Effects) > 0 {
 		e.metrics.resultTimer.Observe(r.readyAt.Sub(r.finalizedAt))
 	}

@@ -88,6 +88,7 @@ func (e *Engine) enterView() {
 
 func (e *Engine) handleTimeout() {
 	e.metrics.timeouts.Inc()
+	e.env.Logger().Debug("view timed out", "view", e.view, "leader", e.schedule.GetLeader(e.view))
 	e.pacemaker.step++
 	e.pacemaker.timeoutCount++
 	if e.getRound(e.view).cast[Nullify] != nil {
