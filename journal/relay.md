@@ -9,7 +9,7 @@ costs about a core there. A relay through verifiers was measured and rejected, b
 
 ## Design
 
-1. After a second in which it pushed more than 70 MB, the executor sends each lessee the keys of its first 8 workers.
+1. For 10 s after a second in which it pushed more than 70 MB, the executor sends each lessee the keys of its first 8 workers.
 2. A verifier admits those keys if the sender is its supplier, and drops those of the previous supplier.
 3. The executor probes each route, a pair of a worker and a lessee. The verifier acknowledges to the executor.
 4. A chunk goes once to a worker with routes to its recipients, together with their keys and addresses. A single recipient,
@@ -33,6 +33,9 @@ costs about a core there. A relay through verifiers was measured and rejected, b
 The first version had a defect that reading the code found: a faulty supplier could offer the key of a node that was about
 to join, and the duplicate key would have stopped the verifier at the change of epoch. Members now displace bindings.
 
+The first version also stopped after any second below the threshold. In one overloaded run with 25 verifiers, whose pushes came
+in bursts at a mean of 55 MB/s, workers delivered only 4% of the bytes: the routes were dropped just before each burst. Hence the 10 s.
+
 ## Measurements
 
 Real processes on loopback: 1 executor with 3 workers, 4 verifiers (3 recipients per chunk), `--work 1`, 300,000 accounts, `drop`
@@ -43,7 +46,7 @@ cores near 100, so the waits (p99 158-277 ms before, 129-364 ms after) show noth
 |---|---|---|
 | Executor's egress, all messages | 2,435, 2,440, 2,428 bytes | 1,169, 1,174, 1,173 bytes |
 | Executor's CPU | 99, 107, 95 µs | 106, 102, 101 µs |
-| Its writing goroutines (profiles of three other pairs, at 10,000 tx/s offered) | 4.1, 5.1, 4.5 µs | 2.8, 1.9, 2.9 µs |
+| Its writing goroutines (profiles of three other pairs, at 10,000 tx/s offered to a saturated machine) | 4.1, 5.1, 4.5 µs | 2.8, 1.9, 2.9 µs |
 | Its reading goroutines (the same) | 3.0, 4.0, 3.5 µs | 4.2, 2.8, 3.4 µs |
 | CPU of all workers | 46, 46, 46 µs | 54, 56, 53 µs |
 | A verifier's connections, and its memory | 6; 43, 40, 43 MiB | 9; 43, 52, 48 MiB |
@@ -56,6 +59,9 @@ the acknowledgements, which is about a tenth of the executor's machine (model). 
 |---|---|---|---|---|
 | `SIGKILL` | 9 | 239 ms | 118, 128 ms | 0 |
 | `SIGSTOP` | 18 | 291 ms | 159, 150 ms | 0 |
+
+The whole-system simulator has no workers. A temporary variant gave each executor two that crash and restart, with a threshold of
+0. It passed 500 seeds, and 50 with changes of epoch, in which workers were given 8,056 chunks.
 
 ## The transport's own cost: unchanged
 

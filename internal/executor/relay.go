@@ -13,10 +13,12 @@ import (
 )
 
 const (
-	// Workers forward chunks while the pushes of the last relayInterval exceeded relayThresholdBytes.
-	// Below that rate the executor's machine is not the limit, and the extra hop would only add delay.
+	// Workers forward chunks once the pushes of a relayInterval exceed relayThresholdBytes. Below that
+	// rate the executor's machine is not the limit, and the extra hop would only add delay. They
+	// continue for relayHoldTime, because a stall of an overloaded network is followed by a burst.
 	relayInterval       = time.Second
 	relayThresholdBytes = 70_000_000
+	relayHoldTime       = 10 * time.Second
 	// relayTimeout is the time after which an unacknowledged chunk is pushed directly.
 	relayTimeout = 200 * time.Millisecond
 	// routeProbeDelay lets a RelayOffer reach the verifier before the workers connect.
@@ -53,8 +55,9 @@ type relay struct {
 
 	// thresholdBytes is relayThresholdBytes, except in tests.
 	thresholdBytes, intervalBytes int
-	// routes is nil below the threshold.
-	routes routeTable
+	// routes is nil unless a tick has found the relay active, which it is until activeUntil.
+	routes      routeTable
+	activeUntil time.Time
 	// penaltyEnds is indexed by verifier.
 	penaltyEnds []time.Time
 	// A round is the deliveries that share a timeout. acknowledgers holds, for each open round and
@@ -180,8 +183,11 @@ func (r *relay) setRoute(verifier peer.ID, workerIndex int, isUsable bool) {
 
 // handleTick starts or stops relaying, and probes each missing route to a lessee.
 func (r *relay) handleTick() {
-	isAboveThreshold := r.intervalBytes > r.thresholdBytes
-	if r.intervalBytes = 0; !isAboveThreshold {
+	now := r.env.Now()
+	if r.intervalBytes > r.thresholdBytes {
+		r.activeUntil = now.Add(relayHoldTime)
+	}
+	if r.intervalBytes = 0; !now.Before(r.activeUntil) {
 		r.routes = nil
 		return
 	}
@@ -193,7 +199,7 @@ func (r *relay) handleTick() {
 		id := peer.ID{Role: peer.Verifier, Index: index}
 		if !lessees.Has(index) || len(r.committee.Verifiers[index].Address) > protocol.MaxRelayAddressBytes {
 			r.routes[index] = 0
-		} else if r.routes[index] != 1<<len(r.workers)-1 && !r.env.Now().Before(r.penaltyEnds[index]) {
+		} else if r.routes[index] != 1<<len(r.workers)-1 && !now.Before(r.penaltyEnds[index]) {
 			r.env.Send(r.offer, id)
 			for workerIndex := range probes {
 				if !r.routes.has(id, workerIndex) {

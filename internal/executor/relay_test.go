@@ -130,7 +130,9 @@ func TestWorkersForwardChunksOnlyAboveTheThreshold(t *testing.T) {
 
 	n = newRelayNetwork(t, 0)
 	n.requireRelayed(n.supplyBlocks(4))
-	n.runFor(2 * relayInterval)
+	n.runFor(3 * relayInterval)
+	n.requireRelayed(n.supplyBlock())
+	n.runFor(relayHoldTime + 2*relayInterval)
 	n.requireDirect(n.supplyBlock())
 }
 
