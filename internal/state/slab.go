@@ -1,8 +1,8 @@
 package state
 
 // slab is an array in pages of 1<<maxShift elements. Page 0 starts with 1<<minShift elements and
-// at least doubles until it is full-size. A small slab is therefore cheap, a large one has at most one unused
-// page, and addressing needs no conditional branch.
+// at least doubles until it is full-size. A small slab is therefore cheap, a large one has at most
+// one unused page, and addressing needs no conditional branch.
 type slab[T any] struct {
 	pages              [][]T
 	capacity           int
