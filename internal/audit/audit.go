@@ -24,6 +24,7 @@ import (
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
 )
 
 // ErrMismatch reports a sealed height that contradicts its parent or its execution.
@@ -65,6 +66,8 @@ type linkedHeight struct {
 	parent    protocol.ResultHeader
 	block     *client.SealedBlock
 	isSampled bool
+	// chunkData is nil unless the height is sampled and the audit holds the state.
+	chunkData [][]byte
 }
 
 // auditor is the state of one Run.
@@ -119,7 +122,7 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 	}
 	if a.SampleFraction < 1 || a.RecentHeightCount > 0 {
 		a.report = Report{SealedHeight: status.SealedHeight, IsStateless: true}
-		if err := a.checkHeights(ctx, newProofChecker(a.Client), nil); !errors.Is(err, client.ErrNotFound) {
+		if err := a.checkHeights(ctx, nil); !errors.Is(err, client.ErrNotFound) {
 			return err
 		} else if a.RecentHeightCount > 0 {
 			return fmt.Errorf("recent=%d reaches beyond the state proofs that executors keep, so audit fewer heights or all: %w", a.RecentHeightCount, err)
@@ -130,32 +133,30 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("load the genesis state: %w", err)
 	}
-	return a.checkHeights(ctx, nil, &stateChecker{committee, trie})
+	return a.checkHeights(ctx, trie)
 }
 
-// checkHeights checks the heights in three overlapping stages: links, proofs and state. Exactly one
-// of proofs and states is not nil.
-func (a *auditor) checkHeights(ctx context.Context, proofs *proofChecker, states *stateChecker) error {
-	a.report.StateRoot = a.Client.Genesis().StateRoot
-	checkProofs := func(height linkedHeight) (linkedHeight, error) {
-		if proofs == nil || !height.isSampled {
-			return height, nil
+// checkHeights checks the links in order, and executes the sampled heights on all cores. Their state
+// proofs come from trie, the genesis state, or from gateways if trie is nil.
+func (a *auditor) checkHeights(ctx context.Context, trie *state.Trie) error {
+	genesis, proofs := a.Client.Genesis(), newProofChecker(a.Client)
+	a.report.StateRoot = genesis.StateRoot
+	stream := func(ctx context.Context, emit func(linkedHeight) bool) error { return a.streamHeights(ctx, trie, emit) }
+	execute := func(height linkedHeight) (linkedHeight, error) {
+		if trie == nil && height.isSampled {
+			return height, proofs.checkBlock(ctx, height.block)
 		}
-		return height, proofs.checkBlock(ctx, height.block)
+		return height, checkChunkData(genesis, height.block, height.chunkData)
 	}
-	return parallel.MapOrdered(ctx, a.streamHeights, checkProofs, func(height linkedHeight) error {
-		if states != nil {
-			if err := states.checkHeight(height); err != nil {
-				return newMismatchError(height.block, err)
-			}
-		}
+	return parallel.MapOrdered(ctx, stream, execute, func(height linkedHeight) error {
 		a.recordHeight(height)
 		return nil
 	})
 }
 
-// streamHeights emits each height whose evidence and links are valid.
-func (a *auditor) streamHeights(ctx context.Context, emit func(linkedHeight) bool) error {
+// streamHeights emits each height whose evidence and links are valid, after applying it to trie
+// unless that is nil.
+func (a *auditor) streamHeights(ctx context.Context, trie *state.Trie, emit func(linkedHeight) bool) error {
 	parent, hasSample := a.latest.MakeGenesisResult(), false
 	random := mathrand.New(mathrand.NewChaCha8(a.sampleSeed))
 	heights := client.BlockRange{FromHeight: max(a.startHeight, 1), ToHeight: a.report.SealedHeight, VerifyEvidence: true}
@@ -174,7 +175,13 @@ func (a *auditor) streamHeights(ctx context.Context, emit func(linkedHeight) boo
 		if err := voids.addHeight(&block.Block.Header, block.Record.Approved.Result.Header.Voided); err != nil {
 			return newMismatchError(block, err)
 		}
-		if !emit(linkedHeight{parent: parent, block: block, isSampled: random.Float64() < a.SampleFraction || !hasSample}) {
+		height := linkedHeight{parent: parent, block: block, isSampled: random.Float64() < a.SampleFraction || !hasSample}
+		if trie != nil {
+			if err := advanceState(a.latest, trie, &height); err != nil {
+				return newMismatchError(block, err)
+			}
+		}
+		if !emit(height) {
 			return ctx.Err()
 		}
 		parent, hasSample = block.Record.Approved.Result.Header, hasSample || len(block.Effects) > 0

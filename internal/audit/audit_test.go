@@ -121,6 +121,37 @@ func TestWrongSealedResultIsNamed(t *testing.T) {
 	}
 }
 
+// The state advances before signatures are checked, so a false claim about one must still be found.
+func TestFalseSignatureOutcomeIsFound(t *testing.T) {
+	for _, test := range []struct{ isValid, isClaimedValid bool }{{false, false}, {false, true}, {true, false}} {
+		l := newLedger(t)
+		raw := l.signTransfer()
+		if !test.isValid {
+			raw[len(raw)-1] ^= 1
+		}
+		claimed := protocol.Outcome{Reason: protocol.CodeBadSignature}
+		if test.isClaimedValid {
+			claimed = protocol.Outcome{}
+		}
+		l.sealBatches([]protocol.Batch{protocol.NewBatch(0, 100, []protocol.RawTransaction{raw})}, func(output *execution.Output) {
+			output.Executed.Effects[0].Outcomes[0] = claimed
+			output.Executed.Result.Chunks[0].OutcomesRoot = merkle.ComputeRoot([]protocol.Hash{protocol.HashOutcome(raw.ComputeID(), claimed)})
+		})
+		_, err := Run(t.Context(), Config{Client: l.openClient(t)})
+		if isFalse := test.isValid != test.isClaimedValid; isFalse && !errors.Is(err, ErrMismatch) || !isFalse && err != nil {
+			t.Errorf("%+v: err=%v, expected ErrMismatch only for a false claim", test, err)
+		}
+	}
+}
+
+func TestWrongDataHashIsFoundFromTheState(t *testing.T) {
+	l := newLedger(t)
+	l.sealTransfers(func(output *execution.Output) { output.Executed.Result.Chunks[1].DataHash[0] ^= 1 })
+	if _, err := Run(t.Context(), Config{Client: l.openClient(t)}); !errors.Is(err, ErrMismatch) || !strings.Contains(err.Error(), "chunk 1: DataHash") {
+		t.Errorf("err=%v, expected ErrMismatch for the DataHash of chunk 1", err)
+	}
+}
+
 func TestWrongRootOutsideTheSampleIsFoundFromTheWrites(t *testing.T) {
 	l := newLedger(t)
 	l.sealTransfers(nil)

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/state"
@@ -21,37 +23,32 @@ const (
 	chunkFetchesPerSecond = 40
 )
 
-// stateChecker holds the full state.
-type stateChecker struct {
-	committee *protocol.Committee
-	trie      *state.Trie
-}
-
-// checkHeight advances the state by execution if height is sampled, and otherwise by its writes.
-func (s *stateChecker) checkHeight(height linkedHeight) error {
-	if height.isSampled {
-		return s.executeBlock(&height.parent, height.block)
+// advanceState applies height to trie. For a sampled height it also builds the state proofs, so that
+// signatures and contract work, which are most of the cost, need not wait for earlier heights.
+func advanceState(committee *protocol.Committee, trie *state.Trie, height *linkedHeight) error {
+	if !height.isSampled {
+		return replica.ApplyWrites(trie, height.block)
 	}
-	return replica.ApplyWrites(s.trie, height.block)
-}
-
-func (s *stateChecker) executeBlock(parent *protocol.ResultHeader, block *client.SealedBlock) error {
-	var batches []protocol.Batch
-	for index := range block.Effects {
-		batches = append(batches, block.Effects[index].Batches...)
-	}
-	sealed := &block.Record.Approved.Result
-	output := execution.ExecuteBlock(s.committee, s.trie, parent, &block.Block, sealed.Header.Voided, batches)
-	for index, expected := range output.Executed.Result.Chunks {
-		claimed := sealed.Chunks[index]
-		if err := execution.CompareChunks(&claimed, &expected); err != nil {
-			return fmt.Errorf("chunk %d: %w", index, err)
-		}
-		if claimed.DataHash != expected.DataHash {
-			return fmt.Errorf("chunk %d: DataHash=%s, expected %s", index, claimed.DataHash, expected.DataHash)
-		}
-	}
+	height.chunkData = execution.BuildChunkData(committee, trie, &height.parent, height.block)
 	return nil
+}
+
+// checkChunkData executes the chunks of block from the data that advanceState built.
+func checkChunkData(committee *protocol.Committee, block *client.SealedBlock, chunkData [][]byte) error {
+	result, errs := &block.Record.Approved.Result, make([]error, len(chunkData))
+	parallel.ForEach(len(chunkData), func(index int) {
+		// DataHash is compared last, because any other wrong field says more about the cause.
+		chunk, claimedHash := result.Chunks[index], result.Chunks[index].DataHash
+		chunk.DataHash = protocol.HashChunkData(chunkData[index])
+		_, err := execution.VerifyChunk(committee, &result.Header, &chunk, chunkData[index])
+		if err == nil && claimedHash != chunk.DataHash {
+			err = fmt.Errorf("DataHash=%s, expected %s", claimedHash, chunk.DataHash)
+		}
+		if err != nil {
+			errs[index] = newMismatchError(block, fmt.Errorf("chunk %d: %w", index, err))
+		}
+	})
+	return cmp.Or(errs...)
 }
 
 // proofChecker executes chunks from their state proofs, as a verifier does. It is safe for
