@@ -118,6 +118,7 @@ func (t *Transport) completeHandshake(c *connection, newSession func(net.Conn, *
 	c.tls = newSession(limited, config)
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
+	c.socket.limitRetransmissionBackoff()
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		return err
 	}

@@ -6,3 +6,6 @@ import "time"
 
 // setAcknowledgementTimeout has no portable equivalent. Pings and TCP's own timeouts remain.
 func (s *socket) setAcknowledgementTimeout(time.Duration) error { return nil }
+
+// limitRetransmissionBackoff has no portable equivalent either.
+func (s *socket) limitRetransmissionBackoff() {}
