@@ -24,6 +24,7 @@
 //     fails, the leader sends one more proposal, with another parent.
 //   - A node may sign Nullify up to L = nullifyLookahead views ahead. It does so for up to f leaders
 //     that are disconnected, have stopped voting or failed recently, so their views cost no delay.
+//   - A leader that has neither proposed nor voted since the last notarization gets a shorter timeout.
 //   - It signs Nullify at once after an invalid or conflicting proposal, f+1 Nullify votes, or f+1
 //     Notarize votes for other blocks than its own.
 //   - It computes its signatures for a proposal in advance. One counts as signed only when its ballot is

@@ -135,6 +135,23 @@ func TestNullifyVotesDoNotPenalizeLeader(t *testing.T) {
 	}
 }
 
+func TestOnlyLiveLeaderGetsIdleInterval(t *testing.T) {
+	for _, isLive := range []bool{false, true} {
+		f := newFixture(t)
+		proposal := f.makeProposal(f.engine.Chain.GetTip())
+		f.sendProposal(proposal)
+		if isLive {
+			f.peers[f.engine.schedule.GetLeader(2)].Send(&Votes{View: 2}, f.subject.ID())
+		}
+		f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: proposal.Block.Header.ComputeID()})
+		f.RunFor(f.engine.pacemaker.getTimeout() - minIdleInterval)
+		hasNullifiedEarly := f.hasSent(Nullify, 2)
+		if f.RunFor(minIdleInterval); hasNullifiedEarly == isLive || !f.hasSent(Nullify, 2) {
+			t.Errorf("isLive=%t: hasNullifiedEarly=%t and sentVotes=%v, expected %t and Nullify in view 2", isLive, hasNullifiedEarly, f.sentVotes, !isLive)
+		}
+	}
+}
+
 func TestNoFinalizeAfterNullifyAndRestart(t *testing.T) {
 	f := newFixture(t)
 	f.RunFor(time.Second)

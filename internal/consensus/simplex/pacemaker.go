@@ -83,7 +83,18 @@ func (e *Engine) enterView() {
 		}
 		e.nullifyIfFailing(ahead)
 	}
-	e.viewTimer.set(e.env, e.pacemaker.getTimeout(), e.handleTimeout)
+	e.viewTimer.set(e.env, e.pacemaker.getTimeout()-e.pacemaker.idleInterval, e.checkLeader)
+}
+
+// checkLeader grants the idle interval only to a leader that has proposed, or has voted since the
+// highest notarization. Any other has probably crashed, which its link shows only a second later.
+func (e *Engine) checkLeader() {
+	leader := e.schedule.GetLeader(e.view)
+	if leader == e.self || len(e.getRound(e.view).proposals) > 0 || e.peers[leader].view > e.notarized.View || e.notarized.View == 0 {
+		e.viewTimer.set(e.env, e.pacemaker.idleInterval, e.handleTimeout)
+	} else {
+		e.handleTimeout()
+	}
 }
 
 func (e *Engine) handleTimeout() {

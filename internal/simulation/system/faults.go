@@ -192,10 +192,15 @@ func (r *run) addFilter(isDropped func(to peer.ID, message node.Message) bool) (
 	}
 }
 
-func (r *run) allowMessage(_, to peer.ID, message node.Message) bool {
+func unwrapMessage(message node.Message) node.Message {
 	if envelope, isEnvelope := message.(*epoch.Envelope); isEnvelope {
-		message = envelope.Message
+		return envelope.Message
 	}
+	return message
+}
+
+func (r *run) allowMessage(_, to peer.ID, message node.Message) bool {
+	message = unwrapMessage(message)
 	return !slices.ContainsFunc(r.filters, func(filter *messageFilter) bool { return filter.isDropped(to, message) })
 }
 

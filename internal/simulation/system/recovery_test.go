@@ -3,10 +3,14 @@
 package system
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/consensus/simplex"
 	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/simulation"
 )
@@ -62,6 +66,42 @@ func TestSealingResumesAfterRegionalPartition(t *testing.T) {
 			return r.checkLiveness()
 		}, useRegions(size))
 		if printTimes(seed, report); err != nil || report.MaxSealGap > maxGap {
+			t.Errorf("seed %d: error=%v and MaxSealGap=%s, expected at most %s", seed, err, report.MaxSealGap, maxGap)
+		}
+	}
+}
+
+func TestSilentLossOfLeaderAndEighthOfConsensus(t *testing.T) {
+	const maxGap, detectionDelay, heightCount = 1200 * time.Millisecond, 1100 * time.Millisecond, 25
+	size := devkeys.Size{Clusters: 2, ClusterSize: 3, Consensus: 64, Executors: 4, Verifiers: 4}
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/50, 1); seed++ {
+		report, err := runScenario(seed, getLog(), func(r *run) error {
+			var view uint64
+			r.world.AddObserver(func(_, _ peer.ID, message node.Message) {
+				if proposal, isProposal := unwrapMessage(message).(*simplex.Proposal); isProposal {
+					view = proposal.Block.Header.View
+				}
+			})
+			startSteadyClient(r, 50*time.Millisecond)
+			r.world.RunFor(r.drawDuration(2*time.Second, 3*time.Second))
+			lost := append(r.random.Perm(size.Consensus)[:size.Consensus/8], simplex.NewLeaderSchedule(r.committee).GetLeader(view+1))
+			for _, m := range r.members {
+				if m.ID().Role == peer.Consensus && slices.Contains(lost, m.ID().Index) {
+					m.CrashSilently(detectionDelay)
+				}
+			}
+			recordSeals := r.startSealTiming()
+			lastHeight := r.checker.getSealedHeight() + heightCount
+			isSealed, err := r.runUntil(func() bool {
+				recordSeals()
+				return r.checker.getSealedHeight() >= lastHeight
+			}, time.Minute)
+			if err == nil && !isSealed {
+				err = fmt.Errorf("the sealed height is %d, expected %d", r.checker.getSealedHeight(), lastHeight)
+			}
+			return err
+		}, useRegions(size))
+		if t.Logf("seed %d: MaxSealGap=%s", seed, report.MaxSealGap); err != nil || report.MaxSealGap > maxGap {
 			t.Errorf("seed %d: error=%v and MaxSealGap=%s, expected at most %s", seed, err, report.MaxSealGap, maxGap)
 		}
 	}
