@@ -81,6 +81,16 @@ Without contract work, `VerifyChunk` of 65 to 105 transactions on 4 threads took
 84, 78 and 71 after. Its mean wall time fell from 6.6, 7.7 and 8.0 ms to 4.7, 5.8 and 6.1. On one thread it takes 68 to 71 µs,
 so a verifier with a backlog would save about 9 µs by running one chunk per thread. That was not built.
 
+With `--work 5000`, consecutive runs of the versions differed by less than the noise. Two processes of each version then ran
+at the same time on the same 8 busy cores, with a chunk every 120 ms. The mean wall times of five runs, in ms:
+
+| Before, 4 threads | After, 4 threads | After, 8 threads |
+|---|---|---|
+| 99, 96, 77, 94, 70 | 93, 87, 71, 92, 67 | 85, 85, 68, 80, 63 |
+
+All three used 630 to 705 µs per transaction. Part of the last gain is only a larger share of contended cores, but the threads
+cost no measurable CPU and use cores that would be idle, so a verifier now has 8.
+
 The guess was that the contract's parallelism limits the tail. The arithmetic says otherwise: 5 verifiers with 100 transactions
 each, on 8 cores that need 1 ms per transaction, take 62 ms however they are scheduled, and the measured p99 is 66 ms. A block
 waits for about the 97th percentile, so only fewer verifiers per machine shorten it much.

@@ -28,7 +28,7 @@ const minGCPercent = 10
 var runtimeBudgets = [peer.RoleCount]runtimeBudget{
 	peer.Collector: {maxProcs: 2, gcPercent: 200, memoryLimit: 90 << 20},
 	peer.Consensus: {maxProcs: 4, gcPercent: 200, memoryLimit: 200 << 20},
-	peer.Verifier:  {maxProcs: 4, gcPercent: 300, memoryLimit: 90 << 20},
+	peer.Verifier:  {maxProcs: 8, gcPercent: 300, memoryLimit: 90 << 20},
 	peer.Executor:  {gcPercent: 100, maxGarbageBytes: 1 << 30, hugePageBytes: 6 << 30},
 	peer.Gateway:   {gcPercent: 100, maxGarbageBytes: 1 << 30},
 	peer.Worker:    {gcPercent: 800, memoryLimit: 512 << 20},
