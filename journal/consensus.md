@@ -80,5 +80,5 @@ All three were found by reading. Each has a regression test.
   a timeout if it chooses. Penalizing omissions would let a faulty collector discredit an honest
   leader by sending its certificate to everyone else.
 - Consecutive withholding leaders each cost a timeout, with backoff, until they are penalized.
-- Not tried: cached decompression of the Ed25519 node keys, and one message for Finalize and the next
-  Notarize, which would halve the messages and delay finalization by about 10 ms.
+- Cached Ed25519 node keys, and one message for Finalize and the next Notarize, came later: see
+  [ordering-latency.md](ordering-latency.md).
