@@ -125,10 +125,7 @@ func (l *link) runWriter(c *connection) {
 // runDialer takes the mutex and dials until the link has a connection or no longer needs one.
 func (l *link) runDialer() {
 	l.transport.waitUntilStarted()
-	// An attempt counts toward the next backoff, so that a silent peer gets a SYN every second.
-	dialledAt := time.Now()
-	for l.transport.sleep(l.drawBackoff()-time.Since(dialledAt)) && l.continueDialing() {
-		dialledAt = time.Now()
+	for l.transport.sleep(l.drawBackoff()) && l.continueDialing() {
 		entry := l.remote.getEntry()
 		if entry.Address == "" {
 			l.requestDial()

@@ -17,10 +17,9 @@ func (s *socket) setAcknowledgementTimeout(timeout time.Duration) error {
 }
 
 // limitRetransmissionBackoff makes the connection resume soon after a partition, which TCP's backoff
-// can double. Errors are ignored, because they affect only speed and TCP_RTO_MAX_MS needs Linux 6.15.
+// can double. An error is ignored, because it affects only speed and the option needs Linux 6.15.
 func (s *socket) limitRetransmissionBackoff() {
 	_ = s.setOption(unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
-	_ = s.setOption(unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 }
 
 func (s *socket) setOption(option, value int) error {
