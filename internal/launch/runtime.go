@@ -15,8 +15,6 @@ type runtimeBudget struct {
 	memoryLimit         int64
 	// maxGarbageBytes lowers gcPercent as the live heap grows, to bound the garbage between collections.
 	maxGarbageBytes uint64
-	// hugePageBytes is the part of the heap that uses huge pages, which saves page faults and TLB misses.
-	hugePageBytes int
 }
 
 // minGCPercent keeps collections rare however large the state is, which a memory limit would not.
@@ -29,7 +27,7 @@ var runtimeBudgets = [peer.RoleCount]runtimeBudget{
 	peer.Collector: {maxProcs: 2, gcPercent: 200, memoryLimit: 90 << 20},
 	peer.Consensus: {maxProcs: 4, gcPercent: 200, memoryLimit: 200 << 20},
 	peer.Verifier:  {maxProcs: 8, gcPercent: 300, memoryLimit: 90 << 20},
-	peer.Executor:  {gcPercent: 100, maxGarbageBytes: 1 << 30, hugePageBytes: 6 << 30},
+	peer.Executor:  {gcPercent: 100, maxGarbageBytes: 1 << 30},
 	peer.Gateway:   {gcPercent: 100, maxGarbageBytes: 1 << 30},
 	peer.Worker:    {gcPercent: 800, memoryLimit: 512 << 20},
 }
@@ -39,9 +37,6 @@ func configureRuntime(role peer.Role) {
 	budget := runtimeBudgets[role]
 	if budget.maxProcs != 0 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(budget.maxProcs, runtime.GOMAXPROCS(0)))
-	}
-	if budget.hugePageBytes != 0 {
-		adviseHeapHugePages(budget.hugePageBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(budget.gcPercent)
