@@ -36,7 +36,9 @@ func ExecuteBlock(committee *protocol.Committee, trie *state.Trie, parent *proto
 	input := &blockInput{committee, *parent, block, voided, batches}
 	t := input.startTransition(input.parseChunks(true), trie)
 	executeLocally(t, runtime.GOMAXPROCS(0))
-	return input.applySummaries(trie, summarizeChunks(t))
+	summaries := make([]chunkSummary, len(t.chunks))
+	parallel.ForEach(len(summaries), func(index int) { summaries[index] = t.chunks[index].summarize(t.height) })
+	return input.applySummaries(trie, summaries)
 }
 
 // parseChunks splits the batches into chunks and parses them on all cores.
@@ -59,12 +61,6 @@ func (b *blockInput) parseChunks(checkSignatures bool) []*chunkExecution {
 
 func (b *blockInput) startTransition(chunks []*chunkExecution, trie *state.Trie) *transition {
 	return newTransition(&b.committee.Parameters, b.block.Header.Height, b.block.Header.TimeMs, chunks, trie.GetMany)
-}
-
-func summarizeChunks(t *transition) []chunkSummary {
-	summaries := make([]chunkSummary, len(t.chunks))
-	parallel.ForEach(len(summaries), func(index int) { summaries[index] = t.chunks[index].summarize(t.height) })
-	return summaries
 }
 
 // applySummaries writes the chunks to trie and assembles the output.

@@ -3,6 +3,7 @@ package execution
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -42,8 +43,9 @@ type blockExecution struct {
 	transition    *transition
 	isPassRunning bool
 	inbox         []delivery
-	// horizonCredit belongs to the pass.
+	// horizonCredit and summaries, which is indexed by chunk, belong to the pass.
 	horizonCredit int
+	summaries     []chunkSummary
 	// retainsRuns is true between Engine.RetainRuns and its release. isApplied is true once done has
 	// returned from a successful execution.
 	retainsRuns, isApplied bool
@@ -84,7 +86,7 @@ func (b *blockExecution) start() {
 			b.finish(nil)
 			return
 		}
-		b.transition, b.horizonCredit = t, len(t.positions)
+		b.transition, b.horizonCredit, b.summaries = t, len(t.positions), make([]chunkSummary, len(t.chunks))
 		b.engine.speculator.attachResults(t)
 		b.startPass()
 	})
@@ -116,6 +118,11 @@ func (b *blockExecution) runPass(deliveries []delivery) passResult {
 	for _, next := range deliveries {
 		t.acceptResult(next.candidate, next.result)
 	}
+	// The commit occupies one core, so the others summarize the chunks that it has finished.
+	var summarizing sync.WaitGroup
+	t.onChunkCommitted = func(index int) {
+		summarizing.Go(func() { b.summaries[index] = t.chunks[index].summarize(t.height) })
+	}
 	var requests []request
 	isCommitted := false
 	isParent := b.readParentState(func(trie *state.Trie) {
@@ -124,6 +131,7 @@ func (b *blockExecution) runPass(deliveries []delivery) passResult {
 			requests = t.planRequests(b.chooseHorizon(len(deliveries)), eagerStrategy)
 		}
 	})
+	summarizing.Wait()
 	switch {
 	case !isParent:
 		return passResult{isFinished: true}
@@ -178,12 +186,11 @@ func (b *blockExecution) applyBlock() (output *Output) {
 	e := b.engine
 	e.observeSince(e.metrics.validation, b.startTime)
 	defer e.observeSince(e.metrics.merkleUpdate, e.env.Now())
-	summaries := summarizeChunks(b.transition)
 	e.config.State.Advance(func(trie *state.Trie) *protocol.ExecutedBlock {
 		if trie.Root() != b.parent.StateRoot {
 			return nil
 		}
-		output = b.applySummaries(trie, summaries)
+		output = b.applySummaries(trie, b.summaries)
 		return &output.Executed
 	})
 	return output

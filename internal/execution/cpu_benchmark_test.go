@@ -4,6 +4,7 @@ package execution_test
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,7 +48,8 @@ func (m *cpuMeter) measureCall(b *testing.B, call func()) {
 }
 
 // BenchmarkExecutorCPU reports the CPU time that an engine with workers spends on a transaction of
-// the drop workload, in speculation and in Execute. The worker's own time is not counted.
+// the drop workload, in speculation and in Execute. The worker's own time is not counted. It also
+// reports the 10th percentile of the wall time of Execute, which other processes disturb least.
 func BenchmarkExecutorCPU(b *testing.B) {
 	const blockSize, batchSize = 3000, 100
 	g, worker := newBenchmarkTraffic(b, 0), peer.ID{Role: peer.Worker}
@@ -83,6 +85,7 @@ func BenchmarkExecutorCPU(b *testing.B) {
 	runUntilIdle(new(cpuMeter), func() {})
 	var speculation, execute cpuMeter
 	var blocks []testBlock
+	var latencies []time.Duration
 	parent := protocol.ResultHeader{StateRoot: benchmarkTrie.Root()}
 	for index := range b.N + blocksInFlight {
 		if index < b.N {
@@ -96,12 +99,17 @@ func BenchmarkExecutorCPU(b *testing.B) {
 		if index >= blocksInFlight {
 			next := blocks[index-blocksInFlight]
 			runUntilIdle(&execute, func() {
-				engine.Execute(parent, next.block, nil, next.batches, func(output *execution.Output) { parent = output.Executed.Result.Header })
+				start := time.Now()
+				engine.Execute(parent, next.block, nil, next.batches, func(output *execution.Output) {
+					latencies, parent = append(latencies, time.Since(start)), output.Executed.Result.Header
+				})
 			})
 		}
 	}
 	count := float64(b.N * blockSize)
+	slices.Sort(latencies)
 	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(latencies[b.N/10].Microseconds())/blockSize, "p10-wall-µs/tx")
 	b.ReportMetric(float64(speculation.cpuTime.Microseconds())/count, "speculate-µs/tx")
 	b.ReportMetric(float64(execute.cpuTime.Microseconds())/count, "execute-µs/tx")
 	b.ReportMetric(float64(speculation.allocatedBytes+execute.allocatedBytes)/count, "B/tx")

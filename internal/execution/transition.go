@@ -62,6 +62,8 @@ type transition struct {
 	feePool        *slot
 	committedCount int
 	lookahead      lookahead
+	// onChunkCommitted, if not nil, is called by commitPrefix after the last transaction of a chunk.
+	onChunkCommitted func(chunkIndex int)
 }
 
 // newTransition returns the transition of chunks. source must stay valid for all later calls, or be
@@ -214,6 +216,9 @@ func (t *transition) commitPrefix() bool {
 		t.commitJournal()
 		if chunk.outcomes = append(chunk.outcomes, outcome); len(chunk.outcomes) == len(chunk.candidates) {
 			chunk.accesses = t.closeChunk(t.height)
+			if t.onChunkCommitted != nil {
+				t.onChunkCommitted(int(next.chunk))
+			}
 		}
 	}
 	return true
