@@ -55,6 +55,10 @@ The egress halves, but **the executor's CPU time did not measurably fall**: loop
 below the noise. At a core per Gbit/s, the reference network should save 12 µs per transaction for the bytes and pay 1.5 µs for
 the acknowledgements, which is about a tenth of the executor's machine (model). Workers pay for those bytes and for the extra hop.
 
+With the real threshold and 25 verifiers, at 12,000 tx/s offered, the egress was 1.3, 2.0 and 1.3 kB per transaction against 10.4,
+13.6 and 8.2 kB. The machine was saturated (load average about 200), and 0, 69 and 22 pushes timed out without a fault. At about
+52 MB/s, two of three runs relayed nothing. The third had crossed the threshold, probably in a burst.
+
 | Fault of one of the 3 workers (one run each) | Pushes repeated | p99 of that second | p99 of the seconds next to it | Supplier changes |
 |---|---|---|---|---|
 | `SIGKILL` | 9 | 239 ms | 118, 128 ms | 0 |
