@@ -124,7 +124,7 @@ func (a *aggregation) sendRequests(chunkIndex int, verifiers []int) {
 			chunk.requests[verifier] = &request{sentAt: now}
 		}
 		r := chunk.requests[verifier]
-		r.repeatAt = now.Add(computeBackoff(minRepeatDelay, r.sendCount, maxRetryDelay))
+		r.repeatAt = now.Add(minRepeatDelay)
 		r.sendCount++
 		recipients[index] = peer.ID{Role: peer.Verifier, Index: verifier}
 	}
@@ -135,7 +135,8 @@ func (a *aggregation) sendRequests(chunkIndex int, verifiers []int) {
 func (a *aggregator) handleAcknowledgement(sender peer.ID, message *protocol.VerifyAcknowledgement) {
 	if target := a.aggregations[message.ResultID]; target != nil && message.ChunkIndex < len(target.chunks) {
 		if r := target.chunks[message.ChunkIndex].requests[sender.Index]; r != nil {
-			r.isAcknowledged = true
+			// Only a busy verifier is spared repeats. An unreachable one may return at any time.
+			r.isAcknowledged, r.repeatAt = true, a.sealer.env.Now().Add(computeBackoff(minRepeatDelay, r.sendCount-1, maxRetryDelay))
 		}
 	}
 }
