@@ -8,8 +8,6 @@ import (
 
 const (
 	limiterCount = 3
-	// blockInterval is the time over which admitted copies form one block, which seals as a whole.
-	blockInterval = 50 * time.Millisecond
 	// A block reaches the verifiers after orderDelay, and its receipts take sealDelay after them.
 	orderDelay = 400 * time.Millisecond
 	sealDelay  = 200 * time.Millisecond
@@ -30,9 +28,11 @@ type block struct {
 type blockModel struct {
 	now      time.Time
 	capacity int
-	limiters []*Limiter
-	open     block
-	unsealed []block
+	// blockInterval is the time over which admitted copies form one block, which seals as a whole.
+	blockInterval time.Duration
+	limiters      []*Limiter
+	open          block
+	unsealed      []block
 	// busyUntil is when the verifiers finish the last block, and backlog the copies in unsealed.
 	busyUntil time.Time
 	backlog   int
@@ -45,7 +45,7 @@ type blockTotals struct {
 }
 
 func newBlockModel(seed, capacity int) *blockModel {
-	m := &blockModel{now: time.Unix(1e9, 0), capacity: capacity}
+	m := &blockModel{now: time.Unix(1e9, 0), capacity: capacity, blockInterval: 50 * time.Millisecond}
 	for index := range limiterCount {
 		m.limiters = append(m.limiters, newLimiter(window, seed*limiterCount+index))
 	}
@@ -62,7 +62,7 @@ func (m *blockModel) runLoad(duration time.Duration, rate, copyCount int) (resul
 		for client := range limiterCount {
 			result.refusedCount += m.submitRequest(client, rate/limiterCount/int(time.Second/tick), copyCount)
 		}
-		if m.now.UnixNano()%int64(blockInterval) == 0 {
+		if m.now.UnixNano()%int64(m.blockInterval) == 0 {
 			m.orderBlock()
 		}
 		result.maxBacklog = max(result.maxBacklog, m.backlog)
@@ -132,5 +132,19 @@ func TestOverloadWithDuplicatesSealsCapacity(t *testing.T) {
 				t.Errorf("10 s after the overload: %+v, expected no refusal and no queueing", after)
 			}
 		})
+	}
+}
+
+func TestOnsetDoesNotRaiseTargetWait(t *testing.T) {
+	const capacity = 4200
+	m := newBlockModel(0, capacity)
+	m.blockInterval = 200 * time.Millisecond
+	m.runLoad(10*time.Second, capacity, 1)
+	m.runLoad(10*time.Second, capacity/2, 1)
+	for range 50 {
+		m.runLoad(100*time.Millisecond, 4*capacity, 2)
+		if wait := m.limiters[0].getTargetWait(); wait != minTargetWait {
+			t.Fatalf("getTargetWait()=%s, expected %s", wait, minTargetWait)
+		}
 	}
 }

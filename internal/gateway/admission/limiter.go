@@ -57,9 +57,11 @@ type Limiter struct {
 	// sealedBlockTime is when the latest sealed block was ordered, by the local clock, or zero.
 	sealedBlockTime time.Time
 	// peakRates holds the highest seal rate, per second, of the current and the previous period.
-	peakRates    [2]float64
-	periodStart  time.Time
-	unloadedWait time.Duration
+	peakRates   [2]float64
+	periodStart time.Time
+	// unloadedWait is a moving average, which last changed at unloadedSampleAt.
+	unloadedWait     time.Duration
+	unloadedSampleAt time.Time
 
 	isOverloaded  bool
 	lastRefusedAt time.Time
@@ -195,8 +197,10 @@ func (l *Limiter) Complete(now time.Time, ticket *Ticket) {
 	// just before the seal of its original has not waited that long.
 	sampleWait := max(wait, l.trend.getPreviousWait(), minSampleWait)
 	l.peakRates[0] = max(l.peakRates[0], float64(l.sealedCount-ticket.sealedCount)/sampleWait.Seconds())
-	if ticket.wasUnloaded || wait < l.unloadedWait {
-		ticket.wasUnloaded = false
+	// One sample per sampleInterval keeps the many tickets at the start of a burst, which already
+	// queue, from replacing the estimate.
+	if (ticket.wasUnloaded || wait < l.unloadedWait) && now.Sub(l.unloadedSampleAt).Abs() >= sampleInterval {
+		l.unloadedSampleAt = now
 		l.unloadedWait += (wait - l.unloadedWait) / 16
 	}
 	l.Cancel(ticket)
