@@ -18,6 +18,7 @@
 //   - an honest gateway answers only with valid receipts and value proofs, and with the first outcome.
 //
 // After the faults end, every transaction must be answered and every honest node must catch up.
+// Meanwhile no gap between seals may exceed maxSealGap. The -times flag prints the recovery times.
 //
 // TestEpochSeeds adds changes of membership during the faults: nodes of every role join with an empty
 // disk, leave or replace convicted ones, and proposals compete. All nodes must enter the same epochs.

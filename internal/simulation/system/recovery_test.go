@@ -52,10 +52,14 @@ func TestSealingResumesAfterRegionalPartition(t *testing.T) {
 		report, err := runScenario(seed, getLog(), func(r *run) error {
 			startSteadyClient(r, 80*time.Millisecond)
 			r.world.RunFor(r.drawDuration(3*time.Second, 4*time.Second))
-			// Region 0 has more than f consensus nodes, executors and verifiers.
+			// One side is region 0, which has more than f nodes of each role, or two regions of one role.
+			role := pickOne(r.random, peer.RoleCount, peer.Consensus, peer.Executor, peer.Verifier)
 			var sides [2][]*simulation.Node
 			for _, m := range r.members {
-				side := min(m.ID().Index%siteCount, 1)
+				side, region := 0, m.ID().Index%siteCount
+				if role == peer.RoleCount && region == 0 || role == m.ID().Role && region < 2 {
+					side = 1
+				}
 				sides[side] = append(sides[side], m.Node)
 			}
 			for _, side := range pickOne(r.random, []int{0}, []int{1}, []int{0, 1}) {
@@ -104,5 +108,28 @@ func TestSilentLossOfLeaderAndEighthOfConsensus(t *testing.T) {
 		if t.Logf("seed %d: MaxSealGap=%s", seed, report.MaxSealGap); err != nil || report.MaxSealGap > maxGap {
 			t.Errorf("seed %d: error=%v and MaxSealGap=%s, expected at most %s", seed, err, report.MaxSealGap, maxGap)
 		}
+	}
+}
+
+// Blocks are still finalized while the window is full, so every executor can fall behind at once.
+func TestAllExecutorsReturnFarBehind(t *testing.T) {
+	// missedHeights exceeds every window of heights in executors and consensus nodes.
+	const missedHeights, maxGap = 600, 2 * time.Second
+	size := devkeys.Size{Clusters: 2, ClusterSize: 3, Consensus: 4, Executors: 4, Verifiers: 4}
+	report, err := runScenario(*firstSeed, getLog(), func(r *run) error {
+		r.client = startClient(r, 4*time.Second)
+		r.world.RunFor(3 * time.Second)
+		crashMembers(slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return m.ID().Role != peer.Executor }))
+		isBehind, err := r.runUntil(func() bool { return len(r.checker.chain) > len(r.checker.sealed)+missedHeights }, time.Hour)
+		if err == nil && !isBehind {
+			err = fmt.Errorf("%d heights are finalized, expected over %d", len(r.checker.chain), missedHeights)
+		}
+		if err != nil {
+			return err
+		}
+		return r.checkLiveness()
+	}, useRegions(size))
+	if printTimes(*firstSeed, report); err != nil || report.MaxSealGap > maxGap {
+		t.Errorf("error=%v and MaxSealGap=%s, expected at most %s", err, report.MaxSealGap, maxGap)
 	}
 }

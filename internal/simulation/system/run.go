@@ -23,6 +23,8 @@ const (
 	warmUpDuration = 1500 * time.Millisecond
 	// livenessTimeout exceeds the longest ban, penalty and view timeout of any role.
 	livenessTimeout = 3 * time.Minute
+	// maxSealGap is twice the longest known gap, in which all executors execute lost heights again.
+	maxSealGap = 10 * time.Second
 	// collusionDuration lets the samples of a forged result widen to the last stage.
 	collusionDuration = 10 * time.Second
 )
@@ -135,6 +137,9 @@ func (r *run) runPhases() error {
 	if !r.isCollusion {
 		if err := r.checkLiveness(); err != nil {
 			return err
+		}
+		if gap := r.report.MaxSealGap; gap > maxSealGap {
+			return fmt.Errorf("slow recovery: MaxSealGap=%s after the faults ended, expected at most %s", gap, maxSealGap)
 		}
 	}
 	r.countByzantineFaults()
