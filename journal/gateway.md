@@ -89,3 +89,69 @@ runs longer than 30 s were not measured.
 
 On the devnet one gateway answered 25,000 verified reads/s and 1,000 tx/s with 0.82 cores. The read
 p99 was 260 ms on that machine, against a target of 100 ms.
+
+## Receipts before the commit
+
+From a seal to its receipts a gateway checked the record's evidence, archived the block and updated the trie, in series.
+A receipt needs none of these: only the seal, and the outcome trees that were checked when the parts arrived.
+
+| Option | Result |
+|---|---|
+| Apply the writes before the seal, with an undo log | Reasoned. Reads would need proofs against an older root (I13), and the evidence check would remain. |
+| Build the paths before the seal | Reasoned. They take 3.6 µs per receipt, or under 1 ms per block and gateway. |
+| **Send the receipts of executed transactions at the seal, and commit afterwards** (chosen) | Measured below. |
+
+A receipt used to imply that the gateway's state included it, which a client without height checks relies on. So a lookup that
+arrives between a receipt and its commit now waits, for at most 500 ms. Skipped transactions are still answered after the
+commit, because the index must rule out an executed copy. Receipts lead the state by at most 8 heights, so that a slow disk
+still limits admission.
+
+One old and one new gateway shared a network and a client, at 5,000 tx/s with 6,000,000 accounts and a load average near 120:
+
+| | Old | New |
+|---|---|---|
+| Mean from arrival to receipt | 99.7, 105.5, 98.7, 134.4 ms | 92.4, 97.2, 91.8, 120.1 ms |
+| Cores | 0.55, 0.56, 0.59, 0.61 | 0.53, 0.53, 0.56, 0.59 |
+
+The gain equals the stages `replica_seal_to_commit` and `replica_commit`, which grow with the block. The cores include the
+index change below. Three earlier runs at 12,000 tx/s and a load average of 160 to 240 gave 347 against 305 ms once, and twice
+overloaded the network, with the new gateway slower (2,207 against 2,709 ms, and 3,129 against 3,220 ms).
+
+## CPU per ledger transaction
+
+The guess of 50 to 70 µs per transaction, clients or not, divided all of a gateway's CPU by the ledger's rate. A profile of a
+gateway on an 8-core test machine, at about 13,000 executed tx/s, gives about 27 µs for the replica and the index.
+The rate was measured over a slightly different interval, so the figures are rough:
+
+| Work | µs per transaction |
+|---|---|
+| Trie update | 9.5 |
+| Evidence, about one pairing per chunk | 6 |
+| Archive, mostly the kernel's copy into new pages | 4 |
+| Checking the parts | 3.6 |
+| Index, before any compaction | 3 |
+| Merging the write sets | 0.7 |
+
+The rest is per height or per submission: screening took about 50 µs per submitted transaction on the development machine. By
+that model, 100,000 tx/s with a sixth of the submissions need 4 to 5 cores. This rate was not run.
+
+The index grows dearer with its store, so it was cut first. `BenchmarkStoreHeights` over 7,680,000 transactions, in three
+simultaneous runs, counting the whole process with its generator and compactions:
+
+| Version | µs of CPU per transaction | Bytes written per transaction |
+|---|---|---|
+| A slice for each bucket | 8.1, 6.9, 7.4 | 341, 334, 333 |
+| One log per table, with a chain for each bucket | 6.3, 5.4, 5.1 | 327, 317, 309 |
+| **Also blocks of 16 KiB instead of 4, and no Bloom filters**, which scans never use | 5.3, 4.6, 4.9 | 321, 317, 358 |
+
+Not adopted:
+
+- **No compression of the index** (one run, with blocks of 32 KiB): 4.25 against 4.61 µs, but 408 against 351 bytes.
+- **Index rows in blob files** (reasoned). Compactions would not rewrite them, but a lookup would read a block for every segment.
+- **No log for the index** (reasoned). It saves about a quarter of the bytes, but an idle store never flushes, so a restart
+  would index an unbounded number of heights again.
+- **Checking evidence only when a client asks for the block** (reasoned). A gateway could then archive false evidence, and
+  learn of it after consensus nodes have erased the epoch.
+- **Fewer streams per HTTP/2 connection.** In that profile the network was overloaded, with waits of 5 s, and 14% of the CPU went
+  to Go's write scheduler, which visits every open stream for each frame. In a separate program with 1,700 open streams, a limit
+  of 256 instead of 4,096 saved only 4 to 7% of the CPU of client and server. It was not tried on the test machines.
