@@ -66,3 +66,72 @@ pair. The guess was that TLB misses on fresh garbage were a large part of the ca
   does not grow with the load, and a slower rate would change failover.
 - **Relaying chunks.** An executor pushes each chunk to 2.6 verifiers, 57 MB/s in all. That is three quarters of its
   traffic, so it is probably most of the time in the kernel and the largest remaining cost.
+
+## Second round: towards 50,000 and 100,000 tx/s
+
+At 50,000 tx/s the path from a block to its result took 110 ms per 100 ms block on the 8-core machines. The aim was under
+40 µs of CPU per transaction for the process, and under 6 µs of wall time on that path.
+
+A local executor with two workers, 6,000,000 accounts, `--work 1` and 25,000 drop transactions a second used 60 µs. The
+profile gave 12.5 for the trie, 8.4 for BLS (5.9 of it the approvals of seal records), 5.8 for loading keys twice, 5 for
+the transport goroutines, 3.8 for the event loop, 3.7 for hashing effects and 2.2 for the sequential commit. It allocated
+9 kB. That network sends each chunk to one verifier, so it omits most of the traffic of the reference network.
+
+### Method
+
+The 32-core machine had a load average of 100 to 340 in the comparisons, so all versions ran at the same moment, and only
+figures of one run are comparable.
+
+- **Benchmark.** `GOGC=15 GOMAXPROCS=4 go test ./internal/execution -run '^$' -bench ExecutorCPU -benchtime 60x`, three
+  times. Wall times are the 10th percentile of 100 blocks with `GOMAXPROCS=8`.
+- **Process.** One network with two executors, one of each version, each with its own worker, and 20,000 tx/s offered.
+  Both execute the same blocks, and an executor stops if another result is sealed. Only one of them supplies the verifier
+  and the gateway, so the versions swap indexes between runs. The overloaded network executed 11,000 to 20,000 tx/s and
+  left some transactions unanswered, so these runs say nothing about waits.
+
+### Changes (measured)
+
+| Change | Before | After |
+|---|---|---|
+| One traversal proves, writes and hashes a step, and proofs go straight into the chunk data; CPU of `Execute` | 22.2, 20.8, 20.4 µs | 21.1, 18.0, 18.3 µs |
+| Keys with one ID share their lookup and their core; CPU of speculation and `Execute` | 27.1, 23.5, 23.9 µs | 24.7, 22.3, 22.0 µs |
+| Chunks load their keys and probable allocations into one lock-free table; the same CPU | 24.7, 22.3, 22.0 µs | 24.4, 22.3, 19.5 µs |
+| The same change; the sequential commit, in the process | 1.5, 2.0, 1.4, 1.8 µs | 1.1, 0.9, 1.1, 1.2 µs |
+| Other cores hash finished chunks during the commit; wall time of `Execute` | 5.07, 5.48, 4.22 µs | 4.65, 5.04, 4.17 µs |
+| A worker checks the approvals of seal records; BLS in the process | 7.3, 7.8, 11.2, 9.8 µs | 2.1, 2.3, 3.1, 2.7 µs |
+| **All: CPU of the process** | 44.9, 51.5, 57.8, 53.0 µs | 37.2, 44.6, 46.7, 44.2 µs |
+| **All: wall time of `Execute` in the benchmark** | 6.32, 6.73, 5.13 µs | 4.65, 5.04, 4.17 µs |
+| **All: mean validation and Merkle update in the process** | 13.1, 23.5, 29.3, 10.0 µs | 11.0, 20.3, 24.4, 8.3 µs |
+
+The last row is mostly waiting for a core. The hashing of effects has moved from the stage `execution_merkle_update` to
+`execution_validation`, so only their sum is comparable. The CPU of the process is above the aim in three of four runs.
+
+An executor does need the approvals: a seal does not cover its evidence, and audits read that from the archive. But the
+check needs no state, and workers are already trusted with results.
+
+### What failed (measured)
+
+- **Huge pages for the heap, again** (7a08620). Page faults fell from 0.10 and 0.16 per transaction to under 0.01, and a
+  first pair showed 47.8 against 51.6 µs. That pair had not swapped the executors. With the swap and 35 s of load before
+  the profile, it was 44.6 and 49.9 µs with huge pages and 44.1 and 50.0 without. A guess: the first touch of a page costs
+  mostly in the hypervisor, whatever its size in the guest.
+- **Reusing the candidates, slots and table of an earlier block.** Allocation fell from 5.7 to 4.3 kB per transaction, but
+  `Execute` took 17.8 and 18.5 µs against 16.8 and 17.6. Memory that was last used a block ago is probably as cold as new.
+- **Prefetching candidates, slots and runs, 32 transactions ahead of the commit.** 1.1 µs with and without, in one pair.
+- **Prefetching the second cache line of a trie record.** It read into the next record, which another shard may be
+  writing, and the race detector reported it. It was part of the second row above when that was measured.
+- **Calling SHA-256 differently.** Independent inputs and a reused hasher were within the noise of `Sum256`.
+
+### What remains
+
+In the last four runs the trie took 7.5 to 8.9 µs, over half of it SHA-256, which the format fixes. Loading keys took
+4.2 to 5.6, the transport goroutines 3.8 to 5.4, hashing effects 2.4 to 3.5, and BLS, now per block, 2.1 to 3.1.
+Outside the engine, the copy of each sent frame allocated 1.4 kB per transaction and the encoding of effects 0.8 kB.
+
+Not done (reasoned):
+
+- **Keeping parsed transactions from speculation.** The second parse with its ID hash is 0.4 to 1.0 µs, on all cores.
+- **Updating the trie during the commit, or during the next block's.** It would hide about 1 µs of wall time, but the commit
+  reads the trie and may stop for a rerun, so it would need a second view of the state.
+- **No overflow of speculation onto the executor while a block runs.** No profile of this round had any overflow, because
+  the work was small.

@@ -10,7 +10,7 @@ type metrics struct {
 	runs, speculativeRuns, reruns, rounds prometheus.Counter
 	shedTransactions, retriedJobs         prometheus.Counter
 	activeWorkers, speculationBytes       prometheus.Gauge
-	// validation lasts from Execute until the last transaction is committed, reruns included.
+	// validation lasts from Execute until the last chunk is committed and summarized, reruns included.
 	validation, merkleUpdate node.StageTimer
 }
 
