@@ -34,11 +34,15 @@ func ExecuteBlock(committee *protocol.Committee, trie *state.Trie, parent *proto
 	voided bitmap.Bitmap, batches []protocol.Batch,
 ) *Output {
 	input := &blockInput{committee, *parent, block, voided, batches}
-	t := input.startTransition(input.parseChunks(true), trie)
-	executeLocally(t, runtime.GOMAXPROCS(0))
+	return input.executeTransition(input.startTransition(input.parseChunks(true), trie), trie, runtime.GOMAXPROCS(0))
+}
+
+// executeTransition commits t on threadCount local cores and applies it to trie.
+func (b *blockInput) executeTransition(t *transition, trie *state.Trie, threadCount int) *Output {
+	executeLocally(t, threadCount)
 	summaries := make([]chunkSummary, len(t.chunks))
 	parallel.ForEach(len(summaries), func(index int) { summaries[index] = t.chunks[index].summarize(t.height) })
-	return input.applySummaries(trie, summaries)
+	return b.applySummaries(trie, summaries)
 }
 
 // parseChunks splits the batches into chunks and parses them on all cores.

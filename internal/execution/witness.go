@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 )
@@ -26,8 +25,5 @@ func BuildChunkData(committee *protocol.Committee, trie *state.Trie, parent *pro
 	}
 	t, parameters := input.startTransition(chunks, trie), committee.Parameters
 	parameters.Work, t.parameters = 0, &parameters
-	executeLocally(t, 1)
-	summaries := make([]chunkSummary, len(chunks))
-	parallel.ForEach(len(chunks), func(index int) { summaries[index] = chunks[index].summarize(t.height) })
-	return input.applySummaries(trie, summaries).ChunkData
+	return input.executeTransition(t, trie, 1).ChunkData
 }
