@@ -86,7 +86,8 @@ to 99,999 were then run again on b9912c0, with no failure.
 
 The slowest recovery of the 100,000 took 66 s (seed 18049). For a minute it sealed one or two heights every 8 s, and in
 the interval that was examined the delay was one node's `KeepHeight` vote. That vote waits for the stall timeout, which
-follows approval latencies, so samples from the fault period are the suspected cause (not confirmed, not fixed).
+follows approval latencies, so samples from the fault period were the suspected cause. [recovery.md](recovery.md)
+confirms and removes it.
 
 ## Not covered
 

@@ -66,3 +66,35 @@ simulation passed.
 
 Not tried: sending only the leaves that changed since the client's height. Nearly all entries in these runs were
 unchanged since genesis, and were verified only to be discarded.
+
+## Memory and catch-up rate under load
+
+The full-size runs had not recorded the peak. The question was whether a snapshot holds the old and the new state at once. It does
+not, because pages overwrite the trie in place, and nothing had to be fixed.
+
+The network had 4 executors, 6,000,000 accounts, work 0 and 6,000 tx/s of `uniform`, or 20 blocks per second. One executor was
+killed, and restarted from a copy of that disk for each run. Four of the five snapshot runs used a binary that prefers
+snapshots. The machine had 32 cores and a load average above 100. The time excludes the 4 to 10 s of loading the local state.
+
+| Path | Heights behind | Time | Transactions caught up, against the live rate | Peak memory | On a peer that served it |
+|---|---|---|---|---|---|
+| Write sets | 5,100 | 11 s | 150,000 tx/s, 25 times | 2.86 GiB | 3.30 GiB |
+| Write sets | 14,300, of which 5,700 were empty | 26 s | 107,000 tx/s, 18 times | 2.96 GiB | 3.70 GiB |
+| Snapshot, 13,800,000 entries | 6,000 | 22.5 s | 14 times | 3.07 GiB | 3.32 GiB |
+| Snapshot, 14,200,000 to 15,200,000 entries, four runs | 13,400 to 17,000 | 11.7 to 16.7 s | | 2.96 to 3.01 GiB | 3.42 to 3.77 GiB |
+
+The peaks are `VmHWM`, read 4 to 45 s after the catch-up. The returning executor is below its peers, whose caches of batches and
+proofs are full. The slower replay is still 4 times 25,000 tx/s, but that rate was not run.
+
+Serving cost each peer at most 0.1 core more than the 15 s before. No transaction was refused or timed out, and the longest gap
+between seals was 900 ms, against 343 ms between catch-ups. The median wait was 118 to 312 ms against 102 to 329 ms. The returning
+executor shared their cores, so a delay from the state's read lock cannot be told from that. The peers grew by about 0.3 GiB more
+than their new entries explain. They had restarted on a full window just before, and the cause was not found.
+
+## All executors behind
+
+Consensus keeps finalizing empty blocks while nothing is sealed, 4 per second, so the window does not prevent it. Three of the
+four executors were killed under load for 22 minutes, until 5,118 heights were unsealed; the fourth can execute only 128 of them.
+Sealing resumed when the first of them had loaded its state. It sealed 1,842 heights in the next 8 s, and had caught up when it
+was next read, 90 s later. Peak memory was 3.06 to 3.21 GiB. In the simulator, with all four down for 5,000 heights, three seeds
+sealed within 0.4 s and had no gap above that. `TestAllExecutorsReturnFarBehind` keeps the scenario, with 600 heights.

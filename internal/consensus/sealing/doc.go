@@ -23,7 +23,8 @@
 // not acknowledge or stay late, and sends VerifyRelease to those that a chunk no longer needs. Later
 // rounds of aggregators join at the lowest unsealed heights. While the sealed height does not rise,
 // a node repeats its votes, forwards its approved results and broadcasts a sealStatus to find a
-// peer for its SealRequest, so one honest holder of the evidence suffices.
+// peer for its SealRequest, so one honest holder of the evidence suffices. Only the repeats above the
+// lowest unsealed height back off.
 //
 // # Decisions
 //
