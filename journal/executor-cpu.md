@@ -105,6 +105,8 @@ figures of one run are comparable.
 
 The last row is mostly waiting for a core. The hashing of effects has moved from the stage `execution_merkle_update` to
 `execution_validation`, so only their sum is comparable. The CPU of the process is above the aim in three of four runs.
+Two more runs with two verifiers and 30,000 tx/s offered, of which under 10,000 were executed, gave 58.1 and 50.4 µs before,
+and 46.5 and 41.4 µs after.
 
 An executor does need the approvals: a seal does not cover its evidence, and audits read that from the archive. But the
 check needs no state, and workers are already trusted with results.
