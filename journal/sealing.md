@@ -96,6 +96,44 @@ for its whole sample. In the model the worst second needs 30-32 executions per c
 after the outage is 50-100 ms slower (974 against 877 ms). A faulty verifier can acknowledge and stall: that costs 600 ms
 until its absences make it a suspect.
 
+## Widening when the verifiers have no spare capacity
+
+Version D missed the power-loss target at full size, and 154 cores did not show why. The next step was all 900 nodes on 404
+cores, with `--work 100`, 25,000 tx/s, and a debug line for every verification, lease and widening. Its verifier machines were
+about as busy as those of the full-size runs at their worst (77% at the median, 96% at most).
+
+The guess had been that the verifiers of dead executors pull slowly. That was wrong: 105 of about 120 held a new lease after
+0.75 s. The logs showed two other things.
+
+- **Verifications rose by 75% and stayed there for 30 s**, on nine tenths of the machines. Slow verifiers were absent from
+  approved results, absence widened nearly every chunk, and the extra work made more of them slow. Three slow machines did the
+  same without any fault, and stopped sealing for 2.5 s.
+- **Verifiers with a supplier in another region moved again about once a second**, because the first push waited for a TCP and
+  TLS handshake and missed its timeout.
+
+Version E (4d16469, 8f2921f) changes five things, measured only together.
+
+| Change | Reason |
+|---|---|
+| Absence causes an early reminder and no widening | An acknowledgement separates busy from dead in 150 ms, which is no longer than a verification. |
+| `VerifyRelease` tells late verifiers that a chunk has passed | The slack of 2 then goes to the slowest machines as work they skip. Before, they skipped only after the seal. |
+| A miss that delayed no chunk is excused | Demoting a machine that is 10% too slow loses all of its capacity, and widens the first stage too. |
+| The next stage is the first that passes on average; the work timeout is at least 6 medians | Stages are nested, so a failed one wastes no work. A long median means that nobody has spare capacity. |
+| Verifiers open the bulk connection to every executor in advance | The handshake above. |
+
+| Version, one run each | Verifications after the power loss | Wait 12 s later | Worst 10 s | Longest seal gap |
+|---|---|---|---|---|
+| D | +75% | 3.0 s, until the load ended | 3.9 s | 2.5 s |
+| E alone, on another set of 404 cores | +17% | 1.1 s | 4.4 s | 3.3 s |
+| E with the other changes up to ade9f6d, 467 cores, `--work 1` | Not counted | 0.8 s | 1.6 s | 0.63 s |
+
+E alone recovered but did not meet the target on those machines, whose verifiers were at 85% of their capacity before the fault.
+Its worst gap came 5 s after the machines returned: no block was drawn for 0.8 s, for a reason that the logs did not cover, and
+the large blocks that followed took 2 s to verify. The third row also has a seventh more verifier cores.
+
+Rejected, reasoned only: a widening budget per aggregator (it would also ration the widening that dead verifiers need), and
+last-in-first-out queues (the median, which sets all timeouts, would lose its meaning).
+
 ## Where the aggregators are
 
 Aggregators were 21 apart in the registry, on the guess that adjacent nodes share a region. The generator deals nodes to the
