@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/node"
@@ -49,6 +50,9 @@ type Verifier struct {
 	isCheckingSeal bool
 	// relayingExecutor is the index of the executor whose workers may push, or noExecutor.
 	relayingExecutor int
+	// cancelLimiters bounds the pulls that each consensus node cancels by a release. Requests that
+	// alternate with releases would otherwise evade maxSenderPulls.
+	cancelLimiters []*rate.Limiter
 
 	chunks, transactions, challenges, pulls prometheus.Counter
 	queueTimer, verifyTimer                 node.StageTimer
@@ -68,6 +72,9 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 		pulls:        node.NewCounter(env, "remint_verifier_chunk_requests_total", "Requests for chunk data."),
 		queueTimer:   node.NewStageTimer(env, "verifier_queue"),
 		verifyTimer:  node.NewStageTimer(env, "verifier_verify"),
+	}
+	for range config.Committee.Consensus {
+		v.cancelLimiters = append(v.cancelLimiters, rate.NewLimiter(rate.Every(time.Second), maxSenderPulls))
 	}
 	v.lease = startLease(env, config.Committee, func() { v.warmConnections(0) })
 	v.intake = newIntake(env, config.Committee, v.lease.reportFault)
@@ -140,7 +147,11 @@ func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest
 // handleRelease heeds only a node that awaits the chunk. Any other's request overrides it.
 func (v *Verifier) handleRelease(sender peer.ID, release *protocol.VerifyRelease) {
 	t := v.queue.get(release.ChunkReference)
-	if t != nil && (slices.Contains(t.senders, sender) || slices.Contains(v.config.Committee.ListAggregators(t.getHeight(), 0), sender)) {
+	if t == nil || !slices.Contains(listRecipients(v.config.Committee, t.getHeight(), t.senders), sender) {
+		return
+	}
+	cancelsPull := t.isPulling && !t.isStarted && slices.Equal(t.senders, []peer.ID{sender})
+	if !cancelsPull || v.cancelLimiters[sender.Index].AllowN(v.env.Now(), 1) {
 		v.queue.release(t, sender)
 		v.scheduleTasks()
 	}

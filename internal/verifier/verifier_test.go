@@ -168,6 +168,23 @@ func TestReleasedChunkYieldsUntilRequested(t *testing.T) {
 	f.requireVerified(1, 3, 5, 2)
 }
 
+func TestRepeatedReleasesCauseBoundedPulls(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	f.holdVerification()
+	push := f.makePush(1, false)
+	f.sent = nil
+	for range 5 * maxSenderPulls {
+		f.requestChunk(0, push)
+		f.runFor(10 * time.Millisecond)
+		f.releaseChunk(0, push)
+		f.runFor(10 * time.Millisecond)
+	}
+	pulls := slices.DeleteFunc(listSent[*protocol.ChunkRequest](f), func(request *protocol.ChunkRequest) bool { return request.Height == 0 })
+	if len(pulls) != maxSenderPulls+1 {
+		t.Fatalf("%d pulls without a verification, expected %d", len(pulls), maxSenderPulls+1)
+	}
+}
+
 func TestOnlyValidSealDropsWaitingChunks(t *testing.T) {
 	for _, isValid := range []bool{true, false} {
 		f := newFixture(t, widenableCount, simulation.Options{})
