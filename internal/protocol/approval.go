@@ -172,6 +172,9 @@ func (c *Committee) MergeApprovals(verified, received *ApprovedResult) (*Approve
 		}
 		batch.addSignature(c.SealKey, c.MakeDrawStatement(resultID), received.Draw)
 	}
+	if len(received.Approvals) != len(verified.Approvals) {
+		return nil, newInvalidError("result at height %d: %d approvals, expected %d", header.Height, len(received.Approvals), len(verified.Approvals))
+	}
 	merged, assignment := *verified, c.AssignVerifiers(&verified.Result.Header, verified.Draw)
 	merged.Approvals = slices.Clone(verified.Approvals)
 	var signerKeys []*bls.PublicKey

@@ -2,6 +2,7 @@ package sealing
 
 import (
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
@@ -105,7 +106,7 @@ func (a *aggregation) verifyBatch(verified *protocol.ApprovedResult, batch []chu
 
 // publishApproved broadcasts the complete approved result.
 func (a *aggregation) publishApproved() {
-	s, age := a.sealer, a.sealer.env.Now().Sub(a.startedAt)
+	s, age := a.sealer, a.getAge()
 	s.metrics.drawToApproved.Observe(age)
 	s.env.Logger().Debug("approved a result", "height", a.candidate.result.Header.Height, "chunk_count", len(a.chunks),
 		"age", age, "median_time", a.medianTime)
@@ -141,5 +142,18 @@ func (a *aggregation) removeApprover(verifier int) {
 			chunk.approvers.Set(received.verifier)
 		}
 		chunk.passed = a.verified.HasApproval(chunkIndex) || a.assignment.IsApproved(chunkIndex, chunk.approvers)
+		if !chunk.passed && chunk.isReleased && a.sealer.awaitsApprovals(a.candidate) {
+			a.withdrawRelease(chunkIndex)
+		}
 	}
+}
+
+// withdrawRelease repeats the requests of a chunk that had passed only with an invalid approval.
+func (a *aggregation) withdrawRelease(chunkIndex int) {
+	chunk := &a.chunks[chunkIndex]
+	chunk.isReleased = false
+	for _, r := range chunk.requests {
+		r.repeatAt = time.Time{}
+	}
+	a.remindVerifiers(chunkIndex)
 }

@@ -73,6 +73,18 @@ func TestInvalidCompletionGetsNoVote(t *testing.T) {
 	}
 }
 
+// Without chunks, a notice looks complete, so it would keep its position ahead of the honest ones.
+func TestNoticeWithoutChunksIsInvalidAfterPartialResult(t *testing.T) {
+	t.Parallel()
+	n, voterIndex := startPartialHeight(t)
+	voter, sender := n.sealers[voterIndex], n.nodes[(voterIndex+1)%len(n.nodes)]
+	truncated := protocol.ApprovedResult{Result: protocol.Result{Header: voter.heights[1].candidates[0].result.Header}}
+	sender.Env().Send(&approvedNotice{Approved: truncated}, n.nodes[voterIndex].ID())
+	if n.world.RunFor(2 * oneWayDelay); !voter.faulty[sender.ID()] {
+		t.Fatalf("faulty=%v, expected %s", voter.faulty, sender.ID())
+	}
+}
+
 func TestEarlySumsCauseNoAbsences(t *testing.T) {
 	t.Parallel()
 	n, voterIndex := startPartialHeight(t)

@@ -123,6 +123,39 @@ func TestOnlyUnneededVerifiersAreReleased(t *testing.T) {
 	}
 }
 
+func TestReleaseAfterInvalidApprovalIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	n.breakVerifiers(stallingVerifier, 76)
+	n.finalizeBlock(1)
+	r, aggregatorID := n.executors.getCorrect(1), n.committee.ListAggregators(1, 0)[0]
+	aggregations := n.sealers[aggregatorID.Index].aggregator.aggregations
+	n.world.RunUntil(func() bool { return aggregations[r.id] != nil && len(aggregations[r.id].chunks[0].requests) > 0 }, testTimeout)
+	n.world.RunFor(3 * oneWayDelay)
+	// All have acknowledged a reminder. The chunk passes with one invalid approval, which releases the rest.
+	a := aggregations[r.id]
+	sample, approvalCount := a.assignment.GetSample(0, 0), a.assignment.Stages()[0].ApprovalCount
+	n.verifiers.setBehavior(invalidSignatureVerifier, sample[0])
+	var released bitmap.Bitmap
+	releaseCount := 0
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		if from == aggregatorID && isType[*protocol.VerifyRelease](message) {
+			released.Set(to.Index)
+			releaseCount++
+		} else if from == aggregatorID && isType[*protocol.VerifyRequest](message) {
+			released = bitmap.New(slices.DeleteFunc(slices.Collect(released.All()), func(index int) bool { return index == to.Index })...)
+		}
+		return true
+	})
+	for _, verifier := range sample[:approvalCount] {
+		n.verifiers.nodes[verifier].Env().Send(n.verifiers.computeAnswer(verifier, &a.tickets[0]), aggregatorID)
+	}
+	if n.world.RunFor(3 * oneWayDelay); releaseCount == 0 || a.chunks[0].passed {
+		t.Fatalf("releaseCount=%d and passed=%t, expected releases for a chunk that then failed", releaseCount, a.chunks[0].passed)
+	}
+	expectSet(t, "needed verifiers that remain released", released)
+}
+
 func TestSkippingUnneededChunksDoesNotDemote(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{verifierCount: 76})
