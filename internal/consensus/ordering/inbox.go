@@ -92,11 +92,15 @@ func (o *Orderer) verifyNotices() {
 }
 
 // takeNotices removes the next group from the queue, and drops the obsolete notices before its end.
+// It keeps the copies of different senders, because one of them may be forged.
 func (o *Orderer) takeNotices() (group []notice) {
 	takenCount := 0
 	for ; takenCount < len(o.inbox.queue) && len(group) < verificationBatchSize; takenCount++ {
 		n := o.inbox.queue[takenCount]
-		if state := &o.inbox.senders[n.sender]; o.env.Now().Before(state.bannedUntil) || !o.needsCertificate(n.certificate) {
+		isCopy := slices.ContainsFunc(group, func(other notice) bool {
+			return other.sender == n.sender && other.certificate.Header == n.certificate.Header
+		})
+		if state := &o.inbox.senders[n.sender]; isCopy || o.env.Now().Before(state.bannedUntil) || !o.needsCertificate(n.certificate) {
 			state.pendingCount--
 		} else {
 			group = append(group, n)
