@@ -17,7 +17,8 @@ import (
 //   - garbage serves wrong bytes, and adds malformed and duplicate transactions to its batches.
 //   - silent sends nothing.
 //   - drop answers requests as if it had batched them, and drops them.
-var Behaviors = []string{"withhold", "garbage", "silent", "drop"}
+//   - forge alters a signature of each certificate that it assembles for another author.
+var Behaviors = []string{"withhold", "garbage", "silent", "drop", "forge"}
 
 // StartByzantine starts a collector with one of Behaviors.
 func StartByzantine(env node.Env, config Config, behavior string) error {
@@ -56,6 +57,14 @@ func (e *faultyEnv) Send(message node.Message, recipients ...peer.ID) {
 			recipients = nil
 		} else if isServing && e.behavior == "garbage" {
 			message = &protocol.BatchReply{Batch: corruptBatch(m.Batch)}
+			e.report()
+		}
+	case *protocol.CertificateNotice:
+		if e.behavior == "forge" && m.Certificate.Header.Author != e.Self().Index {
+			forged := *m
+			forged.Certificate.Executors = slices.Clone(m.Certificate.Executors)
+			forged.Certificate.Executors[0].Signature[0] ^= 1
+			message = &forged
 			e.report()
 		}
 	case *protocol.SubmitReply:

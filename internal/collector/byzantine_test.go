@@ -37,3 +37,25 @@ func TestByzantineAuthors(t *testing.T) {
 		}
 	}
 }
+
+func TestForgingAssembler(t *testing.T) {
+	f := newFixture(t)
+	f.nodes[authorID].Crash()
+	f.world.AddNode(authorID, func(env node.Env) error {
+		return StartByzantine(env, Config{Committee: f.committee, Identity: f.identities[authorID]}, "forge")
+	})
+	forgedCount := 0
+	// The filter keeps the notices from the scripted consensus nodes, which reject a forgery.
+	f.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		notice, isNotice := message.(*protocol.CertificateNotice)
+		if isNotice && f.committee.VerifyCertificateSignatures(&notice.Certificate) != nil {
+			forgedCount++
+		}
+		return !isNotice
+	})
+	f.runFor(100 * time.Millisecond)
+	f.offerForeignBatch(1)
+	if f.runFor(time.Second); forgedCount != len(f.collector.nearConsensus) {
+		t.Errorf("forgedCount=%d, expected %d", forgedCount, len(f.collector.nearConsensus))
+	}
+}
