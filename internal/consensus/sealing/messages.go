@@ -15,7 +15,8 @@ const maxMessageVotes = 256
 // An aggregator first sends its neighbors partial ones, which they verify while it waits for the rest.
 type approvedNotice struct {
 	Approved protocol.ApprovedResult
-	// Late holds the verifiers that are missing from a sum only because it was formed early.
+	// Late holds the verifiers that are missing from a sum only because it was formed early. It is
+	// unproven, so it can only clear absences.
 	Late bitmap.Bitmap
 }
 
