@@ -177,3 +177,35 @@ stays a gateway until either side dials again.
   sibling at every bit. The earlier estimate of 5 MiB assumed 8 keys with separate paths. The first attempt gave 2.1 MB,
   probably because the gateway's admission split the batch, so the test sends it to a collector.
 - With the disks of all executors erased, a lost batch's height was voided and sealed 2.6 to 3.4 s after its ordering, in 12 seeds.
+
+## Fourth reading: the changes for speed
+
+It covered what changed after beb5572 in consensus, the protocol, the signature packages, collectors, verifiers, workers, the
+transport and the executor's relay, draw and supply. It found no way to a wrong seal, a forgery, an unsynced signature or a
+crash. The race detector reported nothing in these packages' tests, which exclude the executor's. Each of the four defects
+affects only speed, and was reproduced by its test before the fix. Their cost under load was not measured.
+
+| Defect | Fix | Test |
+|---|---|---|
+| A consensus node that alternated request and release evaded `maxSenderPulls`: 40 pairs caused 40 pulls, which spend the verifier's rate at the executors. | A node may cancel 8 pulls, and then one per second. | `TestRepeatedReleasesCauseBoundedPulls` |
+| After a partial result, a notice without chunks counted as complete and valid. Each faulty node could keep 32 ahead of the honest notice. | `MergeApprovals` compares the counts. | `TestNoticeWithoutChunksIsInvalidAfterPartialResult` |
+| A chunk that passed with an invalid approval released its honest verifiers, and needed them again during their backoff. | The aggregator repeats their requests at once. | `TestReleaseAfterInvalidApprovalIsWithdrawn` |
+| The inbox no longer removed duplicates, so one valid certificate could fill a verification group of 64. | A group takes one notice per sender and batch. | `TestCopiesOfANoticeAreVerifiedOncePerSender` |
+
+Checked without a finding:
+
+- A hinted point is used only if it compresses to the signature, and the subgroup check follows as before.
+- A vote signed in advance leaves memory only through `castVote` and the sync. A held Finalize vote is already synced.
+- A voter that skips a proposal's certificate holds a valid one for the same header, and no evidence is stored or forwarded.
+- A collector's late refusal never reaches a client, so an assembler's certificate does not contradict a refusal.
+- A worker's directory lists only its own executor, so no other can push in that executor's name.
+
+Open, from reading only:
+
+- `approvedNotice.Late` is unproven. A faulty node whose notice arrives first can clear absences, which delays the demotion
+  of silent verifiers that hold up no chunk.
+- Any consensus node can make a pushed chunk yield, by a request and a release, until an honest aggregator's reminder.
+- Worker keys that were bound in an earlier epoch stay admitted at a verifier until that executor index offers again. Their
+  messages are dropped.
+- The pool keeps the first valid certificate of a batch. If a conviction removes it, the author's own, if still valid, returns
+  only with its repeats, and otherwise the gateway resubmits.
