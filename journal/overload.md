@@ -1,4 +1,4 @@
-# Overload: hedges, detection and silent gateways
+# Overload: hedges, detection, duplicates and silent gateways
 
 ## Problem
 
@@ -33,7 +33,7 @@ hedge was rejected: with waits above 2 s, hedging would then supply its own evid
 Through a gateway that only sends keep-alives, 300 submissions finished in 2.6 s (loopback, instant seals).
 
 A refused copy is no longer retried while another attempt is open, and every second round of
-retries ends at two overloaded gateways.
+retries ends at two overloaded gateways. The TypeScript SDK has the same budget, with the first two kinds of evidence.
 
 ## Detection
 
@@ -79,6 +79,85 @@ The wait exceeds 3 s because each gateway adds 128 to its limit (reasoned), whic
 A run of 30 s with two copies of each transaction sealed 308 distinct tx/s, refused from 3.2 s and had
 no timeout. Its mean wait was 5.5 s. The backlog was sealed 4 s after the load ended, and 100 tx/s then
 had a p99 of 197 ms with no refusal.
+
+## Duplicates
+
+Separate machines, bound by their verifiers at 3,986 tx/s, were offered twice that with two copies of each
+transaction. They sealed 85%, and 75% with `--work 1000`. The FIFO model had sealed everything, because it
+has neither copies nor blocks.
+
+Gateways that refuse three quarters of the load should rarely admit both copies. They almost always did, for
+three reasons. Their limits opened at the same seal. Each admitted the prefix of the same request. And the
+client sent a refused copy on to the third gateway while the other copy was open.
+
+The *block model* in the tests of `admission` has copies and blocks. A duplicate's cost is a parameter, not a
+measurement: 0.2 and 0.33 of an executed transaction bracket the two results above. Share of the capacity sealed
+in 40 s, of which the first 0.6 s can seal nothing:
+
+| Admission in overload | Cost 0.2 | Cost 0.33 | Ordered per distinct, steady |
+|---|---|---|---|
+| Hard limit, prefix (before) | 82.7% | 74.7% | 2.00 |
+| Hard limit, random part | 82.8% | | 1.99 |
+| Gradual release, prefix | 83.3% | | 1.96 |
+| **Gradual release, random part** | 92.9% | 90.0% | 1.16 |
+
+Neither change gains alone. With both, the model seals 99.1% with one copy, and 89.4% with three, which is what the
+client's replacement amounted to. With one transaction per request, at random times, it seals 90.3% from three
+addresses and 92.0% from many. If such requests arrive in bursts, all gateways admit the start of each burst: 83.3% and 88.5%.
+
+What failed, and what was not built:
+
+- **A probability that falls from half of the limit to the limit** (commit a2d7c08) also sealed 92.9%. But the limit follows
+  the admitted rate, so any wait above half of the target has a stable probability below 1. After an overload, a model with
+  an unloaded wait of 2 to 3 s still refused 29 to 71% of a normal load 40 s later. Free slots now fill a token bucket, so
+  admission grows while the wait is below the target. Recovery with an unloaded wait of 3.8 s or more still takes 40 to 80 s.
+- **The same function of the ID on all gateways** (reasoned) admits both copies or neither, which is the defect itself.
+- **Routing by ID to one collector, which drops copies** (reasoned) would remove the remaining 16%, or 3 points. Gateways would
+  have to agree on working collectors, and a request's transactions would no longer be in the batch that its reply names.
+- **Dropping IDs that are already ordered** (reasoned) is too late for simultaneous copies.
+- **An earlier onset** (reasoned) would gain about 2 points, because both copies are ordered until the first refusal. But in
+  `bench/results/byzantine.txt`, waits grow from 1 to 2 s while 8,000 of 25,000 tx/s are sealed, which must be admitted.
+  The first refusal therefore still comes 3 to 5 s after the step. Each refusal is sent at once.
+
+One run's limit tripled in overload. A log of the limiter in another showed the unloaded wait rise from 0.8 to 2.5 s at
+the step, because each request was a sample. It is now sampled once per 100 ms. In the model that does not shorten the onset,
+but after the capacity falls to 36% the backlog is 20 to 25% smaller. The target wait there still doubles.
+
+### Devnet
+
+The `small` profile with 3 gateways, an 80 ms round trip and blocks every 150 ms. The verifiers share one core, which is never
+idle, and the other nodes four. Three generators on two more cores measure the capacity for 24 s, offer about 2.2 times as
+much with two copies for 40 s, and then a normal load. The machine's load average was 100 to 225, and a core's speed varied by
+a factor of 2 within a run: the raw share was 86 to 98% after and 71 to 105% before at `--work 1000`. Rates are therefore
+divided by the speed of a fixed loop on the verifiers' core, and compared with the mean capacity of all runs. Runs alternate,
+except for two simultaneous pairs at `--work 5000`.
+
+| | `--work 1000`, before | After | `--work 5000`, before | After |
+|---|---|---|---|---|
+| Share of the capacity | 90, 87, 91% | 94, 93, 95% | 99, 97, 100, 88, 97% | 98, 92, 95, 99, 98% |
+| Ordered per distinct, whole run | 1.57, 1.56, 1.61 | 1.41, 1.30, 1.31 | 1.45, 1.78, 1.82, 1.79, 1.74 | 1.39, 1.37, 1.31, 1.42, 1.38 |
+| The same in the last 20 s, three runs | 1.47, 1.42, 1.41 | 1.15, 1.12, 1.15 | 1.30, 1.74, 1.80 | 1.23, 1.19, 1.10 |
+| Median wait 10 s after the end, ms | 756, 644, 625 | 618, 898, 521 | 659, 635, 6,599 | 2,351, 492, 572 |
+
+At `--work 5000` there are fewer duplicates and no gain: this network never had the loss of the separate machines, whose run
+was not repeated. Its normal load is 50 to 70% of the capacity, which explains slow recoveries on a slow core.
+The steady wait, as backlog over rate, is 3.6 to 3.8 s at `--work 1000` (3.9 to 4.5 s before), and at most 3 s in the model.
+
+### Memory
+
+`remint stats --scrapes` shows memory over time. One run each at `--work 1000` on four cores, with the largest process in MiB
+after 15, 60, 120 and 180 s:
+
+| | 3,000 tx/s twice, 1,224 sealed | 850 tx/s, all sealed |
+|---|---|---|
+| Collector | 45, 42, 44, 45 | 39, 41, 41, 41 |
+| Consensus | 44, 47, 50, 51 | 42, 45, 49, 49 |
+| Verifier | 61, 66, 59, 66 | 47, 47, 50, 49 |
+| Gateway | 156, 186, 244, 267 | 118, 139, 179, 219 |
+| Executor | 213, 337, 529, 676 | 148, 226, 343, 484 |
+
+Gateways and executors grow with sealed transactions, not with offered ones: by 0.56 and 2.3 KiB each in overload, and by 0.74
+and 2.4 KiB without. Their bounded caches are still filling at this size; [soak.md](soak.md) follows them for an hour.
 
 ## Routers and collectors
 
