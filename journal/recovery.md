@@ -31,7 +31,7 @@ from 3,381 to 2,109 ms.
 | All random faults, 1,450 seeds: next seal | 119 / 2,082 / 4,267 | 109 / 1,168 / 4,292 |
 | The same: backlog time | 57 / 2,391 / 5,831 | 59 / 1,648 / 6,023 |
 
-`-times` prints these for each seed. The sweep fails on a gap above 10 s, and the partition test on one above 1.5 s.
+`-times` prints these for each seed. The sweep fails on a gap above 20 s, and the partition test on one above 1.5 s.
 
 | Option | Verdict |
 |---|---|
@@ -48,11 +48,12 @@ that were read.
 
 ### What remains slow
 
-- **All executors restart above their archives** (up to 4.7 s in 5,764 seeds). They wait 2 s for write sets that none has, and
-  execute the heights again. That timeout used to recur every 32 heights, and now every 128, which took one seed from 10.5 to 2.5 s.
-- **View timeouts that grew during a long loss of messages** (2.7 s in seed 729). They must grow, since the delay may be real.
+- **All executors restart above their archives** (up to 8.6 s in about 10,500 seeds, in seed 10704). They wait 2 s for write sets that none has, and
+  execute the heights again, at up to 50 ms of simulated delay each. That timeout used to recur every 32 heights, and now every
+  128, which took one seed from 10.5 to 2.5 s.
+- **View timeouts that grew during a long loss of messages** (7.2 s in seed 9992). They must grow, since the delay may be real.
 - **Executors that were cut off for more than 5 s** have lost their subscriptions, and renew them once a second.
-- The time until every transaction is answered still reaches 25 s. In the two such seeds that were read, sealing was normal
+- The time until every transaction is answered still reaches 34 s. In the two slow seeds that were read, sealing was normal
   and one gateway lied; the simulator's client tries a random gateway every 1.5 s.
 
 ## TCP (measured)

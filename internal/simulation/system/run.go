@@ -23,8 +23,9 @@ const (
 	warmUpDuration = 1500 * time.Millisecond
 	// livenessTimeout exceeds the longest ban, penalty and view timeout of any role.
 	livenessTimeout = 3 * time.Minute
-	// maxSealGap is twice the longest known gap, in which all executors execute lost heights again.
-	maxSealGap = 10 * time.Second
+	// maxSealGap is twice the time in which executors execute 128 lost heights again at the longest
+	// simulated delays.
+	maxSealGap = 20 * time.Second
 	// collusionDuration lets the samples of a forged result widen to the last stage.
 	collusionDuration = 10 * time.Second
 )
