@@ -182,7 +182,7 @@ stays a gateway until either side dials again.
 
 It covered what changed after beb5572 in consensus, the protocol, the signature packages, collectors, verifiers, workers, the
 transport and the executor's relay, draw and supply. It found no way to a wrong seal, a forgery, an unsynced signature or a
-crash. The race detector reported nothing in these packages' tests, which exclude the executor's. Each of the four defects
+crash. The race detector reported nothing in these packages' tests. Each of the four defects
 affects only speed, and was reproduced by its test before the fix. Their cost under load was not measured.
 
 | Defect | Fix | Test |
