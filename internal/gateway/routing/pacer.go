@@ -13,6 +13,9 @@ const (
 	// The bounds of the time between two requests that are not full.
 	minFlushInterval = 20 * time.Millisecond
 	maxFlushInterval = 50 * time.Millisecond
+	// flushesPerBlock raises both bounds for a long block interval, in which more requests would only
+	// wait for the same block. The default block interval leaves them unchanged.
+	flushesPerBlock = 2.5
 	// ratePeriodMs is the least block time over which the network's rate is measured.
 	ratePeriodMs = 250
 )
@@ -20,12 +23,17 @@ const (
 // pacer decides when queued transactions form a request. Gateways do not know each other, but if
 // each fills its requests to the network's rate divided by targetBatchRate, their sum is that rate.
 type pacer struct {
-	batchSize   int
-	lastFlushAt time.Time
+	batchSize     int
+	blockInterval time.Duration
+	lastFlushAt   time.Time
 	// targetCount is the size from which a request waits only for minFlushInterval.
 	targetCount int
 	// The header fields of the block at which the current measurement began.
 	startTimeMs, startCount uint64
+}
+
+func newPacer(parameters *protocol.Parameters) pacer {
+	return pacer{batchSize: parameters.ChunkTransactions, blockInterval: time.Duration(parameters.BlockIntervalMs) * time.Millisecond}
 }
 
 func (p *pacer) recordBlock(header *protocol.BlockHeader) {
@@ -46,6 +54,7 @@ func (p *pacer) getDelay(now time.Time, queuedCount int) time.Duration {
 	case queuedCount < p.targetCount:
 		interval = maxFlushInterval
 	}
+	interval = max(interval, time.Duration(float64(p.blockInterval)/flushesPerBlock))
 	// Abs keeps a clock that was set back from holding the queue.
 	return max(interval-now.Sub(p.lastFlushAt).Abs(), 0)
 }
