@@ -1,6 +1,6 @@
 # Availability: certifying batches and supplying verifiers
 
-Nothing here was measured on a network. Figures come from a scheduling model, from the simulator or
+Except in the last section, nothing here was measured on a network. Figures come from a scheduling model, from the simulator or
 from arithmetic, and each says which.
 
 ## Order of work at a verifier
@@ -64,3 +64,34 @@ Chunks drawn during the gap are not pushed again. They wait for an aggregator's 
   range deletion. The price is 200 heights of batches on disk.
 - **Fetches ask 4 peers at once.** The fetcher does not know the signers. If 5 of 9 other executors
   hold the batch, the first round misses once in 126.
+
+## Write amplification at collectors
+
+This section is measured. At 100,000 tx/s on separate machines, 42 collectors stored 2 MB/s each, 14 to a disk of 200 MB/s.
+`batch_store` had a p99 of 1.2 s, and the event loops were busy for 4 s per second in all. Collectors used the `Small` profile.
+Its memtable of 1 MiB was replaced twice a second, which syncs the log and the directory inside `Apply`, on the loop. The expiry
+heights of concurrent authors overlap, so compactions rewrote the batches.
+
+A replay of that workload (5,000 synced values of 18 kB with range deletions, on one fast shared disk, three alternating runs)
+led to the `Spool` profile. It keeps values in blob files, which compactions do not rewrite:
+
+| | `Small` | `Spool`, 4 MiB memtables (chosen) | The same with 8 MiB |
+|---|---|---|---|
+| Bytes written per byte stored | 4.8 to 4.9 | 2.0 | 1.9 |
+| Flushes and compactions | 87 and 44 | 21 and 10 | 10 and 5 |
+| `fsync` and `fdatasync` per batch (one run) | 1.13 | 1.04 | 1.02 |
+| Read and write calls per batch | 13.7 | 4.5 | 4.5 |
+| CPU per batch | 726, 719, 679 µs | 456, 434, 585 µs | 524, 487, 527 µs |
+| p99 of `Apply` | 0.77, 0.78, 0.78 ms | 0.11, 0.10, 0.17 ms | 0.13, 0.16, 0.14 ms |
+| Resident memory | 24 MiB | 29 MiB | 35 MiB |
+
+So the 14 collectors wrote about 135 MB/s to their disk, and should now write 56 (arithmetic). The stall itself was not
+reproduced, because this disk is too fast. Executors use `Bulk`, which separates values already: 1.9 in the same replay.
+
+A larger memtable has a cost. Until Pebble reuses logs of the full size, each sync also extends a file. Over the first 11 MB, the
+mean sync took 0.53 to 0.55 ms with 8 MiB against 0.41 to 0.43 ms. With 4 MiB it was also slower, by 20 to 90% on a busier machine,
+but the period is half as long. Key order and deletion were suspected and needed no change.
+
+The guess that syncs explain the collector machines' kernel time at 25,000 tx/s was wrong. There is about one per batch and holder,
+which the vote requires. In the profiles of nine collectors, system calls were 22% of the CPU time, mostly on sockets, and `top`
+showed the network tunnel's two processes using more CPU than any collector.

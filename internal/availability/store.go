@@ -24,8 +24,8 @@ const (
 	minQuotaBytes   = 32 * mebibyte
 	maxQuotaBytes   = 512 * mebibyte
 
-	// With this many clusters, a collector's share of the load suits the small storage profile.
-	smallProfileClusters = 4
+	// With this many clusters, a collector's share of the load suits the Spool profile.
+	spoolProfileClusters = 4
 )
 
 func getCost(header *protocol.BatchHeader) int { return header.ByteCount + batchOverheadBytes }
@@ -49,8 +49,8 @@ type indexEntry struct {
 
 func openBatchStore(env node.Env, committee *protocol.Committee) (*batchStore, error) {
 	profile := storage.Bulk
-	if env.Self().Role == peer.Collector && len(committee.Clusters) >= smallProfileClusters {
-		profile = storage.Small
+	if env.Self().Role == peer.Collector && len(committee.Clusters) >= spoolProfileClusters {
+		profile = storage.Spool
 	}
 	store, err := node.OpenEpochStore(env, "batches", profile, committee.Epoch, nil)
 	if err != nil {

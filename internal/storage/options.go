@@ -34,6 +34,16 @@ func makeOptions(profile Profile) *pebble.Options {
 		// A deleted range frees its files only after a flush, which an idle store would never make.
 		options.FlushDelayDeleteRange = 10 * time.Second
 		separateLargeValues(options)
+	case Spool:
+		// Replacing a full memtable blocks Apply for two syncs. A larger one delays the reuse of logs,
+		// until which each sync also extends a file.
+		options.MemTableSize, options.CacheSize = 4*mebibyte, 8*mebibyte
+		options.MemTableStopWritesThreshold = 6
+		options.MaxManifestFileSize = mebibyte
+		options.TargetFileSizes[0] = 16 * mebibyte
+		options.Levels[0].BlockSize = 32 << 10
+		options.FlushDelayDeleteRange = time.Minute
+		separateLargeValues(options)
 	case Index:
 		options.MemTableSize, options.CacheSize = 32*mebibyte, 256*mebibyte
 		options.TargetFileSizes[0] = 8 * mebibyte

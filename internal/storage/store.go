@@ -27,6 +27,8 @@ const (
 	Bulk
 	// Index suits about 200,000 small writes per second under random keys, with short scans.
 	Index
+	// Spool suits a few MB/s of large values that expire in key order, and uses 8 to 28 MiB.
+	Spool
 )
 
 // OperationKind distinguishes the operations of a Batch.

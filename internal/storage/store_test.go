@@ -65,7 +65,7 @@ func requireSameReads(t *testing.T, random *rand.Rand, actual, expected storage.
 }
 
 func TestPebbleMatchesMemoryAcrossReopening(t *testing.T) {
-	for _, profile := range []storage.Profile{storage.Small, storage.Bulk, storage.Index} {
+	for _, profile := range []storage.Profile{storage.Small, storage.Bulk, storage.Index, storage.Spool} {
 		directory, memory, random := t.TempDir(), storage.NewMemory(), rand.New(rand.NewPCG(uint64(profile), 0))
 		for range 4 {
 			store := openPebble(t, directory, profile)
