@@ -182,3 +182,35 @@ Devnet at 300 tx/s with the preferred gateway paused, in alternating runs:
 |---|---|---|
 | Before | 1,379 and 1,334 ms | 2,300 and 2,265 ms |
 | After | 1,028 and 721 ms | 1,090 and 756 ms |
+
+## Amplification between gateways and collectors
+
+At 100,000 tx/s on separate machines, routers resubmitted 520,000 tx/s, and 37% of the ordered transactions were copies. Refusals
+explain about 490,000 of the resubmissions: at the end of an author's retry delay, the router sent it the whole queue. The other
+30,000 were timeouts of authors that were only slow. `overloadGrace` starts when the limiter detects overload, which takes seconds.
+
+- **A window per author** bounds its unanswered requests to 32. A refusal sets it to 1, and each accepted request adds 1.
+- **Late requests that pass after all** show that a retry is a duplicate. Above 4 per second, with a burst of 8, the router adds
+  `overloadGrace` for 3 s, and sends a late author nothing new. Requests to a failed author never pass, so failover is unchanged.
+- **An author more than 750 ms late is then replaced** by another member of its cluster. A faulty one could otherwise sustain that
+  state and never be penalized (reasoned).
+
+A budget for all retries was rejected (reasoned): a power loss needs a burst as large as the one to prevent.
+
+| Scripted | Before | After |
+|---|---|---|
+| All authors refuse for 4 s, 150,000 transactions: transactions in refused requests | 3,988,097 | 257,665 |
+| Each author stalls for 1.2 s of every 3 s, 50,000 tx/s: copies, and p99 | 46.8%, 1.78 s | 1.9%, 1.80 s |
+| Power loss of half of the active authors: p99 | 882 ms | 882 ms |
+| A third of the collectors delay by 2 s: p99 of the first and the next 10 s | 2.04 and 1.29 s | 2.65 and 0.67 s |
+
+The first 10 s of the last row are the cost: transactions that a slow author holds are not copied.
+
+## Open HTTP/2 streams
+
+After each frame, `net/http` scans all streams of the connection for one with data, and its scheduler cannot be replaced without
+moving to `x/net/http2`. Overloaded gateways spent 5% of their CPU there in this run. The limit per connection is now 512 instead
+of 4,096, and Go clients open further connections. A client that uses a single connection now queues above 512 requests.
+
+A loopback model held 3,000 streams open, with four messages each. Client and server together used 986, 1,056 and 1,065 µs per request
+at a limit of 4,096, then 831, 867 and 882 µs at 512 (7 to 14 connections), and 782, 812 and 812 µs at 256.

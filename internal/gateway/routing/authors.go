@@ -35,6 +35,8 @@ const (
 	// The bounds of the retry delay that a refusing author may ask for.
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = time.Second
+	// maxWindow bounds an author's unanswered requests: about 0.2 s of signature checks on one core.
+	maxWindow = 32
 )
 
 // author is the gateway's view of one collector.
@@ -50,8 +52,17 @@ type author struct {
 	missedProbeCount int
 	// refusingSince is the start of the current run of refusals, or zero.
 	refusingSince, retryAt time.Time
+	// lastLateAt is the last check that found a late request, which suspends new ones.
+	lastLateAt time.Time
 	// lastOrderedID is the highest ID among this author's requests that were ordered.
 	lastOrderedID uint64
+	// window bounds unansweredCount. A refusal sets it to 1 and each accepted request adds 1, so that
+	// the end of a retry delay does not release the whole queue to an author that refuses again.
+	window, unansweredCount int
+}
+
+func (a *author) canAcceptRequest(now time.Time) bool {
+	return !now.Before(a.retryAt) && a.unansweredCount < a.window && now.Sub(a.lastLateAt).Abs() > 2*checkInterval
 }
 
 // revokeFailure turns a failure into an absence, because the request was only a little late.
@@ -89,7 +100,7 @@ func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
 	for _, indexes := range committee.Clusters {
 		c := &cluster{}
 		for _, index := range indexes {
-			p.authors[index] = &author{id: peer.ID{Role: peer.Collector, Index: index}, cluster: c}
+			p.authors[index] = &author{id: peer.ID{Role: peer.Collector, Index: index}, cluster: c, window: maxWindow}
 			c.members = append(c.members, p.authors[index])
 		}
 		p.clusters = append(p.clusters, c)
@@ -149,7 +160,7 @@ func (p *authorPool) recordReply(a *author, reply *protocol.SubmitReply) {
 		a.refusingSince = now
 	}
 	delay := time.Duration(min(reply.RetryDelayMs, uint64(maxRetryDelay.Milliseconds()))) * time.Millisecond
-	a.retryAt = now.Add(max(delay, minRetryDelay))
+	a.retryAt, a.window = now.Add(max(delay, minRetryDelay)), 1
 	if now.Sub(a.refusingSince) >= maxRefusalDuration {
 		p.replaceAuthor(a)
 	}
@@ -177,7 +188,7 @@ func (p *authorPool) penalize(a *author) {
 	p.active = nil
 }
 
-// pickAuthor returns the next active author in turn, or nil while all have asked for a delay.
+// pickAuthor returns the next active author in turn, or nil while none can accept a request.
 func (p *authorPool) pickAuthor() *author {
 	if a := p.pickActive(); a != nil {
 		return a
@@ -191,7 +202,7 @@ func (p *authorPool) pickAuthor() *author {
 func (p *authorPool) pickActive() *author {
 	for range p.active {
 		p.nextIndex = (p.nextIndex + 1) % len(p.active)
-		if a := p.active[p.nextIndex]; !p.env.Now().Before(a.retryAt) && p.env.GetLink(a.id).Up {
+		if a := p.active[p.nextIndex]; a.canAcceptRequest(p.env.Now()) && p.env.GetLink(a.id).Up {
 			return a
 		}
 	}
@@ -207,7 +218,7 @@ func (p *authorPool) rankAuthors() []*author {
 	costs := map[*author]time.Duration{}
 	for _, c := range p.clusters {
 		a := c.preferred
-		if now.Before(a.retryAt) {
+		if !a.canAcceptRequest(now) {
 			continue
 		}
 		if link := p.env.GetLink(a.id); link.Up && a.hasReplied && !now.Before(c.penaltyUntil) {

@@ -15,6 +15,11 @@ const (
 	maxReordering = 750 * time.Millisecond
 	// overloadGrace is added in overload, when busy authors are late and a copy would displace other work.
 	overloadGrace = 2 * time.Second
+	// overloadGrace also applies for congestionDuration after late requests have passed at more than this
+	// rate. Requests to a failed author never pass, so a failure alone does not delay its retries.
+	latePassesPerSecond = 4
+	latePassBurst       = 8
+	congestionDuration  = 3 * time.Second
 	// reorderingMemory is the number of passes over which an observed reordering decays by a factor e.
 	reorderingMemory = 512
 	// The medians that apply until there are samples.
@@ -52,6 +57,22 @@ func (s *stage) recordPass(q *request, now time.Time) {
 
 func (s *stage) getGrace() time.Duration { return max(s.median/2+minGrace, s.reordering) }
 
+// recordPass notes that q has passed s. If q was late, a retry of it was or would have been a duplicate.
+func (r *Router) recordPass(s *stage, q *request, now time.Time) {
+	s.recordPass(q, now)
+	if q.isLate && !r.latePassLimit.AllowN(now, 1) {
+		r.congestedUntil = now.Add(congestionDuration)
+	}
+	q.isLate = false
+}
+
+func (q *request) releaseWindow() {
+	if q.isInWindow {
+		q.isInWindow = false
+		q.author.unansweredCount--
+	}
+}
+
 func compareID(q *request, id uint64) int { return cmp.Compare(q.id, id) }
 
 func (q *request) hasUnfinished() bool {
@@ -74,11 +95,13 @@ func (r *Router) scheduleCheck() {
 func (r *Router) checkRequests() {
 	now := r.env.Now()
 	r.unordered = slices.DeleteFunc(r.unordered, func(q *request) bool {
-		return q.isClosed || now.Sub(q.sentAt) > retention && !q.hasUnfinished()
+		return q.isClosed || !q.isInWindow && now.Sub(q.sentAt) > retention && !q.hasUnfinished()
 	})
 	for _, q := range r.unordered {
 		if q.hasUnfinished() {
 			r.checkRequest(q, now)
+		} else {
+			q.releaseWindow()
 		}
 	}
 }
@@ -92,10 +115,14 @@ func (r *Router) checkRequest(q *request, now time.Time) {
 		q.overtakenAt = now
 	}
 	link, grace := r.env.GetLink(q.author.id), current.getGrace()
-	if r.isOverloaded {
+	expected := max(current.median, link.RoundTrip)
+	if !q.overtakenAt.IsZero() && now.Sub(q.overtakenAt) >= grace && now.Sub(q.sentAt) >= expected+grace {
+		r.markLate(q, now)
+	}
+	if r.isOverloaded || now.Before(r.congestedUntil) {
 		grace += overloadGrace
 	}
-	timeout := max(current.median, link.RoundTrip) + grace
+	timeout := expected + grace
 	switch {
 	case q.wasLinkUp && !link.Up:
 		r.failRequest(q)
@@ -110,6 +137,16 @@ func (r *Router) checkRequest(q *request, now time.Time) {
 	}
 }
 
+// markLate suspends the author of q. Congestion postpones the author's penalty, so an author that
+// exceeds maxReordering is replaced: a faulty one could otherwise sustain the congestion.
+func (r *Router) markLate(q *request, now time.Time) {
+	a := q.author
+	q.isLate, a.lastLateAt = true, now
+	if now.Before(r.congestedUntil) && !r.isOverloaded && a == a.cluster.preferred && now.Sub(q.overtakenAt) > maxReordering {
+		r.pool.replaceAuthor(a)
+	}
+}
+
 // failLateRequest also fails the newer requests to the same author, unless one of them was ordered.
 func (r *Router) failLateRequest(late *request) {
 	r.failRequest(late)
@@ -118,6 +155,7 @@ func (r *Router) failLateRequest(late *request) {
 	}
 	for _, q := range r.unordered {
 		if q.author == late.author && q.id > late.id {
+			q.isLate = true
 			r.failRequest(q)
 		}
 	}

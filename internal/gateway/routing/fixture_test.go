@@ -34,7 +34,13 @@ const (
 	substituting
 	// refusing answers probes and refuses transactions.
 	refusing
+	// delaying has its batches ordered 2 s late.
+	delaying
+	// stalling is honest, but handles no request for stallDuration of every stallPeriod.
+	stalling
 )
+
+const stallDuration, stallPeriod = 1200 * time.Millisecond, 3 * time.Second
 
 // network connects routers to scripted collectors and a scripted chain, in three regions.
 type network struct {
@@ -53,6 +59,8 @@ type network struct {
 	waits        []time.Duration
 	// The counts of batches, of their transactions, and of those from another region.
 	batchCount, batchedCount, remoteCount int
+	// refusedCount is the number of transactions in refused requests.
+	refusedCount int
 }
 
 func getRegion(id peer.ID) int {
@@ -99,12 +107,17 @@ func newNetwork(t *testing.T, gatewayCount int, getBehavior func(index int) beha
 
 func (n *network) handleRequest(env node.Env, sender peer.ID, request *protocol.SubmitRequest) {
 	reply := &protocol.SubmitReply{RequestID: request.RequestID}
+	phase := (time.Duration(env.Now().UnixNano()) + time.Duration(env.Self().Index)*stallPeriod/47) % stallPeriod
 	switch b := n.behaviors[env.Self().Index]; {
 	case b == silent:
+		return
+	case b == stalling && phase < stallDuration:
+		env.After(stallDuration-phase, func() { n.handleRequest(env, sender, request) })
 		return
 	case len(request.Transactions) == 0:
 	case b == refusing:
 		reply.Refused, reply.RetryDelayMs = true, 250
+		n.refusedCount += len(request.Transactions)
 	default:
 		n.batchCount++
 		n.batchedCount += len(request.Transactions)
@@ -116,7 +129,11 @@ func (n *network) handleRequest(env node.Env, sender peer.ID, request *protocol.
 		}
 		batch := protocol.NewBatch(env.Self().Index, uint64(n.batchCount), request.Transactions)
 		if reply.Fingerprint = batch.Header.ComputeFingerprint(); b != dropping {
-			env.After(orderDelay, func() { n.certified = append(n.certified, batch) })
+			delay := orderDelay
+			if b == delaying {
+				delay += 2 * time.Second
+			}
+			env.After(delay, func() { n.certified = append(n.certified, batch) })
 		}
 	}
 	env.Send(reply, sender)

@@ -7,6 +7,9 @@
 // without the transactions. Late means overtaken by a newer request, so a stall of the whole
 // pipeline makes no request late: it causes only one retry per timeout, whose success is the
 // evidence against the rest. A retry may order a transaction twice, which its nonce makes harmless.
+//
+// Slowness must not multiply traffic. Each author has a window of unanswered requests, and while late
+// requests often complete after all, a late author gets no new requests and more time for its own.
 package routing
 
 import (
@@ -15,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -41,11 +45,15 @@ type request struct {
 	transactions      []*Transaction
 	arrivedAt, sentAt time.Time
 	wasLinkUp         bool
+	// isInWindow is set while the request counts in its author's unansweredCount.
+	isInWindow bool
 
 	hasReply    bool
 	fingerprint protocol.Hash
 	// overtakenAt is when a newer request passed the stage that this one waits for, or zero.
 	overtakenAt time.Time
+	// isLate is set if the request exceeded the normal timeout of the stage that it waits for.
+	isLate bool
 	// hasPenalized is set if the failure of this request counted against its author.
 	hasPenalized bool
 
@@ -83,6 +91,9 @@ type Router struct {
 	lastBlindRetryAt       time.Time
 	isCheckScheduled       bool
 	isOverloaded           bool
+	// Late requests that pass in excess of latePassLimit extend congestedUntil.
+	latePassLimit  *rate.Limiter
+	congestedUntil time.Time
 
 	replyTimer, orderTimer, sealTimer node.StageTimer
 	requestCounter, retryCounter      prometheus.Counter
@@ -92,12 +103,13 @@ type Router struct {
 func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 	r := &Router{
 		env: env, pool: newAuthorPool(env, committee),
-		pacer: pacer{batchSize: committee.Parameters.ChunkTransactions}, cancelFlush: func() {},
+		pacer: newPacer(&committee.Parameters), cancelFlush: func() {},
 		// Replies to an earlier process must not match the requests of this one.
 		lastRequestID:   env.Random().Uint64() >> 16,
 		unsealedBatches: map[protocol.Hash]orderedBatch{},
 		replyStage:      stage{median: initialReplyDuration},
 		orderStage:      stage{median: initialOrderDuration},
+		latePassLimit:   rate.NewLimiter(latePassesPerSecond, latePassBurst),
 		replyTimer:      node.NewStageTimer(env, "gateway_arrival_to_batch"),
 		orderTimer:      node.NewStageTimer(env, "gateway_arrival_to_ordered"),
 		sealTimer:       node.NewStageTimer(env, "gateway_ordered_to_sealed"),
@@ -162,8 +174,9 @@ func (r *Router) sendRequest(a *author, transactions []*Transaction) {
 	}
 	r.env.Send(message, a.id)
 	r.requestCounter.Inc()
+	a.unansweredCount++
 	r.unordered = append(r.unordered, &request{
-		id: r.lastRequestID, author: a, transactions: transactions,
+		id: r.lastRequestID, author: a, transactions: transactions, isInWindow: true,
 		arrivedAt: transactions[0].ArrivedAt, sentAt: r.pacer.lastFlushAt, wasLinkUp: r.env.GetLink(a.id).Up,
 	})
 	r.scheduleCheck()
@@ -176,7 +189,9 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 	if !found || r.unordered[index].author != a || r.unordered[index].isClosed {
 		return
 	}
-	switch q, now := r.unordered[index], r.env.Now(); {
+	q, now := r.unordered[index], r.env.Now()
+	q.releaseWindow()
+	switch {
 	case reply.Refused:
 		q.isClosed = true
 		// A refusal in place of a batch is backpressure. After a batch, it reports a lost one.
@@ -185,13 +200,14 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 		} else {
 			r.requeueTransactions(q)
 		}
-		r.flushQueue()
 	case !q.hasReply:
-		r.replyStage.recordPass(q, now)
+		a.window = min(a.window+1, maxWindow)
+		r.recordPass(&r.replyStage, q, now)
 		q.hasReply, q.fingerprint, q.overtakenAt = true, reply.Fingerprint, time.Time{}
 		r.replyTimer.Observe(now.Sub(q.arrivedAt))
 		r.matchBatch(q)
 	}
+	r.flushQueue()
 }
 
 // HandleBlock notes the batches of a finalized block. It ignores a height that it has passed.
@@ -220,7 +236,7 @@ func (r *Router) matchBatch(q *request) {
 	}
 	q.isClosed, q.height, q.orderedAt = true, batch.height, r.env.Now()
 	q.author.lastOrderedID, q.author.refusingSince = max(q.author.lastOrderedID, q.id), time.Time{}
-	r.orderStage.recordPass(q, q.orderedAt)
+	r.recordPass(&r.orderStage, q, q.orderedAt)
 	if q.hasPenalized && q.orderedAt.Sub(q.sentAt) < r.orderStage.median+maxReordering {
 		q.author.revokeFailure()
 	}

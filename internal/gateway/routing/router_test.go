@@ -51,8 +51,8 @@ func TestPowerLossCostsOneRetry(t *testing.T) {
 }
 
 func TestFaultyThirdIsAvoided(t *testing.T) {
-	names := []string{silent: "silent", dropping: "dropping", substituting: "substituting", refusing: "refusing"}
-	for b := silent; b <= refusing; b++ {
+	names := []string{silent: "silent", dropping: "dropping", substituting: "substituting", refusing: "refusing", delaying: "delaying"}
+	for b := silent; b <= delaying; b++ {
 		t.Run(names[b], func(t *testing.T) {
 			// Half of the first members, which gateways try first, and a third of all collectors.
 			n := newNetwork(t, 3, func(index int) behavior {
@@ -110,6 +110,27 @@ func TestOverloadSuppressesRetriesOfLateRequests(t *testing.T) {
 	}
 	if normal, overloaded := countRetries(false), countRetries(true); normal == 0 || overloaded != 0 {
 		t.Fatalf("%d retries normally and %d in overload, expected some and 0", normal, overloaded)
+	}
+}
+
+func TestStallingAuthorsCauseFewDuplicates(t *testing.T) {
+	n := newNetwork(t, 3, func(int) behavior { return stalling })
+	if n.runLoad(50_000, 10*time.Second); n.batchedCount > len(n.waits)*105/100 {
+		t.Fatalf("batchedCount=%d for %d transactions, expected at most 5%% more", n.batchedCount, len(n.waits))
+	}
+}
+
+func TestRefusalsDoNotMultiplyTraffic(t *testing.T) {
+	n := newNetwork(t, 1, func(int) behavior { return refusing })
+	n.world.After(4*time.Second, func() { clear(n.behaviors) })
+	n.runLoad(30_000, 5*time.Second)
+	if t.Logf("refusedCount=%d", n.refusedCount); n.refusedCount > 2*len(n.waits) {
+		t.Fatalf("refusedCount=%d for %d transactions, expected at most twice as many", n.refusedCount, len(n.waits))
+	}
+	for _, a := range n.routers[0].pool.authors {
+		if a.unansweredCount != 0 {
+			t.Fatalf("%s has unansweredCount=%d after the load, expected 0", a.id, a.unansweredCount)
+		}
 	}
 }
 
