@@ -75,3 +75,19 @@ The whole-system simulator has no workers. A temporary variant gave each executo
 - **Pings.** An idle network with 14 collectors, 16 consensus nodes, 10 executors and 40 verifiers used 2.1 cores, of which the
   verifiers, which do little but ping, used 0.23. The profiles of an executor and a consensus node were led by the signature checks
   of empty blocks. The guess that pings dominate an idle network was wrong at this size.
+
+## Slowness is not a failure
+
+At 100,000 tx/s on separate machines, 440 pushes per second timed out without a fault. Each dropped a route for at least 2 s, so
+the saturated executor sent 222 MB/s directly and workers delivered only 42% of the bytes in time.
+
+The timeout of step 5 now needs evidence against the worker. Every 200 ms, an unacknowledged chunk is pushed directly only if no
+delivery through its worker was acknowledged in that time. If no worker has an acknowledgement and several have chunks pending, the
+delay is general and the executor waits too. After 2 s it pushes directly in any case. Probes follow the same rule.
+
+A timeout that follows the recent delays was rejected (reasoned): it would find a dead worker late exactly in overload.
+
+In the simulator, acknowledgements delayed by 250 ms made all 12 pushes of a block direct before, and none after. A crashed or paused
+worker still costs one timeout of 200 ms. The costs, reasoned: a worker that fails in the middle of a block is found after 400 ms.
+A single broken route, the simultaneous failure of all workers, or a dead worker for which a faulty verifier forges acknowledgements,
+takes 2 s, during which verifiers pull. The run on separate machines was not repeated for this section.

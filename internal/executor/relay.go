@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	relayInterval       = time.Second
 	relayThresholdBytes = 70_000_000
 	relayHoldTime       = 10 * time.Second
-	// relayTimeout is the time after which an unacknowledged chunk is pushed directly.
-	relayTimeout = 200 * time.Millisecond
+	// Unacknowledged chunks are checked every relayTimeout. They are pushed directly if their worker
+	// appears to have failed, and otherwise after maxRelayChecks: a copy would only add to the load.
+	relayTimeout   = 200 * time.Millisecond
+	maxRelayChecks = 10
 	// routeProbeDelay lets a RelayOffer reach the verifier before the workers connect.
 	routeProbeDelay = 50 * time.Millisecond
 	// routePenalty is how long a verifier's routes are not probed after a chunk for it timed out. It
@@ -64,6 +67,8 @@ type relay struct {
 	// each index in it, the verifiers that have acknowledged.
 	acknowledgers map[uint64][]bitmap.Bitmap
 	lastRound     uint64
+	// acknowledgedAt holds the time of the last acknowledgement of a delivery through each worker.
+	acknowledgedAt [protocol.MaxRelayWorkers]time.Time
 
 	pushedBytes, relayedBytes, timeouts prometheus.Counter
 }
@@ -97,7 +102,7 @@ func (r *relay) sendChunks(chunkCount int, makeDelivery func(chunkIndex int) del
 			byteCount += len(d.recipients) * len(d.push.Data)
 			if routes != nil && len(d.push.Data) <= protocol.MaxRelayedDataBytes {
 				relayed[index] = r.chooseWorker(d, routes, int(round%uint64(len(r.workers)))+index)
-				r.sendRequest(relayed[index], protocol.RelayAcknowledgement{Round: round, Index: index})
+				r.sendRequest(relayed[index], round, index)
 			}
 			direct := slices.DeleteFunc(d.recipients, func(id peer.ID) bool { return slices.Contains(relayed[index].recipients, id) })
 			if len(direct) > 0 {
@@ -107,7 +112,7 @@ func (r *relay) sendChunks(chunkCount int, makeDelivery func(chunkIndex int) del
 	}, func() {
 		r.intervalBytes += byteCount
 		r.pushedBytes.Add(float64(byteCount))
-		r.env.After(relayTimeout, func() { r.closeRound(round, relayed) })
+		r.env.After(relayTimeout, func() { r.checkRound(round, relayed, 1) })
 	})
 }
 
@@ -124,8 +129,10 @@ func (r *relay) chooseWorker(d delivery, routes routeTable, offset int) (best de
 	return best
 }
 
-// sendRequest gives d to its worker. It is safe for use off the loop.
-func (r *relay) sendRequest(d delivery, id protocol.RelayAcknowledgement) {
+// sendRequest gives d, which has index in round, to its worker. It is safe for use off the loop.
+func (r *relay) sendRequest(d delivery, round uint64, index int) {
+	// An acknowledgement names the worker too, because it can arrive before the loop knows d.
+	id := protocol.RelayAcknowledgement{Round: round, Index: index*protocol.MaxRelayWorkers + d.workerIndex}
 	for recipients := range slices.Chunk(d.recipients, protocol.MaxRelayRecipients) {
 		request := &protocol.RelayRequest{Relayed: protocol.RelayedPush{Epoch: r.committee.Epoch, Acknowledgement: id, Push: d.push}}
 		for _, recipient := range recipients {
@@ -144,31 +151,77 @@ func (r *relay) openRound(deliveryCount int) uint64 {
 }
 
 func (r *relay) handleAcknowledgement(sender peer.ID, id *protocol.RelayAcknowledgement) {
-	if acknowledgers := r.acknowledgers[id.Round]; id.Index < len(acknowledgers) {
-		acknowledgers[id.Index].Set(sender.Index)
+	if acknowledgers, index := r.acknowledgers[id.Round], id.Index/protocol.MaxRelayWorkers; index < len(acknowledgers) {
+		acknowledgers[index].Set(sender.Index)
+		r.acknowledgedAt[id.Index%protocol.MaxRelayWorkers] = r.env.Now()
 	}
 }
 
-// closeRound updates the routes of deliveries, and pushes the unacknowledged chunks directly. A
-// verifier that withholds its acknowledgements affects only its own routes.
-func (r *relay) closeRound(round uint64, deliveries []delivery) {
-	for index, d := range deliveries {
-		var missed []peer.ID
-		for _, id := range d.recipients {
-			isAcknowledged := r.acknowledgers[round][index].Has(id.Index)
-			if r.setRoute(id, d.workerIndex, isAcknowledged); d.push != nil && !isAcknowledged {
-				missed, r.penaltyEnds[id.Index] = append(missed, id), r.env.Now().Add(routePenalty)
-			}
-		}
-		if d.push != nil {
-			r.relayedBytes.Add(float64((len(d.recipients) - len(missed)) * len(d.push.Data)))
-		}
-		if len(missed) > 0 {
-			r.timeouts.Add(float64(len(missed)))
-			r.env.Send(d.push, missed...)
+// checkRound removes the acknowledged recipients from deliveries, and expires the deliveries of failed
+// workers. A verifier that withholds its acknowledgements affects only its own routes.
+func (r *relay) checkRound(round uint64, deliveries []delivery, checkCount int) {
+	var pendingWorkers uint64
+	for index := range deliveries {
+		d := &deliveries[index]
+		if r.removeAcknowledged(d, r.acknowledgers[round][index]); len(d.recipients) > 0 {
+			pendingWorkers |= 1 << d.workerIndex
 		}
 	}
-	delete(r.acknowledgers, round)
+	failedWorkers := pendingWorkers
+	if checkCount < maxRelayChecks {
+		failedWorkers = r.selectFailedWorkers(pendingWorkers)
+	}
+	for index := range deliveries {
+		if d := &deliveries[index]; len(d.recipients) > 0 && failedWorkers>>d.workerIndex&1 != 0 {
+			r.expireDelivery(d)
+		}
+	}
+	if failedWorkers == pendingWorkers {
+		delete(r.acknowledgers, round)
+		return
+	}
+	r.env.After(relayTimeout, func() { r.checkRound(round, deliveries, checkCount+1) })
+}
+
+func (r *relay) removeAcknowledged(d *delivery, acknowledgers bitmap.Bitmap) {
+	d.recipients = slices.DeleteFunc(d.recipients, func(id peer.ID) bool {
+		if !acknowledgers.Has(id.Index) {
+			return false
+		}
+		if r.setRoute(id, d.workerIndex, true); d.push != nil {
+			r.relayedBytes.Add(float64(len(d.push.Data)))
+		}
+		return true
+	})
+}
+
+// selectFailedWorkers returns the workers in the mask pendingWorkers without an acknowledgement in the
+// last relayTimeout. If there are several and no worker has one, the delay is general and none has failed.
+func (r *relay) selectFailedWorkers(pendingWorkers uint64) uint64 {
+	var responsiveWorkers uint64
+	for workerIndex := range r.workers {
+		if r.env.Now().Sub(r.acknowledgedAt[workerIndex]) < relayTimeout {
+			responsiveWorkers |= 1 << workerIndex
+		}
+	}
+	if responsiveWorkers == 0 && bits.OnesCount64(pendingWorkers) > 1 {
+		return 0
+	}
+	return pendingWorkers &^ responsiveWorkers
+}
+
+// expireDelivery drops the routes of d and pushes its chunk directly.
+func (r *relay) expireDelivery(d *delivery) {
+	for _, id := range d.recipients {
+		if r.setRoute(id, d.workerIndex, false); d.push != nil {
+			r.penaltyEnds[id.Index] = r.env.Now().Add(routePenalty)
+		}
+	}
+	if d.push != nil {
+		r.timeouts.Add(float64(len(d.recipients)))
+		r.env.Send(d.push, d.recipients...)
+	}
+	d.recipients = nil
 }
 
 func (r *relay) setRoute(verifier peer.ID, workerIndex int, isUsable bool) {
@@ -214,7 +267,7 @@ func (r *relay) handleTick() {
 func (r *relay) sendProbes(probes []delivery) {
 	round := r.openRound(len(probes))
 	for index, probe := range probes {
-		r.sendRequest(probe, protocol.RelayAcknowledgement{Round: round, Index: index})
+		r.sendRequest(probe, round, index)
 	}
-	r.env.After(relayTimeout, func() { r.closeRound(round, probes) })
+	r.env.After(relayTimeout, func() { r.checkRound(round, probes, 1) })
 }

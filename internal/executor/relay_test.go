@@ -160,6 +160,39 @@ func TestFailedWorkerCostsOneTimeout(t *testing.T) {
 	}
 }
 
+func TestSlowAcknowledgementsCauseNoDirectPushes(t *testing.T) {
+	for name, slowCount := range map[string]int{"one verifier": 1, "all verifiers": 4} {
+		t.Run(name, func(t *testing.T) {
+			n := newRelayNetwork(t, 0)
+			n.requireRelayed(n.supplyBlocks(4))
+			n.world.SetLinkDelay(func(from, to peer.ID) time.Duration {
+				if from.Role == peer.Verifier && from.Index < slowCount && to.Role == peer.Executor {
+					return relayTimeout * 5 / 4
+				}
+				return 0
+			})
+			for range 4 {
+				n.requireRelayed(n.supplyBlock())
+			}
+		})
+	}
+}
+
+func TestChunksArePushedDirectlyAfterAllWorkersFail(t *testing.T) {
+	n := newRelayNetwork(t, 0)
+	n.requireRelayed(n.supplyBlocks(4))
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
+		return from.Role != peer.Worker || to.Role != peer.Verifier
+	})
+	n.finalizeBatches(blockChunkCount)
+	n.runFor(300 * time.Millisecond)
+	result := n.executeNext(nil).Executed.Result
+	n.sendShares(&result.Header)
+	n.runFor((maxRelayChecks + 1) * relayTimeout)
+	n.chain.SealResult(result)
+	n.requireDirect(n.supplyBlock())
+}
+
 func TestVerifierThatWorkersCannotReachGetsDirectPushes(t *testing.T) {
 	n, unreachable := newRelayNetwork(t, 0), peer.ID{Role: peer.Verifier, Index: 2}
 	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return from.Role != peer.Worker || to != unreachable })
