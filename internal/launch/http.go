@@ -23,6 +23,10 @@ const (
 	maxMonitorConnections = 256
 )
 
+// maxConnectionStreams bounds the HTTP/2 streams of one connection, all of which net/http scans after
+// each frame that it writes. A client with more open requests uses further connections.
+const maxConnectionStreams = 512
+
 // serveHTTP serves HTTP/1.1 and HTTP/2 on address until ctx ends, with TLS if certificateFile is set.
 func serveHTTP(ctx context.Context, address string, handler http.Handler, maxConnections int, certificateFile, keyFile string) error {
 	tcp, err := net.Listen("tcp", address)
@@ -35,7 +39,7 @@ func serveHTTP(ctx context.Context, address string, handler http.Handler, maxCon
 		Handler: handler, Protocols: new(http.Protocols),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 3 << 20,
+			MaxConcurrentStreams: maxConnectionStreams, MaxReceiveBufferPerConnection: 3 << 20,
 			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
 		},
 	}
