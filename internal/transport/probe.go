@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
 )
 
 const (
@@ -25,7 +26,10 @@ const (
 
 // probe measures the liveness and round trip of a control connection.
 type probe struct {
-	watched    bool
+	watched bool
+	// onDemand ends the watch with each ping of an idle link, so that such a link is pinged no more
+	// often than it is read. A busy link that falls silent is pinged as early as without it.
+	onDemand   bool
 	receivedAt time.Time
 	pingSentAt time.Time
 	// silentSince is the time of the first ping after which nothing has arrived, or zero.
@@ -35,8 +39,12 @@ type probe struct {
 	samples      []time.Duration
 }
 
+// usesOnDemandProbes is true for the roles with hundreds of nodes, whose links are mostly idle. The
+// others keep every watched link fresh, so that a failover does not select a peer that failed too.
+func usesOnDemandProbes(role peer.Role) bool { return role == peer.Collector || role == peer.Verifier }
+
 func (p *probe) restart(now time.Time) {
-	*p = probe{watched: p.watched, sequence: p.sequence, receivedAt: now}
+	*p = probe{watched: p.watched, onDemand: p.onDemand, sequence: p.sequence, receivedAt: now}
 }
 
 func (p *probe) getSilence(now time.Time) time.Duration {
@@ -57,6 +65,9 @@ func (p *probe) needsPing(now time.Time) bool {
 }
 
 func (p *probe) makePing(now time.Time) []byte {
+	if p.onDemand && now.Sub(p.receivedAt) >= watchedIdleLimit {
+		p.watched = false
+	}
 	p.sequence++
 	p.pingSentAt, p.awaitingPong = now, true
 	if p.silentSince.IsZero() {

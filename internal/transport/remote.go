@@ -29,7 +29,7 @@ type remote struct {
 }
 
 func newRemote(t *Transport, entry Peer, limits *[laneCount]laneLimits) *remote {
-	r := &remote{Peer: entry, transport: t}
+	r := &remote{Peer: entry, transport: t, probe: probe{onDemand: usesOnDemandProbes(t.config.Self.Role)}}
 	if t.config.GetDelay != nil {
 		r.delay = t.config.GetDelay(entry.ID)
 	}

@@ -226,7 +226,7 @@ func (t *Transport) Connect(peers ...peer.ID) {
 	}
 }
 
-// GetLink implements node.Env. The first call for a peer raises the rate at which it is probed.
+// GetLink implements node.Env. A call raises the rate at which the peer is probed: see probe.onDemand.
 func (t *Transport) GetLink(id peer.ID) node.Link {
 	if id == t.config.Self {
 		return node.Link{Up: true}
