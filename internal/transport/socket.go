@@ -33,7 +33,7 @@ type socket struct {
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.reader == nil {
 		if !s.readAhead {
-			return s.TCPConn.Read(buffer)
+			return s.readDirectly(buffer)
 		}
 		s.reader = socketReaders.Get().(*bufio.Reader)
 		s.reader.Reset(s.TCPConn)
@@ -50,7 +50,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.writer == nil {
-		return s.TCPConn.Write(data)
+		return s.writeDirectly(data)
 	}
 	return s.writer.Write(data)
 }

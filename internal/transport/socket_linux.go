@@ -2,7 +2,10 @@ package transport
 
 import (
 	"errors"
+	"io"
+	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,4 +35,61 @@ func (s *socket) setOption(option, value int) error {
 		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
 	})
 	return errors.Join(err, optionErr)
+}
+
+// readDirectly is TCPConn.Read through callNonblocking.
+func (s *socket) readDirectly(buffer []byte) (int, error) {
+	raw, err := s.SyscallConn()
+	if err != nil || len(buffer) == 0 {
+		return 0, err
+	}
+	var count int
+	var errno unix.Errno
+	err = raw.Read(func(descriptor uintptr) bool {
+		count, errno = callNonblocking(unix.SYS_READ, descriptor, buffer)
+		return errno != unix.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case errno != 0:
+		return 0, os.NewSyscallError("read", errno)
+	case count == 0:
+		return 0, io.EOF
+	}
+	return count, nil
+}
+
+// writeDirectly is TCPConn.Write through callNonblocking. TCPConn.Write takes what that call has not
+// written, and waits for buffer space or reports the failure of the connection.
+func (s *socket) writeDirectly(data []byte) (int, error) {
+	raw, err := s.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var count int
+	err = raw.Write(func(descriptor uintptr) bool {
+		count, _ = callNonblocking(unix.SYS_WRITE, descriptor, data)
+		return true
+	})
+	if err != nil || count == len(data) {
+		return count, err
+	}
+	remainingCount, err := s.TCPConn.Write(data[count:])
+	return count + remainingCount, err
+}
+
+// callNonblocking reads or writes a non-blocking descriptor without notifying the Go scheduler. The
+// notification wakes the runtime's monitor thread, which then polls every 20 us and caused half of
+// the context switches of a node. See journal/fixed-costs.md.
+func callNonblocking(trap, descriptor uintptr, buffer []byte) (count int, errno unix.Errno) {
+	for {
+		result, _, errno := unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+		if errno == 0 {
+			return int(result), 0
+		}
+		if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
 }

@@ -9,3 +9,6 @@ func (s *socket) setAcknowledgementTimeout(time.Duration) error { return nil }
 
 // limitRetransmissionBackoff has no portable equivalent either.
 func (s *socket) limitRetransmissionBackoff() {}
+
+func (s *socket) readDirectly(buffer []byte) (int, error) { return s.TCPConn.Read(buffer) }
+func (s *socket) writeDirectly(data []byte) (int, error)  { return s.TCPConn.Write(data) }
