@@ -38,6 +38,10 @@ const (
 	faultPenaltyTicks       = 120
 	maxPenaltyDoublings     = 4
 
+	// floorBlockIntervals is the least length of the probe delay and of both timeouts, in block intervals.
+	// A network with rare blocks gains little from a fast failover, and pays for every probe and move.
+	floorBlockIntervals = 2
+
 	// roundTripTolerance is how much farther than the nearest executor one may be and count as near.
 	roundTripTolerance = 15 * time.Millisecond
 
@@ -70,6 +74,8 @@ type lease struct {
 	env       node.Env
 	executors []executorState
 	tickCount int
+	// delayFloor is floorBlockIntervals as a duration, at most maxProbeTimeout.
+	delayFloor time.Duration
 	// onFirstAccept is called when the first lease is granted, and is nil afterwards.
 	onFirstAccept func()
 
@@ -96,10 +102,11 @@ type lease struct {
 func makeExecutorID(index int) peer.ID { return peer.ID{Role: peer.Executor, Index: index} }
 
 func startLease(env node.Env, committee *protocol.Committee, onFirstAccept func()) *lease {
+	delayFloor := min(floorBlockIntervals*time.Duration(committee.Parameters.BlockIntervalMs)*time.Millisecond, maxProbeTimeout)
 	l := &lease{
 		env: env, executors: make([]executorState, len(committee.Executors)), onFirstAccept: onFirstAccept,
-		supplier: noExecutor, grantor: noExecutor, pushTimeout: minPushTimeout,
-		probeTimeout: minProbeTimeout, cancelProbe: func() {}, pushedKeys: cache.NewFIFO[chunkKey, bool](maxRecordedPushes),
+		supplier: noExecutor, grantor: noExecutor, delayFloor: delayFloor, pushTimeout: max(minPushTimeout, delayFloor),
+		probeTimeout: max(minProbeTimeout, delayFloor), cancelProbe: func() {}, pushedKeys: cache.NewFIFO[chunkKey, bool](maxRecordedPushes),
 		moves: node.NewCounter(env, "remint_verifier_supplier_changes_total", "Selections of another supplier."),
 	}
 	env.Connect(committee.ListIDs(peer.Executor)...)
@@ -126,7 +133,7 @@ func (l *lease) handleTick() {
 		l.selectSupplier(l.chooseEvenly)
 	}
 	if l.tickCount%decayTicks == 0 {
-		l.pushTimeout, l.probeTimeout = max(l.pushTimeout/2, minPushTimeout), max(l.probeTimeout/2, minProbeTimeout)
+		l.pushTimeout, l.probeTimeout = max(l.pushTimeout/2, minPushTimeout, l.delayFloor), max(l.probeTimeout/2, minProbeTimeout, l.delayFloor)
 	}
 	if unansweredTicks = l.tickCount - l.answeredTick; unansweredTicks >= renewalTicks || l.supplier != l.grantor && unansweredTicks > 0 {
 		l.env.Send(&protocol.SupplyRequest{}, makeExecutorID(l.supplier))
@@ -176,7 +183,7 @@ func (l *lease) warmBulkConnection(index int) {
 // postponeProbe is called when the supplier has shown that it is alive.
 func (l *lease) postponeProbe() {
 	if l.cancelProbe(); l.tickCount < l.busyUntil {
-		l.cancelProbe = l.env.After(probeDelay, l.probeSupplier)
+		l.cancelProbe = l.env.After(max(probeDelay, l.delayFloor), l.probeSupplier)
 	}
 }
 

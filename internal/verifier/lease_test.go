@@ -168,3 +168,22 @@ func TestOnlyWidenedChunkIsPulledFromSupplierFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestLongBlockIntervalToleratesSlowSupplier(t *testing.T) {
+	const blockInterval = 400 * time.Millisecond
+	f := newFixture(t, 4, simulation.Options{})
+	f.committee.Parameters.BlockIntervalMs = uint64(blockInterval.Milliseconds())
+	l := startLease(f.world.AddNode(peer.ID{Role: peer.Verifier, Index: 1}, nil).Env(), f.committee, nil)
+	f.runFor(4 * time.Second)
+	supplier := l.supplier
+	f.executors[supplier].replyDelay = blockInterval
+	l.recordPush(makeExecutorID(supplier), chunkKey{ChunkIndex: 1})
+	if f.runFor(3 * time.Second); l.supplier != supplier {
+		t.Fatalf("supplier=%d after replies within %s, expected %d", l.supplier, blockInterval, supplier)
+	}
+	l.recordPush(makeExecutorID(supplier), chunkKey{ChunkIndex: 2})
+	f.dropMessagesFrom(f.executors[supplier])
+	if f.runFor(2*floorBlockIntervals*blockInterval + 50*time.Millisecond); l.supplier == supplier {
+		t.Fatalf("supplier=%d after a probe delay and a probe timeout of silence, expected another", l.supplier)
+	}
+}

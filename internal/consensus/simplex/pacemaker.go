@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// minIdleInterval is how long a leader without work waits after the parent block.
-	minIdleInterval = 250 * time.Millisecond
+	// A leader without work waits idleBlockIntervals after the parent block, and at least minIdleInterval.
+	minIdleInterval    = 250 * time.Millisecond
+	idleBlockIntervals = 2
 	// minLatency is the lowest estimate of one voting round.
 	minLatency = 25 * time.Millisecond
 	// latencyFactor is the number of voting rounds that a view may take beyond the idle interval.
@@ -36,7 +37,7 @@ type pacemaker struct {
 
 func newPacemaker(committee *protocol.Committee) pacemaker {
 	interval := time.Duration(committee.Parameters.BlockIntervalMs) * time.Millisecond
-	return pacemaker{blockInterval: interval, idleInterval: max(interval, minIdleInterval), latency: 4 * minLatency}
+	return pacemaker{blockInterval: interval, idleInterval: max(idleBlockIntervals*interval, minIdleInterval), latency: 4 * minLatency}
 }
 
 func (p *pacemaker) getBaseTimeout() time.Duration { return p.idleInterval + latencyFactor*p.latency }
