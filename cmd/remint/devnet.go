@@ -32,6 +32,7 @@ func newDevnetCommand() *cobra.Command {
 		overrides[name] = flags.Uint16(name, 0, "override the profile's count")
 	}
 	flags.Lookup("workers").Usage = "workers of each executor"
+	flags.Lookup("block-interval-ms").Usage += "; the full profile defaults to 400"
 	command.Flags().AddFlagSet(flags)
 	runNodes := addRunFlags(command)
 
@@ -50,6 +51,9 @@ func newDevnetCommand() *cobra.Command {
 		}
 		if spec.Layout = profile.MakeLayout(); !flags.Changed("accounts") {
 			spec.AccountCount = profile.Accounts
+		}
+		if profile.BlockIntervalMs != 0 && !flags.Changed("block-interval-ms") {
+			spec.Parameters.BlockIntervalMs = profile.BlockIntervalMs
 		}
 		if command.Flags().Changed("emulate-round-trip") {
 			spec.GetSite = launch.GetEmulatedSite

@@ -33,6 +33,8 @@ type Profile struct {
 	// Workers is the number of workers of each executor.
 	Workers  int
 	Accounts uint64
+	// BlockIntervalMs replaces the default block interval unless it is 0.
+	BlockIntervalMs uint64
 }
 
 // GetProfile returns the profile with name.
@@ -43,7 +45,8 @@ func GetProfile(name string) (Profile, error) {
 	case "medium":
 		return Profile{Clusters: 4, ClusterSize: 7, Consensus: 16, Executors: 10, Verifiers: 76, Gateways: 2, Accounts: 1_000_000}, nil
 	case "full":
-		return Profile{Clusters: 40, ClusterSize: 7, Consensus: 64, Executors: 10, Verifiers: 546, Gateways: 4, Accounts: 6_000_000}, nil
+		// A block costs 64 consensus nodes over a second of CPU time, so one machine cannot order 20 a second.
+		return Profile{Clusters: 40, ClusterSize: 7, Consensus: 64, Executors: 10, Verifiers: 546, Gateways: 4, Accounts: 6_000_000, BlockIntervalMs: 400}, nil
 	}
 	return Profile{}, fmt.Errorf("unknown profile %q: expected small, medium or full", name)
 }

@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -71,6 +73,10 @@ func (n *Network) CountNodes() int { return len(n.processes) }
 
 func (n *Network) startNodes(ctx context.Context, directory string, options StartOptions) error {
 	var counts [peer.RoleCount]int
+	isOversubscribed := n.Manifest.countNodes(options.Host) >= oversubscribedNodesPerCore*runtime.GOMAXPROCS(0)
+	if isOversubscribed {
+		defer raiseTimerSlack()()
+	}
 	for index := range n.Manifest.Nodes {
 		entry := &n.Manifest.Nodes[index]
 		id := peer.ID{Role: entry.Role, Index: counts[entry.Role]}
@@ -91,7 +97,12 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 		if options.GetFlags != nil {
 			arguments = append(arguments, options.GetFlags(id)...)
 		}
-		started, err := startProcess(entry, exec.Command(options.Executable, arguments...))
+		command := exec.Command(options.Executable, arguments...)
+		if isOversubscribed {
+			// Of duplicate variables the last applies, so the user's setting takes precedence.
+			command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(oversubscribedMaxProcs[entry.Role])}, os.Environ()...)
+		}
+		started, err := startProcess(entry, command)
 		if err != nil {
 			return fmt.Errorf("start %s: %w", entry.Name, err)
 		}
