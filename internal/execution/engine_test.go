@@ -165,6 +165,17 @@ func TestEngineRefusesWrongParent(t *testing.T) {
 	s.newReference(t).checkOutput(t, s.blocks[0], c.executeBlock(t, s.blocks[0]))
 }
 
+func TestEvidenceIsDelegatedOnlyInTheEpochThatWorkersKnow(t *testing.T) {
+	for epoch, expected := range []bool{true, false} {
+		s := generateScenario(0)
+		s.committee.Epoch = uint64(epoch)
+		approved := &protocol.ApprovedResult{Approvals: make([]protocol.QuorumSignature, 1)}
+		if isDelegated := newCluster(t, s, 0, 1).engine.DelegateEvidence(approved, func(bool) {}); isDelegated != expected {
+			t.Errorf("epoch=%d: isDelegated=%t, expected %t", epoch, isDelegated, expected)
+		}
+	}
+}
+
 func FuzzWorkerMessages(f *testing.F) {
 	s := generateScenario(1)
 	c := newCluster(f, s, 1, 1)
