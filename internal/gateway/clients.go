@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,6 +26,8 @@ const (
 type clientLimits struct {
 	requests, unpaid, forgeries, conditional *rate.Limiter
 	slots                                    workSlots
+	// receiptHeight is the highest height of which the address was sent a receipt at its seal.
+	receiptHeight atomic.Uint64
 }
 
 func (g *Gateway) getClientLimits(client string) *clientLimits {

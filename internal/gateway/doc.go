@@ -11,7 +11,7 @@
 // of its block produces the receipt. A congested skip is resubmitted while a client waits.
 //
 // The receipt of an executed transaction leaves before the replica commits its block. Lookups that
-// arrive in between wait for that commit.
+// arrive in between wait for that commit, and fail as unavailable after commitTimeout.
 //
 // An address whose transactions keep failing the screening has them checked against the state first,
 // without a signature check or an admission slot. One that sends bad signatures is rate limited.

@@ -20,12 +20,8 @@ import (
 	"github.com/remint/remint/internal/state"
 )
 
-const (
-	// readinessInterval is how often readiness is published while no seal arrives.
-	readinessInterval = 200 * time.Millisecond
-	// commitTimeout bounds the wait of a request for a commit, which normally takes a few milliseconds.
-	commitTimeout = 500 * time.Millisecond
-)
+// readinessInterval is how often readiness is published while no seal arrives.
+const readinessInterval = 200 * time.Millisecond
 
 // Config configures a gateway.
 type Config struct {
@@ -153,19 +149,6 @@ func (g *Gateway) waitForSeal(ctx context.Context, height uint64) error {
 		}
 	}
 	return nil
-}
-
-// waitForAnswered returns once the state and the archive include every receipt sent so far, up to
-// maxHeight. A client that does not compare heights then still reads its own writes. It returns after
-// commitTimeout at the latest, and is safe for concurrent use.
-func (g *Gateway) waitForAnswered(ctx context.Context, maxHeight uint64) {
-	if height := min(g.answeredHeight.Load(), maxHeight); height > g.getSealedHeight() {
-		ctx, cancel := context.WithTimeout(ctx, commitTimeout)
-		defer cancel()
-		startedAt := g.env.Now()
-		_ = g.waitForSeal(ctx, height)
-		g.metrics.commitWaitTimer.Observe(g.env.Now().Sub(startedAt))
-	}
 }
 
 // getSealedHead returns the block at height without its effects. It is safe for concurrent use.

@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"context"
-	"math"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
 
-	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/events"
@@ -62,18 +60,6 @@ func (g *Gateway) Handler() http.Handler {
 	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, shared, smallRequests))
 	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, shared, smallRequests))
 	return allowAnyOrigin(s.limitRequests(explorer.Mount(mux)))
-}
-
-// delayUntilAnswered applies waitForAnswered to every unary method.
-func (g *Gateway) delayUntilAnswered(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		maxHeight := uint64(math.MaxUint64)
-		if latest, hasMinHeight := request.Any().(*remintv1.ProveLatestRequest); hasMinHeight {
-			maxHeight = latest.MinHeight
-		}
-		g.waitForAnswered(ctx, maxHeight)
-		return next(ctx, request)
-	}
 }
 
 // allowAnyOrigin serves CORS. The API has no cookies or other ambient authority.

@@ -41,7 +41,9 @@ func (s *service) prefilter(ctx context.Context, client string, transactions []p
 		case v.isNonceUsed:
 			repeated = append(repeated, index)
 		default:
-			refusals = append(refusals, Update{Index: index, Refusal: v.code.String()})
+			refusal := v.makeRefusal(limits)
+			refusal.Index = index
+			refusals = append(refusals, refusal)
 		}
 		chargeBudget(limits.unpaid, now)
 	}

@@ -4,17 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
-	"net/http"
-	"net/http/httptest"
-	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
-	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
@@ -51,37 +42,6 @@ func TestReadsAreProvenAtEveryHeight(t *testing.T) {
 	if _, _, err := g.ReadValues(keys, new(sealedHeight+1)); !errors.Is(err, gateway.ErrNotSealed) {
 		t.Fatalf("error %v above the sealed height, expected ErrNotSealed", err)
 	}
-}
-
-func TestReadAfterAnEarlyReceiptWaitsForTheCommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newNetwork(t, keyedAccountCount)
-		g := n.addGateway(gateway.Start)
-		// The simulated work delays decide whether a receipt or its commit is first.
-		const amount, maxTransferCount = 9, 16
-		var receiptHeight, transferCount uint64
-		for ; g.GetStatus().Seal.Header.Height >= receiptHeight; transferCount++ {
-			if transferCount == maxTransferCount {
-				t.Fatalf("all %d receipts followed their commits, expected one to precede it", transferCount)
-			}
-			updates, _ := n.startSubmission(g, n.signTransfer(1, transferCount, amount))
-			n.waitUntil("the transaction has a receipt", func() bool { return len(updates) == 1 })
-			receiptHeight = updates[0].Height
-		}
-		request := httptest.NewRequest(http.MethodPost, remintv1connect.LedgerServiceReadProcedure, strings.NewReader(`{"queries": [{"account": 1}]}`))
-		request.Header.Set("Content-Type", "application/json")
-		recorder := httptest.NewRecorder()
-		go g.Handler().ServeHTTP(recorder, request)
-		synctest.Wait()
-		n.world.RunFor(50 * time.Millisecond)
-		synctest.Wait()
-		var response remintv1.ReadResponse
-		require.NoError(t, protojson.Unmarshal(recorder.Body.Bytes(), &response))
-		expected := devkeys.AccountBalance - transferCount*(amount+n.committee.Parameters.Fee)
-		if balance := response.Answers[0].GetAccount().GetBalance(); balance != expected {
-			t.Fatalf("balance=%d at height %d, expected %d from height %d", balance, response.Height, expected, receiptHeight)
-		}
-	})
 }
 
 // BenchmarkReadValues measures single-key reads of random accounts, on one core.

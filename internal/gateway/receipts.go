@@ -116,6 +116,9 @@ func (g *Gateway) answerMatches(matches []match) {
 				submissions = append(submissions, w.submission)
 			}
 			g.addUpdate(w, matches[index].update)
+			if receiptHeight, height := &w.submission.limits.receiptHeight, matches[index].update.Height; height > receiptHeight.Load() {
+				receiptHeight.Store(height)
+			}
 			g.limiter.Complete(now, w.submission.ticket)
 			g.metrics.receiptTimer.Observe(now.Sub(w.submission.arrivedAt))
 		}

@@ -25,7 +25,8 @@ const (
 // verdict is the result of screening one transaction.
 type verdict struct {
 	id protocol.Hash
-	// code is the skip code in the sealed state, or CodeNone.
+	// code is the skip code in the sealed state at height, or CodeNone.
+	height      uint64
 	code        protocol.Code
 	isNonceUsed bool
 	// answer is set if the transaction has executed, or if the gateway cannot tell.
@@ -75,7 +76,7 @@ func (g *Gateway) checkAgainstState(checked []protocol.CheckedTransaction, verdi
 		get := func(key state.Key) []byte { return trie.Get(key).Value }
 		for index := range checked {
 			transaction, v := &checked[index], &verdicts[index]
-			v.id, v.code = transaction.ID, contract.CheckAdmission(get, transaction, seal.Header.TimeMs, g.committee.Parameters.Fee)
+			v.id, v.height, v.code = transaction.ID, height, contract.CheckAdmission(get, transaction, seal.Header.TimeMs, g.committee.Parameters.Fee)
 			// An executed transaction may since have expired or lost its key, and those codes come first.
 			v.isNonceUsed = v.code != protocol.CodeNone && transaction.Code == protocol.CodeNone &&
 				contract.IsNonceUsed(get(contract.MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce)
@@ -114,7 +115,7 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 				attempts = append(attempts, g.startAttempt(p, raw, s.arrivedAt))
 			default:
 				g.limiter.Cancel(s.ticket)
-				g.addUpdate(w, Update{Refusal: v.code.String()})
+				g.addUpdate(w, v.makeRefusal(s.limits))
 			}
 		}
 		verdicts, s.transactions = verdicts[len(s.transactions):], nil
@@ -127,4 +128,13 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 func (v *verdict) isConditional() bool {
 	return !v.isNonceUsed &&
 		slices.Contains([]protocol.Code{protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee}, v.code)
+}
+
+// makeRefusal returns the answer to a transaction that is not ordered. It is temporary if the address
+// with limits holds a receipt above v.height, whose transaction may have fixed this one.
+func (v *verdict) makeRefusal(limits *clientLimits) Update {
+	if v.isConditional() && v.height < limits.receiptHeight.Load() {
+		return Update{Refusal: RefusalOverloaded, RetryDelay: minRetryDelay}
+	}
+	return Update{Refusal: v.code.String()}
 }

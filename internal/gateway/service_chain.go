@@ -54,7 +54,9 @@ func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[rem
 	}
 	if request.Msg.ToHeight != nil {
 		lastHeight = *request.Msg.ToHeight
-		s.gateway.waitForAnswered(ctx, lastHeight)
+		if err := s.gateway.waitForAnswered(ctx, lastHeight); err != nil {
+			return convertError(err)
+		}
 		if err := s.gateway.checkSealed(lastHeight, s.gateway.getSealedHeight()); err != nil {
 			return convertError(err)
 		}
