@@ -127,7 +127,7 @@ func (c *Client) verifyItemPage(response itemResponse, isExpected func(previous,
 	page := Page[ItemRow]{Rows: []ItemRow{}, NextCursor: response.GetNextCursor(), IndexedHeight: min(response.GetIndexedHeight(), response.GetHeight())}
 	var previous *ItemRow
 	for _, message := range response.GetItems() {
-		answer, err := c.verifyAnswer(QueryItem(message.Drop, message.Serial), response.GetHeight(), [][]byte{message.Proof})
+		answer, err := c.verifyValueProofs(QueryItem(message.Drop, message.Serial), response.GetHeight(), [][]byte{message.Proof})
 		if err != nil {
 			return page, err
 		}

@@ -28,11 +28,12 @@ func (g *gateway) requestPastValues(queries []*remintv1.Query, height uint64) (a
 }
 
 func (p *pastValues) verifyAnswer(index int, r *read) (Answer, error) {
-	return p.client.verifyAnswer(r.query, r.query.height.value, p.answers[index].GetProofs())
+	return p.client.verifyValueProofs(r.query, r.query.height.value, p.answers[index].GetProofs())
 }
 
-// verifyAnswer derives the answer to query from proofs alone. latestHeight is the gateway's claim.
-func (c *Client) verifyAnswer(query Query, latestHeight uint64, proofs [][]byte) (Answer, error) {
+// verifyValueProofs derives the answer to query from one value proof for each key. latestHeight is the
+// gateway's claim for a query without a fixed height, such as a row of a list.
+func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]byte) (Answer, error) {
 	answer := Answer{Height: latestHeight}
 	if query.height.isFixed {
 		answer.Height = query.height.value

@@ -31,6 +31,23 @@ func TestSubmitReportsEachStatus(t *testing.T) {
 	}
 }
 
+func TestCreateAccountAllocatesAnAccountForTheKey(t *testing.T) {
+	ledger := ledgertest.New()
+	c, key := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{})), client.NewPrivateKey([32]byte{7})
+	account := submitExpecting(t, c, signOperation(t, c, 1, client.CreateAccount(key.Public())), client.StatusOK, "").Allocated
+	answer, err := c.Read(makeContext(t), client.QueryAccount(account))
+	if err != nil || account != ledgertest.AccountCount || answer.Account == nil || *answer.Account != (client.Account{PublicKey: key.Public()}) {
+		t.Fatalf("account %d = %+v, %v, expected account %d with the key and no funds", account, answer.Account, err, ledgertest.AccountCount)
+	}
+	submitExpecting(t, c, signOperation(t, c, 1, client.Transfer(account, 10)), client.StatusOK, "")
+	transfer, err := c.Sign(account, key, client.Transfer(2, 4))
+	if err != nil {
+		t.Fatal(err)
+	}
+	submitExpecting(t, c, transfer, client.StatusOK, "")
+	checkBalance(t, c, account, 5)
+}
+
 func TestVerifyReceiptRejectsForgeries(t *testing.T) {
 	ledger := ledgertest.New()
 	c := openClient(t, ledger)

@@ -33,5 +33,5 @@
 // An Engine sends a Job (message type 128) and receives a JobResult (129). Workers belong to the
 // executor's operator and are trusted to compute correctly. They may be slow, crash or lose
 // messages, which costs a retry. Nothing is persisted. Workers also check the approvals of seal
-// records (Engine.DelegateEvidence).
+// records in epoch 0 (Engine.DelegateEvidence).
 package execution

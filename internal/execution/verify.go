@@ -35,7 +35,7 @@ func VerifyChunk(committee *protocol.Committee, header *protocol.ResultHeader, c
 	}
 	summary, err := executeChunkData(committee, header, chunk, data)
 	if err == nil {
-		err = CompareChunks(chunk, &summary.chunk)
+		err = compareChunks(chunk, &summary.chunk)
 	}
 	if err != nil {
 		return protocol.Hash{}, fmt.Errorf("%w at height %d: %w", ErrWrongChunk, header.Height, err)
@@ -110,8 +110,8 @@ func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data 
 	return &decoded, chunk.CheckBatches(decoded.Batches)
 }
 
-// CompareChunks compares the fields that execution yields. The caller checks the others, its inputs.
-func CompareChunks(claimed, expected *protocol.Chunk) error {
+// compareChunks compares the fields that execution yields. The caller checks the others, its inputs.
+func compareChunks(claimed, expected *protocol.Chunk) error {
 	for _, field := range []struct {
 		name              string
 		claimed, expected protocol.Hash

@@ -91,6 +91,22 @@ func TestVerifyChunkRejectsEveryChangedByte(t *testing.T) {
 	}
 }
 
+func TestBuildChunkDataRepeatsTheExecutedData(t *testing.T) {
+	for seed := range uint64(40) {
+		s := generateScenario(seed)
+		trie := buildGenesis(t, s.accountCount, s.balance)
+		parent := &protocol.ResultHeader{StateRoot: trie.Root()}
+		for _, output := range s.executeBlocks(t) {
+			sealed := &protocol.SealedBlock{Block: output.Executed.Block, Effects: output.Executed.Effects}
+			sealed.Record.Approved.Result = output.Executed.Result
+			actual := execution.BuildChunkData(s.committee, trie, parent, sealed)
+			if parent = &output.Executed.Result.Header; !slices.EqualFunc(actual, output.ChunkData, slices.Equal) || trie.Root() != parent.StateRoot {
+				t.Fatalf("seed=%d height=%d: the chunk data or the root differs from that of ExecuteBlock", seed, parent.Height)
+			}
+		}
+	}
+}
+
 func FuzzVerifyChunk(f *testing.F) {
 	c := newTransferChunk(f)
 	f.Add(c.output.ChunkData[0])

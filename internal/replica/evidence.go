@@ -38,8 +38,9 @@ type evidenceCopy struct {
 // cover its evidence, so a faulty consensus node can pair a genuine seal with false approvals. The
 // checker then tries the copies from the follower's other sources, and asks random nodes.
 type evidenceChecker struct {
-	env        node.Env
-	committee  *protocol.Committee
+	env       node.Env
+	committee *protocol.Committee
+	// delegate is Config.DelegateEvidence.
 	delegate   func(*protocol.ApprovedResult, func(isValid bool)) bool
 	window     *window
 	checkCount int
@@ -58,7 +59,6 @@ func newEvidenceChecker(env node.Env, config *Config, w *window) *evidenceChecke
 
 // startChecks checks the new records in order of height.
 func (e *evidenceChecker) startChecks() {
-	e.nextHeight = max(e.nextHeight, e.window.baseHeight+1)
 	e.nextHeight = max(e.nextHeight, e.window.baseHeight+1, e.committee.GetBaseHeight()+1)
 	for ; e.checkCount < maxEvidenceChecks && e.window.getRecord(e.nextHeight) != nil; e.nextHeight++ {
 		s := e.window.slots[e.nextHeight]
