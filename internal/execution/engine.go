@@ -54,11 +54,21 @@ func NewEngine(env node.Env, config Config) *Engine {
 // that Execute leaves, so that Execute has only to validate them. It may ignore batch, and never
 // affects a result. batch must have passed CheckBatchHeader and CheckContent, and must not change.
 func (e *Engine) Speculate(batch *protocol.Batch) {
-	author := &e.speculator.authors[batch.Header.Author]
-	if !e.speculator.hasCapacity(author) {
+	if e.speculator.hasCapacity(&e.speculator.authors[batch.Header.Author]) {
+		e.SpeculateNext(batch)
+	} else {
 		e.metrics.shedTransactions.Add(float64(len(batch.Transactions)))
+	}
+}
+
+// SpeculateNext is Speculate for a batch of the block after the one being executed, and never ignores
+// it. The runs of an executor with a backlog thus still overlap its commits. A repeated batch has no effect.
+func (e *Engine) SpeculateNext(batch *protocol.Batch) {
+	fingerprint, author := batch.Header.ComputeFingerprint(), &e.speculator.authors[batch.Header.Author]
+	if e.speculator.recentBatches.Get(fingerprint) {
 		return
 	}
+	e.speculator.recentBatches.Add(fingerprint, true, 1)
 	backlog := max(len(batch.Transactions), minBatchBacklog)
 	e.speculator.addBacklog(author, backlog)
 	var speculations []*speculation

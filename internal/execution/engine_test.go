@@ -289,3 +289,21 @@ func TestSpeculationRunsLocallyOnlyAboveBacklogLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestNextBlockIsSpeculatedOnceDespiteBacklog(t *testing.T) {
+	s := &scenario{committee: newCommittee(protocol.Parameters{Work: 1, Fee: 1, ChunkTransactions: 128, CongestionLimit: 4}), accountCount: 10_000, balance: 1_000_000}
+	c, g := newCluster(t, s, 1, 0), newTraffic(s.committee, uint64(s.accountCount), 0)
+	// Each batch counts as at least 64 transactions of backlog, so most of these are shed.
+	next := g.generateBlock(workloads[0], 1, 1024, 1)
+	c.speculateBlock(next)
+	if count := getMetric(t, c.executor.Metrics(), "remint_execution_shed_transactions_total"); count == 0 {
+		t.Fatal("no transaction was shed")
+	}
+	for index := range next.batches {
+		c.engine.SpeculateNext(&next.batches[index])
+	}
+	c.world.RunFor(time.Second)
+	if count := getMetric(t, c.executor.Metrics(), "remint_execution_speculative_runs_total"); count != 1024 {
+		t.Errorf("speculative_runs_total=%v, expected 1024", count)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/parallel"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// maxSpeculationBytes bounds the memory of the speculations.
+	// maxSpeculationBytes bounds the memory of the speculations, except those of the next block.
 	maxSpeculationBytes = 256 << 20
 	// speculationOverheadBytes covers a speculation, its map entry, its predictions and its run.
 	speculationOverheadBytes = 1536
@@ -24,6 +25,8 @@ const (
 	// maxSpeculationAge is how long a transaction that is not ordered is remembered.
 	maxSpeculationAge = 15 * time.Second
 	sweepInterval     = time.Second
+	// maxRecentBatches covers maxSpeculationAge at 1,000 batches per second.
+	maxRecentBatches = 16384
 )
 
 type speculationStage uint8
@@ -67,6 +70,8 @@ type speculator struct {
 	speculations map[protocol.Hash]*speculation
 	predictions  map[state.Key]*prediction
 	authors      []authorQueue
+	// recentBatches holds the fingerprints of the batches that were speculated on.
+	recentBatches *cache.FIFO[protocol.Hash, bool]
 	// rotation holds the authors with queued speculations, in round-robin order.
 	rotation           []*authorQueue
 	backlog, byteCount int
@@ -77,6 +82,7 @@ func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics
 	return &speculator{
 		env: env, work: committee.Parameters.Work, metrics: metrics, authors: make([]authorQueue, len(committee.Collectors)),
 		speculations: map[protocol.Hash]*speculation{}, predictions: map[state.Key]*prediction{},
+		recentBatches: cache.NewFIFO[protocol.Hash, bool](maxRecentBatches),
 	}
 }
 

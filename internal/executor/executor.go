@@ -43,6 +43,7 @@ type Config struct {
 // engine is the part of execution.Engine that an executor uses.
 type engine interface {
 	Speculate(batch *protocol.Batch)
+	SpeculateNext(batch *protocol.Batch)
 	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
 	RetainRuns() (release func())
 	DelegateEvidence(approved *protocol.ApprovedResult, done func(isValid bool)) (isDelegated bool)

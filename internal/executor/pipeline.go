@@ -176,6 +176,13 @@ func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol
 		}
 		e.finishExecution(newResult(output, e.env.Now()))
 	})
+	if next := e.blocks.blocks[block.Header.Height+1]; next != nil {
+		for _, batch := range next.batches {
+			if batch != nil {
+				e.engine.SpeculateNext(batch)
+			}
+		}
+	}
 	return true
 }
 
