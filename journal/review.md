@@ -209,3 +209,28 @@ Open, from reading only:
   messages are dropped.
 - The pool keeps the first valid certificate of a batch. If a conviction removes it, the author's own, if still valid, returns
   only with its repeats, and otherwise the gateway resubmits.
+
+## Fifth reading: state, execution, gateways and clients after the changes for speed
+
+It covered what changed after beb5572 in the trie, execution, the replica, gateways, the audit, the load generator, the Go
+client, the SDK's hedging and the commands. Each defect was reproduced by its test before the fix.
+
+| Defect | Fix | Test |
+|---|---|---|
+| Workers keep their first committee, so after a change of members they rejected valid seal evidence. With one worker per executor, the sealed height stayed at 33 while the ordered one reached 392. No membership test had workers. | After epoch 0 the executor checks evidence itself. | `TestEvidenceIsDelegatedOnlyInTheEpochThatWorkersKnow`, `TestReplaceNodeOfEachRoleUnderLoad` |
+| If a commit took over 500 ms after an early receipt, lookups answered from the older state. | They fail as `unavailable`. `GetStatus` still answers. | `TestReadFailsWhileTheCommitOfAnEarlyReceiptIsOverdue` |
+| `ProveLatest` without `min_height` did not wait at all, so a new client process could miss the receipt of the previous one. | It waits like `Read`. | `TestReadAfterAnEarlyReceiptWaitsForTheCommit` |
+| Without conditional budget, a transaction sent right after the receipt that created its account was refused as `unknown_account`. | The refusal is `overloaded` while the address holds a receipt above the screened state. | `TestDependentTransactionIsNotRefusedFromAStateBelowItsReceipt` |
+
+Checked without a finding:
+
+- Results, effects, chunk data and work digests equal those of beb5572 in 4,036 blocks: 1,000 seeded scenarios of 4 blocks,
+  and 4 blocks of 3,000 transactions for each of 9 workloads. Each version's audit passed on the other's ledger of 6,016 transactions.
+- One minute each of `FuzzOpenProof` (991,450 inputs) and `FuzzVerifyChunk` (342,401), and the race detector on these packages.
+- From reading: the client derives the keys of `ProveLatest` itself, so an omitted key is an invalid proof and answers cannot
+  be swapped. The follower checks a record's chunks against the seal, so unchecked evidence cannot alter an early receipt.
+
+Open, from reading only:
+
+- Executors lose the gain of delegated evidence after the first epoch, until workers follow transitions.
+- A gateway that crashes between a receipt and its commit relies on catching up before it is ready. No test crashes it there.
