@@ -30,7 +30,10 @@ func startChangingNetwork(t *testing.T, faults ...fault) *changingNetwork {
 	directory := reserveSlots(t, small.slotCount)
 	basePort := lockPortBlock(t, membershipFirstPort, membershipBlockPortCount, membershipBlockCount)
 	c := &changingNetwork{network: newNetwork(t, directory), nextPort: basePort + membershipBlockPortCount/2}
-	c.generateAndStart(small, basePort, faults)
+	// Workers do not follow epochs, so their executors must not depend on their members.
+	size := small
+	size.roleCounts += " worker=4"
+	c.generateAndStart(size, basePort, faults)
 	c.startLoad(defaultRate)
 	c.requireSealing()
 	return c
@@ -142,7 +145,7 @@ func TestReplaceNodeOfEachRoleUnderLoad(t *testing.T) {
 		t.Fatalf("remint_epoch sums to %v after 2 approvals, expected 0 below the quorum of 3", epochSum)
 	}
 	c.runOperatorStep("approve", current[3])
-	c.waitForEpoch(c.listNodes()...)
+	c.waitForEpoch(slices.DeleteFunc(c.listNodes(), func(name string) bool { return strings.HasPrefix(name, "worker") })...)
 	c.waitUntilReady(joining...)
 	c.requireSealing()
 	if share := c.getShareKey("consensus-1"); share == oldShare || share == nil || c.getShareKey("consensus-0") != nil {
