@@ -15,6 +15,8 @@ import (
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/wire"
@@ -119,4 +121,29 @@ func TestDependentTransactionIsNotRefusedFromAStateBelowItsReceipt(t *testing.T)
 		}
 	}
 	t.Fatal("every screening followed the commit, expected one to precede it")
+}
+
+func TestRestartedGatewayIsNotReadyBelowItsReceipt(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	lagging := peer.ID{Role: peer.Consensus}
+	isCutOff := func(from, to peer.ID) bool {
+		return from == lagging && to.Role != peer.Gateway || to == lagging && from.Role != peer.Gateway
+	}
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return !isCutOff(from, to) })
+	receipt, _ := n.obtainEarlyReceipt(g, 1, protocol.Operation{Kind: protocol.Transfer, Amount: 1})
+
+	// The only source of the new process has a recent tip, but lacks the block of the receipt.
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
+		return !isCutOff(from, to) && (to.Role != peer.Gateway || from == lagging)
+	})
+	g.node.Restart()
+	if n.world.RunUntil(func() bool { return g.IsReady() }, 3*time.Second) {
+		t.Fatalf("ready at height %d, expected at least the receipt's height %d", g.GetStatus().Seal.Header.Height, receipt.Height)
+	}
+	n.world.SetFilter(nil)
+	n.waitUntil("the gateway is ready", g.IsReady)
+	if height := g.GetStatus().Seal.Header.Height; height < receipt.Height {
+		t.Errorf("ready at height %d, expected at least the receipt's height %d", height, receipt.Height)
+	}
 }

@@ -80,6 +80,7 @@ type Replica struct {
 	// readyHeight is the height to reach before answering. It is valid once hasReadyHeight.
 	readyHeight     uint64
 	hasReadyHeight  bool
+	startTimeMs     uint64
 	nextBlockHeight uint64
 	retryScheduled  bool
 	// assembledHeight is the last height that OnAssembled received.
@@ -88,7 +89,7 @@ type Replica struct {
 
 // Follow restores the sealed state from disk and then keeps it at the latest seal.
 func Follow(env node.Env, config Config) (*Replica, error) {
-	r := &Replica{}
+	r := &Replica{startTimeMs: uint64(env.Now().UnixMilli())}
 	if config.OnBlock != nil {
 		r.onBlock = func(block *protocol.Block) {
 			r.nextBlockHeight = block.Header.Height + 1
@@ -141,8 +142,13 @@ func (r *Replica) advanceReplica() {
 	r.commitComplete()
 	networkHeight := r.GetNetworkHeight()
 	isLagging := networkHeight > r.ledger.getHeight()+maxReadyLag
-	if r.follower.IsCurrent() && (!r.hasReadyHeight || isLagging) {
-		r.readyHeight, r.hasReadyHeight = networkHeight, true
+	// A previous process may have sent receipts above the restored height and above every seal that the
+	// sources report. Only a block from after the start is known to follow those receipts.
+	if tip := r.follower.GetTip(); !r.hasReadyHeight && tip.TimeMs >= r.startTimeMs {
+		r.readyHeight, r.hasReadyHeight = max(tip.Height, networkHeight), true
+	}
+	if isLagging && r.follower.IsCurrent() {
+		r.readyHeight = max(r.readyHeight, networkHeight)
 	}
 	r.window.pullParts()
 	if !isLagging {
