@@ -27,13 +27,13 @@ var mutations = []mutation{
 		expected:    "fork: |node failure: .* has parent",
 	},
 	{
-		name: "skipped sync", file: "consensus/simplex/votes.go",
+		name: "skipped sync", file: "consensus/simplex/own_votes.go",
 		original:    "e.env.Persist(e.Store, &batch, func() {",
 		replacement: "e.applyBatch(&batch)\n\te.env.After(0, func() {",
 		expected:    "conflicting signatures: |fork: ",
 	},
 	{
-		name: "draw share on a Notarize vote", file: "consensus/simplex/votes.go",
+		name: "draw share on a Notarize vote", file: "consensus/simplex/own_votes.go",
 		original:    "vote.Kind == Finalize && pending != nil",
 		replacement: "vote.Kind == Notarize && pending != nil",
 		expected:    "abandoned draw: ",
