@@ -27,6 +27,9 @@ const (
 	// minOutageTimeout applies until half of the first approvals have arrived. The cause is then
 	// overload, missing data or this node's own connection, which more verifiers would not help.
 	minOutageTimeout = 3 * time.Second
+	// The acknowledgement and work timeouts last at least these numbers of block intervals. A network
+	// with rare blocks gains little from a fast replacement, and may have no spare CPU for it.
+	acknowledgementIntervals, workIntervals = 3, 15
 )
 
 // request is this node's request for one approval.
@@ -48,14 +51,15 @@ func (r *request) isOverdue(now time.Time, timeouts requestTimeouts) bool {
 // computeTimeouts follows the median time of this aggregation, which a faulty third cannot raise
 // and which, unlike the node's earlier samples, reflects a load step at once.
 func (a *aggregation) computeTimeouts() requestTimeouts {
+	blockInterval := time.Duration(a.sealer.committee.Parameters.BlockIntervalMs) * time.Millisecond
 	if a.medianTime == 0 {
-		timeout := max(minOutageTimeout, 3*a.sealer.aggregator.latencies.getTimeout())
+		timeout := max(minOutageTimeout, 2*workIntervals*blockInterval, 3*a.sealer.aggregator.latencies.getTimeout())
 		return requestTimeouts{timeout, timeout}
 	}
 	acknowledgement := max(a.roundTrip*5/4+acknowledgementMargin, min(a.medianTime, maxAcknowledgementPace))
 	// The share of the age keeps a node that loses its connections from widening through all stages.
-	acknowledgement = max(acknowledgement, a.getAge()/3)
-	return requestTimeouts{acknowledgement, max(minWorkTimeout, workTimeoutFactor*a.medianTime, acknowledgement)}
+	acknowledgement = max(acknowledgement, a.getAge()/3, acknowledgementIntervals*blockInterval)
+	return requestTimeouts{acknowledgement, max(minWorkTimeout, workIntervals*blockInterval, workTimeoutFactor*a.medianTime, acknowledgement)}
 }
 
 // isReminderDue is always true in later rounds, because verifiers answer only the first one unasked.
