@@ -54,6 +54,9 @@ type Config struct {
 	// another gateway. It grows when all gateways are slow. The default is 2 s. Without evidence
 	// against a gateway, at most 20 transactions per second are hedged.
 	HedgeDelay time.Duration
+	// ConfirmationTimeout is how long a submission is retried after one gateway's permanent refusal
+	// while all other gateways are unreachable or unready. The default is 10 s.
+	ConfirmationTimeout time.Duration
 }
 
 // Genesis is a validated genesis file.
@@ -89,6 +92,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	config.MaxStaleness = cmp.Or(config.MaxStaleness, DefaultMaxStaleness)
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, 1100*time.Millisecond)
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, 2*time.Second)
+	config.ConfirmationTimeout = cmp.Or(config.ConfirmationTimeout, 10*time.Second)
 	c := &Client{genesis: genesis, config: config, transport: newTransport(), nonces: newNonceSource()}
 	c.seals.verifiers = cache.NewGenerational[sealKey, func() error](sealGenerationSize)
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)

@@ -120,7 +120,7 @@ func TestOverloadEndsRoundAtTwoRefusals(t *testing.T) {
 	for index := 0; index < len(attempts); index++ {
 		s.handleRefusal(attempts[index], &RefusalError{Code: RefusalOverloaded})
 	}
-	if len(attempts) != conclusiveOverloadCount || s.isDone.Load() || s.active != 1 {
+	if len(attempts) != conclusiveRefusalCount || s.isDone.Load() || s.active != 1 {
 		t.Fatalf("%d attempts with isDone=%t and active=%b, expected 2 and the original still open", len(attempts), s.isDone.Load(), s.active)
 	}
 }

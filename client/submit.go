@@ -9,8 +9,9 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// conclusiveOverloadCount is the number of gateways that must report an overload for it to be believed.
-const conclusiveOverloadCount = 2
+// conclusiveRefusalCount is the number of gateways whose refusals confirm each other, if they are
+// all temporary or all permanent.
+const conclusiveRefusalCount = 2
 
 // Submit sends transaction and waits for its verified outcome.
 //
@@ -48,8 +49,11 @@ type submission struct {
 	executedTime atomic.Int64
 
 	// The fields below require mutex. Each set holds the gateways that gave that answer.
-	refused, overloaded, unreachable, nonceUsed gatewaySet
-	refusal                                     *RefusalError
+	refusedPermanently, overloaded, unreachable, nonceUsed gatewaySet
+	// Each refusal is the latest of its kind. confirmationDeadline is Config.ConfirmationTimeout
+	// after the first permanent one.
+	temporaryRefusal, permanentRefusal *RefusalError
+	confirmationDeadline               time.Time
 	// openCopyCount is the number of copies that are not known to be refused, congested or failed. A
 	// gateway can hold several, and refuse one while it orders another.
 	openCopyCount int
@@ -113,15 +117,21 @@ func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {
 	}
 	s.mutex.Lock()
 	s.openCopyCount--
-	s.refused |= g.bit
-	s.refusal = refusal
+	s.unreachable &^= g.bit
 	if refusal.IsTemporary() {
+		s.temporaryRefusal = refusal
 		s.overloaded |= g.bit
 		// Asking every gateway would multiply the load, so the round ends here. The next one may ask
 		// the same gateways, so every second round is complete.
-		if (s.overloaded&s.tried).count() >= conclusiveOverloadCount && s.roundCount%2 == 0 {
+		if (s.overloaded&s.tried).count() >= conclusiveRefusalCount && s.roundCount%2 == 0 {
 			s.tried = 1<<len(s.client.gateways) - 1
 		}
+	} else {
+		if s.permanentRefusal == nil {
+			s.confirmationDeadline = time.Now().Add(s.client.config.ConfirmationTimeout)
+		}
+		s.permanentRefusal = refusal
+		s.refusedPermanently |= g.bit
 	}
 	// While another copy is open and not overdue, a replacement could only be ordered twice.
 	isRedundant := refusal.IsTemporary() && s.openCopyCount > 0 && s.overdueGateway.Load() == nil
@@ -165,12 +175,23 @@ func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Dura
 	})
 }
 
+// findConclusiveRefusal returns the refusal that ends the submission, or nil. The gateway behind a
+// permanent refusal may have ordered the transaction, and an overloaded or unreachable gateway says
+// nothing about that. So only further permanent refusals confirm it.
 func (s *submission) findConclusiveRefusal() *RefusalError {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isUnanimous := (s.refused | s.unreachable).count() == len(s.client.gateways)
-	if s.isInDoubt || s.openCopyCount > 0 || (s.overloaded.count() < conclusiveOverloadCount && !isUnanimous) {
-		return nil
+	gatewayCount := len(s.client.gateways)
+	switch {
+	case s.isInDoubt || s.openCopyCount > 0:
+	case s.permanentRefusal != nil:
+		isConfirmed := s.refusedPermanently.count() >= min(conclusiveRefusalCount, gatewayCount)
+		isUnanimous := (s.refusedPermanently | s.unreachable).count() == gatewayCount
+		if isUnanimous && (isConfirmed || time.Now().After(s.confirmationDeadline)) {
+			return s.permanentRefusal
+		}
+	case s.overloaded.count() >= conclusiveRefusalCount || (s.overloaded|s.unreachable).count() == gatewayCount:
+		return s.temporaryRefusal
 	}
-	return s.refusal
+	return nil
 }

@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -166,6 +168,60 @@ func TestSubmitReportsRefusal(t *testing.T) {
 	_, err := c.Submit(makeContext(t), signOperation(t, c, 1, client.Transfer(2, 1)))
 	if refusal, isRefusal := errors.AsType[*client.RefusalError](err); !isRefusal || !refusal.IsTemporary() {
 		t.Fatalf("Submit = %v, expected a temporary RefusalError", err)
+	}
+}
+
+func TestUnconfirmedPermanentRefusalIsRetried(t *testing.T) {
+	for _, code := range []string{client.RefusalOverloaded, client.RefusalRateLimited, "unavailable"} {
+		for _, lyingIndex := range []int{0, 1} {
+			t.Run(fmt.Sprintf("%s/lyingIndex=%d", code, lyingIndex), func(t *testing.T) {
+				t.Parallel()
+				ledger := ledgertest.New()
+				honest := startGateway(t, ledger, ledgertest.Faults{RefusalCode: code, RefusedRequestCount: 2})
+				lying := startGateway(t, ledger, ledgertest.Faults{RefusalCode: "cannot_pay_fee"})
+				c := openClient(t, ledger, slices.Insert([]string{honest}, lyingIndex, lying)...)
+				transaction := signOperation(t, c, 1, client.Transfer(2, 10))
+				ledger.Seal(transaction.Bytes())
+				submitExpecting(t, c, transaction, client.StatusOK, "")
+				checkBalance(t, c, 2, 1_000_010)
+			})
+		}
+	}
+}
+
+func TestPermanentRefusalNeedsConfirmationOrTimeout(t *testing.T) {
+	const permanent, unavailable = "cannot_pay_fee", "unavailable"
+	for name, test := range map[string]struct {
+		codes               []string
+		confirmationTimeout time.Duration
+		isRefusalExpected   bool
+	}{
+		"only gateway":               {[]string{permanent}, time.Hour, true},
+		"confirmed":                  {[]string{permanent, unavailable, permanent}, time.Hour, true},
+		"unavailable before timeout": {[]string{permanent, unavailable}, time.Hour, false},
+		"unavailable after timeout":  {[]string{permanent, unavailable}, time.Millisecond, true},
+		"overloaded despite timeout": {[]string{permanent, client.RefusalOverloaded, client.RefusalOverloaded}, time.Millisecond, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ledger, config := ledgertest.New(), client.Config{PreferredCount: 1, ConfirmationTimeout: test.confirmationTimeout}
+			for _, code := range test.codes {
+				config.Gateways = append(config.Gateways, startGateway(t, ledger, ledgertest.Faults{RefusalCode: code}))
+			}
+			c, err := client.New(ledger.GenesisFile, config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			if !test.isRefusalExpected {
+				time.AfterFunc(500*time.Millisecond, c.Close)
+			}
+			_, err = c.Submit(makeContext(t), signOperation(t, c, 1, client.Transfer(2, 1)))
+			refusal, isRefusal := errors.AsType[*client.RefusalError](err)
+			if isRefusal != test.isRefusalExpected || (isRefusal && refusal.Code != permanent) {
+				t.Errorf("Submit = %v, expected a refusal with code %s: %t", err, permanent, test.isRefusalExpected)
+			}
+		})
 	}
 }
 

@@ -255,3 +255,9 @@ Two full runs after the fix had 343,536 receipts, 67,631 refusals and 52 kills a
 double execution or halt. In the second, one refused transaction executed. Its code was `cannot_pay_fee`, which the lying
 gateway puts in place of a receipt, and the client accepts one gateway's refusal while the others are unavailable. The
 guarantee assumes honest refusals, so the check was too strict, and now exempts that code where a gateway lies.
+
+That exemption hid a defect of the client: `TestMediumByzantineNodesInEveryRole` then failed once, with 6 executed transactions
+refused as `cannot_pay_fee`. Unreadiness, the first guess, was not the cause: reads were answered within 6 ms, during 5 s without a
+seal. The history has only final answers, so it is inferred that the honest gateway said `overloaded` before the liar ordered them.
+The client counted any two refusals as unanimous. Now only a permanent refusal confirms another, with a timeout of 10 s if the other
+gateways are unavailable. A false `overloaded` remains possible: a proven read cannot show that a transaction is not pending.

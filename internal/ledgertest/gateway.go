@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,6 +25,8 @@ const keepAliveInterval = 500 * time.Millisecond
 type Faults struct {
 	// RefusalCode, if set, refuses every transaction.
 	RefusalCode string
+	// RefusedRequestCount, if positive, restricts RefusalCode to that many initial requests.
+	RefusedRequestCount int64
 	// RefusesLastCopy refuses the last of several transactions in a request before it answers the others.
 	RefusesLastCopy bool
 	// DropsAnswers orders transactions but never answers them.
@@ -53,6 +56,8 @@ type gateway struct {
 	remintv1connect.UnimplementedLedgerServiceHandler
 	ledger *Ledger
 	faults Faults
+
+	submitCount atomic.Int64
 }
 
 func (g *gateway) Submit(ctx context.Context, request *connect.Request[remintv1.SubmitRequest], stream *connect.ServerStream[remintv1.SubmitResponse]) error {
@@ -69,7 +74,7 @@ func (g *gateway) Submit(ctx context.Context, request *connect.Request[remintv1.
 		refusal := &remintv1.TransactionUpdate_Refusal{Refusal: &remintv1.Refusal{Code: g.faults.RefusalCode}}
 		response.Updates = append(response.Updates, &remintv1.TransactionUpdate{Index: uint32(index), Update: refusal})
 	}
-	if g.faults.RefusalCode != "" {
+	if limit := g.faults.RefusedRequestCount; g.faults.RefusalCode != "" && (limit == 0 || g.submitCount.Add(1) <= limit) {
 		return stream.Send(response)
 	}
 	if last := len(transactions) - 1; g.faults.RefusesLastCopy && last > 0 {
