@@ -31,6 +31,13 @@ fixed cost. `baseline` also collapsed under overload, because it widened samples
 Both sealed every transaction, with the machine about 90% busy. The later commit is faster in each pair, but its median lies
 inside the baseline's range, so this benchmark alone does not establish the gain.
 
+## Both again, with d008dca
+
+`docs/performance.md` has the table. `full` now seals all 2,000 tx/s, at a median of 534, 503 and 506 ms. Part of that is its
+longer block interval ([fixed-costs.md](fixed-costs.md)), so the two commits do not run the same configuration. In the second run,
+the cores by role were 2.5 / 6.2 / 2.6 / 17.8 / 0.4 for `baseline` at 244 tx/s, and 1.4 / 5.9 / 2.6 / 6.2 / 0.7 at 2,000. On `medium`,
+which has the same configuration in both, the ranges no longer overlap.
+
 ## Separate machines
 
 [trade-offs.md](trade-offs.md) has both on 154 cores in three regions at 6,000 tx/s: p50 724-734 ms for `baseline` and 588-636 ms

@@ -22,9 +22,24 @@ transaction, so each executor sends 57 MB/s. The path had 11.6 wide-area delays,
 | e954c9a | 880 | Step to 25,000 tx/s, 300 s | p50 578 ms, p99 680 ms; draw to approval 140 ms |
 | e954c9a | 880 | Power loss, 86 s | Worst 10 s 4,932 ms, gap 2,530 ms, no refusal |
 | b9912c0 on consensus nodes and restarted nodes | 880 | Power loss, 40 s | Worst 10 s 3,246 ms, gap 1,571 ms |
+| ade9f6d | part of 467 in all | `--work 1`: the step with 150,000 reads/s, 12 s; then a power loss | Read p99 59 ms. Worst 10 s 1.6 s, gap 0.63 s |
+| a3da0a7 | part of about 2,040 in all | 50,000 tx/s in one site, 30 s | p50 710 ms, p99 1,044 ms |
+| a3da0a7 | part of about 2,040 in all | 100,000 tx/s with `--work 1000` | Failed. 70,521 tx/s sealed, about 75,000 once steady, the rest refused |
+| a3da0a7 | part of about 2,040 in all | f Byzantine nodes in every role, 22 s | p50 855 ms, p99 1,275 ms |
+| d008dca | 880 | Step to 25,000 tx/s, 300 s | By generator: p50 474-483 ms, p99 725-741 ms; maximum 1,444 ms |
+| d008dca | 880 | Power loss, 60 s | By generator: worst 10 s 2.05-2.30 s; gap 1.10 s, no refusal |
 
 The step's p99 fell from 1,096 to 680 ms through more verifier cores, the early draw and less executor CPU together. The
 stages suggest about 200 ms for the cores and 40 ms for the draw at the median; they were not run separately at this size.
+
+From e954c9a to d008dca the median fell by 100 ms, and **the p99 rose by about 55 ms**. About half of the median's gain is the
+assemblers' ([ordering-latency.md](ordering-latency.md)). The cause of the tail is unknown. Two machines had unresponsive links
+when the load began, after a warm-up of 10 s instead of 20, and the maximum was 1,444 ms against 873. So the first seconds are
+the suspect, but the timeline that would show it was lost.
+
+The timelines of all runs from ade9f6d on were lost before they were committed, and only their summaries remain. So were the
+results of the audit and the history check after the d008dca runs. The audits after the a3da0a7 runs sampled only the latest
+heights, which were empty, and show nothing.
 
 ## Why the first power loss overloaded the network
 
@@ -50,6 +65,9 @@ The remaining gap of 1.57 s equals the work timeout, and those 35 chunks are abo
 had not approved after 1.5 s, which matches the dead tenth plus the verifiers of the two dead executors. Why their pulls were
 that slow is not known. A lease move takes about 400 ms in simulation, and the smaller network does not show the gap.
 
+The target was met after aggregators began to release the verifiers of a passed chunk, and to widen only on evidence
+([sealing.md](sealing.md)). Other changes came with those, and none was run by itself at this size.
+
 ## Capacity
 
 At 50,000 tx/s the executors took 110 ms per 100 ms block, and ran some contracts themselves. About 16 chunks a second were
@@ -59,6 +77,12 @@ executors reached their limit of 82 verifiers.
 The first run at 40,000 tx/s was far worse than the same rate a minute later. The guess is that the executors' heaps and page
 caches were touching new memory, which is slow in a virtual machine. It was not confirmed. The 50,000 run came between the two
 and may have had the same handicap.
+
+With the relay through workers and less executor CPU, 50,000 tx/s took 873 verifier, 298 worker, 52 consensus and 25 executor cores.
+With `--work 1000` and 100,000 offered, an executor's process used 4.3 cores and had a backlog of 2 s. Verifiers changed suppliers
+234 times a second, and their pulls added 31% to the chunk traffic. A rig with one executor, `--work 100` and smaller samples had
+sealed 60,000 and 71,000 tx/s in two runs, and then 100,000 at a p99 of 0.9 s with 99838ed. So it did not predict the full
+network.
 
 ## What the smaller rehearsals found
 
@@ -76,7 +100,8 @@ disk. Sealing resumed about 3 s after the restart, and waits were normal 8 s lat
 refused and none timed out. The three clients' histories and a full audit showed no violation.
 
 In the 4 s between the two faults only a few hundred transactions were sealed, so recovery from a partition that stops sealing
-is slower than it should be. The simulator has a similar case ([simulation.md](simulation.md)). It was not examined.
+is slower than it should be. The simulator has a similar case ([simulation.md](simulation.md)).
+[recovery.md](recovery.md) has the causes.
 
 ## The tail of reads
 
@@ -84,5 +109,5 @@ At full size, 150,000 reads/s on 6 gateways had a p99 of 36, 145 and 241 ms in t
 seal that its client has seen, and a gateway that is a little behind sends the client to the next one. The guess was that this
 reached distant gateways, at 80 ms each. 48c53c4 asked the same gateway again, up to 4 times 10 ms apart, and was worse in each
 of three alternating runs: 173, 248 and 110 ms against 63, 33 and 71 ms (136 cores, 6 gateways, 8,000 tx/s, `--work 100`,
-1,000,000 accounts). The next gateway is normally the other near one, which has the seal. The change was removed, and the cause
-at full size remains unknown.
+1,000,000 accounts). The next gateway is normally the other near one, which has the seal. The change was removed.
+[reads.md](reads.md) has what worked.

@@ -137,3 +137,12 @@ Not done (reasoned):
   reads the trie and may stop for a rerun, so it would need a second view of the state.
 - **No overflow of speculation onto the executor while a block runs.** No profile of this round had any overflow, because
   the work was small.
+
+## Speculation with a backlog
+
+An executor with a backlog sheds speculation. It then ran those contracts between its commits, with its workers idle during each
+commit, and so stayed behind. Since 99838ed it speculates on the next block during the current one.
+
+With one executor on its own machine and `--work 100`, two runs before the change sealed 60,000 and 71,000 of 100,000 tx/s, and one
+run after it sealed all. An alternating comparison failed for a mistake in its set-up, so
+**the gain of this change alone is not established**.

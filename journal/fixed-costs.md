@@ -54,11 +54,17 @@ group ran at the same time, so only figures within a group compare.
 
 Changes 2 and 3 also apply to separate machines, where they were not measured.
 
+## Widening on a saturated machine
+
+With `--work 5000`, 600 tx/s sealed with a p99 of 855 ms on 22.6 cores. 1,000 tx/s saturated the machine, and aggregators then
+widened samples for verifiers that only lacked CPU: 268 tx/s sealed, and 0 while other programs were busy too.
+
+Multiplying all request timeouts by 4 widened nothing and sealed 909 tx/s. But one timeout is a third of the aggregation's age,
+and 4/3 of the age is never reached, so a dead verifier would never have been replaced. d008dca gives the timeouts floors of 3 and
+15 block intervals instead. In one pair of runs at 1,200 tx/s offered, it sealed 785 tx/s against 167.
+
 ## What remains
 
-- With `--work 5000`, 600 tx/s sealed with a p99 of 855 ms on 22.6 cores. 1,000 tx/s saturates the machine, and aggregators then
-  widen samples for verifiers that only lack CPU: 268 tx/s sealed, and 0 while other programs were busy too. An uncommitted
-  experiment multiplied the sealing request timeouts by 4: it widened nothing and sealed 909 tx/s.
 - Collectors verify one tip a second, which is 30-40% of their profile. Verifying less often would spend the batches' expiry margin,
   and was not tried.
 - At 25,000 tx/s a consensus node spends 21% of its profile on sums of approvals, 11% on certificates and 14% on votes and seal

@@ -143,6 +143,12 @@ At `--work 5000` there are fewer duplicates and no gain: this network never had 
 was not repeated. Its normal load is 50 to 70% of the capacity, which explains slow recoveries on a slow core.
 The steady wait, as backlog over rate, is 3.6 to 3.8 s at `--work 1000` (3.9 to 4.5 s before), and at most 3 s in the model.
 
+### Separate machines
+
+On 159 cores in three regions with 108 verifiers and `--work 5000` (15bfc53), 17,000 submissions/s for 60 s, half of them copies,
+sealed 3,536 distinct tx/s. The same machines sealed 3,462 when saturated without copies. Of the ordered transactions, 86% were
+distinct. Refusals began after 2 to 3 s, and waits were normal 5 s after the end. A mild overload oscillated, with waits up to 6 s.
+
 ### Memory
 
 `remint stats --scrapes` shows memory over time. One run each at `--work 1000` on four cores, with the largest process in MiB

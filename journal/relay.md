@@ -90,4 +90,4 @@ A timeout that follows the recent delays was rejected (reasoned): it would find 
 In the simulator, acknowledgements delayed by 250 ms made all 12 pushes of a block direct before, and none after. A crashed or paused
 worker still costs one timeout of 200 ms. The costs, reasoned: a worker that fails in the middle of a block is found after 400 ms.
 A single broken route, the simultaneous failure of all workers, or a dead worker for which a faulty verifier forges acknowledgements,
-takes 2 s, during which verifiers pull. The run on separate machines was not repeated for this section.
+takes 2 s, during which verifiers pull. The full-size runs after this change are in [drop-day.md](drop-day.md).
