@@ -2,11 +2,9 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -21,67 +19,7 @@ const (
 	maxPushedBytes = 128 << 20
 	// maxCommitChunks bounds the chunks that one commit merges, unless a single block has more.
 	maxCommitChunks = 128
-
-	// A request times out after baseRequestTimeout, two round trips and partServiceTime for each
-	// request ahead of it. The timeout doubles with each attempt, up to maxRequestTimeout.
-	baseRequestTimeout = 120 * time.Millisecond
-	partServiceTime    = 15 * time.Millisecond
-	maxRequestTimeout  = 5 * time.Second
-	pullRetryDelay     = 50 * time.Millisecond
 )
-
-// slot collects the seal record and the parts of one height, which arrive in any order.
-type slot struct {
-	record     *protocol.SealRecord
-	recordedAt time.Time
-	resultID   protocol.Hash
-	evidence   evidenceState
-	parts      []partState
-}
-
-// partState is the progress of one part.
-type partState struct {
-	data       *checkedPart
-	byteCount  int
-	isChecking bool
-	// asked holds the executors that were asked, whose replies are still accepted after a timeout.
-	asked        bitmap.Bitmap
-	timeoutCount int
-	// source and cancelTimeout are set while a request is unanswered.
-	source        *source
-	cancelTimeout func()
-}
-
-func (s *slot) countChunks() int { return len(s.record.Approved.Result.Chunks) }
-
-// getPart returns a pointer that is valid until the next call.
-func (s *slot) getPart(partIndex int) *partState {
-	for len(s.parts) <= partIndex {
-		s.parts = append(s.parts, partState{})
-	}
-	return &s.parts[partIndex]
-}
-
-// hasAllParts reports whether isPresent holds for every part of the sealed result.
-func (s *slot) hasAllParts(isPresent func(*partState) bool) bool {
-	for partIndex := range countParts(s.countChunks()) {
-		if !isPresent(s.getPart(partIndex)) {
-			return false
-		}
-	}
-	return true
-}
-
-func (p *partState) isChecked() bool  { return p.data != nil }
-func (p *partState) isReceived() bool { return p.data != nil || p.isChecking }
-
-func (p *partState) finishRequest() {
-	if p.source != nil {
-		p.source.requestCount--
-		p.cancelTimeout()
-		p.source = nil
-	}
-}
 
 // window assembles the sealed blocks above the local sealed height, from verified seal records and
 // from parts that executors push or that it pulls.
@@ -194,16 +132,6 @@ func (w *window) releaseSlot(height uint64) {
 	}
 }
 
-// countPrunedSources returns the number of executors that say that they do not keep the next height.
-func (w *window) countPrunedSources() (count int) {
-	for _, candidate := range w.sources {
-		if candidate.lacksHeight(w.baseHeight+1, w.env.Now()) {
-			count++
-		}
-	}
-	return count
-}
-
 func (w *window) handlePart(sender peer.ID, message *BlockPart) {
 	header, from := &message.Result.Header, w.sources[sender.Index]
 	s := w.getSlot(header.Height)
@@ -252,73 +180,6 @@ func (w *window) storePart(height uint64, partIndex int, data *checkedPart) {
 		part.finishRequest()
 	}
 	w.onChange()
-}
-
-func (w *window) handleRefusal(sender peer.ID, message *PartRefusal) {
-	s, from := w.slots[message.Request.Height], w.sources[sender.Index]
-	if s == nil || message.Request.PartIndex >= len(s.parts) || s.parts[message.Request.PartIndex].source != from {
-		return
-	}
-	s.parts[message.Request.PartIndex].finishRequest()
-	from.firstHeight, from.refusedAt = message.FirstHeight, w.env.Now()
-	from.exclude(from.refusedAt.Add(refusalPenalty))
-	w.onChange()
-}
-
-// pullParts requests the missing parts of the lowest sealed heights.
-func (w *window) pullParts() {
-	chunkCount := 0
-	for height := w.baseHeight + 1; w.getRecord(height) != nil && chunkCount < w.maxChunks; height++ {
-		s := w.slots[height]
-		chunkCount += s.countChunks()
-		for partIndex := range countParts(s.countChunks()) {
-			if part := s.getPart(partIndex); !part.isReceived() && part.source == nil && !w.requestPart(s, height, partIndex) {
-				w.scheduleRetry()
-				return
-			}
-		}
-	}
-}
-
-// requestPart returns false if no executor can be asked now. The stream source comes last, because
-// it has just failed to push the part, and so do executors that were asked before.
-func (w *window) requestPart(s *slot, height uint64, partIndex int) bool {
-	part := s.getPart(partIndex)
-	target := selectSource(w.env, w.sources, func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
-		cost := candidate.estimateWait(roundTrip)
-		if candidate == w.streamSource || part.asked.Has(candidate.id.Index) {
-			cost += time.Second
-		}
-		return cost, candidate.requestCount < maxSourceRequests && !candidate.lacksHeight(height, w.env.Now())
-	})
-	if target == nil {
-		return false
-	}
-	roundTrip := w.env.GetLink(target.id).RoundTrip
-	timeout := min((baseRequestTimeout+roundTrip+target.estimateWait(roundTrip))<<min(part.timeoutCount, 6), maxRequestTimeout)
-	target.requestCount++
-	part.source = target
-	part.asked.Set(target.id.Index)
-	part.cancelTimeout = w.env.After(timeout, func() {
-		expired := s.getPart(partIndex)
-		expired.finishRequest()
-		expired.timeoutCount++
-		target.exclude(w.env.Now().Add(timeoutPenalty))
-		w.onChange()
-	})
-	w.pulledCounter.Inc()
-	w.env.Send(&PartRequest{Height: height, ResultID: s.resultID, PartIndex: partIndex}, target.id)
-	return true
-}
-
-func (w *window) scheduleRetry() {
-	if !w.retryScheduled {
-		w.retryScheduled = true
-		w.env.After(pullRetryDelay, func() {
-			w.retryScheduled = false
-			w.onChange()
-		})
-	}
 }
 
 // assembleBlock returns the block at height, or nil without its record and all of its parts. The

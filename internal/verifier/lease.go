@@ -1,8 +1,6 @@
 package verifier
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,18 +39,6 @@ const (
 	// floorBlockIntervals is the least length of the probe delay and of both timeouts, in block intervals.
 	// A network with rare blocks gains little from a fast failover, and pays for every probe and move.
 	floorBlockIntervals = 2
-
-	// roundTripTolerance is how much farther than the nearest executor one may be and count as near.
-	roundTripTolerance = 15 * time.Millisecond
-
-	// A supplier has a push timeout from the request for a chunk that it should have pushed. The
-	// timeout doubles on each expiry, so that verifiers stop moving if every executor is slow.
-	minPushTimeout = 250 * time.Millisecond
-	maxPushTimeout = 16 * time.Second
-	// maxExpectedAge keeps a replayed request for an old chunk from counting against the supplier.
-	maxExpectedAge = time.Minute
-	// maxRecordedPushes covers maxExpectedAge at the full load.
-	maxRecordedPushes = 1024
 
 	noExecutor = -1
 )
@@ -114,12 +100,6 @@ func startLease(env node.Env, committee *protocol.Committee, onFirstAccept func(
 	node.Repeat(env, tickInterval, l.handleTick)
 	l.moveTo(spreadIndex(env.Self().Index, len(l.executors)))
 	return l
-}
-
-// spreadIndex maps verifiers to [0, count) by multiples of the golden ratio. Unlike a remainder, that
-// is also even for the verifiers of one region, whose indexes may share a stride.
-func spreadIndex(verifierIndex, count int) int {
-	return int(uint64(uint32(verifierIndex)*0x9e3779b9) * uint64(count) >> 32)
 }
 
 func (l *lease) handleTick() {
@@ -209,52 +189,6 @@ func (l *lease) leaveSupplier(penaltyTicks int) {
 	l.selectSupplier(l.chooseReplacement)
 }
 
-// chooseEvenly gives the executors of near equal shares of the verifiers that see the same list.
-func (l *lease) chooseEvenly(near []int) int { return near[spreadIndex(l.env.Self().Index, len(near))] }
-
-// chooseReplacement prefers the grantor, which still pushes. It does not use spreadIndex, which
-// would send all verifiers of a failed executor to the same neighbor.
-func (l *lease) chooseReplacement(near []int) int {
-	if slices.Contains(near, l.grantor) {
-		return l.grantor
-	}
-	return near[l.env.Random().IntN(len(near))]
-}
-
-// selectSupplier moves to the result of choose among the nearest usable executors. If all are
-// avoided, it takes the reachable one whose penalty ends first, at most once per answerTicks.
-func (l *lease) selectSupplier(choose func(near []int) int) {
-	var reachable []int
-	for index := range l.executors {
-		e := &l.executors[index]
-		wasUp := e.link.Up
-		if e.link = l.env.GetLink(makeExecutorID(index)); !e.link.Up {
-			continue
-		}
-		if reachable = append(reachable, index); !wasUp {
-			l.warmBulkConnection(index)
-		}
-	}
-	if len(reachable) == 0 {
-		return
-	}
-	best := l.executors[slices.MinFunc(reachable, l.compareExecutors)]
-	if best.avoidedUntil > l.tickCount && l.tickCount-l.answeredTick < answerTicks {
-		return
-	}
-	near := slices.DeleteFunc(reachable, func(index int) bool {
-		e := &l.executors[index]
-		return e.avoidedUntil > max(l.tickCount, best.avoidedUntil) || e.link.RoundTrip > best.link.RoundTrip+roundTripTolerance
-	})
-	l.moveTo(choose(near))
-}
-
-// compareExecutors orders executors by the end of their penalty, and then by round trip.
-func (l *lease) compareExecutors(a, b int) int {
-	x, y := &l.executors[a], &l.executors[b]
-	return cmp.Or(cmp.Compare(max(x.avoidedUntil, l.tickCount), max(y.avoidedUntil, l.tickCount)), cmp.Compare(x.link.RoundTrip, y.link.RoundTrip))
-}
-
 func (l *lease) moveTo(index int) {
 	if index == l.supplier {
 		return
@@ -264,66 +198,6 @@ func (l *lease) moveTo(index int) {
 	l.stopPushTimer()
 	l.supplier, l.answeredTick, l.executors[index].hasMissedProbe = index, l.tickCount, false
 	l.probeSupplier()
-}
-
-// listSources returns all executors in the order in which a pull asks them. The supplier is first,
-// or second if isPushLate, because it then pushes the chunk as soon as it could answer.
-func (l *lease) listSources(isPushLate bool) []peer.ID {
-	indexes := l.env.Random().Perm(len(l.executors))
-	slices.SortStableFunc(indexes, l.compareExecutors)
-	sources := []peer.ID{makeExecutorID(l.supplier)}
-	for _, isUp := range []bool{true, false} {
-		for _, index := range indexes {
-			if l.executors[index].link.Up == isUp {
-				sources = appendUnique(sources, makeExecutorID(index))
-			}
-		}
-	}
-	if isPushLate && len(sources) > 1 {
-		sources[0], sources[1] = sources[1], sources[0]
-	}
-	return sources
-}
-
-// expectPush notes that the first-stage chunk with key, of a block with blockTime, was requested
-// before it was pushed. The verifier leaves the supplier unless the push follows.
-func (l *lease) expectPush(key chunkKey, blockTime time.Time) {
-	if l.cancelPushTimer != nil || l.grantor != l.supplier || l.pushedKeys.Get(key) ||
-		blockTime.Before(l.acceptedAt) || l.env.Now().Sub(blockTime) > maxExpectedAge {
-		return
-	}
-	l.executors[l.supplier].expectedPush = key
-	l.cancelPushTimer = l.env.After(l.pushTimeout, func() {
-		l.cancelPushTimer, l.pushTimeout = nil, min(2*l.pushTimeout, maxPushTimeout)
-		l.reportFault(makeExecutorID(l.supplier))
-	})
-}
-
-// recordPush notes a push. One that was expected and is late shows a slow executor, whose penalty
-// it shortens.
-func (l *lease) recordPush(sender peer.ID, key chunkKey) {
-	if sender.Index == l.supplier && sender.Index == l.grantor {
-		l.busyUntil = l.tickCount + busyTicks
-		l.postponeProbe()
-	}
-	if (sender.Index == l.supplier || sender.Index == l.grantor) && !l.pushedKeys.Get(key) {
-		l.pushedKeys.Add(key, true, 1)
-	}
-	e := &l.executors[sender.Index]
-	if e.expectedPush != key {
-		return
-	}
-	e.expectedPush, e.avoidedUntil = chunkKey{}, min(e.avoidedUntil, l.tickCount+unavailablePenaltyTicks)
-	if sender.Index == l.supplier {
-		l.stopPushTimer()
-	}
-}
-
-func (l *lease) stopPushTimer() {
-	if l.cancelPushTimer != nil {
-		l.cancelPushTimer()
-		l.cancelPushTimer = nil
-	}
 }
 
 // reportFault avoids id, if it is an executor, after a missing push or an invalid message.

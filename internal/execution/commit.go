@@ -1,0 +1,123 @@
+package execution
+
+import (
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+// commitPrefix commits transactions in order until one lacks its signature check or a valid run. It
+// reports whether all are committed.
+func (t *transition) commitPrefix() bool {
+	for ; t.committedCount < len(t.positions); t.committedCount++ {
+		next := t.positions[t.committedCount]
+		c, chunk := next.candidate, t.chunks[next.chunk]
+		if !c.isChecked {
+			return false
+		}
+		outcome := protocol.Outcome{Reason: t.admitTransaction(next)}
+		if outcome.Reason == protocol.CodeNone {
+			var run *contractRun
+			if run, outcome = t.applyValidRun(next); run == nil {
+				t.rollBack(0)
+				return false
+			}
+			chunk.digests = append(chunk.digests, run.digest)
+		} else if c.requestedRunCount > 0 && c.copyCount == 1 {
+			t.lookahead.wastedRunCount++
+		}
+		t.commitJournal()
+		if chunk.outcomes = append(chunk.outcomes, outcome); len(chunk.outcomes) == len(chunk.candidates) {
+			chunk.accesses = t.closeChunk(t.height)
+			if t.onChunkCommitted != nil {
+				t.onChunkCommitted(int(next.chunk))
+			}
+		}
+	}
+	return true
+}
+
+// admitTransaction returns the code that skips the transaction, or charges its nonce and fee.
+func (t *transition) admitTransaction(at position) protocol.Code {
+	c, fee := at.candidate, t.parameters.Fee
+	getValue := func(key state.Key) []byte { return t.access(t.getCandidateSlot(c, key)).value }
+	if code := contract.CheckAdmission(getValue, &c.CheckedTransaction, t.timeMs, fee); code != protocol.CodeNone {
+		return code
+	}
+	for _, observed := range [...]*slot{c.readable, c.writable} {
+		if observed != nil && observed.writeChunk == at.chunk && int(observed.writeCount) >= t.parameters.CongestionLimit {
+			return protocol.CodeCongested
+		}
+	}
+	account, nonces, feePool := t.access(c.inputs[0]), t.access(c.nonces), t.access(t.feePool)
+	account.value = t.arena.replaceCounter(account.value, contract.GetCounter(account.value)-fee)
+	nonces.value = contract.AppendUsedNonce(t.arena.reserveBytes(contract.NoncesPerWord/8), nonces.value, c.Nonce)
+	feePool.value = t.arena.replaceCounter(feePool.value, contract.GetCounter(feePool.value)+fee)
+	return protocol.CodeNone
+}
+
+// applyValidRun applies the run of the admitted transaction whose answers match the current values.
+// It returns nil, and changes nothing, if there is none.
+func (t *transition) applyValidRun(at position) (*contractRun, protocol.Outcome) {
+	c, mark := at.candidate, len(t.journal)
+	for _, run := range c.runs {
+		allocated, isValid := t.replayRun(at, run)
+		if !isValid {
+			t.rollBack(mark)
+			continue
+		}
+		if run.code != protocol.CodeNone {
+			t.revertValues(mark)
+			// A run that failed before it accessed the key must not add the key to the proof.
+			if c.writable != nil && len(run.calls) > 0 && run.calls[0].key == c.writable.key {
+				t.access(c.writable).unchangedCount++
+			}
+		}
+		return run, protocol.Outcome{Reason: run.code, Allocated: allocated}
+	}
+	return nil, protocol.Outcome{}
+}
+
+// replayRun applies the calls of run until an answer differs from the recorded one.
+func (t *transition) replayRun(at position, run *contractRun) (allocated uint64, isValid bool) {
+	for index := range run.calls {
+		call := &run.calls[index]
+		if call.kind == callHasTimeReached {
+			if answer, _ := call.evaluate(nil, t.timeMs, &t.arena); answer != call.answer {
+				return 0, false
+			}
+			continue
+		}
+		target := t.access(t.getCandidateSlot(at.candidate, call.key))
+		answer, next := call.evaluate(target.value, t.timeMs, &t.arena)
+		switch {
+		case answer != call.answer:
+			return 0, false
+		case call.kind == callWrite:
+			target.countWrite(at.chunk)
+		case call.kind == callAmend:
+			target.unchangedCount++
+		case call.kind == callAllocate && run.code == protocol.CodeNone:
+			allocated = contract.GetCounter(target.value)
+			t.access(t.getCandidateSlot(at.candidate, contract.MakeAllocatedKey(call.key, allocated))).value = call.value
+		}
+		target.value = next
+	}
+	return allocated, true
+}
+
+// getCandidateSlot is getSlot without a table lookup for the keys that c declared.
+func (t *transition) getCandidateSlot(c *candidate, key state.Key) *slot {
+	for _, input := range c.inputs {
+		if input != nil && input.key == key {
+			return input
+		}
+	}
+	if c.nonces.key == key {
+		return c.nonces
+	}
+	if c.allocated != nil && c.allocated.key == key {
+		return c.allocated
+	}
+	return t.getSlot(key)
+}

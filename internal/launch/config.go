@@ -1,0 +1,67 @@
+package launch
+
+import (
+	"fmt"
+
+	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/host"
+	"github.com/remint/remint/internal/nodedir"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/roles"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/transport"
+)
+
+// minRetainedHeights covers the heights that are sealed while a peer fetches a snapshot, which it
+// must then replay: about 8 minutes at the default block interval.
+const minRetainedHeights = 10_000
+
+// makeConfigs lists the partners of the node. The members of the network are added with each epoch.
+func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (host.Config, roles.Config, error) {
+	config, nodeKey := &directory.Config, directory.Identity.NodeKey
+	hostConfig := host.Config{
+		Self: peer.ID{Role: config.Role}, Key: nodeKey.Standard(), ChainID: committee.GenesisHash, DataDirectory: directory.GetDataPath(),
+		AllowAnonymous: config.Role == peer.Collector || config.Role == peer.Consensus || config.Role == peer.Executor,
+	}
+	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity, LoadGenesis: func() (*state.Trie, error) {
+		return genesisfile.LoadState(directory.ResolvePath(config.AccountsFile), committee.FindByEpoch(0))
+	}}
+	roleConfig.RetainedHeights = config.RetainedHeights
+	if err := checkRetention(config); err != nil {
+		return hostConfig, roleConfig, err
+	}
+	if config.Role != peer.Gateway {
+		hostConfig.ListenAddress = config.Listen
+	}
+	if config.Role < peer.Gateway {
+		if !directory.IsExpectedIn(committee) {
+			return hostConfig, roleConfig, fmt.Errorf("node key %s is not registered as a %s in %s, and has not run `remint membership join`",
+				nodeKey.Public(), config.Role, config.GenesisFile)
+		}
+		roleConfig.ListChanges = directory.ListChanges
+	}
+	partnerRole := peer.Executor
+	if config.Role != peer.Worker {
+		partnerRole, roleConfig.Workers = peer.Worker, peer.ListIDs(peer.Worker, len(config.Partners))
+	}
+	for index, partner := range config.Partners {
+		hostConfig.Peers = append(hostConfig.Peers, transport.Peer{ID: peer.ID{Role: partnerRole, Index: index}, Address: partner.Address, Key: partner.NodeKey})
+		if partnerRole == peer.Worker {
+			roleConfig.WorkerKeys = append(roleConfig.WorkerKeys, partner.NodeKey)
+		}
+	}
+	return hostConfig, roleConfig, nil
+}
+
+func checkRetention(config *nodedir.Config) error {
+	switch {
+	case config.RetainedHeights == 0:
+		return nil
+	case config.Role != peer.Executor && config.Role != peer.Gateway:
+		return fmt.Errorf("retained_heights=%d on a %s, but only executors and gateways prune", config.RetainedHeights, config.Role)
+	case config.RetainedHeights < minRetainedHeights:
+		return fmt.Errorf("retained_heights=%d, expected 0 or at least %d", config.RetainedHeights, minRetainedHeights)
+	}
+	return nil
+}
