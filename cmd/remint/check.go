@@ -21,7 +21,7 @@ func newCheckCommand() *cobra.Command {
 	}
 	directory := addDirectoryFlag(command, "the directory of a development network, with genesis.json")
 	exportPaths := command.Flags().StringArray("export", nil, "a `FILE` written by remint export (repeatable)")
-	cobra.CheckErr(command.MarkFlagRequired("export"))
+	requireFlags(command, "export")
 	historyPaths := command.Flags().StringArray("history", nil, "a `FILE` written by remint load --history (repeatable)")
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -22,7 +22,7 @@ func newKeygenCommand() *cobra.Command {
 	flags.StringVar(&spec.Address, "address", "", "the `HOST:PORT` at which others reach the node")
 	flags.StringVar(&spec.Site, "site", "", "a `LABEL` that nearby nodes share, such as the region")
 	flags.StringVar(&spec.Listen, "listen", "", "the local `ADDRESS` to listen on (default: the port of --address)")
-	flags.StringVar(&spec.MonitorListen, "monitor-listen", "", "the local `ADDRESS` of /metrics, /healthz and /readyz (default: none)")
+	flags.StringVar(&spec.MonitorListen, "monitor-listen", "", "the local `ADDRESS` of /metrics, /healthz, /startupz and /readyz (default: none)")
 	flags.StringVar(&spec.ExecutorPath, "executor", "", "for a worker: the `DIRECTORY` of its executor, to which it is added")
 	requireFlags(command, "network", "role", "address")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -40,10 +40,4 @@ func newKeygenCommand() *cobra.Command {
 		return nil
 	}
 	return command
-}
-
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
 }

@@ -43,6 +43,12 @@ func newRootCommand() *cobra.Command {
 // addDirectoryFlag adds the required --dir flag.
 func addDirectoryFlag(command *cobra.Command, usage string) *string {
 	directory := command.Flags().String("dir", "", usage)
-	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	requireFlags(command, "dir")
 	return directory
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
 }

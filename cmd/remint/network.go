@@ -47,7 +47,7 @@ func newGenerateCommand() *cobra.Command {
 	flags := command.Flags()
 	addSpecFlags(flags, &spec)
 	hostsPath := flags.String("hosts", "", "the hosts file")
-	cobra.CheckErr(command.MarkFlagRequired("hosts"))
+	requireFlags(command, "hosts")
 	flags.IntVar(&spec.Layout.ClusterSize, "cluster-size", 7, "collectors in each cluster")
 	flags.Uint64Var(&spec.AccountCount, "accounts", 6_000_000, "genesis accounts")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -67,7 +67,7 @@ func newStartCommand() *cobra.Command {
 	command := &cobra.Command{Use: "start --dir DIRECTORY --host ADDRESS", Short: "Run all nodes of one machine", Args: cobra.NoArgs}
 	directory := addDirectoryFlag(command, "this machine's copy of the generated directory")
 	host := command.Flags().String("host", "", "this machine's address in the hosts file")
-	cobra.CheckErr(command.MarkFlagRequired("host"))
+	requireFlags(command, "host")
 	runNodes := addRunFlags(command)
 	command.RunE = func(*cobra.Command, []string) error { return runNodes(*directory, *host) }
 	return command

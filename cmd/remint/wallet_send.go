@@ -90,7 +90,7 @@ func newWalletSendCommand(kind protocol.OperationKind) *cobra.Command {
 	send.operation.VisitFields(func(name string, value *uint64) {
 		flagName := strings.ReplaceAll(name, "_", "-")
 		if flags.Uint64Var(value, flagName, 0, operationFields[name].usage); !operationFields[name].isOptional {
-			cobra.CheckErr(command.MarkFlagRequired(flagName))
+			requireFlags(command, flagName)
 		}
 	})
 	switch kind {

@@ -193,7 +193,7 @@ func TestQuotaIsPerAuthorAndSurvivesRestart(t *testing.T) {
 	setQuota()
 	for _, batch := range []protocol.Batch{first, f.makeBatch(0, 60, 1), f.makeBatch(0, 60, 1)} {
 		if !f.offerBatch(0, batch) {
-			t.Fatal("an offer within the quota got no vote")
+			t.Fatal("an offer within the quota received no vote")
 		}
 	}
 	f.nodes[executorID].Restart()

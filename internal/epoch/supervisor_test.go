@@ -77,7 +77,7 @@ func startNode(t *testing.T, world *simulation.World, id, target peer.ID, commit
 		sentMessages := node.NewCounter(env, "sent_total", "Each epoch registers this name again.")
 		node.Handle(env, func(_ peer.ID, message *protocol.BlockRequest) {
 			if n.receivedEpochs = append(n.receivedEpochs, message.FromHeight); message.FromHeight != committee.Epoch {
-				t.Errorf("%s got a message of epoch %d, expected %d", id, message.FromHeight, committee.Epoch)
+				t.Errorf("%s received a message of epoch %d, expected %d", id, message.FromHeight, committee.Epoch)
 			}
 		}, target.Role)
 		node.Repeat(env, sendInterval, func() {
@@ -161,7 +161,7 @@ func TestFaultyThirdDoesNotExcludeTransitionRequests(t *testing.T) {
 	world.RunFor(repeatInterval / 2)
 	honest.Env().Send(&transitionRequest{Epoch: epochCount - 1}, consensusID)
 	if world.RunFor(time.Second); len(noticeCounts) != faultyCount+1 || noticeCounts[verifierID] != 1 {
-		t.Errorf("%d verifiers got a notice and %s got %d, expected %d and 1", len(noticeCounts), verifierID, noticeCounts[verifierID], faultyCount+1)
+		t.Errorf("%d verifiers received a notice and %s received %d, expected %d and 1", len(noticeCounts), verifierID, noticeCounts[verifierID], faultyCount+1)
 	}
 }
 

@@ -29,7 +29,8 @@ type blockInput struct {
 
 // ExecuteBlock executes block on local cores and applies it to trie, which must be the state of
 // parent. batches are the batches of block that are not voided, in order, already checked against
-// their headers, none of them empty. The output aliases block, voided and batches.
+// their headers, none of them empty. The output aliases block, voided and batches. Tests and the
+// CometBFT baseline use it; executors use an Engine.
 func ExecuteBlock(committee *protocol.Committee, trie *state.Trie, parent *protocol.ResultHeader, block *protocol.Block,
 	voided bitmap.Bitmap, batches []protocol.Batch,
 ) *Output {

@@ -37,7 +37,7 @@ type cpuMeter struct {
 	allocatedBytes uint64
 }
 
-func (m *cpuMeter) measureCall(b *testing.B, call func()) {
+func (m *cpuMeter) measureCall(call func()) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	start := cputime.GetTotal()
@@ -58,7 +58,7 @@ func BenchmarkExecutorCPU(b *testing.B) {
 	runnerEnv := &threadEnv{completions: make(chan func(), 1024)}
 	runner := execution.NewRunner(runnerEnv, g.committee, execution.CountCores())
 	runUntilIdle := func(meter *cpuMeter, start func()) {
-		meter.measureCall(b, func() { start(); env.runUntilIdle() })
+		meter.measureCall(func() { start(); env.runUntilIdle() })
 		for len(env.encodedJobs) > 0 {
 			var encodedResults [][]byte
 			for _, encoded := range env.encodedJobs {
@@ -70,7 +70,7 @@ func BenchmarkExecutorCPU(b *testing.B) {
 			}
 			env.encodedJobs = nil
 			runnerEnv.runUntilIdle()
-			meter.measureCall(b, func() {
+			meter.measureCall(func() {
 				for _, encoded := range encodedResults {
 					message, err := env.route.Decode(encoded)
 					if err != nil {

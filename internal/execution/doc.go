@@ -11,9 +11,9 @@
 // or failure, so a run stays valid when a counter changes.
 //
 // When no run is valid for the next transaction, the transition looks ahead and requests the runs
-// that will probably be valid. Its guesses affect only speed. VerifyChunk and ExecuteBlock serve
-// the requests on local cores. An Engine also speculates on batches before they are ordered, and
-// distributes runs and signature checks over local cores and workers.
+// that will probably be valid. Its guesses affect only speed. VerifyChunk, BuildChunkData and
+// ExecuteBlock serve the requests on local cores. An Engine also speculates on batches before they
+// are ordered, and distributes runs and signature checks over local cores and workers.
 //
 // # Speculation
 //

@@ -14,8 +14,8 @@ const (
 	commitsPerWastedRun = 24
 )
 
-// frugalStrategy is for verifiers, whose total CPU matters more than their latency on hot keys.
-var frugalStrategy = strategy{getWriterLimit: func(unchangedCount int) int { return 1 + unchangedCount/4 }}
+// lowCPUStrategy is for verifiers, whose total CPU matters more than their latency on hot keys.
+var lowCPUStrategy = strategy{getWriterLimit: func(unchangedCount int) int { return 1 + unchangedCount/4 }}
 
 // localDriver serves the requests of a transition on the calling machine, without barriers: a
 // thread that finds no request commits what it can and plans the next runs. A plan executes its whole
@@ -69,5 +69,5 @@ func (d *localDriver) advanceTransition() {
 		return
 	}
 	horizon := initialHorizon + t.committedCount - commitsPerWastedRun*t.lookahead.wastedRunCount
-	d.requests = t.planRequests(max(1, min(horizon, d.maxHorizon)), frugalStrategy)
+	d.requests = t.planRequests(max(1, min(horizon, d.maxHorizon)), lowCPUStrategy)
 }

@@ -22,7 +22,7 @@ const minGCPercent = 10
 
 // Light roles have small heaps, so they trade memory for fewer collections, up to a soft limit.
 // They also use few threads, because hundreds of them may share a machine. Executors and gateways
-// hold the state, which the collector need not scan, so their garbage need not grow with it.
+// hold the state, which the garbage collector need not scan, so their garbage need not grow with it.
 var runtimeBudgets = [peer.RoleCount]runtimeBudget{
 	peer.Collector: {maxProcs: 2, gcPercent: 200, memoryLimit: 90 << 20},
 	peer.Consensus: {maxProcs: 4, gcPercent: 200, memoryLimit: 200 << 20},

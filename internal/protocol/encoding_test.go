@@ -52,8 +52,8 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 			fillValue(random, value.Index(index))
 		}
 	case reflect.Struct:
-		for index := range value.NumField() {
-			fillValue(random, value.Field(index))
+		for _, field := range value.Fields() {
+			fillValue(random, field)
 		}
 	}
 	restrictValue(random, value.Addr().Interface())

@@ -127,8 +127,7 @@ func (g *Genesis) computeHash() Hash {
 		}
 		codeKey := func(key *bls.PublicKey) {
 			if key != nil {
-				encoded := key.Bytes()
-				c.Fixed(encoded[:])
+				c.Fixed(key.Bytes())
 			}
 		}
 		p := g.Parameters

@@ -129,8 +129,8 @@ func (s *State) rollBack(header *protocol.ResultHeader) error {
 }
 
 // scanSealed visits the entries of the sealed state from start, in ascending order, until visit
-// returns false. It returns the sealed height. An entry is valid only during the call.
-func (s *State) scanSealed(start state.Key, visit func(state.Entry) bool) uint64 {
+// returns false. An entry is valid only during the call.
+func (s *State) scanSealed(start state.Key, visit func(state.Entry) bool) {
 	s.trieMutex.RLock()
 	defer s.trieMutex.RUnlock()
 	s.undoMutex.Lock()
@@ -142,7 +142,6 @@ func (s *State) scanSealed(start state.Key, visit func(state.Entry) bool) uint64
 		}
 		return !entry.Leaf.Exists() || visit(entry)
 	})
-	return sealedHeight
 }
 
 // findOldLeaf returns the leaf of key before the block with effects, which wrote key.

@@ -30,7 +30,7 @@ func (f *fixture) offerWorkers(e *scriptedExecutor, keys ...eddsa.PublicKey) {
 	f.runFor(10 * time.Millisecond)
 }
 
-// relayPush sends relayed from the first worker of e, and returns the acknowledgements that e got.
+// relayPush sends relayed from the first worker of e, and returns the acknowledgements that e received.
 func (f *fixture) relayPush(e *scriptedExecutor, relayed *protocol.RelayedPush) (acknowledgementCount int) {
 	f.sent = nil
 	f.world.AddNode(makeWorkerID(e.ID().Index, 0), nil).Env().Send(relayed, verifierID)

@@ -103,7 +103,7 @@ func TestWidenedChunkIsPulledFromOnlyHonestExecutor(t *testing.T) {
 	f.requestChunk(0, push)
 	f.runFor(maxTaskAge)
 	if f.requireVerified(1); !slices.Contains(f.listApprovalRecipients(push), f.consensus[0].ID()) {
-		t.Fatal("the requester got no approval")
+		t.Fatal("the requester received no approval")
 	}
 }
 

@@ -104,6 +104,6 @@ func TestEarlyShareNeedsValidResultAndUnspentAttempts(t *testing.T) {
 		}
 	}
 	if len(*shares) == 0 {
-		t.Fatalf("result %s got no share", first.id)
+		t.Fatalf("result %s received no share", first.id)
 	}
 }

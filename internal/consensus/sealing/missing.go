@@ -38,11 +38,10 @@ type batchSearcher struct {
 	charges  map[peer.ID]int
 }
 
-func newBatchSearcher(s *Sealer) *batchSearcher {
+func startBatchSearcher(s *Sealer) {
 	b := &batchSearcher{sealer: s, searches: map[protocol.BatchHeader]*batchSearch{}, charges: map[peer.ID]int{}}
 	node.Handle(s.env, b.handleMissingBatch, peer.Executor)
 	node.Handle(s.env, b.handleBatchReply, peer.Executor, peer.Collector)
-	return b
 }
 
 func (b *batchSearcher) handleMissingBatch(sender peer.ID, message *protocol.MissingBatch) {

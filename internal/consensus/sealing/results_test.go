@@ -31,7 +31,7 @@ func TestEachExecutorHasOneAttempt(t *testing.T) {
 			n.executors.signResult(r, attempt.signers...)
 			n.world.RunFor(2 * resultRepeatInterval)
 			if (r.draw != nil) != attempt.isDrawn || (r.shares.Count() > 0) != attempt.isDrawn {
-				t.Fatalf("restarts=%t: signers %v got %d shares, expected isDrawn=%t", restarts, attempt.signers, r.shares.Count(), attempt.isDrawn)
+				t.Fatalf("restarts=%t: signers %v received %d shares, expected isDrawn=%t", restarts, attempt.signers, r.shares.Count(), attempt.isDrawn)
 			}
 			for _, member := range n.nodes {
 				if restarts {

@@ -68,7 +68,6 @@ type Sealer struct {
 	aggregator *aggregator
 	silence    *silenceTracker
 	decisions  *decisionPool
-	searcher   *batchSearcher
 	challenges *challengeQueue
 }
 
@@ -90,7 +89,8 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		recovery:  recovery{peerHeights: map[peer.ID]uint64{}},
 	}
 	s.aggregator, s.silence, s.decisions = newAggregator(s), newSilenceTracker(s), newDecisionPool(s)
-	s.searcher, s.challenges = newBatchSearcher(s), newChallengeQueue(s)
+	startBatchSearcher(s)
+	s.challenges = newChallengeQueue(s)
 	if err := s.loadState(); err != nil {
 		return nil, fmt.Errorf("load sealing store: %w", err)
 	}

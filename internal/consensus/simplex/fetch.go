@@ -16,7 +16,7 @@ const (
 	hedgeCount = 2
 )
 
-// retrier repeats a request, with backoff, for as long as the same thing is missing.
+// retrier repeats a request, with backoff, for as long as the same data is missing.
 type retrier struct {
 	timer
 	subject any

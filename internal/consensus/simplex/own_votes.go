@@ -11,7 +11,7 @@ import (
 // maxFinalizeHold is how long a Finalize vote may wait to share a message with the next vote.
 const maxFinalizeHold = 12 * time.Millisecond
 
-// castVote is the only place where the node decides to vote. It refuses a ballot that conflicts
+// castVote is the only function that decides to vote. It refuses a ballot that conflicts
 // with one that the node has cast, or may have cast before it lost its disk.
 func (e *Engine) castVote(ballot Ballot) {
 	if ballot.View <= e.finalized.View || !e.record.allows(ballot) {
