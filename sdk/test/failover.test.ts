@@ -154,6 +154,15 @@ test("a false refusal is never reported", async (context) => {
   await assert.rejects(client.submitTransaction(unexecuted, { timeoutMs: 500 }), sdk.TimeoutError);
 });
 
+test("an overloaded or unavailable gateway does not confirm a false refusal", async (context) => {
+  const scriptRefusal = (code: string) => scriptSubmissions(() => ({ case: "refusal", value: { code } }));
+  for (const code of ["overloaded", "rate_limited", "unavailable"]) {
+    const scripts = [scriptRefusal("cannot_pay_fee"), scriptRefusal(code)];
+    for (const ordered of [scripts, [...scripts].reverse()])
+      assert.equal((await createScriptedClient(context, ordered).submitTransaction(transfer)).status, "ok");
+  }
+});
+
 test("a refusal is not reported while another gateway holds a copy", async (context) => {
   const scriptRefusal = scriptSubmissions(() => ({ case: "refusal", value: { code: "wrong_key" } }));
   const submitWithWrongKey = (scripts: Script[]) => {
