@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // formatName is the subdirectory that holds the data. Its name is the format version, so the
@@ -36,8 +37,15 @@ func Open(directory string, profile Profile, logger *slog.Logger) (*Pebble, erro
 	if err := checkFormat(directory); err != nil {
 		return nil, err
 	}
+	return openOnFS(nil, directory, profile, logger)
+}
+
+// openOnFS opens the store on files, or on Pebble's default file system if files is nil.
+func openOnFS(files vfs.FS, directory string, profile Profile, logger *slog.Logger) (*Pebble, error) {
 	options := makeOptions(profile)
-	options.Logger = errorLogger{logger, directory}
+	options.FS, options.Logger = files, errorLogger{logger, directory}
+	options.EnsureDefaults()
+	options.FS = markerSyncFS{options.FS}
 	db, err := pebble.Open(filepath.Join(directory, formatName), options)
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
