@@ -147,3 +147,13 @@ func TestRestartedGatewayIsNotReadyBelowItsReceipt(t *testing.T) {
 		t.Errorf("ready at height %d, expected at least the receipt's height %d", height, receipt.Height)
 	}
 }
+
+func TestGatewayIsReadyAfterItsClockIsSetBack(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	g.node.SetClockSkew(time.Hour)
+	g.node.Restart()
+	n.world.RunFor(time.Second)
+	g.node.SetClockSkew(0)
+	n.waitUntil("the gateway is ready", func() bool { return g.IsReady() })
+}

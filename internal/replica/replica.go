@@ -143,7 +143,9 @@ func (r *Replica) advanceReplica() {
 	networkHeight := r.GetNetworkHeight()
 	isLagging := networkHeight > r.ledger.getHeight()+maxReadyLag
 	// A previous process may have sent receipts above the restored height and above every seal that the
-	// sources report. Only a block from after the start is known to follow those receipts.
+	// sources report. Only a block from after the start is known to follow those receipts. The
+	// clock may be set back after a boot, and the start is never later than the present.
+	r.startTimeMs = min(r.startTimeMs, uint64(r.env.Now().UnixMilli()))
 	if tip := r.follower.GetTip(); !r.hasReadyHeight && tip.TimeMs >= r.startTimeMs {
 		r.readyHeight, r.hasReadyHeight = max(tip.Height, networkHeight), true
 	}
