@@ -234,3 +234,44 @@ Open, from reading only:
 
 - Executors lose the gain of delegated evidence after the first epoch, until workers follow transitions.
 - A gateway that crashes between a receipt and its commit relies on catching up before it is ready. The [promise check](promise-check.md) found a defect there.
+
+## Sixth reading: the last changes before the release
+
+It covered 3ed1162 to 6d31eaf, and found no way to a wrong seal, a forgery or an unsynced signature. Each defect was
+reproduced by its test before the fix, and neither fix touches the path of a transaction.
+
+| Defect | Fix | Test |
+|---|---|---|
+| Pebble creates a manifest, creates its marker and removes the old marker before it syncs the directory. On its crashable file system, a power loss there left a marker without a manifest, and the store did not open. From its source, the loss of both markers would open as an empty store. This affected every store, in beb5572 too. A file system that persists directory changes in order, as a journal does, should not be affected (reasoned). | A directory sync before and after the creation of a marker. | `TestStoreOpensAfterPowerLossDuringMarkerMove`. The file system does not model an unsynced removal, so no test needs the second sync. |
+| Since 39b25ab, a gateway that started with its clock ahead stayed unready for that whole offset after the clock was corrected. | The start time is never later than the present. | `TestGatewayIsReadyAfterItsClockIsSetBack` |
+
+Measured without a finding:
+
+- **Power loss.** `TestSyncedBatchesSurvivePowerLoss -seed-count 150` made 1,350 power losses at random file operations, with
+  none, half or all of the unsynced data kept, and changes between `Small`, `Spool` and `Bulk`. Each of the 1,200 reopened
+  stores held exactly a prefix of its batches, with every synced one.
+- **Upgrade.** beb5572 ran 37 nodes in 4 clusters, with workers, and all were killed under load. Both versions read the same
+  21,029 entries from the 53 stores. The present code resumed the network and was killed too. `audit` and `check` then passed
+  on 80,813 transactions. The way back fails for `devnet`: beb5572 rejects the `version` field of `cluster.json`.
+- **Disk use.** Over 1.4 GB of expiring batches, `Spool` stayed at 55 MiB, and `Small` reached 754 MiB.
+- **The SDK** lacks the refusal defect of the Go client, because it answers every permanent refusal with proven reads. A test
+  now has a lying gateway beside an overloaded one.
+- The race detector reported nothing in the changed packages of nodes and in the Go client.
+
+| Read without a finding | Reason |
+|---|---|
+| Blob files | A flush syncs the directory before the manifest names its files. `Open` flushes the replayed log before it raises the format version. A failed read of a blob surfaces in the `Close` that `Get` checks. |
+| Raw socket calls | `unix.RawSyscall` is assembly without a stack split, and the pointer is converted in its argument list. `RawConn` holds the descriptor and applies deadlines. |
+| Routing windows | Every request leaves its window by a reply or by the next check after its transactions are gone. If all windows are full, the retry per timeout frees one. |
+| Relay | A round ends after 10 checks, whatever verifiers acknowledge. A negative index does not decode. |
+| On-demand pings | An unanswered ping marks the link down and closes it, whether or not it is watched. |
+| `SpeculateNext` | It gets only checked batches of one finalized block, and its runs are validated like any other. |
+| 512 streams | The Go client sets no strict limit and dials another connection. The SDK opens at most 80 submissions and reads. |
+| blst, curve25519-voi, crypto/tls, Connect, keys | The calls still have the subgroup checks, ZIP-215 options, key comparison and size limits of the earlier readings. Seeds come from `crypto/rand`. |
+
+Open, from reading only:
+
+- Empty blocks now come every two block intervals. From an interval of 10 s, instead of 20 s, an idle network's tip exceeds the
+  age of 20 s that readiness allows. The genesis accepts such an interval.
+- After one gateway's permanent refusal, the Go client no longer reports `overloaded`. A lying gateway can so keep its
+  submissions retrying through an overload, until their context ends.
