@@ -54,7 +54,7 @@ func (c *Ceremony) Join(node *nodedir.Directory) (*protocol.Committee, error) {
 			return nil, err
 		}
 	}
-	if hasState(node.Config.Role) {
+	if node.Config.Role.HasState() {
 		accounts, err := c.ReadAccounts()
 		if err != nil {
 			return nil, err

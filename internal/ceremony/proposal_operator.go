@@ -71,7 +71,7 @@ func (p *Proposal) installGenesis(node *nodedir.Directory, accountsPath string) 
 	}
 	if genesis.Development {
 		node.Network, node.Config.AccountsFile = "", ""
-	} else if hasState(node.Config.Role) {
+	} else if node.Config.Role.HasState() {
 		if err := copyAccounts(accountsPath, node.ResolvePath(node.Config.AccountsFile), genesis); err != nil {
 			return err
 		}

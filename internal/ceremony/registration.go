@@ -51,8 +51,6 @@ func (r *Registration) makeStatement() []byte {
 
 func hasVoteKey(role peer.Role) bool { return role == peer.Consensus || role == peer.Verifier }
 
-func hasState(role peer.Role) bool { return role == peer.Executor || role == peer.Gateway }
-
 // Verify checks that the registration is complete, is for network, and is signed by its keys.
 func (r *Registration) Verify(network string) error {
 	switch {
@@ -133,7 +131,7 @@ func CreateNode(path string, spec NodeSpec) (*nodedir.Directory, error) {
 	if hasVoteKey(spec.Role) {
 		directory.Identity.VoteKey = bls.NewPrivateKey(generateSeed())
 	}
-	if hasState(spec.Role) {
+	if spec.Role.HasState() {
 		directory.Config.AccountsFile = genesisfile.AccountsName
 	}
 	switch spec.Role {

@@ -158,7 +158,7 @@ func planNetwork(directory string, spec Spec) (*protocol.Genesis, []*plannedNode
 
 func newPlannedNode(directory string, id peer.ID, host *Host) *plannedNode {
 	config := nodedir.Config{Role: id.Role, GenesisFile: filepath.Join("..", "..", genesisfile.GenesisName)}
-	if hasState(id.Role) {
+	if id.Role.HasState() {
 		config.AccountsFile = filepath.Join("..", "..", genesisfile.AccountsName)
 	}
 	return &plannedNode{
@@ -167,8 +167,6 @@ func newPlannedNode(directory string, id peer.ID, host *Host) *plannedNode {
 		host:      host,
 	}
 }
-
-func hasState(role peer.Role) bool { return role == peer.Executor || role == peer.Gateway }
 
 // assignWorkers gives each worker to the executor of its site that has the fewest.
 func assignWorkers(nodes []*plannedNode) error {

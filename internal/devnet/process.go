@@ -87,7 +87,7 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 		if len(n.processes) == 0 && isAnswering(ctx, entry.Monitor+"/healthz") {
 			return fmt.Errorf("a node already answers at %s: stop the running network, or generate one in a new directory with another --base-port", entry.Monitor)
 		}
-		if hasState(entry.Role) {
+		if entry.Role.HasState() {
 			if err := restoreAccountsFile(directory); err != nil {
 				return err
 			}

@@ -58,7 +58,7 @@ func checkRetention(config *nodedir.Config) error {
 	switch {
 	case config.RetainedHeights == 0:
 		return nil
-	case config.Role != peer.Executor && config.Role != peer.Gateway:
+	case !config.Role.HasState():
 		return fmt.Errorf("retained_heights=%d on a %s, but only executors and gateways prune", config.RetainedHeights, config.Role)
 	case config.RetainedHeights < minRetainedHeights:
 		return fmt.Errorf("retained_heights=%d, expected 0 or at least %d", config.RetainedHeights, minRetainedHeights)

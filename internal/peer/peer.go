@@ -27,6 +27,9 @@ func (r Role) String() string {
 	return roleNames[r]
 }
 
+// HasState reports whether nodes of r hold the ledger state.
+func (r Role) HasState() bool { return r == Executor || r == Gateway }
+
 // ParseRole returns the role whose String is name.
 func ParseRole(name string) (Role, error) {
 	for role, roleName := range roleNames {
