@@ -1,13 +1,16 @@
 // Package peer identifies the nodes of a network by role and index.
 package peer
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Role is the job of a node in the pipeline.
 type Role uint8
 
-// The first four roles are registered in the genesis file. Gateways are anonymous, and workers
-// are known only to their executor.
+// The first four roles are the members of an epoch. Gateways are anonymous, and workers are known
+// only to their executor and to the verifiers that it names them to.
 const (
 	Collector Role = iota
 	Consensus
@@ -32,10 +35,8 @@ func (r Role) HasState() bool { return r == Executor || r == Gateway }
 
 // ParseRole returns the role whose String is name.
 func ParseRole(name string) (Role, error) {
-	for role, roleName := range roleNames {
-		if roleName == name {
-			return Role(role), nil
-		}
+	if index := slices.Index(roleNames[:], name); index >= 0 {
+		return Role(index), nil
 	}
 	return 0, fmt.Errorf("unknown role %q: expected one of %v", name, roleNames)
 }
@@ -49,7 +50,8 @@ func (r *Role) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// ID identifies a node. For a registered role, Index is the node's index in the genesis file.
+// ID identifies a node. For a registered role, Index is the node's index in its epoch.
+// The host and the transport use one index for all epochs, which package epoch translates.
 // For a gateway, Index is assigned by the receiving node and has no meaning elsewhere.
 type ID struct {
 	Role  Role
