@@ -13,6 +13,6 @@ below was run once with both binaries, on one machine with 4 consensus nodes and
 | Old binary on 16 collectors' `Spool` stores | All started, and 41,395 transactions sealed. Both binaries link the same Pebble. |
 | Old binary on a new `cluster.json` or load report | `unknown field` |
 
-A new ALPN name would make the two versions refuse each other with a logged reason, but the restart would still have to be
-simultaneous. Wire formats were frozen for the release, so the changelog states the order instead. The next change of a
-message must raise `protocolVersion` in package `transport`.
+A silent halt is worse than a refusal with a logged reason, so the protocol version is now 2. The price is that gateways must
+restart with the nodes, although their messages were compatible. Speaking both versions was rejected (reasoned): it would keep
+the slower voting and sealing paths in the code.

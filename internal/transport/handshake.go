@@ -15,7 +15,7 @@ import (
 )
 
 // protocolVersion covers the frame format and the encodings of all messages.
-const protocolVersion = 1
+const protocolVersion = 2
 
 var (
 	errProtocolMismatch = errors.New("protocol version or chain ID differs")
