@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/transport"
 )
 
 const (
@@ -24,6 +26,12 @@ const (
 	// stopTimeout is how long a node has to exit after SIGTERM. A kill loses nothing but start-up time.
 	stopTimeout = 10 * time.Second
 )
+
+// MonitorClient requests the monitor addresses of nodes. It keeps no idle connection, and its local
+// ports remain available to starting nodes.
+var MonitorClient = &http.Client{Transport: &http.Transport{
+	DisableKeepAlives: true, DialContext: (&net.Dialer{Control: transport.AllowAddressReuse}).DialContext,
+}}
 
 // StartOptions selects the nodes to start and their flags.
 type StartOptions struct {
@@ -154,8 +162,7 @@ func isAnswering(ctx context.Context, url string) bool {
 	if err != nil {
 		return false
 	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := MonitorClient.Do(request)
 	if err != nil {
 		return false
 	}

@@ -51,9 +51,8 @@ func scrapeNode(ctx context.Context, url string) (*sample, error) {
 	if err != nil {
 		return nil, err
 	}
-	request.Close = true
 	request.Header.Set("Accept", string(expfmt.NewFormat(expfmt.TypeProtoDelim)))
-	response, err := http.DefaultClient.Do(request)
+	response, err := devnet.MonitorClient.Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -75,7 +75,7 @@ func (t *Transport) makeServerConfig() *tls.Config {
 
 // dialPeer returns an authenticated connection to entry.
 func (t *Transport) dialPeer(entry Peer, dialled lane) (*connection, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval, Control: AllowAddressReuse}
 	tcp, err := dialer.DialContext(t.ctx, "tcp", entry.Address)
 	if err != nil {
 		return nil, err

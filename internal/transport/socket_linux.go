@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -30,9 +31,19 @@ func (s *socket) setOption(option, value int) error {
 	if err != nil {
 		return err
 	}
+	return setSocketOption(raw, unix.IPPROTO_TCP, option, value)
+}
+
+// AllowAddressReuse is a net.Dialer.Control that sets SO_REUSEADDR. A node can then listen on a port
+// that the kernel has assigned to the outbound connection, also while that is in TIME_WAIT.
+func AllowAddressReuse(_, _ string, raw syscall.RawConn) error {
+	return setSocketOption(raw, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+}
+
+func setSocketOption(raw syscall.RawConn, level, option, value int) error {
 	var optionErr error
-	err = raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
+	err := raw.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), level, option, value)
 	})
 	return errors.Join(err, optionErr)
 }
