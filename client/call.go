@@ -39,6 +39,10 @@ func (c *call[T]) start(attemptCount int) {
 	case len(c.client.gateways) == 0:
 		c.fail(ErrNoGateways)
 		return
+	case c.ctx.Err() != nil:
+		// The watcher runs on another goroutine, so on a busy machine the request could leave first.
+		c.fail(c.ctx.Err())
+		return
 	case pendingCount > MaxPendingCalls:
 		c.fail(&RefusalError{Code: RefusalOverloaded, RetryDelay: maxRetryDelay})
 		return

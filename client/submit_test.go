@@ -33,6 +33,18 @@ func TestSubmitReportsEachStatus(t *testing.T) {
 	}
 }
 
+func TestCallWithEndedContextFailsBeforeItIsQueued(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	errs := make(chan error, 1)
+	c.SubmitAsync(ctx, signOperation(t, c, 1, client.Transfer(2, 1)), 1, func(_ *client.Receipt, err error) { errs <- err })
+	if len(errs) == 0 || !errors.Is(<-errs, context.Canceled) {
+		t.Error("SubmitAsync returned without a result, expected context.Canceled")
+	}
+}
+
 func TestCreateAccountAllocatesAnAccountForTheKey(t *testing.T) {
 	ledger := ledgertest.New()
 	c, key := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{})), client.NewPrivateKey([32]byte{7})
