@@ -118,10 +118,11 @@ func computeRate(sealedCount int64, due, sealed Span) float64 {
 	if sealedCount == 0 {
 		return 0
 	}
-	spanMs := max(due.LastMs-due.FirstMs, sealed.LastMs-sealed.FirstMs)
-	if spanMs < 1000 {
-		// A burst has no steady state, so its rate includes the wait.
-		spanMs = max(sealed.LastMs-due.FirstMs, 1)
+	scheduleMs, totalMs := due.LastMs-due.FirstMs, max(sealed.LastMs-due.FirstMs, 1)
+	spanMs := max(scheduleMs, sealed.LastMs-sealed.FirstMs)
+	if spanMs < 1000 || scheduleMs < totalMs/2 {
+		// A burst has no steady state. Much of it is executed before the first receipt, so its rate includes the wait.
+		spanMs = totalMs
 	}
 	return math.Round(10_000*float64(sealedCount)/spanMs) / 10
 }

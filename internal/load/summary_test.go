@@ -62,6 +62,13 @@ func TestWaitRunsFromDueTime(t *testing.T) {
 	checkClose(t, "SealedPerSecond of a backlog", summary.SealedPerSecond, 1)
 }
 
+func TestRateOfABurstIncludesTheWait(t *testing.T) {
+	summary := summarizeReports(t, recordSchedule(t, Config{}, 1, func(index int, r *request) {
+		r.dueTime, r.completedTime = 0, time.Duration(2+index/50*2)*time.Second
+	}))
+	checkClose(t, "SealedPerSecond", summary.SealedPerSecond, 25)
+}
+
 func TestUnansweredWaitIsInfinite(t *testing.T) {
 	statuses := []client.Status{client.StatusFailed, client.StatusSkipped, statusRefused, statusTimeout}
 	summarizeFirst := func(statusCount int) Summary {
