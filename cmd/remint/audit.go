@@ -22,8 +22,8 @@ func newAuditCommand() *cobra.Command {
 		Use: "audit --dir DIRECTORY [--sample FRACTION] [--recent N]", Args: cobra.NoArgs,
 		Short: "Check every seal from genesis and execute the sealed heights again",
 		Long: "Checks the seal, executor signatures, draw and approvals of every height, and executes the heights again on all cores.\n" +
-			"With --sample it executes a random part of them, from state proofs while the executors still serve those, and\n" +
-			"otherwise from the genesis state and the sealed writes. It exits with status 1 on any mismatch.",
+			"With --sample it executes a random part of them, from state proofs if it is small and the executors still serve\n" +
+			"those, and otherwise from the genesis state and the sealed writes. It exits with status 1 on any mismatch.",
 	}
 	var config audit.Config
 	network, flags := addConnectionFlags(command), command.Flags()

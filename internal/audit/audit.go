@@ -5,6 +5,7 @@
 // again from the genesis state, or a random sample of them from the state proofs of their chunks.
 // Executors keep only recent proofs, so an audit that cannot get one starts over with the same
 // sample and the full state, which it advances by the sealed writes between sampled heights.
+// It starts with the state if that loads faster than the proofs.
 // An audit of only the recent heights never loads the state.
 //
 // Each height is checked against the members of its epoch, which the transitions prove.
@@ -120,7 +121,7 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 	if a.RecentHeightCount > 0 {
 		a.startHeight = status.SealedHeight - min(a.RecentHeightCount, status.SealedHeight)
 	}
-	if a.SampleFraction < 1 || a.RecentHeightCount > 0 {
+	if a.RecentHeightCount > 0 || a.SampleFraction < 1 && !a.isStateFaster(status) {
 		a.report = Report{SealedHeight: status.SealedHeight, IsStateless: true}
 		if err := a.checkHeights(ctx, nil); !errors.Is(err, client.ErrNotFound) {
 			return err
@@ -134,6 +135,15 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 		return fmt.Errorf("load the genesis state: %w", err)
 	}
 	return a.checkHeights(ctx, trie)
+}
+
+// isStateFaster reports whether the genesis state is available, and probably loads in less time than
+// the state proofs of the sample. The counts of status are unproven, and affect only speed.
+func (a *auditor) isStateFaster(status *client.NetworkStatus) bool {
+	genesis := a.Client.Genesis()
+	chunkCount := max(status.SealedTransactions/uint64(genesis.Parameters.ChunkTransactions), min(status.SealedTransactions, status.SealedHeight))
+	return (a.AccountsPath != "" || genesis.Development) &&
+		a.SampleFraction*float64(chunkCount) > float64(maxChunkFetches+genesis.AccountCount/accountsPerChunkFetch)
 }
 
 // checkHeights checks the links in order, and executes the sampled heights on all cores. Their state

@@ -51,6 +51,22 @@ func TestCorrectLedgerPasses(t *testing.T) {
 	}
 }
 
+func TestLargeSampleIsExecutedFromTheState(t *testing.T) {
+	l := newLedger(t)
+	for range maxChunkFetches {
+		l.sealTransfers(nil)
+	}
+	ledgerClient := l.openClient(t)
+	for config, expectedStateless := range map[*Config]bool{
+		{SampleFraction: almostAll}: false, {SampleFraction: almostNone}: true, {RecentHeightCount: maxChunkFetches}: true,
+	} {
+		config.Client = ledgerClient
+		if report, err := Run(t.Context(), *config); err != nil || report.IsStateless != expectedStateless {
+			t.Errorf("%+v: IsStateless=%t and err=%v, expected %t", config, report.IsStateless, err, expectedStateless)
+		}
+	}
+}
+
 func TestRecentHeightsNeedOnlyTheirOwnProofs(t *testing.T) {
 	l := newLedger(t)
 	for range 3 {

@@ -116,7 +116,9 @@ func (l *ledger) openClient(t *testing.T) *client.Client {
 
 func (l *ledger) GetStatus(context.Context, *connect.Request[remintv1.GetStatusRequest]) (*connect.Response[remintv1.GetStatusResponse], error) {
 	seal := l.chain.GetSeal()
-	return connect.NewResponse(&remintv1.GetStatusResponse{GenesisHash: l.chain.Committee.GenesisHash[:], Ready: true, Seal: wire.Encode(&seal)}), nil
+	return connect.NewResponse(&remintv1.GetStatusResponse{
+		GenesisHash: l.chain.Committee.GenesisHash[:], Ready: true, Seal: wire.Encode(&seal), SealedTransactions: l.nonce,
+	}), nil
 }
 
 func (l *ledger) StreamBlocks(_ context.Context, request *connect.Request[remintv1.StreamBlocksRequest], stream *connect.ServerStream[remintv1.StreamBlocksResponse]) error {

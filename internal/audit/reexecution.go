@@ -23,6 +23,9 @@ const (
 	chunkFetchesPerSecond = 40
 )
 
+// accountsPerChunkFetch genesis accounts load in about the time of one fetch. See journal/audit.md.
+const accountsPerChunkFetch = 10_000
+
 // advanceState applies height to trie. For a sampled height it also builds the state proofs, so that
 // signatures and contract work, which are most of the cost, need not wait for earlier heights.
 func advanceState(committee *protocol.Committee, trie *state.Trie, height *linkedHeight) error {
