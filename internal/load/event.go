@@ -24,6 +24,8 @@ type event struct {
 	readName  string
 	operation client.Operation
 	copyCount int
+	// hasPublicKey is set if the trace line has a public_key, which may be zero.
+	hasPublicKey bool
 	// isOutsideDrop marks the background traffic of a workload that has a hot drop.
 	isOutsideDrop bool
 	// line is the trace line without its closing brace, or nil in a workload.

@@ -49,7 +49,7 @@ func signEvent(ledger *client.Client, e *event, sendTime time.Time) (*client.Tra
 		keyIndex = createdKeyIndex
 	}
 	key := devkeys.DeriveAccountKey(genesis.DevelopmentSeed, keyIndex)
-	if operation := &e.operation; operation.PublicKey == (client.PublicKey{}) {
+	if operation := &e.operation; !e.hasPublicKey {
 		switch operation.Kind {
 		case protocol.CreateAccount:
 			operation.PublicKey = devkeys.DeriveAccountKey(genesis.DevelopmentSeed, createdKeyIndex).Public()

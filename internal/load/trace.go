@@ -123,7 +123,8 @@ func (p *lineParser) parseTransaction(name string, parsed *event) {
 			p.parseInteger(name, value)
 		}
 	})
-	if p.hasField("public_key") && operation.PublicKey.UnmarshalText([]byte(p.parseString("public_key"))) != nil {
+	parsed.hasPublicKey = p.hasField("public_key")
+	if parsed.hasPublicKey && operation.PublicKey.UnmarshalText([]byte(p.parseString("public_key"))) != nil {
 		p.reject("public_key", "64 hexadecimal digits")
 	}
 	if p.hasField("metadata") {
