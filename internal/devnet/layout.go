@@ -4,6 +4,8 @@ package devnet
 
 import (
 	"fmt"
+	"net"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -12,6 +14,8 @@ import (
 )
 
 const loopbackAddress = "127.0.0.1"
+
+var hostNamePattern = regexp.MustCompile(`^[\w.-]+$`)
 
 // Host is one machine and the number of nodes of each role on it.
 type Host struct {
@@ -83,6 +87,9 @@ func ReadHosts(path string) ([]Host, error) {
 		}
 		hosts, lineNumbers[host.Address] = append(hosts, host), index+1
 	}
+	if len(hosts) == 0 {
+		return nil, fmt.Errorf("%s has no host, expected lines of an address and ROLE=COUNT fields that end with LF or CRLF", path)
+	}
 	return hosts, nil
 }
 
@@ -90,6 +97,9 @@ func parseHost(fields []string) (Host, error) {
 	host := Host{Address: fields[0]}
 	if len(fields) == 1 || strings.Contains(host.Address, "=") {
 		return host, fmt.Errorf("found %q, expected an address and then ROLE=COUNT fields", strings.Join(fields, " "))
+	}
+	if net.ParseIP(host.Address) == nil && !hostNamePattern.MatchString(host.Address) {
+		return host, fmt.Errorf("address %q, expected a host name or an IP address without a port", host.Address)
 	}
 	for _, field := range fields[1:] {
 		name, value, _ := strings.Cut(field, "=")

@@ -35,11 +35,15 @@ func TestHostsFileErrorsNameTheLine(t *testing.T) {
 		"b verifier":            `field "verifier": expected verifier=COUNT`,
 		"b verifier=-1":         `field "verifier=-1"`,
 		"b verifier=4096":       `field "verifier=4096"`,
+		"b:9000 verifier=1":     `address "b:9000", expected a host name`,
+		"b, verifier=1":         `address "b,"`,
 		"a verifier=1":          "host a is already on line 1",
 	} {
 		_, err := readHostsText(t, "a executor=1\n\n"+line)
 		require.ErrorContains(t, err, "line 3: "+expected)
 	}
+	_, err := readHostsText(t, "# comment\ra executor=1")
+	require.ErrorContains(t, err, "has no host")
 }
 
 func TestConsecutiveNodesSpanSitesAndHosts(t *testing.T) {
