@@ -58,8 +58,8 @@ func newDevnetCommand() *cobra.Command {
 		if command.Flags().Changed("emulate-round-trip") {
 			spec.GetSite = launch.GetEmulatedSite
 		}
-		if err := devnet.Generate(*directory, spec); err != nil {
-			return err
+		if err := generateNetwork(command.Context(), *directory, spec); err != nil {
+			return ignoreInterruption(command.Context(), err)
 		}
 		return runNodes(*directory, "")
 	}

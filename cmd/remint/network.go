@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -54,13 +56,35 @@ func newGenerateCommand() *cobra.Command {
 		if spec.Layout.Hosts, err = devnet.ReadHosts(*hostsPath); err != nil {
 			return err
 		}
-		if err := devnet.Generate(*directory, spec); err != nil {
+		if err := generateNetwork(command.Context(), *directory, spec); err != nil {
 			return err
 		}
 		command.Printf("Copy %s to each machine (accounts.bin is optional), and run there: remint network start --dir %[1]s --host ADDRESS\n", *directory)
 		return nil
 	}
 	return command
+}
+
+// generateNetwork returns as soon as ctx ends. The process then exits, and a later call starts over.
+func generateNetwork(ctx context.Context, directory string, spec devnet.Spec) error {
+	result := make(chan error, 1)
+	go func() { result <- devnet.Generate(directory, spec) }()
+	select {
+	case err := <-result:
+		// The genesis state is garbage now, and the nodes are about to build their own.
+		debug.FreeOSMemory()
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// ignoreInterruption returns nil after a signal, which is the normal end of a running network.
+func ignoreInterruption(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 func newStartCommand() *cobra.Command {
@@ -92,10 +116,7 @@ func addRunFlags(command *cobra.Command) func(directory, host string) error {
 		ctx := command.Context()
 		network, err := startNetwork(command, directory, devnet.StartOptions{Host: host, GetFlags: getFlags})
 		if err != nil {
-			if ctx.Err() != nil {
-				return nil
-			}
-			return err
+			return ignoreInterruption(ctx, err)
 		}
 		defer network.Stop()
 		fmt.Fprintf(command.OutOrStdout(), "ready: %d nodes, gateways %v\n", network.CountNodes(), network.Manifest.Gateways)
