@@ -17,7 +17,7 @@ var (
 	// height that the Client had already verified.
 	ErrStale = errors.New("stale answer")
 	// ErrNotFound reports that no gateway supplied the requested data. It proves nothing.
-	ErrNotFound = errors.New("not found")
+	ErrNotFound = errors.New("no gateway supplied the data")
 	// ErrExpired reports a proof that a transaction will never execute: its nonce is unused at a
 	// sealed time past its expiry.
 	ErrExpired = errors.New("transaction expired and will never execute")

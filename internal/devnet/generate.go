@@ -45,7 +45,7 @@ type plannedNode struct {
 // IsGenerated reports whether directory holds a completely generated network.
 func IsGenerated(directory string) bool {
 	_, err := os.Stat(filepath.Join(directory, manifestName))
-	return !errors.Is(err, fs.ErrNotExist)
+	return err == nil
 }
 
 // Generate writes a new network to directory. It writes the manifest last, so that an interrupted

@@ -92,8 +92,9 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 		if options.Host != "" && entry.Host != options.Host {
 			continue
 		}
-		if len(n.processes) == 0 && isAnswering(ctx, entry.Monitor+"/healthz") {
-			return fmt.Errorf("a node already answers at %s: stop the running network, or generate one in a new directory with another --base-port", entry.Monitor)
+		if isAnswering(ctx, entry.Monitor+"/healthz") {
+			return fmt.Errorf("a node already answers at %s, the address of %s: stop it, or generate a network in a new directory with another --base-port",
+				entry.Monitor, entry.Name)
 		}
 		if entry.Role.HasState() {
 			if err := restoreAccountsFile(directory); err != nil {
