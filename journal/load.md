@@ -76,3 +76,18 @@ and was stopped after 300 s. The parser takes 3.6 µs per line on one core, whic
 
 Generating 6,000,000 accounts takes 13 s, and a profile puts 87% of its CPU time in Ed25519 key derivation, on all cores.
 A `small` devnet of that size was ready after 23 s, resumed in 10 s and stopped in 0.6 s. Nothing was changed.
+
+## The demo on few cores
+
+On 2 cores the demo's waits were over a second at only 80 tx/s. Its 25 nodes use about 6 of 8 cores at 320 tx/s, of which contract
+work explains about 2. The rest is probably the fixed cost of 20 blocks per second. The p99 in ms, from three alternating runs at 40 tx/s per core:
+
+| `--block-interval-ms` | 2 cores | 4 cores |
+|---|---|---|
+| 50 | 2,120, 2,249 and 1,742 | 729, 944 and 593 |
+| 100 | 2,198, 1,321 and 1,710 | 320, 254 and 451 |
+| 150 | 1,608, 605 and 1,140 | 341, 326 and 322 |
+| 200 | 557, 461 and 517 | 397, 381 and 415 |
+
+The `small` profile now uses 400 ms divided by the number of cores, and at least the default of 50 ms, so 8 or more cores are unaffected.
+Three further alternating runs on 2 cores had a p99 of 1,329, 1,305 and 2,196 ms before, and 1,188, 417 and 430 ms after.

@@ -22,6 +22,7 @@ func newDemoCommand() *cobra.Command {
 	config := load.Config{Workload: "drop", Progress: getProgressOutput()}
 	flags := command.Flags()
 	addSpecFlags(flags, &spec)
+	flags.Lookup("block-interval-ms").Usage += "; by default up to 400 on fewer than 8 cores"
 	flags.Float64Var(&config.Rate, "rate", float64(demoRatePerCore*runtime.GOMAXPROCS(0)), "transactions per second")
 	flags.DurationVar(&config.Duration, "duration", 10*time.Second, "length of the drop")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -54,7 +55,7 @@ func startDemoNetwork(command *cobra.Command, directory string, spec devnet.Spec
 	}
 	fmt.Fprintf(command.OutOrStdout(), "starting %d collectors, %d consensus nodes, %d executors, %d verifiers and %d gateways\n",
 		profile.Clusters*profile.ClusterSize, profile.Consensus, profile.Executors, profile.Verifiers, profile.Gateways)
-	spec.Layout, spec.AccountCount = profile.MakeLayout(), profile.Accounts
+	applyProfile(&spec, profile, command.Flags())
 	if err := devnet.Generate(directory, spec); err != nil {
 		return nil, err
 	}

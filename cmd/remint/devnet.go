@@ -32,7 +32,7 @@ func newDevnetCommand() *cobra.Command {
 		overrides[name] = flags.Uint16(name, 0, "override the profile's count")
 	}
 	flags.Lookup("workers").Usage = "workers of each executor"
-	flags.Lookup("block-interval-ms").Usage += "; the full profile defaults to 400"
+	flags.Lookup("block-interval-ms").Usage += "; by default 400 in the full profile, and up to 400 in the small one on fewer than 8 cores"
 	command.Flags().AddFlagSet(flags)
 	runNodes := addRunFlags(command)
 
@@ -49,12 +49,7 @@ func newDevnetCommand() *cobra.Command {
 				*count = int(*overrides[name])
 			}
 		}
-		if spec.Layout = profile.MakeLayout(); !flags.Changed("accounts") {
-			spec.AccountCount = profile.Accounts
-		}
-		if profile.BlockIntervalMs != 0 && !flags.Changed("block-interval-ms") {
-			spec.Parameters.BlockIntervalMs = profile.BlockIntervalMs
-		}
+		applyProfile(&spec, profile, flags)
 		if command.Flags().Changed("emulate-round-trip") {
 			spec.GetSite = launch.GetEmulatedSite
 		}
@@ -64,4 +59,14 @@ func newDevnetCommand() *cobra.Command {
 		return runNodes(*directory, "")
 	}
 	return command
+}
+
+// applyProfile sets the layout of spec, and the other values of profile that flags do not override.
+func applyProfile(spec *devnet.Spec, profile devnet.Profile, flags *pflag.FlagSet) {
+	if spec.Layout = profile.MakeLayout(); !flags.Changed("accounts") {
+		spec.AccountCount = profile.Accounts
+	}
+	if profile.BlockIntervalMs != 0 && !flags.Changed("block-interval-ms") {
+		spec.Parameters.BlockIntervalMs = profile.BlockIntervalMs
+	}
 }

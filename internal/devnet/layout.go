@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
 )
 
 const loopbackAddress = "127.0.0.1"
@@ -45,7 +47,10 @@ type Profile struct {
 func GetProfile(name string) (Profile, error) {
 	switch name {
 	case "small":
-		return Profile{Clusters: 2, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 7, Gateways: 2, Accounts: 100_000}, nil
+		return Profile{
+			Clusters: 2, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 7, Gateways: 2, Accounts: 100_000,
+			BlockIntervalMs: computeSmallBlockIntervalMs(runtime.GOMAXPROCS(0)),
+		}, nil
 	case "medium":
 		return Profile{Clusters: 4, ClusterSize: 7, Consensus: 16, Executors: 10, Verifiers: 76, Gateways: 2, Accounts: 1_000_000}, nil
 	case "full":
@@ -53,6 +58,12 @@ func GetProfile(name string) (Profile, error) {
 		return Profile{Clusters: 40, ClusterSize: 7, Consensus: 64, Executors: 10, Verifiers: 546, Gateways: 4, Accounts: 6_000_000, BlockIntervalMs: 400}, nil
 	}
 	return Profile{}, fmt.Errorf("unknown profile %q: expected small, medium or full", name)
+}
+
+// computeSmallBlockIntervalMs keeps the fixed cost of blocks from saturating fewer than 8 cores. See journal/load.md.
+func computeSmallBlockIntervalMs(coreCount int) uint64 {
+	const singleCoreIntervalMs = 400
+	return max(singleCoreIntervalMs/uint64(coreCount), protocol.GetDefaultParameters().BlockIntervalMs)
 }
 
 // MakeLayout returns the layout of p on loopback.

@@ -58,6 +58,14 @@ func TestConsecutiveNodesSpanSitesAndHosts(t *testing.T) {
 	}
 }
 
+func TestSmallProfileHasFewerBlocksOnFewCores(t *testing.T) {
+	for coreCount, expected := range map[int]uint64{2: 200, 8: 50, 32: 50} {
+		if intervalMs := computeSmallBlockIntervalMs(coreCount); intervalMs != expected {
+			t.Errorf("coreCount=%d: intervalMs=%d, expected %d", coreCount, intervalMs, expected)
+		}
+	}
+}
+
 func TestProfileSizes(t *testing.T) {
 	for name, expected := range map[string][peer.RoleCount]int{
 		"small":  {peer.Collector: 8, peer.Consensus: 4, peer.Executor: 4, peer.Verifier: 7, peer.Gateway: 2},
