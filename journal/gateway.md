@@ -155,3 +155,19 @@ Not adopted:
 - **Fewer streams per HTTP/2 connection.** In that profile the network was overloaded, with waits of 5 s, and 14% of the CPU went
   to Go's write scheduler, which visits every open stream for each frame. In a separate program with 1,700 open streams, a limit
   of 256 instead of 4,096 saved only 4 to 7% of the CPU of client and server. It was not tried on the test machines.
+
+## Credits for unfunded transactions
+
+A gateway ordered only 250 transactions a second per address that its sealed state would skip, because nobody pays for them. One
+address can be a storefront's server with thousands of players, so a hot account that ran out of funds, or a wave of new accounts,
+got refusals on an idle network instead of verifiable answers.
+
+| Option | Verdict |
+|---|---|
+| A higher fixed rate (reasoned) | Any figure is too low for a large storefront or too high for an attacker with many addresses. |
+| No limit until overload (reasoned) | Free transactions could fill the archives for ever. |
+| A credit for each admitted transaction (reasoned) | An account with one fee left passes the screening any number of times. |
+| **A credit for each fee that a receipt shows** | Chosen. A skip costs the network less than the paid transaction that earned it. |
+
+On the `small` profile, a trace of 45,001 transactions at 3,000 tx/s had 40% from an account without funds. In three alternating
+pairs, 6,568, 6,601 and 6,575 were refused before, and none after. A transaction that goes to several gateways earns a credit at each.

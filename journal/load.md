@@ -72,7 +72,7 @@ and was stopped after 300 s. The parser takes 3.6 µs per line on one core, whic
 | A `public_key` of zeros was replaced by a generated key. | The trace's key is used. |
 | With `--base-port` in the ephemeral range, 15 of 30 starts of a `small` devnet failed: a node's port was the local port of another node's connection. | Outbound connections set `SO_REUSEADDR`, and 30 of 30 started, in a network namespace with no other program. Retrying the bind cannot help, because the connections are persistent (reasoned). |
 | With 6,000,000 accounts, `devnet` exited 22 to 26 s after a SIGINT during generation, and kept 2.0 GB afterwards. | It exits within 0.1 s (three alternating runs), and keeps 50 MB. |
-| At 1,250 tx/s from unknown accounts, 2,598 of 6,250 were refused instead of skipped, so the p99 was infinite. Accounts without funds behave alike. | Unchanged and documented. The limit bounds ordering that nobody pays for, and the paying half was sealed. |
+| At 1,250 tx/s from unknown accounts, 2,598 of 6,250 were refused instead of skipped, so the p99 was infinite. Accounts without funds behave alike. | Fees now earn credits: see [gateway.md](gateway.md#credits-for-unfunded-transactions). |
 
 Generating 6,000,000 accounts takes 13 s, and a profile puts 87% of its CPU time in Ed25519 key derivation, on all cores.
 A `small` devnet of that size was ready after 23 s, resumed in 10 s and stopped in 0.6 s. Nothing was changed.

@@ -20,6 +20,8 @@ const (
 	// A forgery has a bad signature, which makes its whole batch cost about three times as much.
 	forgeriesPerSecond = 20
 	forgeryBurst       = 2000
+	// maxCreditCount bounds the unpaid ordering that an address can save up for one burst.
+	maxCreditCount = 100_000
 )
 
 // clientLimits holds the budgets of one address. It is safe for concurrent use.
@@ -28,6 +30,17 @@ type clientLimits struct {
 	slots                                    workSlots
 	// receiptHeight is the highest height of which the address was sent a receipt at its seal.
 	receiptHeight atomic.Uint64
+	// creditCount grows by one for each fee that the address's transactions paid, and each credit orders
+	// one conditional transaction outside the budgets. Only the loop writes it.
+	creditCount atomic.Int64
+}
+
+func (l *clientLimits) addCredit() { l.creditCount.Store(min(l.creditCount.Load()+1, maxCreditCount)) }
+
+func (l *clientLimits) takeCredit() bool {
+	count := l.creditCount.Load()
+	l.creditCount.Store(max(count-1, 0))
+	return count > 0
 }
 
 func (g *Gateway) getClientLimits(client string) *clientLimits {

@@ -109,6 +109,7 @@ func TestDependentTransactionIsNotRefusedFromAStateBelowItsReceipt(t *testing.T)
 	for account := range uint64(16) {
 		key := devkeys.DeriveAccountKey(protocol.Hash{}, account)
 		receipt, _ := n.obtainEarlyReceipt(g, account, protocol.Operation{Kind: protocol.CreateAccount, PublicKey: key.Public()})
+		g.SpendCredits("client")
 		dependent := protocol.Transaction{
 			ChainID: n.committee.ChainID, Account: receipt.Outcome.Allocated, Operation: protocol.Operation{Kind: protocol.Transfer},
 			ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()),

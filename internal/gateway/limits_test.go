@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
@@ -69,5 +70,29 @@ func TestUnpaidFloodSkipsScreeningAndSparesPayingTransactions(t *testing.T) {
 		if receipt, err := n.verifyReceipt(updates[1+index].GetOutcome().GetReceipt()); err != nil || receipt.TransactionID != transaction.ComputeID() {
 			t.Errorf("update %v, expected the receipt of %s; error: %v", updates[1+index], transaction.ComputeID(), err)
 		}
+	}
+}
+
+func TestEachPaidFeeOrdersOneUnfundedTransaction(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	g.ExhaustConditionalBudget()
+	signUnfunded := func(nonce uint64) protocol.RawTransaction {
+		transaction := protocol.Transaction{
+			ChainID: n.committee.ChainID, Account: 1 << 40, Nonce: nonce, Operation: protocol.Operation{Kind: protocol.Transfer},
+			ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()),
+		}
+		return transaction.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, 0))
+	}
+	// Neither a copy nor a resubmission pays a fee.
+	first, second := n.signTransfer(1, 0, 1), n.signTransfer(2, 0, 1)
+	n.submitAndWait(g, first, first, second)
+	n.submitAndWait(g, first)
+	for nonce := range uint64(2) {
+		unfunded := signUnfunded(nonce)
+		n.requireReceipt(n.submitAndWait(g, unfunded)[0], unfunded, protocol.CodeUnknownAccount)
+	}
+	if update := n.submitAndWait(g, signUnfunded(2))[0]; update.Refusal != protocol.CodeUnknownAccount.String() {
+		t.Errorf("update %+v after 2 fees and 2 skips, expected the refusal unknown_account", update)
 	}
 }

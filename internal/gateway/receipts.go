@@ -111,7 +111,11 @@ func (g *Gateway) answerMatches(matches []match) {
 	now := g.env.Now()
 	var submissions []*submission
 	for index := range matches {
-		for _, w := range matches[index].pending.waiters {
+		for waiterIndex, w := range matches[index].pending.waiters {
+			// A transaction pays one fee, however many copies wait for it.
+			if waiterIndex == 0 && matches[index].update.Outcome.Reason.Status() != protocol.StatusSkipped {
+				w.submission.limits.addCredit()
+			}
 			if len(w.submission.unsent) == 0 {
 				submissions = append(submissions, w.submission)
 			}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/gateway/routing"
@@ -17,7 +18,7 @@ const (
 	screenJobTransactions = 1024
 	signatureBatchSize    = 64
 	// The budget for transactions that the sealed state would skip but an unsealed one may fix. One
-	// address may use half of it.
+	// address may use half of it, after its credits.
 	conditionalPerSecond = 500
 	conditionalBurst     = 4000
 )
@@ -109,7 +110,7 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 				g.addUpdate(w, *v.answer)
 			case p != nil:
 				p.waiters = append(p.waiters, w)
-			case v.code == protocol.CodeNone || v.isConditional() && s.limits.conditional.AllowN(now, 1) && !g.limiter.IsOverloaded() && g.conditionalBudget.AllowN(now, 1):
+			case v.code == protocol.CodeNone || v.isConditional() && g.admitConditional(s.limits, now):
 				p = &pendingTransaction{id: v.id, waiters: []waiter{w}}
 				g.pending[v.id] = p
 				attempts = append(attempts, g.startAttempt(p, raw, s.arrivedAt))
@@ -128,6 +129,15 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 func (v *verdict) isConditional() bool {
 	return !v.isNonceUsed &&
 		slices.Contains([]protocol.Code{protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee}, v.code)
+}
+
+// admitConditional charges one conditional transaction to the address with limits. It charges in overload
+// too, so that the prefilter then answers that address without signature checks.
+func (g *Gateway) admitConditional(limits *clientLimits, now time.Time) bool {
+	if limits.takeCredit() {
+		return !g.limiter.IsOverloaded()
+	}
+	return limits.conditional.AllowN(now, 1) && !g.limiter.IsOverloaded() && g.conditionalBudget.AllowN(now, 1)
 }
 
 // makeRefusal returns the answer to a transaction that is not ordered. It is temporary if the address
