@@ -25,7 +25,7 @@ const (
 // networkOptions configures a testNetwork. The default has 4 consensus nodes, 4 executors and 13
 // verifiers, whose first stage is 5 of 7.
 type networkOptions struct {
-	seed                                                       uint64
+	seed, blockIntervalMs                                      uint64
 	consensusCount, executorCount, verifierCount, securityBits int
 	// wrapEnv, if not nil, replaces the environment of each Sealer.
 	wrapEnv func(node.Env) node.Env
@@ -59,6 +59,7 @@ func dealCommittee(t testing.TB, options networkOptions) (*protocol.Committee, m
 		Executors: cmp.Or(options.executorCount, 4), Verifiers: cmp.Or(options.verifierCount, 13),
 	})
 	genesis.Parameters.SecurityBits = cmp.Or(options.securityBits, genesis.Parameters.SecurityBits)
+	genesis.Parameters.BlockIntervalMs = cmp.Or(options.blockIntervalMs, genesis.Parameters.BlockIntervalMs)
 	committee, err := protocol.NewCommittee(genesis)
 	if err != nil {
 		t.Fatal(err)
