@@ -27,6 +27,9 @@ const (
 	// minOutageTimeout applies until half of the first approvals have arrived. The cause is then
 	// overload, missing data or this node's own connection, which more verifiers would not help.
 	minOutageTimeout = 3 * time.Second
+	// In first samples of at most maxSmallSampleSize verifiers in all, a quarter of the approvals rules
+	// out an outage. A faulty third holds over half of a sample of 26 in 1 of 40 draws, and of 130 in 1 of 30,000.
+	maxSmallSampleSize = 128
 	// The acknowledgement and work timeouts last at least these numbers of block intervals. A network
 	// with rare blocks gains little from a fast replacement, and may have no spare CPU for it.
 	acknowledgementIntervals, workIntervals = 3, 15
@@ -52,14 +55,25 @@ func (r *request) isOverdue(now time.Time, timeouts requestTimeouts) bool {
 // and which, unlike the node's earlier samples, reflects a load step at once.
 func (a *aggregation) computeTimeouts() requestTimeouts {
 	blockInterval := time.Duration(a.sealer.committee.Parameters.BlockIntervalMs) * time.Millisecond
-	if a.medianTime == 0 {
+	medianTime := a.estimateMedianTime()
+	if medianTime == 0 {
 		timeout := max(minOutageTimeout, 2*workIntervals*blockInterval, 3*a.sealer.aggregator.latencies.getTimeout())
 		return requestTimeouts{timeout, timeout}
 	}
-	acknowledgement := max(a.roundTrip*5/4+acknowledgementMargin, min(a.medianTime, maxAcknowledgementPace))
+	acknowledgement := max(a.roundTrip*5/4+acknowledgementMargin, min(medianTime, maxAcknowledgementPace))
 	// The share of the age keeps a node that loses its connections from widening through all stages.
 	acknowledgement = max(acknowledgement, a.getAge()/3, acknowledgementIntervals*blockInterval)
-	return requestTimeouts{acknowledgement, max(minWorkTimeout, workIntervals*blockInterval, workTimeoutFactor*a.medianTime, acknowledgement)}
+	return requestTimeouts{acknowledgement, max(minWorkTimeout, workIntervals*blockInterval, workTimeoutFactor*medianTime, acknowledgement)}
+}
+
+// estimateMedianTime returns 0 in an outage. If faulty verifiers may be withholding the median of a
+// small sample, the node's earlier approvals stand in for it.
+func (a *aggregation) estimateMedianTime() time.Duration {
+	sampleSize := len(a.chunks) * a.assignment.Stages()[0].SampleSize
+	if a.medianTime == 0 && sampleSize <= maxSmallSampleSize && 4*a.firstStageCount >= sampleSize {
+		return a.sealer.aggregator.latencies.getTimeout() / 2
+	}
+	return a.medianTime
 }
 
 // isReminderDue is always true in later rounds, because verifiers answer only the first one unasked.

@@ -48,3 +48,16 @@ func TestRequestTimeoutsFollowLongBlockInterval(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) { requireReplacement(t, uint64(interval.Milliseconds()), c) })
 	}
 }
+
+// A faulty third holds the majority of a small sample by chance, but not that of a large one.
+func TestFaultyMajorityOfSmallSampleIsNoOutage(t *testing.T) {
+	t.Parallel()
+	for _, c := range []replacementCase{
+		{"silent majority of 1 chunk", silentVerifier, 1, 66, acknowledgementMargin},
+		{"stalling majority of 1 chunk", stallingVerifier, 1, 66, minWorkTimeout},
+		{"outage of 1 chunk", silentVerifier, 1, 85, minOutageTimeout},
+		{"outage of 5 chunks", silentVerifier, 5, 60, minOutageTimeout},
+	} {
+		t.Run(c.name, func(t *testing.T) { requireReplacement(t, 50, c) })
+	}
+}
