@@ -53,8 +53,18 @@ that were read.
   128, which took one seed from 10.5 to 2.5 s.
 - **View timeouts that grew during a long loss of messages** (7.2 s in seed 9992). They must grow, since the delay may be real.
 - **Executors that were cut off for more than 5 s** have lost their subscriptions, and renew them once a second.
-- The time until every transaction is answered still reaches 34 s. In the two slow seeds that were read, sealing was normal
-  and one gateway lied; the simulator's client tries a random gateway every 1.5 s.
+- **An executor that lacks a block** probably waits for the follower's request backoff, of up to 2 s (a gap of 2.1 s in seed 571).
+- The time until every transaction is answered still reaches 34 s. That is not a gap between seals; see below.
+
+A second reading, on commit 6d31eaf, changed none of these. In seeds 0 to 2,999, five gaps exceeded 2 s, and the longest was 3.7 s.
+
+| Seed | Measured | Cause | Option, reasoned only |
+|---|---|---|---|
+| 10704, 170, 1456 | Gaps of 5.9, 3.7 and 2.5 s | The 2 s timeout, and then the executions. It takes over 32 sealed heights that no executor archived, although archives are synced within 200 ms. | Execute at once if all peers refuse. A refusal also means a rate limit, and telling the two apart changes the wire format. |
+| 729 (9992 now has a gap of 0.4 s) | A gap of 2.7 s | Some message types were dropped for 11 s, and the last view waited for its grown timeout. | Repeat proposals. It helps only if votes arrive while proposals are lost. |
+| 1626, 126 | 14.7 and 30.9 s until the last answer, with gaps of 0.7 and 0.4 s | The simulator's client returns to a lying gateway, and its window has 128 transactions. With an honest gateway after the faults: 6.5 and 22.9 s. With the default window too: 1.3 and 3.0 s. | None needed. |
+
+**Wrong guess:** that the simulator's congestion limit of 2 slowed seed 126. With a limit of 64 it still took 23.0 s.
 
 ## TCP (measured)
 
@@ -95,3 +105,57 @@ likely cause is a second dead leader before the silent nodes are skipped, which 
 Dead leaders and aggregators together cost 22 ms per block afterwards. A height lacks one of its three aggregators with
 probability 0.37, and that region then learns the approved result one wide-area delay later. Replacing the aggregator would need
 546 verifiers to agree on who is dead, so it was not tried.
+
+## A faulty majority of a small sample
+
+`TestMediumByzantineNodesInEveryRole` once had about 5 s without a seal ([review.md](review.md)).
+
+An aggregator's timeouts follow the median approval time. Until half of the first approvals had arrived, it assumed an outage and
+waited 3 s, or 30 block intervals, which is 6 s in that test. But under a light load a block has one chunk, and 25 faulty verifiers
+of 76 hold 11 of its sample of 21 in 1 of 38 draws. At 20 blocks a second, that usually happens before the demotion. The log of a
+stalled run shows it: 10 approvals, no median, and the first widening after 3.5 s. With 546 verifiers the chance is 1 in 48.
+Earlier measurements missed it, because the benchmarks have many chunks per block, and the sweep allows gaps of 20 s.
+
+| Option | Verdict |
+|---|---|
+| Take the first quartile instead of the median | Reasoned only. Reminders come sooner without any fault, and a faulty third can set the time. |
+| Shorten the outage timeout | Reasoned only. It is what keeps an overload from widening every chunk. |
+| If the first samples have at most 128 verifiers and a quarter has approved, use the node's earlier approval times as the median | Chosen. Reminders are unchanged, and so are blocks of 5 or more chunks at full size. |
+
+**Simulated time.** The `medium` size in three regions, 25 tx/s, the 6 s after the load or the fault begins, 24 seeds:
+
+| Longest gap between seals: p50 / maximum (seeds above 2 s) | Before | After |
+|---|---|---|
+| f silent verifiers | 2,536 / 3,421 ms (13) | 513 / 636 (0) |
+| f nodes of each role lose power | 2,748 / 3,299 (14) | 512 / 922 (0) |
+| f silent collectors, consensus nodes and verifiers, f withholding executors and a lying gateway | 1,949 / 2,986 (11) | 881 / 1,676 (0) |
+| The faults of that test | 959 / 2,705 (2) | 873 / 2,369 (1) |
+| The same with its block interval of 200 ms | 1,421 / 4,510 (2) | 1,414 / 2,430 (1) |
+| A tenth of each role and 2 executors lose power | 407 / 701 (0) | The same |
+
+In the remaining seed at 50 ms, all three withholding executors are in one region. Its verifiers ask each in turn, which takes 1 s,
+and the widened sample then waits for the work timeout. That was not changed.
+
+**Real processes.** `devnet` with `--work 500` at 100 tx/s for 8 to 12 s, old and new alternately, on 14 cores of a busy machine
+(load average 70 to 600). The table has `max_seal_gap_ms` of each run, and the highest p99. Nothing was refused or timed out.
+
+| | Before | p99 | After | p99 |
+|---|---|---|---|---|
+| `medium`, no fault | 157, 187, 166 | 415 | 100, 154, 96 | 524 |
+| 25 silent verifiers | 698, 305, **3,479**, 202, 320, 530 | **4,792** | 230, 306, 294, 436, 274, 458 | 894 |
+| The third row above | **3,686**, **2,910**, 991 | **4,329** | 394, 391, 555 | 868 |
+| The faults of that test | 895, 1,103, 602 | 2,241 | 546, 1,198, 606 | 1,647 |
+| Dropping collectors, censors, wrong results, three kinds of faulty verifier and a lying gateway | 789, 757, 974 | 2,443 | 887, 743, 665 | 1,828 |
+| 3 collectors, 3 consensus nodes, 2 executors and 8 verifiers killed | 289, 395, 298 | 499 | 302, 240, 212 | 645 |
+| f of each role killed | **2,002**, **3,134**, 481 | 3,461 | 495, 414, 362 | 2,327 |
+| f of each role paused | **3,031**, **2,709**, **2,963** | 3,287 | 253, 393, 238 | 553 |
+| `small`, f of each role and a gateway killed | 260, 259, 362, 279, 477, 298 | 610 | 576, 448, 588, 254, 283, 244 | 506 |
+| `small`, the same paused | 496, 218, 274 | 613 | 218, 243, 446 | 640 |
+
+The change cannot explain the `small` rows, where 2 faulty verifiers never hold more than half of a sample of 4. Each of the 22
+behaviours alone, on f nodes with the change, had a gap of at most 525 ms and a p99 of at most 1,881 ms in one run. Saturated at
+`--work 5000`, the old version sealed 495, 437 and 490 tx/s and the new one 430, 519 and 488, with at most 2 widenings in a run.
+Seeds 0 to 3,499 of the sweep pass.
+
+That this caused the 5 s is inferred from the timeout and the simulation. Twenty runs of the old version with that test's faults
+and parameters had gaps of at most 1.9 s: false challengers are convicted within a few blocks, which leaves few draws.
