@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
@@ -73,26 +72,51 @@ func TestUnpaidFloodSkipsScreeningAndSparesPayingTransactions(t *testing.T) {
 	}
 }
 
+func (n *network) signUnfunded(nonce uint64) protocol.RawTransaction {
+	return n.signTransaction(1<<40, nonce, protocol.Operation{Kind: protocol.Transfer})
+}
+
 func TestEachPaidFeeOrdersOneUnfundedTransaction(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
 	g.ExhaustConditionalBudget()
-	signUnfunded := func(nonce uint64) protocol.RawTransaction {
-		transaction := protocol.Transaction{
-			ChainID: n.committee.ChainID, Account: 1 << 40, Nonce: nonce, Operation: protocol.Operation{Kind: protocol.Transfer},
-			ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()),
-		}
-		return transaction.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, 0))
-	}
 	// Neither a copy nor a resubmission pays a fee.
 	first, second := n.signTransfer(1, 0, 1), n.signTransfer(2, 0, 1)
 	n.submitAndWait(g, first, first, second)
 	n.submitAndWait(g, first)
 	for nonce := range uint64(2) {
-		unfunded := signUnfunded(nonce)
+		unfunded := n.signUnfunded(nonce)
 		n.requireReceipt(n.submitAndWait(g, unfunded)[0], unfunded, protocol.CodeUnknownAccount)
 	}
-	if update := n.submitAndWait(g, signUnfunded(2))[0]; update.Refusal != protocol.CodeUnknownAccount.String() {
+	if update := n.submitAndWait(g, n.signUnfunded(2))[0]; update.Refusal != protocol.CodeUnknownAccount.String() {
 		t.Errorf("update %+v after 2 fees and 2 skips, expected the refusal unknown_account", update)
+	}
+}
+
+// Between an early receipt and its commit, the screening accepts the executed transaction again.
+func TestResubmissionBeforeTheCommitEarnsNoCredit(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	g.ExhaustConditionalBudget()
+	// The simulated work delays decide whether the screening or the commit is first.
+	const feeCount = 16
+	for account := range uint64(feeCount) {
+		transaction := n.signTransfer(account, 0, 1)
+		updates, _ := n.startSubmission(g, transaction)
+		n.waitUntil("the transaction has a receipt", func() bool { return len(updates) == 1 })
+		n.requireReceipt(n.submitAndWait(g, transaction)[0], transaction, protocol.CodeNone)
+	}
+	var unfunded []protocol.RawTransaction
+	for nonce := range uint64(2 * feeCount) {
+		unfunded = append(unfunded, n.signUnfunded(nonce))
+	}
+	orderedCount := 0
+	for _, update := range n.submitAndWait(g, unfunded...) {
+		if update.Receipt != nil {
+			orderedCount++
+		}
+	}
+	if orderedCount != feeCount {
+		t.Errorf("%d unfunded transactions were ordered after %d fees, expected one for each fee", orderedCount, feeCount)
 	}
 }

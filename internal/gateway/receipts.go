@@ -26,6 +26,7 @@ type match struct {
 func (g *Gateway) handleAssembled(sealed *replica.Sealed) {
 	g.answeredHeight.Store(sealed.Block.Block.Header.Height)
 	if matches := make([][]match, len(sealed.Checked)); g.collectMatches(sealed, matches, false) {
+		addCredits(matches)
 		g.sendReceipts(sealed, matches)
 	}
 }
@@ -37,6 +38,10 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	matches := make([][]match, len(sealed.Checked))
 	// An executed copy takes precedence over a skipped one, wherever each is in the block.
 	hasExecuted := g.collectMatches(sealed, matches, false)
+	// A match at a height that handleAssembled has passed may be a resubmission, whose fee has its credit.
+	if sealed.Block.Block.Header.Height > g.answeredHeight.Load() {
+		addCredits(matches)
+	}
 	if hasSkipped := g.collectMatches(sealed, matches, true); hasExecuted || hasSkipped {
 		g.sendReceipts(sealed, matches)
 	}
@@ -79,6 +84,15 @@ func (g *Gateway) collectMatches(sealed *replica.Sealed, matches [][]match, isSk
 	return hasMatch
 }
 
+// addCredits gives one credit for each executed transaction in matches, to the address of its first copy.
+func addCredits(matches [][]match) {
+	for _, chunkMatches := range matches {
+		for index := range chunkMatches {
+			chunkMatches[index].pending.waiters[0].submission.limits.addCredit()
+		}
+	}
+}
+
 func (g *Gateway) sendReceipts(sealed *replica.Sealed, matches [][]match) {
 	g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() { g.answerMatches(slices.Concat(matches...)) })
 }
@@ -111,11 +125,7 @@ func (g *Gateway) answerMatches(matches []match) {
 	now := g.env.Now()
 	var submissions []*submission
 	for index := range matches {
-		for waiterIndex, w := range matches[index].pending.waiters {
-			// A transaction pays one fee, however many copies wait for it.
-			if waiterIndex == 0 && matches[index].update.Outcome.Reason.Status() != protocol.StatusSkipped {
-				w.submission.limits.addCredit()
-			}
+		for _, w := range matches[index].pending.waiters {
 			if len(w.submission.unsent) == 0 {
 				submissions = append(submissions, w.submission)
 			}
