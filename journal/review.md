@@ -275,3 +275,13 @@ Open, from reading only:
   age of 20 s that readiness allows. The genesis accepts such an interval.
 - After one gateway's permanent refusal, the Go client no longer reports `overloaded`. A lying gateway can so keep its
   submissions retrying through an overload, until their context ends.
+
+## Seventh reading: the fixes of the release check
+
+It covered the changes after 6d31eaf, and found one defect. The audit from the state runs every check of the audit from proofs, on the same sample (read only).
+
+- **A resubmission between an early receipt and its commit earned another credit:** 16 fees ordered 23 unfunded transactions. Each height now gives credits once (`TestResubmissionBeforeTheCommitEarnsNoCredit`).
+- **Prefilter** (read only). Copies of a pending transaction and forgeries pass it without spending a credit, as they did without spending a token. Forgeries have their own budget.
+- **The outage rule of 6b724cf amplifies an uneven overload, but did not collapse.** Scripted verifiers with queues got 0.9 to 3 times their capacity for 8 s, at 2 or 4 chunks per block. All 24 cases sealed, with one seed each.
+  Under an even overload, the rule added at most 6% of executions. With 35% of 546 verifiers fast, the rest at 3 times their capacity and acknowledgements up to 1.2 s late, executions per chunk rose from 55 to 111, and the last seal came after 45 s instead of 32 s. With 76 verifiers it came after 9 s instead of 24 s. The rule is unchanged.
+- `TestDependentTransactionIsNotRefusedFromAStateBelowItsReceipt` still fails without the temporary refusal, and without the update of `receiptHeight`.
