@@ -28,7 +28,8 @@ func addBehaviorFlag(command *cobra.Command, options *launch.Options) {
 
 // addFaultFlag adds the flag that makes nodes of a network misbehave, and returns the function that
 // gives each node its flags. Faulty nodes take the lowest indexes, so collectors form whole clusters.
-func addFaultFlag(command *cobra.Command) func(peer.ID) []string {
+// It counts them in faultyCounts.
+func addFaultFlag(command *cobra.Command, faultyCounts *[peer.RoleCount]int) func(peer.ID) []string {
 	var behaviors [peer.RoleCount][]string
 	command.Flags().Func("byzantine", "make nodes misbehave: `ROLE:BEHAVIOR:COUNT` (repeatable)", func(value string) error {
 		parts := strings.Split(value, ":")
@@ -47,6 +48,7 @@ func addFaultFlag(command *cobra.Command) func(peer.ID) []string {
 			return fmt.Errorf("COUNT is %q, expected 0 to 4095", parts[2])
 		}
 		behaviors[role] = append(behaviors[role], slices.Repeat(parts[1:2], int(count))...)
+		faultyCounts[role] = len(behaviors[role])
 		return nil
 	})
 	return func(id peer.ID) []string {

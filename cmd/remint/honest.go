@@ -13,6 +13,6 @@ import (
 
 func addBehaviorFlag(*cobra.Command, *launch.Options) {}
 
-func addFaultFlag(*cobra.Command) func(peer.ID) []string {
+func addFaultFlag(*cobra.Command, *[peer.RoleCount]int) func(peer.ID) []string {
 	return func(peer.ID) []string { return nil }
 }

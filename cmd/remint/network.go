@@ -102,7 +102,8 @@ func newStartCommand() *cobra.Command {
 func addRunFlags(command *cobra.Command) func(directory, host string) error {
 	nodeFlags := newNodeFlags(new(launch.Options))
 	command.Flags().AddFlagSet(nodeFlags)
-	getFaultFlags := addFaultFlag(command)
+	var faultyCounts [peer.RoleCount]int
+	getFaultFlags := addFaultFlag(command, &faultyCounts)
 	getFlags := func(id peer.ID) []string {
 		arguments := getFaultFlags(id)
 		nodeFlags.VisitAll(func(flag *pflag.Flag) {
@@ -114,7 +115,7 @@ func addRunFlags(command *cobra.Command) func(directory, host string) error {
 	}
 	return func(directory, host string) error {
 		ctx := command.Context()
-		network, err := startNetwork(command, directory, devnet.StartOptions{Host: host, GetFlags: getFlags})
+		network, err := startNetwork(command, directory, devnet.StartOptions{Host: host, GetFlags: getFlags, MinNodeCounts: faultyCounts})
 		if err != nil {
 			return ignoreInterruption(ctx, err)
 		}

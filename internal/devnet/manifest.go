@@ -43,6 +43,19 @@ func ReadManifest(directory string) (*Manifest, error) {
 	return &manifest, err
 }
 
+func (m *Manifest) checkNodeCounts(minCounts [peer.RoleCount]int) error {
+	var counts [peer.RoleCount]int
+	for _, entry := range m.Nodes {
+		counts[entry.Role]++
+	}
+	for role, count := range counts {
+		if count < minCounts[role] {
+			return fmt.Errorf("the flags name %d %s nodes, but the network has %d", minCounts[role], peer.Role(role), count)
+		}
+	}
+	return nil
+}
+
 func (m *Manifest) write(directory string) error {
 	return fileio.WriteJSON(filepath.Join(directory, manifestName), m, 0o644)
 }

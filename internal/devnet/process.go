@@ -41,6 +41,8 @@ type StartOptions struct {
 	Host string
 	// GetFlags, if set, returns additional flags of `remint node`.
 	GetFlags func(id peer.ID) []string
+	// MinNodeCounts is the number of nodes of each role that those flags need in the whole network.
+	MinNodeCounts [peer.RoleCount]int
 }
 
 // Network is the running nodes of a network on this machine.
@@ -63,6 +65,9 @@ func Start(ctx context.Context, directory string, options StartOptions) (*Networ
 	}
 	manifest, err := ReadManifest(directory)
 	if err != nil {
+		return nil, err
+	}
+	if err := manifest.checkNodeCounts(options.MinNodeCounts); err != nil {
 		return nil, err
 	}
 	network := &Network{Manifest: manifest}
