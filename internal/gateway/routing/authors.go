@@ -50,6 +50,8 @@ type author struct {
 	// hasReplied is false from the author's selection to its first reply.
 	hasReplied       bool
 	missedProbeCount int
+	// minRoundTrip is the least round trip ever measured, which load does not raise, or 0 if unknown.
+	minRoundTrip time.Duration
 	// refusingSince is the start of the current run of refusals, or zero.
 	refusingSince, retryAt time.Time
 	// lastLateAt is the last check that found a late request, which suspends new ones.
@@ -72,7 +74,8 @@ func (a *author) revokeFailure() {
 
 type cluster struct {
 	members []*author
-	// preferred is the first member with the fewest failures and absences, so gateways tend to share it.
+	// preferred is a member with the fewest failures and absences: the first, so that gateways tend to
+	// share it, unless searchNearAuthor has replaced it.
 	preferred    *author
 	penaltyUntil time.Time
 }
@@ -114,11 +117,16 @@ func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
 	return p
 }
 
+func compareFaults(a, b *author) int {
+	return cmp.Compare(a.failureCount+a.absenceCount, b.failureCount+b.absenceCount)
+}
+
 func (p *authorPool) selectMember(c *cluster) {
-	best := slices.MinFunc(c.members, func(a, b *author) int {
-		return cmp.Compare(a.failureCount+a.absenceCount, b.failureCount+b.absenceCount)
-	})
-	if best != c.preferred {
+	p.setPreferred(slices.MinFunc(c.members, compareFaults))
+}
+
+func (p *authorPool) setPreferred(best *author) {
+	if c := best.cluster; best != c.preferred {
 		c.preferred, best.hasReplied, best.missedProbeCount, best.refusingSince = best, false, 0, time.Time{}
 		p.env.Connect(best.id)
 		p.env.Send(&protocol.SubmitRequest{}, best.id)
@@ -137,7 +145,40 @@ func (p *authorPool) probeAuthors() {
 		recipients = append(recipients, c.preferred.id)
 	}
 	p.env.Send(&protocol.SubmitRequest{}, recipients...)
+	p.searchNearAuthor()
 	p.active = nil
+}
+
+// searchNearAuthor tries another member of one distant cluster while fewer than minActiveAuthors are
+// near, which is common with few clusters. Unmeasured members come first, so the search ends by itself.
+func (p *authorPool) searchNearAuthor() {
+	var distant []*cluster
+	nearCount := 0
+	for _, c := range p.clusters {
+		a := c.preferred
+		link := p.env.GetLink(a.id)
+		if !link.Up || !a.hasReplied {
+			continue
+		}
+		if a.minRoundTrip = min(cmp.Or(a.minRoundTrip, link.RoundTrip), link.RoundTrip); a.minRoundTrip < roundTripStep {
+			nearCount++
+		} else {
+			distant = append(distant, c)
+		}
+	}
+	// The next member may be down, so another cluster must be able to take the requests.
+	if nearCount >= minActiveAuthors || nearCount+len(distant) < 2 {
+		return
+	}
+	compare := func(a, b *author) int {
+		return cmp.Or(compareFaults(a, b), cmp.Compare(a.minRoundTrip/roundTripStep, b.minRoundTrip/roundTripStep))
+	}
+	for _, c := range distant {
+		if best := slices.MinFunc(c.members, compare); compare(best, c.preferred) < 0 {
+			p.setPreferred(best)
+			return
+		}
+	}
 }
 
 func (p *authorPool) decayFailures() {

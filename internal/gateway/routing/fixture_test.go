@@ -51,6 +51,7 @@ type network struct {
 	gateways   []*simulation.Node
 	routers    []*Router
 	isStalled  bool
+	getRegion  func(peer.ID) int
 
 	header    protocol.BlockHeader
 	certified []protocol.Batch
@@ -63,7 +64,7 @@ type network struct {
 	refusedCount int
 }
 
-func getRegion(id peer.ID) int {
+func getClusterRegion(id peer.ID) int {
 	if id.Role == peer.Collector {
 		return id.Index / clusterSize % regionCount
 	}
@@ -72,7 +73,11 @@ func getRegion(id peer.ID) int {
 
 // newNetwork gives each collector the behavior that getBehavior, if not nil, returns for its index.
 func newNetwork(t *testing.T, gatewayCount int, getBehavior func(index int) behavior) *network {
-	n := &network{T: t, behaviors: make([]behavior, clusterCount*clusterSize)}
+	return newNetworkInRegions(t, gatewayCount, getBehavior, getClusterRegion)
+}
+
+func newNetworkInRegions(t *testing.T, gatewayCount int, getBehavior func(index int) behavior, getRegion func(peer.ID) int) *network {
+	n := &network{T: t, getRegion: getRegion, behaviors: make([]behavior, clusterCount*clusterSize)}
 	n.world = simulation.NewWorld(1, simulation.Options{Network: simulation.Network{Delay: time.Millisecond, Jitter: time.Millisecond}})
 	n.world.SetLinkDelay(func(from, to peer.ID) time.Duration {
 		if getRegion(from) == getRegion(to) {
@@ -121,7 +126,7 @@ func (n *network) handleRequest(env node.Env, sender peer.ID, request *protocol.
 	default:
 		n.batchCount++
 		n.batchedCount += len(request.Transactions)
-		if getRegion(sender) != getRegion(env.Self()) {
+		if n.getRegion(sender) != n.getRegion(env.Self()) {
 			n.remoteCount += len(request.Transactions)
 		}
 		if b == substituting {

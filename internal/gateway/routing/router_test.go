@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/peer"
+
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -161,5 +163,27 @@ func TestAbandonedTransactionIsDropped(t *testing.T) {
 	n.world.RunFor(2 * retention)
 	if n.batchedCount != 1 || len(router.queue)+len(router.unordered)+len(router.ordered) != 0 {
 		t.Fatalf("batchedCount=%d with %d open requests, expected 1 and 0", n.batchedCount, len(router.unordered))
+	}
+}
+
+func TestGatewayFindsNearMembersWhenEveryFirstMemberIsDistant(t *testing.T) {
+	// Of each cluster's members, the first two are distant, and the third is near but silent.
+	getBehavior := func(index int) behavior {
+		if index%clusterSize == 2 {
+			return silent
+		}
+		return honest
+	}
+	n := newNetworkInRegions(t, 1, getBehavior, func(id peer.ID) int {
+		if id.Role == peer.Collector && id.Index%clusterSize < 2 {
+			return 1
+		}
+		return 0
+	})
+	if p99 := n.runLoad(1000, 20*time.Second); p99 > orderDelay+sealDelay+250*time.Millisecond || n.batchedCount != 20_000 {
+		t.Errorf("p99=%s and batchedCount=%d during the search, expected no retry", p99, n.batchedCount)
+	}
+	if n.runLoad(1000, 5*time.Second); n.remoteCount != 0 {
+		t.Errorf("%d transactions went to another region, expected 0", n.remoteCount)
 	}
 }
