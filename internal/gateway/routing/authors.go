@@ -35,7 +35,7 @@ const (
 	// The bounds of the retry delay that a refusing author may ask for.
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = time.Second
-	// maxWindow bounds an author's unanswered requests: about 0.2 s of signature checks on one core.
+	// maxWindow bounds an author's unanswered requests within their timeout: about 0.2 s of signature checks on one core.
 	maxWindow = 32
 )
 

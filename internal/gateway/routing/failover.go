@@ -123,6 +123,10 @@ func (r *Router) checkRequest(q *request, now time.Time) {
 		grace += overloadGrace
 	}
 	timeout := expected + grace
+	// The request may be lost, and the author can only overtake it with a free window.
+	if now.Sub(q.sentAt) >= timeout {
+		q.releaseWindow()
+	}
 	switch {
 	case q.wasLinkUp && !link.Up:
 		r.failRequest(q)

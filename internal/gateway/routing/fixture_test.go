@@ -173,11 +173,16 @@ func (n *network) finalizeBlock() {
 	})
 }
 
-func (n *network) submitTransaction(router *Router) *Transaction {
+func (n *network) makeTransaction() *Transaction {
 	transaction := &Transaction{
 		Raw: binary.BigEndian.AppendUint64(nil, uint64(len(n.transactions))), ArrivedAt: n.world.Now(), ShouldRetry: func() bool { return true },
 	}
 	n.transactions = append(n.transactions, transaction)
+	return transaction
+}
+
+func (n *network) submitTransaction(router *Router) *Transaction {
+	transaction := n.makeTransaction()
 	router.Route(transaction)
 	return transaction
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
 
 	"github.com/remint/remint/internal/simulation"
 )
@@ -185,5 +186,29 @@ func TestGatewayFindsNearMembersWhenEveryFirstMemberIsDistant(t *testing.T) {
 	}
 	if n.runLoad(1000, 5*time.Second); n.remoteCount != 0 {
 		t.Errorf("%d transactions went to another region, expected 0", n.remoteCount)
+	}
+}
+
+func TestLostRequestsDoNotHoldTheWindowsOfWorkingAuthors(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	router := n.routers[0]
+	router.SetOverloaded(true)
+	// A partition loses a request to a former author of each cluster, and then one to its present author.
+	for index := range n.behaviors {
+		n.behaviors[index] = silent
+	}
+	for _, memberIndex := range []int{1, 0} {
+		for _, c := range router.pool.clusters {
+			router.sendRequest(c.members[memberIndex], []*Transaction{n.makeTransaction()})
+		}
+	}
+	n.world.RunFor(200 * time.Millisecond)
+	clear(n.behaviors)
+	// The authors refuse a probe while they reconnect, which leaves each a window of 1.
+	for _, c := range router.pool.clusters {
+		router.pool.recordReply(c.preferred, &protocol.SubmitReply{Refused: true})
+	}
+	if !n.world.RunUntil(func() bool { return len(n.waits) == len(n.transactions) }, 4*overloadGrace) {
+		t.Errorf("%d of %d transactions are sealed after %s, expected all", len(n.waits), len(n.transactions), 4*overloadGrace)
 	}
 }
