@@ -11,7 +11,7 @@ import (
 const (
 	trialHedgesPerSecond = 20
 	trialHedgeBurst      = 20
-	// maxHedgeFactor bounds the growth of Config.HedgeDelay.
+	// maxHedgeFactor bounds the growth of Config.HedgeDelay and of the interval between hedges.
 	maxHedgeFactor = 5
 )
 
@@ -49,9 +49,10 @@ func (s *submission) recordExecution(g *gateway, receipt *Receipt) {
 }
 
 // hedgeOverdue hedges all of open, the unfinished submissions of the stream, or one as a trial. The
-// interval between repetitions of either doubles.
+// interval between repetitions of either doubles, up to a bound, so that an outage does not postpone
+// the first hedge after it.
 func (s *submitStream) hedgeOverdue(now time.Time, open []*submission) {
-	nextTime := now.Add(now.Sub(s.startTime))
+	nextTime := now.Add(min(now.Sub(s.startTime), maxHedgeFactor*s.gateway.client.config.HedgeDelay))
 	switch {
 	case s.isGatewaySuspect(now):
 		s.hedgeTime = nextTime

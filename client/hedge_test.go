@@ -136,3 +136,17 @@ func TestRefusedCopyIsNotReplacedWhileAnotherIsOpen(t *testing.T) {
 		t.Fatalf("attemptCount=%d after the open copy failed, expected 2", f.attemptCount)
 	}
 }
+
+func TestRefusedHedgeIsRepeatedAfterALongOutage(t *testing.T) {
+	f := newHedgeFixture(t, 1, time.Hour)
+	f.client.gateways = f.client.gateways[:2]
+	f.client.gateways[0].isAvoided.Store(true)
+	f.requireAttemptCount(t, 10)
+	stream := f.streams[0]
+	for _, s := range stream.pending {
+		s.handleRefusal(f.client.gateways[1], &RefusalError{Code: RefusalOverloaded})
+	}
+	f.requireAttemptCount(t, 10)
+	stream.hedgeTime = stream.hedgeTime.Add(-maxHedgeFactor * testHedgeDelay)
+	f.requireAttemptCount(t, 20)
+}
