@@ -5,7 +5,7 @@ set grid
 set key above
 set yrange [0:*]
 
-do for [name in "step power-loss byzantine"] {
+do for [name in "step power-loss power-loss-small byzantine"] {
     set output "docs/performance-".name.".svg"
     set xlabel "second in which the transaction was due"
     set ylabel "wait (ms)"

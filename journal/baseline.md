@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit fcc692b284d1, the first on which `remint demo` ran the whole job. Later versions are measured
+`baseline` is commit fcc692b284d1, the first on which `remint demo` ran the whole job. Later versions are measured
 against it with `bench/one-machine.sh`, on one otherwise idle 32-core AMD EPYC machine. Each figure lists three runs, which
 alternated with those of the later commit. The host had other tenants, and all runs got faster over time.
 
@@ -31,12 +31,21 @@ fixed cost. `baseline` also collapsed under overload, because it widened samples
 Both sealed every transaction, with the machine about 90% busy. The later commit is faster in each pair, but its median lies
 inside the baseline's range, so this benchmark alone does not establish the gain.
 
-## Both again, with d008dca
+## Both again, with d008dca and 6dae263
 
-`docs/performance.md` has the table. `full` now seals all 2,000 tx/s, at a median of 534, 503 and 506 ms. Part of that is its
-longer block interval ([fixed-costs.md](fixed-costs.md)), so the two commits do not run the same configuration. In the second run,
-the cores by role were 2.5 / 6.2 / 2.6 / 17.8 / 0.4 for `baseline` at 244 tx/s, and 1.4 / 5.9 / 2.6 / 6.2 / 0.7 at 2,000. On `medium`,
-which has the same configuration in both, the ranges no longer overlap.
+| | `baseline` | d008dca |
+|---|---|---|
+| `full`: sealed tx/s; ready after (s) | 0.4, 244, 751; 49, 23, 22 | 2,000 in all; 19, 15, 16 |
+| `full`: p50; p99 (ms) | infinite | 534, 503, 506; 806, 758, 769 |
+| `full`: cores by role, second run | 2.5 / 6.2 / 2.6 / 17.8 / 0.4 | 1.4 / 5.9 / 2.6 / 6.2 / 0.7 |
+| `medium`: p50 (ms) | 2,910, 1,077, 986 | 737, 777, 735 |
+| `medium`: p99 (ms) | 3,633, 1,562, 1,244 | 933, 1,012, 990 |
+
+Part of the gain on `full` is its longer block interval ([fixed-costs.md](fixed-costs.md)). `medium` has the same configuration in both.
+
+`docs/performance.md` has the same comparison for 6dae263, on a busier host. Its `medium` waits looked like a regression, so it
+then alternated with d008dca. The p99 was 6,197, infinite, 1,774, 2,200 and infinite for d008dca, and infinite, 2,101, 1,919, 2,413 and
+3,521 ms for 6dae263, following the time that the machine waited for its host. Their CPU times differed by 1%.
 
 ## Separate machines
 

@@ -111,3 +111,23 @@ reached distant gateways, at 80 ms each. 48c53c4 asked the same gateway again, u
 of three alternating runs: 173, 248 and 110 ms against 63, 33 and 71 ms (136 cores, 6 gateways, 8,000 tx/s, `--work 100`,
 1,000,000 accounts). The next gateway is normally the other near one, which has the seal. The change was removed.
 [reads.md](reads.md) has what worked.
+
+## The release on a smaller network
+
+e63bf4e ran on 136 cores in three regions, with `--work 500`. `bench/results/power-loss-small.txt` is 8,000 tx/s while 14 verifiers,
+5 consensus nodes, 7 collectors, 2 executors and a gateway were cut off and lost power. `total-power-loss-small.txt` is `market` with
+two copies while every machine lost power. The ledger passed a full audit and the history check.
+
+To look for the p99 that had risen at full size, e954c9a and e63bf4e then alternated at 6,000 tx/s, for 15 to 20 s each:
+
+| p50 / p99 (ms) | e954c9a | e63bf4e |
+|---|---|---|
+| 7 collectors on each machine of one core, 98% busy | 721 / 981, 776 / 1,391, 709 / 1,084 | 674 / 1,146, 723 / 1,652, 726 / 1,558 |
+| The collectors spread over machines with spare cores | Not run (a late start), 652 / 810, 704 / 976 | 521 / 666, 534 / 981, 537 / 880 |
+
+With spare cores the median is 120 to 170 ms lower, and the p99 ranges overlap. On saturated collectors the new p99 is worse in each
+pair: the assemblers' messages cost CPU, and a batch took 85 ms to form instead of 35. At full size the collectors had 6 machines
+instead of 7, but the mean time to a batch was a normal 26 ms, so this does not explain that run.
+
+In the run with a p99 of 981 ms, a third of the requests went to another region. That led to the search for near authors
+([gateway.md](gateway.md#near-authors-with-few-clusters)).

@@ -171,3 +171,18 @@ got refusals on an idle network instead of verifiable answers.
 
 On the `small` profile, a trace of 45,001 transactions at 3,000 tx/s had 40% from an account without funds. In three alternating
 pairs, 6,568, 6,601 and 6,575 were refused before, and none after. A transaction that goes to several gateways earns a credit at each.
+
+## Near authors with few clusters
+
+A gateway used one member of each cluster, chosen without regard to distance. With 40 clusters a dozen are near. With 2 to 6, often
+fewer than the 2 that it needs are, and half or all of its requests crossed the wide area.
+
+| Option | Verdict |
+|---|---|
+| Prefer members with the site label of the nearest author (reasoned) | One near node with a false label would move all requests away. |
+| Connect to every collector (reasoned) | 280 connections and pings per gateway, for no gain at full size. |
+| **While fewer than 2 are near, try one other member per second** | Chosen. It remembers each member's least round trip, so it ends. |
+
+On the `small` profile with an 80 ms round trip, `--work 1000` and 2,000 tx/s, six alternating runs had a p99 of 416-422 ms before and
+386-388 ms after, and a median of 348-349 and 338-341 ms. An earlier set of three had 422-424 ms before, and 394, 622 and 478 ms after;
+in the last two the machine waited 49 and 85 s for its host, and in all others at most 2 s.

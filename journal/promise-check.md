@@ -70,6 +70,21 @@ now requires the logged refusal, no loss, and sealing once every node is upgrade
 One later run reported no refusal during a halt. The cause was the driver: on a busy machine its trace generator fell behind the
 clock and wrote nothing for 154 s. It now prepares the overload's lines in advance, with the same rate and check.
 
+### The repeat after the last fixes
+
+The repeat at 6dae263 failed: in the long partition, 764 transactions timed out. Sealing resumed 2 s after a quorum returned, but one
+gateway ordered nothing for 35 s more. Ten more runs of that scenario, with a log of the router, showed it twice.
+
+| Defect | Fix | Test |
+|---|---|---|
+| Requests that the partition had lost counted in their authors' windows, and a refusal during reconnection shrank those to 1. No new request could overtake the lost ones, so only one was retried per timeout. The authors answered probes, and were never replaced. | A request leaves the window at its timeout. The other scripted routing figures are unchanged. | `TestLostRequestsDoNotHoldTheWindowsOfWorkingAuthors` |
+| With that fixed, 7 of 40 runs on an overloaded machine still had timeouts. The Go client hedged 2, 4, 8, 16 and 32 s after a submission, all during the halt, and next at 64 s. Meanwhile it waited on a gateway that was still cut off. | The interval is at most 10 s. | `TestRefusedHedgeIsRepeatedAfterALongOutage` |
+
+The first guesses were the clusters' penalties, which reach 64 s, and the new search for near authors. The log ruled out both. The
+simulator missed the first defect: its liveness timeout is 3 minutes, and its bound on gaps counts the seals of empty blocks.
+
+At d65547e all 20 scenarios passed, and so did 20 more runs of the long partition, whose longest wait was 7.2 s.
+
 ### Does the driver detect violations?
 
 Each run alters a passing record in 27 ways, such as a lost receipt, a second execution or a stale read, and requires a report
