@@ -84,6 +84,7 @@ The first guesses were the clusters' penalties, which reach 64 s, and the new se
 simulator missed the first defect: its liveness timeout is 3 minutes, and its bound on gaps counts the seals of empty blocks.
 
 At d65547e all 20 scenarios passed, and so did 20 more runs of the long partition, whose longest wait was 7.2 s.
+The 40 runs on an overloaded machine were repeated too, and all passed.
 
 ### Does the driver detect violations?
 
