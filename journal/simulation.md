@@ -82,7 +82,7 @@ both defects were in the rejoin of a consensus node before its first certificate
 The fix changes every schedule, so a passing replay of the two seeds proves nothing. The regression tests build each
 schedule directly, and fail without it: `TestRejoinRecordSurvivesPowerLossBeforeFirstVote` and
 `TestEmptyDiskBeforeFirstCertificate`. With the fix, seeds 0 to 3,999 and 1,000 seeds of `TestEpochSeeds` passed. Seeds 0
-to 99,999 were then run again on b9912c0, with no failure.
+to 99,999 were then run again on b9912c0, with no failure. Seeds 0 to 27,999 passed on d65547e.
 
 The slowest recovery of the 100,000 took 66 s (seed 18049). For a minute it sealed one or two heights every 8 s, and in
 the interval that was examined the delay was one node's `KeepHeight` vote. That vote waits for the stall timeout, which
