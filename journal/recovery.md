@@ -159,3 +159,7 @@ Seeds 0 to 3,499 of the sweep pass.
 
 That this caused the 5 s is inferred from the timeout and the simulation. Twenty runs of the old version with that test's faults
 and parameters had gaps of at most 1.9 s: false challengers are convicted within a few blocks, which leaves few draws.
+
+The rule could also widen samples for verifiers that only lack CPU. On the saturated `full` profile (32 cores, 100,000 accounts,
+`--work 5000`, 1,200 tx/s offered), three alternating runs sealed 680, 791 and 880 tx/s at 6d31eaf, and 758, 842 and 879 at fc0870e,
+which has the rule and the other fixes between them. That shows no loss. The longest seal gaps were 2.1, 1.7 and 1.1 s, and 2.5, 2.5 and 1.1 s.
