@@ -15,7 +15,7 @@ import (
 )
 
 // protocolVersion covers the frame format and the encodings of all messages.
-const protocolVersion = 2
+const protocolVersion = 3
 
 var (
 	errProtocolMismatch = errors.New("protocol version or chain ID differs")
