@@ -1,0 +1,46 @@
+package main
+
+import (
+	"regexp"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/remint/remint/internal/ledgertest"
+)
+
+func visitFlags(command *cobra.Command, visit func(*cobra.Command, *pflag.Flag)) {
+	command.LocalFlags().VisitAll(func(flag *pflag.Flag) { visit(command, flag) })
+	for _, subcommand := range command.Commands() {
+		visitFlags(subcommand, visit)
+	}
+}
+
+func TestEveryNumericFlagIsDecimal(t *testing.T) {
+	// The pattern also matches pflag's slice and map types, which makeFlagsDecimal does not support.
+	numericType, flagCount := regexp.MustCompile(`(?i)int|float|count`), 0
+	visitFlags(newRootCommand(), func(command *cobra.Command, flag *pflag.Flag) {
+		if !numericType.MatchString(flag.Value.Type()) {
+			return
+		}
+		flagCount++
+		for _, text := range []string{"0x10", "0X10", "0o17", "0b11", "1_0", "0_1", "0x1p4", "NaN", "Inf", "1,5", " 1", ""} {
+			if flag.Value.Set(text) == nil {
+				t.Errorf("%s --%s accepts %q", command.CommandPath(), flag.Name, text)
+			}
+		}
+		if err := flag.Value.Set("0100"); err != nil || flag.Value.String() != "100" {
+			t.Errorf("%s --%s 0100 is %s, expected 100; error: %v", command.CommandPath(), flag.Name, flag.Value, err)
+		}
+	})
+	if flagCount < 50 {
+		t.Fatalf("found %d numeric flags, expected at least 50", flagCount)
+	}
+}
+
+func TestWalletIgnoresLeadingZeros(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("transfer --dev-account 09 --to 0100 --amount 0250", false, "ok: transfer account=9 to=100 amount=250")
+	f.runWallet("transfer --dev-account 1 --to 000 --amount 1", false, "to=0 amount=1")
+}
