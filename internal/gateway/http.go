@@ -59,7 +59,7 @@ func (g *Gateway) Handler() http.Handler {
 	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, shared, connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, shared, smallRequests))
 	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, shared, smallRequests))
-	return allowAnyOrigin(s.limitRequests(explorer.Mount(mux)))
+	return allowAnyOrigin(s.limitRequests(explorer.Mount(g.reportProgress(mux))))
 }
 
 // allowAnyOrigin serves CORS. The API has no cookies or other ambient authority.

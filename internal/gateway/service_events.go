@@ -78,7 +78,7 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 	var sentAt time.Time
 	for {
 		if len(messages) > 0 || time.Since(sentAt) >= keepAliveInterval {
-			if err := stream.Send(&remintv1.StreamEventsResponse{Events: messages, Cursor: cursor.FormatCursor()}); err != nil {
+			if err := stream.Send(&remintv1.StreamEventsResponse{Events: messages, Cursor: cursor.FormatCursor(), Progress: s.gateway.getProgress()}); err != nil {
 				return err
 			}
 			messages, sentAt = nil, time.Now()

@@ -72,25 +72,27 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.
 			queue.addUpdates(updates)
 		}
 		if len(remaining) == 0 {
-			return streamUpdates(ctx, stream, queue, count)
+			return s.streamUpdates(ctx, stream, queue, count)
 		}
 	}
 	// Posted callbacks run in order, so cancel is set before it is called.
 	var cancel func()
 	s.gateway.env.Post(func() { cancel = s.gateway.Submit(client, transactions, deliver) })
-	if err = streamUpdates(ctx, stream, queue, count); err != nil {
+	if err = s.streamUpdates(ctx, stream, queue, count); err != nil {
 		s.gateway.env.Post(func() { cancel() })
 	}
 	return err
 }
 
-// streamUpdates sends count updates as they arrive, and empty responses at once and in between.
-func streamUpdates(ctx context.Context, stream *connect.ServerStream[remintv1.SubmitResponse], queue *updateQueue, count int) error {
+// streamUpdates sends count updates as they arrive, and the gateway's progress at once and in between.
+func (s *service) streamUpdates(ctx context.Context, stream *connect.ServerStream[remintv1.SubmitResponse], queue *updateQueue, count int) error {
 	keepAlive := time.NewTimer(keepAliveInterval)
 	defer keepAlive.Stop()
 	var updates []Update
 	for {
-		if err := stream.Send(convertUpdates(updates)); err != nil {
+		response := convertUpdates(updates)
+		response.Progress = s.gateway.getProgress()
+		if err := stream.Send(response); err != nil {
 			return err
 		}
 		if count -= len(updates); count == 0 {

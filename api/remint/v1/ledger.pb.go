@@ -66,9 +66,11 @@ func (x *SubmitRequest) GetTransactions() [][]byte {
 	return nil
 }
 
+// The first response is sent at once, and later ones at least once a second, also without updates.
 type SubmitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Updates       []*TransactionUpdate   `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	Progress      *Progress              `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,69 @@ func (x *SubmitResponse) GetUpdates() []*TransactionUpdate {
 	return nil
 }
 
+func (x *SubmitResponse) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// Progress is a gateway's unproven report of its latest seal, from which a client tells a gateway
+// that lags from a ledger that is busy. Every response also has it in the header Remint-Progress,
+// as "HEIGHT TIME_MS".
+type Progress struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The time of the sealed block, in Unix milliseconds.
+	TimeMs        uint64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Progress) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Progress) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type TransactionUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index in SubmitRequest.transactions.
@@ -125,7 +190,7 @@ type TransactionUpdate struct {
 
 func (x *TransactionUpdate) Reset() {
 	*x = TransactionUpdate{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[2]
+	mi := &file_remint_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +202,7 @@ func (x *TransactionUpdate) String() string {
 func (*TransactionUpdate) ProtoMessage() {}
 
 func (x *TransactionUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[2]
+	mi := &file_remint_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +215,7 @@ func (x *TransactionUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionUpdate.ProtoReflect.Descriptor instead.
 func (*TransactionUpdate) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TransactionUpdate) GetIndex() uint32 {
@@ -216,7 +281,7 @@ type SealedOutcome struct {
 
 func (x *SealedOutcome) Reset() {
 	*x = SealedOutcome{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[3]
+	mi := &file_remint_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +293,7 @@ func (x *SealedOutcome) String() string {
 func (*SealedOutcome) ProtoMessage() {}
 
 func (x *SealedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[3]
+	mi := &file_remint_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +306,7 @@ func (x *SealedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedOutcome.ProtoReflect.Descriptor instead.
 func (*SealedOutcome) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SealedOutcome) GetReceipt() []byte {
@@ -292,7 +357,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[4]
+	mi := &file_remint_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +369,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[4]
+	mi := &file_remint_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +382,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Refusal) GetCode() string {
@@ -343,7 +408,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[5]
+	mi := &file_remint_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +420,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[5]
+	mi := &file_remint_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +433,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetReceiptRequest) GetTransactionId() []byte {
@@ -387,7 +452,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[6]
+	mi := &file_remint_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +464,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[6]
+	mi := &file_remint_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +477,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetReceiptResponse) GetOutcome() *SealedOutcome {
@@ -434,7 +499,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[7]
+	mi := &file_remint_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +511,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[7]
+	mi := &file_remint_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +524,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetQueries() []*Query {
@@ -491,7 +556,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[8]
+	mi := &file_remint_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +568,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[8]
+	mi := &file_remint_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +581,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Query) GetTarget() isQuery_Target {
@@ -600,7 +665,7 @@ type ItemID struct {
 
 func (x *ItemID) Reset() {
 	*x = ItemID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[9]
+	mi := &file_remint_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +677,7 @@ func (x *ItemID) String() string {
 func (*ItemID) ProtoMessage() {}
 
 func (x *ItemID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[9]
+	mi := &file_remint_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +690,7 @@ func (x *ItemID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemID.ProtoReflect.Descriptor instead.
 func (*ItemID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ItemID) GetDrop() uint64 {
@@ -652,7 +717,7 @@ type NonceID struct {
 
 func (x *NonceID) Reset() {
 	*x = NonceID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[10]
+	mi := &file_remint_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +729,7 @@ func (x *NonceID) String() string {
 func (*NonceID) ProtoMessage() {}
 
 func (x *NonceID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[10]
+	mi := &file_remint_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +742,7 @@ func (x *NonceID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceID.ProtoReflect.Descriptor instead.
 func (*NonceID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NonceID) GetAccount() uint64 {
@@ -704,7 +769,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[11]
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +781,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[11]
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +794,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResponse) GetHeight() uint64 {
@@ -758,7 +823,7 @@ type ProveLatestRequest struct {
 
 func (x *ProveLatestRequest) Reset() {
 	*x = ProveLatestRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +835,7 @@ func (x *ProveLatestRequest) String() string {
 func (*ProveLatestRequest) ProtoMessage() {}
 
 func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +848,7 @@ func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestRequest.ProtoReflect.Descriptor instead.
 func (*ProveLatestRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProveLatestRequest) GetQueries() []*Query {
@@ -813,7 +878,7 @@ type ProveLatestResponse struct {
 
 func (x *ProveLatestResponse) Reset() {
 	*x = ProveLatestResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +890,7 @@ func (x *ProveLatestResponse) String() string {
 func (*ProveLatestResponse) ProtoMessage() {}
 
 func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +903,7 @@ func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestResponse.ProtoReflect.Descriptor instead.
 func (*ProveLatestResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProveLatestResponse) GetSeal() []byte {
@@ -874,7 +939,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +951,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +964,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answer) GetProofs() [][]byte {
@@ -990,7 +1055,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1067,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1080,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Account) GetBalance() uint64 {
@@ -1043,7 +1108,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1120,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1133,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -1101,7 +1166,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1178,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1191,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -1193,7 +1258,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1270,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1283,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 type GetStatusResponse struct {
@@ -1240,7 +1305,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1317,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1330,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -1350,7 +1415,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1427,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1440,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -1401,7 +1466,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1478,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1491,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -1446,7 +1511,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1523,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1536,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -1497,7 +1562,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1574,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1587,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -1542,7 +1607,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1619,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1632,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -1587,7 +1652,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1664,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1677,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -1628,9 +1693,13 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x16remint/v1/ledger.proto\x12\tremint.v1\"3\n" +
 	"\rSubmitRequest\x12\"\n" +
-	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"H\n" +
+	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"y\n" +
 	"\x0eSubmitResponse\x126\n" +
-	"\aupdates\x18\x01 \x03(\v2\x1c.remint.v1.TransactionUpdateR\aupdates\"\x99\x01\n" +
+	"\aupdates\x18\x01 \x03(\v2\x1c.remint.v1.TransactionUpdateR\aupdates\x12/\n" +
+	"\bprogress\x18\x02 \x01(\v2\x13.remint.v1.ProgressR\bprogress\";\n" +
+	"\bProgress\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\"\x99\x01\n" +
 	"\x11TransactionUpdate\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.remint.v1.SealedOutcomeH\x00R\aoutcome\x12.\n" +
@@ -1758,69 +1827,71 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
-	(*TransactionUpdate)(nil),     // 2: remint.v1.TransactionUpdate
-	(*SealedOutcome)(nil),         // 3: remint.v1.SealedOutcome
-	(*Refusal)(nil),               // 4: remint.v1.Refusal
-	(*GetReceiptRequest)(nil),     // 5: remint.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),    // 6: remint.v1.GetReceiptResponse
-	(*ReadRequest)(nil),           // 7: remint.v1.ReadRequest
-	(*Query)(nil),                 // 8: remint.v1.Query
-	(*ItemID)(nil),                // 9: remint.v1.ItemID
-	(*NonceID)(nil),               // 10: remint.v1.NonceID
-	(*ReadResponse)(nil),          // 11: remint.v1.ReadResponse
-	(*ProveLatestRequest)(nil),    // 12: remint.v1.ProveLatestRequest
-	(*ProveLatestResponse)(nil),   // 13: remint.v1.ProveLatestResponse
-	(*Answer)(nil),                // 14: remint.v1.Answer
-	(*Account)(nil),               // 15: remint.v1.Account
-	(*Item)(nil),                  // 16: remint.v1.Item
-	(*Drop)(nil),                  // 17: remint.v1.Drop
-	(*GetStatusRequest)(nil),      // 18: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 19: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 20: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 21: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 22: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 23: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 24: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 25: remint.v1.GetTransitionResponse
+	(*Progress)(nil),              // 2: remint.v1.Progress
+	(*TransactionUpdate)(nil),     // 3: remint.v1.TransactionUpdate
+	(*SealedOutcome)(nil),         // 4: remint.v1.SealedOutcome
+	(*Refusal)(nil),               // 5: remint.v1.Refusal
+	(*GetReceiptRequest)(nil),     // 6: remint.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),    // 7: remint.v1.GetReceiptResponse
+	(*ReadRequest)(nil),           // 8: remint.v1.ReadRequest
+	(*Query)(nil),                 // 9: remint.v1.Query
+	(*ItemID)(nil),                // 10: remint.v1.ItemID
+	(*NonceID)(nil),               // 11: remint.v1.NonceID
+	(*ReadResponse)(nil),          // 12: remint.v1.ReadResponse
+	(*ProveLatestRequest)(nil),    // 13: remint.v1.ProveLatestRequest
+	(*ProveLatestResponse)(nil),   // 14: remint.v1.ProveLatestResponse
+	(*Answer)(nil),                // 15: remint.v1.Answer
+	(*Account)(nil),               // 16: remint.v1.Account
+	(*Item)(nil),                  // 17: remint.v1.Item
+	(*Drop)(nil),                  // 18: remint.v1.Drop
+	(*GetStatusRequest)(nil),      // 19: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 20: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 21: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 22: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 23: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 24: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 25: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 26: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
-	2,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
-	3,  // 1: remint.v1.TransactionUpdate.outcome:type_name -> remint.v1.SealedOutcome
-	4,  // 2: remint.v1.TransactionUpdate.refusal:type_name -> remint.v1.Refusal
-	3,  // 3: remint.v1.GetReceiptResponse.outcome:type_name -> remint.v1.SealedOutcome
-	8,  // 4: remint.v1.ReadRequest.queries:type_name -> remint.v1.Query
-	9,  // 5: remint.v1.Query.item:type_name -> remint.v1.ItemID
-	10, // 6: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
-	14, // 7: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
-	8,  // 8: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
-	15, // 9: remint.v1.Answer.account:type_name -> remint.v1.Account
-	16, // 10: remint.v1.Answer.item:type_name -> remint.v1.Item
-	17, // 11: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	0,  // 12: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
-	5,  // 13: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
-	7,  // 14: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
-	12, // 15: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	18, // 16: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	20, // 17: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	22, // 18: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	24, // 19: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 20: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	6,  // 21: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	11, // 22: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	13, // 23: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	19, // 24: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	21, // 25: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	23, // 26: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	25, // 27: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	20, // [20:28] is the sub-list for method output_type
-	12, // [12:20] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
+	2,  // 1: remint.v1.SubmitResponse.progress:type_name -> remint.v1.Progress
+	4,  // 2: remint.v1.TransactionUpdate.outcome:type_name -> remint.v1.SealedOutcome
+	5,  // 3: remint.v1.TransactionUpdate.refusal:type_name -> remint.v1.Refusal
+	4,  // 4: remint.v1.GetReceiptResponse.outcome:type_name -> remint.v1.SealedOutcome
+	9,  // 5: remint.v1.ReadRequest.queries:type_name -> remint.v1.Query
+	10, // 6: remint.v1.Query.item:type_name -> remint.v1.ItemID
+	11, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
+	15, // 8: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
+	9,  // 9: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
+	16, // 10: remint.v1.Answer.account:type_name -> remint.v1.Account
+	17, // 11: remint.v1.Answer.item:type_name -> remint.v1.Item
+	18, // 12: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	0,  // 13: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
+	6,  // 14: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
+	8,  // 15: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
+	13, // 16: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
+	19, // 17: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	21, // 18: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	23, // 19: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	25, // 20: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 21: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 22: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	12, // 23: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	14, // 24: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	20, // 25: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	22, // 26: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	24, // 27: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	26, // 28: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_ledger_proto_init() }
@@ -1828,32 +1899,32 @@ func file_remint_v1_ledger_proto_init() {
 	if File_remint_v1_ledger_proto != nil {
 		return
 	}
-	file_remint_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{
 		(*TransactionUpdate_Outcome)(nil),
 		(*TransactionUpdate_Refusal)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[7].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{
 		(*Query_Account)(nil),
 		(*Query_Item)(nil),
 		(*Query_Drop)(nil),
 		(*Query_Nonce)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
 		(*Answer_NonceUsed)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1119,7 +1119,8 @@ type StreamEventsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// The cursor from which to resume after these events. It advances over filtered events too.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor        string    `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Progress      *Progress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1167,13 @@ func (x *StreamEventsResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *StreamEventsResponse) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
 }
 
 var File_remint_v1_storefront_proto protoreflect.FileDescriptor
@@ -1273,10 +1281,11 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\rwith_receipts\x18\x04 \x01(\bR\fwithReceiptsB\n" +
 	"\n" +
 	"\b_accountB\a\n" +
-	"\x05_drop\"X\n" +
+	"\x05_drop\"\x89\x01\n" +
 	"\x14StreamEventsResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xfb\x03\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12/\n" +
+	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress2\xfb\x03\n" +
 	"\x11StorefrontService\x12F\n" +
 	"\tListItems\x12\x1b.remint.v1.ListItemsRequest\x1a\x1c.remint.v1.ListItemsResponse\x12O\n" +
 	"\fListListings\x12\x1e.remint.v1.ListListingsRequest\x1a\x1f.remint.v1.ListListingsResponse\x12F\n" +
@@ -1317,6 +1326,7 @@ var file_remint_v1_storefront_proto_goTypes = []any{
 	(*StreamEventsRequest)(nil),      // 15: remint.v1.StreamEventsRequest
 	(*StreamEventsResponse)(nil),     // 16: remint.v1.StreamEventsResponse
 	(*SealedOutcome)(nil),            // 17: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 18: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
@@ -1331,23 +1341,24 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	8,  // 9: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
 	8,  // 10: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
 	8,  // 11: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	2,  // 12: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	4,  // 13: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	6,  // 14: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	11, // 15: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	13, // 16: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	15, // 17: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	3,  // 18: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	5,  // 19: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	7,  // 20: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	12, // 21: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	14, // 22: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	16, // 23: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	18, // 12: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 13: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	4,  // 14: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	6,  // 15: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	11, // 16: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	13, // 17: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	15, // 18: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	3,  // 19: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	5,  // 20: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	7,  // 21: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	12, // 22: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	14, // 23: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	16, // 24: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
