@@ -708,11 +708,14 @@ func (x *ItemID) GetSerial() uint64 {
 }
 
 type NonceID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	Nonce         uint64                 `protobuf:"varint,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Nonce   uint64                 `protobuf:"varint,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Also prove the buckets of expiring nonces, after the permanent word. Without it the answer covers
+	// only transactions of format 1.
+	IncludeExpiring bool `protobuf:"varint,3,opt,name=include_expiring,json=includeExpiring,proto3" json:"include_expiring,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NonceID) Reset() {
@@ -757,6 +760,13 @@ func (x *NonceID) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *NonceID) GetIncludeExpiring() bool {
+	if x != nil {
+		return x.IncludeExpiring
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -1730,10 +1740,11 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x06target\"4\n" +
 	"\x06ItemID\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"9\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"d\n" +
 	"\aNonceID\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\"S\n" +
+	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12)\n" +
+	"\x10include_expiring\x18\x03 \x01(\bR\x0fincludeExpiring\"S\n" +
 	"\fReadResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
 	"\aanswers\x18\x02 \x03(\v2\x11.remint.v1.AnswerR\aanswers\"_\n" +

@@ -640,19 +640,21 @@ type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// transfer, create_account, rotate_key, create_drop, buy_drop, list_item, cancel_listing,
 	// buy_item or transfer_item.
-	Op            string  `protobuf:"bytes,1,opt,name=op,proto3" json:"op,omitempty"`
-	To            *uint64 `protobuf:"varint,2,opt,name=to,proto3,oneof" json:"to,omitempty"`
-	Amount        *uint64 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
-	Drop          *uint64 `protobuf:"varint,4,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
-	Serial        *uint64 `protobuf:"varint,5,opt,name=serial,proto3,oneof" json:"serial,omitempty"`
-	Price         *uint64 `protobuf:"varint,6,opt,name=price,proto3,oneof" json:"price,omitempty"`
-	MaxPrice      *uint64 `protobuf:"varint,7,opt,name=max_price,json=maxPrice,proto3,oneof" json:"max_price,omitempty"`
-	Supply        *uint64 `protobuf:"varint,8,opt,name=supply,proto3,oneof" json:"supply,omitempty"`
-	Limit         *uint64 `protobuf:"varint,9,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
-	RoyaltyBps    *uint64 `protobuf:"varint,10,opt,name=royalty_bps,json=royaltyBps,proto3,oneof" json:"royalty_bps,omitempty"`
-	StartTimeMs   *uint64 `protobuf:"varint,11,opt,name=start_time_ms,json=startTimeMs,proto3,oneof" json:"start_time_ms,omitempty"`
-	PublicKey     []byte  `protobuf:"bytes,12,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Metadata      []byte  `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Op          string  `protobuf:"bytes,1,opt,name=op,proto3" json:"op,omitempty"`
+	To          *uint64 `protobuf:"varint,2,opt,name=to,proto3,oneof" json:"to,omitempty"`
+	Amount      *uint64 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Drop        *uint64 `protobuf:"varint,4,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
+	Serial      *uint64 `protobuf:"varint,5,opt,name=serial,proto3,oneof" json:"serial,omitempty"`
+	Price       *uint64 `protobuf:"varint,6,opt,name=price,proto3,oneof" json:"price,omitempty"`
+	MaxPrice    *uint64 `protobuf:"varint,7,opt,name=max_price,json=maxPrice,proto3,oneof" json:"max_price,omitempty"`
+	Supply      *uint64 `protobuf:"varint,8,opt,name=supply,proto3,oneof" json:"supply,omitempty"`
+	Limit       *uint64 `protobuf:"varint,9,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	RoyaltyBps  *uint64 `protobuf:"varint,10,opt,name=royalty_bps,json=royaltyBps,proto3,oneof" json:"royalty_bps,omitempty"`
+	StartTimeMs *uint64 `protobuf:"varint,11,opt,name=start_time_ms,json=startTimeMs,proto3,oneof" json:"start_time_ms,omitempty"`
+	PublicKey   []byte  `protobuf:"bytes,12,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Metadata    []byte  `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// The expected creator of a buy_drop.
+	Creator       *uint64 `protobuf:"varint,14,opt,name=creator,proto3,oneof" json:"creator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +778,13 @@ func (x *Operation) GetMetadata() []byte {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *Operation) GetCreator() uint64 {
+	if x != nil && x.Creator != nil {
+		return *x.Creator
+	}
+	return 0
 }
 
 // Sale is indexed, not proven.
@@ -1229,7 +1238,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\toperation\x18\x06 \x01(\v2\x14.remint.v1.OperationR\toperation\x122\n" +
 	"\aoutcome\x18\a \x01(\v2\x18.remint.v1.SealedOutcomeR\aoutcome\x12\x17\n" +
 	"\atime_ms\x18\b \x01(\x04R\x06timeMs\x12#\n" +
-	"\x04sale\x18\t \x01(\v2\x0f.remint.v1.SaleR\x04sale\"\xf7\x03\n" +
+	"\x04sale\x18\t \x01(\v2\x0f.remint.v1.SaleR\x04sale\"\xa2\x04\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x13\n" +
 	"\x02to\x18\x02 \x01(\x04H\x00R\x02to\x88\x01\x01\x12\x1b\n" +
@@ -1246,7 +1255,9 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\rstart_time_ms\x18\v \x01(\x04H\tR\vstartTimeMs\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\f \x01(\fR\tpublicKey\x12\x1a\n" +
-	"\bmetadata\x18\r \x01(\fR\bmetadataB\x05\n" +
+	"\bmetadata\x18\r \x01(\fR\bmetadata\x12\x1d\n" +
+	"\acreator\x18\x0e \x01(\x04H\n" +
+	"R\acreator\x88\x01\x01B\x05\n" +
 	"\x03_toB\t\n" +
 	"\a_amountB\a\n" +
 	"\x05_dropB\t\n" +
@@ -1257,7 +1268,9 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\a_supplyB\b\n" +
 	"\x06_limitB\x0e\n" +
 	"\f_royalty_bpsB\x10\n" +
-	"\x0e_start_time_ms\"4\n" +
+	"\x0e_start_time_msB\n" +
+	"\n" +
+	"\b_creator\"4\n" +
 	"\x04Sale\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\x04R\x06seller\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\"}\n" +
