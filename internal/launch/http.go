@@ -59,7 +59,7 @@ func serveHTTP(ctx context.Context, address string, handler http.Handler, maxCon
 }
 
 // newMonitorHandler serves the operator's endpoints. /healthz succeeds while the process serves,
-// /startupz once the role has started, and /readyz while it has caught up and its event loop responds.
+// /startupz once the role has started, and /readyz while it is ready (I15) and its event loop responds.
 func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[runningNode], profiling bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
@@ -70,8 +70,10 @@ func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[ru
 		}
 	})
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
-		if current := running.Load(); current == nil || !current.isReady(request.Context()) {
-			http.Error(writer, "not ready: starting or catching up", http.StatusServiceUnavailable)
+		if current := running.Load(); current == nil {
+			http.Error(writer, "not ready: loading the stored state", http.StatusServiceUnavailable)
+		} else if err := current.checkReady(request.Context()); err != nil {
+			http.Error(writer, "not ready: "+err.Error(), http.StatusServiceUnavailable)
 		}
 	})
 	if profiling {
@@ -90,13 +92,19 @@ func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[ru
 	return mux
 }
 
-func (n *runningNode) isReady(ctx context.Context) bool {
-	answer := make(chan bool, 1)
-	n.env.Post(func() { answer <- n.role.IsReady == nil || n.role.IsReady() })
+func (n *runningNode) checkReady(ctx context.Context) error {
+	answer := make(chan error, 1)
+	n.env.Post(func() {
+		if n.role.CheckReady == nil {
+			answer <- nil
+		} else {
+			answer <- n.role.CheckReady()
+		}
+	})
 	select {
-	case ready := <-answer:
-		return ready
+	case err := <-answer:
+		return err
 	case <-ctx.Done():
-		return false
+		return errors.New("the event loop does not respond")
 	}
 }

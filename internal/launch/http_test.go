@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -32,14 +33,19 @@ func checkStatus(t *testing.T, handler http.Handler, path, remoteAddress string,
 
 func TestMonitorFollowsTheStartOfTheRole(t *testing.T) {
 	var running atomic.Pointer[runningNode]
-	handler, isReady := newMonitorHandler(prometheus.NewRegistry(), &running, false), false
+	handler, reason := newMonitorHandler(prometheus.NewRegistry(), &running, false), errors.New("catching up")
 	checkStatus(t, handler, "/healthz", "", http.StatusOK)
 	checkStatus(t, handler, "/startupz", "", http.StatusServiceUnavailable)
 	checkStatus(t, handler, "/readyz", "", http.StatusServiceUnavailable)
-	running.Store(&runningNode{env: inlineEnv{}, role: roles.Running{IsReady: func() bool { return isReady }}})
+	running.Store(&runningNode{env: inlineEnv{}, role: roles.Running{CheckReady: func() error { return reason }}})
 	checkStatus(t, handler, "/startupz", "", http.StatusOK)
 	checkStatus(t, handler, "/readyz", "", http.StatusServiceUnavailable)
-	isReady = true
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/readyz", nil))
+	if body, expected := recorder.Body.String(), "not ready: catching up\n"; body != expected {
+		t.Errorf("body=%q, expected %q", body, expected)
+	}
+	reason = nil
 	checkStatus(t, handler, "/readyz", "", http.StatusOK)
 }
 

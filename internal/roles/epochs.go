@@ -1,6 +1,8 @@
 package roles
 
 import (
+	"errors"
+
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/epoch"
 	"github.com/remint/remint/internal/node"
@@ -41,6 +43,13 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 	if err := supervisor.Start(); err != nil {
 		return Running{}, err
 	}
-	isReady := func() bool { return supervisor.IsRunning() && (current.IsReady == nil || current.IsReady()) }
-	return Running{IsReady: isReady, Handler: current.Handler}, nil
+	checkReady := func() error {
+		if !supervisor.IsRunning() {
+			return errors.New("the role is not running in the current epoch")
+		} else if current.CheckReady == nil {
+			return nil
+		}
+		return current.CheckReady()
+	}
+	return Running{CheckReady: checkReady, Handler: current.Handler}, nil
 }

@@ -40,7 +40,7 @@ func TestSuperviseReturnsNoReferenceToFirstRole(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if running.Role != nil || running.Handler != handler || !running.IsReady() {
+	if running.Role != nil || running.Handler != handler || running.CheckReady() != nil {
 		t.Errorf("running=%+v, expected a ready node with the role's Handler and a nil Role", running)
 	}
 }

@@ -2,6 +2,7 @@
 package roles
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -41,8 +42,8 @@ type Config struct {
 type Running struct {
 	// Role is the state machine, for a simulation. It is nil for some Byzantine behaviours.
 	Role any
-	// IsReady, if not nil, reports on the event loop whether the role has caught up.
-	IsReady func() bool
+	// CheckReady, if not nil, runs on the event loop. It returns nil if the role is ready (I15), or the reason.
+	CheckReady func() error
 	// Handler is a gateway's client API.
 	Handler http.Handler
 }
@@ -95,8 +96,16 @@ func describeRole(role any, err error) (Running, error) {
 		return Running{}, err
 	}
 	running := Running{Role: role}
-	if reporter, ok := role.(interface{ IsReady() bool }); ok {
-		running.IsReady = reporter.IsReady
+	switch reporter := role.(type) {
+	case interface{ CheckReady() error }:
+		running.CheckReady = reporter.CheckReady
+	case interface{ IsReady() bool }:
+		running.CheckReady = func() error {
+			if !reporter.IsReady() {
+				return errors.New("catching up")
+			}
+			return nil
+		}
 	}
 	if server, ok := role.(interface{ Handler() http.Handler }); ok {
 		running.Handler = server.Handler()
