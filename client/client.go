@@ -6,7 +6,7 @@
 // process. Calls retry until their context ends, so give each context a deadline.
 //
 //	ledger, err := client.New(genesis, client.Config{Gateways: urls})
-//	transaction, err := ledger.Sign(account, key, client.BuyDrop(7))
+//	transaction, err := ledger.Sign(account, key, client.BuyDrop(7, 10))
 //	receipt, err := ledger.Submit(ctx, transaction)
 //
 // An error of Submit leaves the outcome open, except for ErrExpired. Submitting the same

@@ -30,7 +30,7 @@ func (c *Client) GetCommittee(ctx context.Context) (*Committee, error) {
 			}
 			return next, nil
 		})
-		if errors.Is(err, ErrNotFound) {
+		if errors.Is(err, ErrNotFound) && !errors.Is(err, protocol.ErrUnsupportedRules) {
 			return current, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("get epoch %d: %w", current.Epoch+1, err)

@@ -30,7 +30,7 @@ func Example() {
 		log.Fatal(err)
 	}
 	for _, operation := range []client.Operation{
-		client.CreateDrop(drop, client.DropTerms{Supply: 1, Price: 10}), client.BuyDrop(drop), client.BuyDrop(drop),
+		client.CreateDrop(drop, client.DropTerms{Supply: 1, Price: 10}), client.BuyDrop(drop, 10), client.BuyDrop(drop, 10),
 	} {
 		transaction, err := ledger.Sign(account, key, operation)
 		if err != nil {

@@ -1,6 +1,10 @@
 package client
 
-import "github.com/remint/remint/internal/protocol"
+import (
+	"math"
+
+	"github.com/remint/remint/internal/protocol"
+)
 
 // Operation is the action of a transaction. The functions below construct each kind.
 type Operation = protocol.Operation
@@ -39,8 +43,22 @@ func CreateDrop(drop uint64, terms DropTerms) Operation {
 	}
 }
 
-// BuyDrop mints the next item of drop. Receipt.Allocated is its serial.
-func BuyDrop(drop uint64) Operation { return Operation{Kind: protocol.BuyDrop, Drop: drop} }
+// AnyPrice is the only maxPrice of BuyDrop that rules version 1 accepts. Whoever creates a drop sets
+// its price, so use AnyPrice only after a Read has shown the drop, whose terms never change.
+const AnyPrice uint64 = math.MaxUint64
+
+// BuyDrop mints the next item of drop, unless its price exceeds maxPrice. Receipt.Allocated is its serial.
+func BuyDrop(drop, maxPrice uint64) Operation {
+	if maxPrice == AnyPrice {
+		return Operation{Kind: protocol.BuyDrop, Drop: drop}
+	}
+	return Operation{Kind: protocol.BuyDrop, Drop: drop, HasMaxPrice: true, MaxPrice: maxPrice}
+}
+
+// BuyDropFrom is a BuyDrop that fails with unknown_drop unless the account creator has created drop.
+func BuyDropFrom(creator, drop, maxPrice uint64) Operation {
+	return Operation{Kind: protocol.BuyDrop, Drop: drop, HasMaxPrice: true, MaxPrice: maxPrice, HasCreator: true, Creator: creator}
+}
 
 // ListItem offers an item for price, or changes its price.
 func ListItem(drop, serial, price uint64) Operation {

@@ -19,7 +19,7 @@ import (
 func TestReadReturnsProvenValues(t *testing.T) {
 	ledger := ledgertest.New()
 	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
-	purchase := signOperation(t, c, 2, client.BuyDrop(7))
+	purchase := signOperation(t, c, 2, client.BuyDrop(7, 10))
 	ledger.Seal(signOperation(t, c, 1, client.CreateDrop(7, client.DropTerms{Supply: 9, Price: 10, Limit: 2, RoyaltyBps: 500})).Bytes(),
 		purchase.Bytes(), signOperation(t, c, 2, client.ListItem(7, 0, 0)).Bytes())
 	for query, expected := range map[client.Query]string{

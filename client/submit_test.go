@@ -19,7 +19,7 @@ func TestSubmitReportsEachStatus(t *testing.T) {
 	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
 	transaction := signOperation(t, c, 1, client.Transfer(2, 999_999))
 	first := submitExpecting(t, c, transaction, client.StatusOK, "")
-	submitExpecting(t, c, signOperation(t, c, 3, client.BuyDrop(0)), client.StatusFailed, "sold_out")
+	submitExpecting(t, c, signOperation(t, c, 3, client.BuyDrop(0, 10)), client.StatusFailed, "sold_out")
 	submitExpecting(t, c, signOperation(t, c, 1, client.Transfer(2, 0)), client.StatusSkipped, "cannot_pay_fee")
 
 	if again := submitExpecting(t, c, transaction, client.StatusOK, ""); again.Height != first.Height {
@@ -65,7 +65,7 @@ func TestCreateAccountAllocatesAnAccountForTheKey(t *testing.T) {
 func TestVerifyReceiptRejectsForgeries(t *testing.T) {
 	ledger := ledgertest.New()
 	c := openClient(t, ledger)
-	transaction, other := signOperation(t, c, 1, client.BuyDrop(0)), signOperation(t, c, 2, client.Transfer(1, 1))
+	transaction, other := signOperation(t, c, 1, client.BuyDrop(0, 10)), signOperation(t, c, 2, client.Transfer(1, 1))
 	receipts := ledger.Seal(transaction.Bytes(), other.Bytes())
 	var later protocol.Receipt
 	if err := wire.Decode(ledger.Seal(other.Bytes())[0], &later); err != nil {
@@ -103,7 +103,7 @@ func TestVerifyReceiptRejectsForgeries(t *testing.T) {
 func FuzzVerifyReceipt(f *testing.F) {
 	ledger := ledgertest.New()
 	c := openClient(f, ledger)
-	transaction := signOperation(f, c, 1, client.BuyDrop(0))
+	transaction := signOperation(f, c, 1, client.BuyDrop(0, 10))
 	f.Add(ledger.Seal(transaction.Bytes())[0])
 	f.Fuzz(func(t *testing.T, proof []byte) {
 		if receipt, err := c.VerifyReceipt(transaction.ID(), proof); err == nil && (receipt.Code != "sold_out" || receipt.Height != 2) {

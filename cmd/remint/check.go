@@ -53,7 +53,9 @@ func readModelGenesis(path string) (history.Genesis, error) {
 	if !genesis.Development {
 		return history.Genesis{}, fmt.Errorf("%s has development=false, but the model starts from the development state", path)
 	}
-	return history.Genesis{AccountCount: genesis.AccountCount, Fee: genesis.Parameters.Fee, TimeMs: genesis.TimeMs}, nil
+	return history.Genesis{
+		AccountCount: genesis.AccountCount, RulesVersion: uint64(genesis.Parameters.RulesVersion), Fee: genesis.Parameters.Fee, TimeMs: genesis.TimeMs,
+	}, nil
 }
 
 func printCheckReport(output io.Writer, report *history.Report, isJSON bool) error {

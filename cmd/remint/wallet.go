@@ -16,7 +16,7 @@ func newWalletCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "wallet", Short: "Keep keys, send transactions and verify their outcomes",
 		Example: "  remint wallet create-account --dir D --dev-account 1 --new-key alice.key\n" +
-			"  remint wallet buy-drop --dir D --key alice.key --drop 7 --receipt purchase.json\n" +
+			"  remint wallet buy-drop --dir D --key alice.key --drop 7 --max-price 10 --receipt purchase.json\n" +
 			"  remint wallet verify purchase.json --genesis D/genesis.json",
 	}
 	command.AddCommand(

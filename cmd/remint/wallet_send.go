@@ -54,14 +54,14 @@ var codeAdvice = map[protocol.Code]string{
 	protocol.CodeInsufficientFunds: "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`",
 	protocol.CodeInvalidArgument:   "use a --supply of at least 1 and a --royalty-bps of at most 10000",
 	protocol.CodeDropExists:        "choose another --drop",
-	protocol.CodeUnknownDrop:       "check --drop with `remint get drop ID`",
+	protocol.CodeUnknownDrop:       "check --drop and --creator with `remint get drop ID`",
 	protocol.CodeNotStarted:        "wait for the start time that `remint get drop ID` shows",
 	protocol.CodeSoldOut:           "look for a resale with `remint wallet listings DROP`",
 	protocol.CodeOverLimit:         "this account has reached the drop's limit; look for a resale with `remint wallet listings DROP`",
 	protocol.CodeUnknownItem:       "check --drop and --serial with `remint get item DROP SERIAL`",
 	protocol.CodeNotOwner:          "see the account's items with `remint wallet items ACCOUNT`",
 	protocol.CodeNotListed:         "see the current offers with `remint wallet listings DROP`",
-	protocol.CodeOverMaxPrice:      "see the price with `remint get item DROP SERIAL`, and raise --max-price if you accept it",
+	protocol.CodeOverMaxPrice:      "see the price with `remint get drop ID` or `remint get item DROP SERIAL`, and raise --max-price if you accept it",
 }
 
 func getAdvice(codeName string) string {
@@ -83,7 +83,7 @@ type walletSend struct {
 
 func newWalletSendCommand(kind protocol.OperationKind) *cobra.Command {
 	command := &cobra.Command{Use: strings.ReplaceAll(kind.String(), "_", "-"), Short: operationSummaries[kind], Args: cobra.NoArgs}
-	send, flags := &walletSend{operation: client.Operation{Kind: kind}, signer: addSignerFlags(command)}, command.Flags()
+	send, flags := &walletSend{operation: client.Operation{Kind: kind, HasMaxPrice: kind == protocol.BuyDrop}, signer: addSignerFlags(command)}, command.Flags()
 	addReceiptFlag(command, &send.receiptPath)
 	flags.BoolVar(&send.isSignOnly, "sign-only", false, "print the signed transaction in base64, and do not send it")
 	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
@@ -101,8 +101,11 @@ func newWalletSendCommand(kind protocol.OperationKind) *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("new-key", "public-key")
 	case protocol.CreateDrop:
 		flags.StringVar(&send.metadata, "metadata", "", "the drop's description, at most 512 bytes of `TEXT`")
+	case protocol.BuyDrop:
+		flags.Uint64Var(&send.operation.Creator, "creator", 0, "the account that must have created the drop (default: any)")
 	}
 	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, _ []string) error {
+		send.operation.HasCreator = flags.Changed("creator")
 		return send.sendOperation(ctx, session)
 	})
 	return command
@@ -111,6 +114,9 @@ func newWalletSendCommand(kind protocol.OperationKind) *cobra.Command {
 func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) error {
 	account, key, err := s.signer.loadSigner(session)
 	if err = cmp.Or(err, checkReceiptPath(s.receiptPath)); err != nil {
+		return err
+	}
+	if err := s.adaptToRules(ctx, session.ledger); err != nil {
 		return err
 	}
 	newKey, err := s.completeOperation()
@@ -146,6 +152,22 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 		err = errors.Join(err, fmt.Errorf("transaction %s with %s: %s", receipt.Status, receipt.Code, getAdvice(receipt.Code)))
 	}
 	return errors.Join(err, writeReceiptFile(s.receiptPath, event))
+}
+
+// adaptToRules makes ledger learn the rules version, and gives the operation a form that is valid in
+// it. With --sign-only there may be no network to ask.
+func (s *walletSend) adaptToRules(ctx context.Context, ledger *client.Client) error {
+	if s.operation.MaxPrice == client.AnyPrice && !s.operation.HasCreator {
+		s.operation.HasMaxPrice = false
+	}
+	if s.isSignOnly {
+		return nil
+	}
+	rules, err := ledger.GetRulesVersion(ctx)
+	if err == nil && rules == protocol.Rules1 && s.operation.Kind == protocol.BuyDrop {
+		s.operation, err = checkPurchaseLocally(ctx, ledger, s.operation)
+	}
+	return err
 }
 
 func printSignedTransaction(session *walletSession, transaction *client.Transaction) error {

@@ -54,11 +54,11 @@ func (f walletFixture) runWallet(line string, isFailure bool, expected string) {
 func TestWalletSendsEveryOperation(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	f.runWallet("create-account --dev-account 1 --new-key a.key", false, "new_account=1000")
-	f.runWallet("buy-drop --key a.key --drop 7", true, "fund the account")
+	f.runWallet("buy-drop --key a.key --drop 7 --max-price 10", true, "fund the account")
 	f.runWallet("transfer --dev-account 1 --to 1000 --amount 500", false, "ok: transfer")
 	f.runWallet("create-drop --dev-account 2 --drop 7 --supply 1 --price 10 --metadata cards", false, `metadata="cards"`)
-	f.runWallet("buy-drop --key a.key --drop 7 --json", false, `"serial":0}`)
-	f.runWallet("buy-drop --key a.key --drop 7", true, "sold_out: look for a resale")
+	f.runWallet("buy-drop --key a.key --drop 7 --max-price 10 --json", false, `"serial":0}`)
+	f.runWallet("buy-drop --key a.key --drop 7 --max-price 10", true, "sold_out: look for a resale")
 	f.runWallet("rotate-key --key a.key --new-key b.key", false, "ok: rotate_key")
 	f.runWallet("list-item --key a.key --drop 7 --serial 0 --price 20", true, "wrong_key")
 	f.runWallet("list-item --key b.key --drop 7 --serial 0 --price 20", false, "ok: list_item")
@@ -75,13 +75,13 @@ func TestWalletProtectsKeyFiles(t *testing.T) {
 		t.Fatalf("key file %v, expected mode 0600; error: %v", info, err)
 	}
 	f.runWallet("new-key a.key", true, "choose another file name")
-	f.runWallet("buy-drop --dev-account 1 --drop 7 --receipt a.key", true, "choose another file name")
-	f.runWallet("buy-drop --key a.key --drop 7", true, "names no account")
+	f.runWallet("buy-drop --dev-account 1 --drop 7 --max-price 10 --receipt a.key", true, "choose another file name")
+	f.runWallet("buy-drop --key a.key --drop 7 --max-price 10", true, "names no account")
 	f.runWallet("buy-drop --drop 7", true, "no signer")
 	if err := os.Chmod("a.key", 0o644); err != nil {
 		t.Fatal(err)
 	}
-	f.runWallet("buy-drop --key a.key --account 1 --drop 7", true, "chmod 600")
+	f.runWallet("buy-drop --key a.key --account 1 --drop 7 --max-price 10", true, "chmod 600")
 }
 
 func TestWalletRefusesKeysOfSmallOrder(t *testing.T) {

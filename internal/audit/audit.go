@@ -8,7 +8,7 @@
 // It starts with the state if that loads faster than the proofs.
 // An audit of only the recent heights never loads the state.
 //
-// Each height is checked against the members of its epoch, which the transitions prove.
+// Each height is checked against the members and rules of its epoch, which the transitions prove.
 // The voided batches of a result are compared with the chain's decisions, except at the last few
 // heights, whose seal no sealed block records yet. Memory use does not depend on the number of heights.
 package audit
@@ -149,14 +149,15 @@ func (a *auditor) isStateFaster(status *client.NetworkStatus) bool {
 // checkHeights checks the links in order, and executes the sampled heights on all cores. Their state
 // proofs come from trie, the genesis state, or from gateways if trie is nil.
 func (a *auditor) checkHeights(ctx context.Context, trie *state.Trie) error {
-	genesis, proofs := a.Client.Genesis(), newProofChecker(a.Client)
-	a.report.StateRoot = genesis.StateRoot
+	proofs := newProofChecker(a.Client)
+	a.report.StateRoot = a.Client.Genesis().StateRoot
 	stream := func(ctx context.Context, emit func(linkedHeight) bool) error { return a.streamHeights(ctx, trie, emit) }
 	execute := func(height linkedHeight) (linkedHeight, error) {
+		committee := a.latest.FindByHeight(height.block.Block.Header.Height)
 		if trie == nil && height.isSampled {
-			return height, proofs.checkBlock(ctx, height.block)
+			return height, proofs.checkBlock(ctx, committee, height.block)
 		}
-		return height, checkChunkData(genesis, height.block, height.chunkData)
+		return height, checkChunkData(committee, height.block, height.chunkData)
 	}
 	return parallel.MapOrdered(ctx, stream, execute, func(height linkedHeight) error {
 		a.recordHeight(height)
@@ -176,10 +177,11 @@ func (a *auditor) streamHeights(ctx context.Context, trie *state.Trie, emit func
 			parent = block.Record.Approved.Result.Header
 			return nil
 		}
-		if header := &block.Block.Header; header.Standing.EndHeight > a.latest.GetBaseHeight() && header.Height < heights.ToHeight {
-			return fmt.Errorf("%w: epoch %d ends at height %d, but no gateway serves the next", client.ErrInvalidProof, a.latest.Epoch, header.Height)
+		if err := checkEpochIsKnown(a.latest, block, heights); err != nil {
+			return err
 		}
-		if err := checkLinks(a.latest.FindByHeight(block.Block.Header.Height), &parent, block); err != nil {
+		committee := a.latest.FindByHeight(block.Block.Header.Height)
+		if err := checkLinks(committee, &parent, block); err != nil {
 			return newMismatchError(block, err)
 		}
 		if err := voids.addHeight(&block.Block.Header, block.Record.Approved.Result.Header.Voided); err != nil {
@@ -187,7 +189,7 @@ func (a *auditor) streamHeights(ctx context.Context, trie *state.Trie, emit func
 		}
 		height := linkedHeight{parent: parent, block: block, isSampled: random.Float64() < a.SampleFraction || !hasSample}
 		if trie != nil {
-			if err := advanceState(a.latest, trie, &height); err != nil {
+			if err := advanceState(committee, trie, &height); err != nil {
 				return newMismatchError(block, err)
 			}
 		}
@@ -197,6 +199,14 @@ func (a *auditor) streamHeights(ctx context.Context, trie *state.Trie, emit func
 		parent, hasSample = block.Record.Approved.Result.Header, hasSample || len(block.Effects) > 0
 		return nil
 	})
+}
+
+// checkEpochIsKnown fails if block ends the epoch of latest, and heights continue after it.
+func checkEpochIsKnown(latest *protocol.Committee, block *client.SealedBlock, heights client.BlockRange) error {
+	if header := &block.Block.Header; header.Standing.EndHeight > latest.GetBaseHeight() && header.Height < heights.ToHeight {
+		return fmt.Errorf("%w: epoch %d ends at height %d, but no gateway serves the next", client.ErrInvalidProof, latest.Epoch, header.Height)
+	}
+	return nil
 }
 
 func (a *auditor) recordHeight(height linkedHeight) {

@@ -14,9 +14,14 @@ import (
 
 // Export writes every ordered transaction of the heights from fromHeight to toHeight, inclusive, as
 // JSON Lines. A nil toHeight selects the latest seal. Each block is verified against its seal
-// first. A malformed transaction has account and nonce 0 and an empty op.
+// first. A malformed transaction has account and nonce 0 and an empty op. A line has rules_version
+// and fee where its epoch differs in them from the genesis.
 func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHeight *uint64, output io.Writer) error {
 	status, err := ledger.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	latest, err := ledger.GetCommittee(ctx)
 	if err != nil {
 		return err
 	}
@@ -31,6 +36,9 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 	}
 	receive := func(ctx context.Context, emit func(*client.SealedBlock) bool) error {
 		return ledger.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
+			if err := checkEpochIsKnown(latest, block, heights); err != nil {
+				return err
+			}
 			if len(block.Effects) > 0 && !emit(block) {
 				return ctx.Err()
 			}
@@ -38,7 +46,7 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 		})
 	}
 	format := func(block *client.SealedBlock) ([]byte, error) {
-		return formatBlock(ledger.Genesis().ChainID, block), nil
+		return formatBlock(ledger.Genesis(), &latest.FindByHeight(block.Block.Header.Height).Parameters, block), nil
 	}
 	return parallel.MapOrdered(ctx, receive, format, func(lines []byte) error {
 		_, err := output.Write(lines)
@@ -46,19 +54,25 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 	})
 }
 
-func formatBlock(chainID protocol.ChainID, block *client.SealedBlock) (lines []byte) {
+// formatBlock returns the lines of block, which was executed with parameters.
+func formatBlock(genesis *protocol.Committee, parameters *protocol.Parameters, block *client.SealedBlock) (lines []byte) {
+	prefix := fmt.Appendf(nil, `{"height":%d,"time_ms":%d`, block.Block.Header.Height, block.Block.Header.TimeMs)
+	if parameters.RulesVersion != genesis.Parameters.RulesVersion || parameters.Fee != genesis.Parameters.Fee {
+		prefix = fmt.Appendf(prefix, `,"rules_version":%d,"fee":%d`, parameters.RulesVersion, parameters.Fee)
+	}
 	for _, effects := range block.Effects {
 		for index, raw := range protocol.ListTransactions(effects.Batches) {
-			transaction := protocol.ParseTransaction(chainID, raw)
-			lines = appendLine(lines, &block.Block.Header, &transaction, effects.Outcomes[index].Reason)
+			transaction, code := protocol.ParseTransaction(genesis.ChainID, raw), effects.Outcomes[index].Reason
+			if code == protocol.CodeMalformed { // It may be well formed under later rules.
+				transaction.Transaction = protocol.Transaction{}
+			}
+			lines = appendTransaction(append(lines, prefix...), &transaction, code)
 		}
 	}
 	return lines
 }
 
-func appendLine(line []byte, header *protocol.BlockHeader, transaction *protocol.CheckedTransaction, code protocol.Code) []byte {
-	line = strconv.AppendUint(append(line, `{"height":`...), header.Height, 10)
-	line = strconv.AppendUint(append(line, `,"time_ms":`...), header.TimeMs, 10)
+func appendTransaction(line []byte, transaction *protocol.CheckedTransaction, code protocol.Code) []byte {
 	line = hex.AppendEncode(append(line, `,"id":"`...), transaction.ID[:])
 	line = strconv.AppendUint(append(line, `","account":`...), transaction.Account, 10)
 	line = strconv.AppendUint(append(line, `,"nonce":`...), transaction.Nonce, 10)

@@ -67,15 +67,15 @@ func newProofChecker(ledger *client.Client) *proofChecker {
 }
 
 // checkBlock returns client.ErrNotFound if no gateway serves one of the chunks.
-func (p *proofChecker) checkBlock(ctx context.Context, block *client.SealedBlock) error {
+func (p *proofChecker) checkBlock(ctx context.Context, committee *protocol.Committee, block *client.SealedBlock) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range block.Effects {
-		group.Go(func() error { return p.checkChunk(ctx, block, index) })
+		group.Go(func() error { return p.checkChunk(ctx, committee, block, index) })
 	}
 	return group.Wait()
 }
 
-func (p *proofChecker) checkChunk(ctx context.Context, block *client.SealedBlock, index int) error {
+func (p *proofChecker) checkChunk(ctx context.Context, committee *protocol.Committee, block *client.SealedBlock, index int) error {
 	if err := p.fetchSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (p *proofChecker) checkChunk(ctx context.Context, block *client.SealedBlock
 		return err
 	}
 	result := &block.Record.Approved.Result
-	if _, err := execution.VerifyChunk(p.client.Genesis(), &result.Header, &result.Chunks[index], data); err != nil {
+	if _, err := execution.VerifyChunk(committee, &result.Header, &result.Chunks[index], data); err != nil {
 		return newMismatchError(block, fmt.Errorf("chunk %d: %w", index, err))
 	}
 	return nil

@@ -8,7 +8,10 @@ import (
 // CheckAdmission returns the first code up to CodeCannotPayFee that skips transaction in a block
 // with timeMs, or CodeNone. get returns the value of a key, empty if absent. It is called at most
 // for the sender's MakeAccountKey and MakeNonceKey.
-func CheckAdmission(get func(state.Key) []byte, transaction *protocol.CheckedTransaction, timeMs, fee uint64) protocol.Code {
+func CheckAdmission(get func(state.Key) []byte, transaction *protocol.CheckedTransaction, timeMs uint64, parameters *protocol.Parameters) protocol.Code {
+	if transaction.GetRequiredRules() > max(parameters.RulesVersion, protocol.Rules1) {
+		return protocol.CodeMalformed
+	}
 	if transaction.Code != protocol.CodeNone {
 		return transaction.Code
 	}
@@ -23,7 +26,7 @@ func CheckAdmission(get func(state.Key) []byte, transaction *protocol.CheckedTra
 		return protocol.CodeWrongKey
 	case IsNonceUsed(get(MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce):
 		return protocol.CodeNonceUsed
-	case account.Balance < fee:
+	case account.Balance < parameters.Fee:
 		return protocol.CodeCannotPayFee
 	}
 	return protocol.CodeNone

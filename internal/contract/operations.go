@@ -9,16 +9,12 @@ import (
 )
 
 // applyOperation returns the first failure code of operation, or CodeNone.
-func applyOperation(host Host, sender uint64, operation *protocol.Operation) protocol.Code {
+func applyOperation(host Host, rules protocol.RulesVersion, sender uint64, operation *protocol.Operation) protocol.Code {
 	switch operation.Kind {
 	case protocol.Transfer:
 		return transferFunds(host, sender, operation)
-	case protocol.CreateAccount:
-		host.Allocate(MakeAccountCountKey(), math.MaxUint64, Account{PublicKey: operation.PublicKey}.Encode())
-		return protocol.CodeNone
-	case protocol.RotateKey:
-		host.SetPublicKey(MakeAccountKey(sender), operation.PublicKey)
-		return protocol.CodeNone
+	case protocol.CreateAccount, protocol.RotateKey:
+		return installKey(host, rules, sender, operation)
 	case protocol.CreateDrop:
 		return createDrop(host, sender, operation)
 	case protocol.BuyDrop:
@@ -49,6 +45,19 @@ func transferFunds(host Host, sender uint64, operation *protocol.Operation) prot
 	return protocol.CodeNone
 }
 
+// installKey applies CreateAccount or RotateKey.
+func installKey(host Host, rules protocol.RulesVersion, sender uint64, operation *protocol.Operation) protocol.Code {
+	switch {
+	case rules >= protocol.Rules2 && operation.PublicKey.HasSmallOrder():
+		return protocol.CodeInvalidArgument
+	case operation.Kind == protocol.CreateAccount:
+		host.Allocate(MakeAccountCountKey(), math.MaxUint64, Account{PublicKey: operation.PublicKey}.Encode())
+	default:
+		host.SetPublicKey(MakeAccountKey(sender), operation.PublicKey)
+	}
+	return protocol.CodeNone
+}
+
 func createDrop(host Host, sender uint64, operation *protocol.Operation) protocol.Code {
 	key := MakeDropKey(operation.Drop)
 	switch {
@@ -67,10 +76,12 @@ func createDrop(host Host, sender uint64, operation *protocol.Operation) protoco
 func buyDrop(host Host, sender uint64, operation *protocol.Operation) protocol.Code {
 	drop, err := DecodeDrop(host.Read(MakeDropKey(operation.Drop)))
 	switch {
-	case err != nil:
+	case err != nil || operation.HasCreator && operation.Creator != drop.Creator:
 		return protocol.CodeUnknownDrop
 	case !host.HasTimeReached(drop.StartTimeMs):
 		return protocol.CodeNotStarted
+	case operation.HasMaxPrice && drop.Price > operation.MaxPrice:
+		return protocol.CodeOverMaxPrice
 	case !host.Allocate(MakeMintedKey(operation.Drop), drop.Supply, Item{Owner: sender}.Encode()):
 		return protocol.CodeSoldOut
 	case drop.Limit > 0 && !host.Add(MakePurchasesKey(sender, operation.Drop), 1, drop.Limit):

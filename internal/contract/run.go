@@ -46,9 +46,9 @@ type Host interface {
 // Run executes the operation of an admitted transaction and returns CodeNone or a failure code.
 // digest is the result of work iterations of SHA-256, which stand for a virtual machine, from a
 // seed that covers the transaction ID and everything that the operation observed.
-func Run(host Host, transaction *protocol.CheckedTransaction, work uint64) (code protocol.Code, digest protocol.Hash) {
+func Run(host Host, transaction *protocol.CheckedTransaction, rules protocol.RulesVersion, work uint64) (code protocol.Code, digest protocol.Hash) {
 	observer := &observingHost{Host: host, seed: append(make([]byte, 0, 96), transaction.ID[:]...)}
-	code = applyOperation(observer, transaction.Account, &transaction.Operation)
+	code = applyOperation(observer, rules, transaction.Account, &transaction.Operation)
 	digest = sha256.Sum256(observer.seed)
 	for range work {
 		digest = sha256.Sum256(digest[:])

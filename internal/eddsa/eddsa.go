@@ -19,12 +19,21 @@ type PublicKey [ed25519.PublicKeySize]byte
 // Code implements wire.Coder.
 func (k *PublicKey) Code(c *wire.Codec) { c.Fixed(k[:]) }
 
-// IsSecure reports whether the key is a curve point that does not have small order. Under ZIP-215
-// anybody can sign for a key of small order, such as the zero value.
+// IsSecure reports whether the key is a curve point that does not have small order.
 func (k PublicKey) IsSecure() bool {
-	var point curve.EdwardsPoint
-	_, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&k))
+	point, err := k.decompress()
 	return err == nil && !point.IsSmallOrder()
+}
+
+// HasSmallOrder reports whether the key is any encoding of a point of small order, such as the zero
+// value. Under ZIP-215 anybody can sign for such a key.
+func (k PublicKey) HasSmallOrder() bool {
+	point, err := k.decompress()
+	return err == nil && point.IsSmallOrder()
+}
+
+func (k PublicKey) decompress() (*curve.EdwardsPoint, error) {
+	return new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&k))
 }
 
 // String returns the key in hexadecimal.

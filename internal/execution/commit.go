@@ -41,7 +41,7 @@ func (t *transition) commitPrefix() bool {
 func (t *transition) admitTransaction(at position) protocol.Code {
 	c, fee := at.candidate, t.parameters.Fee
 	getValue := func(key state.Key) []byte { return t.access(t.getCandidateSlot(c, key)).value }
-	if code := contract.CheckAdmission(getValue, &c.CheckedTransaction, t.timeMs, fee); code != protocol.CodeNone {
+	if code := contract.CheckAdmission(getValue, &c.CheckedTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
 		return code
 	}
 	for _, observed := range [...]*slot{c.readable, c.writable} {

@@ -91,10 +91,10 @@ func (r *taskResult) Code(c *wire.Codec) {
 
 // Job is a list of tasks with all of their inputs. A job without tasks probes a worker.
 type Job struct {
-	id       uint64
-	priority priority
-	timeMs   uint64
-	tasks    []task
+	id          uint64
+	priority    priority
+	environment runEnvironment
+	tasks       []task
 	// onVerified, which is not transmitted, is set if the only task has evidence.
 	onVerified func(isValid bool)
 }
@@ -111,7 +111,7 @@ func (j *Job) Code(c *wire.Codec) {
 	if j.priority >= priorityCount {
 		c.Reject("job has priority %d, expected less than %d", j.priority, priorityCount)
 	}
-	wire.Uint(c, &j.timeMs)
+	j.environment.Code(c)
 	wire.List(c, &j.tasks, maxJobTasks)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
 )
 
 const (
@@ -67,12 +68,12 @@ func (l *load) getUsage(isSpeculative bool) float64 {
 // credit, so a faster one gets more. Every job is answered exactly once, unless dropUrgentJobs
 // removes it. Its methods run on the event loop.
 type pool struct {
-	env     node.Env
-	work    uint64
-	metrics *metrics
-	runner  *Runner
-	local   load
-	workers []*remoteWorker
+	env        node.Env
+	parameters *protocol.Parameters
+	metrics    *metrics
+	runner     *Runner
+	local      load
+	workers    []*remoteWorker
 	// queue holds the urgent and the retried jobs that await a target.
 	queue     []*pooledJob
 	nextJobID uint64
@@ -91,7 +92,7 @@ func newPool(env node.Env, config Config, metrics *metrics) *pool {
 		}
 	}
 	p := &pool{
-		env: env, work: config.Committee.Parameters.Work, metrics: metrics,
+		env: env, parameters: &config.Committee.Parameters, metrics: metrics,
 		runner: NewRunner(env, config.Committee, coreCount),
 		// The extra job keeps the cores busy during the signature check of the next one.
 		local: load{credit: time.Duration(coreCount)*localCoreCredit + maxJobCost},
@@ -114,7 +115,8 @@ func (p *pool) getTinyRoundCost() time.Duration {
 }
 
 func (p *pool) newJob(tasks []task, priority priority, timeMs uint64) *pooledJob {
-	return &pooledJob{Job: Job{priority: priority, timeMs: timeMs, tasks: tasks}, cost: estimateTotalCost(tasks, p.work)}
+	job := Job{priority: priority, environment: makeRunEnvironment(p.parameters, timeMs), tasks: tasks}
+	return &pooledJob{Job: job, cost: estimateTotalCost(tasks, p.parameters.Work)}
 }
 
 // submitRound schedules the tasks of one plan. The critical ones start locally at once.
@@ -122,7 +124,7 @@ func (p *pool) submitRound(critical, tasks []task, timeMs uint64) {
 	if len(critical) > 0 {
 		p.runLocally(p.newJob(critical, priorityCritical, timeMs))
 	}
-	cost := estimateTotalCost(tasks, p.work)
+	cost := estimateTotalCost(tasks, p.parameters.Work)
 	if len(tasks) > 0 && cost+p.local.urgent <= p.getTinyRoundCost() && len(tasks) <= maxJobTasks {
 		p.runLocally(p.newJob(tasks, priorityUrgent, timeMs))
 		return
@@ -131,7 +133,7 @@ func (p *pool) submitRound(critical, tasks []task, timeMs uint64) {
 	for len(tasks) > 0 {
 		count := 0
 		for taken := time.Duration(0); taken < jobCost && count < min(len(tasks), maxJobTasks); count++ {
-			taken += tasks[count].estimateCost(p.work)
+			taken += tasks[count].estimateCost(p.parameters.Work)
 		}
 		p.queue, tasks = append(p.queue, p.newJob(tasks[:count], priorityUrgent, timeMs)), tasks[count:]
 	}

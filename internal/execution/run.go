@@ -121,10 +121,30 @@ func (r *contractRun) findWrite() *hostCall {
 // inputValues holds the value of each contract.AppendInputs key, after the fee.
 type inputValues [contract.MaxInputs][]byte
 
-// runContract runs transaction, with the full work, on inputs in a block with timeMs.
-func runContract(transaction *protocol.CheckedTransaction, inputs *inputValues, timeMs, work uint64) *contractRun {
-	host := &recorder{values: *inputs, timeMs: timeMs, calls: make([]hostCall, 0, 7)}
+// runEnvironment is what a run takes from its block and epoch. Each Job carries one, because workers
+// do not follow epochs.
+type runEnvironment struct {
+	rules        protocol.RulesVersion
+	work, timeMs uint64
+}
+
+func makeRunEnvironment(parameters *protocol.Parameters, timeMs uint64) runEnvironment {
+	return runEnvironment{parameters.RulesVersion, parameters.Work, timeMs}
+}
+
+// Code implements wire.Coder.
+func (e *runEnvironment) Code(c *wire.Codec) {
+	if wire.Uint(c, &e.rules); e.rules > protocol.LatestRules {
+		c.Reject("job has rules_version=%d, but this binary implements versions up to %d", e.rules, protocol.LatestRules)
+	}
+	wire.Uint(c, &e.work)
+	wire.Uint(c, &e.timeMs)
+}
+
+// runContract runs transaction, with the full work, on inputs.
+func runContract(transaction *protocol.CheckedTransaction, inputs *inputValues, environment runEnvironment) *contractRun {
+	host := &recorder{values: *inputs, timeMs: environment.timeMs, calls: make([]hostCall, 0, 7)}
 	host.inputs = contract.AppendInputs(host.inputBuffer[:0], &transaction.Transaction)
-	code, digest := contract.Run(host, transaction, work)
+	code, digest := contract.Run(host, transaction, environment.rules, environment.work)
 	return &contractRun{calls: host.calls, code: code, digest: digest}
 }

@@ -95,11 +95,11 @@ func (r *Runner) startCheck(running *runningJob) {
 func (r *Runner) startSlice(running *runningJob) {
 	job, start := running.job, running.startedCount
 	for cost := time.Duration(0); cost < sliceCosts[job.priority] && running.startedCount < len(job.tasks); running.startedCount++ {
-		cost += job.tasks[running.startedCount].estimateCost(r.committee.Parameters.Work)
+		cost += job.tasks[running.startedCount].estimateCost(job.environment.work)
 	}
 	end := running.startedCount
 	r.busyCount++
-	r.env.Go(func() { r.runTasks(job.tasks[start:end], running.result.results[start:end], job.timeMs) }, func() {
+	r.env.Go(func() { r.runTasks(job.tasks[start:end], running.result.results[start:end], job.environment) }, func() {
 		r.busyCount--
 		if running.finishedCount += end - start; running.finishedCount == len(job.tasks) {
 			r.queue = slices.DeleteFunc(r.queue, func(other *runningJob) bool { return other == running })
@@ -124,7 +124,7 @@ func (r *Runner) checkSignatures(tasks []task, results []taskResult) {
 	}
 }
 
-func (r *Runner) runTasks(tasks []task, results []taskResult, timeMs uint64) {
+func (r *Runner) runTasks(tasks []task, results []taskResult, environment runEnvironment) {
 	for index := range tasks {
 		if evidence := tasks[index].evidence; evidence != nil && r.committee.VerifyApprovedResult(evidence) != nil {
 			results[index].code = protocol.CodeBadSignature
@@ -134,7 +134,7 @@ func (r *Runner) runTasks(tasks []task, results []taskResult, timeMs uint64) {
 		}
 		transaction := protocol.ParseTransaction(r.committee.ChainID, tasks[index].raw)
 		if results[index].code = transaction.Code; transaction.Code == protocol.CodeNone {
-			results[index].run = runContract(&transaction, &tasks[index].inputs, timeMs, r.committee.Parameters.Work)
+			results[index].run = runContract(&transaction, &tasks[index].inputs, environment)
 		}
 	}
 }

@@ -91,7 +91,11 @@ func convertOperation(operation protocol.Operation) *remintv1.Operation {
 		"max_price": &message.MaxPrice, "supply": &message.Supply, "limit": &message.Limit, "royalty_bps": &message.RoyaltyBps,
 		"start_time_ms": &message.StartTimeMs,
 	}
-	operation.VisitFields(func(name string, value *uint64) { *fields[name] = value })
+	operation.VisitFields(func(name string, value *uint64) {
+		if field := fields[name]; field != nil {
+			*field = value
+		}
+	})
 	if operation.Kind == protocol.CreateAccount || operation.Kind == protocol.RotateKey {
 		message.PublicKey = operation.PublicKey[:]
 	}

@@ -77,7 +77,7 @@ func (g *Gateway) checkAgainstState(checked []protocol.CheckedTransaction, verdi
 		get := func(key state.Key) []byte { return trie.Get(key).Value }
 		for index := range checked {
 			transaction, v := &checked[index], &verdicts[index]
-			v.id, v.height, v.code = transaction.ID, height, contract.CheckAdmission(get, transaction, seal.Header.TimeMs, g.committee.Parameters.Fee)
+			v.id, v.height, v.code = transaction.ID, height, contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &g.latest.Load().Parameters)
 			// An executed transaction may since have expired or lost its key, and those codes come first.
 			v.isNonceUsed = v.code != protocol.CodeNone && transaction.Code == protocol.CodeNone &&
 				contract.IsNonceUsed(get(contract.MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce)

@@ -59,7 +59,7 @@ func (s *service) GetHeight(ctx context.Context, request *connect.Request[remint
 		for _, signature := range approved.Executors {
 			response.Executors = append(response.Executors, uint32(signature.Index))
 		}
-		for chunkIndex, batches := range s.gateway.committee.SplitChunks(&head.Block, seal.Header.Voided) {
+		for chunkIndex, batches := range s.gateway.latest.Load().FindByHeight(seal.Header.Height).SplitChunks(&head.Block, seal.Header.Voided) {
 			chunk := &approved.Result.Chunks[chunkIndex]
 			summary := &remintv1.ChunkSummary{StartRoot: chunk.StartRoot[:], EndRoot: chunk.EndRoot[:], TransactionCount: countTransactions(batches)}
 			if chunkIndex < len(approved.Approvals) {

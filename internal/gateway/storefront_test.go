@@ -28,8 +28,8 @@ func (n *network) runMarket(g *testGateway) (transactions []protocol.RawTransact
 	}
 	for _, step := range [][]action{
 		{{1, client.CreateDrop(7, client.DropTerms{Supply: 5, Price: 10})}},
-		slices.Repeat([]action{{2, client.BuyDrop(7)}}, 5),
-		{{2, client.ListItem(7, 0, 30)}, {2, client.ListItem(7, 1, 20)}, {2, client.ListItem(7, 2, 25)}, {4, client.BuyDrop(7)}},
+		slices.Repeat([]action{{2, client.BuyDrop(7, 10)}}, 5),
+		{{2, client.ListItem(7, 0, 30)}, {2, client.ListItem(7, 1, 20)}, {2, client.ListItem(7, 2, 25)}, {4, client.BuyDrop(7, 10)}},
 		// Item 3 is listed and sold in one chunk, and item 0 is repriced.
 		{{2, client.ListItem(7, 3, 40)}, {3, client.BuyItem(7, 3, 99)}, {3, client.BuyItem(7, 2, 99)}, {2, client.ListItem(7, 0, 15)}},
 		{{2, client.TransferItem(0, 2, 3)}},

@@ -13,7 +13,7 @@ const (
 
 // Genesis is what the model needs to know about a development genesis.
 type Genesis struct {
-	AccountCount, Fee, TimeMs uint64
+	AccountCount, RulesVersion, Fee, TimeMs uint64
 }
 
 type (
@@ -43,6 +43,8 @@ type model struct {
 	usedNonces     map[nonceKey]struct{}
 	// The current block's time is known to be from minTimeMs to maxTimeMs.
 	minTimeMs, maxTimeMs uint64
+	// rulesVersion and fee are those of the current block.
+	rulesVersion, fee uint64
 }
 
 func newModel(genesis Genesis) *model {
@@ -51,14 +53,17 @@ func newModel(genesis Genesis) *model {
 		balances: slices.Repeat([]uint64{genesisBalance}, int(genesis.AccountCount)),
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]struct{}{},
-		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64,
+		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
 }
 
-// startBlock moves to a block whose time is timeMs, or unknown if timeMs is 0.
-func (m *model) startBlock(timeMs uint64) {
-	if m.maxTimeMs = math.MaxUint64; timeMs != 0 {
-		m.minTimeMs, m.maxTimeMs = timeMs, timeMs
+// startBlock moves to the block of record.
+func (m *model) startBlock(record *Record) {
+	if m.maxTimeMs = math.MaxUint64; record.TimeMs != 0 {
+		m.minTimeMs, m.maxTimeMs = record.TimeMs, record.TimeMs
+	}
+	if m.rulesVersion, m.fee = m.genesis.RulesVersion, m.genesis.Fee; record.RulesVersion != 0 {
+		m.rulesVersion, m.fee = record.RulesVersion, record.Fee
 	}
 }
 
@@ -87,7 +92,7 @@ func (m *model) findSkipCode(outcome *Outcome) string {
 	if _, isUsed := m.usedNonces[nonceKey{outcome.Account, outcome.Nonce}]; isUsed {
 		return "nonce_used"
 	}
-	if m.balances[outcome.Account] < m.genesis.Fee {
+	if m.balances[outcome.Account] < m.fee {
 		return "cannot_pay_fee"
 	}
 	return ""
@@ -108,23 +113,26 @@ func isSkipPossible(code, stateCode string) bool {
 
 // executeTransaction applies a transaction that is not skipped, and returns its failure code or "".
 // The claimed code is consulted only where the block's time is not known well enough.
-func (m *model) executeTransaction(outcome *Outcome) string {
-	m.usedNonces[nonceKey{outcome.Account, outcome.Nonce}] = struct{}{}
-	m.balances[outcome.Account] -= m.genesis.Fee
-	m.feePool += m.genesis.Fee
-	operation := &outcome.Operation
+func (m *model) executeTransaction(record *Record) string {
+	m.usedNonces[nonceKey{record.Account, record.Nonce}] = struct{}{}
+	m.balances[record.Account] -= m.fee
+	m.feePool += m.fee
+	operation := &record.Operation
 	switch operation.Op {
 	case "transfer":
 		return m.transferFunds(operation)
-	case "create_account":
-		m.balances = append(m.balances, 0)
-		return ""
-	case "rotate_key":
+	case "create_account", "rotate_key":
+		if m.rulesVersion >= 2 && hasSmallOrder(record.PublicKey) {
+			return "invalid_argument"
+		}
+		if operation.Op == "create_account" {
+			m.balances = append(m.balances, 0)
+		}
 		return ""
 	case "create_drop":
 		return m.createDrop(operation)
 	case "buy_drop":
-		return m.buyDrop(operation, outcome.Code == "not_started")
+		return m.buyDrop(operation, record.Code == "not_started")
 	case "list_item", "cancel_listing", "transfer_item":
 		return m.updateOwnedItem(operation)
 	case "buy_item":
@@ -177,10 +185,12 @@ func (m *model) decideStarted(startTimeMs uint64, isClaimedEarly bool) bool {
 func (m *model) buyDrop(operation *Operation, isClaimedEarly bool) string {
 	target, purchase := m.drops[operation.Drop], purchaseKey{operation.Drop, operation.Account}
 	switch {
-	case target == nil:
+	case target == nil || operation.Creator.IsSet && operation.Creator.Value != target.creator:
 		return "unknown_drop"
 	case !m.decideStarted(target.startTimeMs, isClaimedEarly):
 		return "not_started"
+	case operation.MaxPrice.IsSet && target.price > operation.MaxPrice.Value:
+		return "over_max_price"
 	case target.minted >= target.supply:
 		return "sold_out"
 	case target.limit != 0 && m.purchaseCounts[purchase] >= target.limit:
@@ -227,7 +237,7 @@ func (m *model) buyItem(operation *Operation) string {
 		return "unknown_item"
 	case !target.isListed:
 		return "not_listed"
-	case target.price > operation.MaxPrice:
+	case target.price > operation.MaxPrice.Value:
 		return "over_max_price"
 	case m.balances[operation.Account] < target.price:
 		return "insufficient_funds"

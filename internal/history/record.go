@@ -16,18 +16,36 @@ const (
 // Operation is a transaction's or a read's account, operation and arguments. Its JSON form is a
 // line of a trace, without the time.
 type Operation struct {
-	Account     uint64 `json:"account"`
-	Op          string `json:"op"`
-	To          uint64 `json:"to,omitempty"`
-	Amount      uint64 `json:"amount,omitempty"`
-	Drop        uint64 `json:"drop,omitempty"`
-	Supply      uint64 `json:"supply,omitempty"`
-	Price       uint64 `json:"price,omitempty"`
-	Limit       uint64 `json:"limit,omitempty"`
-	RoyaltyBps  uint64 `json:"royalty_bps,omitempty"`
-	StartTimeMs uint64 `json:"start_time_ms,omitempty"`
-	Serial      uint64 `json:"serial,omitempty"`
-	MaxPrice    uint64 `json:"max_price,omitempty"`
+	Account     uint64          `json:"account"`
+	Op          string          `json:"op"`
+	To          uint64          `json:"to,omitempty"`
+	Amount      uint64          `json:"amount,omitempty"`
+	Drop        uint64          `json:"drop,omitempty"`
+	Supply      uint64          `json:"supply,omitempty"`
+	Price       uint64          `json:"price,omitempty"`
+	Limit       uint64          `json:"limit,omitempty"`
+	RoyaltyBps  uint64          `json:"royalty_bps,omitempty"`
+	StartTimeMs uint64          `json:"start_time_ms,omitempty"`
+	Serial      uint64          `json:"serial,omitempty"`
+	MaxPrice    OptionalInteger `json:"max_price,omitzero"`
+	Creator     OptionalInteger `json:"creator,omitzero"`
+}
+
+// OptionalInteger is a field whose absence differs from 0.
+type OptionalInteger struct {
+	Value uint64
+	IsSet bool
+}
+
+// MarshalJSON implements json.Marshaler.
+func (o OptionalInteger) MarshalJSON() ([]byte, error) { return json.Marshal(o.Value) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (o *OptionalInteger) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, o.markSet()) }
+
+func (o *OptionalInteger) markSet() *uint64 {
+	o.IsSet = true
+	return &o.Value
 }
 
 // Outcome is the part of a transaction's record on which a history and an export must agree.
@@ -45,6 +63,11 @@ type Record struct {
 	Outcome
 	// TimeMs is the block's time, or 0 if the export has none.
 	TimeMs uint64 `json:"time_ms,omitempty"`
+	// RulesVersion is 0 if it and Fee are those of the genesis.
+	RulesVersion uint64 `json:"rules_version,omitempty"`
+	Fee          uint64 `json:"fee,omitempty"`
+	// PublicKey is not part of Outcome, because a trace may omit it.
+	PublicKey string `json:"public_key,omitempty"`
 	// AtMs and CompletedMs are on the clock of one history.
 	AtMs        float64 `json:"at_ms,omitempty"`
 	CompletedMs float64 `json:"completed_ms,omitempty"`
@@ -129,8 +152,10 @@ func (r *Record) setString(name, value string) bool {
 		r.Status = value
 	case "code":
 		r.Code = value
+	case "public_key":
+		r.PublicKey = value
 	default:
-		return name == "public_key" || name == "metadata"
+		return name == "metadata"
 	}
 	return true
 }
@@ -189,7 +214,13 @@ func (r *Record) findIntegerField(name string) *uint64 {
 	case "serial":
 		return &r.Serial
 	case "max_price":
-		return &r.MaxPrice
+		return r.MaxPrice.markSet()
+	case "creator":
+		return r.Creator.markSet()
+	case "rules_version":
+		return &r.RulesVersion
+	case "fee":
+		return &r.Fee
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (r *replay) addRecord(record *Record, lineNumber int) {
 		r.report.addViolation(InvalidRecord, source, "height=%d follows height=%d", record.Height, r.height)
 	} else if record.Height > r.height {
 		r.advanceTo(record.Height)
-		r.model.startBlock(record.TimeMs)
+		r.model.startBlock(record)
 	}
 	r.report.TransactionCount++
 	delete(r.unmatched, record.outcomeDigest)
@@ -62,7 +62,7 @@ func (r *replay) checkExecuted(record *Record, stateCode string, source position
 		r.report.addViolation(WrongOutcome, source, "transaction %s has status=%s, expected a skip with code=%q", record.ID, record.Status, stateCode)
 	default:
 		r.report.ExecutedCount++
-		r.compareCode(record, r.model.executeTransaction(&record.Outcome), source)
+		r.compareCode(record, r.model.executeTransaction(record), source)
 	}
 }
 

@@ -27,6 +27,8 @@ type generator struct {
 	random                  *rand.Rand
 	players, hotKeys        *rand.Zipf
 	market                  market
+	// maxDropPrice is client.AnyPrice under rules version 1.
+	maxDropPrice uint64
 	// index and dueTime are those of the current transaction, in the schedule of all shards.
 	index   uint64
 	dueTime time.Duration
@@ -38,7 +40,7 @@ func newGenerator(config *Config, accountCount uint64) *generator {
 	return &generator{
 		config: config, accountCount: accountCount, firstDrop: 1<<32 + shared.Uint64N(1<<48), firstAccount: shared.Uint64N(accountCount),
 		random: random, players: rand.NewZipf(random, zipfExponent, playerOffset, accountCount-1),
-		hotKeys: rand.NewZipf(random, zipfExponent, 1, accountCount-1),
+		hotKeys: rand.NewZipf(random, zipfExponent, 1, accountCount-1), maxDropPrice: dropPrice,
 	}
 }
 

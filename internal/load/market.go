@@ -32,7 +32,7 @@ func (g *generator) makeMarketTransaction() event {
 	case percent < 40:
 		return event{account: g.drawPlayer(), operation: client.Transfer(g.drawPlayer(), 1+g.random.Uint64N(10))}
 	case percent < 50:
-		return event{account: g.drawPlayer(), operation: client.BuyDrop(g.firstDrop + 1 + g.hotKeys.Uint64()%(dropCount-1))}
+		return event{account: g.drawPlayer(), operation: client.BuyDrop(g.firstDrop+1+g.hotKeys.Uint64()%(dropCount-1), g.maxDropPrice)}
 	}
 	return g.makeTrade()
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
 )
 
 const (
@@ -55,6 +58,10 @@ func prepareSchedule(ctx context.Context, config *Config) (schedule, error) {
 	if _, err := config.Client.GetStatus(ctx); err != nil {
 		return nil, err
 	}
+	rules, err := config.Client.GetRulesVersion(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if config.Trace != nil {
 		return readTrace(config.Trace, config.Shard), nil
 	}
@@ -65,6 +72,9 @@ func prepareSchedule(ctx context.Context, config *Config) (schedule, error) {
 		config.Seed = uint64(cmp.Or(config.StartTime, time.Now()).UnixNano())
 	}
 	g := newGenerator(config, genesis.AccountCount)
+	if rules == protocol.Rules1 {
+		g.maxDropPrice = client.AnyPrice
+	}
 	if makeSetup := workloads[config.Workload].makeSetup; makeSetup != nil {
 		if err := submitSetup(ctx, config, makeSetup(g)); err != nil {
 			return nil, fmt.Errorf("set up workload %s: %w", config.Workload, err)

@@ -118,6 +118,10 @@ func (p *lineParser) parseTransaction(name string, parsed *event) {
 		p.err = cmp.Or(p.err, fmt.Errorf(`field "op": %w, or %s, %s or %s`, err, getAccount, getItem, getDrop))
 	}
 	p.parseInteger("account", &parsed.account)
+	if operation.Kind == protocol.BuyDrop {
+		operation.HasCreator = p.hasField("creator")
+		operation.HasMaxPrice = operation.HasCreator || p.hasField("max_price")
+	}
 	operation.VisitFields(func(name string, value *uint64) {
 		if name != "start_time_ms" || p.hasField(name) {
 			p.parseInteger(name, value)

@@ -47,6 +47,7 @@ func TestTraceErrorsNameLineAndField(t *testing.T) {
 		`{"at_ms":5,"account":1}`:                                                      `"op" is missing`,
 		`{"at_ms":5,"account":1,"op":"mint"}`:                                          `"op": unknown operation "mint"`,
 		`{"at_ms":5,"op":"buy_drop","drop":1}`:                                         `"account" is missing`,
+		`{"at_ms":5,"account":1,"op":"buy_drop","drop":1,"creator":0}`:                 `"max_price" is missing`,
 		`{"at_ms":5,"op":"get_item","drop":1}`:                                         `"serial" is missing`,
 		`{"at_ms":5,"op":"get_drop","drop":-1}`:                                        `"drop" is -1`,
 		`{"at_ms":5,"op":"get_drop","drop":"1"}`:                                       `"drop" is "1"`,

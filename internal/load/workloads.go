@@ -12,6 +12,7 @@ const (
 	// dropCount drops exist in each run. The first is the hot one.
 	dropCount      = 16
 	hotDropPercent = 85
+	dropPrice      = 5
 	// unlimitedSupply never sells out.
 	unlimitedSupply  = 1 << 40
 	buyersPerListing = 1000
@@ -45,7 +46,7 @@ func GetWorkloadNames() []string { return slices.Sorted(maps.Keys(workloads)) }
 func (g *generator) makeUnlimitedDrops() []event {
 	events := make([]event, dropCount)
 	for index := range uint64(dropCount) {
-		terms := client.DropTerms{Supply: unlimitedSupply, Price: 5, RoyaltyBps: 500}
+		terms := client.DropTerms{Supply: unlimitedSupply, Price: dropPrice, RoyaltyBps: 500}
 		events[index] = event{account: g.getAccount(index), operation: client.CreateDrop(g.firstDrop+index, terms)}
 	}
 	return events
@@ -61,7 +62,7 @@ func (g *generator) makeSellOutDrops() []event {
 
 func (g *generator) makeDropDayTransaction() event {
 	if g.drawPercent() < hotDropPercent {
-		return event{account: g.drawPlayer(), operation: client.BuyDrop(g.firstDrop)}
+		return event{account: g.drawPlayer(), operation: client.BuyDrop(g.firstDrop, g.maxDropPrice)}
 	}
 	background := g.makeMarketTransaction()
 	background.isOutsideDrop = true
@@ -72,7 +73,7 @@ func (g *generator) makeDropDayTransaction() event {
 func (g *generator) makeMovingTransaction() event {
 	period := uint64(g.dueTime / hotKeyPeriod)
 	if g.drawPercent() < 50 {
-		return event{account: g.drawPlayer(), operation: client.BuyDrop(g.firstDrop + period%dropCount)}
+		return event{account: g.drawPlayer(), operation: client.BuyDrop(g.firstDrop+period%dropCount, g.maxDropPrice)}
 	}
 	return event{account: g.drawPlayer(), operation: client.Transfer(g.getAccount(g.hotKeys.Uint64()+period*rankStride), 1)}
 }

@@ -17,7 +17,7 @@ import (
 // MaxChangeBytes bounds the JSON form of a Change. It admits about 400 joining verifiers.
 const MaxChangeBytes = 256 << 10
 
-// Change is the difference between the members of an epoch and those of the one before.
+// Change is the difference between an epoch and the one before.
 type Change struct {
 	Version     int    `json:"version"`
 	GenesisHash Hash   `json:"genesis_hash"`
@@ -31,6 +31,8 @@ type Change struct {
 	// ShareKeys is a new sharing of the SealKey, by consensus index in the new epoch. It may be empty
 	// if no consensus node joins or leaves.
 	ShareKeys []*bls.PublicKey `json:"share_keys"`
+	// Parameters, if not nil, replaces those of the previous epoch.
+	Parameters *Parameters `json:"parameters,omitempty"`
 }
 
 // Entry is a Member, without a Cluster or ShareKey, and its role.
@@ -43,6 +45,9 @@ type Entry struct {
 func ParseChange(data []byte) (*Change, error) {
 	if len(data) > MaxChangeBytes {
 		return nil, fmt.Errorf("change has %d bytes, expected at most %d", len(data), MaxChangeBytes)
+	}
+	if err := checkNamedRules(data); err != nil {
+		return nil, err
 	}
 	var change Change
 	return &change, fileio.DecodeJSON("change", data, &change)
@@ -138,6 +143,12 @@ func (c *Committee) applyChange(change *Change, beacon bls.Signature) (*Committe
 		return nil, err
 	}
 	members := c.Genesis
+	if change.Parameters != nil {
+		members.Parameters = *change.Parameters
+		if next, current := max(members.Parameters.RulesVersion, Rules1), c.Parameters.RulesVersion; next < current {
+			return nil, fmt.Errorf("rules_version=%d, expected at least the current %d: earlier rules cannot read the state of later ones", next, current)
+		}
+	}
 	members.Collectors, members.Consensus = c.ListNextMembers(change, peer.Collector), c.ListNextMembers(change, peer.Consensus)
 	members.Executors, members.Verifiers = c.ListNextMembers(change, peer.Executor), c.ListNextMembers(change, peer.Verifier)
 	if count := len(change.ShareKeys); count != len(members.Consensus) && (count > 0 || c.NeedsResharing(change)) {

@@ -22,8 +22,8 @@ func newInvalidError(format string, arguments ...any) error {
 // ChainID is the prefix of the genesis hash that each transaction carries.
 type ChainID [16]byte
 
-// Committee is a validated genesis with the members of one epoch, and the values derived from them.
-// It is immutable.
+// Committee is a validated genesis with the members and parameters of one epoch, and the values
+// derived from them. It is immutable.
 type Committee struct {
 	Genesis
 	GenesisHash Hash
@@ -59,6 +59,7 @@ func NewCommittee(genesis *Genesis) (*Committee, error) {
 		return nil, fmt.Errorf("genesis parameters: %w", err)
 	}
 	c := &Committee{Genesis: *genesis}
+	c.Parameters.RulesVersion = max(c.Parameters.RulesVersion, Rules1)
 	owners := map[eddsa.PublicKey]peer.ID{}
 	for role := range peer.Gateway {
 		members := c.GetMembers(role)

@@ -33,6 +33,7 @@ func (p *Payload) HasDecision(decision Decision) bool {
 }
 
 // ApplyTransition verifies transition and returns the committee of the next epoch, which retains it.
+// Only a genuine transition gives ErrUnsupportedRules.
 func (c *Committee) ApplyTransition(transition *Transition) (*Committee, error) {
 	last, seal := &transition.Block, transition.Record.GetSeal()
 	if seal.Header.BlockID != last.Header.ComputeID() || !last.Payload.HasDecision(MakeEndDecision(transition.ChangeData)) {

@@ -32,7 +32,7 @@ func dealGenesis() (*protocol.Genesis, map[peer.ID]protocol.Identity) {
 
 func dealCommittee() (*protocol.Committee, map[peer.ID]protocol.Identity) {
 	genesis, identities := dealGenesis()
-	genesis.Parameters.ChunkTransactions = 4
+	genesis.Parameters.RulesVersion, genesis.Parameters.ChunkTransactions = protocol.Rules1, 4
 	committee, err := protocol.NewCommittee(genesis)
 	if err != nil {
 		panic(err)

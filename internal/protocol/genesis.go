@@ -24,15 +24,16 @@ const (
 	MaxBatchLifetime = 300
 )
 
-// Parameters are the rules of a network that all of its nodes share.
+// Parameters are the rules that all nodes of an epoch share. A Change can replace them.
 type Parameters struct {
+	RulesVersion RulesVersion `json:"rules_version,omitzero"`
 	// Work is the number of SHA-256 iterations that each executed transaction costs.
 	Work uint64 `json:"work"`
 	Fee  uint64 `json:"fee"`
 	// ChunkTransactions bounds the transactions of a batch and of a chunk.
 	ChunkTransactions int `json:"chunk_transactions"`
-	// CongestionLimit is the number of writes to one key in a chunk after which transactions that
-	// name the key are skipped as congested.
+	// CongestionLimit bounds the length of a chain of dependent transactions in a chunk. A transaction
+	// that would extend it is skipped as congested.
 	CongestionLimit int `json:"congestion_limit"`
 	// SecurityBits bounds the probability that a wrong chunk is approved by 2^-SecurityBits.
 	SecurityBits int `json:"security_bits"`
@@ -48,7 +49,7 @@ type Parameters struct {
 // GetDefaultParameters returns the parameters of the reference network.
 func GetDefaultParameters() Parameters {
 	return Parameters{
-		Work: 5000, Fee: 1, ChunkTransactions: MaxBatchTransactions, CongestionLimit: 4, SecurityBits: 30,
+		RulesVersion: LatestRules, Work: 5000, Fee: 1, ChunkTransactions: MaxBatchTransactions, CongestionLimit: 4, SecurityBits: 30,
 		WindowTransactions: 250_000, WindowBytes: 64 << 20, BlockIntervalMs: 50, ClockSkewMs: 1000,
 	}
 }
@@ -90,6 +91,9 @@ type Genesis struct {
 
 // ParseGenesis decodes and validates a genesis file.
 func ParseGenesis(data []byte) (*Committee, error) {
+	if err := checkNamedRules(data); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
 	var genesis Genesis
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()
@@ -115,7 +119,7 @@ func (p *Parameters) validate() error {
 	case p.BlockIntervalMs == 0:
 		return errors.New("block_interval_ms=0, expected at least 1")
 	}
-	return nil
+	return p.RulesVersion.checkSupported()
 }
 
 // computeHash returns the hash of the canonical encoding of a validated genesis.
@@ -151,6 +155,9 @@ func (g *Genesis) computeHash() Hash {
 				codeKey(member.VoteKey)
 				codeKey(member.ShareKey)
 			})
+		}
+		if p.RulesVersion > Rules1 {
+			wire.Uint(c, &p.RulesVersion)
 		}
 	}))
 }

@@ -1,112 +1,9 @@
 package protocol
 
 import (
-	"fmt"
-
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/wire"
 )
-
-// MaxMetadataBytes bounds the metadata of a drop.
-const MaxMetadataBytes = 512
-
-// OperationKind selects a marketplace operation. The numbers are part of the format.
-type OperationKind uint8
-
-// The marketplace operations.
-const (
-	Transfer OperationKind = iota + 1
-	CreateAccount
-	RotateKey
-	CreateDrop
-	BuyDrop
-	ListItem
-	CancelListing
-	BuyItem
-	TransferItem
-)
-
-var operationNames = []string{
-	"", "transfer", "create_account", "rotate_key", "create_drop", "buy_drop", "list_item", "cancel_listing",
-	"buy_item", "transfer_item",
-}
-
-func (k OperationKind) String() string { return getName(operationNames, k) }
-
-// ParseOperationKind returns the kind whose String is name.
-func ParseOperationKind(name string) (OperationKind, error) {
-	for kind := Transfer; kind <= TransferItem; kind++ {
-		if operationNames[kind] == name {
-			return kind, nil
-		}
-	}
-	return 0, fmt.Errorf("unknown operation %q: expected one of %v", name, operationNames[1:])
-}
-
-func getName[T ~uint8](names []string, value T) string {
-	if int(value) >= len(names) {
-		return fmt.Sprintf("unknown(%d)", uint8(value))
-	}
-	return names[value]
-}
-
-// Operation is the action of a transaction. Only the fields that VisitFields names for Kind, and
-// PublicKey and Metadata where they apply, are encoded.
-type Operation struct {
-	Kind                                   OperationKind
-	To, Amount, Drop, Serial               uint64
-	Price, MaxPrice                        uint64
-	Supply, Limit, RoyaltyBps, StartTimeMs uint64
-	// PublicKey is the new key of CreateAccount and RotateKey.
-	PublicKey eddsa.PublicKey
-	// Metadata is the description of CreateDrop.
-	Metadata []byte
-}
-
-// VisitFields calls visit with the JSON name and address of each integer field of o's Kind, in
-// encoding order.
-func (o *Operation) VisitFields(visit func(name string, value *uint64)) {
-	switch o.Kind {
-	case Transfer:
-		visit("to", &o.To)
-		visit("amount", &o.Amount)
-	case CreateDrop:
-		visit("drop", &o.Drop)
-		visit("supply", &o.Supply)
-		visit("price", &o.Price)
-		visit("limit", &o.Limit)
-		visit("royalty_bps", &o.RoyaltyBps)
-		visit("start_time_ms", &o.StartTimeMs)
-	case BuyDrop:
-		visit("drop", &o.Drop)
-	case ListItem, CancelListing, BuyItem, TransferItem:
-		visit("drop", &o.Drop)
-		visit("serial", &o.Serial)
-	}
-	switch o.Kind {
-	case ListItem:
-		visit("price", &o.Price)
-	case BuyItem:
-		visit("max_price", &o.MaxPrice)
-	case TransferItem:
-		visit("to", &o.To)
-	}
-}
-
-// Code implements wire.Coder.
-func (o *Operation) Code(c *wire.Codec) {
-	wire.Uint(c, &o.Kind)
-	if o.Kind < Transfer || o.Kind > TransferItem {
-		c.Reject("unknown operation %d", o.Kind)
-	}
-	o.VisitFields(func(_ string, value *uint64) { wire.Uint(c, value) })
-	switch o.Kind {
-	case CreateAccount, RotateKey:
-		o.PublicKey.Code(c)
-	case CreateDrop:
-		c.Bytes(&o.Metadata, MaxMetadataBytes)
-	}
-}
 
 // Transaction is one signed operation. It is expired in a block whose time exceeds ExpiryMs.
 type Transaction struct {
@@ -129,6 +26,15 @@ func (t *Transaction) Code(c *wire.Codec) {
 	wire.Uint(c, &t.ExpiryMs)
 	t.Operation.Code(c)
 	t.Signature.Code(c)
+}
+
+// GetRequiredRules returns the first version that knows the encoding of t. Under earlier rules t
+// is malformed.
+func (t *Transaction) GetRequiredRules() RulesVersion {
+	if t.Operation.isBoundedBuyDrop() {
+		return Rules2
+	}
+	return Rules1
 }
 
 // Sign sets PublicKey and Signature from key and returns the encoded transaction.
@@ -155,7 +61,7 @@ func (r RawTransaction) makeStatement() []byte {
 	return append(appendDomain(make([]byte, 0, 8+len(body)), DomainTransaction), body...)
 }
 
-// CheckedTransaction is a transaction after the checks that need no state.
+// CheckedTransaction is a transaction after the checks that need neither state nor rules.
 type CheckedTransaction struct {
 	Transaction
 	ID Hash

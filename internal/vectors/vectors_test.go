@@ -77,6 +77,9 @@ func listBlocks(c *chain) [][]request {
 			{4, 2, protocol.Operation{Kind: protocol.BuyItem, Drop: 7, MaxPrice: 1001}},
 			{3, 2, protocol.Operation{Kind: protocol.TransferItem, Drop: 7, Serial: 1, To: 8}},
 			{5, 2, protocol.Operation{Kind: protocol.CancelListing, Serial: 5}},
+			{5, 3, protocol.Operation{Kind: protocol.BuyDrop, Drop: 7, HasMaxPrice: true, MaxPrice: 299}},
+			{5, 4, protocol.Operation{Kind: protocol.BuyDrop, Drop: 7, HasMaxPrice: true, MaxPrice: 300, HasCreator: true}},
+			{5, 5, protocol.Operation{Kind: protocol.RotateKey}},
 		},
 	}
 }

@@ -13,7 +13,7 @@ export type { LedgerEvent } from "./network/events.js";
 export type { CallOptions } from "./network/session.js";
 export { parseGenesis, type Genesis } from "./protocol/genesis.js";
 export { deriveDevelopmentKey, PrivateKey } from "./protocol/key.js";
-export type { Operation } from "./protocol/operation.js";
+export { ANY_PRICE, type Operation } from "./protocol/operation.js";
 export {
   queryAccount,
   queryDrop,

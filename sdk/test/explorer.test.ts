@@ -39,7 +39,7 @@ test("the pipeline page shows waits, refusals and a verified seal", async () => 
   const expired = client.signOperation(
     2,
     deriveDevelopmentKey(client.genesis, 2),
-    { op: "buy_drop", drop: 1 },
+    { op: "buy_drop", drop: 1, maxPrice: 1000 },
     { expiryMs: 1 },
   );
   await assert.rejects(client.submitTransaction(expired), ExpiredError);
@@ -47,7 +47,7 @@ test("the pipeline page shows waits, refusals and a verified seal", async () => 
 });
 
 test("a purchase is found by ID, verified, and linked to its height, chunk and account", async () => {
-  const receipt = await submitOperation(client, 3, { op: "buy_drop", drop: 1 });
+  const receipt = await submitOperation(client, 3, { op: "buy_drop", drop: 1, maxPrice: 1000 });
   await waitUntilIndexed(
     client,
     (await submitOperation(client, 3, { op: "list_item", drop: 1, serial: 0, price: 4321 })).height,

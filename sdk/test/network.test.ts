@@ -39,8 +39,8 @@ test("a drop runs through every item operation, and past values and absences are
     royaltyBps: 1000,
     metadata: "one",
   });
-  const bought = await submitOperation(client, 2, { op: "buy_drop", drop: 1 });
-  const soldOut = await submitOperation(client, 3, { op: "buy_drop", drop: 1 });
+  const bought = await submitOperation(client, 2, { op: "buy_drop", drop: 1, maxPrice: 1000 });
+  const soldOut = await submitOperation(client, 3, { op: "buy_drop", drop: 1, maxPrice: 1000 });
   assert.deepEqual([bought.status, bought.allocated, soldOut.status, soldOut.code], ["ok", 0n, "failed", "sold_out"]);
   const item = { drop: 1, serial: 0 };
   const listed = await submitOperation(client, 2, { op: "list_item", ...item, price: 70 });
@@ -79,7 +79,7 @@ test("a new account is refused until funded, and a repeated key rotation returns
   const receipt = await client.submitTransaction(rotation);
   assert.deepEqual(await devnet.createClient([2]).submitTransaction(sdk.parseTransaction(rotation.bytes)), receipt);
   assert.deepEqual((await client.getAccount(account)).value, { balance: 9n, publicKey: nextKey.publicKey });
-  const purchase = { op: "buy_drop", drop: 0 } as const;
+  const purchase = { op: "buy_drop", drop: 0, maxPrice: 1000 } as const;
   await assert.rejects(client.submitTransaction(client.signOperation(account, key, purchase)), { code: "wrong_key" });
   await assert.rejects(client.submitTransaction(client.signOperation(10 ** 9, key, purchase)), {
     code: "unknown_account",
@@ -98,7 +98,7 @@ test("an expired transaction and a reused nonce are reported with proof", async 
 test("two devices send 3,000 concurrent transactions from one account", async () => {
   await Promise.all([client, devnet.createClient([2, 3])].map((device) => submitTransfers(device, 10, 1500)));
   const reader = devnet.createClient([1, 2, 3]);
-  await submitOperation(reader, 12, { op: "buy_drop", drop: 0 }); // Raises the reader's minimum height.
+  await submitOperation(reader, 12, { op: "buy_drop", drop: 0, maxPrice: 1000 }); // Raises the reader's minimum height.
   await checkTransferCount(reader, 10, 3000n);
 });
 
@@ -117,7 +117,7 @@ test("the answers of a forging gateway are rejected and its transactions execute
 
 test("lists are paged and verified", async () => {
   await submitOperation(client, 30, { op: "create_drop", drop: 30, supply: 5, price: 1 });
-  await Promise.all([0, 1, 2].map(() => submitOperation(client, 31, { op: "buy_drop", drop: 30 })));
+  await Promise.all([0, 1, 2].map(() => submitOperation(client, 31, { op: "buy_drop", drop: 30, maxPrice: 1000 })));
   await Promise.all(
     [9, 3].map((price, serial) => submitOperation(client, 31, { op: "list_item", drop: 30, serial, price })),
   );

@@ -39,7 +39,8 @@ test("every operation signs to the bytes that Go signs, and its receipt verifies
       BigInt(value),
     ]);
     const texts = Object.entries(vector).filter(([name]) => ["op", "publicKey", "metadata"].includes(name));
-    const operation = Object.fromEntries([...fields, ...texts]) as sdk.Operation;
+    const defaults = vector.op === "buy_drop" ? [["maxPrice", sdk.ANY_PRICE]] : [];
+    const operation = Object.fromEntries([...defaults, ...fields, ...texts]) as sdk.Operation;
     const account = BigInt(vector.account);
     const unsigned = { account, nonce: BigInt(vector.nonce), expiryMs: BigInt(vector.expiryMs), operation };
     const transaction = sdk.signTransaction(genesis, sdk.deriveDevelopmentKey(genesis, account), unsigned);

@@ -35,7 +35,7 @@ func NewLedger(trie *state.Trie, parameters protocol.Parameters) *Ledger {
 // ExecuteTransaction applies transaction. The digest is zero if the transaction is skipped.
 func (l *Ledger) ExecuteTransaction(transaction *protocol.CheckedTransaction) (protocol.Outcome, protocol.Hash) {
 	h := &host{ledger: l, changes: map[state.Key][]byte{}}
-	if code := contract.CheckAdmission(h.Read, transaction, l.TimeMs, l.Parameters.Fee); code != protocol.CodeNone {
+	if code := contract.CheckAdmission(h.Read, transaction, l.TimeMs, &l.Parameters); code != protocol.CodeNone {
 		return protocol.Outcome{Reason: code}, protocol.Hash{}
 	}
 	for _, input := range contract.AppendInputs(nil, &transaction.Transaction) {
@@ -48,7 +48,7 @@ func (l *Ledger) ExecuteTransaction(transaction *protocol.CheckedTransaction) (p
 	h.Subtract(contract.MakeAccountKey(transaction.Account), l.Parameters.Fee)
 	h.Credit(contract.MakeFeePoolKey(), l.Parameters.Fee)
 	maps.Copy(l.Values, h.changes)
-	code, digest := contract.Run(h, transaction, l.Parameters.Work)
+	code, digest := contract.Run(h, transaction, l.Parameters.RulesVersion, l.Parameters.Work)
 	if code != protocol.CodeNone {
 		return protocol.Outcome{Reason: code}, digest
 	}

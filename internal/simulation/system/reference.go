@@ -102,7 +102,7 @@ type sequentialHost struct {
 }
 
 func (h *sequentialHost) executeTransaction(transaction *protocol.CheckedTransaction, parameters *protocol.Parameters) (protocol.Outcome, protocol.Hash) {
-	if code := contract.CheckAdmission(h.Read, transaction, h.timeMs, parameters.Fee); code != protocol.CodeNone {
+	if code := contract.CheckAdmission(h.Read, transaction, h.timeMs, parameters); code != protocol.CodeNone {
 		return protocol.Outcome{Reason: code}, protocol.Hash{}
 	}
 	for _, input := range contract.AppendInputs(nil, &transaction.Transaction) {
@@ -117,7 +117,7 @@ func (h *sequentialHost) executeTransaction(transaction *protocol.CheckedTransac
 
 	charged := maps.Clone(h.values)
 	h.allocated = 0
-	code, digest := contract.Run(h, transaction, parameters.Work)
+	code, digest := contract.Run(h, transaction, parameters.RulesVersion, parameters.Work)
 	if code != protocol.CodeNone {
 		h.values, h.allocated = charged, 0
 	}

@@ -1,3 +1,4 @@
+import { ANY_PRICE } from "../../src/index.js";
 import { renderCard, renderFields, renderIdLink, renderOutcome, renderPage, renderSource } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement, type Content } from "../dom.js";
@@ -6,7 +7,9 @@ import { renderProof } from "../proof.js";
 
 function renderOperationField(name: string, value: string | bigint): Content {
   if (typeof value === "string") return createElement("pre", value);
-  if (name === "to" || name === "drop") return renderIdLink(name === "to" ? "account" : "drop", value);
+  if (name === "to" || name === "creator") return renderIdLink("account", value);
+  if (name === "drop") return renderIdLink("drop", value);
+  if (name === "maxPrice" && value === ANY_PRICE) return "Any";
   if (name === "startTimeMs") return formatTime(value);
   return name === "serial" ? String(value) : formatInteger(value);
 }

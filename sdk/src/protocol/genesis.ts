@@ -25,6 +25,8 @@ export interface Genesis {
   readonly hash: string;
   readonly chainId: string;
   readonly timeMs: bigint;
+  /** The rules version and fee of epoch 0. Later epochs can have others. */
+  readonly rulesVersion: number;
   readonly fee: bigint;
   readonly accountCount: bigint;
   readonly stateRoot: string;
@@ -63,6 +65,7 @@ function convertGenesis(file: JsonObject): Genesis {
   if (file.version !== FORMAT_VERSION)
     throw new RangeError(`version=${String(file.version)}, expected ${FORMAT_VERSION}`);
   const parameters = convertObject("parameters", file.parameters);
+  const rulesVersion = Math.max(Number(convertUint64("rules_version", parameters.rules_version ?? 1)), 1);
   const name = convertText("name", file.name);
   const timeMs = convertUint64("time_ms", file.time_ms);
   const accountCount = convertUint64("account_count", file.account_count);
@@ -87,12 +90,14 @@ function convertGenesis(file: JsonObject): Genesis {
       nodeCounts[role] = members.length;
       return concatBytes(encodeVarint(members.length), ...members.map(encodeMember));
     }),
+    ...(rulesVersion > 1 ? [encodeVarint(rulesVersion)] : []),
   );
   return {
     name,
     hash: bytesToHex(hash),
     chainId: bytesToHex(hash.subarray(0, CHAIN_ID_BYTES)),
     timeMs,
+    rulesVersion,
     fee: convertUint64("fee", parameters.fee ?? 0),
     accountCount,
     stateRoot: bytesToHex(stateRoot),

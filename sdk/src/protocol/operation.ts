@@ -4,13 +4,19 @@ import { convertUint64, decodeHex, encodeBytes, encodeVarint, type Reader, type 
 
 const MAX_METADATA_BYTES = 512;
 
+/**
+ * The only maxPrice of buy_drop that rules version 1 accepts. Whoever creates a drop sets its price, so use
+ * ANY_PRICE only after a read has shown the drop, whose terms never change.
+ */
+export const ANY_PRICE = 2n ** 64n - 1n;
+
 /** The action of a transaction, with integers of type N. publicKey is hexadecimal. */
 export type Operation<N = Uint64> =
   | { op: "transfer"; to: N; amount: N }
   | { op: "create_account"; publicKey: string }
   | { op: "rotate_key"; publicKey: string }
   | { op: "create_drop"; drop: N; supply: N; price: N; limit?: N; royaltyBps?: N; startTimeMs?: N; metadata?: string }
-  | { op: "buy_drop"; drop: N }
+  | { op: "buy_drop"; drop: N; maxPrice: N; creator?: N }
   | { op: "list_item"; drop: N; serial: N; price: N }
   | { op: "cancel_listing"; drop: N; serial: N }
   | { op: "buy_item"; drop: N; serial: N; maxPrice: N }
@@ -22,12 +28,16 @@ const LAYOUTS: { op: Operation["op"]; fields: string[] }[] = [
   { op: "create_account", fields: ["publicKey"] },
   { op: "rotate_key", fields: ["publicKey"] },
   { op: "create_drop", fields: ["drop", "supply", "price", "limit", "royaltyBps", "startTimeMs", "metadata"] },
-  { op: "buy_drop", fields: ["drop"] },
+  { op: "buy_drop", fields: ["drop", "maxPrice", "creator"] },
   { op: "list_item", fields: ["drop", "serial", "price"] },
   { op: "cancel_listing", fields: ["drop", "serial"] },
   { op: "buy_item", fields: ["drop", "serial", "maxPrice"] },
   { op: "transfer_item", fields: ["drop", "serial", "to"] },
 ];
+
+/** The two numbers of buy_drop. The first encodes only drop. In the second, a boolean says whether creator follows. */
+const UNBOUNDED_BUY_DROP = 5;
+const BOUNDED_BUY_DROP = 10;
 
 const DEFAULTS: Record<string, unknown> = { limit: 0, royaltyBps: 0, startTimeMs: 0, metadata: "" };
 
@@ -42,6 +52,24 @@ function encodeField(name: string, value: unknown): Uint8Array {
   return encodeBytes(bytes);
 }
 
+function encodePurchase({ drop, maxPrice, creator }: Operation & { op: "buy_drop" }): Uint8Array {
+  const hasCreator = creator !== undefined;
+  if (convertUint64("maxPrice", maxPrice) === ANY_PRICE && !hasCreator)
+    return concatBytes(Uint8Array.of(UNBOUNDED_BUY_DROP), encodeField("drop", drop));
+  return concatBytes(
+    Uint8Array.of(BOUNDED_BUY_DROP, Number(hasCreator)),
+    encodeField("drop", drop),
+    encodeField("maxPrice", maxPrice),
+    ...(hasCreator ? [encodeField("creator", creator)] : []),
+  );
+}
+
+function readBoundedPurchase(reader: Reader): Operation<bigint> {
+  const hasCreator = reader.readNumber(1) === 1;
+  const purchase = { op: "buy_drop", drop: reader.readVarint(), maxPrice: reader.readVarint() } as const;
+  return hasCreator ? { ...purchase, creator: reader.readVarint() } : purchase;
+}
+
 /** Throws on an unknown field, so that a misspelt optional field does not silently take its default. */
 export function encodeOperation(operation: Operation): Uint8Array {
   const { op, ...fields } = operation;
@@ -50,6 +78,7 @@ export function encodeOperation(operation: Operation): Uint8Array {
   if (!layout) throw new RangeError(`op=${op}, expected one of ${LAYOUTS.map((candidate) => candidate.op).join(", ")}`);
   const unknownField = Object.keys(values).find((name) => !layout.fields.includes(name));
   if (unknownField) throw new RangeError(`${op} has no field ${unknownField}, expected ${layout.fields.join(", ")}`);
+  if (operation.op === "buy_drop") return encodePurchase(operation);
   return concatBytes(
     Uint8Array.of(LAYOUTS.indexOf(layout) + 1),
     ...layout.fields.map((name) => encodeField(name, values[name] ?? DEFAULTS[name])),
@@ -63,6 +92,8 @@ export function readMetadata(reader: Reader): string {
 
 export function readOperation(reader: Reader): Operation<bigint> {
   const number = reader.readByte();
+  if (number === UNBOUNDED_BUY_DROP) return { op: "buy_drop", drop: reader.readVarint(), maxPrice: ANY_PRICE };
+  if (number === BOUNDED_BUY_DROP) return readBoundedPurchase(reader);
   const layout = LAYOUTS[number - 1] ?? reader.rejectInput(`unknown operation ${number}`);
   const operation: Record<string, unknown> = { op: layout.op };
   for (const name of layout.fields) {

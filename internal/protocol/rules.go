@@ -1,0 +1,45 @@
+package protocol
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// RulesVersion selects the state transition function of an epoch (I16). docs/membership.md lists
+// the differences.
+type RulesVersion uint32
+
+const (
+	// Rules1 is the version of every genesis that names none.
+	Rules1 RulesVersion = iota + 1
+	// Rules2 adds the bounds of BuyDrop, rejects keys of small order and bounds dependency depth.
+	Rules2
+	// LatestRules is the highest version that this binary implements.
+	LatestRules = Rules2
+)
+
+// ErrUnsupportedRules reports a genesis or an epoch whose rules this binary lacks.
+var ErrUnsupportedRules = errors.New("unsupported rules")
+
+// IsZero makes JSON omit Rules1, so that binaries which know no other version can read the file.
+func (v RulesVersion) IsZero() bool { return v <= Rules1 }
+
+func (v RulesVersion) checkSupported() error {
+	if v > LatestRules {
+		return fmt.Errorf("%w: rules_version=%d, but this binary implements versions up to %d: install a newer one", ErrUnsupportedRules, v, LatestRules)
+	}
+	return nil
+}
+
+// checkNamedRules checks the rules version in the JSON form of a Genesis or a Change. It ignores all
+// other fields, because later versions may add some. The caller reports malformed data.
+func checkNamedRules(data []byte) error {
+	var file struct {
+		Parameters struct {
+			RulesVersion RulesVersion `json:"rules_version"`
+		} `json:"parameters"`
+	}
+	_ = json.Unmarshal(data, &file)
+	return file.Parameters.RulesVersion.checkSupported()
+}
