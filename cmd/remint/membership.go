@@ -18,7 +18,7 @@ import (
 
 func newMembershipCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "membership", Short: "Add, remove, replace or move nodes of a running network",
+		Use: "membership", Short: "Change the nodes, parameters or rules version of a running network",
 		Long: "After propose, a change of consensus nodes needs four rounds of contribute and close. Then new\n" +
 			"nodes join and start, and a quorum of consensus operators approves. See docs/membership.md.",
 	}
@@ -45,7 +45,7 @@ func setCommitteeAction(command *cobra.Command, action func(*client.Client, *pro
 }
 
 func newShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show", Short: "Print the latest epoch and its members, verified from the genesis file", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "show", Short: "Print the latest epoch with its members and parameters, verified from the genesis file", Args: cobra.NoArgs}
 	setCommitteeAction(command, func(_ *client.Client, committee *protocol.Committee) error {
 		fmt.Fprintf(command.OutOrStdout(), "epoch %d, above height %d\n", committee.Epoch, committee.GetBaseHeight())
 		for role := range peer.Gateway {
@@ -53,6 +53,7 @@ func newShowCommand() *cobra.Command {
 				printMember(command.OutOrStdout(), peer.ID{Role: role, Index: index}.String(), member)
 			}
 		}
+		printParameters(command.OutOrStdout(), committee.Parameters, committee.Parameters)
 		return nil
 	})
 	return command
@@ -90,9 +91,13 @@ func newProposeCommand() *cobra.Command {
 	var terms ceremony.ProposalTerms
 	leaving := command.Flags().StringSlice("leave", nil, "the `NAME` or node key of a member, as in `show` (repeatable)")
 	command.Flags().IntVar(&terms.ClusterSize, "cluster-size", 0, "least collectors in a cluster (default: as in the smallest one)")
+	addParameterChangeFlags(command.Flags())
 	setCommitteeAction(command, func(ledger *client.Client, committee *protocol.Committee) error {
 		status, err := ledger.GetStatus(command.Context())
 		if err != nil {
+			return err
+		}
+		if terms.Parameters, err = applyParameterFlags(command.Flags(), committee.Parameters); err != nil {
 			return err
 		}
 		terms.ConvictedExecutors, terms.ConvictedVerifiers = status.ConvictedExecutors, status.ConvictedVerifiers
@@ -139,6 +144,9 @@ func printProposal(output io.Writer, proposal *ceremony.Proposal) error {
 		} else {
 			printMember(output, "joins "+entry.Role.String(), entry.Member)
 		}
+	}
+	if change.Parameters != nil {
+		printParameters(output, *change.Parameters, committee.Parameters)
 	}
 	return printResharing(output, proposal)
 }

@@ -24,6 +24,7 @@ func newNetworkCommand() *cobra.Command {
 // addParameterFlags adds a flag for each genesis parameter that is worth changing.
 func addParameterFlags(flags *pflag.FlagSet, parameters *protocol.Parameters) {
 	*parameters = protocol.GetDefaultParameters()
+	flags.Uint64Var((*uint64)(&parameters.RulesVersion), "rules-version", uint64(parameters.RulesVersion), "the version of the execution rules")
 	flags.Uint64Var(&parameters.Work, "work", parameters.Work, "SHA-256 iterations per executed transaction")
 	flags.IntVar(&parameters.ChunkTransactions, "chunk-transactions", parameters.ChunkTransactions, "most transactions in a batch or chunk")
 	flags.IntVar(&parameters.SecurityBits, "security-bits", parameters.SecurityBits, "a wrong chunk passes with probability 2^-N at most")

@@ -77,7 +77,7 @@ func TestWalletProtectsKeyFiles(t *testing.T) {
 	f.runWallet("new-key a.key", true, "choose another file name")
 	f.runWallet("buy-drop --dev-account 1 --drop 7 --max-price 10 --receipt a.key", true, "choose another file name")
 	f.runWallet("buy-drop --key a.key --drop 7 --max-price 10", true, "names no account")
-	f.runWallet("buy-drop --drop 7", true, "no signer")
+	f.runWallet("buy-drop --drop 7 --max-price 10", true, "no signer")
 	if err := os.Chmod("a.key", 0o644); err != nil {
 		t.Fatal(err)
 	}

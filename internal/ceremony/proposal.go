@@ -29,6 +29,8 @@ type ProposalTerms struct {
 	Epoch       uint64            `json:"epoch"`
 	ClusterSize int               `json:"cluster_size"`
 	Leaving     []eddsa.PublicKey `json:"leaving"`
+	// Parameters, if not nil, replaces those of the current epoch.
+	Parameters *protocol.Parameters `json:"parameters,omitempty"`
 	// The convicted indexes are unproven. Each consensus node checks the change against its own chain.
 	ConvictedExecutors []uint32 `json:"convicted_executors"`
 	ConvictedVerifiers []uint32 `json:"convicted_verifiers"`
@@ -101,7 +103,9 @@ func (t *ProposalTerms) makeChange(committee *protocol.Committee) (change protoc
 	if t.Version != formatVersion {
 		return change, nil, fmt.Errorf("proposal has version %d, expected %d", t.Version, formatVersion)
 	}
-	change = protocol.Change{Version: protocol.Version, GenesisHash: t.GenesisHash, Epoch: t.Epoch, Leaving: t.Leaving, ClusterSize: t.ClusterSize}
+	change = protocol.Change{
+		Version: protocol.Version, GenesisHash: t.GenesisHash, Epoch: t.Epoch, Leaving: t.Leaving, ClusterSize: t.ClusterSize, Parameters: t.Parameters,
+	}
 	registrations := map[eddsa.PublicKey]Registration{}
 	for _, registration := range t.Registrations {
 		if err := registration.Verify(committee.Name); err != nil {

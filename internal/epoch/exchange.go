@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -85,7 +86,7 @@ func (s *Supervisor) handleEnvelope(sender peer.ID, envelope *Envelope) {
 			s.recordSubscriber(sender)
 		}
 		s.scope.deliverMessage(sender, envelope.Message)
-	case sender.Role == peer.Worker:
+	case sender.Role == peer.Worker || s.isSuspended:
 	case envelope.Epoch < epoch:
 		s.sendTransition(sender, envelope.Epoch)
 	default:
@@ -173,13 +174,17 @@ func (s *Supervisor) announceEpoch(previous *scope) {
 // handleNotice verifies one transition at a time for each sender, so a forgery delays no other.
 func (s *Supervisor) handleNotice(sender peer.ID, notice *transitionNotice) {
 	current := s.Committee
-	if notice.Epoch != current.Epoch || s.isSaving || s.exchange.isChecking[sender] {
+	if notice.Epoch != current.Epoch || s.isSaving || s.isSuspended || s.exchange.isChecking[sender] {
 		return
 	}
 	s.exchange.isChecking[sender] = true
 	var next *protocol.Committee
 	var err error
 	s.env.Go(func() { next, err = current.ApplyTransition(&notice.Transition) }, func() {
+		if errors.Is(err, protocol.ErrUnsupportedRules) {
+			s.suspendRole(err)
+			return
+		}
 		if err != nil {
 			s.env.Logger().Warn("ignoring an invalid transition", "peer", sender, "epoch", notice.Epoch, "error", err)
 			s.env.After(waitLogInterval, func() { delete(s.exchange.isChecking, sender) })

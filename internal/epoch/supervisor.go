@@ -8,6 +8,9 @@
 // earlier epoch is answered with the transition that its sender lacks. One of a later epoch causes a
 // request for the next transition, and is buffered meanwhile. A node therefore learns of any number
 // of epochs from its ordinary traffic. A node that is not a member polls the consensus nodes.
+//
+// If the next epoch has rules that the binary lacks, the role stops for the life of the process (I16).
+// The transition is not saved, because this binary cannot tell which keys it makes obsolete.
 package epoch
 
 import (
@@ -59,18 +62,23 @@ type Supervisor struct {
 	scope     *scope
 	isRunning bool
 	// stopped holds the scopes of earlier epochs that may still have work.
-	stopped     []*scope
-	isSaving    bool
+	stopped  []*scope
+	isSaving bool
+	// isSuspended is true once the next epoch has proved to need a newer binary.
+	isSuspended bool
 	cancelRetry func()
 	exchange    exchange
-	epochGauge  prometheus.Gauge
+
+	epochGauge, rulesGauge, suspendedGauge prometheus.Gauge
 }
 
 // NewSupervisor returns a supervisor that has no role until Start.
 func NewSupervisor(env node.Env, config Config) *Supervisor {
 	s := &Supervisor{
 		env: env, Config: config, cancelRetry: func() {},
-		epochGauge: node.NewGauge(env, "remint_epoch", "The latest epoch that this node knows."),
+		epochGauge:     node.NewGauge(env, "remint_epoch", "The latest epoch that this node knows."),
+		rulesGauge:     node.NewGauge(env, "remint_rules_version", "The rules version of the latest epoch that this node knows."),
+		suspendedGauge: node.NewGauge(env, "remint_rules_unsupported", "1 if the node has no role because its binary lacks the next epoch's rules."),
 	}
 	s.startExchange()
 	s.createScope()
@@ -91,6 +99,7 @@ func (s *Supervisor) createScope() {
 		}
 	}
 	s.epochGauge.Set(float64(s.Committee.Epoch))
+	s.rulesGauge.Set(float64(s.Committee.Parameters.RulesVersion))
 }
 
 // Start starts the role, at once or when the node is a member and has its keys.
@@ -178,4 +187,20 @@ func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
 		s.requestTransition(source)
 		s.retryStart(0)
 	})
+}
+
+// suspendRole stops the role for good, and keeps logging reason.
+func (s *Supervisor) suspendRole(reason error) {
+	if s.isSuspended {
+		return
+	}
+	s.isSuspended = true
+	s.cancelRetry()
+	s.replaceScope()
+	s.suspendedGauge.Set(1)
+	logReason := func() {
+		s.env.Logger().Error("this node signs nothing until it is upgraded", "epoch", s.Committee.Epoch+1, "reason", reason)
+	}
+	logReason()
+	node.Repeat(s.env, waitLogInterval, logReason)
 }

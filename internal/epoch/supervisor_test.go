@@ -3,6 +3,7 @@ package epoch
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -36,15 +37,20 @@ func makeRecord(committee *protocol.Committee, header *protocol.BlockHeader) pro
 	}
 }
 
-// endEpoch returns the epoch after committee, with the same members.
-func endEpoch(t *testing.T, committee *protocol.Committee) *protocol.Committee {
-	changeData, _ := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: committee.GenesisHash, Epoch: committee.Epoch + 1, ClusterSize: 1})
+// makeTransition approves and seals changeData in the epoch of committee.
+func makeTransition(committee *protocol.Committee, changeData []byte) *protocol.Transition {
 	certified := protocol.CertifiedDecision{Decision: protocol.MakeEndDecision(changeData)}
 	vote := identities[consensusID].VoteKey.Sign(committee.MakeDecisionStatement(certified.Decision))
 	certified.Quorum.Signature, certified.Quorum.Signers = bls.Aggregate([]bls.Share{{Signature: vote}})
 	block := protocol.Block{Payload: protocol.Payload{Decisions: []protocol.CertifiedDecision{certified}}}
 	block.Header = protocol.BlockHeader{Height: committee.GetBaseHeight() + 2, PayloadHash: block.Payload.ComputeHash()}
-	next, err := committee.ApplyTransition(&protocol.Transition{ChangeData: changeData, Block: block, Record: makeRecord(committee, &block.Header)})
+	return &protocol.Transition{ChangeData: changeData, Block: block, Record: makeRecord(committee, &block.Header)}
+}
+
+// endEpoch returns the epoch after committee, with the same members.
+func endEpoch(t *testing.T, committee *protocol.Committee) *protocol.Committee {
+	changeData, _ := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: committee.GenesisHash, Epoch: committee.Epoch + 1, ClusterSize: 1})
+	next, err := committee.ApplyTransition(makeTransition(committee, changeData))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -133,6 +139,27 @@ func TestForgedTransitionDelaysNoOther(t *testing.T) {
 	world.AddNode(consensusID, nil).Env().Send(&transitionNotice{Transition: *genuine}, verifierID)
 	if world.RunFor(time.Second); !slices.Equal(n.startedEpochs, []uint64{0, 1}) {
 		t.Fatalf("startedEpochs=%v, expected [0 1]", n.startedEpochs)
+	}
+}
+
+func TestNodeWithoutTheNextRulesSendsNothing(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	genuine := makeTransition(first, fmt.Appendf(nil, `{"version":9,"parameters":{"new_parameter":1,"rules_version":%d}}`, protocol.LatestRules+1))
+	forged := *genuine
+	forged.Record.Signature = bls.Signature{}
+	n := startNode(t, world, verifierID, consensusID, first)
+	world.AddNode(executorID, nil).Env().Send(&transitionNotice{Transition: forged}, verifierID)
+	if world.RunFor(time.Second); !n.IsRunning() {
+		t.Fatal("a forged transition stopped the role")
+	}
+	world.AddNode(peer.ID{Role: peer.Collector}, nil).Env().Send(&transitionNotice{Transition: *genuine}, verifierID)
+	world.RunFor(time.Second)
+	world.SetFilter(func(sender, _ peer.ID, message node.Message) bool {
+		t.Errorf("%s sent %T, expected no message", sender, message)
+		return false
+	})
+	if world.RunFor(3 * waitLogInterval); world.Err() != nil || n.IsRunning() || !slices.Equal(n.startedEpochs, []uint64{0}) {
+		t.Errorf("error=%v, IsRunning=%t and startedEpochs=%v, expected a live process without a role", world.Err(), n.IsRunning(), n.startedEpochs)
 	}
 }
 

@@ -66,7 +66,8 @@ func TestTraceRunsRepeatedly(t *testing.T) {
 	runTrace(`{"at_ms":0,"account":1001,"op":"transfer","to":3,"amount":1}
 		{"at_ms":0,"op":"get_account","account":2}
 		{"at_ms":0,"op":"get_drop","drop":9}`, "ok", `{"balance":1000020}`, "null")
-	runTrace(`{"at_ms":0,"account":4,"op":"rotate_key","public_key":"`+client.PublicKey{}.String()+`"}`, "ok")
+	runTrace(`{"at_ms":0,"account":4,"op":"rotate_key","public_key":"`+client.PublicKey{}.String()+`"}`, "failed invalid_argument")
+	runTrace(`{"at_ms":0,"account":4,"op":"rotate_key","public_key":"`+client.GenerateKey().Public().String()+`"}`, "ok")
 	runTrace(`{"at_ms":0,"account":4,"op":"buy_drop","drop":0}`, "skipped wrong_key")
 	extraCopyCount := 0
 	for _, count := range ledger.CountCopies() {

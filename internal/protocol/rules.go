@@ -8,7 +8,7 @@ import (
 
 // RulesVersion selects the state transition function of an epoch (I16). docs/membership.md lists
 // the differences.
-type RulesVersion uint32
+type RulesVersion uint64
 
 const (
 	// Rules1 is the version of every genesis that names none.

@@ -167,7 +167,12 @@ test("a refusal is not reported while another gateway holds a copy", async (cont
   const scriptRefusal = scriptSubmissions(() => ({ case: "refusal", value: { code: "wrong_key" } }));
   const submitWithWrongKey = (scripts: Script[]) => {
     const client = createScriptedClient(context, scripts);
-    const transaction = client.signOperation(2, new sdk.PrivateKey(), { op: "buy_drop", drop: 7, maxPrice: 1000 }, { nonce: 301 });
+    const transaction = client.signOperation(
+      2,
+      new sdk.PrivateKey(),
+      { op: "buy_drop", drop: 7, maxPrice: 1000 },
+      { nonce: 301 },
+    );
     return client.submitTransaction(transaction, { timeoutMs: 2000 });
   };
   await assert.rejects(submitWithWrongKey([scriptRefusal, scriptRefusal]), sdk.RefusalError);
