@@ -6,11 +6,17 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
+
+	"github.com/remint/remint/internal/node"
 )
 
-// blamedPeerPattern matches the log lines in which a node claims proof that a peer is faulty.
-var blamedPeerPattern = regexp.MustCompile(`level=WARN msg="(?:ignoring|executor sent an invalid).* (?:peer|author|executor)=([a-z]+-\d+).*`)
+// The patterns capture the peer in the metric and in the log line of node.BlamePeer.
+var (
+	blameMetricPattern = regexp.MustCompile(node.BlameMetric + `\{peer="([^"]+)"\}`)
+	blameLogPattern    = regexp.MustCompile(`msg="` + node.BlameMessage + `".*? peer=(\S+)`)
+)
 
 // checkReport is the output of `remint check`.
 type checkReport struct {
@@ -102,10 +108,28 @@ func (n *network) checkBlame(status networkStatus) {
 		if _, isFaulty := n.behaviors[name]; isFaulty {
 			continue
 		}
-		for _, match := range blamedPeerPattern.FindAllSubmatch(readFile(n.T, n.getLogPath(name)), -1) {
-			if _, isFaulty := n.behaviors[string(match[1])]; !isFaulty {
-				n.Errorf("%s blames an honest peer: %s", name, match[0])
+		for _, blamed := range n.listBlamedPeers(name) {
+			if _, isFaulty := n.behaviors[blamed]; !isFaulty {
+				n.Errorf("%s blames the honest %s; %s has the reason", name, blamed, n.getLogPath(name))
 			}
 		}
 	}
+}
+
+// listBlamedPeers returns the peers in the blame metric of the node with name. The metric starts at 0 in
+// each process and epoch, so the peers in the log are added, and these must include the metric's.
+func (n *network) listBlamedPeers(name string) (blamed []string) {
+	n.Helper()
+	metrics, _ := n.fetchMonitorPage(name, "/metrics") // A stopped node has only its log.
+	for _, match := range blameLogPattern.FindAllSubmatch(readFile(n.T, n.getLogPath(name)), -1) {
+		blamed = append(blamed, string(match[1]))
+	}
+	for _, match := range blameMetricPattern.FindAllStringSubmatch(metrics, -1) {
+		if !slices.Contains(blamed, match[1]) {
+			n.Errorf("%s has the series %s, but no log line for it", name, match[0])
+			blamed = append(blamed, match[1])
+		}
+	}
+	slices.Sort(blamed)
+	return slices.Compact(blamed)
 }

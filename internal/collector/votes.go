@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -64,6 +65,7 @@ func (c *Collector) certifyIfPossible(state *tally) {
 	c.env.Go(func() { invalid = c.listInvalidSigners(state.header.ComputeFingerprint(), votes) }, func() {
 		state.isVerifying = false
 		for _, signer := range invalid {
+			node.BlamePeer(c.env, signer, "invalid batch vote")
 			state.votes[state.findVote(signer)].isInvalid = true
 		}
 		if len(invalid) == 0 {

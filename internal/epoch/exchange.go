@@ -186,7 +186,7 @@ func (s *Supervisor) handleNotice(sender peer.ID, notice *transitionNotice) {
 			return
 		}
 		if err != nil {
-			s.env.Logger().Warn("ignoring an invalid transition", "peer", sender, "epoch", notice.Epoch, "error", err)
+			node.BlamePeer(s.env, sender, err)
 			s.env.After(waitLogInterval, func() { delete(s.exchange.isChecking, sender) })
 			return
 		}

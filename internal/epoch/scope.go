@@ -37,8 +37,11 @@ type registry struct {
 }
 
 func (r *registry) Register(collector prometheus.Collector) error {
-	r.collectors = append(r.collectors, collector)
-	return r.Registerer.Register(collector)
+	err := r.Registerer.Register(collector)
+	if err == nil {
+		r.collectors = append(r.collectors, collector)
+	}
+	return err
 }
 
 func (r *registry) MustRegister(collectors ...prometheus.Collector) {

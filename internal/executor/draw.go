@@ -108,6 +108,7 @@ func (d *drawer) combineShares(r *result) {
 	}, func() {
 		r.isCombining = false
 		tally.Reject(invalid)
+		node.BlamePeers(d.env, peer.Consensus, invalid, "invalid draw share")
 		d.faulty = d.faulty.Union(bitmap.New(invalid...))
 		switch {
 		case !d.results.isLive(r):

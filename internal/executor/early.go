@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -42,7 +43,8 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 		!e.primary.Follower().IsSource(sender) || e.env.Now().Before(e.early.penaltyEnds[sender.Index]) {
 		return
 	}
-	if block.CheckPayloadHash() != nil {
+	if err := block.CheckPayloadHash(); err != nil {
+		node.BlamePeer(e.env, sender, err)
 		e.penalizeSource(sender)
 		return
 	}

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 )
 
@@ -84,7 +85,7 @@ func (f *Follower) finishClaim(c *claim, err error) {
 func (f *Follower) banPeer(id peer.ID, err error) {
 	f.invalidMessages.Inc()
 	if !f.isBanned(id) {
-		f.env.Logger().Warn("ignoring a consensus node after an invalid message", "peer", id, "error", err)
+		node.BlamePeer(f.env, id, err)
 	}
 	f.peers[id.Index].bannedUntil = f.tickCount + banTicks
 	if index := f.findSource(id); index >= 0 {

@@ -78,6 +78,7 @@ func (e *evidenceChecker) checkEvidence(s *slot, unchecked evidenceCopy) {
 			s.evidence = evidenceState{isValid: true}
 		} else {
 			if unchecked.sender != nil {
+				node.BlamePeer(e.env, *unchecked.sender, "invalid seal evidence")
 				e.faulty.Set(unchecked.sender.Index)
 			}
 			if !s.evidence.hasFailed {

@@ -50,11 +50,8 @@ func (s *source) estimateWait(roundTrip time.Duration) time.Duration {
 
 // reportInvalid excludes s for sending data that failed its check with err.
 func (s *source) reportInvalid(env node.Env, err error) {
-	now := env.Now()
-	if now.After(s.excludedUntil) {
-		env.Logger().Warn("executor sent invalid data", "executor", s.id, "error", err)
-	}
-	s.exclude(now.Add(invalidPenalty))
+	node.BlamePeer(env, s.id, err)
+	s.exclude(env.Now().Add(invalidPenalty))
 }
 
 func (s *source) exclude(until time.Time) {

@@ -162,7 +162,7 @@ func (i *intake) runCheck(sender peer.ID, byteCount int, check func() error, acc
 
 func (i *intake) banSender(sender peer.ID, err error) {
 	if i.invalidMessages.Inc(); !i.banned[sender] {
-		i.env.Logger().Warn("ignoring a node after an invalid message", "peer", sender, "error", err)
+		node.BlamePeer(i.env, sender, err)
 		i.banned[sender] = true
 		i.env.After(banDuration, func() { delete(i.banned, sender) })
 		i.onInvalid(sender)

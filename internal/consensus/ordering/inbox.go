@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -77,7 +78,7 @@ func (o *Orderer) verifyNotices() {
 	o.env.Go(func() { invalidSenders = findInvalidSenders(o.Committee, group) }, func() {
 		o.inbox.isVerifying = false
 		for _, index := range invalidSenders {
-			o.env.Logger().Warn("ignoring certificates after an invalid signature", "sender", peer.ID{Role: peer.Collector, Index: index}, "duration", banDuration)
+			node.BlamePeer(o.env, peer.ID{Role: peer.Collector, Index: index}, "invalid certificate")
 			o.inbox.senders[index].bannedUntil = o.env.Now().Add(banDuration)
 		}
 		for _, n := range group {

@@ -162,7 +162,7 @@ func (s *Sealer) canSign(height uint64) bool {
 func (s *Sealer) markFaulty(id peer.ID, reason string) {
 	if !s.faulty[id] {
 		s.faulty[id] = true
-		s.env.Logger().Warn("ignoring faulty node", "peer", id.String(), "reason", reason)
+		node.BlamePeer(s.env, id, reason)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/storage"
 )
@@ -72,6 +73,7 @@ func (e *Engine) aggregateVotes(t *tally) {
 	}, func() {
 		t.aggregating = false
 		t.Reject(invalid)
+		node.BlamePeers(e.env, peer.Consensus, invalid, "invalid vote")
 		for _, index := range invalid {
 			e.peers[index].sentInvalidVote = true
 		}

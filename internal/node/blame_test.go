@@ -1,0 +1,42 @@
+package node_test
+
+import (
+	"bytes"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/require"
+)
+
+type blamingEnv struct {
+	node.Env
+	registry *prometheus.Registry
+	log      bytes.Buffer
+}
+
+func (e *blamingEnv) Metrics() prometheus.Registerer { return e.registry }
+func (e *blamingEnv) Logger() *slog.Logger           { return slog.New(slog.NewTextHandler(&e.log, nil)) }
+
+func TestBlameIsCountedByPeerWithBoundedSeriesAndLog(t *testing.T) {
+	env := &blamingEnv{registry: prometheus.NewRegistry()}
+	node.BlamePeers(env, peer.Verifier, []int{3, 5, 3}, "invalid approval")
+	for _, id := range peer.ListIDs(peer.Gateway, 1000) {
+		node.BlamePeer(env, id, "invalid request")
+	}
+	require.NoError(t, testutil.GatherAndCompare(env.registry, strings.NewReader(`
+# HELP remint_peer_faults_total Invalid messages, which no honest node sends, by sender.
+# TYPE remint_peer_faults_total counter
+remint_peer_faults_total{peer="gateway"} 1000
+remint_peer_faults_total{peer="verifier-3"} 2
+remint_peer_faults_total{peer="verifier-5"} 1
+`)))
+	if lineCount := strings.Count(env.log.String(), node.BlameMessage); lineCount != 13 {
+		t.Errorf("%d log lines, expected 3 for the verifiers and 10 for the gateways", lineCount)
+	}
+}
