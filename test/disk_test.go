@@ -108,9 +108,7 @@ func TestNodesStopOnWriteErrorAndReturn(t *testing.T) {
 		limited := n.running[name]
 		delete(n.running, name)
 		requireNoError(t, unix.Prlimit(limited.command.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
-		if code := limited.waitForExit(t); code == 0 || n.countLogLines("file too large", name) == 0 {
-			t.Errorf("%s has exit code %d and the log:\n%s\nexpected a failure that names the cause", name, code, readFile(t, n.getLogPath(name)))
-		}
+		n.requireFailure(limited, name, "file too large")
 	}
 	n.startNodes("collector-4", "collector-5")
 	n.requireSealing()

@@ -37,8 +37,10 @@ type Config struct {
 	AllowAnonymous bool
 	// DataDirectory holds one subdirectory per store. It may be empty for a node without stores.
 	DataDirectory string
-	Logger        *slog.Logger
-	Registry      *prometheus.Registry
+	// OnStorageFailure is the onFailure of storage.Open for each store.
+	OnStorageFailure func(error)
+	Logger           *slog.Logger
+	Registry         *prometheus.Registry
 	// GetDelay returns a constant delay for every frame to a peer. It emulates regions in experiments
 	// on one machine, and is nil in a deployment. See journal/transport.md.
 	GetDelay func(to peer.ID) time.Duration

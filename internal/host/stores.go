@@ -63,7 +63,7 @@ func (h *host) OpenStore(name string, profile storage.Profile) (storage.Store, e
 	if h.config.DataDirectory == "" {
 		return nil, fmt.Errorf("open store %q: DataDirectory is not set", name)
 	}
-	opened, err := storage.Open(filepath.Join(h.config.DataDirectory, name), profile, h.config.Logger)
+	opened, err := storage.Open(filepath.Join(h.config.DataDirectory, name), profile, h.config.Logger, h.config.OnStorageFailure)
 	if err != nil {
 		return nil, err
 	}

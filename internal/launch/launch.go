@@ -4,7 +4,6 @@ package launch
 import (
 	"context"
 	"log/slog"
-	"os"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,22 +28,32 @@ type Options struct {
 	Start func(env node.Env, config roles.Config) (roles.Running, error)
 }
 
-func (o Options) newLogger() *slog.Logger {
-	handlerOptions := &slog.HandlerOptions{Level: o.LogLevel}
-	if o.LogJSON {
-		return slog.New(slog.NewJSONHandler(os.Stderr, handlerOptions))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, handlerOptions))
-}
-
 // runningNode is the role after its constructor has returned.
 type runningNode struct {
 	env  node.Env
 	role roles.Running
 }
 
-// Run runs the node in directory until ctx ends or the node fails.
+// Run runs the node in directory until ctx ends or the node fails. The process must then exit,
+// because Run does not wait for an unfinished start, which may take minutes and is safe to abandon as
+// in a crash. A storage failure exits the process directly.
 func Run(ctx context.Context, directory *nodedir.Directory, options Options) error {
+	var running atomic.Pointer[runningNode]
+	result := make(chan error, 1)
+	go func() { result <- runNode(ctx, directory, options, &running) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		if running.Load() == nil {
+			return nil
+		}
+		return <-result
+	}
+}
+
+// runNode sets running once the role has started.
+func runNode(ctx context.Context, directory *nodedir.Directory, options Options, running *atomic.Pointer[runningNode]) error {
 	config := &directory.Config
 	configureRuntime(config.Role)
 	committee, err := directory.LoadCommittee()
@@ -59,15 +68,16 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 	if config.Role < peer.Gateway {
 		hostConfig.Self = epochs.registry.getID(config.Role, directory.Identity.NodeKey.Public())
 	}
-	hostConfig.Logger = options.newLogger().With("node", hostConfig.Self.String())
+	log := &processLog{options: options, self: hostConfig.Self}
+	hostConfig.Logger, hostConfig.OnStorageFailure = log.newLogger(log), log.exitProcess
+	slog.SetDefault(hostConfig.Logger) // net/http logs through the default logger.
 	hostConfig.Registry = prometheus.NewRegistry()
 	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
 
 	group, ctx := errgroup.WithContext(ctx)
-	var running atomic.Pointer[runningNode]
 	if config.MonitorListen != "" {
-		handler := newMonitorHandler(hostConfig.Registry, &running, options.Profiling)
+		handler := newMonitorHandler(hostConfig.Registry, running, options.Profiling)
 		group.Go(func() error { return serveHTTP(ctx, config.MonitorListen, handler, maxMonitorConnections, "", "") })
 	}
 	group.Go(func() error {

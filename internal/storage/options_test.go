@@ -13,7 +13,7 @@ import (
 // The workload is that of a collector: the keys of concurrent authors overlap, and the oldest expire.
 func TestSpoolWritesEachValueToOneTable(t *testing.T) {
 	const valueCount, valuesPerHeight, lifetime = 4000, 12, 200
-	store, err := Open(t.TempDir(), Spool, slog.Default())
+	store, err := Open(t.TempDir(), Spool, slog.Default(), nil)
 	require.NoError(t, err)
 	random, value := rand.New(rand.NewPCG(1, 0)), make([]byte, 18_000)
 	for index := range uint64(valueCount) {
@@ -41,7 +41,7 @@ func TestSpoolWritesEachValueToOneTable(t *testing.T) {
 func TestSpoolOpensStoreOfSmallProfile(t *testing.T) {
 	directory, value := t.TempDir(), bytes.Repeat([]byte{7}, 18_000)
 	for index, profile := range []Profile{Small, Spool, Spool} {
-		store, err := Open(directory, profile, slog.Default())
+		store, err := Open(directory, profile, slog.Default(), nil)
 		require.NoError(t, err)
 		for earlier := range uint64(index) {
 			if actual, _, err := store.Get(MakeKey(1, earlier)); err != nil || !bytes.Equal(actual, value) {

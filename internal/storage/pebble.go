@@ -24,33 +24,37 @@ var ErrUnsupportedFormat = errors.New("unsupported store format")
 // ErrClosed is returned by calls after Close, which an API server may make during shutdown.
 var ErrClosed = errors.New("store is closed")
 
-// Pebble is the durable Store. Pebble cannot continue after a failed write of its log, so such a
-// failure panics instead of returning an error.
+// Pebble is the durable Store.
 type Pebble struct {
-	db *pebble.DB
+	db       *pebble.DB
+	reporter *failureReporter
 	// open is read-locked during each call, and write-locked for good by Close.
 	open sync.RWMutex
 }
 
-// Open opens or creates the store in directory. logger receives background errors only.
-func Open(directory string, profile Profile, logger *slog.Logger) (*Pebble, error) {
+// Open opens or creates the store in directory. onFailure receives every I/O error and corruption,
+// also during Open and in a background flush or compaction. It runs on any goroutine, with the store's
+// locks held, and should end the process: Pebble cannot continue or close after a failed write. If it
+// is nil or returns, a failed read returns its error and other failures panic.
+func Open(directory string, profile Profile, logger *slog.Logger, onFailure func(error)) (*Pebble, error) {
 	if err := checkFormat(directory); err != nil {
 		return nil, err
 	}
-	return openOnFS(nil, directory, profile, logger)
+	return openOnFS(nil, directory, profile, logger, onFailure)
 }
 
 // openOnFS opens the store on files, or on Pebble's default file system if files is nil.
-func openOnFS(files vfs.FS, directory string, profile Profile, logger *slog.Logger) (*Pebble, error) {
+func openOnFS(files vfs.FS, directory string, profile Profile, logger *slog.Logger, onFailure func(error)) (*Pebble, error) {
 	options := makeOptions(profile)
-	options.FS, options.Logger = files, errorLogger{logger, directory}
+	reporter := &failureReporter{directory: directory, logger: logger, onFailure: onFailure}
+	options.FS, options.Logger, options.EventListener = files, reporter, reporter.newEventListener()
 	options.EnsureDefaults()
-	options.FS = markerSyncFS{options.FS}
+	options.FS = reportingFS{markerSyncFS{options.FS}, reporter}
 	db, err := pebble.Open(filepath.Join(directory, formatName), options)
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
-	return &Pebble{db: db}, nil
+	return &Pebble{db: db, reporter: reporter}, nil
 }
 
 func checkFormat(directory string) error {
@@ -82,10 +86,10 @@ func (p *Pebble) Get(key []byte) ([]byte, bool, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
 	} else if err != nil {
-		return nil, false, fmt.Errorf("get key %x: %w", key, err)
+		return nil, false, p.reporter.reportError(fmt.Errorf("get key %x: %w", key, err))
 	}
 	value = bytes.Clone(value)
-	return value, true, closer.Close()
+	return value, true, p.reporter.reportError(closer.Close())
 }
 
 // Scan implements Store.
@@ -108,7 +112,7 @@ func (p *Pebble) scanRange(start, end []byte, seek, advance func(*pebble.Iterato
 	defer p.open.RUnlock()
 	iterator, err := p.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
-		return fmt.Errorf("scan [%x, %x): %w", start, end, err)
+		return p.reporter.reportError(fmt.Errorf("scan [%x, %x): %w", start, end, err))
 	}
 	for valid := seek(iterator); valid; valid = advance(iterator) {
 		var value []byte
@@ -116,7 +120,7 @@ func (p *Pebble) scanRange(start, end []byte, seek, advance func(*pebble.Iterato
 			break
 		}
 	}
-	return errors.Join(err, iterator.Close())
+	return p.reporter.reportError(errors.Join(err, iterator.Close()))
 }
 
 // Apply implements Store.
@@ -136,7 +140,7 @@ func (p *Pebble) Apply(batch *Batch) error {
 			return errors.Join(err, encoded.Close())
 		}
 	}
-	return errors.Join(encoded.Commit(pebble.NoSync), encoded.Close())
+	return p.reporter.reportError(errors.Join(encoded.Commit(pebble.NoSync), encoded.Close()))
 }
 
 func addOperation(batch *pebble.Batch, operation Operation) error {
@@ -157,21 +161,5 @@ func (p *Pebble) Sync() error {
 		return ErrClosed
 	}
 	defer p.open.RUnlock()
-	return p.db.LogData(nil, pebble.Sync)
-}
-
-// errorLogger discards Pebble's informational messages.
-type errorLogger struct {
-	logger    *slog.Logger
-	directory string
-}
-
-func (errorLogger) Infof(string, ...any) {}
-
-func (l errorLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("storage error", "directory", l.directory, "error", fmt.Sprintf(format, arguments...))
-}
-
-func (l errorLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Sprintf("store %s failed: %s", l.directory, fmt.Sprintf(format, arguments...)))
+	return p.reporter.reportError(p.db.LogData(nil, pebble.Sync))
 }

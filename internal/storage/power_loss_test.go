@@ -102,7 +102,7 @@ func runUntilPowerLoss(t *testing.T, initial disk, profile Profile, random *rand
 			crashed <- disk{initial.files.CrashClone(crash), count}
 		}
 	})
-	store, err := openOnFS(files, "batches", profile, slog.Default())
+	store, err := openOnFS(files, "batches", profile, slog.Default(), nil)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, store.Close()) }()
 	// A holder signs again for a batch that it finds at its start, so that batch must be durable too.
@@ -137,7 +137,7 @@ func TestStoreOpensAfterPowerLossDuringMarkerMove(t *testing.T) {
 					clones = append(clones, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
 				}
 			}
-		}), "batches", profile, slog.Default())
+		}), "batches", profile, slog.Default(), nil)
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(store.Apply(makeWorkloadBatch(uint64(index))), store.Sync(), store.Close()))
 	}
@@ -145,7 +145,7 @@ func TestStoreOpensAfterPowerLossDuringMarkerMove(t *testing.T) {
 		t.Fatalf("no operation on a file with prefix %q, expected a marker move", markerPrefix)
 	}
 	for _, clone := range clones {
-		store, err := openOnFS(clone, "batches", Spool, slog.Default())
+		store, err := openOnFS(clone, "batches", Spool, slog.Default(), nil)
 		require.NoError(t, err)
 		checkWorkloadPrefix(t, store, 1)
 		require.NoError(t, store.Close())

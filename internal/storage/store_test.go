@@ -16,7 +16,7 @@ import (
 )
 
 func openPebble(t testing.TB, directory string, profile storage.Profile) *storage.Pebble {
-	store, err := storage.Open(directory, profile, slog.Default())
+	store, err := storage.Open(directory, profile, slog.Default(), nil)
 	require.NoError(t, err)
 	return store
 }
@@ -85,7 +85,7 @@ func TestPebbleMatchesMemoryAcrossReopening(t *testing.T) {
 func TestOpenRejectsOtherFormat(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "format-2"), 0o700))
-	if _, err := storage.Open(directory, storage.Small, slog.Default()); !errors.Is(err, storage.ErrUnsupportedFormat) {
+	if _, err := storage.Open(directory, storage.Small, slog.Default(), nil); !errors.Is(err, storage.ErrUnsupportedFormat) {
 		t.Fatalf("Open returned %v, expected ErrUnsupportedFormat", err)
 	}
 }

@@ -275,7 +275,7 @@ func TestUnstoredHeightsAreBounded(t *testing.T) {
 // and 2 random keys.
 func BenchmarkStoreHeights(b *testing.B) {
 	const chunkCount, chunkSize = 10, protocol.MaxBatchTransactions
-	store, err := storage.Open(b.TempDir(), storage.Index, slog.New(slog.DiscardHandler))
+	store, err := storage.Open(b.TempDir(), storage.Index, slog.New(slog.DiscardHandler), nil)
 	if err != nil {
 		b.Fatal(err)
 	}

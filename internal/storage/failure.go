@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// failureReporter passes every failure of one store to its owner. It is also Pebble's logger.
+type failureReporter struct {
+	directory string
+	logger    *slog.Logger
+	onFailure func(error)
+}
+
+// reportError passes err to onFailure, unless either is nil, and returns it with the store's directory.
+func (r *failureReporter) reportError(err error) error {
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("store %s: %w", r.directory, err)
+	if r.onFailure != nil {
+		r.onFailure(err)
+	}
+	return err
+}
+
+// newEventListener replaces Pebble's defaults, which retry a failed flush or compaction for ever, and
+// panic on whichever goroutine reads corrupt data.
+func (r *failureReporter) newEventListener() *pebble.EventListener {
+	return &pebble.EventListener{
+		BackgroundError: func(err error) { panic(r.reportError(err)) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			// The read or compaction that found the corruption fails too.
+			_ = r.reportError(fmt.Errorf("corrupt file %s: %w", info.Path, info.Details))
+		},
+	}
+}
+
+func (*failureReporter) Infof(string, ...any) {}
+
+func (r *failureReporter) Errorf(format string, arguments ...any) {
+	r.logger.Error("storage error", "directory", r.directory, "error", fmt.Sprintf(format, arguments...))
+}
+
+func (r *failureReporter) Fatalf(format string, arguments ...any) {
+	panic(r.reportError(fmt.Errorf(format, arguments...)))
+}
+
+// reportingFS reports a failed write before Pebble sees it, because Pebble panics after a failed
+// write or rotation of its log, also on its own goroutines, without calling its logger.
+type reportingFS struct {
+	vfs.FS
+	reporter *failureReporter
+}
+
+func (f reportingFS) Unwrap() vfs.FS { return f.FS }
+
+func (f reportingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.wrapFile(f.FS.Create(name, category))
+}
+
+func (f reportingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.wrapFile(f.FS.ReuseForWrite(oldName, newName, category))
+}
+
+func (f reportingFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err // Pebble may probe a directory that does not exist.
+	}
+	return reportingFile{directory, f.reporter}, nil
+}
+
+func (f reportingFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, f.reporter.reportError(err)
+	}
+	return reportingFile{file, f.reporter}, nil
+}
+
+type reportingFile struct {
+	vfs.File
+	reporter *failureReporter
+}
+
+func (f reportingFile) Write(data []byte) (int, error) {
+	byteCount, err := f.File.Write(data)
+	return byteCount, f.reporter.reportError(err)
+}
+
+func (f reportingFile) SyncTo(length int64) (bool, error) {
+	isFullSync, err := f.File.SyncTo(length)
+	return isFullSync, f.reporter.reportError(err)
+}
+
+func (f reportingFile) Sync() error     { return f.reporter.reportError(f.File.Sync()) }
+func (f reportingFile) SyncData() error { return f.reporter.reportError(f.File.SyncData()) }
+func (f reportingFile) Close() error    { return f.reporter.reportError(f.File.Close()) }
