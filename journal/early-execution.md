@@ -84,3 +84,21 @@ Consensus already held results above its tip without sharing for them. It now dr
 blocks at finalization, so that they cannot use an executor's quota of 4 results per height.
 
 1,200 seeds of the whole-system simulation, with equivocating leaders and twins, had no violation.
+
+## A forged block could not be aborted
+
+The bounds above limit the size of a false block, and I took that for a limit on its time. It is not. One faulty
+consensus node sent a child of each voted block with a block time of 0 and 16,384 expired transactions in one dependency
+chain. Honest collectors had batched them once, so every executor had them in memory. Each forged execution took about 8 s,
+which nearly covers the 10 s penalty, and 461 of 6,000 honest transactions were sealed (the defect report's figure for 198a0f1).
+
+| Option | Cost of one forgery | Status |
+|---|---|---|
+| Abort when another block is finalized at that height or below | Until that finalization, about three message delays, once per source in 10 s | Built and chosen |
+| Reject a block time before the tip's | Removes this example, but 16,384 signature checks of used transactions remain | Reasoned |
+| Wait for two sources that agree | Two of 4 sources are faulty for 41% of executors when a third of the nodes are | Reasoned |
+| The leader signs the block, and is blamed instead of the source | 21 faulty leaders get a turn each instead of at most 4 sources | Reasoned |
+
+An abort waits for no run: queued jobs are dropped, and those in flight are bounded by the pool's credit. A penalized
+source also loses its waiting blocks, with which it could keep honest ones out of 8 heights. `consensus:forge-block`
+does both things.

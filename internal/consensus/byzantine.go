@@ -12,7 +12,7 @@ import (
 )
 
 // Behaviors lists the arguments that StartByzantine accepts.
-var Behaviors = []string{"equivocate", "censor", "silent"}
+var Behaviors = []string{"equivocate", "censor", "silent", "forge-block"}
 
 // StartByzantine starts a consensus node that misbehaves.
 func StartByzantine(env node.Env, config Config, behavior string) error {
@@ -26,6 +26,8 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		env = &censoringEnv{env, reportFault}
 	case "silent":
 		env = &silentEnv{env, reportFault}
+	case "forge-block":
+		env = &forgingEnv{Env: env, reportFault: reportFault}
 	default:
 		return fmt.Errorf("unknown consensus behavior %q: expected one of %v", behavior, Behaviors)
 	}

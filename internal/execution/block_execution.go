@@ -49,6 +49,8 @@ type blockExecution struct {
 	// retainsRuns is true between Engine.RetainRuns and its release. isApplied is true once done has
 	// returned from a successful execution.
 	retainsRuns, isApplied bool
+	// isAborted ends the execution after the running pass, with an output only if that was the last.
+	isAborted bool
 }
 
 // passResult is the tasks that a pass requests or, if isFinished, the argument of done.
@@ -78,6 +80,7 @@ func (b *blockExecution) readParentState(read func(*state.Trie)) (isParent bool)
 
 func (b *blockExecution) start() {
 	var t *transition
+	b.isPassRunning = true
 	b.engine.env.Go(func() {
 		chunks := b.parseChunks(false)
 		b.readParentState(func(trie *state.Trie) { t = b.startTransition(chunks, trie) })
@@ -98,7 +101,7 @@ func (b *blockExecution) startPass() {
 	var result passResult
 	b.engine.env.Go(func() { result = b.runPass(deliveries) }, func() {
 		b.isPassRunning = false
-		if result.isFinished {
+		if result.isFinished || b.isAborted {
 			b.finish(result.output)
 			return
 		}

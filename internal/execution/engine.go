@@ -97,6 +97,17 @@ func (e *Engine) Execute(parent protocol.ResultHeader, block *protocol.Block, vo
 	e.current.start()
 }
 
+// AbortExecution ends the current Execute call, if any, without waiting for a run. Its done is called
+// in a later event, with nil unless the block was applied meanwhile.
+func (e *Engine) AbortExecution() {
+	if e.current == nil {
+		return
+	}
+	if e.current.isAborted = true; !e.current.isPassRunning {
+		e.current.startPass()
+	}
+}
+
 // RetainRuns keeps the speculative runs of the block that is being executed until release is called,
 // so that another block can use them if this one is rolled back. Without a call of release, they
 // last until that block or until they expire. release may be called at most once.

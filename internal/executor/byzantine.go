@@ -140,6 +140,10 @@ func (f forgingEngine) Execute(parent protocol.ResultHeader, block *protocol.Blo
 		batches = batches[1:]
 	}
 	f.engine.Execute(parent, block, omitted, batches, func(output *execution.Output) {
+		if output == nil {
+			done(nil)
+			return
+		}
 		f.env.Go(func() {
 			executed := &output.Executed
 			if f.behavior == "wrong-coverage" || f.forgeLastChunk(executed) {

@@ -27,11 +27,14 @@ type earlyBlock struct {
 	batches []*protocol.Batch
 	// releaseRuns is nil until the block is executed.
 	releaseRuns func()
+	isAborted   bool
 }
 
 // earlyQueue holds the blocks that may be executed before their finalization.
 type earlyQueue struct {
 	blocks map[uint64]*earlyBlock
+	// executing is the block that the engine is executing, if it started before its finalization.
+	executing *earlyBlock
 	// penaltyEnds is indexed by consensus node.
 	penaltyEnds []time.Time
 }
@@ -58,7 +61,9 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 	e.executeNext()
 }
 
+// penalizeSource also drops the waiting blocks of sender, which would keep out those of other sources.
 func (e *Executor) penalizeSource(sender peer.ID) {
+	maps.DeleteFunc(e.early.blocks, func(_ uint64, early *earlyBlock) bool { return early.sender == sender && early.releaseRuns == nil })
 	e.early.penaltyEnds[sender.Index] = e.env.Now().Add(abandonmentPenalty)
 }
 
@@ -86,12 +91,13 @@ func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
 	}
 	if e.startExecution(parent, early.block, early.batches) {
 		e.metrics.earlyBlocks.Inc()
-		early.releaseRuns = e.engine.RetainRuns()
+		e.early.executing, early.releaseRuns = early, e.engine.RetainRuns()
 	}
 }
 
 // resolveEarlyBlock removes the early block at the height of the finalized pending. If it is another
-// block, its speculative runs are kept for the block that orders its batches instead.
+// block, the execution of it or of a descendant is aborted, and its speculative runs are kept for the
+// block that orders its batches instead.
 func (e *Executor) resolveEarlyBlock(pending *pendingBlock) {
 	height := pending.block.Header.Height
 	early := e.early.blocks[height]
@@ -101,6 +107,10 @@ func (e *Executor) resolveEarlyBlock(pending *pendingBlock) {
 	case early.block.Header.ComputeID() != pending.id:
 		e.metrics.abandonedBlocks.Inc()
 		e.penalizeSource(early.sender)
+		if executing := e.early.executing; executing != nil && executing.block.Header.Height >= height {
+			executing.isAborted = true
+			e.engine.AbortExecution()
+		}
 	case early.releaseRuns != nil:
 		early.releaseRuns()
 		pending.batches = early.batches

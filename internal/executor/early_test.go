@@ -198,3 +198,31 @@ func TestEarlyExecutionIsBounded(t *testing.T) {
 		n.expectCounter("remint_executor_early_blocks_total", expected)
 	}
 }
+
+func TestForgedBlockIsAbortedAtTheFinalizationOfAnother(t *testing.T) {
+	n := newNetwork(t)
+	// Expired transactions have no speculative runs, and a forged block time makes them run.
+	var headers []protocol.BatchHeader
+	for range 200 {
+		headers = append(headers, n.offerBatchWithExpiry(1, 0))
+	}
+	finalized := n.makeChild(n.chain.GetTip())
+	n.runFor(time.Second)
+	forged := n.chain.MakeBlock(&n.chain.GetTip().Header, headers)
+	forged.Header.TimeMs = 0
+	for _, block := range []*protocol.Block{forged, n.chain.MakeBlock(&forged.Header, nil)} {
+		n.chain.Nodes[0].Env().Send(&protocol.VotedBlock{Block: *block}, n.nodes[0].ID())
+	}
+	n.runFor(2 * time.Millisecond)
+	n.appendBlock(finalized)
+	n.expectCounter("remint_executor_early_blocks_total", 1)
+	if ids := slices.Compact(n.listSignedIDs(0, 1)); len(ids) != 1 {
+		t.Errorf("signed %d results at height 1, expected only that of the finalized block", len(ids))
+	}
+	n.expectCounter("remint_replica_rollbacks_total", 0)
+	n.sealAndCheck(nil)
+
+	// The forged child does not keep out the block of another source.
+	n.voteForBlock(1, n.makeChild(finalized))
+	n.expectCounter("remint_executor_early_blocks_total", 2)
+}

@@ -46,6 +46,7 @@ type engine interface {
 	SpeculateNext(batch *protocol.Batch)
 	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
 	RetainRuns() (release func())
+	AbortExecution()
 	DelegateEvidence(approved *protocol.ApprovedResult, done func(isValid bool)) (isDelegated bool)
 }
 

@@ -121,11 +121,15 @@ func (n *network) listSignedIDs(index int, height uint64) (ids []protocol.Hash) 
 
 // offerBatch sends a batch of three transfers to the executors with holderIndexes.
 func (n *network) offerBatch(holderIndexes ...int) protocol.BatchHeader {
+	return n.offerBatchWithExpiry(n.committee.TimeMs+3_600_000, holderIndexes...)
+}
+
+func (n *network) offerBatchWithExpiry(expiryMs uint64, holderIndexes ...int) protocol.BatchHeader {
 	var transactions []protocol.RawTransaction
 	for range 3 {
 		n.nonce++
 		transaction := protocol.Transaction{
-			ChainID: n.committee.ChainID, Account: n.nonce % accountCount, Nonce: n.nonce, ExpiryMs: n.committee.TimeMs + 3_600_000,
+			ChainID: n.committee.ChainID, Account: n.nonce % accountCount, Nonce: n.nonce, ExpiryMs: expiryMs,
 			Operation: protocol.Operation{Kind: protocol.Transfer, To: n.nonce * 3 % accountCount, Amount: n.nonce},
 		}
 		transactions = append(transactions, transaction.Sign(devkeys.DeriveAccountKey(accountSeed, transaction.Account)))

@@ -170,11 +170,15 @@ func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol
 		}
 	}
 	e.engine.Execute(*parent, block, voided, batches, func(output *execution.Output) {
-		if output == nil {
+		isAborted := e.early.executing != nil && e.early.executing.isAborted
+		switch e.early.executing = nil; {
+		case output != nil:
+			e.finishExecution(newResult(output, e.env.Now()))
+		case isAborted:
+			e.primary.FinishExecution(nil)
+		default:
 			e.env.Fail(fmt.Errorf("execute block %d: the state root is not the parent's, %s", block.Header.Height, parent.StateRoot))
-			return
 		}
-		e.finishExecution(newResult(output, e.env.Now()))
 	})
 	if next := e.blocks.blocks[block.Header.Height+1]; next != nil {
 		for _, batch := range next.batches {

@@ -150,10 +150,11 @@ func (p *Primary) BeginExecution() bool {
 	return true
 }
 
-// FinishExecution records executed, which must not change afterwards.
+// FinishExecution records executed, which must not change afterwards. It is nil if State was not advanced.
 func (p *Primary) FinishExecution(executed *protocol.ExecutedBlock) {
-	p.isExecuting = false
-	p.unsealed = append(p.unsealed, executed)
+	if p.isExecuting = false; executed != nil {
+		p.unsealed = append(p.unsealed, executed)
+	}
 	p.advancePrimary()
 }
 
