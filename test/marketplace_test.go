@@ -28,6 +28,9 @@ func TestDemo(t *testing.T) {
 	}
 }
 
+// smallOrderKey is a public key for which anybody can sign.
+var smallOrderKey = strings.Repeat("00", 32)
+
 // operationStages holds, for each stage, lines that are independent of each other. Each is the
 // expected status and code, or value, and then the trace's fields. Account 200 is the created one.
 var operationStages = []string{`
@@ -50,6 +53,9 @@ var operationStages = []string{`
 `, `
 	ok                          "op":"buy_drop","account":12,"drop":1,"copies":2
 	failed:not_started          "op":"buy_drop","account":13,"drop":2
+	failed:over_max_price       "op":"buy_drop","account":13,"drop":1,"max_price":0
+	failed:unknown_drop         "op":"buy_drop","account":13,"drop":1,"max_price":100,"creator":0
+	failed:invalid_argument     "op":"rotate_key","account":13,"public_key":"` + smallOrderKey + `"
 	failed:insufficient_funds   "op":"buy_drop","account":4,"drop":1
 	skipped:cannot_pay_fee      "op":"transfer","account":6,"to":1,"amount":0
 	skipped:unknown_account     "op":"transfer","account":9999,"to":1,"amount":0
@@ -88,10 +94,10 @@ var operationStages = []string{`
 	null                        "op":"get_drop","drop":3
 `}
 
-// runOperationStages requires the expected answer to each line of operationStages.
-func (n *network) runOperationStages() {
+// runStages requires the expected answer to each line of stages, which have the form of operationStages.
+func (n *network) runStages(stages ...string) {
 	n.Helper()
-	for _, stage := range operationStages {
+	for _, stage := range stages {
 		var lines []traceLine
 		for text := range strings.Lines(strings.TrimSpace(stage)) {
 			expected, fields, _ := strings.Cut(strings.TrimSpace(text), " ")
@@ -115,7 +121,7 @@ func (n *network) runOperationStages() {
 
 func TestEveryOperationAndFailureCode(t *testing.T) {
 	n := startNetwork(t, small, nil)
-	n.runOperationStages()
+	n.runStages(operationStages...)
 	n.checkPromises()
 	for index, url := range n.Gateways {
 		output := runCommand(t, "get", "account", "2", "--dir", n.directory, "--gateway", url, "--height", "0", "--json")

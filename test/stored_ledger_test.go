@@ -54,6 +54,12 @@ func runTar(t *testing.T, arguments ...string) {
 	}
 }
 
+func (n *network) extractFixture(fixturePath string) {
+	n.Helper()
+	runTar(n.T, "--extract", "--no-same-owner", "--file", filepath.Join(fixturePath, archiveName), "--directory", n.directory)
+	n.readManifest()
+}
+
 func (n *network) runWallet(arguments ...string) []byte {
 	n.Helper()
 	return runCommand(n.T, append([]string{"wallet", "--dir", n.directory, "--timeout", waitTimeout.String()}, arguments...)...)
@@ -88,8 +94,7 @@ func TestStoredLedgersResume(t *testing.T) {
 
 func testStoredLedger(t *testing.T, fixturePath string) {
 	n := reserveStoredNetwork(t)
-	runTar(t, "--extract", "--no-same-owner", "--file", filepath.Join(fixturePath, archiveName), "--directory", n.directory)
-	n.readManifest()
+	n.extractFixture(fixturePath)
 	stored := decodeJSON[networkStatus](t, readFile(t, n.getPath(statusName)))
 
 	verified := runCommand(t, "wallet", "verify", filepath.Join(fixturePath, receiptName), "--dir", n.directory, "--json")
@@ -138,7 +143,7 @@ func TestWriteStoredLedger(t *testing.T) {
 	requireNoError(t, os.Mkdir(*newFixturePath, 0o755))
 	c := &changingNetwork{network: reserveStoredNetwork(t)}
 	c.generateAndStart(minimal, storedLockPort+1, nil)
-	c.runOperationStages()
+	c.runStages(operationStages...)
 	c.runWallet("create-account", "--dev-account", "30", "--new-key", c.getPath(walletKeyName))
 	account := decodeJSON[struct{ Account int }](t, readFile(t, c.getPath(walletKeyName))).Account
 

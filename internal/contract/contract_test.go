@@ -43,7 +43,7 @@ func newLedger(t *testing.T) *contracttest.Ledger {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ledger := contracttest.NewLedger(trie, p.Parameters{Work: 3, Fee: 1, CongestionLimit: 4})
+	ledger := contracttest.NewLedger(trie, p.Parameters{RulesVersion: p.LatestRules, Work: 3, Fee: 1, CongestionLimit: 4})
 	ledger.TimeMs = nowMs
 	for id, drop := range map[uint64]contract.Drop{
 		openDrop:    {Supply: 4, Price: 99, Limit: 2, RoyaltyBps: 2500, StartTimeMs: nowMs},
@@ -97,6 +97,10 @@ func TestFailureOrder(t *testing.T) {
 		{buyer, p.Operation{Kind: p.CreateDrop, Drop: 0, Supply: 1}, p.CodeDropExists},
 		{buyer, p.Operation{Kind: p.BuyDrop, Drop: absentDrop}, p.CodeUnknownDrop},
 		{buyer, p.Operation{Kind: p.BuyDrop, Drop: futureDrop}, p.CodeNotStarted},
+		{buyer, p.Operation{Kind: p.BuyDrop, Drop: futureDrop, HasMaxPrice: true, HasCreator: true, Creator: seller}, p.CodeUnknownDrop},
+		{buyer, p.Operation{Kind: p.BuyDrop, Drop: futureDrop, HasMaxPrice: true}, p.CodeNotStarted},
+		{buyer, p.Operation{Kind: p.BuyDrop, Drop: soldOutDrop, HasMaxPrice: true, MaxPrice: 99}, p.CodeOverMaxPrice},
+		{buyer, p.Operation{Kind: p.BuyDrop, Drop: soldOutDrop, HasMaxPrice: true, MaxPrice: 100}, p.CodeSoldOut},
 		{buyer, p.Operation{Kind: p.BuyDrop, Drop: soldOutDrop}, p.CodeSoldOut},
 		{buyer, p.Operation{Kind: p.BuyDrop, Drop: 0}, p.CodeSoldOut},
 		{buyer, p.Operation{Kind: p.BuyDrop, Drop: limitedDrop}, p.CodeOverLimit},

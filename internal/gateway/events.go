@@ -89,13 +89,9 @@ func convertOperation(operation protocol.Operation) *remintv1.Operation {
 	fields := map[string]**uint64{
 		"to": &message.To, "amount": &message.Amount, "drop": &message.Drop, "serial": &message.Serial, "price": &message.Price,
 		"max_price": &message.MaxPrice, "supply": &message.Supply, "limit": &message.Limit, "royalty_bps": &message.RoyaltyBps,
-		"start_time_ms": &message.StartTimeMs,
+		"start_time_ms": &message.StartTimeMs, "creator": &message.Creator,
 	}
-	operation.VisitFields(func(name string, value *uint64) {
-		if field := fields[name]; field != nil {
-			*field = value
-		}
-	})
+	operation.VisitFields(func(name string, value *uint64) { *fields[name] = value })
 	if operation.Kind == protocol.CreateAccount || operation.Kind == protocol.RotateKey {
 		message.PublicKey = operation.PublicKey[:]
 	}

@@ -75,6 +75,7 @@ func (c *client) drawOperation() protocol.Operation {
 			protocol.ListItem, protocol.CancelListing, protocol.BuyItem, protocol.TransferItem),
 		To: c.random.Uint64N(accountCount + 1), Amount: pickOne[uint64](c.random, 7, 2*accountBalance),
 		Drop: c.random.Uint64N(2), Serial: c.random.Uint64N(3), Price: 10, MaxPrice: 10, Supply: 8, Limit: 2, RoyaltyBps: 1000,
+		HasMaxPrice: c.lastNonce.nonce%2 == 0, PublicKey: c.keys[0].Public(),
 	}
 }
 

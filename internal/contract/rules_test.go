@@ -1,0 +1,58 @@
+package contract_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"github.com/remint/remint/internal/eddsa"
+	p "github.com/remint/remint/internal/protocol"
+)
+
+func executeUnderRules(t *testing.T, rules p.RulesVersion, transaction *p.CheckedTransaction) p.Code {
+	ledger := newLedger(t)
+	ledger.Parameters.RulesVersion = rules
+	outcome, _ := ledger.ExecuteTransaction(transaction)
+	return outcome.Reason
+}
+
+func TestLaterEncodingIsMalformedBeforeAnyOtherCode(t *testing.T) {
+	for _, code := range []p.Code{p.CodeNone, p.CodeBadSignature, p.CodeWrongChain} {
+		transaction := makeTransaction(buyer, p.Operation{Kind: p.BuyDrop, Drop: openDrop, HasMaxPrice: true, MaxPrice: 99, HasCreator: true, Creator: creator})
+		transaction.Code = code
+		if first, second := executeUnderRules(t, p.Rules1, transaction), executeUnderRules(t, p.Rules2, transaction); first != p.CodeMalformed || second != code {
+			t.Errorf("codes %q and %q under rules 1 and 2, expected malformed and %q", first, second, code)
+		}
+	}
+}
+
+// listSmallOrderKeys returns the points of small order, and the non-canonical y=p and y=p+1, with both signs.
+func listSmallOrderKeys() (keys []eddsa.PublicKey) {
+	for _, point := range curve.EIGHT_TORSION {
+		keys = append(keys, eddsa.PublicKey(*new(curve.CompressedEdwardsY).SetEdwardsPoint(point)))
+	}
+	for _, lowByte := range []byte{0xed, 0xee} {
+		keys = append(keys, eddsa.PublicKey(append([]byte{lowByte}, slices.Repeat([]byte{0xff}, 31)...)))
+	}
+	for _, key := range keys {
+		key[31] ^= 0x80
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func TestKeyForWhichAnybodyCanSignIsRejectedFromRules2(t *testing.T) {
+	for _, key := range listSmallOrderKeys() {
+		if !eddsa.Verify(key, []byte("any message"), eddsa.Signature{1}) {
+			t.Fatalf("key %s rejects the constant signature, expected a key of small order", key)
+		}
+		for _, kind := range []p.OperationKind{p.CreateAccount, p.RotateKey} {
+			operation := p.Operation{Kind: kind, PublicKey: key}
+			checkExecution(t, buyer, operation, p.Outcome{Reason: p.CodeInvalidArgument}, nil)
+			if code := executeUnderRules(t, p.Rules1, makeTransaction(buyer, operation)); code != p.CodeNone {
+				t.Errorf("%s with key %s has code=%q under rules 1, expected none", kind, key, code)
+			}
+		}
+	}
+}

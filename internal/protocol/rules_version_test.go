@@ -1,0 +1,54 @@
+package protocol_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	. "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
+)
+
+func TestGenesisNamesOnlyLaterRules(t *testing.T) {
+	for rules := Rules1; rules <= LatestRules; rules++ {
+		genesis := committee.Genesis
+		genesis.Parameters.RulesVersion = rules
+		data, err := json.Marshal(genesis)
+		require.NoError(t, err)
+		parsed, err := ParseGenesis(data)
+		require.NoError(t, err)
+		isNamed, hasNewChainID := bytes.Contains(data, []byte("rules_version")), parsed.ChainID != committee.ChainID
+		if parsed.Parameters.RulesVersion != rules || isNamed != (rules > Rules1) || hasNewChainID != isNamed {
+			t.Errorf("rules=%d: parsed %d with isNamed=%t and hasNewChainID=%t", rules, parsed.Parameters.RulesVersion, isNamed, hasNewChainID)
+		}
+	}
+	_, err := ParseGenesis(fmt.Appendf(nil, `{"new_field":1,"parameters":{"rules_version":%d}}`, LatestRules+1))
+	if !errors.Is(err, ErrUnsupportedRules) {
+		t.Errorf("error=%v, expected ErrUnsupportedRules", err)
+	}
+}
+
+func TestChangeReplacesParametersAboveItsHeight(t *testing.T) {
+	change, parameters := makeChange(), committee.Parameters
+	parameters.RulesVersion, parameters.Fee, change.Parameters = Rules2, 7, &parameters
+	next, err := committee.ApplyTransition(makeTransition(t, change))
+	require.NoError(t, err)
+	if next.ChainID != committee.ChainID || next.FindByHeight(1).Parameters != committee.Parameters || next.FindByHeight(2).Parameters != parameters {
+		t.Errorf("chain %x has parameters %+v, expected chain %x with %+v from height 2", next.ChainID, next.Parameters, committee.ChainID, parameters)
+	}
+	change.Epoch++
+	for expected, alter := range map[string]func(){
+		"expected at least the current 2": func() { parameters.RulesVersion = Rules1 },
+		"install a newer one":             func() { parameters.RulesVersion = LatestRules + 1 },
+		"security_bits=0":                 func() { parameters.SecurityBits = 0 },
+	} {
+		parameters = next.Parameters
+		alter()
+		if err := next.CheckChange(change, &Standing{}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error=%v, expected one with %q", err, expected)
+		}
+	}
+}
