@@ -15,9 +15,9 @@ const (
 
 // Manifest is the content of cluster.json, which lists the nodes of a network.
 type Manifest struct {
-	Version  int         `json:"version"`
+	Version  int         `json:"version,omitempty"`
 	Gateways []string    `json:"gateways"`
-	Nodes    []NodeEntry `json:"nodes"`
+	Nodes    []NodeEntry `json:"nodes,omitempty"`
 }
 
 // NodeEntry describes one node. The nodes of a role are listed in order of index.
@@ -27,9 +27,9 @@ type NodeEntry struct {
 	// PID and Dir are set when the node is started from this copy of the directory.
 	PID  int    `json:"pid"`
 	Dir  string `json:"dir"`
-	Host string `json:"host"`
+	Host string `json:"host,omitempty"`
 	// Monitor is the base URL of the node's /metrics, /healthz and /readyz.
-	Monitor string `json:"monitor"`
+	Monitor string `json:"monitor,omitempty"`
 }
 
 // ReadManifest reads the manifest of the network in directory.

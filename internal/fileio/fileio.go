@@ -2,7 +2,6 @@
 package fileio
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,32 +46,4 @@ func WriteJSON(path string, value any, mode fs.FileMode) error {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
 	return WriteAtomically(path, append(data, '\n'), mode)
-}
-
-// ReadText returns the content of the text file at path, without a byte order mark.
-func ReadText(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	return bytes.TrimPrefix(data, []byte("\ufeff")), err
-}
-
-// ReadJSON decodes the file at path into value, and rejects unknown fields.
-func ReadJSON(path string, value any) error {
-	data, err := ReadText(path)
-	if err != nil {
-		return err
-	}
-	return DecodeJSON(path, data, value)
-}
-
-// DecodeJSON decodes data, the content of the file at path, and rejects unknown fields.
-func DecodeJSON(path string, data []byte, value any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return fmt.Errorf("decode %s: %w", path, err)
-	}
-	if rest := bytes.TrimSpace(data[decoder.InputOffset():]); len(rest) > 0 {
-		return fmt.Errorf("decode %s: found %.20q after the first JSON value, expected the end of the file", path, rest)
-	}
-	return nil
 }

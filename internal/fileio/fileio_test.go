@@ -2,10 +2,8 @@ package fileio
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 )
 
@@ -31,30 +29,5 @@ func TestWriteJSONReplacesContentAndMode(t *testing.T) {
 	}
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 {
 		t.Errorf("ReadDir = %v, %v, expected no temporary file", entries, err)
-	}
-}
-
-func TestReadJSON(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "settings.json")
-	if err := ReadJSON(path, new(settings)); !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("missing file: error %v, expected ErrNotExist", err)
-	}
-	for text, expectedError := range map[string]string{
-		"\ufeff{\"port\": 7}\r\n": "",
-		`{"prot": 7}`:             `unknown field "prot"`,
-		`{"port": "7"}`:           "port",
-		`{"port": 7`:              "EOF",
-		`{"port": 7}{"port": 8}`:  "after the first JSON value",
-	} {
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		var actual settings
-		switch err := ReadJSON(path, &actual); {
-		case expectedError == "" && (err != nil || actual.Port != 7):
-			t.Errorf("%q: %+v and error %v, expected port 7", text, actual, err)
-		case expectedError != "" && (err == nil || !strings.Contains(err.Error(), path) || !strings.Contains(err.Error(), expectedError)):
-			t.Errorf("%q: error %v, expected the path and %q", text, err, expectedError)
-		}
 	}
 }

@@ -11,10 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/parallel"
 )
 
@@ -51,7 +49,7 @@ func ImportAccounts(path string) ([]contract.Account, error) {
 }
 
 func parseAccounts(source io.Reader) ([]contract.Account, error) {
-	text := bufio.NewReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)))
+	text := bufio.NewReader(fileio.NewTextReader(source))
 	layout, err := findHeader(text)
 	if err != nil {
 		return nil, err

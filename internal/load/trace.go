@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -29,7 +30,7 @@ var resultFields = []string{"completed_ms", "id", "nonce", "status", "code", "he
 // readTrace streams the events of shard from trace. It checks the lines of all shards.
 func readTrace(trace io.Reader, shard Shard) schedule {
 	return func(yield func(event, error) bool) {
-		scanner := bufio.NewScanner(trace)
+		scanner := bufio.NewScanner(fileio.NewTextReader(bufio.NewReaderSize(trace, maxLineBytes)))
 		scanner.Buffer(make([]byte, maxLineBytes), maxLineBytes)
 		parser := lineParser{fields: map[string]json.RawMessage{}}
 		lineNumber := 1
@@ -40,7 +41,7 @@ func readTrace(trace io.Reader, shard Shard) schedule {
 			}
 			parsed, err := parser.parseLine(line)
 			if err != nil {
-				yield(event{}, fmt.Errorf("trace line %d: %w", lineNumber, err))
+				yield(event{}, fmt.Errorf("trace line %d: %w", lineNumber, cmp.Or(scanner.Err(), err))) // A read error truncates the line.
 				return
 			}
 			if eventCount%shard.getCount() == shard.Index && !yield(parsed, nil) {
@@ -83,6 +84,12 @@ func (p *lineParser) parseLine(line []byte) (event, error) {
 	}
 	if err := json.Unmarshal(line, &p.fields); err != nil {
 		return event{}, fmt.Errorf("invalid JSON: %w", err)
+	}
+	// Every member has a colon, so most lines need no search for a duplicate.
+	if bytes.Count(line, []byte(":")) > len(p.fields) {
+		if err := fileio.CheckDuplicateFields(line); err != nil {
+			return event{}, err
+		}
 	}
 	parsed := event{dueTime: p.parseDueTime(), copyCount: 1, line: bytes.Clone(line[:len(line)-1])}
 	switch name := p.parseString("op"); name {

@@ -39,10 +39,11 @@ func TestTraceToleratesEditorFormats(t *testing.T) {
 
 func TestTraceErrorsNameLineAndField(t *testing.T) {
 	for line, expected := range map[string]string{
-		`{"at_ms":5,`:                          "invalid JSON",
-		`null`:                                 "expected a JSON object",
-		`{"op":"get_drop","drop":1}`:           `"at_ms" is missing`,
-		`{"at_ms":4,"op":"get_drop","drop":1}`: `"at_ms" is 4, expected at least 5`,
+		`{"at_ms":5,`: "invalid JSON",
+		`{"at_ms":5,"op":"get_drop","drop":1,"drop":2}`: `duplicate field "drop"`,
+		`null`:                                                                         "expected a JSON object",
+		`{"op":"get_drop","drop":1}`:                                                   `"at_ms" is missing`,
+		`{"at_ms":4,"op":"get_drop","drop":1}`:                                         `"at_ms" is 4, expected at least 5`,
 		`{"at_ms":1.8e12,"op":"get_drop","drop":1}`:                                    `"at_ms" is 1.8e12`,
 		`{"at_ms":5,"account":1}`:                                                      `"op" is missing`,
 		`{"at_ms":5,"account":1,"op":"mint"}`:                                          `"op": unknown operation "mint"`,

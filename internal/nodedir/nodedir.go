@@ -2,6 +2,7 @@
 package nodedir
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -84,19 +85,26 @@ func (d *Directory) Write() error {
 func Load(path string) (*Directory, error) {
 	d := &Directory{Path: path}
 	var keys keysFile
-	if err := fileio.ReadJSON(d.ResolvePath(configName), &d.Config); err != nil {
+	if err := cmp.Or(
+		readVersionedFile(d.ResolvePath(configName), &d.Config, &d.Config.Version),
+		readVersionedFile(d.ResolvePath(keysName), &keys, &keys.Version),
+	); err != nil {
 		return nil, fmt.Errorf("load node directory: %w", err)
-	}
-	if err := fileio.ReadJSON(d.ResolvePath(keysName), &keys); err != nil {
-		return nil, fmt.Errorf("load node directory: %w", err)
-	}
-	if d.Config.Version != formatVersion || keys.Version != formatVersion {
-		return nil, fmt.Errorf("%s: %s has version %d and %s version %d, expected %d",
-			path, configName, d.Config.Version, keysName, keys.Version, formatVersion)
 	}
 	d.Network = keys.Network
 	d.Identity = protocol.Identity{NodeKey: eddsa.NewPrivateKey(keys.NodeSeed), VoteKey: keys.VoteKey, ShareKey: keys.ShareKey}
 	return d, nil
+}
+
+// readVersionedFile decodes the file at path into value, of which version is a field. Another version
+// is reported before other errors, which it may explain.
+func readVersionedFile(path string, value any, version *int) error {
+	*version = formatVersion
+	err := fileio.ReadJSON(path, value)
+	if *version != formatVersion {
+		return fmt.Errorf("%s has version %d, expected %d", path, *version, formatVersion)
+	}
+	return err
 }
 
 // ResolvePath returns the location of a path from the configuration. An empty path stays empty.

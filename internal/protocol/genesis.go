@@ -1,14 +1,12 @@
 package protocol
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -91,17 +89,16 @@ type Genesis struct {
 
 // ParseGenesis decodes and validates a genesis file.
 func ParseGenesis(data []byte) (*Committee, error) {
+	data, err := fileio.DecodeText(data)
+	if err != nil {
+		return nil, fmt.Errorf("decode genesis: %w", err)
+	}
 	if err := checkNamedRules(data); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	var genesis Genesis
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&genesis); err != nil {
-		return nil, fmt.Errorf("decode genesis: %w", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("decode genesis: unexpected data after byte %d", decoder.InputOffset())
+	if err := fileio.DecodeJSON("genesis", data, &genesis); err != nil {
+		return nil, err
 	}
 	return NewCommittee(&genesis)
 }
