@@ -31,7 +31,11 @@ func newAuditCommand() *cobra.Command {
 	flags.Uint64Var(&config.RecentHeightCount, "recent", 0, "check only the latest `N` heights, from state proofs alone (default: all heights)")
 	flags.StringVar(&config.AccountsPath, "accounts", "", "the accounts `FILE` of the genesis state (default: the one in --dir, or the development accounts)")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
+	command.MarkFlagsMutuallyExclusive("recent", "accounts")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if err := refuseZeroFlags(flags, "recent"); err != nil {
+			return err
+		}
 		if fraction := config.SampleFraction; !(fraction > 0 && fraction <= 1) {
 			return fmt.Errorf("--sample is %v, expected above 0 and at most 1", fraction)
 		}

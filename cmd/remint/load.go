@@ -1,12 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -65,8 +65,18 @@ func newLoadCommand() *cobra.Command {
 }
 
 func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
+	if err := refuseZeroFlags(command.Flags(), "copies", "timeout", "start-at"); err != nil {
+		return err
+	}
+	if o.historyPath != "" && filepath.Clean(o.historyPath) == filepath.Clean(o.reportPath) {
+		return fmt.Errorf("--history and --report are both %s, expected different files", o.historyPath)
+	}
 	config := o.config
-	config.WarmupRate = cmp.Or(config.WarmupRate, config.Rate)
+	if !command.Flags().Changed("warmup-rate") {
+		config.WarmupRate = config.Rate
+	} else if !command.Flags().Changed("warmup") {
+		return errors.New("--warmup-rate needs --warmup")
+	}
 	if o.startUnixTime != 0 {
 		config.StartTime = time.Unix(o.startUnixTime, 0)
 	}

@@ -41,7 +41,7 @@ func newRootCommand() *cobra.Command {
 			command.Args, command.RunE = cobra.NoArgs, func(command *cobra.Command, _ []string) error { return command.Help() }
 		}
 	}
-	makeFlagsDecimal(root)
+	makeFlagsStrict(root, false)
 	return root
 }
 
