@@ -4,20 +4,18 @@ package devnet
 
 import (
 	"fmt"
-	"net"
-	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
 
 const loopbackAddress = "127.0.0.1"
-
-var hostNamePattern = regexp.MustCompile(`^[\w.-]+$`)
 
 // Host is one machine and the number of nodes of each role on it.
 type Host struct {
@@ -109,12 +107,20 @@ func parseHost(fields []string) (Host, error) {
 	if len(fields) == 1 || strings.Contains(host.Address, "=") {
 		return host, fmt.Errorf("found %q, expected an address and then ROLE=COUNT fields", strings.Join(fields, " "))
 	}
-	if net.ParseIP(host.Address) == nil && !hostNamePattern.MatchString(host.Address) {
+	if nodedir.CheckHost(host.Address) != nil {
 		return host, fmt.Errorf("address %q, expected a host name or an IP address without a port", host.Address)
 	}
+	isPresent := map[string]bool{}
 	for _, field := range fields[1:] {
 		name, value, _ := strings.Cut(field, "=")
+		if isPresent[name] {
+			return host, fmt.Errorf("field %q: the line already has a %s field", field, name)
+		}
+		isPresent[name] = true
 		if name == "site" {
+			if value == "" || strings.ContainsAny(value, `=,;"'`) || !utf8.ValidString(value) {
+				return host, fmt.Errorf("field %q: expected site=NAME in UTF-8, without quotes, and white space before the next field", field)
+			}
 			host.Site = value
 			continue
 		}

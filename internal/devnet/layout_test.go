@@ -29,15 +29,20 @@ func TestHostsFileToleratesEditorFormats(t *testing.T) {
 
 func TestHostsFileErrorsNameTheLine(t *testing.T) {
 	for line, expected := range map[string]string{
-		"b":                     `found "b", expected an address`,
-		"verifier=1 executor=1": `found "verifier=1 executor=1"`,
-		"b miner=1":             `field "miner=1": unknown role`,
-		"b verifier":            `field "verifier": expected verifier=COUNT`,
-		"b verifier=-1":         `field "verifier=-1"`,
-		"b verifier=4096":       `field "verifier=4096"`,
-		"b:9000 verifier=1":     `address "b:9000", expected a host name`,
-		"b, verifier=1":         `address "b,"`,
-		"a verifier=1":          "host a is already on line 1",
+		"b":                       `found "b", expected an address`,
+		"verifier=1 executor=1":   `found "verifier=1 executor=1"`,
+		"b miner=1":               `field "miner=1": unknown role`,
+		"b verifier":              `field "verifier": expected verifier=COUNT`,
+		"b verifier=-1":           `field "verifier=-1"`,
+		"b verifier=4096":         `field "verifier=4096"`,
+		"b:9000 verifier=1":       `address "b:9000", expected a host name`,
+		"b, verifier=1":           `address "b,"`,
+		"10.0.1 verifier=1":       `address "10.0.1"`,
+		"b verifier=1 verifier=2": `field "verifier=2": the line already has`,
+		"b site=x site=y":         `field "site=y": the line already has`,
+		"b site verifier=1":       `field "site": expected site=NAME`,
+		"b site=x,verifier=1":     `field "site=x,verifier=1": expected site=NAME`,
+		"a verifier=1":            "host a is already on line 1",
 	} {
 		_, err := readHostsText(t, "a executor=1\n\n"+line)
 		require.ErrorContains(t, err, "line 3: "+expected)

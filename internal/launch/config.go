@@ -40,6 +40,8 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 				nodeKey.Public(), config.Role, config.GenesisFile)
 		}
 		roleConfig.ListChanges = directory.ListChanges
+	} else if id, isMember := committee.FindMember(nodeKey.Public()); isMember {
+		return hostConfig, roleConfig, fmt.Errorf("role=%s, but node key %s is registered as %s", config.Role, nodeKey.Public(), id)
 	}
 	partnerRole := peer.Executor
 	if config.Role != peer.Worker {

@@ -54,6 +54,9 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 
 // runNode sets running once the role has started.
 func runNode(ctx context.Context, directory *nodedir.Directory, options Options, running *atomic.Pointer[runningNode]) error {
+	if err := directory.Validate(); err != nil {
+		return err
+	}
 	config := &directory.Config
 	configureRuntime(config.Role)
 	committee, err := directory.LoadCommittee()
