@@ -68,12 +68,13 @@ func newRegisterCommand() *cobra.Command {
 	path := addDirectoryFlag(command, "the node's directory")
 	address := command.Flags().String("address", "", "the new `HOST:PORT` (default: unchanged)")
 	site := command.Flags().String("site", "", "the new site `LABEL` (default: unchanged)")
+	epoch := command.Flags().Uint64("epoch", 0, "the `EPOCH` that the proposal starts (default: the one after the node's latest)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		directory, err := nodedir.Load(*path)
 		if err != nil {
 			return err
 		}
-		registrationPath, err := ceremony.Register(directory, *address, *site)
+		registrationPath, err := ceremony.Register(directory, *address, *site, *epoch)
 		if err == nil {
 			fmt.Fprintln(command.OutOrStdout(), "publish", registrationPath)
 		}
@@ -147,6 +148,9 @@ func printProposal(output io.Writer, proposal *ceremony.Proposal) error {
 	}
 	if change.Parameters != nil {
 		printParameters(output, *change.Parameters, committee.Parameters)
+	}
+	if proposal.ApprovalErr != nil {
+		fmt.Fprintf(output, "warning     approve refuses this proposal: %s\n", proposal.ApprovalErr)
 	}
 	return printResharing(output, proposal)
 }

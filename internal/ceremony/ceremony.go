@@ -24,6 +24,7 @@ import (
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -94,6 +95,11 @@ func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremon
 	roster := Roster{Version: formatVersion, Terms: terms, Registrations: registrations}
 	if err := roster.validate(func(index int) string { return sources[index] }); err != nil {
 		return nil, err
+	}
+	for index, registration := range registrations {
+		if err := nodedir.CheckAddress(registration.Address); err != nil {
+			return nil, fmt.Errorf("%s: %w", sources[index], err)
+		}
 	}
 	slices.SortFunc(roster.Registrations, func(a, b Registration) int { return bytes.Compare(a.NodeKey[:], b.NodeKey[:]) })
 	trie, err := contract.BuildGenesisState(accounts, false)

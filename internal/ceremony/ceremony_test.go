@@ -75,10 +75,11 @@ func (f *fixture) replaceText(name, old, replacement string) {
 
 func TestInitializeRejectsBadRegistration(t *testing.T) {
 	for expected, edit := range map[string][2]string{
-		"was edited":        {"invalid:1", "invalid:2"},
-		"for network":       {`"test"`, `"other"`},
-		"only the ceremony": {`"role"`, `"cluster": 1, "role"`},
-		"has version 2":     {`"version": 1`, `"version": 2`},
+		"was edited":               {"invalid:1", "invalid:2"},
+		"for network":              {`"test"`, `"other"`},
+		"only the ceremony":        {`"role"`, `"cluster": 1, "role"`},
+		"has version 2":            {`"version": 1`, `"version": 2`},
+		"signature does not match": {`"version": 1`, `"version": 2, "epoch": 1`},
 	} {
 		f := newFixture(t)
 		f.replaceText("registrations/collector-3.json", edit[0], edit[1])

@@ -46,6 +46,9 @@ type Proposal struct {
 	// Committee is that of the epoch which Change ends. Change has no ShareKeys.
 	Committee *protocol.Committee
 	Change    protocol.Change
+	// ApprovalErr reports a move that Propose, Contribute and Approve refuse. The proposal still opens,
+	// because an earlier release may have approved it, and Join restores a node from it.
+	ApprovalErr error
 }
 
 // Propose writes a proposal to follow committee into the shared directory at path. It completes terms
@@ -72,7 +75,11 @@ func Propose(path string, committee *protocol.Committee, terms ProposalTerms) (*
 			}
 		}
 	}
-	if _, _, err := terms.makeChange(committee); err != nil {
+	change, _, err := terms.makeChange(committee)
+	if err != nil {
+		return nil, err
+	}
+	if err := terms.checkMoves(committee, &change); err != nil {
 		return nil, err
 	}
 	genesisPath := filepath.Join(path, genesisfile.GenesisName)
@@ -123,7 +130,7 @@ func (t *ProposalTerms) makeChange(committee *protocol.Committee) (change protoc
 	if _, err := encodeChange(&draft); err != nil {
 		return change, nil, err
 	}
-	if err := committee.CheckChange(&draft, t.makeStanding()); err != nil || !committee.NeedsResharing(&change) {
+	if err := committee.CheckMembers(&draft, t.makeStanding()); err != nil || !committee.NeedsResharing(&change) {
 		return change, nil, err
 	}
 	for _, member := range nextConsensus {
@@ -134,6 +141,10 @@ func (t *ProposalTerms) makeChange(committee *protocol.Committee) (change protoc
 		holders = append(holders, dkg.Holder{NodeKey: member.NodeKey, EncryptionKey: registration.EncryptionKey})
 	}
 	return change, holders, err
+}
+
+func (t *ProposalTerms) checkMoves(committee *protocol.Committee, change *protocol.Change) error {
+	return cmp.Or(checkLocations(committee, t.Registrations), committee.CheckMoves(change, t.makeStanding()))
 }
 
 func encodeChange(change *protocol.Change) ([]byte, error) {
@@ -159,8 +170,11 @@ func OpenProposal(path string) (*Proposal, error) {
 		return nil, err
 	}
 	config := dkg.Config{ID: p.ID, Previous: &dkg.Key{GroupKey: p.Committee.SealKey, ShareKeys: p.Committee.ShareKeys}}
-	if p.Change, config.Holders, err = terms.makeChange(p.Committee); err != nil || config.Holders == nil {
-		return p, err
+	if p.Change, config.Holders, err = terms.makeChange(p.Committee); err != nil {
+		return nil, err
+	}
+	if p.ApprovalErr = terms.checkMoves(p.Committee, &p.Change); config.Holders == nil {
+		return p, nil
 	}
 	for _, member := range p.Committee.Consensus {
 		config.Previous.NodeKeys, p.addresses[member.NodeKey] = append(config.Previous.NodeKeys, member.NodeKey), member.Address

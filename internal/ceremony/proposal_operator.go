@@ -21,6 +21,9 @@ func (p *Proposal) Contribute(node *nodedir.Directory) (string, error) {
 	if p.IsFinished() {
 		return "", errors.New("the proposal has no open round")
 	}
+	if p.ApprovalErr != nil {
+		return "", p.ApprovalErr
+	}
 	if _, isParticipant := p.addresses[node.Identity.NodeKey.Public()]; !isParticipant || node.Config.Role != peer.Consensus {
 		return "", fmt.Errorf("%s is not a consensus node of epoch %d or %d", node.Path, p.Committee.Epoch, p.Change.Epoch)
 	}
@@ -107,12 +110,15 @@ func (p *Proposal) Approve(node *nodedir.Directory) error {
 	if err := p.Join(node, ""); err != nil || node.Config.Epoch >= p.Change.Epoch {
 		return err
 	}
+	if p.ApprovalErr != nil {
+		return p.ApprovalErr
+	}
 	return node.ApproveChange(p.Change.Epoch, changeData)
 }
 
 // Register writes a new registration of a current member, and returns its path. An empty address or
-// site stays as it is.
-func Register(node *nodedir.Directory, address, site string) (string, error) {
+// site stays as it is. epoch is that of the proposal, or 0 for the one after the node's latest.
+func Register(node *nodedir.Directory, address, site string, epoch uint64) (string, error) {
 	committee, err := node.LoadCommittee()
 	if err != nil {
 		return "", err
@@ -121,10 +127,20 @@ func Register(node *nodedir.Directory, address, site string) (string, error) {
 	if !isMember {
 		return "", fmt.Errorf("%s is not a member of epoch %d", node.Path, committee.Epoch)
 	}
+	switch epoch = cmp.Or(epoch, committee.Epoch+1); {
+	case epoch <= committee.Epoch:
+		return "", fmt.Errorf("epoch=%d, expected more than the node's epoch %d", epoch, committee.Epoch)
+	case epoch > committee.Epoch+1 && address == "":
+		return "", fmt.Errorf("epoch=%d needs an explicit address, because %s knows only its address of epoch %d", epoch, node.Path, committee.Epoch)
+	case address != "":
+		if err := nodedir.CheckAddress(address); err != nil {
+			return "", err
+		}
+	}
 	member := committee.GetMembers(id.Role)[id.Index]
 	registration, err := signRegistration(node.Identity, NodeSpec{
 		Network: committee.Name, Role: id.Role, Address: cmp.Or(address, member.Address), Site: cmp.Or(site, member.Site),
-	})
+	}, epoch)
 	if err != nil {
 		return "", err
 	}

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"net/netip"
 	"os"
-	"strconv"
+	"strings"
 
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/ceremony/dkg"
@@ -25,13 +23,17 @@ const (
 	RegistrationName = "registration.json"
 	// maxLabelBytes bounds the network name, the address and the site.
 	maxLabelBytes = 260
+	// memberRegistrationVersion is the version of a Registration with an Epoch.
+	memberRegistrationVersion = 2
 )
 
-// Registration is a node's signed request to be in the genesis of a network.
+// Registration is a node's signed request to join a network, or a member's request for an address and site.
 type Registration struct {
 	Version int       `json:"version"`
 	Network string    `json:"network"`
 	Role    peer.Role `json:"role"`
+	// Epoch is the only epoch into which a member's registration can move it. It is 0 for a joining node.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Member has no Cluster or ShareKey, because the ceremony assigns them.
 	protocol.Member
 	// EncryptionKey receives a consensus node's values in the key generation.
@@ -46,16 +48,27 @@ func (r *Registration) makeStatement() []byte {
 			statement = fmt.Appendf(statement, "/%x", key.Bytes())
 		}
 	}
+	if r.Epoch != 0 {
+		statement = fmt.Appendf(statement, "/epoch/%d", r.Epoch)
+	}
 	return statement
+}
+
+func getRegistrationVersion(epoch uint64) int {
+	if epoch == 0 {
+		return formatVersion
+	}
+	return memberRegistrationVersion
 }
 
 func hasVoteKey(role peer.Role) bool { return role == peer.Consensus || role == peer.Verifier }
 
-// Verify checks that the registration is complete, is for network, and is signed by its keys.
+// Verify checks that the registration is complete, is for network, and is signed by its keys. The
+// address is checked where it enters a roster or a proposal, so that existing ones stay valid.
 func (r *Registration) Verify(network string) error {
 	switch {
-	case r.Version != formatVersion:
-		return fmt.Errorf("registration has version %d, expected %d", r.Version, formatVersion)
+	case r.Version != getRegistrationVersion(r.Epoch):
+		return fmt.Errorf("registration has version %d and epoch=%d, expected version %d", r.Version, r.Epoch, getRegistrationVersion(r.Epoch))
 	case r.Network != network:
 		return fmt.Errorf("registration is for network %q, expected %q", r.Network, network)
 	case r.Role >= peer.Gateway:
@@ -73,23 +86,7 @@ func (r *Registration) Verify(network string) error {
 	case r.VoteKey != nil && !bls.VerifyPossession(r.VoteKey, r.Possession):
 		return errors.New("possession is not a proof for vote_key")
 	}
-	_, err := makeListenAddress(r.Address)
-	return err
-}
-
-// makeListenAddress validates the address at which others reach a node, and returns the address on
-// which it listens: the same port on all interfaces, unless address is on loopback.
-func makeListenAddress(address string) (string, error) {
-	host, port, splitErr := net.SplitHostPort(address)
-	number, portErr := strconv.ParseUint(port, 10, 16)
-	ip, _ := netip.ParseAddr(host) // A host name gives the zero Addr.
-	if splitErr != nil || portErr != nil || number == 0 || host == "" || ip.IsUnspecified() {
-		return "", fmt.Errorf("address=%q, expected a HOST:PORT at which others reach the node", address)
-	}
-	if ip.IsLoopback() || host == "localhost" {
-		return address, nil
-	}
-	return ":" + port, nil
+	return nil
 }
 
 // NodeSpec describes a node to create.
@@ -111,13 +108,16 @@ func CreateNode(path string, spec NodeSpec) (*nodedir.Directory, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if spec.Network == "" {
-		return nil, errors.New("network is empty, expected the name of the network")
+	if spec.Network == "" || strings.TrimSpace(spec.Network) != spec.Network {
+		return nil, fmt.Errorf("network=%q, expected the name of the network without surrounding white space", spec.Network)
 	}
 	if (spec.Role == peer.Worker) != (spec.ExecutorPath != "") {
 		return nil, fmt.Errorf("role=%s and executor=%q: exactly a worker names the directory of its executor", spec.Role, spec.ExecutorPath)
 	}
-	listen, err := makeListenAddress(spec.Address)
+	if spec.Role >= peer.Gateway && spec.Site != "" {
+		return nil, fmt.Errorf("site=%q, but role=%s does not register and has no site", spec.Site, spec.Role)
+	}
+	listen, err := nodedir.MakeListenAddress(spec.Address)
 	if err != nil {
 		return nil, err
 	}
@@ -134,11 +134,14 @@ func CreateNode(path string, spec NodeSpec) (*nodedir.Directory, error) {
 	if spec.Role.HasState() {
 		directory.Config.AccountsFile = genesisfile.AccountsName
 	}
-	switch spec.Role {
-	case peer.Gateway:
-		return directory, directory.Write()
-	case peer.Worker:
+	if spec.Role == peer.Worker {
 		return directory, writeWorker(directory, spec)
+	}
+	if err := directory.Validate(); err != nil {
+		return nil, err
+	}
+	if spec.Role == peer.Gateway {
+		return directory, directory.Write()
 	}
 	return directory, writeRegisteredNode(directory, spec)
 }
@@ -148,9 +151,9 @@ func generateSeed() (seed [32]byte) {
 	return seed
 }
 
-func signRegistration(identity protocol.Identity, spec NodeSpec) (Registration, error) {
+func signRegistration(identity protocol.Identity, spec NodeSpec, epoch uint64) (Registration, error) {
 	registration := Registration{
-		Version: formatVersion, Network: spec.Network, Role: spec.Role,
+		Version: getRegistrationVersion(epoch), Network: spec.Network, Role: spec.Role, Epoch: epoch,
 		Member: protocol.Member{Address: spec.Address, Site: spec.Site, NodeKey: identity.NodeKey.Public()},
 	}
 	if identity.VoteKey != nil {
@@ -164,7 +167,7 @@ func signRegistration(identity protocol.Identity, spec NodeSpec) (Registration, 
 }
 
 func writeRegisteredNode(directory *nodedir.Directory, spec NodeSpec) error {
-	registration, err := signRegistration(directory.Identity, spec)
+	registration, err := signRegistration(directory.Identity, spec, 0)
 	if err != nil {
 		return err
 	}
@@ -183,9 +186,12 @@ func writeWorker(worker *nodedir.Directory, spec NodeSpec) error {
 		return fmt.Errorf("%s has role=%s and network=%q, expected an executor of %q", executor.Path, executor.Config.Role, executor.Network, spec.Network)
 	}
 	worker.Config.Partners = []nodedir.Partner{{NodeKey: executor.Identity.NodeKey.Public()}}
+	executor.Config.Partners = append(executor.Config.Partners, nodedir.Partner{Address: spec.Address, NodeKey: worker.Identity.NodeKey.Public()})
+	if err := errors.Join(worker.Validate(), executor.Validate()); err != nil {
+		return err
+	}
 	if err := worker.Write(); err != nil {
 		return err
 	}
-	executor.Config.Partners = append(executor.Config.Partners, nodedir.Partner{Address: spec.Address, NodeKey: worker.Identity.NodeKey.Public()})
 	return executor.Write()
 }

@@ -2,12 +2,12 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/fileio"
@@ -185,13 +185,18 @@ func AssignClusters(collectors []Member, clusterSize int, beacon bls.Signature) 
 
 // CheckChange returns nil if a consensus node may approve change while the chain has standing.
 func (c *Committee) CheckChange(change *Change, standing *Standing) error {
+	return cmp.Or(c.CheckMembers(change, standing), c.CheckMoves(change, standing))
+}
+
+// CheckMembers is CheckChange without the fault bound on new addresses.
+func (c *Committee) CheckMembers(change *Change, standing *Standing) error {
 	next, err := c.applyChange(change, bls.Signature{})
 	if err != nil {
 		return err
 	}
 	violations := []error{next.checkDistinctMembers()}
 	for role := range peer.Gateway {
-		violations = append(violations, c.checkFaultBound(next, role, standing.GetConvicted(role)))
+		violations = append(violations, c.checkFaultBound(role, next.GetMembers(role), standing.GetConvicted(role), 0))
 	}
 	return errors.Join(violations...)
 }
@@ -215,36 +220,6 @@ func (c *Committee) checkDistinctMembers() error {
 				owners[claim] = id
 			}
 		}
-	}
-	return nil
-}
-
-// checkFaultBound checks that role works through the change to next. A leaving node takes its data
-// away and a joining one has none yet, so both count against f.
-func (c *Committee) checkFaultBound(next *Committee, role peer.Role, convicted bitmap.Bitmap) error {
-	stayingCount, leavingCount := 0, 0
-	for index, member := range c.GetMembers(role) {
-		switch isStaying := findKey(next.GetMembers(role), member.NodeKey) >= 0; {
-		case isStaying && convicted.Has(index):
-			return fmt.Errorf("%s is convicted and must leave", peer.ID{Role: role, Index: index})
-		case isStaying:
-			stayingCount++
-		case !convicted.Has(index):
-			leavingCount++
-		}
-	}
-	requiredCount := next.GetFaultBound(role) + 1
-	if role == peer.Consensus {
-		requiredCount = next.GetQuorum()
-	}
-	switch faultBound := c.GetFaultBound(role); {
-	case faultBound > 0 && next.GetFaultBound(role) == 0:
-		return fmt.Errorf("fault bound: %d %s nodes would tolerate no fault, expected at least 4", len(next.GetMembers(role)), role)
-	case leavingCount > faultBound:
-		return fmt.Errorf("fault bound: %d %s nodes leave without a conviction, expected at most f=%d", leavingCount, role, faultBound)
-	case stayingCount < requiredCount:
-		return fmt.Errorf("fault bound: %d of %d %s nodes are from epoch %d, expected at least %d",
-			stayingCount, len(next.GetMembers(role)), role, c.Epoch, requiredCount)
 	}
 	return nil
 }
