@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -62,7 +63,10 @@ func NewPrivateKey(seed [32]byte) *PrivateKey { return &PrivateKey{PublicKey{has
 func (k *PrivateKey) Public() *PublicKey { return &k.PublicKey }
 
 // Sign returns the unique signature of message.
-func (k *PrivateKey) Sign(message []byte) Signature { return k.computeSignature(message) }
+func (k *PrivateKey) Sign(message []byte) Signature {
+	meter.Count(meter.VoteSignature, 1)
+	return k.computeSignature(message)
+}
 
 // ProvePossession returns the proof that VerifyPossession accepts.
 func (k *PrivateKey) ProvePossession() Signature { return k.Sign(k.Bytes()) }
@@ -74,20 +78,32 @@ func VerifyPossession(key *PublicKey, proof Signature) bool {
 
 // Verify reports whether signature is the signature of message by key.
 func Verify(key *PublicKey, message []byte, signature Signature) bool {
+	countPairings(1)
+	return isSignedBy(key, message, signature)
+}
+
+func isSignedBy(key *PublicKey, message []byte, signature Signature) bool {
 	return key != nil && key.scalar != 0 && signature == key.computeSignature(message)
+}
+
+func countPairings(messageCount int) {
+	meter.Count(meter.MillerLoop, messageCount)
+	meter.Count(meter.FinalExponentiation, 1)
 }
 
 // VerifyMany reports whether Verify holds at every index of lists of one length.
 func VerifyMany(keys []*PublicKey, messages [][]byte, signatures []Signature) bool {
+	countPairings(len(keys))
 	isValid := len(messages) == len(keys) && len(signatures) == len(keys)
 	for index, key := range keys {
-		isValid = isValid && Verify(key, messages[index], signatures[index])
+		isValid = isValid && isSignedBy(key, messages[index], signatures[index])
 	}
 	return isValid
 }
 
 // AggregateKeys returns the key that verifies the sum of one signature by each of keys.
 func AggregateKeys(keys []*PublicKey) *PublicKey {
+	meter.Count(meter.PointAddition, len(keys))
 	sum := &PublicKey{}
 	for _, key := range keys {
 		sum.scalar += key.scalar
@@ -100,6 +116,7 @@ func (Signature) ComputeHint() Hint { return Hint{} }
 
 // Aggregate sums shares without verifying them.
 func Aggregate(shares []Share) (aggregate Signature, signers bitmap.Bitmap) {
+	meter.Count(meter.PointAddition, len(shares))
 	var sum uint64
 	for _, share := range shares {
 		sum += binary.BigEndian.Uint64(share.Signature[:])
@@ -110,6 +127,7 @@ func Aggregate(shares []Share) (aggregate Signature, signers bitmap.Bitmap) {
 
 // AggregateValid sums the valid shares of message and lists the indexes of the others.
 func AggregateValid(keys []*PublicKey, message []byte, shares []Share) (aggregate Signature, signers bitmap.Bitmap, invalid []int) {
+	countPairings(1)
 	shares, invalid = normalizeShares(keys, shares)
 	hash := hashToScalar(message)
 	aggregate, signers = Aggregate(slices.DeleteFunc(shares, func(share Share) bool {
@@ -133,6 +151,7 @@ func Deal(seed [32]byte, count, _ int) (group *PublicKey, shares []*PrivateKey) 
 
 // CombineValid returns the signature of message by group if shares holds threshold valid shares.
 func CombineValid(group *PublicKey, shareKeys []*PublicKey, threshold int, message []byte, shares []Share) (signature Signature, ok bool, invalid []int) {
+	meter.Count(meter.ShareInterpolation, threshold)
 	_, signers, invalid := AggregateValid(shareKeys, message, shares)
 	if group == nil || threshold < 1 || signers.Count() < threshold {
 		return Signature{}, false, invalid

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"slices"
 	"testing"
+
+	"github.com/remint/remint/internal/meter"
 )
 
 // This file replaces signatures with hashes, which anyone can forge, to speed up simulations.
@@ -21,10 +23,14 @@ func computeSignature(key PublicKey, message []byte) Signature {
 }
 
 // Sign returns the hash of the public key and message.
-func (k *PrivateKey) Sign(message []byte) Signature { return computeSignature(k.Public(), message) }
+func (k *PrivateKey) Sign(message []byte) Signature {
+	meter.Count(meter.NodeSignature, 1)
+	return computeSignature(k.Public(), message)
+}
 
 // Verify reports whether signature is a signature of message by key.
 func Verify(key PublicKey, message []byte, signature Signature) bool {
+	meter.Count(meter.NodeCheck, 1)
 	return signature == computeSignature(key, message)
 }
 
@@ -33,12 +39,13 @@ type Batch struct{ valid []bool }
 
 // Add appends one signature.
 func (b *Batch) Add(key PublicKey, message []byte, signature Signature) {
-	b.valid = append(b.valid, Verify(key, message, signature))
+	meter.Count(meter.BatchedCheck, 1)
+	b.valid = append(b.valid, signature == computeSignature(key, message))
 }
 
-// AddCached is Add.
+// AddCached is Add for the key of a node.
 func (b *Batch) AddCached(key PublicKey, message []byte, signature Signature) {
-	b.Add(key, message, signature)
+	b.valid = append(b.valid, Verify(key, message, signature))
 }
 
 // Verify returns the validity of each signature in the order of Add.

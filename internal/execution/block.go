@@ -5,6 +5,7 @@ import (
 	"runtime"
 
 	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
@@ -75,6 +76,7 @@ func (b *blockInput) applySummaries(trie *state.Trie, summaries []chunkSummary) 
 	var chunks []protocol.Chunk
 	for index := range summaries {
 		summary := &summaries[index]
+		meter.Count(meter.Commit, len(summary.effects.Outcomes))
 		steps, chunks = append(steps, summary.step), append(chunks, summary.chunk)
 		output.Executed.Effects = append(output.Executed.Effects, summary.effects)
 		output.WorkDigests = append(output.WorkDigests, summary.workDigest)

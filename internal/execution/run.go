@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -146,5 +147,6 @@ func runContract(transaction *protocol.CheckedTransaction, inputs *inputValues, 
 	host := &recorder{values: *inputs, timeMs: environment.timeMs, calls: make([]hostCall, 0, 7)}
 	host.inputs = contract.AppendInputs(host.inputBuffer[:0], &transaction.Transaction)
 	code, digest := contract.Run(host, transaction, environment.rules, environment.work)
+	meter.Count(meter.ContractRun, 1)
 	return &contractRun{calls: host.calls, code: code, digest: digest}
 }

@@ -29,6 +29,10 @@ type sample struct {
 	stages map[string]*dto.Histogram
 }
 
+func newSample(now time.Time) *sample {
+	return &sample{time: now, counters: map[string]float64{}, gauges: map[string]float64{}, stages: map[string]*dto.Histogram{}}
+}
+
 // scrapeNodes returns the sample of each node, or nil for one that does not answer.
 func scrapeNodes(ctx context.Context, nodes []devnet.NodeEntry) []*sample {
 	samples := make([]*sample, len(nodes))
@@ -57,7 +61,7 @@ func scrapeNode(ctx context.Context, url string) (*sample, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
-	result := &sample{time: time.Now(), counters: map[string]float64{}, gauges: map[string]float64{}, stages: map[string]*dto.Histogram{}}
+	result := newSample(time.Now())
 	decoder := expfmt.NewDecoder(response.Body, expfmt.ResponseFormat(response.Header))
 	for family := new(dto.MetricFamily); decoder.Decode(family) == nil; family = new(dto.MetricFamily) {
 		result.addFamily(family)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/node"
@@ -76,9 +77,11 @@ func (w *World) getBaseDelay(from, to peer.ID) time.Duration {
 
 // packet is an encoded message, shared by its recipients.
 type packet struct {
-	sender      *Node
-	messageType node.MessageType
-	payload     []byte
+	sender  *Node
+	spec    node.MessageSpec
+	payload []byte
+	// byteCount is the size for which machines are charged.
+	byteCount int
 }
 
 // Send implements node.Env. A message to Self reaches only this process, not a twin.
@@ -86,9 +89,24 @@ func (p *process) Send(message node.Message, recipients ...peer.ID) {
 	if p.stopped {
 		return
 	}
+	sent := &packet{sender: p.node, spec: message.Spec(), payload: wire.Encode(message)}
+	if machine := p.node.machine; machine != nil {
+		sent.byteCount = machine.costs.CountBytes(message, len(sent.payload))
+	}
+	if held := p.loop.heldSends; held != nil {
+		recipients := slices.Clone(recipients)
+		*held = append(*held, func() { p.sendPacket(sent, message, recipients) })
+		return
+	}
+	p.sendPacket(sent, message, recipients)
+}
+
+func (p *process) sendPacket(sent *packet, message node.Message, recipients []peer.ID) {
+	if p.stopped {
+		return
+	}
 	w, from := p.world, p.Self()
-	sent := &packet{p.node, message.Spec().Type, wire.Encode(message)}
-	w.extendTrace(uint64(sent.messageType)<<32 | uint64(crc32.ChecksumIEEE(sent.payload)))
+	w.extendTrace(uint64(sent.spec.Type)<<32 | uint64(crc32.ChecksumIEEE(sent.payload)))
 	for _, to := range recipients {
 		w.extendTrace(uint64(to.Role)<<32 | uint64(to.Index))
 		for _, observe := range w.observers {
@@ -120,6 +138,10 @@ func (w *World) scheduleArrival(sent *packet, recipient *Node) {
 	if w.drawOutcome(w.options.Network.ReorderRate) {
 		delay += w.drawDelay(reorderFactor * delay)
 	}
+	if machine := sent.sender.machine; machine != nil {
+		sent.sender.chargeMessage(sent)
+		delay += machine.reserveEgress(sent)
+	}
 	w.scheduleEvent(delay, func() {
 		if p := recipient.process; !w.isBlocked(sent.sender, recipient) {
 			p.runCallback(func() { p.receivePacket(sent) })
@@ -128,15 +150,21 @@ func (w *World) scheduleArrival(sent *packet, recipient *Node) {
 }
 
 func (p *process) receivePacket(received *packet) {
-	sender := received.sender.id
-	route, err := p.Admit(sender.Role, received.messageType, len(received.payload))
+	if p.node.machine != nil {
+		p.node.chargeMessage(received)
+	}
+	sender, isBound := p.boundIDs[received.sender]
+	if !isBound {
+		sender = received.sender.id
+	}
+	route, err := p.Admit(sender.Role, received.spec.Type, len(received.payload))
 	var message node.Message
 	if err == nil {
 		// The handler owns the message, which aliases its payload.
 		message, err = route.Decode(bytes.Clone(received.payload))
 	}
 	if err != nil {
-		p.logger.Debug("message dropped", "sender", sender, "type", received.messageType, "error", err)
+		p.logger.Debug("message dropped", "sender", sender, "type", received.spec.Type, "error", err)
 		return
 	}
 	p.Deliver(sender, message)
@@ -149,8 +177,17 @@ func (p *process) Connect(peers ...peer.ID) {
 	}
 }
 
-// BindPeer implements node.Env. It has no effect, because a simulated node has one ID everywhere.
-func (p *process) BindPeer(peer.ID, [32]byte, string) error { return nil }
+// BindPeer implements node.Env. It renames the sender of the messages from the node with key, if SetKey
+// gave it one. Other nodes have one ID everywhere.
+func (p *process) BindPeer(id peer.ID, key [32]byte, _ string) error {
+	if bound := p.world.nodesByKey[key]; bound != nil {
+		p.boundIDs[bound] = id
+	}
+	return nil
+}
+
+// SetKey sets the node key by which BindPeer finds n.
+func (n *Node) SetKey(key [32]byte) { n.world.nodesByKey[key] = n }
 
 // GetLink implements node.Env. A link is up while the peer runs and no partition separates the two.
 func (p *process) GetLink(id peer.ID) node.Link {

@@ -16,7 +16,7 @@ import (
 // ErrDiskFull is the error of every write while SetDiskFull is in effect.
 var ErrDiskFull = errors.New("no space left on simulated disk")
 
-// Node is a machine: a disk and a clock, which outlive the processes that run on it.
+// Node is a disk and a clock, which outlive the processes that run on them.
 type Node struct {
 	world     *World
 	id        peer.ID
@@ -27,6 +27,9 @@ type Node struct {
 	clockSkew atomicDuration
 	// linksDownAt is the time from which the links to a crashed node are down.
 	linksDownAt time.Time
+	// machine is nil if the node has unlimited resources.
+	machine *Machine
+	cpuTime time.Duration
 }
 
 // Disk is the content of a node's stores, by name.
@@ -44,7 +47,11 @@ func (d Disk) clone() Disk {
 // may be nil for a node that a test drives through Env. Nodes with the same id are twins: each
 // receives the messages to that id.
 func (w *World) AddNode(id peer.ID, start func(env node.Env) error) *Node {
-	n := &Node{world: w, id: id, start: start, disk: Disk{}}
+	return w.addNode(id, nil, start)
+}
+
+func (w *World) addNode(id peer.ID, machine *Machine, start func(env node.Env) error) *Node {
+	n := &Node{world: w, id: id, start: start, disk: Disk{}, machine: machine}
 	w.nodes = append(w.nodes, n)
 	w.nodesByID[id] = append(w.nodesByID[id], n)
 	n.startProcess()

@@ -22,11 +22,13 @@ type process struct {
 	logger    *slog.Logger
 	registry  *prometheus.Registry
 	connected map[peer.ID]bool
+	boundIDs  map[*Node]peer.ID
 	syncers   map[storage.Store]*syncer
 	stopped   bool
 	paused    bool
 	// backlog holds the callbacks that became due while paused.
 	backlog []func()
+	loop    meteredLoop
 }
 
 // syncer groups the syncs of one store.
@@ -46,6 +48,7 @@ func newProcess(n *Node) *process {
 		logger:    w.options.Logger.With("node", n.id.String()),
 		registry:  prometheus.NewRegistry(),
 		connected: map[peer.ID]bool{},
+		boundIDs:  map[*Node]peer.ID{},
 		syncers:   map[storage.Store]*syncer{},
 	}
 }
@@ -62,6 +65,8 @@ func (p *process) runCallback(callback func()) {
 	case p.stopped || callback == nil:
 	case p.paused:
 		p.backlog = append(p.backlog, callback)
+	case p.node.machine != nil:
+		p.runMetered(callback)
 	default:
 		callback()
 	}
@@ -78,6 +83,10 @@ func (p *process) After(delay time.Duration, callback func()) func() {
 
 // Go runs work and done as separate events, so that other events can come before and between them.
 func (p *process) Go(work, done func()) {
+	if p.node.machine != nil {
+		p.world.scheduleEvent(0, func() { p.startJob(work, done) })
+		return
+	}
 	limit := p.world.options.MaxWorkDelay / 2
 	p.scheduleCallback(p.world.drawDelay(limit), func() {
 		work()

@@ -4,6 +4,8 @@
 // a role is nondeterministic. Messages are encoded, admitted and decoded as in production. Nothing
 // in this package but the clocks is safe for concurrent use, so work passed to Go must call Send from
 // its own goroutine only.
+//
+// Computation and bandwidth are free, except for the nodes of a Machine.
 package simulation
 
 import (
@@ -38,14 +40,15 @@ func (d *atomicDuration) store(value time.Duration) { d.nanoseconds.Store(int64(
 
 // World is a set of nodes, the network between them and the virtual clock.
 type World struct {
-	options   Options
-	random    *rand.Rand
-	elapsed   atomicDuration
-	events    eventQueue
-	nodes     []*Node
-	nodesByID map[peer.ID][]*Node
-	traceHash uint64
-	err       error
+	options    Options
+	random     *rand.Rand
+	elapsed    atomicDuration
+	events     eventQueue
+	nodes      []*Node
+	nodesByID  map[peer.ID][]*Node
+	nodesByKey map[[32]byte]*Node
+	traceHash  uint64
+	err        error
 
 	blocked   map[[2]*Node]bool
 	filter    func(from, to peer.ID, message node.Message) bool
@@ -61,10 +64,11 @@ func NewWorld(seed uint64, options Options) *World {
 	options.StartTime = cmp.Or(options.StartTime, time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &World{
-		options:   options,
-		random:    rand.New(rand.NewPCG(seed, 0)),
-		nodesByID: map[peer.ID][]*Node{},
-		blocked:   map[[2]*Node]bool{},
+		options:    options,
+		random:     rand.New(rand.NewPCG(seed, 0)),
+		nodesByID:  map[peer.ID][]*Node{},
+		nodesByKey: map[[32]byte]*Node{},
+		blocked:    map[[2]*Node]bool{},
 	}
 }
 

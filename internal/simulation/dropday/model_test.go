@@ -1,0 +1,43 @@
+//go:build byzantine && fakecrypto
+
+package dropday
+
+import (
+	"flag"
+	"log/slog"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/require"
+)
+
+var (
+	flagConfig     Config
+	printsCounters = flag.Bool("counters", false, "print all counters and gauges")
+	printsLogs     = flag.Bool("log", false, "print the logs of all nodes")
+)
+
+func init() {
+	flag.Uint64Var(&flagConfig.Seed, "seed", 1, "seed of the machines, faults and load")
+	flag.StringVar(&flagConfig.Network, "network", "", "A, H or small")
+	flag.StringVar(&flagConfig.Scenario, "scenario", "healthy", "healthy, slow (a changing tenth at quarter speed) or outage (a quarter is silent and returns)")
+	flag.StringVar(&flagConfig.Byzantine, "byzantine", "", "ROLE:BEHAVIOR:COUNT,...")
+	flag.IntVar(&flagConfig.Rate, "rate", 25_000, "transactions per second")
+	flag.IntVar(&flagConfig.CopyCount, "copies", 1, "gateways that get each transaction")
+	flag.DurationVar(&flagConfig.Duration, "duration", 15*time.Second, "virtual time of the full load")
+	flag.DurationVar(&flagConfig.FaultPeriod, "period", 6*time.Second, "time for which machines stay slow or silent")
+}
+
+// TestModel is the entry point of run.sh, because the signature double exists only in tests.
+func TestModel(t *testing.T) {
+	if flagConfig.Network == "" {
+		t.Skip("-network is not set")
+	}
+	if *printsLogs {
+		flagConfig.Logger = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	report, err := Run(flagConfig)
+	require.NoError(t, err)
+	require.NoError(t, report.Write(os.Stdout, *printsCounters))
+}

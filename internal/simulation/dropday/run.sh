@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Usage: run.sh [FLAG...]
+# Runs one drop day in the model and prints its waits by stage. -help lists the flags.
+set -euo pipefail
+directory=$(mktemp -d)
+trap 'rm -r "$directory"' EXIT
+go test -C "$(dirname "$0")" -c -tags byzantine,fakecrypto -o "$directory/dropday.test"
+GOMAXPROCS=2 GOGC=300 "$directory/dropday.test" -test.run '^TestModel$' -test.timeout 0 -network A "$@"
