@@ -46,15 +46,10 @@ func newGenerateCommand() *cobra.Command {
 			"  10.0.0.1 site=east consensus=4 collector=14\n  10.0.0.2 site=east executor=1\n  10.0.0.3 site=east worker=1",
 	}
 	directory := addDirectoryFlag(command, "the directory to create")
-	var spec devnet.Spec
-	flags := command.Flags()
-	addSpecFlags(flags, &spec)
-	hostsPath := flags.String("hosts", "", "the hosts file")
-	requireFlags(command, "hosts")
-	flags.IntVar(&spec.Layout.ClusterSize, "cluster-size", 7, "collectors in each cluster")
-	flags.Uint64Var(&spec.AccountCount, "accounts", 6_000_000, "genesis accounts")
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if spec.Layout.Hosts, err = devnet.ReadHosts(*hostsPath); err != nil {
+	readSpec := addHostsFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		spec, err := readSpec()
+		if err != nil {
 			return err
 		}
 		if err := generateNetwork(command.Context(), *directory, spec); err != nil {
@@ -64,6 +59,21 @@ func newGenerateCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+// addHostsFlags adds the flags that describe the network of a hosts file, which the returned function reads.
+func addHostsFlags(command *cobra.Command) (readSpec func() (devnet.Spec, error)) {
+	var spec devnet.Spec
+	flags := command.Flags()
+	addSpecFlags(flags, &spec)
+	hostsPath := flags.String("hosts", "", "the hosts file")
+	requireFlags(command, "hosts")
+	flags.IntVar(&spec.Layout.ClusterSize, "cluster-size", 7, "collectors in each cluster")
+	flags.Uint64Var(&spec.AccountCount, "accounts", 6_000_000, "genesis accounts")
+	return func() (_ devnet.Spec, err error) {
+		spec.Layout.Hosts, err = devnet.ReadHosts(*hostsPath)
+		return spec, err
+	}
 }
 
 // generateNetwork returns as soon as ctx ends. The process then exits, and a later call starts over.
@@ -98,9 +108,9 @@ func newStartCommand() *cobra.Command {
 	return command
 }
 
-// addRunFlags adds the flags for running nodes to command. The returned function starts the nodes
-// of host (all, if it is empty), prints the ready line, and stops them on a signal.
-func addRunFlags(command *cobra.Command) func(directory, host string) error {
+// addStartFlags adds the flags for running nodes to command. The returned function gives the options
+// that start the nodes of host (all, if it is empty).
+func addStartFlags(command *cobra.Command) func(host string) devnet.StartOptions {
 	nodeFlags := newNodeFlags(new(launch.Options))
 	command.Flags().AddFlagSet(nodeFlags)
 	var faultyCounts [peer.RoleCount]int
@@ -114,9 +124,18 @@ func addRunFlags(command *cobra.Command) func(directory, host string) error {
 		})
 		return arguments
 	}
+	return func(host string) devnet.StartOptions {
+		return devnet.StartOptions{Host: host, GetFlags: getFlags, MinNodeCounts: faultyCounts}
+	}
+}
+
+// addRunFlags adds the start flags to command. The returned function starts the nodes of host, prints
+// the ready line, and stops them on a signal.
+func addRunFlags(command *cobra.Command) func(directory, host string) error {
+	getStartOptions := addStartFlags(command)
 	return func(directory, host string) error {
 		ctx := command.Context()
-		network, err := startNetwork(command, directory, devnet.StartOptions{Host: host, GetFlags: getFlags, MinNodeCounts: faultyCounts})
+		network, err := startNetwork(command, directory, getStartOptions(host))
 		if err != nil {
 			return ignoreInterruption(ctx, err)
 		}

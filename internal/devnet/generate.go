@@ -124,7 +124,7 @@ func planNetwork(directory string, spec Spec) (*protocol.Genesis, []*plannedNode
 	takeAddresses := func(host *Host) (listen, advertised string) {
 		port := strconv.Itoa(spec.BasePort + portCounts[host])
 		portCounts[host]++
-		if advertised = net.JoinHostPort(host.Address, port); host.Address == loopbackAddress {
+		if advertised = net.JoinHostPort(host.Address, port); net.ParseIP(host.Address).IsLoopback() {
 			return advertised, advertised
 		}
 		return ":" + port, advertised

@@ -1,0 +1,43 @@
+#!/usr/bin/env bash
+# Prints the hosts file of a network of docs/performance.md. It reads one machine address per line.
+# Each line of the output ends with a comment that gives the cores that its machine needs.
+#
+# Usage: hosts.sh A|H|S <addresses
+set -euo pipefail
+sites=(east west south)
+
+# Usage: print_hosts MACHINE_COUNT CORE_COUNT [ROLE NODE_COUNT]
+print_hosts() {
+  local machine_count=$1 core_count=$2 role=${3:-} node_count=${4:-0} index address
+  for ((index = 0; index < machine_count; index++)); do
+    read -r address || { echo "hosts.sh: too few addresses" >&2 && exit 1; }
+    echo "$address site=${sites[index % 3]} ${role:+$role=$(((node_count + machine_count - 1 - index) / machine_count)) }# $core_count"
+  done
+}
+
+case ${1:-} in
+A | H)
+  print_hosts 3 8
+  print_hosts 6 8 gateway 6
+  print_hosts 16 8 consensus 64
+  print_hosts 12 4 collector 280
+  print_hosts 10 8 executor 10
+  print_hosts 10 8 worker 10
+  if [[ $1 == A ]]; then
+    print_hosts 10 8 worker 10
+    print_hosts 10 8 worker 10
+    print_hosts 110 8 verifier 546
+  else
+    print_hosts 39 8 verifier 546
+  fi
+  ;;
+S)
+  print_hosts 3 2
+  print_hosts 6 2 gateway 6
+  print_hosts 8 2 consensus 16
+  print_hosts 4 2 collector 28
+  print_hosts 10 4 executor 10
+  print_hosts 15 4 verifier 120
+  ;;
+*) echo "usage: hosts.sh A|H|S <addresses" >&2 && exit 2 ;;
+esac

@@ -1,0 +1,57 @@
+package benchmark
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Scenario is one period of load with its faults.
+type Scenario struct {
+	Name string
+	// Duration excludes the warm-up.
+	Duration time.Duration
+	// loadFlags override the common flags of `remint load`.
+	loadFlags  []string
+	planFaults faultPlanner
+}
+
+var scenarios = map[string]Scenario{
+	"step":   {},
+	"copies": {loadFlags: []string{"--copies=3"}},
+	"slow":   {planFaults: planSlowTenths},
+	"mixed":  {planFaults: planMixedSpeeds},
+	"outage": {planFaults: planOutage},
+}
+
+// ListScenarioNames returns the names that ParseScenario accepts.
+func ListScenarioNames() []string { return slices.Sorted(maps.Keys(scenarios)) }
+
+// ParseScenario parses NAME[,FLAG=VALUE...], where each FLAG is one of `remint load`.
+func ParseScenario(text string, defaultDuration time.Duration) (Scenario, error) {
+	fields := strings.Split(text, ",")
+	scenario, isKnown := scenarios[fields[0]]
+	if !isKnown {
+		return scenario, fmt.Errorf("scenario %q, expected one of %s", fields[0], strings.Join(ListScenarioNames(), ", "))
+	}
+	scenario.Name, scenario.Duration, scenario.loadFlags = fields[0], defaultDuration, slices.Clone(scenario.loadFlags)
+	for _, field := range fields[1:] {
+		switch name, value, hasValue := strings.Cut(field, "="); {
+		case !hasValue:
+			return scenario, fmt.Errorf("scenario %q has the field %q, expected FLAG=VALUE", text, field)
+		case name == "duration":
+			var err error
+			if scenario.Duration, err = time.ParseDuration(value); err != nil {
+				return scenario, fmt.Errorf("scenario %q: %w", text, err)
+			}
+		default:
+			scenario.loadFlags = append(scenario.loadFlags, "--"+field)
+		}
+	}
+	if scenario.Duration < time.Second || scenario.Duration%time.Second != 0 {
+		return scenario, fmt.Errorf("scenario %q has duration=%s, expected a positive whole number of seconds", text, scenario.Duration)
+	}
+	return scenario, nil
+}

@@ -1,0 +1,33 @@
+//go:build linux
+
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+func TestBenchInjectsFaultsAndChecksTheLedger(t *testing.T) {
+	directory, basePort := reserveResources(t, small.slotCount)
+	hostsPath, resultDirectory := filepath.Join(directory, "hosts"), filepath.Join(directory, "results")
+	requireNoError(t, os.WriteFile(hostsPath, []byte("127.0.0.1 collector=4 consensus=4 executor=4 verifier=4 gateway=1"), 0o600))
+	runCommand(t, "bench", "--hosts", hostsPath, "--dir", directory, "--results", resultDirectory, "--base-port", strconv.Itoa(basePort),
+		"--cluster-size=4", "--accounts=1000", "--work=10", "--block-interval-ms=200", "--rate=50", "--warmup=1s", "--duration=3s", "slow", "outage")
+	if check := string(readFile(t, filepath.Join(resultDirectory, "check-0.txt"))); !strings.Contains(check, "400 confirmed outcomes and 0 reads: 0 violations") {
+		t.Errorf("the history check printed %q, expected 400 confirmed outcomes and no violation", check)
+	}
+	if audit := string(readFile(t, filepath.Join(resultDirectory, "audit.txt"))); !strings.HasPrefix(audit, "audit passed") {
+		t.Errorf("the audit printed %q", audit)
+	}
+	stats := decodeJSON[map[string]struct {
+		DownCount int `json:"down_count"`
+	}](t, readFile(t, filepath.Join(resultDirectory, "2-outage-stats.json")))
+	for _, role := range []string{"collector", "consensus", "executor", "verifier"} {
+		if stats[role].DownCount != 1 {
+			t.Errorf("%d %s nodes restarted, expected 1", stats[role].DownCount, role)
+		}
+	}
+}
