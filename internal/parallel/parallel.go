@@ -10,7 +10,10 @@ import (
 // ForEach calls run once for each index in [0, count) and returns when all calls have finished.
 // It uses at most GOMAXPROCS goroutines, the caller's included, so a count of 1 runs inline.
 // Calls start in index order.
-func ForEach(count int, run func(index int)) {
+func ForEach(count int, run func(index int)) { ForEachLimited(count, runtime.GOMAXPROCS(0), run) }
+
+// ForEachLimited is ForEach on at most goroutineCount goroutines, for calls that wait for a disk.
+func ForEachLimited(count, goroutineCount int, run func(index int)) {
 	var cursor atomic.Int64
 	runRemaining := func() {
 		for index := cursor.Add(1) - 1; index < int64(count); index = cursor.Add(1) - 1 {
@@ -18,7 +21,7 @@ func ForEach(count int, run func(index int)) {
 		}
 	}
 	var group sync.WaitGroup
-	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
+	for range min(count, goroutineCount) - 1 {
 		group.Go(runRemaining)
 	}
 	runRemaining()

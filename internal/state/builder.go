@@ -24,7 +24,8 @@ func (b *Builder) Add(entry Entry) error {
 	nodes := b.trie.store
 	nodes.reserveNodes(1, countRecordSlots(entry.Leaf))
 	if b.trie.root.node == noNode {
-		b.trie.root.node, b.lastKey = nodes.allocateLeaf(&entry), entry.Key
+		nodes.putEntry(b.trie.root.getEdge(), &entry)
+		b.lastKey = entry.Key
 		return nil
 	}
 	if err := checkKeyOrder(&b.lastKey, &entry.Key); err != nil {

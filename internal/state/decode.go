@@ -1,55 +1,18 @@
 package state
 
-import (
-	"encoding/binary"
-	"fmt"
-
-	"github.com/remint/remint/internal/merkle"
-)
-
 // proofDecoder parses a proof into a store and hashes it. After the first error, every read yields
 // zeros, which decode as an invalid leaf and so end the recursion.
 type proofDecoder struct {
-	store     *store
-	remaining []byte
-	err       error
-}
-
-func (d *proofDecoder) rejectProof(format string, arguments ...any) {
-	if d.err == nil {
-		d.err = fmt.Errorf("%w: %s", ErrInvalidProof, fmt.Sprintf(format, arguments...))
-		d.remaining = nil
-	}
-}
-
-func (d *proofDecoder) readBytes(count int) []byte {
-	if count > len(d.remaining) {
-		d.rejectProof("expected %d bytes, found %d", count, len(d.remaining))
-		return make([]byte, count)
-	}
-	result := d.remaining[:count]
-	d.remaining = d.remaining[count:]
-	return result
-}
-
-func (d *proofDecoder) readHash() merkle.Hash { return merkle.Hash(d.readBytes(len(merkle.Hash{}))) }
-
-func (d *proofDecoder) readVarint() uint64 {
-	value, size := binary.Uvarint(d.remaining)
-	if size != countVarintBytes(value) {
-		d.rejectProof("truncated or non-canonical integer")
-		return 0
-	}
-	d.remaining = d.remaining[size:]
-	return value
+	byteReader
+	store *store
 }
 
 func (d *proofDecoder) decodeProof() (top subtree) {
 	if len(d.remaining) > MaxProofBytes {
-		d.rejectProof("length %d exceeds MaxProofBytes=%d", len(d.remaining), MaxProofBytes)
+		d.reject("length %d exceeds MaxProofBytes=%d", len(d.remaining), MaxProofBytes)
 	}
 	if version := d.readVarint(); version != proofVersion {
-		d.rejectProof("version is %d, expected %d", version, proofVersion)
+		d.reject("version is %d, expected %d", version, proofVersion)
 	}
 	if header := d.readVarint(); header == rootOnlyHeader {
 		top.hash = d.readHash()
@@ -57,7 +20,7 @@ func (d *proofDecoder) decodeProof() (top subtree) {
 		top = d.decodeNode(header, &keyPath{})
 	}
 	if len(d.remaining) > 0 {
-		d.rejectProof("%d trailing bytes", len(d.remaining))
+		d.reject("%d trailing bytes", len(d.remaining))
 	}
 	return top
 }
@@ -69,7 +32,7 @@ func (d *proofDecoder) decodeNode(header uint64, path *keyPath) subtree {
 		return d.decodeLeaf(number, path)
 	}
 	if number += uint64(path.firstBit); number >= keyBits {
-		d.rejectProof("branch bit is %d, expected less than %d", number, keyBits)
+		d.reject("branch bit is %d, expected less than %d", number, keyBits)
 		return subtree{}
 	}
 	current, hashes := branch{bit: uint8(number)}, hashPair{}
@@ -91,7 +54,7 @@ func (d *proofDecoder) decodeNode(header uint64, path *keyPath) subtree {
 
 func (d *proofDecoder) decodeLeaf(length uint64, path *keyPath) subtree {
 	if length == 0 || length > MaxValueBytes {
-		d.rejectProof("value has %d bytes, expected 1 to %d", length, MaxValueBytes)
+		d.reject("value has %d bytes, expected 1 to %d", length, MaxValueBytes)
 		return subtree{}
 	}
 	entry := Entry{Key: d.decodeKey(path)}
@@ -104,7 +67,7 @@ func (d *proofDecoder) decodeLeaf(length uint64, path *keyPath) subtree {
 func (d *proofDecoder) decodeKey(path *keyPath) Key {
 	key, mask := path.rightBits, d.readVarint()
 	if mask >= 1<<KeySize {
-		d.rejectProof("key mask %#x has more than %d bits", mask, KeySize)
+		d.reject("key mask %#x has more than %d bits", mask, KeySize)
 	}
 	for index := range key {
 		if mask>>index&1 == 0 {
@@ -112,7 +75,7 @@ func (d *proofDecoder) decodeKey(path *keyPath) Key {
 		}
 		residual := d.readBytes(1)[0]
 		if residual == 0 || residual&path.branchBits[index] != 0 {
-			d.rejectProof("residual %#x of key byte %d is zero or contains a branch bit", residual, index)
+			d.reject("residual %#x of key byte %d is zero or contains a branch bit", residual, index)
 		}
 		key[index] |= residual
 	}

@@ -13,6 +13,9 @@ const hugePageBytes = 2 << 20
 // misses. A kernel that refuses costs only speed, so errors are ignored.
 func adviseHugePages[T any](page []T) {
 	memory := unsafe.Slice((*byte)(unsafe.Pointer(&page[0])), len(page)*int(unsafe.Sizeof(page[0])))
+	if len(memory) < 2*hugePageBytes {
+		return
+	}
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	go populateMemory(memory)
 }

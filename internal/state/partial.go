@@ -31,7 +31,7 @@ type Partial struct {
 
 // OpenProof verifies proof against root, or returns ErrInvalidProof. The result does not alias proof.
 func OpenProof(root merkle.Hash, proof []byte) (*Partial, error) {
-	decoder := proofDecoder{store: newStore(), remaining: proof}
+	decoder := proofDecoder{byteReader{remaining: proof, sentinel: ErrInvalidProof}, newStore()}
 	decoder.store.reserveNodes(min(len(proof), MaxProofBytes)/proofBytesPerBranch, 0)
 	top := decoder.decodeProof()
 	if decoder.err != nil {

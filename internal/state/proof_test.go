@@ -101,7 +101,7 @@ func FuzzOpenProof(f *testing.F) {
 		f.Add(trie.Prove(random.drawKeys(4)), key[:])
 	}
 	f.Fuzz(func(t *testing.T, proof, keyBytes []byte) {
-		decoder := proofDecoder{store: newStore(), remaining: proof}
+		decoder := proofDecoder{store: newStore(), byteReader: byteReader{remaining: proof, sentinel: ErrInvalidProof}}
 		partial, err := OpenProof(decoder.decodeProof().hash, proof)
 		if err != nil {
 			return

@@ -39,28 +39,26 @@ func (t *Trie) ProveRange(keys KeyRange, leafCount int) []byte {
 
 // findFloor returns the highest key at or below key, or key itself if there is none.
 func (t *Trie) findFloor(key Key) Key {
-	nodes, node, floor := t.store, t.root.node, noNode
+	nodes, node, top := t.store, t.root.node, t.root.getEdge()
 	if node == noNode {
 		return key
 	}
-	critBit := findCritBit(nodes.getKey(nodes.findLeaf(node, &key)), &key)
-	for node.isBranch() && nodes.getBranch(node).bit < critBit {
-		current := nodes.getBranch(node)
-		side := key.getBit(current.bit)
-		if node = current.children[side]; side == 1 {
-			floor = current.children[0]
+	var floor edge
+	critBit := findCritBit(nodes.getKey(nodes.loadLeaf(top, &key)), &key)
+	for ; node.isBranch() && nodes.getBranch(node).bit < critBit; node = nodes.resolveNode(top) {
+		side := key.getBit(nodes.getBranch(node).bit)
+		if top = nodes.getChildEdge(node, side); side == 1 {
+			floor = nodes.getChildEdge(node, 0)
 		}
 	}
 	if critBit == keyBits || key.getBit(critBit) == 1 {
-		floor = node
+		floor = top
 	}
-	if floor == noNode {
+	if floor.node == nil {
 		return key
 	}
-	for floor.isBranch() {
-		floor = nodes.getBranch(floor).children[1]
-	}
-	return *nodes.getKey(floor)
+	lastKey := pageID{}.getLastKey()
+	return *nodes.getKey(nodes.loadLeaf(floor, &lastKey))
 }
 
 // OpenRange verifies proof, a result of ProveRange with the same keys and a leafCount of at least

@@ -10,16 +10,28 @@ const (
 	idBits = 72
 )
 
-// findLeaf returns the leaf that the bits of key lead to from node, or noNode.
+// findLeaf returns the leaf or the stub that the bits of key lead to from node, or noNode.
 func (s *store) findLeaf(node nodeID, key *Key) nodeID {
 	for node.isBranch() {
 		current := s.getBranch(node)
-		node = current.children[key.getBit(current.bit)]
+		node = current.children[key.getBit(current.bit)].load()
 	}
 	return node
 }
 
-// matchLeaf returns the state of key, given the result of findLeaf.
+// loadLeaf is findLeaf from top, but loads the pages on the path and so never returns a stub.
+func (s *store) loadLeaf(top edge, key *Key) nodeID {
+	node := s.findLeaf(top.node.load(), key)
+	if !s.isStub(node) {
+		return node
+	}
+	for node = s.resolveNode(top); node.isBranch(); {
+		node = s.resolveNode(s.getChildEdge(node, key.getBit(s.getBranch(node).bit)))
+	}
+	return node
+}
+
+// matchLeaf returns the state of key, given the result of loadLeaf.
 func (s *store) matchLeaf(nearest nodeID, key *Key) Leaf {
 	if nearest == noNode || *s.getKey(nearest) != *key {
 		return Leaf{}
@@ -67,7 +79,7 @@ func (s *store) advanceLookups(nodes *[interleavedKeyCount]nodeID, keys []Key, e
 			if current.bit >= endBit {
 				continue
 			}
-			node := current.children[keys[index].getBit(current.bit)]
+			node := current.children[keys[index].getBit(current.bit)].load()
 			if nodes[index] = node; node.isBranch() {
 				next := s.getBranch(node)
 				indexes[nextCount], branches[nextCount], nextCount = index, next, nextCount+1
@@ -93,26 +105,47 @@ func loadAddresses(addresses []*byte) {
 	runtime.KeepAlive(sum)
 }
 
-// scanFrom visits the entries under node that are not below start, and returns false if visit
-// did. critBit is where start differs from the leaf that it leads to.
-func (s *store) scanFrom(node nodeID, start *Key, critBit uint8, visit func(Entry) bool) bool {
-	if node.isBranch() {
-		if current := s.getBranch(node); current.bit < critBit {
-			side := start.getBit(current.bit)
-			return s.scanFrom(current.children[side], start, critBit, visit) &&
-				(side == 1 || s.scanAll(current.children[1], visit))
+// scanEntries visits the entries under the non-empty top that are not below start, and returns false
+// if visit did.
+func (s *store) scanEntries(top edge, start *Key, visit func(Entry) bool) bool {
+	return s.scanResident(top, start, func(attachment edge, node nodeID) bool {
+		if !s.isStub(node) {
+			return visit(Entry{Key: *s.getKey(node), Leaf: s.getLeaf(node)})
 		}
-	}
-	if critBit < keyBits && start.getBit(critBit) == 1 {
-		return true // Every key under node is below start.
-	}
-	return s.scanAll(node, visit)
+		page := subtree{node: s.resolveNode(attachment)}
+		return s.scanEntries(page.getEdge(), start, visit)
+	})
 }
 
-func (s *store) scanAll(node nodeID, visit func(Entry) bool) bool {
-	if !node.isBranch() {
-		return visit(Entry{Key: *s.getKey(node), Leaf: s.getLeaf(node)})
+// residentVisitor receives a leaf or a stub with the edge to it, and returns false to end a scan.
+type residentVisitor func(attachment edge, node nodeID) bool
+
+// scanResident is scanEntries without loading pages: it visits the stubs that may have such entries.
+func (s *store) scanResident(top edge, start *Key, visit residentVisitor) bool {
+	return s.scanFrom(top, start, 0, visit)
+}
+
+// scanFrom implements scanResident. The keys under top share their first sharedBits with start.
+func (s *store) scanFrom(top edge, start *Key, sharedBits uint8, visit residentVisitor) bool {
+	node := top.node.load()
+	prefixBits := s.getPrefixBits(node)
+	if sharedBits < prefixBits {
+		sharedBits = findCritBit(s.getKey(s.findLeaf(node, start)), start)
 	}
-	children := s.getBranch(node).children
-	return s.scanAll(children[0], visit) && s.scanAll(children[1], visit)
+	switch {
+	case sharedBits < prefixBits:
+		return start.getBit(sharedBits) == 1 || s.scanAll(top, visit)
+	case !node.isBranch():
+		return visit(top, node)
+	}
+	side := start.getBit(prefixBits)
+	return s.scanFrom(s.getChildEdge(node, side), start, prefixBits+1, visit) && (side == 1 || s.scanAll(s.getChildEdge(node, 1), visit))
+}
+
+func (s *store) scanAll(top edge, visit residentVisitor) bool {
+	node := top.node.load()
+	if !node.isBranch() {
+		return visit(top, node)
+	}
+	return s.scanAll(s.getChildEdge(node, 0), visit) && s.scanAll(s.getChildEdge(node, 1), visit)
 }

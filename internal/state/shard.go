@@ -32,6 +32,7 @@ type shard struct {
 
 	children []shard // Two if the shard is split.
 	bit      uint8   // The bit of the top branch, if the shard is split.
+	member   Key     // A key with the prefix of the top branch, if the shard is split.
 
 	hashes    []merkle.Hash // The hash before each step and after the last one.
 	fragments [][]byte      // The encoding of the top node for each step, if the shard is unsplit.
@@ -55,6 +56,7 @@ func (t *Trie) applyInShards(steps []Step, useProof func(stepIndex int, proof []
 	parallel.ForEach(len(unsplit), func(index int) { t.store.runShard(unsplit[index], withProofs) })
 	t.store.joinShard(root)
 	t.root = root.top
+	t.store.resolveNode(t.root.getEdge()) // Readers copy the root, so it is never a stub.
 	if withProofs {
 		root.assembleProofs(useProof)
 	}
@@ -94,7 +96,8 @@ func (s *store) isSplittable(target *shard) bool {
 	if !target.top.node.isBranch() {
 		return false
 	}
-	bit, member := s.getBranch(target.top.node).bit, s.getKey(s.findLeaf(target.top.node, &Key{}))
+	target.member = *s.getKey(s.findLeaf(target.top.node, &Key{}))
+	bit, member := s.getBranch(target.top.node).bit, &target.member
 	for _, step := range target.steps {
 		if last := len(step.Writes) - 1; last >= 0 &&
 			min(findCritBit(member, &step.Writes[0].Key), findCritBit(member, &step.Writes[last].Key)) < bit {
@@ -155,10 +158,15 @@ func (s *store) joinShard(parent *shard) {
 		}
 		parent.hashes = append(parent.hashes, parent.top.hash)
 	}
-	s.getChildEdge(parent.top.node, 0).storeSubtree(left.top)
-	s.getChildEdge(parent.top.node, 1).storeSubtree(right.top)
+	for side := range uint8(2) {
+		child := &parent.children[side]
+		s.getChildEdge(parent.top.node, side).storeSubtree(child.top)
+		if slices.ContainsFunc(child.steps, func(step Step) bool { return len(step.Writes) > 0 }) {
+			s.getBranch(parent.top.node).flags |= isLeftDirty << side
+		}
+	}
 	// Only the single step of Update can have emptied a child.
-	s.collapseBranch(parent.top.getEdge())
+	s.collapseBranch(parent.top.getEdge(), &parent.member)
 	parent.hashes[len(parent.steps)] = parent.top.hash
 }
 

@@ -44,7 +44,11 @@ func (t *traversal) applyStep(top edge, path keyPath, step Step) {
 // visitNode reports whether the subtree at top has changed.
 func (t *traversal) visitNode(top edge, keys []Key) (isChanged bool) {
 	firstBit, firstInsertion := t.path.firstBit, len(t.insertions)
-	if node := *top.node; node.isBranch() {
+	node := top.node.load()
+	if t.isStub(node) {
+		node = t.resolveNode(top)
+	}
+	if node.isBranch() {
 		current, hashes := t.getBranch(node), t.getHashes(node)
 		left, right := splitKeys(keys, current.bit)
 		t.proof = appendBranchHeader(t.proof, current.bit-firstBit, len(left), len(right))
@@ -52,13 +56,17 @@ func (t *traversal) visitNode(top edge, keys []Key) (isChanged bool) {
 			t.proof = append(t.proof, hashes[0][:]...)
 		} else {
 			t.path.descend(current.bit, 0)
-			isChanged = t.visitNode(edge{&current.children[0], &hashes[0]}, left)
+			if isChanged = t.visitNode(edge{&current.children[0], &hashes[0]}, left); isChanged {
+				current.flags |= isLeftDirty
+			}
 		}
 		if len(right) == 0 {
 			t.proof = append(t.proof, hashes[1][:]...)
 		} else {
 			t.path.descend(current.bit, 1)
-			isChanged = t.visitNode(edge{&current.children[1], &hashes[1]}, right) || isChanged
+			if t.visitNode(edge{&current.children[1], &hashes[1]}, right) {
+				isChanged, current.flags = true, current.flags|isRightDirty
+			}
 		}
 		if t.path.ascend(current.bit); isChanged {
 			*top.hash = hashBranch(current.bit, hashes)

@@ -10,6 +10,8 @@ import (
 // Update or ApplySteps. Leaves that it returns alias its storage: they are read-only and valid
 // until the next Update or ApplySteps call, to which they must not be passed without a copy.
 //
+// The trie of a Database loads pages as it needs them, and its leaves are valid only under its lock.
+//
 // Keys and entries come from the caller's own code, so a method panics if they violate its contract.
 type Trie struct {
 	store *store
@@ -23,15 +25,12 @@ func NewTrie() *Trie { return &Trie{store: newStore()} }
 func (t *Trie) Root() merkle.Hash { return t.root.hash }
 
 // Len returns the number of entries.
-func (t *Trie) Len() int {
-	if t.root.node == noNode {
-		return 0
-	}
-	return t.store.countBranches() + 1
-}
+func (t *Trie) Len() int { return int(t.store.leafCount.Load()) }
 
 // Get returns the leaf of key, or the zero Leaf if key is absent.
-func (t *Trie) Get(key Key) Leaf { return t.store.matchLeaf(t.store.findLeaf(t.root.node, &key), &key) }
+func (t *Trie) Get(key Key) Leaf {
+	return t.store.matchLeaf(t.store.loadLeaf(t.root.getEdge(), &key), &key)
+}
 
 // GetMany sets leaves[i] to Get(keys[i]), about twice as fast on a large trie. keys may be in any
 // order and may repeat.
@@ -44,6 +43,9 @@ func (t *Trie) GetMany(keys []Key, leaves []Leaf) {
 		group := keys[start:min(start+interleavedKeyCount, len(keys))]
 		nodes := t.store.findLeaves(t.root.node, group, false)
 		for index := range group {
+			if t.store.isStub(nodes[index]) {
+				nodes[index] = t.store.loadLeaf(t.root.getEdge(), &group[index])
+			}
 			leaves[start+index] = t.store.matchLeaf(nodes[index], &group[index])
 		}
 	}
@@ -51,8 +53,8 @@ func (t *Trie) GetMany(keys []Key, leaves []Leaf) {
 
 // Scan visits the entries from start inclusive in ascending order, until visit returns false.
 func (t *Trie) Scan(start Key, visit func(Entry) bool) {
-	if nearest := t.store.findLeaf(t.root.node, &start); nearest != noNode {
-		t.store.scanFrom(t.root.node, &start, findCritBit(t.store.getKey(nearest), &start), visit)
+	if t.root.node != noNode {
+		t.store.scanEntries(t.root.getEdge(), &start, visit)
 	}
 }
 

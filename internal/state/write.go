@@ -1,6 +1,10 @@
 package state
 
-import "github.com/remint/remint/internal/merkle"
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/merkle"
+)
 
 // subtree is a node with its hash. The zero subtree is empty.
 type subtree struct {
@@ -38,9 +42,10 @@ func (s *store) writeEntries(top edge, entries []Entry) {
 }
 
 func (s *store) putEntry(top edge, entry *Entry) {
-	nearest := s.findLeaf(*top.node, &entry.Key)
+	nearest := s.loadLeaf(top, &entry.Key)
 	if nearest == noNode {
 		top.storeSubtree(subtree{node: s.allocateLeaf(entry)})
+		s.leafCount.Add(1)
 		return
 	}
 	critBit := findCritBit(s.getKey(nearest), &entry.Key)
@@ -55,35 +60,44 @@ func (s *store) putEntry(top edge, entry *Entry) {
 // insertLeaf puts a branch at target, whose children are entry and the subtree that was there.
 func (s *store) insertLeaf(target edge, critBit uint8, entry *Entry) {
 	node, side := s.allocateBranch(), entry.Key.getBit(critBit)
-	s.getBranch(node).bit = critBit
+	*s.getBranch(node) = branch{bit: critBit, flags: isDirty}
+	s.leafCount.Add(1)
 	s.getChildEdge(node, side).storeSubtree(subtree{node: s.allocateLeaf(entry)})
 	s.getChildEdge(node, 1-side).storeSubtree(target.loadSubtree())
 	target.storeSubtree(subtree{node: node})
 }
 
 func (s *store) deleteKey(top edge, key *Key) {
-	nearest := s.findLeaf(*top.node, key)
+	nearest := s.loadLeaf(top, key)
+	// The path of an absent key is rehashed too: after a crash, its stored hashes may include the key.
+	target, parent := s.invalidatePath(top, key, keyBits)
 	if nearest == noNode || *s.getKey(nearest) != *key {
 		return
 	}
-	target, parent := s.invalidatePath(top, key, keyBits)
 	s.freeLeaf(nearest)
+	s.leafCount.Add(-1)
 	target.storeSubtree(subtree{})
 	if parent.node != nil {
-		s.collapseBranch(parent)
+		s.collapseBranch(parent, key)
 	}
 }
 
-// collapseBranch replaces the branch at top with one child if the other is empty.
-func (s *store) collapseBranch(top edge) {
+// collapseBranch replaces the branch at top with one child if the other is empty. member is a key that
+// was under the branch.
+func (s *store) collapseBranch(top edge, member *Key) {
 	node := *top.node
-	for side, child := range s.getBranch(node).children {
-		if child == noNode {
-			top.storeSubtree(s.getChildEdge(node, uint8(1-side)).loadSubtree())
-			s.freeBranch(node)
-			return
-		}
+	current := s.getBranch(node)
+	emptySide := slices.Index(current.children[:], noNode)
+	if emptySide < 0 {
+		return
 	}
+	if top.storeSubtree(s.getChildEdge(node, uint8(1-emptySide)).loadSubtree()); top.node.isBranch() {
+		s.getBranch(*top.node).flags |= isMoved
+	}
+	if current.flags&isPageTop != 0 {
+		s.database.obsoletePages.addPage(makePageID(member, current.bit))
+	}
+	s.freeBranch(node)
 }
 
 // invalidatePath zeroes the hashes of the branches on the path of key whose bit is below endBit.
@@ -96,6 +110,7 @@ func (s *store) invalidatePath(top edge, key *Key, endBit uint8) (target, parent
 		}
 		*target.hash = merkle.Hash{}
 		side := key.getBit(current.bit)
+		current.flags |= isLeftDirty << side
 		parent, target = target, edge{&current.children[side], &s.getHashes(*target.node)[side]}
 	}
 	return target, parent

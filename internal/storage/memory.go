@@ -97,6 +97,9 @@ func (m *Memory) applyOperation(operation Operation, undo []undoRecord) []undoRe
 	switch operation.Kind {
 	case Set:
 		_, record.value, record.existed = m.entries.ReplaceOrInsert(record.key, append([]byte{}, operation.Value...))
+	case Append:
+		_, record.value, record.existed = m.entries.Get(record.key)
+		m.entries.ReplaceOrInsert(record.key, slices.Concat(record.value, operation.Value))
 	case Delete:
 		_, record.value, record.existed = m.entries.Delete(record.key)
 	case DeleteRange:
@@ -110,6 +113,14 @@ func (m *Memory) applyOperation(operation Operation, undo []undoRecord) []undoRe
 		return undo
 	}
 	return append(undo, record)
+}
+
+// Ingest implements Store.
+func (m *Memory) Ingest(batch *Batch) error {
+	if err := m.Apply(batch); err != nil {
+		return err
+	}
+	return m.Sync()
 }
 
 // Sync implements Store.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
 const mebibyte = 1 << 20
@@ -44,6 +45,17 @@ func makeOptions(profile Profile) *pebble.Options {
 		options.Levels[0].BlockSize = 32 << 10
 		options.FlushDelayDeleteRange = time.Minute
 		separateLargeValues(options)
+	case Pages:
+		options.MemTableSize, options.CacheSize = 32*mebibyte, 384*mebibyte
+		options.TargetFileSizes = [...]int64{16 * mebibyte, 16 * mebibyte, 16 * mebibyte, 32 * mebibyte, 32 * mebibyte, 64 * mebibyte, 64 * mebibyte}
+		options.LBaseMaxBytes = 1024 * mebibyte
+		options.L0CompactionThreshold = 8
+		options.CompactionConcurrencyRange = func() (int, int) { return 1, 2 }
+		options.MaxOpenFiles, options.Experimental.FileCacheShards = 4096, 8
+		options.Experimental.ReadSamplingMultiplier = -1
+		options.FlushDelayDeleteRange = 10 * time.Second
+		// A read then costs one block only in the levels that have a part of the value.
+		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	case Index:
 		options.MemTableSize, options.CacheSize = 32*mebibyte, 256*mebibyte
 		options.TargetFileSizes[0] = 8 * mebibyte

@@ -27,6 +27,7 @@ var ErrClosed = errors.New("store is closed")
 // Pebble is the durable Store.
 type Pebble struct {
 	db       *pebble.DB
+	options  *pebble.Options
 	reporter *failureReporter
 	// open is read-locked during each call, and write-locked for good by Close.
 	open sync.RWMutex
@@ -54,7 +55,7 @@ func openOnFS(files vfs.FS, directory string, profile Profile, logger *slog.Logg
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
-	return &Pebble{db: db, reporter: reporter}, nil
+	return &Pebble{db: db, options: options, reporter: reporter}, nil
 }
 
 func checkFormat(directory string) error {
@@ -147,6 +148,8 @@ func addOperation(batch *pebble.Batch, operation Operation) error {
 	switch {
 	case operation.Kind == Set:
 		return batch.Set(operation.Key, operation.Value, nil)
+	case operation.Kind == Append:
+		return batch.Merge(operation.Key, operation.Value, nil) // Pebble's default merger concatenates.
 	case operation.Kind == Delete:
 		return batch.Delete(operation.Key, nil)
 	case bytes.Compare(operation.Key, operation.Value) < 0:

@@ -13,6 +13,9 @@ type Store interface {
 	ScanReverse(start, end []byte, visit func(key, value []byte) bool) error
 	// Apply makes batch visible to reads. It is durable only after a later Sync returns.
 	Apply(batch *Batch) error
+	// Ingest is a durable Apply for a large batch that only sets strictly ascending keys. It writes the
+	// data once, and a crash may preserve it without the batches that were applied before it.
+	Ingest(batch *Batch) error
 	// Sync blocks until every batch applied before the call is durable.
 	Sync() error
 }
@@ -29,6 +32,8 @@ const (
 	Index
 	// Spool suits a few MB/s of large values that expire in key order, and uses 8 to 28 MiB.
 	Spool
+	// Pages suits point reads and appends of values of about 1 KiB under random keys, and uses 384 MiB.
+	Pages
 )
 
 // OperationKind distinguishes the operations of a Batch.
@@ -39,6 +44,7 @@ const (
 	Set OperationKind = iota
 	Delete
 	DeleteRange
+	Append
 )
 
 // Operation is one change. For DeleteRange, Value is the exclusive end key.
@@ -53,6 +59,11 @@ type Batch struct{ Operations []Operation }
 // Set stores value under key.
 func (b *Batch) Set(key, value []byte) {
 	b.Operations = append(b.Operations, Operation{Set, key, value})
+}
+
+// Append adds suffix to the end of the value of key, without reading it. An absent value is empty.
+func (b *Batch) Append(key, suffix []byte) {
+	b.Operations = append(b.Operations, Operation{Append, key, suffix})
 }
 
 // Delete removes key.

@@ -39,6 +39,8 @@ func drawBatch(random *rand.Rand) *storage.Batch {
 			batch.DeleteRange(drawKey(random), drawKey(random))
 		case 1, 2:
 			batch.Delete(drawKey(random))
+		case 3, 4, 5:
+			batch.Append(drawKey(random), bytes.Repeat([]byte{byte(random.Uint32())}, 30*random.IntN(4)))
 		default:
 			batch.Set(drawKey(random), bytes.Repeat([]byte{byte(random.Uint32())}, 700*random.IntN(4)))
 		}
@@ -65,7 +67,7 @@ func requireSameReads(t *testing.T, random *rand.Rand, actual, expected storage.
 }
 
 func TestPebbleMatchesMemoryAcrossReopening(t *testing.T) {
-	for _, profile := range []storage.Profile{storage.Small, storage.Bulk, storage.Index, storage.Spool} {
+	for _, profile := range []storage.Profile{storage.Small, storage.Bulk, storage.Index, storage.Spool, storage.Pages} {
 		directory, memory, random := t.TempDir(), storage.NewMemory(), rand.New(rand.NewPCG(uint64(profile), 0))
 		for range 4 {
 			store := openPebble(t, directory, profile)
@@ -74,7 +76,11 @@ func TestPebbleMatchesMemoryAcrossReopening(t *testing.T) {
 				batch := drawBatch(random)
 				require.NoError(t, errors.Join(store.Apply(batch), memory.Apply(batch)))
 			}
-			require.NoError(t, errors.Join(store.Sync(), store.Close()))
+			var sorted storage.Batch
+			for index := random.Uint64N(8); index < 40; index += 1 + random.Uint64N(8) {
+				sorted.Set(storage.MakeKey(1, index), []byte{byte(random.Uint32())})
+			}
+			require.NoError(t, errors.Join(store.Ingest(&sorted), memory.Ingest(&sorted), store.Sync(), store.Close()))
 			if _, _, err := store.Get([]byte{1}); !errors.Is(err, storage.ErrClosed) {
 				t.Fatalf("Get after Close returned %v, expected ErrClosed", err)
 			}
