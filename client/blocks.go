@@ -14,9 +14,6 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// maxStreamRounds is how often each gateway may fail at one height before StreamBlocks does.
-const maxStreamRounds = 3
-
 // SealedBlock is the complete record of one sealed height.
 type SealedBlock = protocol.SealedBlock
 
@@ -37,51 +34,26 @@ func (c *Client) StreamBlocks(ctx context.Context, heights BlockRange, visit fun
 	if heights.FromHeight == 0 {
 		return errors.New("FromHeight=0, expected at least 1")
 	}
-	if len(c.gateways) == 0 {
-		return ErrNoGateways
+	if heights.FromHeight > heights.ToHeight {
+		return nil
 	}
-	stream := blockStream{client: c, remaining: heights, visit: visit}
-	var tried gatewaySet
-	var failures []error
-	for roundCount := 1; stream.remaining.FromHeight <= heights.ToHeight; {
-		g := c.selectGateway(tried)
-		if g == nil {
-			if roundCount++; roundCount > maxStreamRounds {
-				return fmt.Errorf("stream height %d: %w", stream.remaining.FromHeight, errors.Join(failures...))
-			}
-			tried, failures = 0, nil
-			_ = sleep(ctx, failureBackoff)
-			continue
-		}
-		startHeight := stream.remaining.FromHeight
-		err := stream.receiveFrom(ctx, g)
-		if stream.visitErr != nil || ctx.Err() != nil {
-			return cmp.Or(stream.visitErr, ctx.Err())
-		}
-		if stream.remaining.FromHeight > startHeight {
-			tried, failures, roundCount = 0, nil, 1
-		}
-		if tried |= g.bit; err != nil {
-			failures = append(failures, g.recordFailure(err))
-		}
-	}
-	return nil
+	stream := blockStream{failover: failover{client: c, required: c.requireLatest()}, remaining: heights, visit: visit}
+	return stream.run(ctx, stream.receiveFrom)
 }
 
 // blockStream is the progress of StreamBlocks across gateways.
 type blockStream struct {
-	client    *Client
+	failover
 	remaining BlockRange
 	// parentID is the result ID of the last visited height, or zero.
 	parentID Hash
 	visit    func(*SealedBlock) error
-	visitErr error
 }
 
-func (s *blockStream) receiveFrom(ctx context.Context, g *gateway) error {
+func (s *blockStream) receiveFrom(ctx context.Context, g *connection) error {
 	heights := s.remaining
 	receive := func(ctx context.Context, emit func([]byte) bool) error {
-		watchdog := startWatchdog(ctx, maxSilenceFactor*s.client.config.SilenceTimeout)
+		watchdog := startWatchdog(ctx, s.client.getArchiveTimeout())
 		request := &remintv1.StreamBlocksRequest{FromHeight: heights.FromHeight, ToHeight: &heights.ToHeight}
 		responses, err := g.bulkService.StreamBlocks(watchdog.ctx, connect.NewRequest(request))
 		if err != nil {
@@ -95,9 +67,13 @@ func (s *blockStream) receiveFrom(ctx context.Context, g *gateway) error {
 		}
 		return watchdog.stop(nil)
 	}
-	return parallel.MapOrdered(ctx, receive, func(data []byte) (*SealedBlock, error) {
+	err := parallel.MapOrdered(ctx, receive, func(data []byte) (*SealedBlock, error) {
 		return s.client.verifyBlock(data, heights.VerifyEvidence)
 	}, s.visitNext)
+	if err != nil {
+		return fmt.Errorf("stream height %d: %w", s.remaining.FromHeight, err)
+	}
+	return nil
 }
 
 func (s *blockStream) visitNext(block *SealedBlock) error {
@@ -107,13 +83,11 @@ func (s *blockStream) visitNext(block *SealedBlock) error {
 	}
 	if s.parentID != (Hash{}) && header.Parent != s.parentID {
 		// Both results are sealed, so another gateway's answer must not conceal the conflict.
-		s.visitErr = newProofError("sealed result at height %d has parent %s, expected %s", header.Height, header.Parent, s.parentID)
-		return s.visitErr
+		return finalError{newProofError("sealed result at height %d has parent %s, expected %s", header.Height, header.Parent, s.parentID)}
 	}
 	s.parentID = header.ComputeID()
 	s.remaining.FromHeight++
-	s.visitErr = s.visit(block)
-	return s.visitErr
+	return s.recordVisit(s.visit(block))
 }
 
 func (c *Client) verifyBlock(data []byte, verifyEvidence bool) (*SealedBlock, error) {
@@ -162,7 +136,8 @@ func (c *Client) GetChunkData(ctx context.Context, block *SealedBlock, chunkInde
 	if chunkIndex < 0 || chunkIndex >= len(result.Chunks) {
 		return nil, fmt.Errorf("chunkIndex=%d, but height %d has %d chunks", chunkIndex, result.Header.Height, len(result.Chunks))
 	}
-	return callWithFailover(ctx, c, func(ctx context.Context, g *gateway) ([]byte, error) {
+	required := freshness{minHeight: result.Header.Height, ignoresAge: true}
+	return callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) ([]byte, error) {
 		request := &remintv1.GetChunkDataRequest{Height: result.Header.Height, ChunkIndex: uint32(chunkIndex)}
 		response, err := g.service.GetChunkData(ctx, connect.NewRequest(request))
 		if err != nil {

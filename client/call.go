@@ -13,7 +13,13 @@ import (
 const (
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = time.Second
+	// maxRefusalDelay bounds the delay that a gateway can demand.
+	maxRefusalDelay = 5 * time.Second
 )
+
+func computeRetryDelay(roundCount int) time.Duration {
+	return min(minRetryDelay<<min(roundCount, 16), maxRetryDelay)
+}
 
 // call is the state that submissions and reads share: one callback, and attempts on gateways until
 // one of them gives an answer or ctx ends.
@@ -65,13 +71,17 @@ func (c *call[T]) startAttempt(g *gateway) {
 	c.enqueue(g)
 }
 
-// hedge adds an attempt, unless every gateway has one.
-func (c *call[T]) hedge() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if g := c.client.selectGateway(c.active); g != nil && !c.isDone.Load() {
+// startAttemptOutside adds an attempt, unless excluded holds every gateway. It requires mutex.
+func (c *call[T]) startAttemptOutside(excluded gatewaySet) {
+	if g := c.client.selectGateway(excluded); g != nil && !c.isDone.Load() {
 		c.startAttempt(g)
 	}
+}
+
+func (c *call[T]) startRound() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.startAttemptOutside(c.active)
 }
 
 // retry replaces the attempt on failed: at once if the round has an untried healthy gateway, and
@@ -92,7 +102,7 @@ func (c *call[T]) retry(failed *gateway, failure error, minDelay time.Duration) 
 		return
 	}
 	if c.active == 0 {
-		time.AfterFunc(min(max(minRetryDelay<<min(c.roundCount, 16), minDelay), maxRetryDelay), c.hedge)
+		time.AfterFunc(max(computeRetryDelay(c.roundCount), min(minDelay, maxRefusalDelay)), c.startRound)
 	}
 	c.tried = 0
 	c.roundCount++

@@ -1,7 +1,7 @@
 // Package client signs and submits Remint transactions and reads the ledger.
 //
 // A Client trusts only the genesis file. It verifies every receipt, value and block against a seal,
-// and treats errors, silence and forged answers of a gateway alike: it asks another gateway.
+// and treats errors, silence, lag and forged answers of a gateway alike: it asks another gateway.
 // Concurrent submissions and reads are coalesced into requests, so one Client serves a whole
 // process. Calls retry until their context ends, so give each context a deadline.
 //
@@ -16,12 +16,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"fmt"
-	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/internal/cache"
@@ -44,15 +44,22 @@ type Config struct {
 	Gateways []string
 	// PreferredCount, if positive, restricts traffic to that many leading Gateways until they fail.
 	PreferredCount int
-	// MaxStaleness bounds the age, by the local clock, of the block behind a latest-height read.
+	// RootCAs verifies the certificates of https gateways. The default is the system's pool. Proxies are
+	// taken from HTTPS_PROXY, HTTP_PROXY and NO_PROXY.
+	RootCAs *x509.CertPool
+	// MaxStaleness bounds the age, by Client.Now, of the block behind a latest-height answer.
 	MaxStaleness time.Duration
+	// TrustLocalClock never concludes that the local clock is fast. MaxStaleness then holds even if all
+	// reachable gateways replay old seals to a new Client. It is off because a fast clock then fails every
+	// latest-height call; set it on a machine with a synchronized clock (journal/client-freshness.md).
+	TrustLocalClock bool
 	// SilenceTimeout is the time without any response after which a request moves to another
 	// gateway. It grows for a gateway that proves to be slow. The default is 1.1 s. Half of it
 	// suffices when submissions are frequent and all of them go unanswered.
 	SilenceTimeout time.Duration
-	// HedgeDelay is the least time without an outcome after which a transaction is also sent to
-	// another gateway. It grows when all gateways are slow. The default is 2 s. Without evidence
-	// against a gateway, at most 20 transactions per second are hedged.
+	// HedgeDelay is how long a gateway may lack a seal that the Client has verified before its submissions
+	// and streams move to another gateway. The default is 2 s. Against censorship, at most 20 transactions
+	// per second that have no outcome after twice this time are also sent to another gateway.
 	HedgeDelay time.Duration
 	// ConfirmationTimeout is how long a submission is retried after one gateway's permanent refusal
 	// while all other gateways are unreachable or unready. The default is 10 s.
@@ -64,19 +71,20 @@ type Genesis = protocol.Committee
 
 // Client is a connection to one network. It is safe for concurrent use.
 type Client struct {
-	genesis      *Genesis
-	committee    atomic.Pointer[Committee]
-	config       Config
-	ctx          context.Context
-	cancel       context.CancelFunc
-	transport    *http.Transport
-	gateways     []*gateway
-	seals        sealCache
-	nonces       *nonceSource
-	pendingCount atomic.Int64
-	trialBudget  *rate.Limiter
-	// executedStartTime is the latest startTime of the submissions that have executed.
-	executedStartTime latestTime
+	genesis                  *Genesis
+	committee                atomic.Pointer[Committee]
+	config                   Config
+	ctx                      context.Context
+	cancel                   context.CancelFunc
+	gateways                 []*gateway
+	seals                    *cache.Generational[sealKey, func() error]
+	heights                  heightLog
+	clock                    ledgerClock
+	synchronization          singleflight.Group
+	nonces                   *nonceSource
+	pendingCount             atomic.Int64
+	trialBudget, probeBudget *rate.Limiter
+	probeCount               atomic.Uint64
 }
 
 // New returns a Client for the network of the genesis file with content genesisFile. It connects
@@ -93,9 +101,10 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, 1100*time.Millisecond)
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, 2*time.Second)
 	config.ConfirmationTimeout = cmp.Or(config.ConfirmationTimeout, 10*time.Second)
-	c := &Client{genesis: genesis, config: config, transport: newTransport(), nonces: newNonceSource()}
-	c.seals.verifiers = cache.NewGenerational[sealKey, func() error](sealGenerationSize)
+	c := &Client{genesis: genesis, config: config, heights: heightLog{maxLag: config.HedgeDelay}, nonces: newNonceSource()}
+	c.seals = cache.NewGenerational[sealKey, func() error](sealGenerationSize)
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)
+	c.probeBudget = rate.NewLimiter(rate.Every(config.HedgeDelay/4), 1)
 	c.committee.Store(genesis)
 	for index, address := range config.Gateways {
 		g, err := newGateway(c, index, address)
@@ -108,30 +117,16 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	return c, nil
 }
 
-// newTransport returns an HTTP/2 transport. It opens further connections when a gateway's stream
-// limit is reached, and its pings discard the connections to a host that lost power.
-func newTransport() *http.Transport {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	return &http.Transport{
-		Protocols:           &protocols,
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		TLSHandshakeTimeout: 10 * time.Second,
-		IdleConnTimeout:     time.Minute,
-		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 8 * time.Second, MaxReadFrameSize: 1 << 20},
-	}
-}
-
 // Close ends all pending calls with ErrClosed and releases the connections.
 func (c *Client) Close() {
 	c.cancel()
-	c.transport.CloseIdleConnections()
+	for _, g := range c.gateways {
+		g.getConnection().transport.closeIdleConnections()
+	}
 }
 
 // Genesis returns the network's genesis, which the caller must not modify.
 func (c *Client) Genesis() *Genesis { return c.genesis }
 
 // SealedHeight returns the highest height whose seal this Client has verified.
-func (c *Client) SealedHeight() uint64 { return c.seals.maxHeight.Load() }
+func (c *Client) SealedHeight() uint64 { return c.heights.highest.Load() }

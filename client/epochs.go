@@ -19,7 +19,8 @@ type Committee = protocol.Committee
 func (c *Client) GetCommittee(ctx context.Context) (*Committee, error) {
 	for {
 		current := c.committee.Load()
-		next, err := callWithFailover(ctx, c, func(ctx context.Context, g *gateway) (*Committee, error) {
+		required := freshness{minHeight: c.SealedHeight(), ignoresAge: true}
+		next, err := callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) (*Committee, error) {
 			response, err := g.service.GetTransition(ctx, connect.NewRequest(&remintv1.GetTransitionRequest{Epoch: current.Epoch + 1}))
 			if err != nil {
 				return nil, err

@@ -41,10 +41,9 @@ type EventFilter struct {
 	Drop *uint64
 }
 
-// GetTransaction asks each gateway once for an executed transaction. It returns ErrNotFound if none
-// supplies it.
+// GetTransaction returns an executed transaction, and fails like GetReceipt.
 func (c *Client) GetTransaction(ctx context.Context, transactionID Hash) (Event, error) {
-	return callWithFailover(ctx, c, func(ctx context.Context, g *gateway) (Event, error) {
+	return callWithFailover(ctx, c, c.requireLatest(), func(ctx context.Context, g *connection) (Event, error) {
 		response, err := g.storefront.GetTransaction(ctx, connect.NewRequest(&remintv1.GetTransactionRequest{TransactionId: transactionID[:]}))
 		if err != nil {
 			return Event{}, err
@@ -105,68 +104,49 @@ func (c *Client) verifyEvents(messages []*remintv1.Event, filter EventFilter) (v
 
 // StreamEvents calls visit with each event of filter after cursor, in ledger order, until ctx ends
 // or visit returns an error. cursor is an Event.Cursor, "0" for all events, or "" for those above
-// the latest sealed height. After a failure it resumes at another gateway.
+// the latest sealed height. If a gateway fails or lags, it resumes at another.
 //
 // No event is forged, repeated or out of order. An honest gateway also leaves no gap, but only
 // StreamBlocks proves that.
 func (c *Client) StreamEvents(ctx context.Context, cursor string, filter EventFilter, visit func(Event) error) error {
-	if len(c.gateways) == 0 {
-		return ErrNoGateways
-	}
 	if cursor == "" {
-		status, err := c.GetStatus(ctx)
+		// Unlike a status, a read never comes from a stale gateway.
+		answer, err := c.Read(ctx, QueryAccount(0))
 		if err != nil {
 			return err
 		}
-		cursor = events.MakeEndLocation(status.SealedHeight).FormatCursor()
+		cursor = events.MakeEndLocation(answer.Height).FormatCursor()
 	}
 	location, err := events.ParseCursor(cursor)
 	if err != nil {
 		return err
 	}
-	stream := eventStream{client: c, filter: filter, visit: visit, last: location}
-	var tried gatewaySet
-	for {
-		g := c.selectGateway(tried)
-		if g == nil {
-			tried, _ = 0, sleep(ctx, failureBackoff)
-			continue
-		}
-		tried |= g.bit
-		failure := stream.receiveFrom(ctx, g)
-		switch {
-		case stream.visitErr != nil:
-			return stream.visitErr
-		case c.ctx.Err() != nil:
-			return ErrClosed
-		case ctx.Err() != nil:
-			return ctx.Err()
-		}
-		_ = g.recordFailure(failure)
-	}
+	stream := eventStream{failover: failover{client: c, isEndless: true}, filter: filter, visit: visit, last: location}
+	return stream.run(ctx, stream.receiveFrom)
 }
 
 // eventStream is the progress of StreamEvents across gateways. It resumes from the last verified
 // event and not from a gateway's cursor, so that a faulty gateway cannot make the next one skip.
 type eventStream struct {
-	client   *Client
-	filter   EventFilter
-	last     events.Location
-	visit    func(Event) error
-	visitErr error
+	failover
+	filter EventFilter
+	last   events.Location
+	visit  func(Event) error
 }
 
-func (s *eventStream) receiveFrom(ctx context.Context, g *gateway) error {
-	watchdog := startWatchdog(ctx, maxSilenceFactor*s.client.config.SilenceTimeout)
-	defer context.AfterFunc(s.client.ctx, func() { watchdog.cancel(ErrClosed) })()
+func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
+	watchdog := startWatchdog(ctx, s.client.getArchiveTimeout())
+	monitor := newStreamMonitor(g, watchdog)
 	request := &remintv1.StreamEventsRequest{Cursor: s.last.FormatCursor(), Account: s.filter.Account, Drop: s.filter.Drop, WithReceipts: true}
 	responses, err := g.storefront.StreamEvents(watchdog.ctx, connect.NewRequest(request))
 	if err != nil {
 		return watchdog.stop(err)
 	}
 	defer responses.Close()
-	for err == nil && watchdog.guard(responses.Receive) {
-		err = s.visitEvents(responses.Msg().Events)
+	for err == nil && monitor.receive(responses.Receive) {
+		if err = monitor.checkProgress(responses.Msg().Progress); err == nil {
+			err = s.visitEvents(responses.Msg().Events)
+		}
 	}
 	return watchdog.stop(cmp.Or(err, responses.Err(), errors.New("the stream ended")))
 }
@@ -177,8 +157,9 @@ func (s *eventStream) visitEvents(messages []*remintv1.Event) error {
 		if !s.last.IsBefore(event.location) {
 			return newProofError("event %s is not after cursor %s", event.Cursor, s.last.FormatCursor())
 		}
-		if s.last, s.visitErr = event.location, s.visit(event); s.visitErr != nil {
-			return s.visitErr
+		s.last = event.location
+		if err := s.recordVisit(s.visit(event)); err != nil {
+			return err
 		}
 	}
 	return err

@@ -5,21 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
-
-	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"golang.org/x/time/rate"
 )
 
 const (
-	// maxResponseBytes admits 1,024 answers with two proofs each, and maxBlockBytes a full block.
-	maxResponseBytes = 16 << 20
-	maxBlockBytes    = 128 << 20
 	// maxSilenceFactor bounds the growth of Config.SilenceTimeout.
 	maxSilenceFactor = 8
 	// An avoided gateway is probed after a backoff. A misbehaving one passes the probe, so its
@@ -41,20 +36,17 @@ func (s gatewaySet) count() int { return bits.OnesCount64(uint64(s)) }
 
 // gateway is one endpoint with its request queues and health.
 type gateway struct {
-	client               *Client
-	address              string
-	bit                  gatewaySet
-	service, bulkService remintv1connect.LedgerServiceClient
-	storefront           remintv1connect.StorefrontServiceClient
-	submissions          coalescer[*submission]
-	reads                coalescer[*read]
-	silence              silenceDetector
-	isAvoided            atomic.Bool
-	// averageWait is a moving average of the nanoseconds from a request to its outcomes.
-	averageWait atomic.Int64
-	// outcomeTime is when the gateway last supplied an outcome, and bypassTime when another gateway
-	// was first to supply one that was overdue here.
-	outcomeTime, bypassTime latestTime
+	client          *Client
+	address         string
+	bit             gatewaySet
+	current         atomic.Pointer[connection]
+	reconnectBudget *rate.Limiter
+	submissions     coalescer[*submission]
+	reads           coalescer[*read]
+	silence         silenceDetector
+	isAvoided       atomic.Bool
+	// withheldCount is the number of streams that have withheld the outcome of a trial.
+	withheldCount atomic.Int64
 
 	mutex                      sync.Mutex
 	failureCount, silenceCount int
@@ -65,18 +57,13 @@ func newGateway(c *Client, index int, address string) (*gateway, error) {
 	if parsed, err := url.Parse(address); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("gateway %q, expected a URL such as http://127.0.0.1:9000", address)
 	}
-	// A gateway is untrusted, so it may not redirect requests to another host.
-	httpClient := &http.Client{Transport: c.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	newService := func(maxBytes int) remintv1connect.LedgerServiceClient {
-		return remintv1connect.NewLedgerServiceClient(httpClient, address,
-			connect.WithReadMaxBytes(maxBytes), connect.WithAcceptCompression("gzip", nil, nil))
-	}
-	g := &gateway{client: c, address: address, bit: 1 << index, service: newService(maxResponseBytes), bulkService: newService(maxBlockBytes)}
-	g.storefront = remintv1connect.NewStorefrontServiceClient(httpClient, address,
-		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	g := &gateway{client: c, address: address, bit: 1 << index, reconnectBudget: rate.NewLimiter(reconnectsPerSecond, reconnectBurst)}
+	g.current.Store(newConnection(g))
 	g.submissions.send, g.reads.send = g.sendSubmissions, g.sendReads
 	return g, nil
 }
+
+func (g *gateway) getConnection() *connection { return g.current.Load() }
 
 // selectGateway returns a gateway outside excluded, or nil. It ranks healthy preferred gateways
 // first and avoided ones last, and rotates by time, so that simultaneous calls share a request.
@@ -113,16 +100,6 @@ func isRejection(err error) bool {
 	return false
 }
 
-// recordFailure avoids the gateway until a probe succeeds, unless err concerns only one request.
-// It returns err with the gateway's address.
-func (g *gateway) recordFailure(err error) error {
-	isMisbehavior := errors.Is(err, ErrInvalidProof) || errors.Is(err, errWithheld)
-	if !isRejection(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
-		g.avoid(isMisbehavior, errors.Is(err, errSilent))
-	}
-	return fmt.Errorf("gateway %s: %w", g.address, err)
-}
-
 func (g *gateway) avoid(isMisbehavior, isSilent bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -157,7 +134,7 @@ func (g *gateway) probeUntilReady() {
 		remaining := time.Until(g.probeTime)
 		g.mutex.Unlock()
 		if remaining <= 0 {
-			if status, err := g.getStatus(ctx); err == nil && status.IsReady {
+			if status, err := g.getConnection().getStatus(ctx); err == nil && status.IsReady {
 				g.isAvoided.Store(false)
 				return
 			}

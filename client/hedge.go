@@ -1,103 +1,93 @@
 package client
 
 import (
-	"sync/atomic"
+	"slices"
 	"time"
 )
 
-// A late outcome alone does not show whether the gateway or the network is slow, and copies make a
-// slow network slower. So only a budget of submissions is hedged at first, and the rest follow on
-// evidence against their gateway.
+// A gateway that censors reports the same progress as an honest one on a busy ledger, and copies make a
+// busy ledger slower. So an overdue stream first sends only one of its transactions elsewhere, as a trial.
 const (
+	// trialDelayFactor is the wait before the first trial of a stream, in units of Config.HedgeDelay.
+	trialDelayFactor     = 2
 	trialHedgesPerSecond = 20
 	trialHedgeBurst      = 20
-	// maxHedgeFactor bounds the growth of Config.HedgeDelay and of the interval between hedges.
-	maxHedgeFactor = 5
 )
 
-// latestTime is the maximum of the times that it was given. It is safe for concurrent use.
-type latestTime struct{ value atomic.Pointer[time.Time] }
-
-func (l *latestTime) advanceTo(next time.Time) {
-	for {
-		if current := l.value.Load(); current != nil && !next.After(*current) || l.value.CompareAndSwap(current, &next) {
-			return
-		}
-	}
+// hedger is the fallback of one Submit stream against censorship. Its times are those of a streamMonitor.
+type hedger struct {
+	gateway *gateway
+	// withheldCount is that of the gateway when the stream began.
+	withheldCount int64
+	// trial is the submission of the latest trial, or nil, and nextTrialTime the earliest time of another.
+	trial         *submission
+	nextTrialTime time.Duration
+	// sealedTime is when the trial was first seen with a receipt, or 0.
+	sealedTime time.Duration
 }
 
-func (l *latestTime) getTime() time.Time {
-	if current := l.value.Load(); current != nil {
-		return *current
-	}
-	return time.Time{}
+func newHedger(g *gateway) hedger {
+	return hedger{gateway: g, withheldCount: g.withheldCount.Load(), nextTrialTime: trialDelayFactor * g.client.config.HedgeDelay}
 }
 
-// recordExecution notes the first executed receipt of s, which g supplied.
-func (s *submission) recordExecution(g *gateway, receipt *Receipt) {
-	now := time.Now()
-	if !s.executedTime.CompareAndSwap(0, now.UnixNano()) {
-		return
-	}
-	// The receipt of a transaction that was sealed before the call shows nothing about the queue.
-	if receipt.Height > s.startHeight {
-		s.client.executedStartTime.advanceTo(s.startTime)
-	}
-	if overdue := s.overdueGateway.Load(); overdue != nil && overdue != g {
-		overdue.bypassTime.advanceTo(now)
-	}
-}
-
-// hedgeOverdue hedges all of open, the unfinished submissions of the stream, or one as a trial. The
-// interval between repetitions of either doubles, up to a bound, so that an outage does not postpone
-// the first hedge after it.
-func (s *submitStream) hedgeOverdue(now time.Time, open []*submission) {
-	nextTime := now.Add(min(now.Sub(s.startTime), maxHedgeFactor*s.gateway.client.config.HedgeDelay))
+// hedgeOverdue sends copies of some of pending, the submissions that the stream has not answered. It
+// returns errWithheld if the gateway has been caught withholding an outcome.
+func (h *hedger) hedgeOverdue(now time.Duration, pending []*submission) error {
+	c := h.gateway.client
 	switch {
-	case s.isGatewaySuspect(now):
-		s.hedgeTime = nextTime
-	case now.After(s.trialTime) && s.gateway.client.trialBudget.AllowN(now, 1):
-		s.trialTime, s.trial, open = nextTime, open[0], open[:1]
-	default:
-		return
-	}
-	for _, submission := range open {
-		submission.overdueGateway.Store(s.gateway)
-		submission.hedge()
-	}
-}
-
-// isGatewaySuspect reports evidence that another gateway would answer sooner. A stalled or
-// overloaded network yields none, because it seals in order and all gateways learn of a seal together.
-func (s *submitStream) isGatewaySuspect(now time.Time) bool {
-	g, hedgeDelay := s.gateway, s.gateway.client.config.HedgeDelay
-	isOvertaken := g.client.executedStartTime.getTime().After(s.startTime.Add(hedgeDelay / 2))
-	bypassTime := g.bypassTime.getTime()
-	isBypassed := bypassTime.After(s.startTime) && bypassTime.After(g.outcomeTime.getTime().Add(hedgeDelay))
-	hasTrialWon := s.trial != nil && s.trial.getTimeSinceExecution(now) > hedgeDelay/2
-	return isOvertaken || isBypassed || hasTrialWon || g.isAvoided.Load()
-}
-
-// getTimeSinceExecution returns 0 until there is an executed receipt.
-func (s *submission) getTimeSinceExecution(now time.Time) time.Duration {
-	if executedTime := s.executedTime.Load(); executedTime != 0 {
-		return now.Sub(time.Unix(0, executedTime))
-	}
-	return 0
-}
-
-// getHedgeDelay follows the fastest gateway, so that a slow network is not sent every transaction
-// twice and one slow gateway cannot postpone hedging.
-func (c *Client) getHedgeDelay() time.Duration {
-	delay := maxHedgeFactor * c.config.HedgeDelay
-	hasSample := false
-	for _, g := range c.gateways {
-		if wait := time.Duration(g.averageWait.Load()); wait > 0 && !g.isAvoided.Load() {
-			delay, hasSample = min(delay, 2*wait), true
+	case now >= trialDelayFactor*c.config.HedgeDelay && h.gateway.withheldCount.Load() > h.withheldCount:
+		return errWithheld
+	case h.isTrialSealed() && h.sealedTime == 0:
+		h.sealedTime = now
+	case h.isTrialSealed() && now-h.sealedTime < c.config.HedgeDelay:
+	case h.isTrialWithheld(pending):
+		h.gateway.withheldCount.Add(1)
+		return errWithheld
+	case h.isTrialSealed():
+		// The others were sent with the trial, so the ledger's queue no longer explains their delay.
+		h.trial, h.sealedTime = nil, 0
+		h.postponeTrial(now)
+		for _, s := range pending {
+			if s.isOpen() {
+				s.hedge()
+			}
+		}
+	case now >= h.nextTrialTime:
+		if index := slices.IndexFunc(pending, (*submission).isOpen); index >= 0 && c.trialBudget.Allow() {
+			h.trial = pending[index]
+			h.postponeTrial(now)
+			if len(c.gateways) == 1 {
+				h.gateway.getConnection().reconnect()
+			}
+			h.trial.hedge()
 		}
 	}
-	if !hasSample {
-		return c.config.HedgeDelay
+	return nil
+}
+
+func (h *hedger) postponeTrial(now time.Duration) {
+	h.nextTrialTime = now + min(now, maxIntervalFactor*h.gateway.client.config.HedgeDelay)
+}
+
+func (h *hedger) isTrialSealed() bool { return h.trial != nil && h.trial.isExecuted.Load() }
+
+// isTrialWithheld reports whether only another stream has supplied the outcome of the trial.
+func (h *hedger) isTrialWithheld(pending []*submission) bool {
+	return h.isTrialSealed() && slices.Contains(pending, h.trial)
+}
+
+// isOpen reports whether s, which may be nil, needs an answer.
+func (s *submission) isOpen() bool { return s != nil && !s.isDone.Load() }
+
+// hedge sends another copy, to a gateway that has none. A sole URL may balance several gateways, so it
+// gets up to maxFailedRounds copies.
+func (s *submission) hedge() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	excluded := s.active
+	if len(s.client.gateways) == 1 && s.openCopyCount < maxFailedRounds {
+		excluded = 0
 	}
-	return max(delay, c.config.HedgeDelay)
+	s.isHedged = true
+	s.startAttemptOutside(excluded)
 }

@@ -16,25 +16,25 @@ type hedgeFixture struct {
 	attemptCount int
 }
 
-// newHedgeFixture returns streamCount streams of 10 submissions, which have been open for age.
-func newHedgeFixture(t *testing.T, streamCount int, age time.Duration) *hedgeFixture {
+// newHedgeFixture returns streamCount streams of 10 submissions.
+func newHedgeFixture(t *testing.T, streamCount int) *hedgeFixture {
 	c := &Client{ctx: t.Context(), config: Config{HedgeDelay: testHedgeDelay, PreferredCount: 1}, trialBudget: rate.NewLimiter(0, trialHedgeBurst)}
 	for index := range 3 {
 		c.gateways = append(c.gateways, &gateway{client: c, bit: 1 << index})
 	}
-	f, startTime := &hedgeFixture{client: c}, time.Now().Add(-age)
+	f := &hedgeFixture{client: c}
 	for range streamCount {
-		stream := &submitStream{gateway: c.gateways[0], startTime: startTime, hedgeTime: startTime.Add(testHedgeDelay)}
+		stream := &submitStream{hedger: newHedger(c.gateways[0])}
 		for range 10 {
-			stream.pending = append(stream.pending, f.newSubmission(startTime))
+			stream.pending = append(stream.pending, f.newSubmission())
 		}
 		f.streams = append(f.streams, stream)
 	}
 	return f
 }
 
-func (f *hedgeFixture) newSubmission(startTime time.Time) *submission {
-	s := &submission{startTime: startTime, openCopyCount: 1, transaction: &Transaction{expiryMs: 1 << 62}}
+func (f *hedgeFixture) newSubmission() *submission {
+	s := &submission{openCopyCount: 1, transaction: &Transaction{expiryMs: 1 << 62}}
 	s.client, s.active, s.tried, s.callback = f.client, 1, 1, func(*Receipt, error) {}
 	s.enqueue = func(*gateway) {
 		s.openCopyCount++
@@ -43,79 +43,70 @@ func (f *hedgeFixture) newSubmission(startTime time.Time) *submission {
 	return s
 }
 
-func (f *hedgeFixture) requireAttemptCount(t *testing.T, expected int) {
+// checkHedges gives each stream a keep-alive message at now, and checks the total of attempts and the
+// number of streams that fail.
+func (f *hedgeFixture) checkHedges(t *testing.T, now time.Duration, expectedAttemptCount, expectedFailureCount int) {
 	t.Helper()
+	failureCount := 0
 	for _, stream := range f.streams {
-		if _, err := stream.reviewPending(); err != nil {
-			t.Fatal(err)
+		if stream.hedger.hedgeOverdue(now, stream.pending) != nil {
+			failureCount++
 		}
 	}
-	if f.attemptCount != expected {
-		t.Fatalf("attemptCount=%d, expected %d", f.attemptCount, expected)
+	if f.attemptCount != expectedAttemptCount || failureCount != expectedFailureCount {
+		t.Fatalf("attemptCount=%d and failureCount=%d, expected %d and %d", f.attemptCount, failureCount, expectedAttemptCount, expectedFailureCount)
 	}
 }
 
 func TestSlowNetworkGetsOnlyTrialHedges(t *testing.T) {
-	f := newHedgeFixture(t, 100, time.Hour)
-	f.requireAttemptCount(t, trialHedgeBurst)
+	f := newHedgeFixture(t, 100)
+	f.checkHedges(t, testHedgeDelay, 0, 0)
+	f.checkHedges(t, time.Hour, trialHedgeBurst, 0)
 	// The original is sealed, and another gateway happens to report it first.
-	f.client.gateways[0].outcomeTime.advanceTo(time.Now().Add(time.Hour))
-	f.streams[0].trial.handleReceipt(f.client.gateways[1], &Receipt{Height: 1})
+	f.streams[0].hedger.trial.handleReceipt(f.client.gateways[1], &Receipt{Height: 1})
+	f.checkHedges(t, time.Hour, trialHedgeBurst, 0)
 	f.streams = f.streams[1:]
-	f.requireAttemptCount(t, trialHedgeBurst)
+	f.checkHedges(t, 2*time.Hour, trialHedgeBurst, 0)
 }
 
-func TestEvidenceHedgesEverySubmission(t *testing.T) {
-	for name, addEvidence := range map[string]func(*hedgeFixture){
-		"a later submission executes": func(f *hedgeFixture) {
-			f.newSubmission(time.Now()).handleReceipt(f.client.gateways[0], &Receipt{Height: 1})
-		},
-		"only another gateway supplies outcomes": func(f *hedgeFixture) {
-			s := f.newSubmission(f.streams[0].startTime)
-			s.overdueGateway.Store(f.client.gateways[0])
-			s.handleReceipt(f.client.gateways[1], &Receipt{Height: 1})
-		},
-		"the gateway is avoided": func(f *hedgeFixture) { f.client.gateways[0].isAvoided.Store(true) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newHedgeFixture(t, 100, time.Hour)
-			addEvidence(f)
-			f.requireAttemptCount(t, 1000)
-			f.requireAttemptCount(t, 1000)
-		})
-	}
+func TestWithheldTrialFailsEveryOverdueStream(t *testing.T) {
+	f := newHedgeFixture(t, 100)
+	f.checkHedges(t, time.Hour, trialHedgeBurst, 0)
+	f.streams[0].hedger.trial.handleReceipt(f.client.gateways[1], &Receipt{Height: 1})
+	f.checkHedges(t, time.Hour, trialHedgeBurst, 0)
+	f.checkHedges(t, time.Hour+testHedgeDelay, trialHedgeBurst, 100)
 }
 
-func TestExecutedTrialHedgesItsStream(t *testing.T) {
-	f := newHedgeFixture(t, 1, time.Hour)
-	f.requireAttemptCount(t, 1)
-	stream := f.streams[0]
-	stream.trial.executedTime.Store(time.Now().Add(-testHedgeDelay).UnixNano())
-	stream.pending[0] = nil
-	f.requireAttemptCount(t, 10)
+func TestGatewayThatAnswersOnlyTheTrialLosesItsStream(t *testing.T) {
+	f := newHedgeFixture(t, 1)
+	f.checkHedges(t, time.Hour, 1, 0)
+	f.streams[0].pending[0].handleReceipt(f.client.gateways[0], &Receipt{Height: 1})
+	f.streams[0].pending[0] = nil
+	f.checkHedges(t, time.Hour, 1, 0)
+	f.checkHedges(t, time.Hour+testHedgeDelay, 10, 0)
 }
 
-func TestEarlierExecutionIsNoEvidence(t *testing.T) {
-	f := newHedgeFixture(t, 100, time.Hour)
-	resubmission := f.newSubmission(time.Now())
-	resubmission.startHeight = 5
-	resubmission.handleReceipt(f.client.gateways[0], &Receipt{Height: 5})
-	f.requireAttemptCount(t, trialHedgeBurst)
+func TestRefusedTrialIsRepeatedAfterALongOutage(t *testing.T) {
+	f := newHedgeFixture(t, 1)
+	f.client.gateways = f.client.gateways[:2]
+	f.checkHedges(t, time.Hour, 1, 0)
+	f.streams[0].pending[0].handleRefusal(f.client.gateways[1], &RefusalError{Code: RefusalOverloaded})
+	f.checkHedges(t, time.Hour+testHedgeDelay, 1, 0)
+	f.checkHedges(t, time.Hour+maxIntervalFactor*testHedgeDelay, 2, 0)
 }
 
 func TestOverloadEndsRoundAtTwoRefusals(t *testing.T) {
-	f := newHedgeFixture(t, 0, 0)
+	f := newHedgeFixture(t, 0)
 	f.client.config.PreferredCount = 0
 	for index := 3; index < MaxGateways; index++ {
 		f.client.gateways = append(f.client.gateways, &gateway{client: f.client, bit: 1 << index})
 	}
-	s := f.newSubmission(time.Now())
+	s := f.newSubmission()
 	var attempts []*gateway
 	s.enqueue = func(g *gateway) {
 		s.openCopyCount++
 		attempts = append(attempts, g)
 	}
-	s.overdueGateway.Store(f.client.gateways[0])
 	s.hedge()
 	for index := 0; index < len(attempts); index++ {
 		s.handleRefusal(attempts[index], &RefusalError{Code: RefusalOverloaded})
@@ -126,27 +117,13 @@ func TestOverloadEndsRoundAtTwoRefusals(t *testing.T) {
 }
 
 func TestRefusedCopyIsNotReplacedWhileAnotherIsOpen(t *testing.T) {
-	f := newHedgeFixture(t, 0, 0)
-	s, gateways := f.newSubmission(time.Now()), f.client.gateways
+	f := newHedgeFixture(t, 0)
+	s, gateways := f.newSubmission(), f.client.gateways
 	s.startAttempt(gateways[1])
 	if s.handleRefusal(gateways[1], &RefusalError{Code: RefusalOverloaded}); f.attemptCount != 1 || s.isDone.Load() {
 		t.Fatalf("attemptCount=%d isDone=%t after the refusal, expected 1 and false", f.attemptCount, s.isDone.Load())
 	}
-	if s.handleFailure(gateways[0], errSilent, true); f.attemptCount != 2 {
+	if s.handleFailure(gateways[0], errSilent, true, 0); f.attemptCount != 2 {
 		t.Fatalf("attemptCount=%d after the open copy failed, expected 2", f.attemptCount)
 	}
-}
-
-func TestRefusedHedgeIsRepeatedAfterALongOutage(t *testing.T) {
-	f := newHedgeFixture(t, 1, time.Hour)
-	f.client.gateways = f.client.gateways[:2]
-	f.client.gateways[0].isAvoided.Store(true)
-	f.requireAttemptCount(t, 10)
-	stream := f.streams[0]
-	for _, s := range stream.pending {
-		s.handleRefusal(f.client.gateways[1], &RefusalError{Code: RefusalOverloaded})
-	}
-	f.requireAttemptCount(t, 10)
-	stream.hedgeTime = stream.hedgeTime.Add(-maxHedgeFactor * testHedgeDelay)
-	f.requireAttemptCount(t, 20)
 }

@@ -2,11 +2,11 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 )
 
 // PageRequest selects part of a list. Its zero value is the first 50 rows.
@@ -41,12 +41,8 @@ type ItemRow struct {
 // ListItems returns the items of account, in ascending order of drop and serial.
 func (c *Client) ListItems(ctx context.Context, account uint64, page PageRequest) (Page[ItemRow], error) {
 	request := &remintv1.ListItemsRequest{Account: account, Page: page.makeMessage(), WithProofs: true}
-	return requestPage(ctx, c, func(ctx context.Context, g *gateway) (Page[ItemRow], error) {
-		response, err := g.storefront.ListItems(ctx, connect.NewRequest(request))
-		if err != nil {
-			return Page[ItemRow]{}, err
-		}
-		return c.verifyItemPage(response.Msg, func(previous, row *ItemRow) bool {
+	return requestPage(ctx, c, storefront.ListItems, request, func(response *remintv1.ListItemsResponse) (Page[ItemRow], error) {
+		return c.verifyItemPage(ctx, response, func(previous, row *ItemRow) bool {
 			return row.Owner == account && (previous == nil || previous.Drop < row.Drop || previous.Drop == row.Drop && previous.Serial < row.Serial)
 		})
 	})
@@ -55,12 +51,8 @@ func (c *Client) ListItems(ctx context.Context, account uint64, page PageRequest
 // ListListings returns the listed items of drop, in ascending order of price and serial.
 func (c *Client) ListListings(ctx context.Context, drop uint64, page PageRequest) (Page[ItemRow], error) {
 	request := &remintv1.ListListingsRequest{Drop: drop, Page: page.makeMessage(), WithProofs: true}
-	return requestPage(ctx, c, func(ctx context.Context, g *gateway) (Page[ItemRow], error) {
-		response, err := g.storefront.ListListings(ctx, connect.NewRequest(request))
-		if err != nil {
-			return Page[ItemRow]{}, err
-		}
-		return c.verifyItemPage(response.Msg, func(previous, row *ItemRow) bool {
+	return requestPage(ctx, c, storefront.ListListings, request, func(response *remintv1.ListListingsResponse) (Page[ItemRow], error) {
+		return c.verifyItemPage(ctx, response, func(previous, row *ItemRow) bool {
 			return row.Drop == drop && row.Price != nil &&
 				(previous == nil || *previous.Price < *row.Price || *previous.Price == *row.Price && previous.Serial < row.Serial)
 		})
@@ -69,12 +61,9 @@ func (c *Client) ListListings(ctx context.Context, drop uint64, page PageRequest
 
 // ListDrops returns unproven drop IDs in ascending order. Read proves each drop.
 func (c *Client) ListDrops(ctx context.Context, page PageRequest) (Page[uint64], error) {
-	return requestPage(ctx, c, func(ctx context.Context, g *gateway) (Page[uint64], error) {
-		response, err := g.storefront.ListDrops(ctx, connect.NewRequest(&remintv1.ListDropsRequest{Page: page.makeMessage()}))
-		if err != nil {
-			return Page[uint64]{}, err
-		}
-		return Page[uint64]{Rows: response.Msg.Drops, NextCursor: response.Msg.NextCursor, IndexedHeight: response.Msg.IndexedHeight}, nil
+	request := &remintv1.ListDropsRequest{Page: page.makeMessage()}
+	return requestPage(ctx, c, storefront.ListDrops, request, func(response *remintv1.ListDropsResponse) (Page[uint64], error) {
+		return Page[uint64]{Rows: response.Drops, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight}, nil
 	})
 }
 
@@ -82,36 +71,40 @@ func (c *Client) ListDrops(ctx context.Context, page PageRequest) (Page[uint64],
 // successful ones that created it, paid it, gave it an item or bought its item.
 func (c *Client) ListTransactions(ctx context.Context, account uint64, page PageRequest) (Page[Event], error) {
 	request := &remintv1.ListTransactionsRequest{Account: account, Page: page.makeMessage(), WithReceipts: true}
-	return requestPage(ctx, c, func(ctx context.Context, g *gateway) (Page[Event], error) {
-		response, err := g.storefront.ListTransactions(ctx, connect.NewRequest(request))
-		if err != nil {
-			return Page[Event]{}, err
-		}
-		rows, err := c.verifyEvents(response.Msg.Events, EventFilter{Account: &account})
+	return requestPage(ctx, c, storefront.ListTransactions, request, func(response *remintv1.ListTransactionsResponse) (Page[Event], error) {
+		rows, err := c.verifyEvents(response.Events, EventFilter{Account: &account})
 		for index := 1; err == nil && index < len(rows); index++ {
 			if !rows[index].location.IsBefore(rows[index-1].location) {
 				err = newProofError("event %s follows %s, expected descending order", rows[index].Cursor, rows[index-1].Cursor)
 			}
 		}
-		return Page[Event]{Rows: rows, NextCursor: response.Msg.NextCursor, IndexedHeight: response.Msg.IndexedHeight}, err
+		return Page[Event]{Rows: rows, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight}, err
 	})
 }
 
-// requestPage returns the first page whose index covers every seal that c had verified before.
-func requestPage[T any](ctx context.Context, c *Client, ask func(context.Context, *gateway) (Page[T], error)) (Page[T], error) {
-	minHeight := c.SealedHeight()
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		page, err := callWithFailover(ctx, c, ask)
+type storefront = remintv1connect.StorefrontServiceClient
+
+// requestPage returns the first page from a recent index that covers every seal that c had verified before.
+func requestPage[Request, Response, Row any](
+	ctx context.Context, c *Client,
+	method func(storefront, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+	request *Request, verify func(*Response) (Page[Row], error),
+) (Page[Row], error) {
+	required := c.requireLatest()
+	return callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) (Page[Row], error) {
+		response, err := method(g.storefront, ctx, connect.NewRequest(request))
 		if err != nil {
-			return Page[T]{}, err
+			return Page[Row]{}, err
 		}
-		if page.IndexedHeight >= minHeight {
-			return page, nil
+		if err := c.checkProgress(ctx, remintv1.ParseProgress(response.Header()), 0); err != nil {
+			return Page[Row]{}, err
 		}
-		if err := sleep(ctx, delay); err != nil {
-			return Page[T]{}, fmt.Errorf("%w: %w: indexed height %d, expected at least %d", err, ErrStale, page.IndexedHeight, minHeight)
+		page, err := verify(response.Msg)
+		if err != nil {
+			return page, err
 		}
-	}
+		return page, c.checkHeight(page.IndexedHeight, required.minHeight)
+	})
 }
 
 // itemResponse is a ListItemsResponse or a ListListingsResponse.
@@ -123,11 +116,14 @@ type itemResponse interface {
 }
 
 // verifyItemPage derives each row from its proof. previous is nil for the first row.
-func (c *Client) verifyItemPage(response itemResponse, isExpected func(previous, row *ItemRow) bool) (Page[ItemRow], error) {
+func (c *Client) verifyItemPage(ctx context.Context, response itemResponse, isExpected func(previous, row *ItemRow) bool) (Page[ItemRow], error) {
 	page := Page[ItemRow]{Rows: []ItemRow{}, NextCursor: response.GetNextCursor(), IndexedHeight: min(response.GetIndexedHeight(), response.GetHeight())}
 	var previous *ItemRow
 	for _, message := range response.GetItems() {
 		answer, err := c.verifyValueProofs(QueryItem(message.Drop, message.Serial), response.GetHeight(), [][]byte{message.Proof})
+		if err == nil {
+			err = c.checkAge(ctx, answer.sealedTime)
+		}
 		if err != nil {
 			return page, err
 		}

@@ -40,13 +40,16 @@ type read struct {
 	failureCount atomic.Int32
 }
 
+func compareMinHeights(a, b *read) int { return cmp.Compare(a.minHeight, b.minHeight) }
+
 func (r *read) handleFailure(g *gateway, failure error) {
 	r.failureCount.Add(1)
 	r.mutex.Lock()
 	if isRejection(failure) || errors.Is(failure, ErrInvalidProof) {
 		r.rejected |= g.bit
 	}
-	isUnanimous := r.rejected.count() == len(r.client.gateways)
+	isUnanimous := r.rejected.count() == len(r.client.gateways) && !errors.Is(failure, ErrStale) &&
+		(isRejection(failure) || r.roundCount+1 >= maxFailedRounds)
 	r.mutex.Unlock()
 	if isUnanimous {
 		r.fail(fmt.Errorf("%w: %w", ErrNotFound, failure))
@@ -63,30 +66,29 @@ func (g *gateway) sendReads(reads []*read) {
 		}
 	}
 	for height, group := range groups {
-		go g.completeReads(height, group)
+		go g.getConnection().completeReads(height, group)
 	}
 }
 
 // answerSource derives answers from one response.
 type answerSource interface {
-	// verifyAnswer returns the answer to r, which has index in the request. It returns errBehind if
+	// verifyAnswer returns the answer to r, which has index in the request. It returns ErrStale if
 	// that answer would be below r.minHeight.
 	verifyAnswer(index int, r *read) (Answer, error)
 }
 
-func (g *gateway) completeReads(height queryHeight, reads []*read) {
+func (g *connection) completeReads(height queryHeight, reads []*read) {
 	queries := make([]*remintv1.Query, len(reads))
 	for index, r := range reads {
 		queries[index] = r.query.makeMessage()
 	}
 	var source answerSource
 	var err error
-	sentTime := time.Now()
+	sentTime, required := time.Now(), freshness{minHeight: slices.MaxFunc(reads, compareMinHeights).minHeight}
 	if height.isFixed {
 		source, err = g.requestPastValues(queries, height.value)
 	} else {
-		least := slices.MinFunc(reads, func(a, b *read) int { return cmp.Compare(a.minHeight, b.minHeight) })
-		source, err = g.requestLatestProof(queries, least.minHeight)
+		source, err = g.requestLatestProof(queries, slices.MinFunc(reads, compareMinHeights).minHeight)
 	}
 	receivedTime, preferredCount := time.Now(), g.client.config.PreferredCount
 	for index := 0; err == nil && len(reads) > 0; index++ {
@@ -100,15 +102,14 @@ func (g *gateway) completeReads(height queryHeight, reads []*read) {
 			reads[0].finish(answer, nil)
 			reads = reads[1:]
 		case errors.Is(err, errBehind):
-			// Seals reach gateways at slightly different times, so this is no reason to avoid g.
-			reads[0].handleFailure(g, fmt.Errorf("gateway %s: %w", g.address, err))
+			reads[0].handleFailure(g.gateway, g.recordFailure(err))
 			reads, err = reads[1:], nil
 		}
 	}
 	if err != nil {
-		err = g.recordFailure(err)
+		err = g.recordFailure(g.client.checkAbsence(g.client.ctx, err, required))
 		for _, r := range reads {
-			r.handleFailure(g, err)
+			r.handleFailure(g.gateway, err)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,11 +8,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/wire"
 )
-
-// errBehind reports a recent seal that is lower than one that the Client had verified before a read.
-var errBehind = fmt.Errorf("%w: the gateway is behind this client", ErrStale)
 
 // latestProof answers latest-height reads from one seal and one state proof.
 type latestProof struct {
@@ -24,7 +19,7 @@ type latestProof struct {
 	partial *state.Partial
 }
 
-func (g *gateway) requestLatestProof(queries []*remintv1.Query, minHeight uint64) (answerSource, error) {
+func (g *connection) requestLatestProof(queries []*remintv1.Query, minHeight uint64) (answerSource, error) {
 	watchdog := startWatchdog(g.client.ctx, g.getSilenceTimeout())
 	response, err := g.service.ProveLatest(watchdog.ctx, connect.NewRequest(&remintv1.ProveLatestRequest{Queries: queries, MinHeight: minHeight}))
 	if err := watchdog.stop(err); err != nil {
@@ -39,8 +34,8 @@ func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
 			return answer, err
 		}
 	}
-	if p.header.Height < r.minHeight {
-		return answer, fmt.Errorf("%w: height %d, expected at least %d", errBehind, p.header.Height, r.minHeight)
+	if err := p.client.checkHeight(p.header.Height, r.minHeight); err != nil {
+		return answer, err
 	}
 	if p.partial == nil {
 		if p.partial, err = state.OpenProof(p.header.StateRoot, p.response.GetStateProof()); err != nil {
@@ -62,12 +57,9 @@ func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
 
 // verifyRecentSeal returns the header of an encoded seal, unless it is older than Config.MaxStaleness.
 func (c *Client) verifyRecentSeal(data []byte) (*protocol.ResultHeader, error) {
-	var seal protocol.Seal
-	if err := wire.Decode(data, &seal); err != nil {
-		return nil, newProofError("seal: %w", err)
-	}
-	if err := c.verifySeal(&seal); err != nil {
+	header, err := c.verifyEncodedSeal(data)
+	if err != nil {
 		return nil, err
 	}
-	return &seal.Header, c.checkSealAge(&seal.Header)
+	return header, c.checkAge(c.ctx, time.UnixMilli(int64(header.TimeMs)))
 }

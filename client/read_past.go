@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
@@ -14,9 +16,8 @@ type pastValues struct {
 	answers []*remintv1.Answer
 }
 
-func (g *gateway) requestPastValues(queries []*remintv1.Query, height uint64) (answerSource, error) {
-	// A past value comes from the gateway's disk.
-	watchdog := startWatchdog(g.client.ctx, maxSilenceFactor*g.client.config.SilenceTimeout)
+func (g *connection) requestPastValues(queries []*remintv1.Query, height uint64) (answerSource, error) {
+	watchdog := startWatchdog(g.client.ctx, g.client.getArchiveTimeout())
 	response, err := g.service.Read(watchdog.ctx, connect.NewRequest(&remintv1.ReadRequest{Queries: queries, Height: &height}))
 	if err := watchdog.stop(err); err != nil {
 		return nil, err
@@ -60,9 +61,7 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 			if header.Height != answer.Height {
 				return Answer{}, newProofError("latest value has a seal at height %d, expected %d", header.Height, answer.Height)
 			}
-			if err := c.checkSealAge(header); err != nil {
-				return Answer{}, err
-			}
+			answer.sealedTime = time.UnixMilli(int64(header.TimeMs))
 		}
 	}
 	err := query.decodeValues(values, &answer)

@@ -135,6 +135,7 @@ func TestReadReflectsEarlierReceipt(t *testing.T) {
 }
 
 func TestReadRejectsOldSeal(t *testing.T) {
+	t.Parallel()
 	ledger := ledgertest.New()
 	ledger.SetClockOffset(-2 * client.DefaultMaxStaleness)
 	ledger.Seal()

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -67,10 +66,10 @@ func (c *Client) VerifyReceipt(transactionID Hash, proof []byte) (*Receipt, erro
 	}, nil
 }
 
-// GetReceipt asks each gateway once for the receipt of an executed transaction. It returns
-// ErrNotFound if none supplies it.
+// GetReceipt returns the receipt of an executed transaction. It returns ErrNotFound if no gateway
+// supplies it, and retries while only stale gateways answer.
 func (c *Client) GetReceipt(ctx context.Context, transactionID Hash) (*Receipt, error) {
-	return callWithFailover(ctx, c, func(ctx context.Context, g *gateway) (*Receipt, error) {
+	return callWithFailover(ctx, c, c.requireLatest(), func(ctx context.Context, g *connection) (*Receipt, error) {
 		response, err := g.service.GetReceipt(ctx, connect.NewRequest(&remintv1.GetReceiptRequest{TransactionId: transactionID[:]}))
 		if err != nil {
 			return nil, err
@@ -81,25 +80,4 @@ func (c *Client) GetReceipt(ctx context.Context, transactionID Hash) (*Receipt, 
 		}
 		return receipt, err
 	})
-}
-
-// callWithFailover returns the first answer that ask obtains from a gateway, or ErrNotFound with
-// the error of each.
-func callWithFailover[T any](ctx context.Context, c *Client, ask func(context.Context, *gateway) (T, error)) (answer T, err error) {
-	if len(c.gateways) == 0 {
-		return answer, ErrNoGateways
-	}
-	var failures []error
-	var tried gatewaySet
-	for g := c.selectGateway(tried); g != nil; g = c.selectGateway(tried) {
-		tried |= g.bit
-		attemptCtx, cancel := context.WithTimeout(ctx, maxSilenceFactor*c.config.SilenceTimeout)
-		answer, err = ask(attemptCtx, g)
-		cancel()
-		if err == nil || ctx.Err() != nil {
-			return answer, err
-		}
-		failures = append(failures, g.recordFailure(err))
-	}
-	return answer, fmt.Errorf("%w: %w", ErrNotFound, errors.Join(failures...))
 }

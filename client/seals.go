@@ -1,17 +1,15 @@
 package client
 
 import (
-	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
 )
 
-// sealGenerationSize is the number of seals in each of the two generations of a sealCache.
+// sealGenerationSize is the number of seals in each of the two generations of Client.seals.
 const sealGenerationSize = 2048
 
 // sealKey includes the signature, so that a forged seal never shares an entry with a genuine one.
@@ -20,17 +18,20 @@ type sealKey struct {
 	signature bls.Signature
 }
 
-// sealCache makes concurrent and repeated verifications of one seal share one pairing.
-type sealCache struct {
-	maxHeight atomic.Uint64
-	verifiers *cache.Generational[sealKey, func() error]
-}
-
-// verifySeal checks seal and raises SealedHeight to its height.
+// verifySeal checks seal, and raises SealedHeight and Now to its height and time. Concurrent and repeated
+// verifications of one seal share one pairing.
 func (c *Client) verifySeal(seal *protocol.Seal) error {
 	key := sealKey{seal.Header.ComputeID(), seal.Signature}
-	verify := c.seals.verifiers.GetOrCreate(key, func() func() error { return c.makeSealVerifier(*seal) })
+	verify := c.seals.GetOrCreate(key, func() func() error { return c.makeSealVerifier(*seal) })
 	return verify()
+}
+
+func (c *Client) verifyEncodedSeal(data []byte) (*protocol.ResultHeader, error) {
+	var seal protocol.Seal
+	if err := wire.Decode(data, &seal); err != nil {
+		return nil, newProofError("seal: %w", err)
+	}
+	return &seal.Header, c.verifySeal(&seal)
 }
 
 func (c *Client) makeSealVerifier(seal protocol.Seal) func() error {
@@ -38,20 +39,11 @@ func (c *Client) makeSealVerifier(seal protocol.Seal) func() error {
 		if err := c.genesis.VerifySeal(&seal); err != nil {
 			return newProofError("%w", err)
 		}
-		for {
-			height := c.seals.maxHeight.Load()
-			if height >= seal.Header.Height || c.seals.maxHeight.CompareAndSwap(height, seal.Header.Height) {
-				return nil
-			}
+		// The genesis time may lie in the future.
+		if seal.Header.Height > 0 {
+			c.clock.recordSeal(time.UnixMilli(int64(seal.Header.TimeMs)), time.Now())
 		}
+		c.heights.recordHeight(seal.Header.Height)
+		return nil
 	})
-}
-
-// checkSealAge returns ErrStale if header is too old to count as the latest.
-func (c *Client) checkSealAge(header *protocol.ResultHeader) error {
-	if age := time.Since(time.UnixMilli(int64(header.TimeMs))); age > c.config.MaxStaleness {
-		return fmt.Errorf("%w: height %d is %s old, expected at most MaxStaleness=%s",
-			ErrStale, header.Height, age.Round(time.Millisecond), c.config.MaxStaleness)
-	}
-	return nil
 }

@@ -10,8 +10,6 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // statusGracePeriod is how long GetStatus waits for other gateways after the first ready one.
@@ -21,7 +19,7 @@ const statusGracePeriod = 200 * time.Millisecond
 // are proven.
 type NetworkStatus struct {
 	Gateway string `json:"gateway"`
-	// IsReady is false while the gateway catches up or its seal is older than Config.MaxStaleness.
+	// IsReady is false while the gateway catches up, lags or its seal is older than Config.MaxStaleness.
 	IsReady             bool      `json:"ready"`
 	OrderedHeight       uint64    `json:"ordered_height"`
 	SealedHeight        uint64    `json:"sealed_height"`
@@ -34,11 +32,36 @@ type NetworkStatus struct {
 	DemotedVerifiers    []uint32  `json:"demoted_verifiers"`
 }
 
-// GetStatus asks every gateway once and returns the status with the highest verified seal.
+// GetStatus asks every gateway and returns the status with the highest verified seal. That seal may be
+// old, so that the status of a halted ledger is visible, but is never below one that the Client had
+// verified before the call.
 func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
 	if len(c.gateways) == 0 {
 		return nil, ErrNoGateways
 	}
+	minHeight, startTime := c.SealedHeight(), time.Now()
+	var staleErr error
+	for roundCount := 1; ; roundCount++ {
+		status, err := c.findBestStatus(ctx)
+		if err == nil {
+			if !status.IsReady {
+				// This call may have found a higher seal behind the same URL.
+				minHeight = c.SealedHeight()
+			}
+			staleErr = c.checkHeight(status.SealedHeight, minHeight)
+		}
+		switch {
+		case staleErr != nil && (ctx.Err() != nil || time.Since(startTime) > c.config.MaxStaleness):
+			return nil, errors.Join(ctx.Err(), staleErr)
+		case staleErr == nil && (err == nil && status.IsReady || roundCount >= maxFailedRounds || ctx.Err() != nil || errors.Is(err, errSilent)):
+			return status, err
+		}
+		_ = sleep(ctx, computeRetryDelay(roundCount))
+	}
+}
+
+// findBestStatus asks every gateway once.
+func (c *Client) findBestStatus(ctx context.Context) (*NetworkStatus, error) {
 	type reply struct {
 		status *NetworkStatus
 		err    error
@@ -48,9 +71,10 @@ func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
 	replies := make(chan reply, len(c.gateways))
 	for _, g := range c.gateways {
 		go func() {
-			status, err := g.getStatus(ctx)
+			connection := g.getConnection()
+			status, err := connection.getStatus(ctx)
 			if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
-				err = g.recordFailure(err)
+				err = connection.recordFailure(err)
 			}
 			replies <- reply{status, err}
 		}()
@@ -76,9 +100,23 @@ func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
 	return best, nil
 }
 
-func (g *gateway) getStatus(ctx context.Context) (*NetworkStatus, error) {
+// getStatus is requestStatus, but reports a stale gateway as not ready and replaces its connection.
+func (g *connection) getStatus(ctx context.Context) (*NetworkStatus, error) {
+	c, settledHeight := g.client, g.client.heights.getSettledHeight()
+	status, err := g.requestStatus(ctx, c.getArchiveTimeout())
+	if err == nil {
+		status.IsReady = status.IsReady && status.SealedHeight >= settledHeight && c.checkAge(ctx, status.SealedTime) == nil
+	}
+	if (err != nil || !status.IsReady) && ctx.Err() == nil {
+		g.reconnect()
+	}
+	return status, err
+}
+
+// requestStatus returns a status whose IsReady is the gateway's claim.
+func (g *connection) requestStatus(ctx context.Context, timeout time.Duration) (*NetworkStatus, error) {
 	c := g.client
-	watchdog := startWatchdog(ctx, maxSilenceFactor*c.config.SilenceTimeout)
+	watchdog := startWatchdog(ctx, timeout)
 	response, err := g.service.GetStatus(watchdog.ctx, connect.NewRequest(&remintv1.GetStatusRequest{}))
 	if err := watchdog.stop(err); err != nil {
 		return nil, err
@@ -87,18 +125,15 @@ func (g *gateway) getStatus(ctx context.Context) (*NetworkStatus, error) {
 	if !bytes.Equal(message.GetGenesisHash(), c.genesis.GenesisHash[:]) {
 		return nil, newProofError("it serves the network with genesis hash %.32x, expected %s", message.GetGenesisHash(), c.genesis.GenesisHash)
 	}
-	var seal protocol.Seal
-	if err := wire.Decode(message.GetSeal(), &seal); err != nil {
-		return nil, newProofError("seal: %w", err)
-	}
-	if err := c.verifySeal(&seal); err != nil {
+	header, err := c.verifyEncodedSeal(message.GetSeal())
+	if err != nil {
 		return nil, err
 	}
-	sealedTime := time.UnixMilli(int64(seal.Header.TimeMs)).UTC()
+	sealedTime := time.UnixMilli(int64(header.TimeMs)).UTC()
 	return &NetworkStatus{
-		Gateway: g.address, IsReady: message.GetReady() && time.Since(sealedTime) <= c.config.MaxStaleness,
-		OrderedHeight: max(message.GetOrderedHeight(), seal.Header.Height),
-		SealedHeight:  seal.Header.Height, SealedTime: sealedTime, StateRoot: seal.Header.StateRoot,
+		Gateway: g.address, IsReady: message.GetReady(),
+		OrderedHeight: max(message.GetOrderedHeight(), header.Height),
+		SealedHeight:  header.Height, SealedTime: sealedTime, StateRoot: header.StateRoot,
 		OrderedTransactions: message.GetOrderedTransactions(), SealedTransactions: message.GetSealedTransactions(),
 		ConvictedExecutors: append([]uint32{}, message.GetConvictedExecutors()...),
 		ConvictedVerifiers: append([]uint32{}, message.GetConvictedVerifiers()...),

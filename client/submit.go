@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -22,12 +23,33 @@ func (c *Client) Submit(ctx context.Context, transaction *Transaction) (*Receipt
 	return await(func(callback func(*Receipt, error)) { c.SubmitAsync(ctx, transaction, 1, callback) })
 }
 
+// SubmitOperation signs operation and submits it. If a slow local clock makes that transaction expire
+// early, it signs once more with the ledger's time and the same nonce, after the proof that the first will
+// never execute. It also returns the last transaction, which is safe to pass to Submit after an error.
+func (c *Client) SubmitOperation(ctx context.Context, account uint64, key *PrivateKey, operation Operation) (*Transaction, *Receipt, error) {
+	startTime := time.Now()
+	transaction, err := c.Sign(account, key, operation)
+	if err != nil {
+		return nil, nil, err
+	}
+	receipt, err := c.Submit(ctx, transaction)
+	isExpired := errors.Is(err, ErrExpired) || err == nil && receipt.reason == protocol.CodeExpired
+	if !isExpired || time.Since(startTime) > DefaultLifetime/2 {
+		return transaction, receipt, err
+	}
+	if transaction, err = c.SignWithNonce(account, key, operation, transaction.nonce, c.Now().Add(DefaultLifetime)); err != nil {
+		return nil, nil, err
+	}
+	receipt, err = c.Submit(ctx, transaction)
+	return transaction, receipt, err
+}
+
 // SubmitAsync is Submit with a callback, which runs exactly once, on any goroutine, and must not
 // block. It first sends copyCount copies, through different gateways as far as possible.
 func (c *Client) SubmitAsync(ctx context.Context, transaction *Transaction, copyCount int, callback func(*Receipt, error)) {
 	s := &submission{
 		call:        call[*Receipt]{client: c, ctx: ctx, callback: callback},
-		transaction: transaction, startTime: time.Now(), startHeight: c.SealedHeight(),
+		transaction: transaction, startHeight: c.SealedHeight(),
 	}
 	s.enqueue = func(g *gateway) {
 		s.openCopyCount++
@@ -40,13 +62,10 @@ func (c *Client) SubmitAsync(ctx context.Context, transaction *Transaction, copy
 type submission struct {
 	call[*Receipt]
 	transaction *Transaction
-	// startTime and startHeight are the time and the client's sealed height at the call.
-	startTime   time.Time
+	// startHeight is the client's sealed height at the call.
 	startHeight uint64
-	// overdueGateway is the gateway whose delay caused the latest hedge, or nil.
-	overdueGateway atomic.Pointer[gateway]
-	// executedTime is the Unix time in nanoseconds of the first executed receipt, or 0.
-	executedTime atomic.Int64
+	// isExecuted is set with the first receipt of an execution.
+	isExecuted atomic.Bool
 
 	// The fields below require mutex. Each set holds the gateways that gave that answer.
 	refusedPermanently, overloaded, unreachable, nonceUsed gatewaySet
@@ -60,6 +79,8 @@ type submission struct {
 	// isInDoubt is set once a copy may have been ordered without an answer. A refusal would then
 	// mislead the caller, so the submission continues until it has an outcome.
 	isInDoubt bool
+	// isHedged is set once a copy has been overdue.
+	isHedged bool
 }
 
 func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
@@ -72,11 +93,16 @@ func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
 	case protocol.CodeNonceUsed:
 		s.handleUsedNonce(g)
 	case protocol.CodeExpired, protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee:
+		// The caller may hold a later receipt, of a transaction that has since funded the account.
+		if err := s.client.checkHeight(receipt.Height, s.startHeight); err != nil {
+			s.handleFailure(g, err, false, 0)
+			return
+		}
 		// This copy may be the duplicate of an executed one: a second copy of a key rotation, for
 		// example, is skipped as wrong_key.
 		s.readNonce(g, func(time.Time) { s.finish(receipt, nil) })
 	default:
-		s.recordExecution(g, receipt)
+		s.isExecuted.Store(receipt.Status != StatusSkipped)
 		s.finish(receipt, nil)
 	}
 }
@@ -111,10 +137,6 @@ func (s *submission) handleUsedNonce(g *gateway) {
 }
 
 func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {
-	if refusal.Code == refusalUnavailable {
-		s.handleFailure(g, g.recordFailure(refusal), false)
-		return
-	}
 	s.mutex.Lock()
 	s.openCopyCount--
 	s.unreachable &^= g.bit
@@ -134,7 +156,7 @@ func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {
 		s.refusedPermanently |= g.bit
 	}
 	// While another copy is open and not overdue, a replacement could only be ordered twice.
-	isRedundant := refusal.IsTemporary() && s.openCopyCount > 0 && s.overdueGateway.Load() == nil
+	isRedundant := refusal.IsTemporary() && s.openCopyCount > 0 && !s.isHedged
 	if isRedundant {
 		s.active &^= g.bit
 	}
@@ -145,13 +167,13 @@ func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {
 }
 
 // handleFailure handles an attempt that ended without an answer.
-func (s *submission) handleFailure(g *gateway, failure error, mayBeOrdered bool) {
+func (s *submission) handleFailure(g *gateway, failure error, mayBeOrdered bool, minDelay time.Duration) {
 	s.mutex.Lock()
 	s.openCopyCount--
 	s.unreachable |= g.bit
 	s.isInDoubt = s.isInDoubt || mayBeOrdered
 	s.mutex.Unlock()
-	s.continueAfter(g, failure, 0)
+	s.continueAfter(g, failure, minDelay)
 }
 
 // continueAfter ends the submission if it has provably expired or the refusals suffice, and
@@ -163,7 +185,9 @@ func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Dura
 		}
 		s.retry(g, failure, minDelay)
 	}
-	if s.isDone.Load() || uint64(time.Now().UnixMilli()) <= s.transaction.expiryMs {
+	refusal, isRefusal := errors.AsType[*RefusalError](failure)
+	mayBeExpired := s.client.Now().After(s.transaction.Expiry()) || isRefusal && refusal.Code == protocol.CodeExpired.String()
+	if s.isDone.Load() || !mayBeExpired {
 		decide()
 		return
 	}

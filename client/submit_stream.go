@@ -17,14 +17,12 @@ const maxRefusalCodeBytes = 32
 
 // submitStream is one Submit request. The gateway's keep-alive messages serve as its clock.
 type submitStream struct {
-	gateway *gateway
+	streamMonitor
+	hedger hedger
 	// pending is indexed like the request. An answered submission is nil.
 	pending   []*submission
 	startTime time.Time
-	// hedgeTime and trialTime are the earliest times of the next hedge and the next trial hedge.
-	hedgeTime, trialTime time.Time
-	// trial is the submission of the latest trial hedge, or nil.
-	trial *submission
+	ageErr    error
 }
 
 func (g *gateway) sendSubmissions(submissions []*submission) {
@@ -32,59 +30,69 @@ func (g *gateway) sendSubmissions(submissions []*submission) {
 	if len(submissions) == 0 {
 		return
 	}
-	now := time.Now()
-	stream := submitStream{gateway: g, pending: submissions, startTime: now, hedgeTime: now.Add(g.client.getHedgeDelay())}
-	timeout := g.getSilenceTimeout()
+	now, timeout, connection := time.Now(), g.getSilenceTimeout(), g.getConnection()
 	watchdog := startWatchdog(g.silence.recordRequest(g.client.ctx, now, timeout), timeout)
-	err := watchdog.stop(stream.run(watchdog))
+	stream := submitStream{streamMonitor: newStreamMonitor(connection, watchdog), hedger: newHedger(g), pending: submissions, startTime: now}
+	err := watchdog.stop(stream.run())
 	if err == nil {
 		return
 	}
 	var networkErr *net.OpError
 	isUnsent := errors.As(err, &networkErr) && networkErr.Op == "dial"
 	isOverloaded := connect.CodeOf(err) == connect.CodeResourceExhausted && connect.IsWireError(err)
-	err = g.recordFailure(err)
+	err = connection.recordFailure(err)
 	for _, s := range stream.pending {
 		switch {
 		case s == nil:
 		case isOverloaded:
 			s.handleRefusal(g, &RefusalError{Code: RefusalOverloaded, RetryDelay: failureBackoff})
 		default:
-			s.handleFailure(g, err, !isUnsent)
+			s.handleFailure(g, err, !isUnsent, 0)
 		}
 	}
 }
 
 // run returns nil once no submission of the stream needs an answer.
-func (s *submitStream) run(watchdog *watchdog) error {
+func (s *submitStream) run() error {
 	request := &remintv1.SubmitRequest{Transactions: make([][]byte, len(s.pending))}
 	for index, submission := range s.pending {
 		request.Transactions[index] = submission.transaction.raw
 	}
-	responses, err := s.gateway.service.Submit(watchdog.ctx, connect.NewRequest(request))
+	responses, err := s.connection.service.Submit(s.watchdog.ctx, connect.NewRequest(request))
 	if err != nil {
 		return err
 	}
 	defer responses.Close()
-	for isFirst := true; watchdog.guard(responses.Receive); isFirst = false {
+	for isFirst := true; s.receive(responses.Receive); isFirst = false {
 		var latency time.Duration
 		if isFirst {
 			latency = time.Since(s.startTime)
 		}
-		s.gateway.silence.recordMessage(latency)
-		if err := s.handleUpdates(responses.Msg().GetUpdates()); err != nil {
+		s.connection.silence.recordMessage(latency)
+		if err := s.handleUpdates(responses.Msg()); err != nil {
 			return err
 		}
-		if isNeeded, err := s.reviewPending(); !isNeeded || err != nil {
+		if !slices.ContainsFunc(s.pending, func(s *submission) bool { return s != nil }) {
+			// Reading the end of the stream keeps an HTTP/1.1 connection reusable.
+			s.receive(responses.Receive)
+			return nil
+		}
+		if !slices.ContainsFunc(s.pending, (*submission).isOpen) && !s.hedger.isTrialWithheld(s.pending) {
+			return nil
+		}
+		if err := s.checkProgress(responses.Msg().GetProgress()); err != nil {
+			return err
+		}
+		if err := s.hedger.hedgeOverdue(s.waitedTime, s.pending); err != nil {
 			return err
 		}
 	}
 	return cmp.Or(responses.Err(), errors.New("the stream ended before every transaction had an update"))
 }
 
-func (s *submitStream) handleUpdates(updates []*remintv1.TransactionUpdate) error {
-	g, hasOutcome := s.gateway, false
-	for _, update := range updates {
+func (s *submitStream) handleUpdates(response *remintv1.SubmitResponse) error {
+	g := s.connection.gateway
+	for _, update := range response.GetUpdates() {
 		index := update.GetIndex()
 		if uint64(index) >= uint64(len(s.pending)) || s.pending[index] == nil {
 			return newProofError("update for index %d, which is not pending", index)
@@ -93,7 +101,7 @@ func (s *submitStream) handleUpdates(updates []*remintv1.TransactionUpdate) erro
 		if refusal := update.GetRefusal(); refusal != nil {
 			code := refusal.GetCode()
 			s.pending[index] = nil
-			submission.handleRefusal(g, &RefusalError{
+			s.handleRefusal(submission, response.GetProgress(), &RefusalError{
 				Code: code[:min(len(code), maxRefusalCodeBytes)], RetryDelay: time.Duration(refusal.GetRetryDelayMs()) * time.Millisecond,
 			})
 			continue
@@ -102,39 +110,36 @@ func (s *submitStream) handleUpdates(updates []*remintv1.TransactionUpdate) erro
 		if err != nil {
 			return err
 		}
-		s.pending[index], hasOutcome = nil, true
+		s.pending[index] = nil
 		submission.handleReceipt(g, receipt)
-	}
-	if hasOutcome {
-		g.outcomeTime.advanceTo(time.Now())
-		// A lost concurrent update only drops one sample.
-		average := g.averageWait.Load()
-		g.averageWait.Store(average + (int64(time.Since(s.startTime))-average)/16)
 	}
 	return nil
 }
 
-// reviewPending hedges overdue submissions and reports whether the stream is still needed. After
-// another gateway supplied the outcome of a hedged submission, this one has HedgeDelay/2 to do so.
-func (s *submitStream) reviewPending() (isNeeded bool, err error) {
-	now := time.Now()
-	var open []*submission
-	for _, submission := range s.pending {
-		switch {
-		case submission == nil:
-		case !submission.isDone.Load():
-			if isNeeded = true; now.After(s.hedgeTime) {
-				open = append(open, submission)
-			}
-		case submission.executedTime.Load() != 0:
-			isNeeded = true
-			if min(submission.getTimeSinceExecution(now), now.Sub(s.startTime)/2) > s.gateway.client.config.HedgeDelay/2 {
-				return false, errWithheld
-			}
+// handleRefusal treats the refusal of an unready or stale gateway as a failure of that gateway, because
+// it says nothing about the ledger's load or state.
+func (s *submitStream) handleRefusal(submission *submission, progress *remintv1.Progress, refusal *RefusalError) {
+	var failure error
+	switch c := s.connection.client; {
+	case refusal.Code == refusalUnavailable:
+		failure = refusal
+	case progress == nil:
+	case refusal.IsTemporary():
+		// A cut-off gateway fills up although the ledger has capacity. With several URLs, a second one must
+		// confirm the refusal anyway.
+		if failure = c.checkHeight(progress.GetHeight(), submission.startHeight); len(c.gateways) > 1 && errors.Is(failure, errBehind) {
+			failure = nil
 		}
+	default:
+		// The verdict is kept, so that the refusals of a stale gateway wait for only one synchronization.
+		if s.ageErr == nil {
+			s.ageErr = c.checkProgress(c.ctx, progress, 0)
+		}
+		failure = cmp.Or(s.ageErr, c.checkHeight(progress.GetHeight(), submission.startHeight))
 	}
-	if len(open) > 0 {
-		s.hedgeOverdue(now, open)
+	if failure != nil {
+		submission.handleFailure(s.connection.gateway, s.connection.recordFailure(failure), false, refusal.RetryDelay)
+		return
 	}
-	return isNeeded, nil
+	submission.handleRefusal(s.connection.gateway, refusal)
 }

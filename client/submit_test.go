@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,6 +146,29 @@ func TestSubmissionsBeyondHedgeBudgetLeaveWithholdingGateway(t *testing.T) {
 		}
 	}
 	checkBalance(t, c, 2, 1_000_000+submissionCount)
+}
+
+func TestStalledLedgerGetsNoCopies(t *testing.T) {
+	t.Parallel()
+	const submissionCount = 300
+	var receivedCount atomic.Int64
+	ledger := ledgertest.New()
+	faults := ledgertest.Faults{IgnoresTransactions: true, OnSubmit: func(count int) { receivedCount.Add(int64(count)) }}
+	gateways := []string{startGateway(t, ledger, faults), startGateway(t, ledger, faults)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, SilenceTimeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	// The context ends before the first trial hedge is due.
+	ctx, cancel := context.WithTimeout(t.Context(), 3500*time.Millisecond)
+	defer cancel()
+	for range submissionCount {
+		c.SubmitAsync(ctx, signOperation(t, c, 1, client.Transfer(2, 1)), 1, func(*client.Receipt, error) {})
+	}
+	if <-ctx.Done(); receivedCount.Load() != submissionCount {
+		t.Errorf("receivedCount=%d, expected %d", receivedCount.Load(), submissionCount)
+	}
 }
 
 func TestCallsFailOverFromStoppedGateway(t *testing.T) {

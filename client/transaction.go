@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/rand"
 	"fmt"
+	"math"
 	mathrand "math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,11 @@ func (t *Transaction) ID() Hash { return t.id }
 // Nonce returns the nonce that the transaction consumes when it executes.
 func (t *Transaction) Nonce() uint64 { return t.nonce }
 
+// Expiry returns the latest block time at which the transaction can execute.
+func (t *Transaction) Expiry() time.Time {
+	return time.UnixMilli(int64(min(t.expiryMs, math.MaxInt64)))
+}
+
 // Bytes returns the read-only encoding, which ParseTransaction accepts.
 func (t *Transaction) Bytes() []byte { return t.raw }
 
@@ -73,9 +79,9 @@ func newTransaction(data []byte, parsed *protocol.CheckedTransaction) *Transacti
 	return &Transaction{raw: data, id: parsed.ID, account: parsed.Account, nonce: parsed.Nonce, expiryMs: parsed.ExpiryMs}
 }
 
-// Sign signs operation for account, with a new nonce and DefaultLifetime.
+// Sign signs operation for account, with a new nonce and an expiry of DefaultLifetime after Now.
 func (c *Client) Sign(account uint64, key *PrivateKey, operation Operation) (*Transaction, error) {
-	return c.SignWithNonce(account, key, operation, c.AllocateNonce(account), time.Now().Add(DefaultLifetime))
+	return c.SignWithNonce(account, key, operation, c.AllocateNonce(account), c.Now().Add(DefaultLifetime))
 }
 
 // SignWithNonce signs operation for account. Of all transactions with one account and nonce, at

@@ -33,8 +33,15 @@ type Faults struct {
 	DropsAnswers bool
 	// IgnoresTransactions neither orders nor answers transactions, and keeps their stream alive.
 	IgnoresTransactions bool
+	// SkipsEvents omits the events of a stream, reports a cursor after them, and ends the stream.
+	SkipsEvents bool
 	// HidesExecution answers a duplicate with its own skip and not with the first outcome.
 	HidesExecution bool
+	// GetStaleHeight, if set, returns the gateway's sealed height, which must precede the ledger's first
+	// transaction. It implies IgnoresTransactions, unless RefusalCode is set.
+	GetStaleHeight func() uint64
+	// OnSubmit, if set, receives the number of transactions of each request.
+	OnSubmit func(transactionCount int)
 	// AlterReceipt, AlterRead and AlterLatest forge answers.
 	AlterReceipt func(*protocol.Receipt)
 	AlterRead    func(*remintv1.ReadResponse)
@@ -44,12 +51,29 @@ type Faults struct {
 // StartGateway serves l on a loopback port until the caller closes the server. It proves a past
 // value only if that value is still current.
 func (l *Ledger) StartGateway(faults Faults) *httptest.Server {
-	_, handler := remintv1connect.NewLedgerServiceHandler(&gateway{ledger: l, faults: faults})
-	server := httptest.NewUnstartedServer(handler)
-	server.Config.Protocols = &http.Protocols{}
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server := NewServer(l.NewHandler(faults))
 	server.Start()
 	return server
+}
+
+// NewServer returns an unstarted server with the protocols of a gateway without TLS.
+func NewServer(handler http.Handler) *httptest.Server {
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = &http.Protocols{}
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	return server
+}
+
+// NewHandler returns the handler of StartGateway.
+func (l *Ledger) NewHandler(faults Faults) http.Handler {
+	g, mux := &gateway{ledger: l, faults: faults}, http.NewServeMux()
+	mux.Handle(remintv1connect.NewLedgerServiceHandler(g))
+	mux.Handle(remintv1connect.NewStorefrontServiceHandler(g))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		g.getProgress().WriteHeader(writer.Header())
+		mux.ServeHTTP(writer, request)
+	})
 }
 
 type gateway struct {
@@ -60,10 +84,28 @@ type gateway struct {
 	submitCount atomic.Int64
 }
 
+// getState returns the gateway's latest seal and state. It requires the ledger's mutex.
+func (g *gateway) getState() (protocol.Seal, *state.Trie) {
+	if g.faults.GetStaleHeight == nil {
+		return g.ledger.seal, g.ledger.trie
+	}
+	return g.ledger.blocks[g.faults.GetStaleHeight()-1].Record.GetSeal(), g.ledger.getGenesisState()
+}
+
+func (g *gateway) getProgress() *remintv1.Progress {
+	g.ledger.mutex.Lock()
+	defer g.ledger.mutex.Unlock()
+	seal, _ := g.getState()
+	return &remintv1.Progress{Height: seal.Header.Height, TimeMs: seal.Header.TimeMs}
+}
+
 func (g *gateway) Submit(ctx context.Context, request *connect.Request[remintv1.SubmitRequest], stream *connect.ServerStream[remintv1.SubmitResponse]) error {
-	response := &remintv1.SubmitResponse{}
-	for g.faults.IgnoresTransactions {
-		if err := stream.Send(response); err != nil {
+	if g.faults.OnSubmit != nil {
+		g.faults.OnSubmit(len(request.Msg.Transactions))
+	}
+	response := &remintv1.SubmitResponse{Progress: g.getProgress()}
+	for g.faults.IgnoresTransactions || (g.faults.GetStaleHeight != nil && g.faults.RefusalCode == "") {
+		if err := stream.Send(&remintv1.SubmitResponse{Progress: g.getProgress()}); err != nil {
 			return err
 		}
 		time.Sleep(keepAliveInterval)
@@ -109,7 +151,7 @@ func (g *gateway) makeOutcome(receipt []byte) *remintv1.SealedOutcome {
 
 func (g *gateway) GetReceipt(_ context.Context, request *connect.Request[remintv1.GetReceiptRequest]) (*connect.Response[remintv1.GetReceiptResponse], error) {
 	receipt := g.ledger.findReceipt(protocol.Hash(request.Msg.TransactionId))
-	if receipt == nil {
+	if receipt == nil || g.faults.GetStaleHeight != nil {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("the transaction has not executed"))
 	}
 	return connect.NewResponse(&remintv1.GetReceiptResponse{Outcome: g.makeOutcome(receipt)}), nil
@@ -119,14 +161,15 @@ func (g *gateway) Read(_ context.Context, request *connect.Request[remintv1.Read
 	l := g.ledger
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	response := &remintv1.ReadResponse{Height: l.seal.Header.Height}
+	seal, trie := g.getState()
+	response := &remintv1.ReadResponse{Height: seal.Header.Height}
 	if request.Msg.GetHeight() > response.Height {
 		return nil, connect.NewError(connect.CodeOutOfRange, errors.New("height is not sealed"))
 	}
 	for _, query := range request.Msg.Queries {
 		answer := &remintv1.Answer{}
 		for _, key := range listKeys(query) {
-			answer.Proofs = append(answer.Proofs, wire.Encode(&protocol.ValueProof{Seal: l.seal, StateProof: l.trie.Prove([]state.Key{key})}))
+			answer.Proofs = append(answer.Proofs, wire.Encode(&protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})}))
 		}
 		response.Answers = append(response.Answers, answer)
 	}
@@ -140,14 +183,15 @@ func (g *gateway) ProveLatest(_ context.Context, request *connect.Request[remint
 	l := g.ledger
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	seal, trie := g.getState()
 	var keys []state.Key
 	for _, query := range request.Msg.Queries {
 		keys = append(keys, listKeys(query)...)
 	}
 	slices.SortFunc(keys, state.CompareKeys)
-	response := &remintv1.ProveLatestResponse{Seal: wire.Encode(&l.seal)}
-	if l.seal.Header.Height >= request.Msg.MinHeight {
-		response.StateProof = l.trie.Prove(slices.Compact(keys))
+	response := &remintv1.ProveLatestResponse{Seal: wire.Encode(&seal)}
+	if seal.Header.Height >= request.Msg.MinHeight {
+		response.StateProof = trie.Prove(slices.Compact(keys))
 	}
 	if g.faults.AlterLatest != nil {
 		g.faults.AlterLatest(response)
@@ -171,10 +215,26 @@ func (g *gateway) GetStatus(context.Context, *connect.Request[remintv1.GetStatus
 	l := g.ledger
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return connect.NewResponse(&remintv1.GetStatusResponse{GenesisHash: l.chain.Committee.GenesisHash[:], Ready: true, Seal: wire.Encode(&l.seal)}), nil
+	seal, _ := g.getState()
+	return connect.NewResponse(&remintv1.GetStatusResponse{GenesisHash: l.chain.Committee.GenesisHash[:], Ready: true, Seal: wire.Encode(&seal)}), nil
 }
 
 // GetTransition reports that the ledger is in epoch 0.
 func (*gateway) GetTransition(context.Context, *connect.Request[remintv1.GetTransitionRequest]) (*connect.Response[remintv1.GetTransitionResponse], error) {
 	return nil, connect.NewError(connect.CodeNotFound, nil)
+}
+
+func (g *gateway) StreamBlocks(_ context.Context, request *connect.Request[remintv1.StreamBlocksRequest], stream *connect.ServerStream[remintv1.StreamBlocksResponse]) error {
+	if request.Msg.GetToHeight() > g.getProgress().Height {
+		return connect.NewError(connect.CodeOutOfRange, errors.New("to_height is not sealed"))
+	}
+	g.ledger.mutex.Lock()
+	blocks := g.ledger.blocks[request.Msg.FromHeight-1 : request.Msg.GetToHeight()]
+	g.ledger.mutex.Unlock()
+	for _, block := range blocks {
+		if err := stream.Send(&remintv1.StreamBlocksResponse{Block: wire.Encode(block)}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/protocol"
@@ -24,8 +26,9 @@ const AccountCount = 1000
 // Ledger is a development network without consensus. It is safe for concurrent use.
 type Ledger struct {
 	// GenesisFile is the content of the genesis file.
-	GenesisFile []byte
-	chain       *chaintest.Chain
+	GenesisFile     []byte
+	chain           *chaintest.Chain
+	getGenesisState func() *state.Trie
 
 	mutex       sync.Mutex
 	trie        *state.Trie
@@ -34,11 +37,17 @@ type Ledger struct {
 	// executed holds the receipt of each executed transaction.
 	executed   map[protocol.Hash][]byte
 	copyCounts map[protocol.Hash]int
+	// blocks starts at height 1. events holds the executed transactions in ledger order.
+	blocks []*protocol.SealedBlock
+	events []*remintv1.Event
 }
 
 // New returns a ledger that has sealed height 1. All ledgers have the same keys.
-func New() *Ledger {
-	l := &Ledger{executed: map[protocol.Hash][]byte{}, copyCounts: map[protocol.Hash]int{}}
+func New() *Ledger { return NewWithClockOffset(0) }
+
+// NewWithClockOffset is New with SetClockOffset applied from height 1.
+func NewWithClockOffset(offset time.Duration) *Ledger {
+	l := &Ledger{clockOffset: offset, executed: map[protocol.Hash][]byte{}, copyCounts: map[protocol.Hash]int{}}
 	var err error
 	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{}), func(genesis *protocol.Genesis) {
 		genesis.AccountCount, genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = AccountCount, 1, protocol.MaxBatchTransactions
@@ -49,6 +58,11 @@ func New() *Ledger {
 	panicOnError(err)
 	l.GenesisFile, err = json.Marshal(&l.chain.Committee.Genesis)
 	panicOnError(err)
+	l.getGenesisState = sync.OnceValue(func() *state.Trie {
+		trie, err := contract.BuildGenesisState(genesisfile.DeriveAccounts(&l.chain.Committee.Genesis), true)
+		panicOnError(err)
+		return trie
+	})
 	l.seal = l.chain.GetSeal()
 	l.Seal()
 	return l
@@ -85,9 +99,12 @@ func (l *Ledger) Seal(transactions ...protocol.RawTransaction) (receipts [][]byt
 		batches = append(batches, protocol.NewBatch(0, block.Header.Height+1, []protocol.RawTransaction{transaction}))
 		block.Payload.Batches = append(block.Payload.Batches, batches[len(batches)-1].Header)
 	}
+	block.Header.PayloadHash = block.Payload.ComputeHash()
 	executed := execution.ExecuteBlock(l.chain.Committee, l.trie, &parent, &block, nil, batches).Executed
 	result := &executed.Result
 	l.seal = protocol.Seal{Header: result.Header, Signature: l.chain.SignByThreshold(l.chain.Committee.MakeSealStatement(result.Header.ComputeID()))}
+	record := protocol.SealRecord{Approved: protocol.ApprovedResult{Result: *result}, Signature: l.seal.Signature}
+	l.blocks = append(l.blocks, &protocol.SealedBlock{Record: record, Block: block, Effects: executed.Effects})
 	for chunkIndex, chunk := range result.Chunks {
 		checked, err := chunk.CheckEffects(&executed.Effects[chunkIndex])
 		panicOnError(err)
@@ -98,6 +115,10 @@ func (l *Ledger) Seal(transactions ...protocol.RawTransaction) (receipts [][]byt
 			receipts = append(receipts, receipt)
 			if l.copyCounts[id]++; outcome.Reason.Status() != protocol.StatusSkipped {
 				l.executed[id] = receipt
+				l.events = append(l.events, &remintv1.Event{
+					Cursor: events.Location{Height: block.Header.Height, ChunkIndex: chunkIndex, Index: index}.FormatCursor(), TransactionId: id[:],
+					Transaction: transactions[len(receipts)-1], Outcome: &remintv1.SealedOutcome{Receipt: receipt, Height: block.Header.Height},
+				})
 			}
 		}
 	}

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
+)
+
+const (
+	// maxResponseBytes admits 1,024 answers with two proofs each, and maxBlockBytes a full block.
+	maxResponseBytes = 16 << 20
+	maxBlockBytes    = 128 << 20
+	// The budget of each gateway for replacing its connection.
+	reconnectsPerSecond = 2
+	reconnectBurst      = 8
+)
+
+// connection is the pool of sockets through which a gateway's requests currently go. A failure replaces
+// it, because a TCP load balancer keeps each socket on the same backend.
+type connection struct {
+	*gateway
+	transport            *transport
+	service, bulkService remintv1connect.LedgerServiceClient
+	storefront           remintv1connect.StorefrontServiceClient
+}
+
+func newConnection(g *gateway) *connection {
+	transport := newTransport(g.client.config.RootCAs)
+	// A gateway is untrusted, so it may not redirect requests to another host.
+	httpClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	makeOptions := func(maxBytes int) connect.ClientOption {
+		return connect.WithClientOptions(connect.WithReadMaxBytes(maxBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	}
+	return &connection{
+		gateway: g, transport: transport,
+		service:     remintv1connect.NewLedgerServiceClient(httpClient, g.address, makeOptions(maxResponseBytes)),
+		bulkService: remintv1connect.NewLedgerServiceClient(httpClient, g.address, makeOptions(maxBlockBytes)),
+		storefront:  remintv1connect.NewStorefrontServiceClient(httpClient, g.address, makeOptions(maxResponseBytes)),
+	}
+}
+
+// reconnect makes later requests use new sockets, unless they already do. Open requests continue.
+func (g *connection) reconnect() {
+	if g.getConnection() == g && g.reconnectBudget.Allow() && g.current.CompareAndSwap(g, newConnection(g.gateway)) {
+		time.AfterFunc(g.client.config.SilenceTimeout, g.transport.closeIdleConnections)
+	}
+}
+
+// recordFailure avoids the gateway until a probe succeeds, unless err concerns only one request.
+// It returns err with the gateway's address.
+func (g *connection) recordFailure(err error) error {
+	if !isRejection(err) && !errors.Is(err, errBehind) && connect.CodeOf(err) != connect.CodeResourceExhausted {
+		g.reconnect()
+		g.avoid(errors.Is(err, ErrInvalidProof) || errors.Is(err, errWithheld), errors.Is(err, errSilent))
+	}
+	return fmt.Errorf("gateway %s: %w", g.address, err)
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// maxFailedRounds is how often a call asks each URL that fails, since it may balance several gateways.
+const maxFailedRounds = 3
+
+// finalError ends a failover with err, without blaming the gateway.
+type finalError struct{ err error }
+
+func (e finalError) Error() string { return e.err.Error() }
+
+// failover moves a blocking call or a stream from gateway to gateway, in rounds over all of them.
+type failover struct {
+	client   *Client
+	required freshness
+	// isEndless retries every failure until the context ends.
+	isEndless bool
+
+	// The fields below describe the failures since the last progress.
+	startTime  time.Time
+	roundCount int
+	tried      gatewaySet
+	failures   []error
+	staleErr   error
+}
+
+func (f *failover) reset() {
+	f.startTime, f.roundCount, f.tried, f.failures, f.staleErr = time.Now(), 0, 0, nil, nil
+}
+
+// recordVisit notes that a stream has made progress. visitErr, the result of the caller's callback, ends it.
+func (f *failover) recordVisit(visitErr error) error {
+	if f.reset(); visitErr != nil {
+		return finalError{visitErr}
+	}
+	return nil
+}
+
+// run returns nil once attempt does.
+func (f *failover) run(ctx context.Context, attempt func(context.Context, *connection) error) error {
+	c := f.client
+	if len(c.gateways) == 0 {
+		return ErrNoGateways
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	for f.reset(); ctx.Err() == nil; {
+		g := c.selectGateway(f.tried)
+		if g == nil {
+			if err := f.endRound(ctx); err != nil {
+				return err
+			}
+			continue
+		}
+		connection := g.getConnection()
+		err := attempt(ctx, connection)
+		if final, isFinal := errors.AsType[finalError](err); isFinal || err == nil {
+			return final.err
+		}
+		if err = c.checkAbsence(ctx, err, f.required); errors.Is(err, ErrStale) {
+			f.staleErr = err
+		}
+		if f.tried |= g.bit; ctx.Err() == nil {
+			f.failures = append(f.failures, connection.recordFailure(err))
+		}
+	}
+	switch {
+	case c.ctx.Err() != nil:
+		return ErrClosed
+	case f.staleErr != nil:
+		return fmt.Errorf("%w: %w", ctx.Err(), f.staleErr)
+	}
+	return ctx.Err()
+}
+
+// endRound returns the error of the call, or waits for the next round.
+func (f *failover) endRound(ctx context.Context) error {
+	f.roundCount++
+	failure, isRejected := errors.Join(f.failures...), slices.ContainsFunc(f.failures, isRejection)
+	switch {
+	case f.isEndless:
+	// A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
+	case errors.Is(failure, errBehind), errors.Is(failure, ErrStale) && !isRejected:
+		if time.Since(f.startTime) > f.client.config.MaxStaleness {
+			return failure
+		}
+	case isRejected, f.roundCount >= maxFailedRounds:
+		return fmt.Errorf("%w: %w", ErrNotFound, failure)
+	}
+	f.tried, f.failures = 0, nil
+	_ = sleep(ctx, computeRetryDelay(f.roundCount))
+	return nil
+}
+
+// callWithFailover returns the first answer that ask obtains from a gateway. Otherwise it returns
+// ErrNotFound with the error of each, or ErrStale if they stay stale for Config.MaxStaleness.
+func callWithFailover[T any](ctx context.Context, c *Client, required freshness, ask func(context.Context, *connection) (T, error)) (answer T, err error) {
+	f := failover{client: c, required: required}
+	err = f.run(ctx, func(ctx context.Context, g *connection) error {
+		ctx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
+		defer cancel()
+		candidate, err := ask(ctx, g)
+		if err == nil {
+			answer = candidate
+		}
+		return err
+	})
+	return answer, err
+}
+
+// getArchiveTimeout returns the silence timeout of a request that a gateway answers from its disk.
+func (c *Client) getArchiveTimeout() time.Duration { return maxSilenceFactor * c.config.SilenceTimeout }
