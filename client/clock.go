@@ -29,6 +29,8 @@ type ledgerClock struct {
 	sealedTime, verifiedAt time.Time
 	// offset corrects the local clock.
 	offset time.Duration
+	// stalledTime is the sealedTime at which the latest failed synchronization ended.
+	stalledTime time.Time
 }
 
 func (k *ledgerClock) recordSeal(sealedTime, now time.Time) {
@@ -62,6 +64,18 @@ func (k *ledgerClock) adoptLowerBound(now time.Time) {
 	k.offset = k.computeLowerBound(now).Sub(now)
 }
 
+func (k *ledgerClock) recordStall() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.stalledTime = k.sealedTime
+}
+
+func (k *ledgerClock) isStalledAt(sealedTime time.Time) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return !sealedTime.After(k.stalledTime)
+}
+
 // Now returns the ledger's present time as far as this Client knows it, without network access. It is
 // the local time until verified seals contradict that. GetStatus and Read correct it in both directions.
 func (c *Client) Now() time.Time {
@@ -72,8 +86,12 @@ func (c *Client) Now() time.Time {
 	return local
 }
 
-// waitForSynchronization runs synchronizeClock once for all concurrent callers.
-func (c *Client) waitForSynchronization(ctx context.Context) {
+// waitForSynchronization runs synchronizeClock once for all concurrent callers, unless it has already
+// found that the ledger stands still at sealedTime or later.
+func (c *Client) waitForSynchronization(ctx context.Context, sealedTime time.Time) {
+	if c.clock.isStalledAt(sealedTime) {
+		return
+	}
 	select {
 	case <-c.synchronization.DoChan("", func() (any, error) { return nil, c.synchronizeClock() }):
 	case <-ctx.Done():
@@ -102,6 +120,7 @@ func (c *Client) synchronizeClock() error {
 			return err
 		}
 	}
+	c.clock.recordStall()
 	return nil
 }
 

@@ -74,7 +74,7 @@ func (c *Client) checkAge(ctx context.Context, sealedTime time.Time) error {
 	limit := c.config.MaxStaleness
 	lowerBound, local := c.clock.readTimes(time.Now())
 	if !c.config.TrustLocalClock && lowerBound.Sub(sealedTime) <= limit && local.Sub(sealedTime).Abs() > limit {
-		c.waitForSynchronization(ctx)
+		c.waitForSynchronization(ctx, sealedTime)
 		if _, local = c.clock.readTimes(time.Now()); sealedTime.Sub(local) > limit {
 			return fmt.Errorf("%w: the latest seal is %s ahead of the local clock, and no gateway's seal advances", ErrStale, sealedTime.Sub(local).Round(time.Second))
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -15,11 +16,11 @@ import (
 
 // connection selects the network of a client command.
 type connection struct {
-	directory, genesisPath string
-	config                 client.Config
+	directory, genesisPath, caPath string
+	config                         client.Config
 }
 
-// addConnectionFlags adds --dir, --genesis, --gateway, --prefer and --max-staleness to command.
+// addConnectionFlags adds the flags that select the network and configure the client.
 func addConnectionFlags(command *cobra.Command) *connection {
 	c, flags := &connection{}, command.Flags()
 	flags.StringVar(&c.directory, "dir", "", "the network's `DIRECTORY`, which supplies the genesis file and the gateways")
@@ -27,6 +28,8 @@ func addConnectionFlags(command *cobra.Command) *connection {
 	flags.StringSliceVar(&c.config.Gateways, "gateway", nil, "a gateway's `URL`, instead of those in --dir (repeatable)")
 	flags.IntVar(&c.config.PreferredCount, "prefer", 0, "use only the first `N` gateways until they fail (default: all)")
 	flags.DurationVar(&c.config.MaxStaleness, "max-staleness", client.DefaultMaxStaleness, "greatest age of a seal that counts as the latest")
+	flags.BoolVar(&c.config.TrustLocalClock, "trust-clock", false, "measure --max-staleness by this machine's clock even if all gateways disagree with it")
+	flags.StringVar(&c.caPath, "ca-file", "", "a PEM `FILE` with the authorities of https gateways (default: the system's)")
 	return c
 }
 
@@ -63,9 +66,26 @@ func (c *connection) openClient() (*client.Client, error) {
 		}
 		config.Gateways = manifest.Gateways
 	}
+	if c.caPath != "" {
+		if config.RootCAs, err = readCertificatePool(c.caPath); err != nil {
+			return nil, fmt.Errorf("--ca-file: %w", err)
+		}
+	}
 	ledger, err := client.New(genesisFile, config)
 	if err != nil {
 		return nil, fmt.Errorf("open the network of %s: %w", genesisPath, err)
 	}
 	return ledger, nil
+}
+
+func readCertificatePool(path string) (*x509.CertPool, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return pool, nil
 }

@@ -25,7 +25,7 @@ func newStatusCommand() *cobra.Command {
 			"gateway     %s (ready: %t)\nordered     height %d, %d transactions\nsealed      height %d, %d transactions, %s ago\n"+
 				"state root  %s\nconvicted   executors %v, verifiers %v\ndemoted     verifiers %v\n",
 			status.Gateway, status.IsReady, status.OrderedHeight, status.OrderedTransactions,
-			status.SealedHeight, status.SealedTransactions, time.Since(status.SealedTime).Round(time.Millisecond),
+			status.SealedHeight, status.SealedTransactions, ledger.Now().Sub(status.SealedTime).Round(time.Millisecond),
 			status.StateRoot, status.ConvictedExecutors, status.ConvictedVerifiers, status.DemotedVerifiers)
 		return err
 	})

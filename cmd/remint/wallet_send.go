@@ -46,7 +46,7 @@ var operationFields = map[string]struct {
 // codeAdvice says what to do after each failure, skip or refusal.
 var codeAdvice = map[protocol.Code]string{
 	protocol.CodeWrongChain:        "check that --genesis and --gateway belong to the same network",
-	protocol.CodeExpired:           "check this machine's clock, then send it again",
+	protocol.CodeExpired:           "send it again",
 	protocol.CodeUnknownAccount:    "check --account, or create the account with `remint wallet create-account`",
 	protocol.CodeWrongKey:          "use the account's current key file, which rotate-key may have replaced",
 	protocol.CodeCannotPayFee:      "fund the account with `remint wallet transfer`",
@@ -73,6 +73,9 @@ func getAdvice(codeName string) string {
 	return "send it again later"
 }
 
+// clockTimeout bounds the wait for the ledger's time before a transaction is signed.
+const clockTimeout = 5 * time.Second
+
 // walletSend is one command that sends an operation.
 type walletSend struct {
 	operation                                    client.Operation
@@ -85,7 +88,7 @@ func newWalletSendCommand(kind protocol.OperationKind) *cobra.Command {
 	command := &cobra.Command{Use: strings.ReplaceAll(kind.String(), "_", "-"), Short: operationSummaries[kind], Args: cobra.NoArgs}
 	send, flags := &walletSend{operation: client.Operation{Kind: kind, HasMaxPrice: kind == protocol.BuyDrop}, signer: addSignerFlags(command)}, command.Flags()
 	addReceiptFlag(command, &send.receiptPath)
-	flags.BoolVar(&send.isSignOnly, "sign-only", false, "print the signed transaction in base64, and do not send it")
+	flags.BoolVar(&send.isSignOnly, "sign-only", false, "print the signed transaction in base64, and do not send it (its expiry follows this machine's clock)")
 	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
 	send.operation.VisitFields(func(name string, value *uint64) {
 		flagName := strings.ReplaceAll(name, "_", "-")
@@ -123,8 +126,13 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if err != nil {
 		return err
 	}
-	expiry := time.Now().Add(client.DefaultLifetime)
-	transaction, err := session.ledger.SignWithNonce(account, key, s.operation, session.ledger.AllocateNonce(account), expiry)
+	if !s.isSignOnly {
+		// The status corrects a wrong clock before the ID is printed. Submit reports unreachable gateways.
+		statusCtx, cancel := context.WithTimeout(ctx, clockTimeout)
+		_, _ = session.ledger.GetStatus(statusCtx)
+		cancel()
+	}
+	transaction, err := session.ledger.Sign(account, key, s.operation)
 	if err != nil {
 		return err
 	}
@@ -135,7 +143,7 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	fmt.Fprintln(session.ErrOrStderr(), "Sending transaction", transaction.ID())
 	receipt, err := session.ledger.Submit(ctx, transaction)
 	if err != nil {
-		return explainSubmitError(err, transaction.ID(), expiry)
+		return explainSubmitError(err, transaction.ID(), transaction.Expiry())
 	}
 	event, err := session.ledger.VerifyTransaction(transaction.Bytes(), receipt.Proof)
 	if err != nil {

@@ -106,7 +106,7 @@ func (l *ledger) openClient(t *testing.T) *client.Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ledgerClient, err := client.New(genesisFile, client.Config{Gateways: []string{server.URL}, SilenceTimeout: 5 * time.Second})
+	ledgerClient, err := client.New(genesisFile, client.Config{Gateways: []string{server.URL}, SilenceTimeout: 5 * time.Second, TrustLocalClock: true})
 	if err != nil {
 		t.Fatal(err)
 	}
