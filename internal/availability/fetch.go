@@ -131,6 +131,9 @@ func (h *Holder) acceptFetched(sender peer.ID, batch *protocol.Batch, fingerprin
 			return
 		}
 		h.fetchedBatches.Inc()
+		if h.credits != nil {
+			h.credits.chargeBatch(batch, fingerprint)
+		}
 		h.store.put(&batch.Header, fingerprint, record, nil)
 		h.cacheBatch(fingerprint, batch)
 		h.finishFetch(fingerprint, batch)

@@ -3,6 +3,7 @@
 // A holder checks each BatchOffer against its header, syncs it, and only then answers with an
 // AvailabilityVote. It serves the batch to any BatchRequest until the sealed height reaches the
 // batch's ExpiryHeight (I5). A quota per author keeps faulty collectors from displacing the others.
+// An executor also refuses the batches of an author whose earlier ones did not pay (package credit).
 //
 // The store "batches" holds the batches, ordered by ExpiryHeight. All else is rebuilt from it.
 package availability
@@ -53,6 +54,8 @@ type Holder struct {
 	store  *batchStore
 	cache  *cache.FIFO[protocol.Hash, *protocol.Batch]
 
+	// credits is nil at a collector.
+	credits      *authorCredits
 	pendingBytes map[peer.ID]int
 	// replyLimits limits the bytes served to each peer, and requestLimit the node's own requests.
 	replyLimits  map[peer.ID]*rate.Limiter
@@ -82,6 +85,7 @@ func NewHolder(env node.Env, config Config) (*Holder, error) {
 	}
 	if env.Self().Role == peer.Executor {
 		h.cache = cache.NewFIFO[protocol.Hash, *protocol.Batch](executorCacheBytes)
+		h.credits = newAuthorCredits(config.Committee)
 	}
 	node.Handle(env, h.handleOffer, peer.Collector)
 	node.Handle(env, h.handleRequest, peer.Executor, peer.Consensus)
@@ -121,7 +125,7 @@ func (h *Holder) handleOffer(sender peer.ID, offer *protocol.BatchOffer) {
 	batch, committee := &offer.Batch, h.config.Committee
 	fingerprint := batch.Header.ComputeFingerprint()
 	if !h.isAcceptedAuthor(sender, &batch.Header) || committee.CheckBatchHeader(&batch.Header) != nil ||
-		!hasDeclaredSize(batch) || !h.mayPromise(&batch.Header, fingerprint) {
+		!hasDeclaredSize(batch) || !h.mayPromise(&batch.Header, fingerprint) || !h.chargeOffer(batch, fingerprint) {
 		h.refusedOffers.Inc()
 		h.acceptFetched(sender, batch, fingerprint)
 		return
@@ -162,7 +166,7 @@ func hasDeclaredSize(batch *protocol.Batch) bool {
 	for _, transaction := range batch.Transactions {
 		byteCount += len(transaction)
 	}
-	return byteCount == batch.Header.ByteCount
+	return byteCount == batch.Header.ByteCount && len(batch.Transactions) == batch.Header.TransactionCount
 }
 
 func (h *Holder) handleRequest(sender peer.ID, request *protocol.BatchRequest) {

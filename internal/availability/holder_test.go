@@ -209,7 +209,7 @@ func TestQuotaIsPerAuthorAndSurvivesRestart(t *testing.T) {
 }
 
 func TestPendingOffersAreBounded(t *testing.T) {
-	f := newFixture(t, executorID, simulation.Options{MaxWorkDelay: time.Hour})
+	f := newFixture(t, collectorID, simulation.Options{MaxWorkDelay: time.Hour})
 	var batch protocol.Batch
 	for range 100 {
 		batch = f.makeBatch(0, 50, protocol.MaxBatchTransactions)

@@ -41,12 +41,20 @@ func (c *Collector) getRetryDelay(gateway peer.ID) time.Duration {
 	switch {
 	case !c.chain.IsCurrent() || !c.canReachHolders():
 		return unavailableRetryDelay
-	case c.chain.GetBacklog() > c.committee.Parameters.WindowTransactions:
+	case c.exceedsWindowShare(gateway):
 		return backlogRetryDelay
-	case c.gatewayBytes[gateway] >= maxPendingBytes-c.pendingBytes:
+	case c.pendingBytes.byGateway[gateway] >= maxPendingBytes-c.pendingBytes.total:
 		return overloadRetryDelay
 	}
 	return 0
+}
+
+// exceedsWindowShare reports whether the window is full, and both the collector and gateway contribute to
+// that. The backlog of other authors or gateways is no reason for a refusal.
+func (c *Collector) exceedsWindowShare(gateway peer.ID) bool {
+	window := c.committee.Parameters.WindowTransactions
+	return c.chain.GetBacklog() > window && uint64(c.unsettled.total) >= window/uint64(len(c.committee.Collectors)) &&
+		c.unsettled.byGateway[gateway] > 0
 }
 
 // canReachHolders reports whether the votes of the reachable holders would form a certificate.
@@ -67,18 +75,28 @@ func (c *Collector) refuseRequest(gateway peer.ID, requestID uint64, retryDelay 
 	c.env.Send(&protocol.SubmitReply{RequestID: requestID, Refused: true, RetryDelayMs: uint64(retryDelay.Milliseconds())}, gateway)
 }
 
-func (c *Collector) reserveBytes(s *submission) {
-	s.cost = submissionOverheadBytes
-	for _, transaction := range s.transactions {
-		s.cost += len(transaction)
+func countBytes(request *protocol.SubmitRequest) int {
+	byteCount := submissionOverheadBytes
+	for _, transaction := range request.Transactions {
+		byteCount += len(transaction)
 	}
-	c.pendingBytes += s.cost
-	c.gatewayBytes[s.gateway] += s.cost
+	return byteCount
 }
 
-func (c *Collector) releaseBytes(s *submission) {
-	c.pendingBytes -= s.cost
-	if c.gatewayBytes[s.gateway] -= s.cost; c.gatewayBytes[s.gateway] == 0 {
-		delete(c.gatewayBytes, s.gateway)
+func (c *Collector) releaseBytes(s *submission) { c.pendingBytes.add(s.gateway.id, -s.byteCount) }
+
+// usage counts a resource in total and by gateway. The zero value is empty.
+type usage struct {
+	total     int
+	byGateway map[peer.ID]int
+}
+
+func (u *usage) add(gateway peer.ID, count int) {
+	if u.byGateway == nil {
+		u.byGateway = map[peer.ID]int{}
+	}
+	u.total += count
+	if u.byGateway[gateway] += count; u.byGateway[gateway] == 0 {
+		delete(u.byGateway, gateway)
 	}
 }

@@ -18,7 +18,8 @@ import (
 //   - silent sends nothing.
 //   - drop answers requests as if it had batched them, and drops them.
 //   - forge alters a signature of each certificate that it assembles for another author.
-var Behaviors = []string{"withhold", "garbage", "silent", "drop", "forge"}
+//   - flood also offers batches that pay no fee, without end. No block may order every second one yet.
+var Behaviors = []string{"withhold", "garbage", "silent", "drop", "forge", "flood"}
 
 // StartByzantine starts a collector with one of Behaviors.
 func StartByzantine(env node.Env, config Config, behavior string) error {
@@ -29,6 +30,9 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 	c, err := Start(faulty, config)
 	if err == nil && behavior == "garbage" {
 		c.newBatch = faulty.newGarbageBatch
+	}
+	if err == nil && behavior == "flood" {
+		startFlood(c, faulty.report)
 	}
 	return err
 }

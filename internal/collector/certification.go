@@ -50,8 +50,10 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 	}
 	c.certifications[fingerprint] = state
 	c.sendOffer(state, 1)
+	c.openSettlement(batch.Header, fingerprint, submissions)
 	for _, s := range submissions {
-		c.env.Send(&protocol.SubmitReply{RequestID: s.requestID, Fingerprint: fingerprint}, s.gateway)
+		s.reply.Fingerprint = fingerprint
+		c.env.Send(&s.reply, s.gateway.id)
 	}
 }
 
@@ -74,7 +76,7 @@ func (c *Collector) abandonBatch(state *certification) {
 	c.recordDuration(c.env.Now().Sub(state.startedAt))
 	for _, s := range state.submissions {
 		c.releaseBytes(s)
-		c.refuseRequest(s.gateway, s.requestID, unavailableRetryDelay)
+		c.refuseRequest(s.gateway.id, s.reply.RequestID, unavailableRetryDelay)
 	}
 }
 
@@ -115,8 +117,8 @@ func (c *Collector) scheduleRepeat(state *certification, repeat int) {
 	})
 }
 
-// handleStatus rebuilds the certificates that a new conviction has invalidated or made possible.
-func (c *Collector) handleStatus() {
+// rebuildCertificates rebuilds the certificates that a new conviction has invalidated or made possible.
+func (c *Collector) rebuildCertificates() {
 	convicted := c.chain.GetTip().Standing.ConvictedExecutors
 	if convicted.Equal(c.convicted) {
 		return

@@ -44,8 +44,11 @@ type Collector struct {
 
 	// connectedAt is the time of the first request, or zero.
 	connectedAt  time.Time
-	pendingBytes int
-	gatewayBytes map[peer.ID]int
+	pendingBytes usage
+	credits      *gatewayCredits
+	// unsettled counts the transactions of the settlements whose outcomes are unknown.
+	settlements map[protocol.Hash]*settlement
+	unsettled   usage
 
 	// queue holds the checked submissions of the next batch.
 	queue       []*submission
@@ -74,20 +77,26 @@ type metrics struct {
 	batchTimer, certifyTimer                                                    node.StageTimer
 }
 
-// submission is a request, or one part of a request that exceeds ChunkTransactions.
+// submission is the accepted part of a request.
 type submission struct {
-	gateway      peer.ID
-	requestID    uint64
-	receivedAt   time.Time
-	cost         int
+	gateway gatewayKey
+	// reply lacks only the fingerprint.
+	reply      protocol.SubmitReply
+	receivedAt time.Time
+	byteCount  int
+	// transactions is nil once batchedCount of them are in a batch.
 	transactions []protocol.RawTransaction
+	batchedCount int
+	// refunds holds what each executor's outcomes are worth, in ascending order.
+	refunds []int
 }
 
 // Start starts a collector.
 func Start(env node.Env, config Config) (*Collector, error) {
 	c := &Collector{
 		env: env, committee: config.Committee, newBatch: protocol.NewBatch, cancelPacing: func() {},
-		gatewayBytes:   map[peer.ID]int{},
+		credits:        newGatewayCredits(config.Committee),
+		settlements:    map[protocol.Hash]*settlement{},
 		certifications: map[protocol.Hash]*certification{},
 		assemblies:     map[protocol.BatchHeader]*tally{},
 		assemblyCounts: map[peer.ID]int{},
@@ -112,6 +121,7 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	}
 	node.Handle(env, c.handleSubmit, peer.Gateway)
 	node.Handle(env, c.handleVote, peer.Collector, peer.Executor)
+	node.Handle(env, c.handleOutcomes, peer.Executor)
 	return c, nil
 }
 
@@ -123,12 +133,26 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 	}
 	if len(request.Transactions) == 0 {
 		c.env.Send(&protocol.SubmitReply{RequestID: request.RequestID}, gateway)
+		return
 	}
-	for part := range slices.Chunk(request.Transactions, c.committee.Parameters.ChunkTransactions) {
-		s := &submission{gateway: gateway, requestID: request.RequestID, receivedAt: c.env.Now(), transactions: part}
-		c.reserveBytes(s)
-		c.env.Go(func() { s.transactions = c.selectValid(part) }, func() { c.enqueueSubmission(s) })
+	key := gatewayKey{id: gateway, address: c.env.GetLink(gateway).Address}
+	accepted := request.Transactions[:min(len(request.Transactions), c.committee.Parameters.ChunkTransactions)]
+	if accepted = accepted[:c.credits.chargePrefix(key, accepted)]; len(accepted) == 0 {
+		c.refuseRequest(gateway, request.RequestID, overloadRetryDelay)
+		return
 	}
+	s := &submission{
+		gateway: key, receivedAt: c.env.Now(), byteCount: countBytes(request),
+		reply: protocol.SubmitReply{RequestID: request.RequestID, ExcessCount: len(request.Transactions) - len(accepted)},
+	}
+	c.pendingBytes.add(gateway, s.byteCount)
+	c.env.Go(func() { s.transactions = c.selectValid(accepted) }, func() { c.enqueueSubmission(s) })
+}
+
+func (c *Collector) handleStatus() {
+	c.credits.advanceHeight(c.chain.GetTip().Height)
+	c.expireSettlements()
+	c.rebuildCertificates()
 }
 
 // selectValid runs off the loop.
@@ -150,7 +174,7 @@ func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protoc
 func (c *Collector) enqueueSubmission(s *submission) {
 	if len(s.transactions) == 0 {
 		c.releaseBytes(s)
-		c.env.Send(&protocol.SubmitReply{RequestID: s.requestID}, s.gateway)
+		c.env.Send(&s.reply, s.gateway.id)
 		return
 	}
 	capacity := c.committee.Parameters.ChunkTransactions
@@ -168,7 +192,7 @@ func (c *Collector) closeBatch() {
 	submissions, transactions := c.queue, make([]protocol.RawTransaction, 0, c.queuedCount)
 	c.queue, c.queuedCount = nil, 0
 	for _, s := range submissions {
-		transactions, s.transactions = append(transactions, s.transactions...), nil
+		transactions, s.batchedCount, s.transactions = append(transactions, s.transactions...), len(s.transactions), nil
 		c.metrics.batchTimer.Observe(c.env.Now().Sub(s.receivedAt))
 	}
 	c.metrics.transactions.Add(float64(len(transactions)))

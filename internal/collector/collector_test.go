@@ -140,7 +140,6 @@ func TestUnavailableCollectorRefusesAtOnce(t *testing.T) {
 		"no consensus":        crashNodes(peer.Consensus, 0, 4),
 		"no cluster majority": crashNodes(peer.Collector, 1, 5),
 		"no executor quorum":  crashNodes(peer.Executor, 0, 6),
-		"full window":         func(f *fixture) { f.status.Backlog = f.committee.Parameters.WindowTransactions + 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -166,8 +165,8 @@ func TestFloodingGatewayLeavesRoomForOthers(t *testing.T) {
 	}
 	f.runFor(50 * time.Millisecond)
 	floodID, otherID := f.sendRequest(0, transactions), f.sendRequest(1, f.makeTransactions(1))
-	if f.runFor(50 * time.Millisecond); !f.isRefused(floodID) || f.isRefused(otherID) || f.collector.pendingBytes > maxPendingBytes {
-		t.Fatalf("pendingBytes=%d: expected only the flooding gateway to be refused", f.collector.pendingBytes)
+	if f.runFor(50 * time.Millisecond); !f.isRefused(floodID) || f.isRefused(otherID) || f.collector.pendingBytes.total > maxPendingBytes {
+		t.Fatalf("pendingBytes=%d: expected only the flooding gateway to be refused", f.collector.pendingBytes.total)
 	}
 	f.requireIdle()
 }

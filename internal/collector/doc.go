@@ -12,6 +12,9 @@
 // copy of their votes, and it sends its own certificate to the consensus nodes of its site. They get it
 // after one wide-area delay, and the author's after three.
 //
+// Executors charge the collector for each batch (package credit), so it charges the gateways. It accepts
+// only the part of a request that the gateway can afford, and refunds it after the executors' BatchOutcomes.
+//
 // An empty SubmitRequest is a probe. It is answered like any other, and opens the connections that
 // an author needs. A collector that no gateway uses keeps only the two of its follower.
 //

@@ -185,7 +185,7 @@ func (f *fixture) getCertifiedBatch(requestID uint64) protocol.Batch {
 func (f *fixture) requireIdle() {
 	f.Helper()
 	f.runFor(15 * time.Second)
-	if c := f.collector; c.pendingBytes != 0 || len(c.gatewayBytes)+len(c.certifications)+len(c.assemblies)+len(c.queue) > 0 {
-		f.Fatalf("an idle collector holds %d bytes and %d certifications and assemblies", c.pendingBytes, len(c.certifications)+len(c.assemblies))
+	if c := f.collector; c.pendingBytes.total != 0 || len(c.pendingBytes.byGateway)+len(c.certifications)+len(c.assemblies)+len(c.queue) > 0 {
+		f.Fatalf("an idle collector holds %d bytes and %d certifications and assemblies", c.pendingBytes.total, len(c.certifications)+len(c.assemblies))
 	}
 }

@@ -86,10 +86,11 @@ func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics
 	}
 }
 
-// hasCapacity reports whether author uses less of each limit than is free. Any number of
-// high-volume authors then leaves capacity for one that uses little.
+// hasCapacity reports whether author may add a batch. Half of each limit is common, and the other half is
+// reserved in equal shares, which no other authors can take (I14).
 func (s *speculator) hasCapacity(author *authorQueue) bool {
-	return author.backlog < maxBacklog-s.backlog && author.byteCount < maxSpeculationBytes-s.byteCount
+	isWithinLimit := func(own, total, limit int) bool { return total < limit/2 || own <= limit/2/len(s.authors) }
+	return isWithinLimit(author.backlog, s.backlog, maxBacklog) && isWithinLimit(author.byteCount, s.byteCount, maxSpeculationBytes)
 }
 
 func (s *speculator) addBacklog(author *authorQueue, count int) {

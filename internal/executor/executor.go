@@ -146,6 +146,7 @@ func (e *Executor) handleDraw(r *result) {
 }
 
 func (e *Executor) handleSealed(sealed *replica.Sealed) {
+	e.holder.SettleBlock(sealed.Block.Block.Header.Height, sealed.Block.Effects)
 	e.releaseHeight(sealed.Block.Block.Header.Height)
 }
 

@@ -224,6 +224,7 @@ func (e *Executor) confirmResult(height uint64) {
 		return
 	}
 	e.primary.PushBlock(executed)
+	e.holder.SettleBlock(height, executed.Effects)
 	r.finalizedAt, r.readyAt = pending.finalizedAt, e.env.Now()
 	e.env.Logger().Debug("executed a finalized block", "height", height, "chunk_count", len(executed.Effects), "delay", r.readyAt.Sub(r.finalizedAt))
 	if len(executed.Effects) > 0 {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/remint/remint/internal/credit"
 )
 
 const (
@@ -33,6 +35,8 @@ type clientLimits struct {
 	// creditCount grows by one for each fee that the address's transactions paid, and each credit orders
 	// one conditional transaction outside the budgets. Only the loop writes it.
 	creditCount atomic.Int64
+	// skips is the fees of the address's transactions less their unexpected skips. Only the loop uses it.
+	skips credit.Balance
 }
 
 func (l *clientLimits) addCredit() { l.creditCount.Store(min(l.creditCount.Load()+1, maxCreditCount)) }
@@ -49,7 +53,7 @@ func (g *Gateway) getClientLimits(client string) *clientLimits {
 			requests:    rate.NewLimiter(requestsPerSecond, requestBurst),
 			unpaid:      rate.NewLimiter(unpaidPerSecond, unpaidBurst),
 			forgeries:   rate.NewLimiter(forgeriesPerSecond, forgeryBurst),
-			conditional: rate.NewLimiter(conditionalPerSecond/2, conditionalBurst/2),
+			conditional: rate.NewLimiter(conditionalPerSecond, conditionalBurst),
 			slots:       newWorkSlots(),
 		}
 	})

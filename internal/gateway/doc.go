@@ -10,6 +10,9 @@
 // may fix it. Copies of a pending transaction share it. Package routing has it ordered, and the seal
 // of its block produces the receipt. A congested skip is resubmitted while a client waits.
 //
+// Collectors charge the gateway for skipped transactions, so it charges the accounts (package credit).
+// A transaction waits while its account has more in flight than its recent fees justify.
+//
 // The receipt of an executed transaction leaves before the replica commits its block. Lookups that
 // arrive in between wait for that commit, and fail as unavailable after commitTimeout.
 //

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/gateway/admission"
 	"github.com/remint/remint/internal/gateway/index"
@@ -48,11 +46,11 @@ type Gateway struct {
 	chunks    *chunkFetcher
 	metrics   metrics
 
-	screenQueue       []*submission
-	screenJobCount    int
-	conditionalBudget *rate.Limiter
-	pending           map[protocol.Hash]*pendingTransaction
-	clients           *cache.Generational[string, *clientLimits]
+	screenQueue    []*submission
+	screenJobCount int
+	credits        *senderCredits
+	pending        map[protocol.Hash]*pendingTransaction
+	clients        *cache.Generational[string, *clientLimits]
 
 	// isReady repeats IsReady for other goroutines.
 	isReady atomic.Bool
@@ -72,12 +70,12 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	env := cmp.Or(config.ProcessEnv, epochEnv)
 	g := &Gateway{
 		env: env, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env),
-		router:            routing.NewRouter(epochEnv, config.Committee),
-		limiter:           admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32)), env.Random()),
-		chunks:            newChunkFetcher(epochEnv, config.Committee),
-		conditionalBudget: rate.NewLimiter(conditionalPerSecond, conditionalBurst),
-		clients:           cache.NewGenerational[string, *clientLimits](clientGenerationSize),
-		pending:           map[protocol.Hash]*pendingTransaction{},
+		router:  routing.NewRouter(epochEnv, config.Committee),
+		limiter: admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32)), env.Random()),
+		chunks:  newChunkFetcher(epochEnv, config.Committee),
+		credits: newSenderCredits(config.Committee),
+		clients: cache.NewGenerational[string, *clientLimits](clientGenerationSize),
+		pending: map[protocol.Hash]*pendingTransaction{},
 	}
 	g.latest.Store(config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))

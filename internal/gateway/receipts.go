@@ -47,6 +47,8 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	}
 	g.index.Flush()
 	g.router.HandleSealed(&sealed.Block.Block)
+	g.credits.height = sealed.Block.Block.Header.Height
+	g.router.Route(g.credits.takeFunded()...)
 	g.recordSealLag(&sealed.Block.Block)
 	g.IsReady()
 	close(*g.nextSeal.Swap(new(make(chan struct{}))))
@@ -76,7 +78,7 @@ func (g *Gateway) collectMatches(sealed *replica.Sealed, matches [][]match, isSk
 				g.retryCongested(p)
 			default:
 				p.attempt.Finish()
-				delete(g.pending, p.id)
+				g.settlePending(p, outcome.Reason)
 				matches[chunkIndex], hasMatch = append(matches[chunkIndex], match{pending: p, index: index}), true
 			}
 		}

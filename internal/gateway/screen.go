@@ -17,19 +17,23 @@ const (
 	maxScreenJobs         = 4
 	screenJobTransactions = 1024
 	signatureBatchSize    = 64
-	// The budget for transactions that the sealed state would skip but an unsealed one may fix. One
-	// address may use half of it, after its credits.
-	conditionalPerSecond = 500
-	conditionalBurst     = 4000
+	// An address's budget, after its credits, for transactions that the sealed state would skip but an
+	// unsealed one may fix.
+	conditionalPerSecond = 250
+	conditionalBurst     = 2000
+	// A transaction with less than minLifetimeMs left at the sealed time may expire before its block.
+	minLifetimeMs = 5000
 )
 
 // verdict is the result of screening one transaction.
 type verdict struct {
-	id protocol.Hash
+	id      protocol.Hash
+	account uint64
 	// code is the skip code in the sealed state at height, or CodeNone.
 	height      uint64
 	code        protocol.Code
 	isNonceUsed bool
+	expiresSoon bool
 	// answer is set if the transaction has executed, or if the gateway cannot tell.
 	answer *Update
 }
@@ -78,6 +82,7 @@ func (g *Gateway) checkAgainstState(checked []protocol.CheckedTransaction, verdi
 		for index := range checked {
 			transaction, v := &checked[index], &verdicts[index]
 			v.id, v.height, v.code = transaction.ID, height, contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &g.latest.Load().Parameters)
+			v.account, v.expiresSoon = transaction.Account, transaction.ExpiryMs < seal.Header.TimeMs+minLifetimeMs
 			// An executed transaction may since have expired or lost its key, and those codes come first.
 			v.isNonceUsed = v.code != protocol.CodeNone && transaction.Code == protocol.CodeNone &&
 				contract.IsNonceUsed(get(contract.MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce)
@@ -110,10 +115,13 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 				g.addUpdate(w, *v.answer)
 			case p != nil:
 				p.waiters = append(p.waiters, w)
-			case v.code == protocol.CodeNone || v.isConditional() && g.admitConditional(s.limits, now):
-				p = &pendingTransaction{id: v.id, waiters: []waiter{w}}
+			case !v.isDoubtful() || g.admitDoubtful(v, s.limits, now):
+				p = &pendingTransaction{id: v.id, waiters: []waiter{w}, wasExecutable: v.code == protocol.CodeNone}
 				g.pending[v.id] = p
-				attempts = append(attempts, g.startAttempt(p, raw, s.arrivedAt))
+				g.credits.attachSender(p, v.account)
+				if attempt := g.startAttempt(p, raw, s.arrivedAt); v.isDoubtful() || g.credits.spendOrWait(p) {
+					attempts = append(attempts, attempt)
+				}
 			default:
 				g.limiter.Cancel(s.ticket)
 				g.addUpdate(w, v.makeRefusal(s.limits))
@@ -131,18 +139,25 @@ func (v *verdict) isConditional() bool {
 		slices.Contains([]protocol.Code{protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee}, v.code)
 }
 
-// admitConditional charges one conditional transaction to the address with limits. It charges in overload
-// too, so that the prefilter then answers that address without signature checks.
-func (g *Gateway) admitConditional(limits *clientLimits, now time.Time) bool {
-	if limits.takeCredit() {
-		return !g.limiter.IsOverloaded()
+// isDoubtful reports whether the transaction may be skipped even if its account sends nothing else.
+func (v *verdict) isDoubtful() bool { return v.code != protocol.CodeNone || v.expiresSoon }
+
+// admitDoubtful charges a doubtful transaction to the common credit, and a conditional one also to the address
+// with limits. It charges the address in overload too, so that the prefilter then answers it without signature checks.
+func (g *Gateway) admitDoubtful(v *verdict, limits *clientLimits, now time.Time) bool {
+	if !v.isConditional() {
+		return v.code == protocol.CodeNone && g.credits.spendCommon(false)
 	}
-	return limits.conditional.AllowN(now, 1) && !g.limiter.IsOverloaded() && g.conditionalBudget.AllowN(now, 1)
+	hasCredit := limits.takeCredit()
+	return (hasCredit || limits.conditional.AllowN(now, 1)) && !g.limiter.IsOverloaded() && g.credits.spendCommon(hasCredit)
 }
 
 // makeRefusal returns the answer to a transaction that is not ordered. It is temporary if the address
 // with limits holds a receipt above v.height, whose transaction may have fixed this one.
 func (v *verdict) makeRefusal(limits *clientLimits) Update {
+	if v.code == protocol.CodeNone {
+		return Update{Refusal: RefusalRateLimited, RetryDelay: minRetryDelay}
+	}
 	if v.isConditional() && v.height < limits.receiptHeight.Load() {
 		return Update{Refusal: RefusalOverloaded, RetryDelay: minRetryDelay}
 	}

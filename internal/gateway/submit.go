@@ -67,10 +67,18 @@ type pendingTransaction struct {
 	id      protocol.Hash
 	waiters []waiter
 	attempt *routing.Transaction
+	sender  *sender
+	// isWaiting is set while the transaction lacks credit, and usesOwnCredit if its account supplied it.
+	isWaiting, usesOwnCredit bool
+	// wasExecutable is set if the sealed state admitted the transaction, so that its account has signed it.
+	wasExecutable bool
 	// congestionBackoff is the bound of the last backoff, and isBackingOff whether it still runs.
 	congestionBackoff time.Duration
 	isBackingOff      bool
 }
+
+// getLimits returns the limits of the address that submitted p first.
+func (p *pendingTransaction) getLimits() *clientLimits { return p.waiters[0].submission.limits }
 
 // Submit orders transactions for client, the address among which overload is shared fairly. deliver
 // receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
@@ -150,11 +158,25 @@ func (g *Gateway) retainIfAwaited(p *pendingTransaction) bool {
 	if slices.ContainsFunc(p.waiters, func(w waiter) bool { return w.submission.deliver != nil }) {
 		return true
 	}
-	delete(g.pending, p.id)
+	g.removePending(p)
 	for _, w := range p.waiters {
 		g.limiter.Cancel(w.submission.ticket)
 	}
 	return false
+}
+
+func (g *Gateway) removePending(p *pendingTransaction) {
+	delete(g.pending, p.id)
+	p.isWaiting = false
+	g.credits.detachSender(p)
+}
+
+// settlePending removes p, which was sealed with code.
+func (g *Gateway) settlePending(p *pendingTransaction, code protocol.Code) {
+	g.credits.recordOutcome(p, code)
+	if g.removePending(p); code.Status() == protocol.StatusSkipped && p.wasExecutable {
+		g.refuseWaiting(p.sender)
+	}
 }
 
 // retryCongested orders p again after a backoff. Past its expiry, that yields an expired skip.

@@ -20,7 +20,7 @@ import (
 // codedValues has every message, and every other type that is decoded on its own.
 var codedValues = []wire.Coder{
 	&SubmitRequest{}, &SubmitReply{}, &BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
-	&MissingBatch{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
+	&MissingBatch{}, &BatchOutcomes{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
 	&SignedResult{}, &DrawShare{}, &DrawNotice{}, &SupplyRequest{}, &SupplyReply{}, &ChunkPush{}, &VerifyRequest{}, &VerifyAcknowledgement{}, &VerifyRelease{},
 	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{}, &RelayOffer{}, &RelayRequest{}, &RelayAcknowledgement{}, &RelayedPush{},
 	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{}, &Transition{},

@@ -9,7 +9,8 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// SubmitRequest carries transactions from a gateway to a collector, which keeps them in one batch.
+// SubmitRequest carries transactions from a gateway to a collector, which keeps those that it accepts in
+// one batch.
 type SubmitRequest struct {
 	RequestID    uint64
 	Transactions []RawTransaction
@@ -34,6 +35,8 @@ type SubmitReply struct {
 	Fingerprint  Hash
 	Refused      bool
 	RetryDelayMs uint64
+	// ExcessCount is the number of transactions at the end of an accepted request that were left out.
+	ExcessCount int
 }
 
 // Spec implements node.Message.
@@ -45,6 +48,7 @@ func (m *SubmitReply) Code(c *wire.Codec) {
 	m.Fingerprint.Code(c)
 	c.Bool(&m.Refused)
 	wire.Uint(c, &m.RetryDelayMs)
+	wire.Uint(c, &m.ExcessCount)
 }
 
 // MaxAssemblers bounds the copies of an AvailabilityVote that an author can request.
@@ -145,3 +149,19 @@ func (*MissingBatch) Spec() node.MessageSpec { return node.MessageSpec{Type: 8, 
 
 // Code implements wire.Coder.
 func (m *MissingBatch) Code(c *wire.Codec) { m.Batch.Code(c) }
+
+// BatchOutcomes tells an author the outcome code of each transaction of its finalized batch. It is one
+// executor's unproven claim.
+type BatchOutcomes struct {
+	Fingerprint Hash
+	Codes       []Code
+}
+
+// Spec implements node.Message.
+func (*BatchOutcomes) Spec() node.MessageSpec { return node.MessageSpec{Type: 9, MaxBytes: 512} }
+
+// Code implements wire.Coder.
+func (m *BatchOutcomes) Code(c *wire.Codec) {
+	m.Fingerprint.Code(c)
+	wire.ListFunc(c, &m.Codes, MaxBatchTransactions, wire.Uint[Code])
+}

@@ -69,7 +69,7 @@ func New(env node.Env, config Config) (*Orderer, error) {
 	o := &Orderer{
 		env: env, Config: config, ordered: map[uint64]map[protocol.BatchHeader]struct{}{},
 		inbox:         inbox{senders: make([]senderState, len(config.Committee.Collectors))},
-		pool:          pool{entries: map[protocol.BatchHeader]*entry{}, authors: make([]authorState, len(config.Committee.Collectors))},
+		pool:          newPool(len(config.Committee.Collectors)),
 		proposalTimer: node.NewStageTimer(env, "certificate_to_proposal"), standingGauges: newStandingGauges(env),
 	}
 	tipHeight := config.Chain.GetTip().Height
@@ -109,11 +109,11 @@ func (o *Orderer) HandleFinalized(block *protocol.Block) {
 	})
 }
 
-// GetBacklog returns the number of pooled or finalized transactions that are not sealed.
+// GetBacklog returns the number of unsealed transactions that are finalized, or that the next block may order.
 func (o *Orderer) GetBacklog() uint64 {
 	tip := o.Chain.GetTip()
 	sealedHeight := min(max(o.Sealer.GetLatestSeal().Header.Height, tip.Standing.SealedHeight), tip.Height)
-	return o.pool.transactionCount + tip.OrderedTransactions - o.getHeader(nil, sealedHeight).OrderedTransactions
+	return o.pool.countOrderable(tip.Height+1) + tip.OrderedTransactions - o.getHeader(nil, sealedHeight).OrderedTransactions
 }
 
 // getHeader returns the header at height in the finalized chain extended by ancestors. A read error

@@ -40,8 +40,12 @@ type pool struct {
 	entries     map[protocol.BatchHeader]*entry
 	authors     []authorState
 	virtualTime uint64
-	// transactionCount is the total of the entries.
-	transactionCount uint64
+	// transactionCounts holds the totals of the entries, by ExpiryHeight.
+	transactionCounts map[uint64]uint64
+}
+
+func newPool(authorCount int) pool {
+	return pool{entries: map[protocol.BatchHeader]*entry{}, authors: make([]authorState, authorCount), transactionCounts: map[uint64]uint64{}}
 }
 
 func (p *pool) getAuthorQuota() int {
@@ -62,7 +66,17 @@ func (p *pool) add(certificate *protocol.Certificate, arrivedAt time.Time) {
 	author.nextTag = added.tag + uint64(max(header.TransactionCount, header.ByteCount/bytesPerCost, minBatchCost))
 	index, _ := slices.BinarySearchFunc(p.queue, added.tag+1, func(e *entry, tag uint64) int { return cmp.Compare(e.tag, tag) })
 	p.queue, p.entries[*header] = slices.Insert(p.queue, index, added), added
-	p.transactionCount += uint64(header.TransactionCount)
+	p.transactionCounts[header.ExpiryHeight] += uint64(header.TransactionCount)
+}
+
+// countOrderable returns the number of transactions that the block at height may order.
+func (p *pool) countOrderable(height uint64) (total uint64) {
+	for expiryHeight, count := range p.transactionCounts {
+		if expiryHeight <= height+protocol.MaxBatchLifetime {
+			total += count
+		}
+	}
+	return total
 }
 
 // markOrdered advances the virtual time to a finalized batch, which removeEntries then drops.
@@ -85,7 +99,9 @@ func (p *pool) removeEntries(isObsolete func(e *entry) bool) {
 			// Entries that were dropped without being ordered leave no lasting debt.
 			author.nextTag = min(author.nextTag, p.virtualTime+protocol.MaxBatchTransactions*protocol.MaxTransactionBytes/bytesPerCost)
 		}
-		p.transactionCount -= uint64(header.TransactionCount)
+		if p.transactionCounts[header.ExpiryHeight] -= uint64(header.TransactionCount); p.transactionCounts[header.ExpiryHeight] == 0 {
+			delete(p.transactionCounts, header.ExpiryHeight)
+		}
 		return true
 	})
 }

@@ -187,13 +187,13 @@ func (p *authorPool) decayFailures() {
 	}
 }
 
-// recordReply notes that a is alive, and honours the retry delay of a refusal.
+// recordReply notes that a is alive, and honours the retry delay of a whole or partial refusal.
 func (p *authorPool) recordReply(a *author, reply *protocol.SubmitReply) {
 	if !a.hasReplied {
 		p.active = nil
 	}
 	a.hasReplied, a.missedProbeCount = true, 0
-	if !reply.Refused {
+	if !reply.Refused && reply.ExcessCount == 0 {
 		return
 	}
 	now := p.env.Now()

@@ -172,15 +172,16 @@ func (r *Router) failRequest(q *request) {
 		r.pool.penalize(q.author)
 		q.hasPenalized = true
 	}
-	r.requeueTransactions(q)
+	r.requeueTransactions(q, 0)
 }
 
-func (r *Router) requeueTransactions(q *request) {
-	for _, transaction := range q.transactions {
+// requeueTransactions moves the transactions of q from firstIndex to the queue.
+func (r *Router) requeueTransactions(q *request, firstIndex int) {
+	for _, transaction := range q.transactions[firstIndex:] {
 		if !transaction.isFinished && transaction.ShouldRetry() {
 			r.queue = append(r.queue, transaction)
 			r.retryCounter.Inc()
 		}
 	}
-	q.transactions = nil
+	q.transactions = slices.Delete(q.transactions, firstIndex, len(q.transactions))
 }

@@ -41,7 +41,7 @@ func (t *Transaction) Finish() { t.isFinished = true }
 type request struct {
 	id     uint64
 	author *author
-	// transactions is nil after they have moved to other requests.
+	// transactions lacks those that have moved to other requests.
 	transactions      []*Transaction
 	arrivedAt, sentAt time.Time
 	wasLinkUp         bool
@@ -198,10 +198,13 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 		if q.hasReply {
 			r.failRequest(q)
 		} else {
-			r.requeueTransactions(q)
+			r.requeueTransactions(q, 0)
 		}
 	case !q.hasReply:
-		a.window = min(a.window+1, maxWindow)
+		if reply.ExcessCount == 0 {
+			a.window = min(a.window+1, maxWindow)
+		}
+		r.requeueTransactions(q, max(len(q.transactions)-reply.ExcessCount, 0))
 		r.recordPass(&r.replyStage, q, now)
 		q.hasReply, q.fingerprint, q.overtakenAt = true, reply.Fingerprint, time.Time{}
 		r.replyTimer.Observe(now.Sub(q.arrivedAt))
