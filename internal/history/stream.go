@@ -8,6 +8,8 @@ import (
 	"os"
 	"runtime"
 	"strings"
+
+	"github.com/remint/remint/internal/fileio"
 )
 
 const (
@@ -34,7 +36,7 @@ func ReadRecords(path string, visit func(record *Record, lineNumber int)) error 
 	pending := make(chan chan segment, min(runtime.GOMAXPROCS(0), maxParserCount))
 	stopped := make(chan struct{})
 	defer close(stopped)
-	go startParsers(file, pending, stopped)
+	go startParsers(fileio.NewTextReader(file), pending, stopped)
 
 	lineNumber := 1
 	for result := range pending {

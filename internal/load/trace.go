@@ -10,6 +10,7 @@ import (
 	"io"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
@@ -160,8 +161,8 @@ func (p *lineParser) parseInteger(name string, value *uint64) {
 }
 
 func (p *lineParser) parseString(name string) (value string) {
-	if json.Unmarshal(p.fields[name], &value) != nil {
-		p.reject(name, "a string")
+	if json.Unmarshal(p.fields[name], &value) != nil || !utf8.Valid(p.fields[name]) {
+		p.reject(name, "a string in UTF-8")
 	}
 	return value
 }

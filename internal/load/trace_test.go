@@ -40,7 +40,8 @@ func TestTraceToleratesEditorFormats(t *testing.T) {
 func TestTraceErrorsNameLineAndField(t *testing.T) {
 	for line, expected := range map[string]string{
 		`{"at_ms":5,`: "invalid JSON",
-		`{"at_ms":5,"op":"get_drop","drop":1,"drop":2}`: `duplicate field "drop"`,
+		`{"at_ms":5,"op":"get_drop","drop":1,"drop":2}`:                            `duplicate field "drop"`,
+		`{"at_ms":5,"account":1,"op":"buy_drop","drop":1,"metadata":"` + "\xe9\"}": "a string in UTF-8",
 		`null`:                                                                         "expected a JSON object",
 		`{"op":"get_drop","drop":1}`:                                                   `"at_ms" is missing`,
 		`{"at_ms":4,"op":"get_drop","drop":1}`:                                         `"at_ms" is 4, expected at least 5`,
