@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -50,8 +51,8 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// buildTags selects the binary under test. Package variables of tagged files extend it.
-var buildTags []string
+// buildTags and buildFlags select the binary under test. Files with build constraints extend them.
+var buildTags, buildFlags []string
 
 var buildBinary = sync.OnceValue(func() error {
 	// The test cache depends on the files that the test process inspects, and not on the compiler's.
@@ -60,7 +61,7 @@ var buildBinary = sync.OnceValue(func() error {
 			return err
 		}
 	}
-	build := exec.Command("go", "build", "-tags", strings.Join(buildTags, ","), "-o", binaryPath, "../cmd/remint")
+	build := exec.Command("go", slices.Concat([]string{"build"}, buildFlags, []string{"-tags", strings.Join(buildTags, ","), "-o", binaryPath, "../cmd/remint"})...)
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build remint: %w\n%s", err, output)
 	}

@@ -161,7 +161,7 @@ func (n *network) requireNoExit() {
 	for _, name := range slices.Sorted(maps.Keys(n.running)) {
 		if p := n.running[name]; p.hasExited() {
 			log := readFile(n.T, n.getLogPath(name))
-			n.Fatalf("%s exited (%s); its log ends with:\n%s", name, p.command.ProcessState, log[max(len(log)-3000, 0):])
+			n.Fatalf("%s exited (%s); its log ends with:\n%s", name, p.command.ProcessState, log[max(len(log)-12000, 0):])
 		}
 	}
 }
