@@ -1,6 +1,8 @@
 package contract
 
 import (
+	"math"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 )
@@ -8,7 +10,7 @@ import (
 // Access is how an operation may use one of its inputs.
 type Access uint8
 
-// Only AccessRead and AccessWrite reveal a value, so only they can be congested.
+// Only AccessRead and AccessWrite reveal a value.
 const (
 	// AccessDeferred allows Exists, Subtract and SetPublicKey.
 	AccessDeferred Access = iota
@@ -56,4 +58,17 @@ func AppendInputs(inputs []Input, transaction *protocol.Transaction) []Input {
 		return append(inputs, Input{MakeAccountKey(operation.To), AccessDeferred})
 	}
 	return inputs
+}
+
+// GetMaxPayment bounds what operation takes from its sender, apart from the fee.
+func GetMaxPayment(operation *protocol.Operation) uint64 {
+	switch {
+	case operation.Kind == protocol.Transfer:
+		return operation.Amount
+	case operation.Kind == protocol.BuyDrop && !operation.HasMaxPrice:
+		return math.MaxUint64
+	case operation.Kind == protocol.BuyDrop || operation.Kind == protocol.BuyItem:
+		return operation.MaxPrice
+	}
+	return 0
 }

@@ -27,8 +27,8 @@ type Host interface {
 	HasTimeReached(timeMs uint64) bool
 	// Write replaces the value of key and takes ownership of value.
 	Write(key state.Key, value []byte)
-	// Amend is a Write that does not count towards congestion. It must not change what a run that
-	// calls Amend observes of key, so that consecutive calls do not form a dependency chain.
+	// Amend is a Write whose repetition does not count towards congestion. It must not change what
+	// a run that calls Amend observes of key, so that consecutive calls do not form a dependency chain.
 	Amend(key state.Key, value []byte)
 	// Subtract lowers the counter of key by amount, unless it would become negative.
 	Subtract(key state.Key, amount uint64) bool

@@ -44,13 +44,12 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 	if code := contract.CheckAdmission(getValue, &c.CheckedTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
 		return code
 	}
-	for _, observed := range [...]*slot{c.readable, c.writable} {
-		if observed != nil && observed.writeChunk == at.chunk && int(observed.writeCount) >= t.parameters.CongestionLimit {
-			return protocol.CodeCongested
-		}
+	balance := contract.GetCounter(c.inputs[0].value) - fee
+	if c.dependencies = t.measureDependencies(at, balance); int(c.dependencies.all) >= t.parameters.CongestionLimit {
+		return protocol.CodeCongested
 	}
 	account, nonces, feePool := t.access(c.inputs[0]), t.access(c.nonces), t.access(t.feePool)
-	account.value = t.arena.replaceCounter(account.value, contract.GetCounter(account.value)-fee)
+	account.value = t.arena.replaceCounter(account.value, balance)
 	nonces.value = contract.AppendUsedNonce(t.arena.reserveBytes(contract.NoncesPerWord/8), nonces.value, c.Nonce)
 	feePool.value = t.arena.replaceCounter(feePool.value, contract.GetCounter(feePool.value)+fee)
 	return protocol.CodeNone
@@ -90,16 +89,19 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 		}
 		target := t.access(t.getCandidateSlot(at.candidate, call.key))
 		answer, next := call.evaluate(target.value, t.timeMs, &t.arena)
-		switch {
-		case answer != call.answer:
+		if answer != call.answer {
 			return 0, false
+		}
+		switch t.recordDepth(at, call, target); {
 		case call.kind == callWrite:
-			target.countWrite(at.chunk)
+			target.unchangedCount = 0
 		case call.kind == callAmend:
 			target.unchangedCount++
 		case call.kind == callAllocate && run.code == protocol.CodeNone:
 			allocated = contract.GetCounter(target.value)
-			t.access(t.getCandidateSlot(at.candidate, contract.MakeAllocatedKey(call.key, allocated))).value = call.value
+			record := t.access(t.getCandidateSlot(at.candidate, contract.MakeAllocatedKey(call.key, allocated)))
+			// The record's key depends on every earlier allocation.
+			record.value, record.depth = call.value, keyDepth{chunk: at.chunk, record: target.depth.counter}
 		}
 		target.value = next
 	}

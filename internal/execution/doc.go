@@ -23,10 +23,16 @@
 //
 // # Chunks
 //
-// A transaction is congested if a key that it may read was written CongestionLimit times in its
-// chunk by contract.Host.Write (Amend does not count). A chunk's writes are the keys whose value it
-// changed. Its proof covers exactly the keys that its admissions and valid runs accessed. Its work
-// digest is the Merkle root of the digests of its executed transactions.
+// A chunk's writes are the keys whose value it changed. Its proof covers exactly the keys that its
+// admissions and valid runs accessed. Its work digest is the Merkle root of the digests of its
+// executed transactions.
+//
+// # Congestion
+//
+// A transaction depends on the earlier ones of its chunk that created or replaced one of its inputs.
+// It also depends on those that paid its sender, unless the sender's other funds cover the fee and
+// contract.GetMaxPayment. Its depth is 1 more than the highest of theirs, and it is congested if
+// that exceeds CongestionLimit. Under protocol.Rules1, only the writes to a single key count.
 //
 // # Workers
 //

@@ -99,7 +99,7 @@ type scenario struct {
 func generateScenario(seed uint64) *scenario {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &scenario{accountCount: 2 + random.IntN(6), balance: 5 << random.IntN(8), committee: newCommittee(protocol.Parameters{
-		Work: 2, Fee: 1, ChunkTransactions: 8 << random.IntN(4), CongestionLimit: 1 + random.IntN(4),
+		RulesVersion: protocol.Rules1 + protocol.RulesVersion(min(seed%3, 1)), Work: 2, Fee: 1, ChunkTransactions: 8 << random.IntN(4), CongestionLimit: 1 + random.IntN(4),
 	})}
 	var history []protocol.RawTransaction
 	for height := range uint64(4) {
@@ -121,6 +121,7 @@ func (s *scenario) generateTransaction(random *rand.Rand, history []protocol.Raw
 			Kind: protocol.OperationKind(1 + random.IntN(9)), To: drawAccount(), Amount: drawAmount(), Drop: random.Uint64N(3),
 			Serial: random.Uint64N(2), Price: drawAmount(), MaxPrice: drawAmount(), Supply: random.Uint64N(8), Limit: random.Uint64N(3),
 			RoyaltyBps: random.Uint64N(11_000), StartTimeMs: startTimeMs + random.Uint64N(300), PublicKey: keys[random.IntN(8)/7].Public(),
+			HasMaxPrice: len(history)%3 == 0, HasCreator: len(history)%9 == 0,
 		},
 	}
 	if operation := &transaction.Operation; operation.Kind >= protocol.ListItem && random.IntN(3) > 0 {
@@ -164,7 +165,7 @@ func (r *reference) checkOutput(t reporter, next testBlock, output *execution.Ou
 	r.ledger.TimeMs = next.block.Header.TimeMs
 	for index, headers := range r.committee.SplitChunks(next.block, nil) {
 		before := maps.Clone(r.ledger.Values)
-		clear(r.ledger.WriteCounts)
+		r.ledger.StartChunk()
 		var outcomes []protocol.Outcome
 		var digests []protocol.Hash
 		for _, transaction := range protocol.CheckTransactions(r.committee.ChainID, protocol.ListTransactions(batches[:len(headers)])) {

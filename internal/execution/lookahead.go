@@ -9,7 +9,7 @@ import (
 )
 
 // hedgeThreshold is the number of plans that must find a wrongly refused transaction before the
-// lookahead assumes a chain of payments or key changes, which congestion does not bound.
+// lookahead assumes a chain of payments or key changes, which may span chunks.
 const hedgeThreshold = 4
 
 // typicalAccessCount covers the journal entries of most transactions.
@@ -22,6 +22,7 @@ type lookahead struct {
 	wastedRunCount int
 	// refutedPlanCount counts the plans that admitted or reran a transaction with wasRefused.
 	refutedPlanCount int
+	stalls           stallCounter
 }
 
 // conflict describes the unresolved transactions of one plan that may write a slot.
@@ -66,7 +67,12 @@ func (t *transition) planRequests(horizon int, strategy strategy) []request {
 	var requests []request
 	positions := t.positions[t.committedCount:min(t.committedCount+horizon, len(t.positions))]
 	t.journal = slices.Grow(t.journal, typicalAccessCount*len(positions))
-	for _, at := range positions {
+	stalls := &t.lookahead.stalls
+	if stalls.chunk != positions[0].chunk {
+		*stalls = stallCounter{chunk: positions[0].chunk}
+	}
+	isStalled := strategy.allowsHedging && stalls.count > t.parameters.CongestionLimit
+	for index, at := range positions {
 		c := at.candidate
 		next := request{candidate: c}
 		forecast := t.forecastTransaction(at, strategy)
@@ -74,13 +80,18 @@ func (t *transition) planRequests(horizon int, strategy strategy) []request {
 		case c.isInFlight:
 		case forecast == forecastUnresolved:
 			next.needsRun, next.inputs = true, c.getInputs()
-			isRefuted = isRefuted || c.wasRefused
+			if isRefuted = isRefuted || c.wasRefused; index == 0 {
+				stalls.count++
+			}
 		case forecast == forecastRefused:
 			c.wasRefused = true
 			if isHedging && !c.isHedged {
 				next.needsRun, next.inputs, c.isHedged = true, c.getInputs(), true
 				next.inputs[0] = t.arena.replaceCounter(next.inputs[0], math.MaxUint64)
 			}
+		}
+		if isStalled && at.chunk == stalls.chunk && !c.isInFlight && !next.needsRun {
+			next.inputs, next.needsRun = t.planHedge(at)
 		}
 		if !c.isInFlight && (next.needsRun || !c.isChecked) {
 			requests = append(requests, next)

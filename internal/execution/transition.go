@@ -36,10 +36,12 @@ type candidate struct {
 	// candidates with its allocator all succeed.
 	allocated      *slot
 	allocationRank int32
+	// dependencies is that of the latest admission.
+	dependencies dependencyDepth
 
 	// The remaining fields are the lookahead's.
 	isInFlight, wasRefused, isHedged bool
-	requestedRunCount                int
+	requestedRunCount, hedgeCount    int
 }
 
 // position is one ordered copy of a transaction.

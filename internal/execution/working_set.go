@@ -11,19 +11,10 @@ import (
 // version is the part of a slot that the journal restores.
 type version struct {
 	value []byte
-	// writeCount counts the contract's writes in the chunk with index writeChunk.
-	writeChunk, writeCount int32
+	depth keyDepth
 	// unchangedCount counts the executed transactions since the last write that may have written
 	// the key and did not, or only amended it.
 	unchangedCount int32
-}
-
-func (v *version) countWrite(chunk int32) {
-	if v.writeChunk != chunk {
-		v.writeChunk, v.writeCount = chunk, 0
-	}
-	v.writeCount++
-	v.unchangedCount = 0
 }
 
 // slot is the state of one key during a transition.

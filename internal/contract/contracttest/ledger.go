@@ -1,5 +1,5 @@
 // Package contracttest is a sequential, map-based ledger. It is the reference for tests of the
-// contract and of the parallel engine, with which it shares no code.
+// contract, the simulated network and the parallel engine, with which it shares no code.
 package contracttest
 
 import (
@@ -18,13 +18,14 @@ type Ledger struct {
 	Values     map[state.Key][]byte
 	Parameters protocol.Parameters
 	TimeMs     uint64
-	// WriteCounts counts the calls of Host.Write for each key. The caller clears it for each chunk.
-	WriteCounts map[state.Key]int
+	// Changes holds the Values that the current chunk has stored.
+	Changes map[state.Key][]byte
+	effects []effect
 }
 
 // NewLedger returns a ledger with a copy of the values of trie.
 func NewLedger(trie *state.Trie, parameters protocol.Parameters) *Ledger {
-	l := &Ledger{Values: map[state.Key][]byte{}, Parameters: parameters, WriteCounts: map[state.Key]int{}}
+	l := &Ledger{Values: map[state.Key][]byte{}, Changes: map[state.Key][]byte{}, Parameters: parameters}
 	trie.Scan(state.Key{}, func(entry state.Entry) bool {
 		l.Values[entry.Key] = slices.Clone(entry.Leaf.Value)
 		return true
@@ -32,39 +33,48 @@ func NewLedger(trie *state.Trie, parameters protocol.Parameters) *Ledger {
 	return l
 }
 
+// StartChunk clears Changes, and the dependencies that count towards congestion.
+func (l *Ledger) StartChunk() {
+	clear(l.Changes)
+	l.effects = nil
+}
+
+func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
+	maps.Copy(l.Values, changes)
+	maps.Copy(l.Changes, changes)
+}
+
 // ExecuteTransaction applies transaction. The digest is zero if the transaction is skipped.
 func (l *Ledger) ExecuteTransaction(transaction *protocol.CheckedTransaction) (protocol.Outcome, protocol.Hash) {
-	h := &host{ledger: l, changes: map[state.Key][]byte{}}
+	h := &host{ledger: l, sender: contract.MakeAccountKey(transaction.Account), changes: map[state.Key][]byte{}}
 	if code := contract.CheckAdmission(h.Read, transaction, l.TimeMs, &l.Parameters); code != protocol.CodeNone {
 		return protocol.Outcome{Reason: code}, protocol.Hash{}
 	}
-	for _, input := range contract.AppendInputs(nil, &transaction.Transaction) {
-		if l.WriteCounts[input.Key] >= l.Parameters.CongestionLimit {
-			return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
-		}
+	if h.depth, h.senderDepth = l.measureDepth(&transaction.Transaction); h.depth > l.Parameters.CongestionLimit {
+		return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
 	}
 	nonceKey := contract.MakeNonceKey(transaction.Account, transaction.Nonce)
 	h.changes[nonceKey] = contract.AppendUsedNonce(nil, h.Read(nonceKey), transaction.Nonce)
 	h.Subtract(contract.MakeAccountKey(transaction.Account), l.Parameters.Fee)
 	h.Credit(contract.MakeFeePoolKey(), l.Parameters.Fee)
-	maps.Copy(l.Values, h.changes)
+	l.applyChanges(h.changes)
 	code, digest := contract.Run(h, transaction, l.Parameters.RulesVersion, l.Parameters.Work)
 	if code != protocol.CodeNone {
 		return protocol.Outcome{Reason: code}, digest
 	}
-	maps.Copy(l.Values, h.changes)
-	for _, key := range h.writtenKeys {
-		l.WriteCounts[key]++
-	}
+	l.applyChanges(h.changes)
+	l.effects = append(l.effects, h.effects...)
 	return protocol.Outcome{Allocated: h.allocated}, digest
 }
 
 // host is the contract.Host of one transaction. It buffers its changes.
 type host struct {
-	ledger      *Ledger
-	changes     map[state.Key][]byte
-	writtenKeys []state.Key
-	allocated   uint64
+	ledger             *Ledger
+	sender             state.Key
+	changes            map[state.Key][]byte
+	effects            []effect
+	depth, senderDepth int
+	allocated          uint64
 }
 
 func (h *host) Read(key state.Key) []byte {
@@ -94,10 +104,12 @@ func (h *host) HasPrefix(key state.Key, prefix []byte) bool {
 func (h *host) HasTimeReached(timeMs uint64) bool { return h.ledger.TimeMs >= timeMs }
 
 func (h *host) Write(key state.Key, value []byte) {
-	h.changes[key], h.writtenKeys = value, append(h.writtenKeys, key)
+	h.changes[key], h.effects = value, append(h.effects, effect{kind: effectWrite, key: key, depth: h.depth})
 }
 
-func (h *host) Amend(key state.Key, value []byte) { h.changes[key] = value }
+func (h *host) Amend(key state.Key, value []byte) {
+	h.changes[key], h.effects = value, append(h.effects, effect{kind: effectRecord, key: key, depth: h.senderDepth})
+}
 
 func (h *host) Subtract(key state.Key, amount uint64) bool {
 	if h.getCounter(key) < amount {
@@ -116,16 +128,25 @@ func (h *host) Add(key state.Key, amount, limit uint64) bool {
 	return true
 }
 
-func (h *host) Credit(key state.Key, amount uint64) { h.setCounter(key, h.getCounter(key)+amount) }
+func (h *host) Credit(key state.Key, amount uint64) {
+	if h.setCounter(key, h.getCounter(key)+amount); key != h.sender {
+		h.effects = append(h.effects, effect{kind: effectCredit, key: key, depth: h.depth, amount: amount})
+	}
+}
 
 func (h *host) Allocate(counter state.Key, limit uint64, record []byte) bool {
 	if h.allocated = h.getCounter(counter); !h.Add(counter, 1, limit) {
 		return false
 	}
-	h.changes[contract.MakeAllocatedKey(counter, h.allocated)] = record
+	key := contract.MakeAllocatedKey(counter, h.allocated)
+	_, earlierDepth, _ := h.ledger.summarizeEffects(effectAllocation, counter)
+	h.changes[key] = record
+	h.effects = append(h.effects,
+		effect{kind: effectAllocation, key: counter, depth: h.depth}, effect{kind: effectRecord, key: key, depth: max(h.depth, earlierDepth)})
 	return true
 }
 
 func (h *host) SetPublicKey(key state.Key, publicKey eddsa.PublicKey) {
 	h.changes[key] = contract.Account{PublicKey: publicKey, Balance: h.getCounter(key)}.Encode()
+	h.effects = append(h.effects, effect{kind: effectRecord, key: key, depth: h.depth})
 }
