@@ -10,8 +10,9 @@
 //	SignedResult   to every consensus node   after each block; repeated until the seal
 //	DrawShare      from consensus nodes      combined into the draw; may precede the own result
 //	DrawNotice     to the first aggregators  and to every consensus node with each repeat
-//	SupplyRequest  from verifiers            a lease on their first-stage chunks; see SupplyReply
-//	ChunkPush      to leasing verifiers      right after the draw, and on a new lease for unsealed results
+//	VerifierReport from verifiers            their load and preferred supplier; see package scheduling
+//	SupplyPromise  between executors         for each result that precedes its draw
+//	ChunkPush      to supplied verifiers     right after the draw
 //	RelayRequest   to workers                at a high rate, a ChunkPush to forward; see RelayOffer
 //	ChunkRequest   from verifiers, gateways  unsealed or recently sealed chunks; see ChunkReply
 //	MissingBatch   to every consensus node   while nobody serves an ordered batch

@@ -88,17 +88,19 @@ func (d *drawer) handleShare(sender peer.ID, share *protocol.DrawShare) {
 	}
 }
 
+// hasQuorum reports whether the shares for r suffice, if they are valid.
+func (d *drawer) hasQuorum(r *result) bool {
+	shares := d.heights[r.getHeight()]
+	return shares != nil && shares.tallies[r.id] != nil && shares.tallies[r.id].Count() >= d.committee.GetQuorum()
+}
+
 // combineShares computes the draw of r if it has a quorum of shares and still needs one.
 func (d *drawer) combineShares(r *result) {
-	shares := d.heights[r.getHeight()]
-	if shares == nil || r.draw != nil || r.isCombining || len(r.output.ChunkData) == 0 || r.getHeight() <= d.primary.GetNetworkHeight() {
-		return
-	}
-	tally, quorum := shares.tallies[r.id], d.committee.GetQuorum()
-	if tally == nil || tally.Count() < quorum {
+	if r.draw != nil || r.isCombining || len(r.output.ChunkData) == 0 || r.getHeight() <= d.primary.GetNetworkHeight() || !d.hasQuorum(r) {
 		return
 	}
 	r.isCombining = true
+	tally, quorum := d.heights[r.getHeight()].tallies[r.id], d.committee.GetQuorum()
 	candidates := tally.Shares()
 	var draw bls.Signature
 	var isValid bool

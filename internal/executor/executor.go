@@ -97,8 +97,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start batch holder: %w", err)
 	}
-	e.supplier = newSupplier(env, config.Committee, e.primary, &e.results)
-	e.supplier.relay = startRelay(env, &config, e.supplier.getLessees)
+	e.supplier = newSupplier(env, &config, e.primary)
 	e.drawer = newDrawer(env, config.Committee, e.primary, &e.results, e.handleDraw)
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
 	e.early = earlyQueue{blocks: map[uint64]*earlyBlock{}, penaltyEnds: make([]time.Time, len(config.Committee.Consensus))}

@@ -8,16 +8,14 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
 
-func TestResultIsSignedDrawnSuppliedAndRevealed(t *testing.T) {
+func TestResultIsSignedDrawnServedAndRevealed(t *testing.T) {
 	n := newNetwork(t)
 	verifier, supplier := n.verifier.ID(), n.nodes[3].ID()
-	n.verifier.Env().Send(&protocol.SupplyRequest{}, supplier)
 	// The supplier must fetch a batch, so the shares and a chunk request precede its result.
 	headers := []protocol.BatchHeader{n.offerBatch(0, 1, 2, 3), n.offerBatch(0, 1, 2)}
 	n.runFor(50 * time.Millisecond)
@@ -43,22 +41,6 @@ func TestResultIsSignedDrawnSuppliedAndRevealed(t *testing.T) {
 	}
 	if !slices.ContainsFunc(n.executors, func(e *Executor) bool { return e.drawer.faulty.Has(0) }) {
 		t.Fatal("no executor ignores consensus node 0 after its invalid share")
-	}
-	var expectedIndexes, pushedIndexes []int
-	assignment := n.committee.AssignVerifiers(header, n.chain.SignByThreshold(n.committee.MakeDrawStatement(request.ResultID)))
-	for chunkIndex := range output.ChunkData {
-		if slices.Contains(assignment.GetSample(chunkIndex, 0), verifier.Index) {
-			expectedIndexes = append(expectedIndexes, chunkIndex)
-		}
-	}
-	for _, push := range listSent[*protocol.ChunkPush](n, supplier.Index, verifier) {
-		if _, err := execution.VerifyChunk(n.committee, &push.Ticket.Header, &push.Ticket.Proof.Chunk, push.Data); err != nil {
-			t.Fatal(err)
-		}
-		pushedIndexes = append(pushedIndexes, push.Ticket.Proof.Path.Index)
-	}
-	if len(expectedIndexes) == 0 || !slices.Equal(pushedIndexes, expectedIndexes) || len(listSent[*protocol.ChunkPush](n, 0, verifier)) > 0 {
-		t.Fatalf("pushed chunks %v, expected %v from the supplier only", pushedIndexes, expectedIndexes)
 	}
 
 	n.chain.SealResult(output.Executed.Result)
@@ -186,84 +168,6 @@ func TestContradictingSealStopsTheExecutor(t *testing.T) {
 	n.world.RunFor(time.Second)
 	if err := n.world.Err(); err == nil || !strings.Contains(err.Error(), "same input") {
 		t.Fatalf("error is %v, expected a contradicting seal", err)
-	}
-}
-
-func TestLeasesAreLimitedToAShareOfTheVerifiers(t *testing.T) {
-	n := newNetwork(t)
-	envs := []node.Env{n.verifier.Env()}
-	for _, id := range n.committee.ListIDs(peer.Verifier)[1:] {
-		envs = append(envs, n.world.AddNode(id, nil).Env())
-	}
-	checkLease := func(verifierIndex int, expected bool) {
-		t.Helper()
-		envs[verifierIndex].Send(&protocol.SupplyRequest{}, n.nodes[0].ID())
-		n.runFor(50 * time.Millisecond)
-		if replies := listSent[*protocol.SupplyReply](n, 0, envs[verifierIndex].Self()); replies[len(replies)-1].Accepted != expected {
-			t.Fatalf("verifier %d: Accepted=%t, expected %t", verifierIndex, !expected, expected)
-		}
-	}
-	checkLease(0, true)
-	checkLease(1, true)
-	checkLease(2, false)
-	checkLease(1, true)
-	envs[1].Send(&protocol.SupplyRequest{Cancel: true}, n.nodes[0].ID())
-	n.runFor(50 * time.Millisecond)
-	checkLease(2, true)
-	n.finalizeBlock(nil, protocol.Decision{Kind: protocol.ConvictWrongResult, Index: 1}, protocol.Decision{Kind: protocol.ConvictWrongResult, Index: 2})
-	checkLease(3, true)
-	n.finalizeBlock(nil, protocol.Decision{Kind: protocol.ConvictWrongResult, Index: 0})
-	checkLease(3, false)
-}
-
-func TestNewLesseeReceivesTheChunksOfUnsealedResultsOnce(t *testing.T) {
-	n := newNetwork(t)
-	n.finalizeBatches(4)
-	n.finalizeBatches(4)
-	n.runFor(100 * time.Millisecond)
-	for _, r := range n.executors[0].results.results {
-		n.sendShares(&r.output.Executed.Result.Header)
-	}
-	n.runFor(100 * time.Millisecond)
-	n.sealNext(nil)
-	n.runFor(100 * time.Millisecond)
-	for _, request := range []*protocol.SupplyRequest{{}, {}, {Cancel: true}, {}} {
-		n.verifier.Env().Send(request, n.nodes[0].ID())
-		n.runFor(50 * time.Millisecond)
-	}
-	header := &n.executeNext(nil).Executed.Result.Header
-	assignment := n.committee.AssignVerifiers(header, n.chain.SignByThreshold(n.committee.MakeDrawStatement(header.ComputeID())))
-	var expectedIndexes, pushedIndexes []int
-	for chunkIndex := range 4 {
-		if slices.Contains(assignment.GetSample(chunkIndex, 0), n.verifier.ID().Index) {
-			expectedIndexes = append(expectedIndexes, chunkIndex)
-		}
-	}
-	for _, push := range listSent[*protocol.ChunkPush](n, 0, n.verifier.ID()) {
-		if push.Ticket.Header.Height != 2 {
-			t.Errorf("pushed a chunk of height %d, expected 2", push.Ticket.Header.Height)
-		}
-		pushedIndexes = append(pushedIndexes, push.Ticket.Proof.Path.Index)
-	}
-	if len(expectedIndexes) == 0 || !slices.Equal(pushedIndexes, expectedIndexes) {
-		t.Errorf("pushed chunks %v, expected %v", pushedIndexes, expectedIndexes)
-	}
-}
-
-func TestRestartedExecutorDeclinesLeasesUntilItKnowsTheChain(t *testing.T) {
-	n := newNetwork(t)
-	n.finalizeBatches(1)
-	n.sealNext(nil)
-	n.runFor(time.Second)
-	for _, isConnected := range []bool{false, true} {
-		n.world.SetFilter(func(from, _ peer.ID, _ node.Message) bool { return isConnected || from.Role != peer.Consensus })
-		n.nodes[0].Restart()
-		n.runFor(time.Second)
-		n.verifier.Env().Send(&protocol.SupplyRequest{}, n.nodes[0].ID())
-		n.runFor(50 * time.Millisecond)
-		if replies := listSent[*protocol.SupplyReply](n, 0, n.verifier.ID()); replies[len(replies)-1].Accepted != isConnected {
-			t.Errorf("Accepted=%t, expected %t", !isConnected, isConnected)
-		}
 	}
 }
 

@@ -202,6 +202,9 @@ func (e *Executor) finishExecution(r *result) {
 	e.results.addResult(r)
 	if r.getHeight() > e.primary.GetNetworkHeight() {
 		e.signer.signResult(r)
+		if !e.drawer.hasQuorum(r) {
+			e.supplier.promiseChunks(r)
+		}
 	}
 	e.metrics.executedHeight.Set(float64(r.getHeight()))
 	e.drawer.combineShares(r)

@@ -50,11 +50,12 @@ func (t routeTable) has(verifier peer.ID, workerIndex int) bool {
 // relay sends chunks to verifiers: directly or, at a high rate, once to a worker that forwards them.
 // journal/relay.md has the design.
 type relay struct {
-	env        node.Env
-	committee  *protocol.Committee
-	workers    []peer.ID
-	offer      *protocol.RelayOffer
-	getLessees func() bitmap.Bitmap
+	env       node.Env
+	committee *protocol.Committee
+	workers   []peer.ID
+	offer     *protocol.RelayOffer
+	// supplied holds the verifiers that the executor has supplied since the relay was last inactive.
+	supplied bitmap.Bitmap
 
 	// thresholdBytes is relayThresholdBytes, except in tests.
 	thresholdBytes, intervalBytes int
@@ -73,10 +74,10 @@ type relay struct {
 	pushedBytes, relayedBytes, timeouts prometheus.Counter
 }
 
-func startRelay(env node.Env, config *Config, getLessees func() bitmap.Bitmap) *relay {
+func startRelay(env node.Env, config *Config) *relay {
 	workerCount := min(len(config.WorkerKeys), protocol.MaxRelayWorkers)
 	r := &relay{
-		env: env, committee: config.Committee, getLessees: getLessees, thresholdBytes: relayThresholdBytes,
+		env: env, committee: config.Committee, thresholdBytes: relayThresholdBytes,
 		workers: config.Workers[:workerCount], offer: &protocol.RelayOffer{WorkerKeys: config.WorkerKeys[:workerCount]},
 		penaltyEnds: make([]time.Time, len(config.Committee.Verifiers)), acknowledgers: map[uint64][]bitmap.Bitmap{},
 		pushedBytes:  node.NewCounter(env, "remint_executor_pushed_bytes_total", "Chunk data pushed to verifiers, directly or through workers."),
@@ -93,7 +94,9 @@ func startRelay(env node.Env, config *Config, getLessees func() bitmap.Bitmap) *
 }
 
 // sendChunks calls makeDelivery for each index below chunkCount, off the loop, and sends the results.
-func (r *relay) sendChunks(chunkCount int, makeDelivery func(chunkIndex int) delivery) {
+// Their recipients are among supplied.
+func (r *relay) sendChunks(chunkCount int, supplied bitmap.Bitmap, makeDelivery func(chunkIndex int) delivery) {
+	r.supplied = r.supplied.Union(supplied)
 	round, routes, byteCount := r.openRound(chunkCount), slices.Clone(r.routes), 0
 	relayed := make([]delivery, chunkCount)
 	r.env.Go(func() {
@@ -234,23 +237,23 @@ func (r *relay) setRoute(verifier peer.ID, workerIndex int, isUsable bool) {
 	}
 }
 
-// handleTick starts or stops relaying, and probes each missing route to a lessee.
+// handleTick starts or stops relaying, and probes each missing route to a supplied verifier.
 func (r *relay) handleTick() {
 	now := r.env.Now()
 	if r.intervalBytes > r.thresholdBytes {
 		r.activeUntil = now.Add(relayHoldTime)
 	}
 	if r.intervalBytes = 0; !now.Before(r.activeUntil) {
-		r.routes = nil
+		r.routes, r.supplied = nil, nil
 		return
 	}
 	if r.routes == nil {
 		r.routes = make(routeTable, len(r.committee.Verifiers))
 	}
-	lessees, probes := r.getLessees(), make([]delivery, len(r.workers))
+	probes := make([]delivery, len(r.workers))
 	for index := range r.routes {
 		id := peer.ID{Role: peer.Verifier, Index: index}
-		if !lessees.Has(index) || len(r.committee.Verifiers[index].Address) > protocol.MaxRelayAddressBytes {
+		if !r.supplied.Has(index) || len(r.committee.Verifiers[index].Address) > protocol.MaxRelayAddressBytes {
 			r.routes[index] = 0
 		} else if r.routes[index] != 1<<len(r.workers)-1 && !now.Before(r.penaltyEnds[index]) {
 			r.env.Send(r.offer, id)

@@ -19,7 +19,7 @@ const (
 	blockChunkCount  = 4
 )
 
-// relayNetwork has one running executor, its workers, and real verifiers that all lease it.
+// relayNetwork has one running executor, its workers, and real verifiers.
 type relayNetwork struct {
 	*network
 	workers []*simulation.Node

@@ -1,134 +1,113 @@
 package executor
 
 import (
-	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
+	"slices"
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/scheduling"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
-const (
-	// maxSupplyLag is the lag above which an executor ends leases, because its pushes come too late.
-	// It grants a new one only without any lag.
-	maxSupplyLag = 2
-	// maxBacklogBytes bounds the results from which a new lessee gets its chunks: about a second at
-	// 25,000 tx/s, of which one verifier receives a twentieth. It gets them once per minBacklogInterval.
-	maxBacklogBytes    = 32 << 20
-	minBacklogInterval = 2 * time.Second
-)
+// promiseRing holds the IDs of the results that one executor has promised, by height modulo its length.
+type promiseRing [maxShareDistance]protocol.Hash
 
-// supplier pushes first-stage chunks to the verifiers that lease this executor.
+// supplier pushes the chunks of drawn results to this executor's share of the verifiers.
 type supplier struct {
 	env       node.Env
 	committee *protocol.Committee
 	primary   *replica.Primary
-	results   *resultList
+	reports   *scheduling.ReportTable
 	relay     *relay
-	// leaseEnds and backlogTimes are indexed by verifier.
-	leaseEnds, backlogTimes []time.Time
+	// peers holds the other executors. promises is indexed by executor, and suppliers by verifier.
+	peers     []peer.ID
+	promises  []promiseRing
+	suppliers []scheduling.Suppliers
 
-	leaseGauge prometheus.Gauge
+	suppliedGauge prometheus.Gauge
 }
 
-func newSupplier(env node.Env, committee *protocol.Committee, primary *replica.Primary, results *resultList) *supplier {
+func newSupplier(env node.Env, config *Config, primary *replica.Primary) *supplier {
+	committee := config.Committee
 	s := &supplier{
-		env: env, committee: committee, primary: primary, results: results,
-		leaseEnds: make([]time.Time, len(committee.Verifiers)), backlogTimes: make([]time.Time, len(committee.Verifiers)),
-		leaseGauge: node.NewGauge(env, "remint_executor_supplied_verifiers", "Verifiers that lease this executor."),
+		env: env, committee: committee, primary: primary, reports: scheduling.NewReportTable(env, committee), relay: startRelay(env, config),
+		peers:    slices.DeleteFunc(committee.ListIDs(peer.Executor), func(id peer.ID) bool { return id == env.Self() }),
+		promises: make([]promiseRing, len(committee.Executors)), suppliers: scheduling.AssignSuppliers(committee),
+		suppliedGauge: node.NewGauge(env, "remint_executor_supplied_verifiers", "Verifiers that this executor supplied at its latest draw."),
 	}
-	node.Handle(env, s.handleRequest, peer.Verifier)
+	node.Handle(env, s.handlePromise, peer.Executor)
 	return s
 }
 
-func (s *supplier) handleRequest(sender peer.ID, request *protocol.SupplyRequest) {
-	now, leaseEnd := s.env.Now(), &s.leaseEnds[sender.Index]
-	isRenewal := now.Before(*leaseEnd)
-	isAccepted := !request.Cancel && s.canSupply() && (isRenewal || s.primary.GetLag() == 0 && s.getLessees().Count() < s.getCapacity())
-	*leaseEnd = time.Time{}
-	if isAccepted {
-		*leaseEnd = now.Add(protocol.SupplyLease)
-	}
-	if !request.Cancel {
-		s.env.Send(&protocol.SupplyReply{Accepted: isAccepted}, sender)
-	}
-	if isAccepted && !isRenewal {
-		s.pushBacklog(sender)
+// GetVerifierCapacity summarizes the latest reports of the verifiers.
+func (e *Executor) GetVerifierCapacity() scheduling.Capacity {
+	view := e.supplier.reports.GetView(uint64(e.env.Now().UnixMilli()))
+	return view.ComputeCapacity(e.primary.Follower().GetTip().Standing.Demoted)
+}
+
+func (s *supplier) handlePromise(sender peer.ID, promise *protocol.SupplyPromise) {
+	s.promises[sender.Index][promise.Height%maxShareDistance] = promise.ResultID
+}
+
+// promiseChunks is called for a new result that cannot be drawn yet. An executor that finishes later
+// makes no promise, because the others have already pushed in its place.
+func (s *supplier) promiseChunks(r *result) {
+	if len(r.output.ChunkData) > 0 {
+		promise := &protocol.SupplyPromise{Height: r.getHeight(), ResultID: r.id}
+		s.env.Send(promise, s.peers...)
+		s.handlePromise(s.env.Self(), promise)
 	}
 }
 
-func (s *supplier) getConvicted() bitmap.Bitmap {
-	return s.primary.Follower().GetTip().Standing.ConvictedExecutors
-}
-
-// canSupply is false after a restart until the chain is known, because the lag is unknown too.
-func (s *supplier) canSupply() bool {
-	isChainKnown := s.primary.Follower().GetTip().Height > 0 || s.primary.GetSealedHeight() == 0
-	return isChainKnown && !s.primary.IsCatchingUp() && s.primary.GetLag() <= maxSupplyLag && !s.getConvicted().Has(s.env.Self().Index)
-}
-
-// getCapacity returns 1.5 times an even share of the verifiers among the usable executors, rounded
-// up. That leaves capacity for every verifier when f executors are reachable but do not supply.
-func (s *supplier) getCapacity() int {
-	usableCount, convicted := 1, s.getConvicted()
-	for _, id := range s.committee.ListIDs(peer.Executor) {
-		if id != s.env.Self() && !convicted.Has(id.Index) && s.env.GetLink(id).Up {
-			usableCount++
+// listReady returns the executors that have promised r, or all if none has, but never a convicted one.
+// A promise that is still in flight causes a second push, and never a missing one.
+func (s *supplier) listReady(r *result) bitmap.Bitmap {
+	var ready, usable bitmap.Bitmap
+	convicted := s.primary.Follower().GetTip().Standing.ConvictedExecutors
+	for executor := range s.promises {
+		if convicted.Has(executor) {
+			continue
+		}
+		if usable.Set(executor); s.promises[executor][r.getHeight()%maxShareDistance] == r.id {
+			ready.Set(executor)
 		}
 	}
-	return (3*len(s.committee.Verifiers) + 2*usableCount - 1) / (2 * usableCount)
+	if ready == nil {
+		return usable
+	}
+	return ready
 }
 
-// getLessees returns the indexes of the verifiers that hold a lease.
-func (s *supplier) getLessees() bitmap.Bitmap {
-	var lessees bitmap.Bitmap
-	now := s.env.Now()
-	for index, leaseEnd := range s.leaseEnds {
-		if now.Before(leaseEnd) {
-			lessees.Set(index)
+// listSupplied returns the verifiers that get their chunks of r from this executor.
+func (s *supplier) listSupplied(r *result, view scheduling.View) (supplied bitmap.Bitmap) {
+	ready := s.listReady(r)
+	for verifier, report := range view {
+		rank := 0
+		if report != nil {
+			rank = int(report.SupplierRank)
+		}
+		if s.suppliers[verifier].ChooseSupplier(rank, ready) == s.env.Self().Index {
+			supplied.Set(verifier)
 		}
 	}
-	s.leaseGauge.Set(float64(lessees.Count()))
-	return lessees
+	return supplied
 }
 
-// pushChunks sends each chunk of r, which is drawn, to the lessees in its first sample.
+// pushChunks sends each chunk of r, which is drawn, to the supplied verifiers in its first sample.
 func (s *supplier) pushChunks(r *result) {
-	if lessees := s.getLessees(); lessees.Count() > 0 {
-		s.sendChunks(r, lessees)
-	}
-}
-
-// pushBacklog sends a new lessee its chunks of the lowest drawn, unsealed results. Its previous
-// supplier may have failed before pushing them, and they would otherwise wait for an aggregator's
-// timeout and a pull.
-func (s *supplier) pushBacklog(verifier peer.ID) {
-	now, backlogAt := s.env.Now(), &s.backlogTimes[verifier.Index]
-	if now.Sub(*backlogAt) < minBacklogInterval {
+	supplied := s.listSupplied(r, s.reports.GetView(r.output.Executed.Result.Header.TimeMs))
+	if s.suppliedGauge.Set(float64(supplied.Count())); supplied == nil {
 		return
 	}
-	*backlogAt = now
-	var lessees bitmap.Bitmap
-	lessees.Set(verifier.Index)
-	remainingBytes := maxBacklogBytes
-	for _, r := range s.results.results {
-		if r.draw != nil && r.getHeight() > s.primary.GetNetworkHeight() && remainingBytes > 0 {
-			remainingBytes -= r.byteCount
-			s.sendChunks(r, lessees)
-		}
-	}
-}
-
-func (s *supplier) sendChunks(r *result, lessees bitmap.Bitmap) {
 	output, draw, seal := r.output, r.draw, s.primary.Follower().GetLatestSeal()
-	s.relay.sendChunks(len(output.ChunkData), func(chunkIndex int) delivery {
+	s.relay.sendChunks(len(output.ChunkData), supplied, func(chunkIndex int) delivery {
 		d := delivery{push: &protocol.ChunkPush{Ticket: draw.getTickets()[chunkIndex], Data: output.ChunkData[chunkIndex], Seal: seal}}
 		for _, verifier := range draw.getAssignment().GetSample(chunkIndex, 0) {
-			if lessees.Has(verifier) {
+			if supplied.Has(verifier) {
 				d.recipients = append(d.recipients, peer.ID{Role: peer.Verifier, Index: verifier})
 			}
 		}

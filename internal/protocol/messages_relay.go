@@ -20,7 +20,7 @@ const (
 	maxRelayedPushBytes = MaxRelayedDataBytes + 8<<10
 )
 
-// RelayOffer tells a lessee the node keys of the workers that may push for the sending executor.
+// RelayOffer tells a verifier the node keys of the workers that may push for the sending executor.
 // It replaces the previous offer.
 type RelayOffer struct {
 	WorkerKeys []eddsa.PublicKey

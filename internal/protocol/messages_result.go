@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"time"
-
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/node"
@@ -61,30 +59,6 @@ func (m *DrawNotice) Code(c *wire.Codec) {
 	m.ResultID.Code(c)
 	m.Draw.Code(c)
 }
-
-// SupplyRequest asks an executor to push the first-stage chunks of the sending verifier for
-// SupplyLease, or with Cancel to stop.
-type SupplyRequest struct {
-	Cancel bool
-}
-
-// Spec implements node.Message.
-func (*SupplyRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 19, MaxBytes: 8} }
-
-// Code implements wire.Coder.
-func (m *SupplyRequest) Code(c *wire.Codec) { c.Bool(&m.Cancel) }
-
-// SupplyReply answers a SupplyRequest. An executor declines while it is catching up or supplies too
-// many verifiers.
-type SupplyReply struct {
-	Accepted bool
-}
-
-// Spec implements node.Message.
-func (*SupplyReply) Spec() node.MessageSpec { return node.MessageSpec{Type: 20, MaxBytes: 8} }
-
-// Code implements wire.Coder.
-func (m *SupplyReply) Code(c *wire.Codec) { c.Bool(&m.Accepted) }
 
 // ChunkPush carries a chunk from an executor to a verifier that it supplies.
 type ChunkPush struct {
@@ -249,6 +223,3 @@ func (m *WorkReveal) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	wire.List(c, &m.WorkDigests, MaxBlockBatches)
 }
-
-// SupplyLease is the time for which a SupplyRequest holds.
-const SupplyLease = 5 * time.Second

@@ -42,7 +42,7 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 }
 
 func startApprovingAll(env node.Env, config Config, report func()) {
-	startLease(env, config.Committee, nil)
+	startReporter(env, config.Committee, func() protocol.VerifierReport { return protocol.VerifierReport{} })
 	approve := func(sender peer.ID, ticket *protocol.ChunkTicket) {
 		height := ticket.Header.Height
 		approval := signApproval(config, height, makeChunkKey(ticket), protocol.Hash{})

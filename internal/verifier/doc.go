@@ -3,7 +3,7 @@
 //
 // # Messages
 //
-// A verifier leases one nearby executor, its supplier, with SupplyRequest. The supplier sends a
+// A verifier sends every executor a VerifierReport. Its supplier (see package scheduling) sends a
 // ChunkPush for each chunk whose first sample holds the verifier. A consensus node's VerifyRequest
 // names any other chunk, whose data the verifier pulls with ChunkRequest, and is acknowledged at once,
 // so that a busy verifier is not replaced. The answer, an Approval or
@@ -17,8 +17,8 @@
 // # Faults
 //
 // Any executor may withhold or corrupt data. The verifier uses only data with the committed
-// DataHash, never answers without it, and leaves a supplier that fails to push or to answer a
-// probe. Faulty senders can replay valid tickets, so pushes and requests take turns, as do the
+// DataHash, never answers without it, and prefers its next supplier after a missing or
+// invalid push. Faulty senders can replay valid tickets, so pushes and requests take turns, as do the
 // senders of each.
 //
 // # Persisted state

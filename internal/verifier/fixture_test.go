@@ -19,12 +19,10 @@ import (
 
 var verifierID = peer.ID{Role: peer.Verifier}
 
-// scriptedExecutor grants leases and serves the fixture's chunks, unless a field says otherwise.
+// scriptedExecutor serves the fixture's chunks, unless a field says otherwise.
 type scriptedExecutor struct {
 	*simulation.Node
-	declines, withholds, corrupts bool
-	replyDelay                    time.Duration
-	lessees                       map[int]bool
+	withholds, corrupts bool
 }
 
 type sentMessage struct {
@@ -45,6 +43,7 @@ type fixture struct {
 	verifierNode    *simulation.Node
 	verifier        *Verifier
 	sent            []sentMessage
+	report          protocol.VerifierReport
 	verifiedHeights []uint64
 	chunkData       map[protocol.Hash][]byte
 }
@@ -64,6 +63,9 @@ func newFixture(t *testing.T, verifierCount int, options simulation.Options) *fi
 		f.addExecutor(id)
 	}
 	f.world.AddObserver(func(from, to peer.ID, message node.Message) {
+		if report, isReport := message.(*protocol.VerifierReport); isReport && from == verifierID {
+			f.report = *report
+		}
 		if from == verifierID {
 			f.sent = append(f.sent, sentMessage{to, message})
 		}
@@ -74,7 +76,7 @@ func newFixture(t *testing.T, verifierCount int, options simulation.Options) *fi
 		}
 		return err
 	})
-	f.runFor(100 * time.Millisecond)
+	f.runFor(400 * time.Millisecond)
 	return f
 }
 
@@ -90,13 +92,8 @@ func (f *fixture) verifyChunk(_ *protocol.Committee, header *protocol.ResultHead
 }
 
 func (f *fixture) addExecutor(id peer.ID) {
-	e := &scriptedExecutor{Node: f.world.AddNode(id, nil), lessees: map[int]bool{}}
+	e := &scriptedExecutor{Node: f.world.AddNode(id, nil)}
 	f.executors = append(f.executors, e)
-	node.Handle(e.Env(), func(sender peer.ID, request *protocol.SupplyRequest) {
-		if e.lessees[sender.Index] = !request.Cancel && !e.declines; !request.Cancel {
-			e.Env().After(e.replyDelay, func() { e.Env().Send(&protocol.SupplyReply{Accepted: !e.declines}, sender) })
-		}
-	}, peer.Verifier)
 	node.Handle(e.Env(), func(sender peer.ID, request *protocol.ChunkRequest) {
 		reply := &protocol.ChunkReply{ResultID: request.ResultID, ChunkIndex: request.ChunkIndex, Data: f.chunkData[request.ResultID]}
 		if e.corrupts && reply.Data != nil {
@@ -141,14 +138,9 @@ func (f *fixture) makeSeal(height uint64) protocol.Seal {
 	return protocol.Seal{Header: header, Signature: chaintest.SignByThreshold(f.committee, f.identities, f.committee.MakeSealStatement(header.ComputeID()))}
 }
 
-// getSupplier returns the one running executor that holds the verifier's lease.
+// getSupplier returns the executor that the verifier's latest report prefers.
 func (f *fixture) getSupplier() *scriptedExecutor {
-	f.Helper()
-	holders := slices.DeleteFunc(slices.Clone(f.executors), func(e *scriptedExecutor) bool { return !e.IsRunning() || !e.lessees[verifierID.Index] })
-	if len(holders) != 1 {
-		f.Fatalf("%d running executors hold the lease, expected 1", len(holders))
-	}
-	return holders[0]
+	return f.executors[f.verifier.choice.suppliers[f.report.SupplierRank]]
 }
 
 func (f *fixture) pushChunk(push *protocol.ChunkPush) { f.getSupplier().Env().Send(push, verifierID) }

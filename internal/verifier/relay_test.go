@@ -43,10 +43,10 @@ func (f *fixture) relayPush(e *scriptedExecutor, relayed *protocol.RelayedPush) 
 	return acknowledgementCount
 }
 
-func TestOnlyTheOfferedWorkersOfTheSupplierPush(t *testing.T) {
+func TestOnlyTheOfferedWorkersOfEligibleSuppliersPush(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
 	supplier := f.getSupplier()
-	other := f.executors[(supplier.ID().Index+1)%len(f.executors)]
+	other := f.executors[f.verifier.choice.suppliers[len(f.executors)-1]]
 	relayed := &protocol.RelayedPush{Push: f.makePush(1, true)}
 	refusedCount := f.relayPush(supplier, relayed)
 	f.offerWorkers(supplier, eddsa.PublicKey{1})
@@ -74,6 +74,7 @@ func TestInvalidRelayedPushCountsAgainstTheExecutor(t *testing.T) {
 		t.Fatalf("%s is still the supplier or admitted after its worker sent corrupt data", first.ID())
 	}
 
+	f.offerWorkers(first)
 	f.offerWorkers(second, eddsa.PublicKey{3})
 	if expected := map[peer.ID][32]byte{makeWorkerID(second.ID().Index, 0): {3}}; !maps.Equal(bindings, expected) {
 		t.Errorf("bindings=%v, expected %v", bindings, expected)

@@ -9,10 +9,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/scheduling"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -23,8 +25,6 @@ const (
 	// maxSyncWait is how long the next verification waits for the last answer to be synced and sent.
 	// Each of those steps could otherwise wait for the Go scheduler to preempt the contract work.
 	maxSyncWait = 5 * time.Millisecond
-	// warmupInterval spreads the first connections to consensus nodes, which all verifiers open.
-	warmupInterval = 100 * time.Millisecond
 )
 
 // Config configures a Verifier.
@@ -40,16 +40,18 @@ type Verifier struct {
 	// verifyChunk is execution.VerifyChunk, except in tests and Byzantine verifiers.
 	verifyChunk func(*protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
 
-	lease   *lease
-	intake  *intake
-	queue   *taskQueue
-	answers *answerLog
+	choice   *supplierChoice
+	load     loadMeter
+	reporter *reporter
+	intake   *intake
+	queue    *taskQueue
+	answers  *answerLog
 	// runningCount is the number of verifications in progress.
 	runningCount int
 	// isCheckingSeal is true while a seal that would end waiting tasks is verified.
 	isCheckingSeal bool
-	// relayingExecutor is the index of the executor whose workers may push, or noExecutor.
-	relayingExecutor int
+	// relayingExecutors holds the executors whose workers may push.
+	relayingExecutors bitmap.Bitmap
 	// cancelLimiters bounds the pulls that each consensus node cancels by a release. Requests that
 	// alternate with releases would otherwise evade maxSenderPulls.
 	cancelLimiters []*rate.Limiter
@@ -65,7 +67,8 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 		return nil, err
 	}
 	v := &Verifier{
-		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers, queue: newTaskQueue(env), relayingExecutor: noExecutor,
+		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers, queue: newTaskQueue(env),
+		choice: newSupplierChoice(env, config.Committee), load: loadMeter{window: 5 * scheduling.GetReportInterval(config.Committee)},
 		chunks:       node.NewCounter(env, "remint_verifier_chunks_total", "Chunks verified."),
 		transactions: node.NewCounter(env, "remint_verifier_transactions_total", "Transactions in the chunks verified."),
 		challenges:   node.NewCounter(env, "remint_verifier_challenges_total", "Chunks found wrong."),
@@ -76,8 +79,8 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	for range config.Committee.Consensus {
 		v.cancelLimiters = append(v.cancelLimiters, rate.NewLimiter(rate.Every(time.Second), maxSenderPulls))
 	}
-	v.lease = startLease(env, config.Committee, func() { v.warmConnections(0) })
-	v.intake = newIntake(env, config.Committee, v.lease.reportFault)
+	v.reporter = startReporter(env, config.Committee, v.makeReport)
+	v.intake = newIntake(env, config.Committee, v.choice.recordInvalidMessage)
 	node.Handle(env, v.handlePush, peer.Executor)
 	node.Handle(env, v.handleRelayOffer, peer.Executor)
 	node.Handle(env, v.handleRelayedPush, peer.Worker)
@@ -87,24 +90,20 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	return v, nil
 }
 
-// warmConnections opens a connection to each consensus node, with an approval of height 0 that the
-// node ignores. Connect would also ping, on each of tens of thousands of connections.
-func (v *Verifier) warmConnections(openedCount int) {
-	if nodeCount := len(v.config.Committee.Consensus); openedCount < nodeCount {
-		v.env.Send(&protocol.Approval{}, peer.ID{Role: peer.Consensus, Index: (v.env.Self().Index + openedCount) % nodeCount})
-		v.env.After(warmupInterval, func() { v.warmConnections(openedCount + 1) })
-	}
+func (v *Verifier) makeReport() protocol.VerifierReport {
+	report := v.load.makeReport(v.env.Now(), v.queue.countReady())
+	report.SupplierRank = uint16(v.choice.getRank())
+	return report
 }
 
 func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 	key := makeChunkKey(&push.Ticket)
-	v.lease.recordPush(sender, key)
 	v.dropSealedTasks(sender, &push.Seal)
 	if t := v.queue.get(key); v.answers.get(key) != nil || t != nil && t.hasData {
 		return
 	}
 	v.intake.checkPush(sender, push, func() {
-		if v.answers.get(key) == nil {
+		if v.choice.lastPusher = sender.Index; v.answers.get(key) == nil {
 			v.queue.add(key, &push.Ticket, sender).setData(push.Data, v.env.Now())
 			v.scheduleTasks()
 		}
@@ -137,7 +136,7 @@ func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest
 			return
 		}
 		if isFirstStage && v.queue.get(key) == nil {
-			v.lease.expectPush(key, time.UnixMilli(int64(request.Ticket.Header.TimeMs)))
+			v.choice.recordMissingPush(request.Ticket.Header.TimeMs)
 		}
 		v.queue.add(key, &request.Ticket, sender).isFirstStage = isFirstStage
 		v.scheduleTasks()
@@ -176,13 +175,14 @@ func (v *Verifier) scheduleTasks() {
 		v.runTask(t)
 	}
 	for _, t := range v.queue.takePullable() {
-		t.sources = v.lease.listSources(t.isFirstStage)
+		t.sources = v.choice.listSources(t.isFirstStage)
 		v.pullData(t)
 	}
 }
 
 func (v *Verifier) runTask(t *task) {
 	v.runningCount++
+	v.load.startVerification(v.env.Now())
 	v.queueTimer.Observe(v.env.Now().Sub(t.readyAt))
 	v.env.Logger().Debug("verifying a chunk", "height", t.getHeight(), "chunk", t.key.ChunkIndex, "senders", t.senders,
 		"pulled_from", t.asked, "data_wait", t.readyAt.Sub(t.addedAt), "queue_wait", v.env.Now().Sub(t.readyAt))
@@ -192,6 +192,7 @@ func (v *Verifier) runTask(t *task) {
 		answer = v.computeAnswer(t.key, &t.ticket, t.data)
 	}, func() {
 		t.data = nil
+		v.load.finishVerification(v.env.Now())
 		releaseSlot := sync.OnceFunc(func() {
 			v.runningCount--
 			v.scheduleTasks()

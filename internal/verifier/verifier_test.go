@@ -68,7 +68,7 @@ func TestWrongChunkIsChallenged(t *testing.T) {
 	}
 }
 
-func TestInvalidPushIsIgnoredAndEndsLease(t *testing.T) {
+func TestInvalidPushIsIgnoredAndChangesSupplier(t *testing.T) {
 	for name, alter := range map[string]func(*fixture, *protocol.ChunkPush){
 		"data":        func(_ *fixture, push *protocol.ChunkPush) { push.Data = []byte("other") },
 		"draw":        func(f *fixture, push *protocol.ChunkPush) { push.Ticket.Draw = f.makePush(2, true).Ticket.Draw },

@@ -1,0 +1,50 @@
+package protocol
+
+import (
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/wire"
+)
+
+// VerifierReport carries a verifier's capacity to every executor. It is unproven, and affects only
+// which verifiers are asked and by whom.
+type VerifierReport struct {
+	// TimeMs is the verifier's clock. The report applies to blocks from that time on.
+	TimeMs uint64
+	// ChunkMs is the recent time of one verification, and QueueMs that of all waiting ones.
+	ChunkMs, QueueMs uint16
+	// BusyPercent is the recent share of the time with a verification in progress.
+	BusyPercent uint8
+	// SupplierRank is the index in the verifier's list of suppliers of the one that it prefers.
+	SupplierRank uint16
+}
+
+// Spec implements node.Message.
+func (*VerifierReport) Spec() node.MessageSpec { return node.MessageSpec{Type: 19, MaxBytes: 32} }
+
+// Code implements wire.Coder.
+func (m *VerifierReport) Code(c *wire.Codec) {
+	wire.Uint(c, &m.TimeMs)
+	wire.Uint(c, &m.ChunkMs)
+	wire.Uint(c, &m.QueueMs)
+	wire.Uint(c, &m.BusyPercent)
+	wire.Uint(c, &m.SupplierRank)
+}
+
+// GetDelayMs returns the time in which the verifier expects to answer one more chunk.
+func (m *VerifierReport) GetDelayMs() int { return int(m.QueueMs) + int(m.ChunkMs) }
+
+// SupplyPromise tells the other executors that the sender has a result before its draw, and will
+// push its chunks. They supply the verifiers of an executor that makes no promise.
+type SupplyPromise struct {
+	Height   uint64
+	ResultID Hash
+}
+
+// Spec implements node.Message.
+func (*SupplyPromise) Spec() node.MessageSpec { return node.MessageSpec{Type: 20, MaxBytes: 48} }
+
+// Code implements wire.Coder.
+func (m *SupplyPromise) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Height)
+	m.ResultID.Code(c)
+}
