@@ -28,6 +28,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} finalized blocks are not sealed on {{ $labels.instance }}"}
 
+      - alert: RemintHistoryMissing
+        expr: remint_replica_missing_heights > 0 and delta(remint_replica_missing_heights[10m]) >= 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot fetch {{ $value }} sealed heights"}
+
       - alert: RemintExecutorConvicted
         expr: delta(remint_consensus_convicted_executors[1h]) > 0
         labels: {severity: critical}

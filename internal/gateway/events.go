@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -20,26 +21,23 @@ type eventChunk struct {
 	getProver func() (*sealedChunk, error)
 }
 
-// loadEvents returns the chunk of location. The caller has checked that its height is sealed,
-// because an error is cached too.
+// loadEvents returns the chunk of location.
 func (s *service) loadEvents(location events.Location) (*eventChunk, error) {
 	location.Index = 0
-	return s.chunks.GetOrCreate(location, func() func() (*eventChunk, error) {
-		return sync.OnceValues(func() (*eventChunk, error) {
-			record, effects, err := s.gateway.replica.GetChunk(location.Height, location.ChunkIndex)
-			if err != nil {
-				return nil, err
-			}
-			return &eventChunk{
-				location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events.Append(nil, effects),
-				getProver: sync.OnceValues(func() (chunk *sealedChunk, err error) {
-					chunk = newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
-					chunk.checked, err = chunk.proof.Chunk.CheckEffects(effects)
-					return chunk, err
-				}),
-			}, nil
-		})
-	})()
+	return cache.LoadValue(s.chunks, location, func() (*eventChunk, error) {
+		record, effects, err := s.gateway.replica.GetChunk(location.Height, location.ChunkIndex)
+		if err != nil {
+			return nil, err
+		}
+		return &eventChunk{
+			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events.Append(nil, effects),
+			getProver: sync.OnceValues(func() (chunk *sealedChunk, err error) {
+				chunk = newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
+				chunk.checked, err = chunk.proof.Chunk.CheckEffects(effects)
+				return chunk, err
+			}),
+		}, nil
+	})
 }
 
 func (c *eventChunk) getLocation(event *events.Event) events.Location {

@@ -18,13 +18,16 @@ func (s *service) GetStatus(ctx context.Context, _ *connect.Request[remintv1.Get
 	if err != nil {
 		return nil, err
 	}
-	sealed := &g.committee.MakeGenesisBlock().Header
-	if height := status.Seal.Header.Height; height > 0 {
-		head, err := g.replica.GetHead(height)
+	// The archive has no block at height 0, or at the base of a snapshot, whose count the tip's bounds.
+	sealed := &protocol.BlockHeader{Height: status.Seal.Header.Height}
+	if sealed.Height >= g.replica.GetFirstHeight() {
+		head, err := g.replica.GetHead(sealed.Height)
 		if err != nil {
 			return nil, convertError(err)
 		}
 		sealed = &head.Block.Header
+	} else if sealed.Height > 0 {
+		sealed.OrderedTransactions = status.Tip.OrderedTransactions
 	}
 	tip := &status.Tip
 	if tip.Height < sealed.Height {

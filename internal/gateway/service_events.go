@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/gateway/index"
 )
@@ -132,13 +132,11 @@ func (s *service) countChunks(height uint64) (int, error) {
 	if height == 0 {
 		return 0, nil
 	}
-	return s.chunkCounts.GetOrCreate(height, func() func() (int, error) {
-		return sync.OnceValues(func() (int, error) {
-			head, err := s.gateway.replica.GetHead(height)
-			if err != nil {
-				return 0, err
-			}
-			return len(head.Record.Approved.Result.Chunks), nil
-		})
-	})()
+	return cache.LoadValue(s.chunkCounts, height, func() (int, error) {
+		head, err := s.gateway.replica.GetHead(height)
+		if err != nil {
+			return 0, err
+		}
+		return len(head.Record.Approved.Result.Chunks), nil
+	})
 }

@@ -107,6 +107,21 @@ func (a archive) getEffects(height uint64, chunkIndex int) (*protocol.ChunkEffec
 	return &effects, nil
 }
 
+func (a archive) getBlock(height uint64) (*protocol.SealedBlock, error) {
+	block, err := a.getHead(height)
+	if err != nil {
+		return nil, err
+	}
+	for index := range block.Record.Approved.Result.Chunks {
+		effects, err := a.getEffects(height, index)
+		if err != nil {
+			return nil, err
+		}
+		block.Effects = append(block.Effects, *effects)
+	}
+	return block, nil
+}
+
 // getPart returns the part that request names, without decoding its effects.
 func (a archive) getPart(request *PartRequest) (*BlockPart, error) {
 	head, err := a.getHead(request.Height)

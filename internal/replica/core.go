@@ -17,6 +17,7 @@ type core struct {
 	ledger   *ledger
 	window   *window
 	follower *follower.Follower
+	backfill *backfill
 	// snapshots starts no sync before snapshotAllowedAt.
 	snapshots         *snapshotClient
 	snapshotAllowedAt time.Time
@@ -45,13 +46,9 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot func(*slot)) {
 	config, advance := &c.config, c.advance
 	c.env, c.committedAt = env, env.Now()
-	counters := newPartCounters(env)
-	c.window = newWindow(env, config.Committee, counters, maxPulledChunks, advance)
-	c.window.resetBase(c.ledger.getHeight())
+	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
 	c.snapshots.followEpoch(env, config.Committee)
-	startBackfill(env, config.Committee, c.ledger, counters, func() bool {
-		return c.ledger.state.isComplete() && c.GetNetworkHeight() <= c.ledger.getHeight()+maxReadyLag
-	})
+	c.backfill = startBackfill(c)
 	c.nextRecordHeight = c.ledger.getHeight() + 1
 	evidence := newEvidenceChecker(env, config, c.window)
 	onSeal := func(record *protocol.SealRecord) {
@@ -97,8 +94,10 @@ func (c *core) commitBlocks(blocks []*Sealed, isExecuted bool, onCommitted func(
 			}
 		}
 		c.isCommitting = false
+		c.nextRecordHeight = max(c.nextRecordHeight, c.ledger.getHeight()+1)
 		c.updateSealRange()
 		c.advance()
+		c.backfill.resumeRestore()
 	})
 }
 
@@ -119,18 +118,7 @@ func (c *core) GetFirstHeight() uint64 { return c.ledger.archive.firstHeight.Loa
 // GetBlock returns the sealed block at height. Its error wraps ErrNotFound for height 0 and heights
 // that are not archived yet, and ErrNotRetained for older ones. It is safe for concurrent use.
 func (c *core) GetBlock(height uint64) (*protocol.SealedBlock, error) {
-	block, err := c.ledger.archive.getHead(height)
-	if err != nil {
-		return nil, err
-	}
-	for index := range block.Record.Approved.Result.Chunks {
-		effects, err := c.ledger.archive.getEffects(height, index)
-		if err != nil {
-			return nil, err
-		}
-		block.Effects = append(block.Effects, *effects)
-	}
-	return block, nil
+	return c.ledger.archive.getBlock(height)
 }
 
 // GetHead is GetBlock without the Effects.

@@ -14,6 +14,9 @@
 //	PartRefusal    executor to either         the part is absent or the sender is over its rate
 //	PageRequest    either to executor         the first entries of a key range
 //	StatePage      executor to either         their range proof with a seal, or a refusal
+//	Holdings       either to either           the sealed heights that the sender has
+//	BlocksRequest  either to either           whole blocks, for a backfill
+//	BlocksFragment either to either           a piece of their encoding
 //
 // A gateway leases one nearby executor. A part that is missing at the seal is requested at once
 // from another executor, and a source that misses several heights is replaced. Catch-up is the same
@@ -34,7 +37,8 @@
 // until replay from the base reaches the highest of those seals and the root matches.
 //
 // The skipped heights are then backfilled in the background, down to Config.RetainedHeights. Until
-// then, and after pruning, a lookup returns ErrNotRetained.
+// then, and after pruning, a lookup returns ErrNotRetained. An executor takes the blocks that no other
+// executor serves from a gateway, also those above its sealed height.
 //
 // # Faults
 //

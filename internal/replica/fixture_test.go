@@ -116,6 +116,8 @@ type network struct {
 	sealed     map[uint64]*protocol.ExecutedBlock
 	sealedAt   map[uint64]time.Time
 	batchCount uint64
+	// expiredHeight is the height up to which no node holds the batches.
+	expiredHeight uint64
 	// template holds the settings that all nodes share.
 	template Config
 }
@@ -162,7 +164,7 @@ func (n *network) executeNext(e *testExecutor, env node.Env) {
 	primary := e.primary
 	parent := primary.GetHead()
 	voided, isKnown := primary.GetVoided(parent.Height + 1)
-	if parent.Height >= primary.Follower().GetTip().Height || !isKnown || !primary.BeginExecution() {
+	if parent.Height < n.expiredHeight || parent.Height >= primary.Follower().GetTip().Height || !isKnown || !primary.BeginExecution() {
 		return
 	}
 	e.executionCount++

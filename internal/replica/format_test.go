@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
@@ -50,9 +51,11 @@ func TestPinnedRecordsLoad(t *testing.T) {
 		t.Errorf("snapshot record=%+v and error=%v, expected %+v", record, err, expectedRecord)
 	}
 
-	var loaded extent
-	expectedExtent := extent{FirstHeight: 8, OldFirstHeight: 1, OldLastHeight: 3}
-	if err := wire.Decode(decodeHex("01", "08", "01", "03"), &loaded); err != nil || loaded != expectedExtent {
-		t.Errorf("extent=%+v and error=%v, expected %+v", loaded, err, expectedExtent)
+	expectedExtent := extent{heights.Set{{First: 1, Last: 3}, {First: 8, Last: unknownHeight}}}
+	for _, encoding := range []string{"01080103", "0202010308ffffffffffffffffff01"} {
+		var loaded extent
+		if err := wire.Decode(decodeHex(encoding), &loaded); err != nil || !reflect.DeepEqual(loaded, expectedExtent) {
+			t.Errorf("%s gives extent=%+v and error=%v, expected %+v", encoding, loaded, err, expectedExtent)
+		}
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/storage"
 )
 
 // endEpoch seals a last block, and makes the nodes that start later use an epoch with the same members.
@@ -53,9 +53,7 @@ func TestOneExecutorWithoutOldHeightsSufficesAfterAnEpoch(t *testing.T) {
 	current.Restart()
 	// The only honest signer of the last result has pruned or skipped the first heights.
 	const firstHeight = 5
-	var deletion storage.Batch
-	deletion.DeleteRange(makeHeadKey(0), makeHeadKey(firstHeight))
-	current.primary.ledger.storeExtent(extent{FirstHeight: firstHeight}, &deletion, nil)
+	n.dropHistory(current, heights.Range{First: 1, Last: firstHeight - 1})
 	for _, e := range lagging {
 		e.Restart()
 	}

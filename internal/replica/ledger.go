@@ -137,8 +137,7 @@ func (l *ledger) loadTrie(memory *Memory) (trie *state.Trie, replayHeight uint64
 // record and calls done. The manifest is the commit point: until then a restart uses the old state.
 func (l *ledger) installSnapshot(record snapshotRecord, done func()) {
 	baseHeight := record.Seal.Header.Height
-	next := extent{FirstHeight: baseHeight + 1, OldFirstHeight: l.extent.FirstHeight, OldLastHeight: l.getHeight()}
-	l.storeExtent(next, &storage.Batch{}, func() {
+	l.skipHeights(baseHeight, func() {
 		l.checkpointer.writeManifest(manifest{l.checkpointer.latest.Generation + 1, baseHeight}, &record, func() {
 			l.seal, l.durableSeal, l.orderedTransactions = record.Seal, record.Seal, record.OrderedTransactions
 			l.checkpointer.replayBytes = 0

@@ -57,11 +57,8 @@ func (m *BlockPart) countBytes() int {
 // checkPart checks the block and the effects of part against its result, on several cores.
 func checkPart(part *BlockPart) (*checkedPart, error) {
 	header, chunks := &part.Result.Header, part.Result.Chunks
-	if err := errors.Join(part.Block.CheckPayloadHash(), part.Result.CheckChunksRoot()); err != nil {
+	if err := part.Result.CheckBlock(&part.Block); err != nil {
 		return nil, err
-	}
-	if blockID := part.Block.Header.ComputeID(); blockID != header.BlockID {
-		return nil, fmt.Errorf("block ID is %s, expected %s", blockID, header.BlockID)
 	}
 	if part.PartIndex >= countParts(len(chunks)) {
 		return nil, fmt.Errorf("PartIndex=%d, expected below %d", part.PartIndex, countParts(len(chunks)))

@@ -205,6 +205,8 @@ func (p *Primary) advancePrimary() {
 	if lag := p.GetLag(); p.isBeforeEpoch() {
 		// The blocks and batches of earlier epochs exist only in archives.
 		p.startCatchUp(p.config.Committee.GetBaseHeight())
+	} else if p.window.restoredHeight > p.GetHead().Height {
+		p.startCatchUp(p.window.restoredHeight)
 	} else if lag > maxExecutionLag && p.GetHead().Height >= p.fallbackHeight || !p.ledger.state.isComplete() {
 		p.startCatchUp(0)
 	} else if p.isCatchingUp && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUpHeight {

@@ -18,7 +18,7 @@ const (
 // pullParts requests the missing parts of the lowest sealed heights.
 func (w *window) pullParts() {
 	chunkCount := 0
-	for height := w.baseHeight + 1; w.getRecord(height) != nil && chunkCount < w.maxChunks; height++ {
+	for height := w.baseHeight + 1; w.getRecord(height) != nil && chunkCount < maxPulledChunks; height++ {
 		s := w.slots[height]
 		chunkCount += s.countChunks()
 		for partIndex := range countParts(s.countChunks()) {

@@ -3,56 +3,84 @@ package replica
 import (
 	"fmt"
 
+	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"
 )
 
 const (
-	extentVersion = 1
+	extentVersion = 2
 	// maxPruneStep is the most heights that may wait to be pruned together.
 	maxPruneStep = 256
 )
 
-// extent describes the heights that the archive holds: all from FirstHeight to the sealed one and,
-// if OldFirstHeight is not 0, those that it held before the last snapshot.
-type extent struct {
-	FirstHeight                   uint64
-	OldFirstHeight, OldLastHeight uint64
+// extent describes the heights that the archive holds. Its last range continues with each sealed
+// height, and so ends at unknownHeight.
+type extent struct{ held heights.Set }
+
+// Code implements wire.Coder. Version 1 has the last range and at most one more.
+func (e *extent) Code(c *wire.Codec) {
+	version := uint8(extentVersion)
+	switch wire.Uint(c, &version); version {
+	case 1:
+		last, old := heights.Range{Last: unknownHeight}, heights.Range{}
+		wire.Uint(c, &last.First)
+		wire.Uint(c, &old.First)
+		wire.Uint(c, &old.Last)
+		if e.held = (heights.Set{last}); old.First > 0 {
+			e.held = e.held.AddRange(old)
+		}
+	case extentVersion:
+		e.held.Code(c)
+	default:
+		c.Reject("archive extent has version %d, expected 1 to %d", version, extentVersion)
+	}
 }
 
-// Code implements wire.Coder.
-func (e *extent) Code(c *wire.Codec) {
-	c.Version("archive extent", extentVersion)
-	wire.Uint(c, &e.FirstHeight)
-	wire.Uint(c, &e.OldFirstHeight)
-	wire.Uint(c, &e.OldLastHeight)
-}
+func (e *extent) getFirstHeight() uint64 { return e.held[len(e.held)-1].First }
 
 // loadExtent reads the extent, after the ledger has restored its sealed height.
 func (l *ledger) loadExtent() error {
-	l.extent = extent{FirstHeight: 1}
-	if _, err := loadRecord(l.archive.store, extentTable, &l.extent); err != nil {
+	var stored extent
+	found, err := loadRecord(l.archive.store, extentTable, &stored)
+	if err != nil {
 		return fmt.Errorf("read the archive's extent: %w", err)
 	}
-	if l.extent.FirstHeight > l.getHeight()+1 {
-		// A crash interrupted installSnapshot before its manifest.
-		l.extent = extent{FirstHeight: l.extent.OldFirstHeight}
+	// The next heights are missing from the stored extent if a crash interrupted a snapshot.
+	future := heights.Range{First: 1, Last: unknownHeight}
+	if found {
+		future.First = l.getHeight() + 1
 	}
-	l.publishExtent()
+	l.publishExtent(stored.held.AddRange(future))
 	return nil
 }
 
-func (l *ledger) publishExtent() {
-	l.archive.firstHeight.Store(l.extent.FirstHeight)
-	l.firstHeightGauge.Set(float64(l.extent.FirstHeight))
+func (l *ledger) publishExtent(held heights.Set) {
+	l.extent = extent{held}
+	l.archive.firstHeight.Store(l.extent.getFirstHeight())
+	l.firstHeightGauge.Set(float64(l.extent.getFirstHeight()))
 }
 
-// storeExtent publishes next and then persists it together with batch.
-func (l *ledger) storeExtent(next extent, batch *storage.Batch, durable func()) {
-	l.extent = next
-	l.publishExtent()
-	batch.Set(storage.MakeKey(extentTable), wire.Encode(&next))
+// storeExtent publishes held and then persists it together with batch.
+func (l *ledger) storeExtent(held heights.Set, batch *storage.Batch, durable func()) {
+	l.publishExtent(held)
+	batch.Set(storage.MakeKey(extentTable), wire.Encode(&l.extent))
 	l.env.Persist(l.archive.store, batch, durable)
+}
+
+// skipHeights records that the archive continues above baseHeight, without the heights up to it.
+func (l *ledger) skipHeights(baseHeight uint64, durable func()) {
+	l.storeExtent(l.extent.held.RemoveRanges(heights.Range{First: l.getHeight() + 1, Last: baseHeight}), &storage.Batch{}, durable)
+}
+
+// listHeldHeights returns the sealed heights that the archive holds.
+func (l *ledger) listHeldHeights() heights.Set {
+	return l.extent.held.RemoveRanges(heights.Range{First: l.getHeight() + 1, Last: unknownHeight})
+}
+
+// listMissingHeights returns the sealed heights from the retention floor on that the archive lacks.
+func (l *ledger) listMissingHeights() heights.Set {
+	return heights.Set{{First: l.getRetentionFloor(), Last: unknownHeight}}.RemoveRanges(l.extent.held...)
 }
 
 // getRetentionFloor returns the lowest height that the archive should hold.
@@ -66,19 +94,14 @@ func (l *ledger) getRetentionFloor() uint64 {
 // pruneArchive deletes the heights below the retention floor that a restart does not replay.
 func (l *ledger) pruneArchive() {
 	firstHeight := min(l.getRetentionFloor(), l.checkpointer.latest.BaseHeight+1)
-	if l.retainedHeights == 0 || firstHeight < l.extent.FirstHeight+min(l.retainedHeights, maxPruneStep) {
+	if l.retainedHeights == 0 || firstHeight < l.extent.held[0].First+min(l.retainedHeights, maxPruneStep) {
 		return
 	}
-	var batch storage.Batch
-	batch.DeleteRange(makeHeadKey(0), makeHeadKey(firstHeight))
-	l.storeExtent(extent{FirstHeight: firstHeight}, &batch, nil)
+	l.deleteHeights(heights.Range{First: 1, Last: firstHeight - 1})
 }
 
-// extendArchive records that the archive now holds every height from firstHeight.
-func (l *ledger) extendArchive(firstHeight uint64) {
-	next := l.extent
-	if next.FirstHeight = firstHeight; next.OldFirstHeight > 0 && firstHeight == next.OldLastHeight+1 {
-		next = extent{FirstHeight: next.OldFirstHeight}
-	}
-	l.storeExtent(next, &storage.Batch{}, nil)
+func (l *ledger) deleteHeights(span heights.Range) {
+	var batch storage.Batch
+	batch.DeleteRange(makeHeadKey(span.First), makeHeadKey(span.Last+1))
+	l.storeExtent(l.extent.held.RemoveRanges(span), &batch, nil)
 }

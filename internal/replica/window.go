@@ -34,28 +34,17 @@ type window struct {
 	streamSource   *source
 	bufferedBytes  int
 	retryScheduled bool
+	// restoredHeight is the highest height that addBlock has received.
+	restoredHeight uint64
 
-	// maxChunks bounds the chunks that are requested ahead of baseHeight.
-	maxChunks int
-	partCounters
-}
-
-// partCounters holds the metrics that the windows of a node share.
-type partCounters struct {
 	pulledCounter, invalidCounter prometheus.Counter
 }
 
-func newPartCounters(env node.Env) partCounters {
-	return partCounters{
-		pulledCounter:  node.NewCounter(env, "remint_replica_part_requests_total", "Parts of sealed blocks requested from executors."),
-		invalidCounter: node.NewCounter(env, "remint_replica_invalid_parts_total", "Parts that failed their checks."),
-	}
-}
-
-func newWindow(env node.Env, committee *protocol.Committee, counters partCounters, maxChunks int, onChange func()) *window {
+func newWindow(env node.Env, committee *protocol.Committee, baseHeight uint64, onChange func()) *window {
 	w := &window{
-		env: env, onChange: onChange, slots: map[uint64]*slot{}, sources: listSources(committee),
-		maxChunks: maxChunks, partCounters: counters,
+		env: env, onChange: onChange, baseHeight: baseHeight, slots: map[uint64]*slot{}, sources: listSources(committee),
+		pulledCounter:  node.NewCounter(env, "remint_replica_part_requests_total", "Parts of sealed blocks requested from executors."),
+		invalidCounter: node.NewCounter(env, "remint_replica_invalid_parts_total", "Parts and whole blocks that failed their checks."),
 	}
 	for _, id := range committee.ListIDs(peer.Executor) {
 		if id != env.Self() {
@@ -90,8 +79,8 @@ func (w *window) getRecord(height uint64) *protocol.SealRecord {
 func (w *window) addRecord(record *protocol.SealRecord) *slot {
 	header := &record.Approved.Result.Header
 	s := w.getSlot(header.Height)
-	if s == nil {
-		return nil
+	if s == nil || s.evidence.isValid {
+		return s
 	}
 	s.record, s.resultID, s.recordedAt = record, header.ComputeID(), w.env.Now()
 	for index := range s.parts {
@@ -100,6 +89,25 @@ func (w *window) addRecord(record *protocol.SealRecord) *slot {
 		}
 	}
 	return s
+}
+
+// addBlock stores a block whose seal, evidence and content are verified.
+func (w *window) addBlock(sealed *Sealed) {
+	s := w.addRecord(&sealed.Block.Record)
+	if s == nil {
+		return
+	}
+	s.evidence, w.restoredHeight = evidenceState{isValid: true}, max(w.restoredHeight, sealed.Block.Block.Header.Height)
+	for partIndex := range countParts(s.countChunks()) {
+		start, end := getPartRange(partIndex, s.countChunks())
+		part := s.getPart(partIndex)
+		part.data = &checkedPart{resultID: s.resultID, block: sealed.Block.Block, effects: sealed.Block.Effects[start:end], checked: sealed.Checked[start:end]}
+		for index := start; index < end; index++ {
+			part.data.encoded = append(part.data.encoded, sealed.getEncodedEffects(index))
+		}
+		part.isChecking = false
+		part.finishRequest()
+	}
 }
 
 func (w *window) dropPart(part *partState) {
@@ -112,14 +120,6 @@ func (w *window) advanceBase(height uint64) {
 	for ; w.baseHeight < height; w.baseHeight++ {
 		w.releaseSlot(w.baseHeight + 1)
 	}
-}
-
-// resetBase releases every height and moves the window to the heights above height.
-func (w *window) resetBase(height uint64) {
-	for released := range w.slots {
-		w.releaseSlot(released)
-	}
-	w.baseHeight = height
 }
 
 func (w *window) releaseSlot(height uint64) {
@@ -169,7 +169,7 @@ func (w *window) handlePart(sender peer.ID, message *BlockPart) {
 // storePart ends the check of a part. data is nil if the check failed.
 func (w *window) storePart(height uint64, partIndex int, data *checkedPart) {
 	s := w.slots[height]
-	if s == nil {
+	if s == nil || !s.getPart(partIndex).isChecking {
 		return
 	}
 	part := s.getPart(partIndex)

@@ -72,3 +72,11 @@ func checkCoverage(firstHeight, height uint64) error {
 	}
 	return nil
 }
+
+// CheckHistory returns an error while backfilled heights wait to be indexed.
+func (x *Index) CheckHistory() error {
+	if x.tail != nil && !x.isBlocked() {
+		return fmt.Errorf("%w: it is at height %d of %d", ErrLagging, x.indexedHeight, x.sealedHeight)
+	}
+	return nil
+}
