@@ -6,12 +6,12 @@
 set -euo pipefail
 sites=(east west south)
 
-# Usage: print_hosts MACHINE_COUNT CORE_COUNT [ROLE NODE_COUNT]
+# Usage: print_hosts MACHINE_COUNT CORE_COUNT [ROLE ROLE_SIZE]
 print_hosts() {
-  local machine_count=$1 core_count=$2 role=${3:-} node_count=${4:-0} index address
+  local machine_count=$1 core_count=$2 role=${3:-} role_size=${4:-0} index address
   for ((index = 0; index < machine_count; index++)); do
     read -r address || { echo "hosts.sh: too few addresses" >&2 && exit 1; }
-    echo "$address site=${sites[index % 3]} ${role:+$role=$(((node_count + machine_count - 1 - index) / machine_count)) }# $core_count"
+    echo "$address site=${sites[index % 3]} ${role:+$role=$(((role_size + machine_count - 1 - index) / machine_count)) }# $core_count"
   done
 }
 
