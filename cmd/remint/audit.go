@@ -30,6 +30,7 @@ func newAuditCommand() *cobra.Command {
 	flags.Float64Var(&config.SampleFraction, "sample", 1, "the `FRACTION` of the heights to execute again, above 0 and at most 1")
 	flags.Uint64Var(&config.RecentHeightCount, "recent", 0, "check only the latest `N` heights, from state proofs alone (default: all heights)")
 	flags.StringVar(&config.AccountsPath, "accounts", "", "the accounts `FILE` of the genesis state (default: the one in --dir, or the development accounts)")
+	flags.StringVar(&config.TemporaryDirectory, "temp-dir", "", "the `DIRECTORY` that holds the state during the audit (default: the system's temporary directory)")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	command.MarkFlagsMutuallyExclusive("recent", "accounts")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

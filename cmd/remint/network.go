@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -36,6 +35,7 @@ func addParameterFlags(flags *pflag.FlagSet, parameters *protocol.Parameters) {
 // addSpecFlags adds the flags that `devnet` and `network generate` share.
 func addSpecFlags(flags *pflag.FlagSet, spec *devnet.Spec) {
 	addParameterFlags(flags, &spec.Parameters)
+	flags.Uint64Var(&spec.AgedEntryCount, "entries", 0, "age the ledger: fill the genesis state to `N` entries with old items, which remint load trades")
 	flags.IntVar(&spec.BasePort, "base-port", 9000, "first port on each machine; each node takes two")
 }
 
@@ -82,8 +82,6 @@ func generateNetwork(ctx context.Context, directory string, spec devnet.Spec) er
 	go func() { result <- devnet.Generate(directory, spec) }()
 	select {
 	case err := <-result:
-		// The genesis state is garbage now, and the nodes are about to build their own.
-		debug.FreeOSMemory()
 		return err
 	case <-ctx.Done():
 		return ctx.Err()

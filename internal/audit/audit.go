@@ -10,7 +10,8 @@
 //
 // Each height is checked against the members and rules of its epoch, which the transitions prove.
 // The voided batches of a result are compared with the chain's decisions, except at the last few
-// heights, whose seal no sealed block records yet. Memory use does not depend on the number of heights.
+// heights, whose seal no sealed block records yet. Memory use depends neither on the number of heights
+// nor on the size of the state, which is on disk.
 package audit
 
 import (
@@ -22,7 +23,6 @@ import (
 	"time"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
@@ -36,6 +36,9 @@ type Config struct {
 	Client *client.Client
 	// AccountsPath is the accounts file of the genesis state. It may be empty for a development network.
 	AccountsPath string
+	// TemporaryDirectory holds the state during the audit, and CacheBytes bounds its memory. Both are optional.
+	TemporaryDirectory string
+	CacheBytes         int64
 	// SampleFraction is the probability that a height is executed again. 0 selects all, as 1 does.
 	// The first height with transactions is always selected.
 	SampleFraction float64
@@ -130,11 +133,7 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 		}
 	}
 	a.report = Report{SealedHeight: status.SealedHeight}
-	trie, err := genesisfile.LoadState(a.AccountsPath, committee)
-	if err != nil {
-		return fmt.Errorf("load the genesis state: %w", err)
-	}
-	return a.checkHeights(ctx, trie)
+	return a.withGenesisState(&committee.Genesis, func(database *state.Database) error { return a.checkHeights(ctx, database) })
 }
 
 // isStateFaster reports whether the genesis state is available, and probably loads in less time than
@@ -147,14 +146,16 @@ func (a *auditor) isStateFaster(status *client.NetworkStatus) bool {
 }
 
 // checkHeights checks the links in order, and executes the sampled heights on all cores. Their state
-// proofs come from trie, the genesis state, or from gateways if trie is nil.
-func (a *auditor) checkHeights(ctx context.Context, trie *state.Trie) error {
+// proofs come from database, the genesis state, or from gateways if database is nil.
+func (a *auditor) checkHeights(ctx context.Context, database *state.Database) error {
 	proofs := newProofChecker(a.Client)
 	a.report.StateRoot = a.Client.Genesis().StateRoot
-	stream := func(ctx context.Context, emit func(linkedHeight) bool) error { return a.streamHeights(ctx, trie, emit) }
+	stream := func(ctx context.Context, emit func(linkedHeight) bool) error {
+		return a.streamHeights(ctx, database, emit)
+	}
 	execute := func(height linkedHeight) (linkedHeight, error) {
 		committee := a.latest.FindByHeight(height.block.Block.Header.Height)
-		if trie == nil && height.isSampled {
+		if database == nil && height.isSampled {
 			return height, proofs.checkBlock(ctx, committee, height.block)
 		}
 		return height, checkChunkData(committee, height.block, height.chunkData)
@@ -165,9 +166,9 @@ func (a *auditor) checkHeights(ctx context.Context, trie *state.Trie) error {
 	})
 }
 
-// streamHeights emits each height whose evidence and links are valid, after applying it to trie
+// streamHeights emits each height whose evidence and links are valid, after applying it to database
 // unless that is nil.
-func (a *auditor) streamHeights(ctx context.Context, trie *state.Trie, emit func(linkedHeight) bool) error {
+func (a *auditor) streamHeights(ctx context.Context, database *state.Database, emit func(linkedHeight) bool) error {
 	parent, hasSample := a.latest.MakeGenesisResult(), false
 	random := mathrand.New(mathrand.NewChaCha8(a.sampleSeed))
 	heights := client.BlockRange{FromHeight: max(a.startHeight, 1), ToHeight: a.report.SealedHeight, VerifyEvidence: true}
@@ -188,9 +189,12 @@ func (a *auditor) streamHeights(ctx context.Context, trie *state.Trie, emit func
 			return newMismatchError(block, err)
 		}
 		height := linkedHeight{parent: parent, block: block, isSampled: random.Float64() < a.SampleFraction || !hasSample}
-		if trie != nil {
-			if err := advanceState(committee, trie, &height); err != nil {
+		if database != nil {
+			if err := advanceState(committee, database, &height); err != nil {
 				return newMismatchError(block, err)
+			}
+			if err := database.Trim(); err != nil {
+				return fmt.Errorf("write the state: %w", err)
 			}
 		}
 		if !emit(height) {

@@ -40,7 +40,7 @@ func TestCorrectLedgerPasses(t *testing.T) {
 		if !test.hasProofs {
 			l.chunkData[1] = nil
 		}
-		report, err := Run(t.Context(), Config{Client: l.openClient(t), SampleFraction: test.fraction})
+		report, err := Run(t.Context(), Config{Client: l.openClient(t), SampleFraction: test.fraction, CacheBytes: 1})
 		expected := Report{
 			SealedHeight: 6, HeightCount: 6, TransactionCount: 3 * heightTransactionCount, ReexecutedCount: test.expectedReexecuted,
 			StateRoot: l.trie.Root(), IsStateless: test.isExpectedToUseProofs, Seconds: report.Seconds, TransactionsPerSecond: report.TransactionsPerSecond,

@@ -26,14 +26,18 @@ const (
 // accountsPerChunkFetch genesis accounts load in about the time of one fetch. See journal/audit.md.
 const accountsPerChunkFetch = 10_000
 
-// advanceState applies height to trie. For a sampled height it also builds the state proofs, so that
+// advanceState applies height to database. For a sampled height it also builds the state proofs, so that
 // signatures and contract work, which are most of the cost, need not wait for earlier heights.
-func advanceState(committee *protocol.Committee, trie *state.Trie, height *linkedHeight) error {
-	if !height.isSampled {
-		return replica.ApplyWrites(trie, height.block)
-	}
-	height.chunkData = execution.BuildChunkData(committee, trie, &height.parent, height.block)
-	return nil
+func advanceState(committee *protocol.Committee, database *state.Database, height *linkedHeight) (err error) {
+	database.Prefetch(replica.ListWrittenKeys(height.block.Effects))
+	database.Write(func(trie *state.Trie) {
+		if height.isSampled {
+			height.chunkData = execution.BuildChunkData(committee, trie, &height.parent, height.block)
+		} else {
+			err = replica.ApplyWrites(trie, height.block)
+		}
+	})
+	return err
 }
 
 // checkChunkData executes the chunks of block from the data that advanceState built.

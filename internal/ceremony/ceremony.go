@@ -27,6 +27,7 @@ import (
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
 )
 
 const (
@@ -102,11 +103,11 @@ func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremon
 		}
 	}
 	slices.SortFunc(roster.Registrations, func(a, b Registration) int { return bytes.Compare(a.NodeKey[:], b.NodeKey[:]) })
-	trie, err := contract.BuildGenesisState(accounts, false)
+	root, err := state.ComputeRoot(contract.MakeGenesis(accounts, false).EmitSections)
 	if err != nil {
 		return nil, err
 	}
-	roster.AccountCount, roster.StateRoot = uint64(len(accounts)), trie.Root()
+	roster.AccountCount, roster.StateRoot = uint64(len(accounts)), root
 	if err := genesisfile.WriteAccounts(filepath.Join(path, genesisfile.AccountsName), accounts); err != nil {
 		return nil, err
 	}
@@ -184,13 +185,13 @@ func (c *Ceremony) ReadAccounts() ([]contract.Account, error) {
 
 // CheckAccounts checks that accounts, read from path, are those of the roster.
 func (c *Ceremony) CheckAccounts(path string, accounts []contract.Account) error {
-	trie, err := contract.BuildGenesisState(accounts, false)
+	root, err := state.ComputeRoot(contract.MakeGenesis(accounts, false).EmitSections)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if trie.Root() != c.Roster.StateRoot || uint64(len(accounts)) != c.Roster.AccountCount {
+	if root != c.Roster.StateRoot || uint64(len(accounts)) != c.Roster.AccountCount {
 		return fmt.Errorf("%s has %d accounts with state root %s, but the roster has %d with %s",
-			path, len(accounts), trie.Root(), c.Roster.AccountCount, c.Roster.StateRoot)
+			path, len(accounts), root, c.Roster.AccountCount, c.Roster.StateRoot)
 	}
 	return nil
 }

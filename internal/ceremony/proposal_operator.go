@@ -87,7 +87,7 @@ func (p *Proposal) installGenesis(node *nodedir.Directory, accountsPath string) 
 }
 
 func copyAccounts(sourcePath, targetPath string, genesis *protocol.Committee) error {
-	if _, err := genesisfile.LoadState(sourcePath, genesis); err != nil {
+	if err := genesisfile.CheckState(sourcePath, &genesis.Genesis); err != nil {
 		return fmt.Errorf("accounts=%q, expected the %s of the launch: %w", sourcePath, genesisfile.AccountsName, err)
 	}
 	data, err := os.ReadFile(sourcePath)

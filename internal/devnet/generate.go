@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/nodedir"
@@ -20,14 +21,16 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// maxAccountCount keeps the genesis state of one executor within about 30 GiB.
+// maxAccountCount keeps the accounts file within 4 GB.
 const maxAccountCount = 100_000_000
 
 // Spec describes a network to generate.
 type Spec struct {
 	Layout       Layout
 	AccountCount uint64
-	Parameters   protocol.Parameters
+	// AgedEntryCount is that of the genesis.
+	AgedEntryCount uint64
+	Parameters     protocol.Parameters
 	// BasePort is the first port on each host. Each node takes two, and gateways come first.
 	BasePort int
 	// GetSite, if not nil, replaces the site of its host as the registered site of a node.
@@ -58,6 +61,9 @@ func Generate(directory string, spec Spec) error {
 	if spec.AccountCount < 1 || spec.AccountCount > maxAccountCount {
 		return fmt.Errorf("accounts=%d, expected 1 to %d", spec.AccountCount, maxAccountCount)
 	}
+	if _, err := contract.PlanAging(spec.AccountCount, spec.AgedEntryCount); err != nil {
+		return err
+	}
 	genesis, nodes, err := planNetwork(directory, spec)
 	if err != nil {
 		return err
@@ -65,11 +71,11 @@ func Generate(directory string, spec Spec) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	accounts := genesisfile.DeriveAccounts(genesis)
-	if err := genesisfile.Write(filepath.Join(directory, genesisfile.GenesisName), genesis, accounts); err != nil {
+	accountsPath := filepath.Join(directory, genesisfile.AccountsName)
+	if err := genesisfile.WriteDerivedAccounts(accountsPath, genesis); err != nil {
 		return err
 	}
-	if err := genesisfile.WriteAccounts(filepath.Join(directory, genesisfile.AccountsName), accounts); err != nil {
+	if err := genesisfile.Write(filepath.Join(directory, genesisfile.GenesisName), genesis, accountsPath); err != nil {
 		return err
 	}
 	writeErrors := make([]error, len(nodes))
@@ -118,6 +124,7 @@ func planNetwork(directory string, spec Spec) (*protocol.Genesis, []*plannedNode
 	// The seed is public in any case. A fixed one lets networks of one size share an accounts file.
 	genesis.DevelopmentSeed = sha256.Sum256([]byte("remint development accounts"))
 	genesis.Parameters, genesis.AccountCount, genesis.TimeMs = spec.Parameters, spec.AccountCount, uint64(time.Now().UnixMilli())
+	genesis.AgedEntryCount = spec.AgedEntryCount
 
 	var nodes []*plannedNode
 	portCounts := map[*Host]int{}

@@ -139,7 +139,7 @@ func restoreAccountsFile(directory string) error {
 	if err != nil {
 		return err
 	}
-	return genesisfile.WriteAccounts(path, genesisfile.DeriveAccounts(&committee.Genesis))
+	return genesisfile.WriteDerivedAccounts(path, &committee.Genesis)
 }
 
 func startProcess(entry *NodeEntry, command *exec.Cmd) (*process, error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,12 +17,20 @@ import (
 // or the new content. The file gets mode, less the umask. renameio.WriteFile would keep the mode of the
 // old file, and so could publish a new secret.
 func WriteAtomically(path string, data []byte, mode fs.FileMode) error {
+	return StreamAtomically(path, mode, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// StreamAtomically is WriteAtomically with the content that write produces.
+func StreamAtomically(path string, mode fs.FileMode, write func(file io.Writer) error) error {
 	directory := filepath.Dir(path)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(mode))
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(data); err == nil {
+	if err = write(file); err == nil {
 		err = file.CloseAtomicallyReplace()
 	}
 	if err != nil {

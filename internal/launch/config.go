@@ -25,7 +25,7 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 		AllowAnonymous: config.Role == peer.Collector || config.Role == peer.Consensus || config.Role == peer.Executor,
 	}
 	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity, LoadGenesis: func() (*state.Trie, error) {
-		return genesisfile.LoadState(directory.ResolvePath(config.AccountsFile), committee.FindByEpoch(0))
+		return state.BuildTrie(genesisfile.MakeSource(directory.ResolvePath(config.AccountsFile), &committee.FindByEpoch(0).Genesis))
 	}}
 	roleConfig.RetainedHeights = config.RetainedHeights
 	if err := checkRetention(config); err != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/contract"
 )
 
 const (
@@ -18,12 +19,14 @@ type market struct {
 	// queue is sorted by readyTime.
 	queue      []marketItem
 	addedCount uint64
+	// aging has the old items of an aged ledger. Each leaves the circulation when it is no longer listed.
+	aging contract.Aging
 }
 
 type marketItem struct {
-	serial, owner uint64
-	isListed      bool
-	readyTime     time.Duration
+	drop, serial, owner uint64
+	isListed            bool
+	readyTime           time.Duration
 }
 
 // makeMarketTransaction returns 40% transfers, 10% purchases from the smaller drops and 50% trades.
@@ -43,17 +46,18 @@ func (g *generator) makeTrade() event {
 	switch isSale := g.drawPercent() < 85; {
 	case item.isListed && isSale:
 		item.owner, item.isListed = g.drawPlayer(), false
-		trade = event{account: item.owner, operation: client.BuyItem(0, item.serial, itemPrice)}
+		trade = event{account: item.owner, operation: client.BuyItem(item.drop, item.serial, itemPrice)}
 	case item.isListed:
-		item.isListed, trade.operation = false, client.CancelListing(0, item.serial)
+		item.isListed, trade.operation = false, client.CancelListing(item.drop, item.serial)
 	case isSale:
-		item.isListed, trade.operation = true, client.ListItem(0, item.serial, itemPrice)
+		item.isListed, trade.operation = true, client.ListItem(item.drop, item.serial, itemPrice)
 	default:
 		item.owner = g.drawPlayer()
-		trade.operation = client.TransferItem(0, item.serial, item.owner)
+		trade.operation = client.TransferItem(item.drop, item.serial, item.owner)
 	}
-	item.readyTime = g.dueTime + dependencyDelay
-	g.market.queue = append(g.market.queue, item)
+	if item.readyTime = g.dueTime + dependencyDelay; item.isListed || g.market.aging.ItemCount == 0 {
+		g.market.queue = append(g.market.queue, item)
+	}
 	return trade
 }
 
@@ -64,7 +68,11 @@ func (g *generator) takeItem() (item marketItem) {
 		item, m.queue = m.queue[0], m.queue[1:]
 		return item
 	}
-	serial := g.getAccount(m.addedCount*shard.getCount() + shard.Index)
-	m.addedCount++
+	rank := m.addedCount*shard.getCount() + shard.Index
+	if m.addedCount++; m.aging.ItemCount > 0 {
+		item.drop, item.serial, item.owner = m.aging.GetItem((g.firstDrop + rank*rankStride) % m.aging.ItemCount)
+		return item
+	}
+	serial := g.getAccount(rank)
 	return marketItem{serial: serial, owner: serial}
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -72,6 +73,9 @@ func prepareSchedule(ctx context.Context, config *Config) (schedule, error) {
 		config.Seed = uint64(cmp.Or(config.StartTime, time.Now()).UnixNano())
 	}
 	g := newGenerator(config, genesis.AccountCount)
+	if g.market.aging, err = contract.PlanAging(genesis.AccountCount, genesis.AgedEntryCount); err != nil {
+		return nil, err
+	}
 	if rules == protocol.Rules1 {
 		g.maxDropPrice = client.AnyPrice
 	}

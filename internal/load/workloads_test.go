@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -36,6 +37,28 @@ func TestShardsShareOneSteppedSchedule(t *testing.T) {
 	}
 	if percent := 100 * hotCount / len(dueTimes); len(drops) != 1 || percent < 84 || percent > 85 {
 		t.Errorf("%d%% of the transactions buy from %d drops, expected 85%% and 1", percent, len(drops))
+	}
+}
+
+func TestAgedLedgerListsEachOldItemOnce(t *testing.T) {
+	g := newGenerator(&Config{Workload: "market", Seed: 1, Rate: 1000, Duration: 20 * time.Second}, 1000)
+	g.market.aging, _ = contract.PlanAging(1000, 1_000_000)
+	owners, listedDrops := map[[2]uint64]uint64{}, map[uint64]bool{}
+	for index := range g.market.aging.ItemCount {
+		drop, serial, owner := g.market.aging.GetItem(index)
+		owners[[2]uint64{drop, serial}] = owner
+	}
+	for e := range g.generateEvents {
+		if item := [2]uint64{e.operation.Drop, e.operation.Serial}; e.operation.Kind == protocol.ListItem {
+			if owner, isUnused := owners[item]; !isUnused || owner != e.account {
+				t.Fatalf("account %d lists item %v, expected an unused old item of its own", e.account, item)
+			}
+			delete(owners, item)
+			listedDrops[item[0]] = true
+		}
+	}
+	if len(listedDrops) != 10 {
+		t.Errorf("items of %d drops are listed, expected 10", len(listedDrops))
 	}
 }
 

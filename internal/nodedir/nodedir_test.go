@@ -23,7 +23,7 @@ func writeDirectory(t *testing.T) (*Directory, protocol.Identity) {
 		Config: Config{Role: peer.Consensus, GenesisFile: genesisfile.GenesisName, Listen: "127.0.0.1:0"},
 	}
 	require.NoError(t, d.Write())
-	require.NoError(t, genesisfile.Write(d.ResolvePath(d.Config.GenesisFile), genesis, genesisfile.DeriveAccounts(genesis)))
+	require.NoError(t, genesisfile.Write(d.ResolvePath(d.Config.GenesisFile), genesis, ""))
 	return d, identities[peer.ID{Role: peer.Consensus, Index: 1}]
 }
 

@@ -79,6 +79,9 @@ type Genesis struct {
 	Parameters      Parameters `json:"parameters"`
 	AccountCount    uint64     `json:"account_count"`
 	StateRoot       Hash       `json:"state_root"`
+	// AgedEntryCount, if not 0, is the size to which a development network's first state is filled with old
+	// items. It is not hashed, because StateRoot commits to them.
+	AgedEntryCount uint64 `json:"aged_entry_count,omitzero"`
 	// SealKey is the threshold key of the consensus nodes. It verifies draws and seals.
 	SealKey    *bls.PublicKey `json:"seal_key"`
 	Collectors []Member       `json:"collectors"`

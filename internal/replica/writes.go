@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
@@ -20,6 +21,17 @@ func ApplyWrites(trie *state.Trie, block *protocol.SealedBlock) error {
 	}
 	trie.Update(mergeWrites([]*Sealed{{Block: block}}))
 	return checkRoot(trie, &block.Record.Approved.Result.Header)
+}
+
+// ListWrittenKeys returns the key of every write of effects, for a prefetch.
+func ListWrittenKeys(effects []protocol.ChunkEffects) (keys []state.Key) {
+	for _, chunk := range effects {
+		keys = slices.Grow(keys, len(chunk.Writes))
+		for index := range chunk.Writes {
+			keys = append(keys, chunk.Writes[index].Key)
+		}
+	}
+	return keys
 }
 
 // mergeWrites returns the net change of consecutive blocks. One trie update for all of them hashes

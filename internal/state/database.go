@@ -147,6 +147,7 @@ func (d *Database) Write(write func(*Trie)) {
 // it writes every change and evicts. It must not be called while captured Changes are unwritten.
 func (d *Database) Trim() error {
 	if d.nodes.countLiveBytes() <= d.options.CacheBytes {
+		d.freeRetired()
 		return nil
 	}
 	for isFinished := false; !isFinished; {
