@@ -81,6 +81,7 @@ type Client struct {
 	heights                  heightLog
 	clock                    ledgerClock
 	synchronization          singleflight.Group
+	isSynchronizing          atomic.Bool
 	nonces                   *nonceSource
 	pendingCount             atomic.Int64
 	trialBudget, probeBudget *rate.Limiter

@@ -101,6 +101,8 @@ func (c *Client) waitForSynchronization(ctx context.Context, sealedTime time.Tim
 // synchronizeClock decides whether a gateway or the local clock caused a disagreement between them.
 // The clock is wrong if the highest seal of all gateways advances and still disagrees with it.
 func (c *Client) synchronizeClock() error {
+	c.isSynchronizing.Store(true)
+	defer c.isSynchronizing.Store(false)
 	gateways, advanceCount := slices.Clone(c.gateways), 0
 	var highest uint64
 	for range maxSyncRounds {

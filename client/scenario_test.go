@@ -85,7 +85,8 @@ func runStream(ctx context.Context, name string, c *client.Client, network *scen
 }
 
 func checkCall(t *testing.T, name string, s *scenario.Scenario, network *scenario.Network) {
-	c, err := client.New([]byte(network.Genesis), client.Config{Gateways: network.URLs[name], PreferredCount: 1, TrustLocalClock: s.TrustsLocalClock})
+	config := client.Config{Gateways: network.URLs[name], PreferredCount: 1, TrustLocalClock: s.TrustsLocalClock, SilenceTimeout: time.Minute}
+	c, err := client.New([]byte(network.Genesis), config)
 	require.NoError(t, err)
 	defer c.Close()
 	if s.HoldsReceipt {

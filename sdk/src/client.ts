@@ -1,4 +1,4 @@
-import { StaleAnswerError } from "./errors.js";
+import { ExpiredError, StaleAnswerError } from "./errors.js";
 import { Session, type CallOptions, type NetworkOptions } from "./network/session.js";
 import { fetchReceipt, Submission } from "./network/submission.js";
 import { NonceAllocator } from "./nonces.js";
@@ -31,8 +31,13 @@ export interface ClientOptions extends NetworkOptions {
 export interface SignOptions {
   /** The default is a nonce that this Client has not used. */
   nonce?: Uint64;
-  /** The expiry in Unix milliseconds. The default is 5 minutes from now. */
+  /** The expiry in Unix milliseconds. The default is 5 minutes after Client.getTime. */
   expiryMs?: Uint64;
+}
+
+export interface SubmitOptions extends CallOptions {
+  /** Receives each transaction before it is sent. After an error, pass the last one to submitTransaction. */
+  onSigned?: (transaction: Transaction) => unknown;
 }
 
 export interface ReadOptions extends CallOptions {
@@ -68,13 +73,44 @@ export class Client {
     );
   }
 
+  /**
+   * Returns the ledger's present time in Unix milliseconds, as far as this Client knows it. It is the local time until
+   * verified seals contradict that. getStatus and the latest-height reads correct it in both directions.
+   */
+  getTime(): number {
+    return this.session.freshness.clock.getTime();
+  }
+
+  /**
+   * Signs operation and submits it. If a slow local clock makes that transaction expire early, it signs once more with
+   * the ledger's time and the same nonce, after the proof that the first will never execute.
+   */
+  async submitOperation(
+    account: Uint64,
+    key: PrivateKey,
+    operation: Operation,
+    options: SubmitOptions = {},
+  ): Promise<Receipt> {
+    const submit = async (transaction: Transaction) => {
+      await options.onSigned?.(transaction);
+      return this.submitTransaction(transaction, options);
+    };
+    const [startTimeMs, first] = [performance.now(), this.signOperation(account, key, operation)];
+    try {
+      return await submit(first);
+    } catch (error) {
+      if (!(error instanceof ExpiredError) || performance.now() - startTimeMs > DEFAULT_LIFETIME_MS / 2) throw error;
+      return submit(this.signOperation(account, key, operation, { nonce: first.nonce }));
+    }
+  }
+
   /** Signs operation for account, without network access. Each call yields a transaction that can execute. */
   signOperation(account: Uint64, key: PrivateKey, operation: Operation, options: SignOptions = {}): Transaction {
     const nonce = options.nonce ?? this.nonces.allocateNonce(convertUint64("account", account));
     return signTransaction(this.genesis, key, {
       account,
       nonce,
-      expiryMs: options.expiryMs ?? Date.now() + DEFAULT_LIFETIME_MS,
+      expiryMs: options.expiryMs ?? this.getTime() + DEFAULT_LIFETIME_MS,
       operation,
     });
   }
@@ -91,6 +127,7 @@ export class Client {
         `transaction ${transaction.id} has chainId=${transaction.chainId}, expected ${this.genesis.chainId}`,
       );
     }
+    this.session.checkStreamSupport();
     return this.session.runCall(options, (deadline) =>
       new Submission(this.session, deadline, transaction).waitForReceipt(),
     );
@@ -132,7 +169,7 @@ export class Client {
         const status = await gateway.ledger.getStatus({}, { signal });
         if (!status.ready) throw new StaleAnswerError(`the gateway is catching up at height ${status.sealedHeight}`);
         const seal = this.verifier.verifySeal(status.seal);
-        this.session.checkFreshness(seal, seal.height, minHeight);
+        await this.session.freshness.checkProgress(seal, minHeight);
         return { gateway: gateway.url, seal, orderedHeight: status.orderedHeight };
       }),
     );

@@ -1,4 +1,11 @@
-export { Client, type ClientOptions, type NetworkStatus, type ReadOptions, type SignOptions } from "./client.js";
+export {
+  Client,
+  type ClientOptions,
+  type NetworkStatus,
+  type ReadOptions,
+  type SignOptions,
+  type SubmitOptions,
+} from "./client.js";
 export {
   ExpiredError,
   InvalidProofError,

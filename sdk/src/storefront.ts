@@ -1,6 +1,7 @@
 import { InvalidProofError } from "./errors.js";
 import type { ItemRow as ItemRowMessage } from "./generated/remint/v1/storefront_pb.js";
 import { followEvents, parseCursor, verifyEvent, type LedgerEvent } from "./network/events.js";
+import { parseProgress, type Progress } from "./network/freshness.js";
 import type { Gateway } from "./network/gateway.js";
 import type { CallOptions, Session } from "./network/session.js";
 import { queryItem, type Item } from "./protocol/query.js";
@@ -47,12 +48,14 @@ export interface StreamOptions {
 interface PageResponse {
   nextCursor: string;
   indexedHeight: bigint;
+  /** The height of the rows' state, if they have one. */
+  height?: bigint;
 }
 
 type PageRequest<Row> = (
   gateway: Gateway,
   page: { cursor: string; limit: number },
-  signal: AbortSignal,
+  call: { signal: AbortSignal; onHeader: (headers: Headers) => void },
 ) => Promise<[PageResponse, Row[]]>;
 
 /** Lists and events from the indexes of gateways. Each item and event is verified. */
@@ -65,10 +68,9 @@ export class Storefront {
   /** Returns the items of account, in ascending order of drop and serial. */
   async listItems(account: Uint64, options: PageOptions = {}): Promise<Page<ItemRow>> {
     const id = convertUint64("account", account);
-    const minHeight = this.session.verifier.sealedHeight;
-    return this.requestPage(options, async (gateway, page, signal) => {
-      const response = await gateway.storefront.listItems({ account: id, page, withProofs: true }, { signal });
-      const rows = this.verifyItems(response, minHeight, (row) =>
+    return this.requestPage(options, async (gateway, page, call) => {
+      const response = await gateway.storefront.listItems({ account: id, page, withProofs: true }, call);
+      const rows = await this.verifyItems(response, (row) =>
         row.owner === id ? (row.drop << 64n) | row.serial : undefined,
       );
       return [response, rows];
@@ -78,10 +80,9 @@ export class Storefront {
   /** Returns the listed items of drop, in ascending order of price and serial. */
   async listListings(drop: Uint64, options: PageOptions = {}): Promise<Page<ItemRow>> {
     const id = convertUint64("drop", drop);
-    const minHeight = this.session.verifier.sealedHeight;
-    return this.requestPage(options, async (gateway, page, signal) => {
-      const response = await gateway.storefront.listListings({ drop: id, page, withProofs: true }, { signal });
-      const rows = this.verifyItems(response, minHeight, (row) =>
+    return this.requestPage(options, async (gateway, page, call) => {
+      const response = await gateway.storefront.listListings({ drop: id, page, withProofs: true }, call);
+      const rows = await this.verifyItems(response, (row) =>
         row.drop === id && row.price !== null ? (row.price << 64n) | row.serial : undefined,
       );
       return [response, rows];
@@ -90,8 +91,8 @@ export class Storefront {
 
   /** Returns unproven drop IDs in ascending order. Client.getDrop proves each. */
   async listDrops(options: PageOptions = {}): Promise<Page<bigint>> {
-    return this.requestPage(options, async (gateway, page, signal) => {
-      const response = await gateway.storefront.listDrops({ page }, { signal });
+    return this.requestPage(options, async (gateway, page, call) => {
+      const response = await gateway.storefront.listDrops({ page }, call);
       return [response, response.drops];
     });
   }
@@ -99,10 +100,10 @@ export class Storefront {
   /** Returns the executed transactions that involve account, newest first. */
   async listTransactions(account: Uint64, options: PageOptions = {}): Promise<Page<LedgerEvent>> {
     const filter = { account: convertUint64("account", account), drop: undefined };
-    return this.requestPage(options, async (gateway, page, signal) => {
+    return this.requestPage(options, async (gateway, page, call) => {
       const response = await gateway.storefront.listTransactions(
         { account: filter.account, page, withReceipts: true },
-        { signal },
+        call,
       );
       const events = response.events.map((message) => verifyEvent(this.session.verifier, message, filter));
       checkOrder(events.map((event) => -parseCursor(event.cursor)));
@@ -132,6 +133,7 @@ export class Storefront {
       account: account === undefined ? undefined : convertUint64("account", account),
       drop: drop === undefined ? undefined : convertUint64("drop", drop),
     };
+    this.session.checkStreamSupport();
     const cursor = options.cursor ?? String(await this.getSealedHeight({ signal }));
     parseCursor(cursor);
     yield* followEvents(this.session, cursor, filter, signal, onFailure);
@@ -141,26 +143,37 @@ export class Storefront {
     const { cursor = "", limit = 50 } = options;
     if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_LIMIT)
       throw new RangeError(`limit=${limit}, expected 1 to ${MAX_PAGE_LIMIT}`);
+    const { freshness, verifier } = this.session;
+    const minHeight = verifier.sealedHeight;
     return this.session.runCall(options, (deadline) =>
       this.session.requestWithFailover(deadline, async (gateway, signal) => {
-        const [{ nextCursor, indexedHeight }, rows] = await request(gateway, { cursor, limit }, signal);
+        let progress: Progress | undefined;
+        const call = { signal, onHeader: (headers: Headers) => (progress = parseProgress(headers)) };
+        const [{ nextCursor, indexedHeight, height = indexedHeight }, rows] = await request(
+          gateway,
+          { cursor, limit },
+          call,
+        );
+        await freshness.checkProgress(progress, 0n);
+        freshness.checkHeight(height < indexedHeight ? height : indexedHeight, minHeight);
         return { rows, nextCursor: nextCursor || undefined, indexedHeight };
       }),
     );
   }
 
   /** getSortKey returns undefined for a row that does not belong to the list. */
-  private verifyItems(
+  private async verifyItems(
     { items, height }: { items: ItemRowMessage[]; height: bigint },
-    minHeight: bigint,
     getSortKey: (row: ItemRow) => bigint | undefined,
-  ): ItemRow[] {
-    const rows = items.map(({ drop, serial, proof }) => {
-      const { value, seal } = this.session.verifier.verifyAnswer(queryItem(drop, serial), height, [proof]);
-      this.session.checkFreshness(seal, height, minHeight);
-      if (!value) throw new InvalidProofError(`item ${serial} of drop ${drop} does not exist at height ${height}`);
-      return { drop, serial, height, ...value };
-    });
+  ): Promise<ItemRow[]> {
+    const rows = [];
+    for (const { drop, serial, proof } of items) {
+      const answer = this.session.verifier.verifyAnswer(queryItem(drop, serial), height, [proof]);
+      await this.session.freshness.checkLatest(answer, 0n);
+      if (!answer.value)
+        throw new InvalidProofError(`item ${serial} of drop ${drop} does not exist at height ${height}`);
+      rows.push({ drop, serial, height, ...answer.value });
+    }
     checkOrder(rows.map(getSortKey));
     return rows;
   }

@@ -21,8 +21,12 @@ export interface Answer<T> {
 export class Verifier {
   private readonly seals: SealVerifier;
 
-  constructor(readonly genesis: Genesis) {
-    this.seals = new SealVerifier(genesis);
+  /** onSeal receives each seal above height 0 whose signature has been checked. */
+  constructor(
+    readonly genesis: Genesis,
+    onSeal?: (seal: Seal) => void,
+  ) {
+    this.seals = new SealVerifier(genesis, onSeal);
   }
 
   /** The highest height whose seal this Verifier has verified. */

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import * as sdk from "../src/index.js";
-import { FORGING_GATEWAY, startDevnet, submitOperation, TIMEOUT_MS, waitUntilIndexed } from "./devnet.js";
+import { FORGING_GATEWAY, startDevnet, submitOperation, TIMEOUT_MS } from "./devnet.js";
 import { requireValue } from "./vectors.js";
 
 const BALANCE = 1_000_000n;
@@ -122,7 +122,6 @@ test("lists are paged and verified", async () => {
     [9, 3].map((price, serial) => submitOperation(client, 31, { op: "list_item", drop: 30, serial, price })),
   );
   const last = await submitOperation(client, 30, { op: "transfer", to: 31, amount: 1 });
-  await waitUntilIndexed(client, last.height);
   const { storefront } = client;
   const firstPage = await storefront.listItems(31, { limit: 3 });
   const secondPage = await storefront.listItems(31, { cursor: requireValue(firstPage.nextCursor) });
@@ -143,6 +142,22 @@ test("lists are paged and verified", async () => {
     to: 31n,
     amount: 1n,
   });
+});
+
+test("a fetch without a streamed body submits, and a platform without streams sends nothing", async (context) => {
+  const fetchStreamed = fetch;
+  const { mock } = context.mock.method(globalThis, "fetch", async (...parameters: Parameters<typeof fetch>) => {
+    const response = await fetchStreamed(...parameters);
+    const body = await response.arrayBuffer();
+    return { status: response.status, headers: response.headers, arrayBuffer: () => Promise.resolve(body) };
+  });
+  const buffering = devnet.createClient([1]);
+  await submitTransfers(buffering, 60, 1);
+  await checkTransferCount(buffering, 60, 1n);
+  mock.resetCalls();
+  context.mock.getter(Response.prototype, "body", () => undefined);
+  await assert.rejects(submitTransfers(buffering, 60, 1), TypeError);
+  assert.equal(mock.callCount(), 0);
 });
 
 test("submissions and reads leave a paused gateway", async () => {

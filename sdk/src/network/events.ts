@@ -1,11 +1,11 @@
-import { InvalidProofError, StaleAnswerError } from "../errors.js";
+import { InvalidProofError } from "../errors.js";
 import type { Event as EventMessage } from "../generated/remint/v1/storefront_pb.js";
 import type { Receipt } from "../protocol/receipt.js";
 import { decodeTransaction, type Transaction } from "../protocol/transaction.js";
 import type { Verifier } from "../verifier.js";
-import { ARCHIVE_TIMEOUT_FACTOR, isRejection } from "./gateway.js";
+import { ARCHIVE_TIMEOUT_FACTOR } from "./gateway.js";
 import type { Session } from "./session.js";
-import { computeRetryDelay, receiveMessages, waitForDelay } from "./timing.js";
+import { computeRetryDelay, waitForDelay } from "./timing.js";
 
 /** An executed transaction. Every field except sale is proven. */
 export interface LedgerEvent {
@@ -66,41 +66,28 @@ export async function* followEvents(
   signal: AbortSignal,
   handleFailure: (failure: Error) => void,
 ): AsyncGenerator<LedgerEvent, never, undefined> {
-  // claimedCursor also advances over filtered events, but only provenCursor is verified.
-  let provenCursor = startCursor;
-  let claimedCursor = startCursor;
+  // A gateway's own cursor is unproven: resuming from it would let one gateway make the next skip events.
+  let cursor = startCursor;
   const timeoutMs = ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs;
   for (let failureCount = 0; ;) {
     for (const gateway of session.rankGateways()) {
-      const request = { ...filter, cursor: claimedCursor, withReceipts: true };
+      const request = { ...filter, cursor, withReceipts: true };
       try {
-        let progressTimeMs = Date.now();
-        for await (const response of receiveMessages(timeoutMs, signal, (streamSignal) =>
+        for await (const response of gateway.receiveStream(timeoutMs, signal, (streamSignal) =>
           gateway.storefront.streamEvents(request, { signal: streamSignal }),
         )) {
-          const startPosition = parseCursor(claimedCursor);
           for (const message of response.events) {
             const event = verifyEvent(session.verifier, message, filter);
-            if (parseCursor(event.cursor) <= parseCursor(claimedCursor)) {
-              throw new InvalidProofError(`event ${event.cursor} does not follow cursor ${claimedCursor}`);
-            }
-            claimedCursor = provenCursor = event.cursor;
+            if (parseCursor(event.cursor) <= parseCursor(cursor))
+              throw new InvalidProofError(`event ${event.cursor} does not follow cursor ${cursor}`);
+            [cursor, failureCount] = [event.cursor, 0];
             yield event;
             signal.throwIfAborted();
-          }
-          if (parseCursor(response.cursor) > parseCursor(claimedCursor)) claimedCursor = response.cursor;
-          if (parseCursor(claimedCursor) > startPosition) [progressTimeMs, failureCount] = [Date.now(), 0];
-          if (Date.now() - progressTimeMs > session.maxStalenessMs) {
-            throw new StaleAnswerError(
-              `the stream stayed at cursor ${claimedCursor} for maxStalenessMs=${session.maxStalenessMs}`,
-            );
           }
         }
         throw new Error("the event stream ended");
       } catch (error) {
         signal.throwIfAborted();
-        if (error instanceof InvalidProofError || error instanceof StaleAnswerError || isRejection(error))
-          claimedCursor = provenCursor;
         handleFailure(gateway.recordFailure(error));
         await waitForDelay(computeRetryDelay(failureCount++), signal);
       }

@@ -4,7 +4,10 @@ import { LedgerService, type TransactionUpdate } from "../generated/remint/v1/le
 import { StorefrontService } from "../generated/remint/v1/storefront_pb.js";
 import type { Query } from "../protocol/query.js";
 import { Batcher, type BatchEntry } from "./batcher.js";
+import { BehindError, type Freshness, type Progress } from "./freshness.js";
+import { monitorStream } from "./monitor.js";
 import { receiveMessages, runWithDeadline } from "./timing.js";
+import { createGatewayTransport } from "./transport.js";
 
 const FAILURE_BACKOFF_MS = 2000;
 const FORGERY_BACKOFF_MS = 60_000;
@@ -34,6 +37,11 @@ interface ReadInput {
   height: bigint | undefined;
 }
 
+interface UnverifiedUpdate {
+  update: TransactionUpdate["update"];
+  progress: Progress | undefined;
+}
+
 interface UnverifiedAnswer {
   height: bigint;
   proofs: Uint8Array[];
@@ -43,43 +51,64 @@ interface UnverifiedAnswer {
 export class Gateway {
   readonly ledger: Client<typeof LedgerService>;
   readonly storefront: Client<typeof StorefrontService>;
-  readonly submissions = new Batcher<Uint8Array, TransactionUpdate["update"]>(MAX_SUBMIT_REQUESTS, (entries) =>
+  readonly submissions = new Batcher<Uint8Array, UnverifiedUpdate>(MAX_SUBMIT_REQUESTS, (entries) =>
     this.sendSubmissions(entries),
   );
   readonly reads = new Batcher<ReadInput, UnverifiedAnswer>(MAX_READ_REQUESTS, (entries) => this.sendReads(entries));
-  /** The Unix time in milliseconds until which other gateways take precedence. */
+  /** The time of performance.now until which other gateways take precedence. */
   avoidedUntilMs = 0;
+  private reconnectUntilMs = 0;
 
   constructor(
     readonly url: string,
-    transport: Transport,
+    transport: Transport | undefined,
     private readonly silenceTimeoutMs: number,
+    private readonly freshness: Freshness,
+    private readonly probeElsewhere: (stalled: Gateway) => void,
   ) {
+    transport ??= createGatewayTransport(url, () => performance.now() < this.reconnectUntilMs);
     this.ledger = createClient(LedgerService, transport);
     this.storefront = createClient(StorefrontService, transport);
   }
 
   /** Avoids the gateway, unless error concerns only one request. Returns error with the gateway's URL. */
   recordFailure(error: unknown): Error {
-    if (!isRejection(error)) {
+    if (!isRejection(error) && !(error instanceof BehindError)) {
+      this.reconnect();
       const backoffMs =
         error instanceof InvalidProofError ? FORGERY_BACKOFF_MS : FAILURE_BACKOFF_MS + this.silenceTimeoutMs;
-      this.avoidedUntilMs = Math.max(this.avoidedUntilMs, Date.now() + backoffMs);
+      this.avoidedUntilMs = Math.max(this.avoidedUntilMs, performance.now() + backoffMs);
     }
     return new Error(`gateway ${this.url}: ${describeError(error)}`, { cause: error });
   }
 
-  private async sendSubmissions(entries: BatchEntry<Uint8Array, TransactionUpdate["update"]>[]): Promise<void> {
+  /** Closes the connections of the next requests, because a TCP load balancer keeps each on the same backend. */
+  reconnect(): void {
+    this.reconnectUntilMs = performance.now() + FAILURE_BACKOFF_MS;
+  }
+
+  /** Yields the messages of a stream, and throws if the gateway lags or is silent for timeoutMs. */
+  receiveStream<T extends { progress?: Progress | undefined }>(
+    timeoutMs: number,
+    parent: AbortSignal | undefined,
+    openStream: (signal: AbortSignal) => AsyncIterable<T>,
+  ): AsyncIterable<T> {
+    return monitorStream(this.freshness, receiveMessages(timeoutMs, parent, openStream), () => {
+      this.probeElsewhere(this);
+    });
+  }
+
+  private async sendSubmissions(entries: BatchEntry<Uint8Array, UnverifiedUpdate>[]): Promise<void> {
     const request = { transactions: entries.map((entry) => entry.input) };
     const pending = new Map(entries.entries());
-    for await (const response of receiveMessages(this.silenceTimeoutMs, undefined, (signal) =>
+    for await (const response of this.receiveStream(this.silenceTimeoutMs, undefined, (signal) =>
       this.ledger.submit(request, { signal }),
     )) {
       for (const { index, update } of response.updates) {
         const entry = pending.get(index);
         if (!entry) throw new InvalidProofError(`update for index ${index}, which is not pending`);
         pending.delete(index);
-        entry.resolve(update);
+        entry.resolve({ update, progress: response.progress });
       }
       // A complete stream is read to its end, which keeps the connection reusable.
       const isComplete = pending.size === 0 && response.updates.length > 0;

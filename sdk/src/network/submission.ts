@@ -48,7 +48,8 @@ export class Submission {
     const { session, deadline, attempts } = this;
     const startHeight = session.verifier.sealedHeight;
     for (let roundCount = 0; ; roundCount++) {
-      const tried = new Set(attempts.keys());
+      // A sole URL may balance several gateways, so it gets another copy although it holds one.
+      const tried = new Set(session.gateways.length > 1 ? attempts.keys() : []);
       let delayMs = computeRetryDelay(roundCount);
       // A round ends with one more wait for the open attempts once every gateway has been tried.
       for (let isLast = false; !isLast;) {
@@ -56,7 +57,8 @@ export class Submission {
         isLast = !gateway;
         if (gateway) {
           tried.add(gateway);
-          attempts.set(gateway, this.sendCopy(gateway));
+          const [previous, next] = [attempts.get(gateway), this.sendCopy(gateway)];
+          attempts.set(gateway, previous ? Promise.race([previous, next]) : next);
         } else if (attempts.size === 0) {
           await waitForDelay(delayMs, deadline.signal);
           break;
@@ -90,7 +92,10 @@ export class Submission {
 
   private async sendCopy(gateway: Gateway): Promise<Attempt> {
     try {
-      const update = await gateway.submissions.addEntry(this.transaction.bytes, this.deadline.signal);
+      const minHeight = this.session.verifier.sealedHeight;
+      const { update, progress } = await gateway.submissions.addEntry(this.transaction.bytes, this.deadline.signal);
+      if (update.case === "refusal" && progress && !TEMPORARY_CODES.includes(update.value.code))
+        this.session.freshness.checkHeight(progress.height, minHeight);
       if (update.case === "refusal")
         return { gateway, code: update.value.code.slice(0, 32), retryDelayMs: update.value.retryDelayMs };
       if (update.case !== "outcome") throw new InvalidProofError("the update has neither an outcome nor a refusal");
@@ -111,7 +116,7 @@ export class Submission {
       const isCongested = "code" in attempt && attempt.code === "congested";
       this.deadline.lastFailure = isCongested ? error : attempt.gateway.recordFailure(error);
     }
-    if (!isRefused && Date.now() <= this.transaction.expiryMs) return undefined;
+    if (!isRefused && this.session.freshness.clock.getTime() <= this.transaction.expiryMs) return undefined;
     try {
       return await this.checkState();
     } catch (error) {

@@ -20,8 +20,17 @@ function limitBody(body: ReadableStream<Uint8Array>): { body: ReadableStream<Uin
   return { body: body.pipeThrough(limiter), resetCount: () => (byteCount = 0) };
 }
 
-/** Returns a Connect transport over fetch that follows no redirect and bounds each response message. */
-export function createGatewayTransport(baseUrl: string): Transport {
+/** Throws TypeError if the platform cannot read a response as a stream. */
+export function checkStreamSupport(): void {
+  if (typeof ReadableStream === "undefined" || typeof TransformStream === "undefined" || !new Response("-").body)
+    throw new TypeError("this platform lacks Response.body or web streams: add a polyfill, or set createTransport");
+}
+
+/**
+ * Returns a Connect transport over fetch that follows no redirect and bounds each response message. While
+ * shouldClose returns true, each request closes its connection, except in a browser, which drops that header.
+ */
+export function createGatewayTransport(baseUrl: string, shouldClose = () => false): Transport {
   const createForCall = () => {
     const call = {
       resetCount: (): void => undefined,
@@ -29,11 +38,16 @@ export function createGatewayTransport(baseUrl: string): Transport {
         baseUrl,
         useBinaryFormat: true,
         fetch: async (input, init) => {
-          const response = await fetch(input, { ...init, redirect: "error", credentials: "omit" });
-          if (!response.body) return response;
+          const headers = new Headers(init?.headers);
+          if (shouldClose()) headers.set("connection", "close");
+          const response = await fetch(input, { ...init, headers, redirect: "error", credentials: "omit" });
+          const metadata = { status: response.status, headers: response.headers };
+          // A fetch that buffers the body still serves a stream that ends, such as a submission.
+          if (!response.body || typeof TransformStream === "undefined")
+            return new Response(await response.arrayBuffer(), metadata);
           const limited = limitBody(response.body);
           call.resetCount = limited.resetCount;
-          return new Response(limited.body, { status: response.status, headers: response.headers });
+          return new Response(limited.body, metadata);
         },
       }),
     };

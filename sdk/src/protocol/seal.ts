@@ -89,7 +89,10 @@ export class SealVerifier {
   /** Each entry includes the signature, so that a forged seal never matches a genuine one. */
   private readonly verifiedEntries = new Set<string>();
 
-  constructor(private readonly genesis: Genesis) {
+  constructor(
+    private readonly genesis: Genesis,
+    private readonly onSeal?: (seal: Seal) => void,
+  ) {
     this.key = bls12_381.G2.Point.fromHex(genesis.sealKey);
     if (this.key.is0()) throw new TypeError("invalid genesis file: seal_key is the point at infinity");
     this.genesisEntry = computeGenesisResultId(genesis) + "00".repeat(SIGNATURE_BYTES);
@@ -107,6 +110,7 @@ export class SealVerifier {
     if (this.verifiedEntries.size === MAX_CACHED_SEALS) this.verifiedEntries.clear();
     this.verifiedEntries.add(entry);
     if (seal.height > this.maxHeight) this.maxHeight = seal.height;
+    this.onSeal?.(seal);
   }
 
   private hasValidSignature(seal: Seal): boolean {
