@@ -64,7 +64,7 @@ func (c *gatewayCredits) chargePrefix(gateway gatewayKey, transactions []protoco
 	for ; count < len(transactions) && total+credit.GetTransactionCost(transactions[count]) <= available; count++ {
 		total += credit.GetTransactionCost(transactions[count])
 	}
-	c.addCredit(gateway, -max(total, credit.MinBatchCost))
+	c.addCredit(gateway, -total)
 	return count
 }
 

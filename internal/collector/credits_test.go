@@ -89,3 +89,15 @@ func TestFullWindowRefusesOnlyTheGatewaysThatFillIt(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallBatchesCostTheirMinimum(t *testing.T) {
+	const requestCount = 10
+	f := newFixture(t)
+	for range requestCount {
+		f.sendRequest(0, f.makeTransactions(1))
+		f.runFor(50 * time.Millisecond)
+	}
+	if count, expected := f.exhaustCredit(0), credit.GetAuthorDebtLimit(f.committee)/4-requestCount*credit.MinBatchCost; count != expected {
+		t.Fatalf("credit for %d transactions remains, expected %d", count, expected)
+	}
+}

@@ -24,8 +24,12 @@ func (c *Collector) openSettlement(header protocol.BatchHeader, fingerprint prot
 		return
 	}
 	c.settlements[fingerprint] = &settlement{header: header, submissions: submissions}
-	for _, s := range submissions {
+	for index, s := range submissions {
 		c.unsettled.add(s.gateway.id, s.batchedCount)
+		// The request that started a small batch pays the rest of its cost.
+		if index == 0 && header.TransactionCount < credit.MinBatchCost {
+			c.credits.addCredit(s.gateway, header.TransactionCount-credit.MinBatchCost)
+		}
 	}
 }
 
