@@ -35,6 +35,10 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 	path := addDirectoryFlag(command, "the node's directory, with config.json and keys.json")
 	options := launch.Options{Start: roles.Start}
 	command.Flags().AddFlagSet(newNodeFlags(&options))
+	if acceptsRole(peer.Consensus) {
+		command.Flags().IntVar(&options.IntactNodeCount, "intact-nodes", 0,
+			"after more than f consensus nodes lost their data, rely on the `COUNT` that kept theirs (read docs/operations.md first)")
+	}
 	addBehaviorFlag(command, &options)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		directory, err := nodedir.Load(*path)
@@ -43,6 +47,9 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 		}
 		if !acceptsRole(directory.Config.Role) {
 			return fmt.Errorf("%s is the directory of a %s: run it with `remint node`", *path, directory.Config.Role)
+		}
+		if options.IntactNodeCount != 0 && directory.Config.Role != peer.Consensus {
+			return fmt.Errorf("--intact-nodes is for consensus nodes, but %s is the directory of a %s", *path, directory.Config.Role)
 		}
 		return launch.Run(command.Context(), directory, options)
 	}

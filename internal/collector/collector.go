@@ -37,6 +37,7 @@ type Collector struct {
 	env       node.Env
 	committee *protocol.Committee
 	chain     *follower.Follower
+	batchLoss *availability.LossTracker
 	// holders is the collector's cluster, then all executors.
 	holders []peer.ID
 	// newBatch is protocol.NewBatch, except in a Byzantine collector.
@@ -116,7 +117,11 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	}
 	c.holders = append(c.holders, c.committee.ListIDs(peer.Executor)...)
 	c.chain = follower.New(env, follower.Config{Committee: c.committee, OnStatus: c.handleStatus})
-	if _, err := availability.NewHolder(env, availability.Config{Committee: c.committee, Identity: config.Identity, Chain: c.chain}); err != nil {
+	holder, err := availability.NewHolder(env, availability.Config{Committee: c.committee, Identity: config.Identity, Chain: c.chain})
+	if err != nil {
+		return nil, err
+	}
+	if c.batchLoss, err = holder.TrackLoss(c.chain); err != nil {
 		return nil, err
 	}
 	node.Handle(env, c.handleSubmit, peer.Gateway)

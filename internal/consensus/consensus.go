@@ -15,32 +15,22 @@
 package consensus
 
 import (
-	"fmt"
-	"time"
-
 	"github.com/remint/remint/internal/consensus/chain"
 	"github.com/remint/remint/internal/consensus/ordering"
 	"github.com/remint/remint/internal/consensus/sealing"
 	"github.com/remint/remint/internal/consensus/simplex"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/storage"
-)
-
-// storeName names the store that the chain and the engine share.
-const storeName = "chain"
-
-// A ready node has a tip that is at most maxReadyTipAge old, and lacks at most maxReadySealLag of the
-// seals that its tip records.
-const (
-	maxReadyTipAge  = 20 * time.Second
-	maxReadySealLag = 32
 )
 
 // Config configures a consensus node.
 type Config struct {
 	Committee *protocol.Committee
 	Identity  protocol.Identity
+	// IntactNodeCount, if not 0, lets the node resume after more than f nodes lost their disks, by relying
+	// on this many that kept theirs. It is off by default, because it tolerates only IntactNodeCount-f-1
+	// Byzantine nodes. Set it only for the procedure in docs/operations.md; see journal/lost-disks.md.
+	IntactNodeCount int
 	// ListChanges, if not nil, returns the JSON form of each protocol.Change that the operator has
 	// approved for the next epoch. It runs off the loop, and requires OnTransition.
 	ListChanges func() [][]byte
@@ -57,13 +47,18 @@ type Node struct {
 	engine     *simplex.Engine
 	feed       *feed
 	membership *membership
+	// rejoinSealedHeight is the sealed height that the chain recorded when the node had caught up.
+	rejoinSealedHeight uint64
 }
 
 // Start starts the role in env.
 func Start(env node.Env, config Config) (*Node, error) {
-	store, err := node.OpenEpochStore(env, storeName, storage.Small, config.Committee.Epoch, simplex.CarryOver)
+	if err := checkIntactNodeCount(env, config); err != nil {
+		return nil, err
+	}
+	store, err := openStores(env, config.Committee.Epoch)
 	if err != nil {
-		return nil, fmt.Errorf("open store %q: %w", storeName, err)
+		return nil, err
 	}
 	n := &Node{env: env}
 	n.membership = &membership{env: env, config: config, node: n, isReviewed: map[protocol.Decision]bool{}}
@@ -73,6 +68,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	n.feed = newFeed(env, n.GetStatus)
 	n.sealer, err = sealing.New(env, sealing.Config{
 		Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
+		IntactNodeCount: config.IntactNodeCount,
 	})
 	if err != nil {
 		return nil, err
@@ -84,7 +80,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	n.engine, err = simplex.Start(env, simplex.Config{
 		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
 		Application: n.orderer, OnAccepted: n.feed.pushVotedBlock, OnFinalizeVote: n.sealer.HandleFinalizeVote,
-		OnFinalized: n.handleFinalized, OnReady: n.handleReady,
+		OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
 	})
 	if err != nil {
 		return nil, err
@@ -99,16 +95,10 @@ func (n *Node) GetStatus() *protocol.ChainStatus {
 	}
 }
 
-// IsReady reports whether the node has rejoined, and has the recent blocks and seals.
-func (n *Node) IsReady() bool {
-	tip := n.chain.GetTip()
-	return n.feed.started && n.env.Now().Sub(time.UnixMilli(int64(tip.TimeMs))) <= maxReadyTipAge &&
-		tip.Standing.SealedHeight <= n.sealer.GetLatestSeal().Header.Height+maxReadySealLag
-}
-
 func (n *Node) notifyWork() { n.engine.NotifyWork() }
 
 func (n *Node) handleReady(abstainThroughHeight uint64) {
+	n.rejoinSealedHeight = n.chain.GetTip().Standing.SealedHeight
 	n.sealer.Start(abstainThroughHeight)
 	n.feed.start()
 	if n.membership.config.ListChanges != nil {

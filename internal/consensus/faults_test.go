@@ -271,14 +271,15 @@ func TestNodeIsReadyOnlyAfterCatchingUp(t *testing.T) {
 	n.requireProgress()
 	missedHeight := n.tipHeight
 	n.machines[0].Restart()
-	if n.nodes[0].IsReady() {
-		t.Fatal("IsReady=true before the rejoin")
+	isReady := func() bool { return n.nodes[0].CheckReady() == nil }
+	if isReady() {
+		t.Fatal("CheckReady=nil before the rejoin")
 	}
-	if !n.RunUntil(n.nodes[0].IsReady, progressTimeout) || n.nodes[0].GetStatus().Tip.Height < missedHeight {
-		t.Fatalf("IsReady=%t at height %d, expected true at %d or above", n.nodes[0].IsReady(), n.nodes[0].GetStatus().Tip.Height, missedHeight)
+	if !n.RunUntil(isReady, progressTimeout) || n.nodes[0].GetStatus().Tip.Height < missedHeight {
+		t.Fatalf("CheckReady=%v at height %d, expected nil at %d or above", n.nodes[0].CheckReady(), n.nodes[0].GetStatus().Tip.Height, missedHeight)
 	}
 	n.machines[0].Isolate()
-	if n.RunFor(2 * maxReadyTipAge); n.nodes[0].IsReady() {
-		t.Fatal("IsReady=true for an isolated node")
+	if n.RunFor(2 * maxReadyTipAge); isReady() {
+		t.Fatal("CheckReady=nil for an isolated node")
 	}
 }

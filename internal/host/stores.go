@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/storage"
 )
 
@@ -47,8 +49,10 @@ func createDirectory(directory string) error {
 
 // openStore is a store with the state of its grouped syncs.
 type openStore struct {
-	*storage.Pebble
-	name string
+	*node.WitnessedStore
+	name     string
+	database *storage.Pebble
+	witness  witnessFile
 
 	mutex   sync.Mutex
 	syncing bool
@@ -63,14 +67,26 @@ func (h *host) OpenStore(name string, profile storage.Profile) (storage.Store, e
 	if h.config.DataDirectory == "" {
 		return nil, fmt.Errorf("open store %q: DataDirectory is not set", name)
 	}
-	opened, err := storage.Open(filepath.Join(h.config.DataDirectory, name), profile, h.config.Logger, h.config.OnStorageFailure)
+	directory := filepath.Join(h.config.DataDirectory, name)
+	files, err := fs.Glob(os.DirFS(directory), "*/*")
 	if err != nil {
 		return nil, err
 	}
-	s := &openStore{Pebble: opened, name: name}
+	s := &openStore{name: name}
+	if s.database, err = storage.Open(directory, profile, h.config.Logger, h.config.OnStorageFailure); err != nil {
+		return nil, err
+	}
+	if s.witness, err = openWitnessFile(h.config.DataDirectory, name); err != nil {
+		return nil, errors.Join(err, s.database.Close())
+	}
+	if s.WitnessedStore, err = node.NewWitnessedStore(s.database, len(files) == 0, s.witness, h.config.Logger.With("store", name)); err != nil {
+		return nil, errors.Join(fmt.Errorf("compare store %q with %s: %w", name, s.witness.file.Name(), err), s.Close())
+	}
 	h.stores = append(h.stores, s)
 	return s, nil
 }
+
+func (s *openStore) Close() error { return errors.Join(s.database.Close(), s.witness.Close()) }
 
 func (h *host) Persist(store storage.Store, batch *storage.Batch, durable func()) {
 	s := store.(*openStore)

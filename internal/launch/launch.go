@@ -24,6 +24,8 @@ type Options struct {
 	LogLevel  slog.Level
 	LogJSON   bool
 	Emulation Emulation
+	// IntactNodeCount is that of consensus.Config.
+	IntactNodeCount int
 	// Start constructs the role. It is roles.Start, except in Byzantine test builds.
 	Start func(env node.Env, config roles.Config) (roles.Running, error)
 }
@@ -67,6 +69,7 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	if err != nil {
 		return err
 	}
+	roleConfig.IntactNodeCount = options.IntactNodeCount
 	epochs := &epochHost{Directory: directory, registry: newRegistry(committee)}
 	if config.Role < peer.Gateway {
 		hostConfig.Self = epochs.registry.getID(config.Role, directory.Identity.NodeKey.Public())

@@ -31,6 +31,8 @@ type Config struct {
 	WorkerKeys      []eddsa.PublicKey
 	// ListChanges is that of consensus.Config, and requires Supervise.
 	ListChanges func() [][]byte
+	// IntactNodeCount is that of consensus.Config.
+	IntactNodeCount int
 
 	// Supervise sets these.
 	processEnv   node.Env
@@ -53,7 +55,9 @@ func (c Config) forCollector() collector.Config {
 }
 
 func (c Config) forConsensus() consensus.Config {
-	return consensus.Config{Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition}
+	return consensus.Config{
+		Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition, IntactNodeCount: c.IntactNodeCount,
+	}
 }
 
 func (c Config) forExecutor() executor.Config {

@@ -23,6 +23,7 @@ type process struct {
 	registry  *prometheus.Registry
 	connected map[peer.ID]bool
 	boundIDs  map[*Node]peer.ID
+	stores    map[string]storage.Store
 	syncers   map[storage.Store]*syncer
 	stopped   bool
 	paused    bool
@@ -33,7 +34,8 @@ type process struct {
 
 // syncer groups the syncs of one store.
 type syncer struct {
-	store   *storage.Memory
+	memory  *storage.Memory
+	store   *node.WitnessedStore
 	running bool
 	// waiting holds the callbacks, possibly nil, of the batches that the next sync covers.
 	waiting []func()
@@ -49,6 +51,7 @@ func newProcess(n *Node) *process {
 		registry:  prometheus.NewRegistry(),
 		connected: map[peer.ID]bool{},
 		boundIDs:  map[*Node]peer.ID{},
+		stores:    map[string]storage.Store{},
 		syncers:   map[storage.Store]*syncer{},
 	}
 }
@@ -95,15 +98,17 @@ func (p *process) Go(work, done func()) {
 }
 
 func (p *process) OpenStore(name string, _ storage.Profile) (storage.Store, error) {
-	store := p.node.disk[name]
-	if store == nil {
-		store = storage.NewMemory()
-		p.node.disk[name] = store
+	if store := p.stores[name]; store != nil {
+		return store, nil
 	}
-	if p.syncers[store] == nil {
-		store.SetWriteError(p.node.writeErr)
-		p.syncers[store] = &syncer{store: store}
+	memory, isNew := p.node.disk.openStore(name)
+	records, _ := p.node.disk.openStore(witnessStoreName)
+	memory.SetWriteError(p.node.writeErr)
+	store, err := node.NewWitnessedStore(memory, isNew, &witness{records: records, key: []byte(name)}, p.logger.With("store", name))
+	if err != nil {
+		return nil, err
 	}
+	p.stores[name], p.syncers[store] = store, &syncer{memory: memory, store: store}
 	return store, nil
 }
 
@@ -124,7 +129,18 @@ func (p *process) startSync(s *syncer) {
 	if s.running || len(s.waiting) == 0 {
 		return
 	}
-	callbacks, finish := s.waiting, s.store.BeginSync()
+	writeWitness, err := s.store.BeginSync()
+	if err != nil {
+		p.Fail(fmt.Errorf("begin sync: %w", err))
+		return
+	}
+	callbacks, finishSync := s.waiting, s.memory.BeginSync()
+	finish := func() error {
+		if err := finishSync(); err != nil {
+			return err
+		}
+		return writeWitness()
+	}
 	s.running, s.waiting = true, nil
 	p.scheduleCallback(p.world.drawDelay(p.world.options.MaxSyncDelay), func() {
 		if err := finish(); err != nil {

@@ -218,7 +218,7 @@ func (p *decisionPool) resendVotes() {
 	}
 	p.repeatAt = s.env.Now().Add(voteRepeatInterval)
 	for _, decision := range p.deferred {
-		if p.isUndecided(decision) && (decision.Kind != protocol.VoidBatch || s.canSign(decision.Height)) {
+		if p.isUndecided(decision) && (decision.Kind != protocol.VoidBatch || s.canAttest(decision)) {
 			p.castVote(decision)
 		} else {
 			p.deleteVote(decision)

@@ -54,13 +54,18 @@ func (m *sealVote) Code(c *wire.Codec) {
 // ahead answer with theirs.
 type sealStatus struct {
 	Height uint64
+	// AbstainThroughHeight is the last height at which the sender may have forgotten what it signed.
+	AbstainThroughHeight uint64
 }
 
 // Spec implements node.Message.
-func (*sealStatus) Spec() node.MessageSpec { return node.MessageSpec{Type: 101, MaxBytes: 16} }
+func (*sealStatus) Spec() node.MessageSpec { return node.MessageSpec{Type: 101, MaxBytes: 32} }
 
 // Code implements wire.Coder.
-func (m *sealStatus) Code(c *wire.Codec) { wire.Uint(c, &m.Height) }
+func (m *sealStatus) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Height)
+	wire.Uint(c, &m.AbstainThroughHeight)
+}
 
 // decisionVote is the sender's VoteKey signature of Decision.
 type decisionVote struct {

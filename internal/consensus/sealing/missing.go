@@ -126,7 +126,7 @@ func (b *batchSearcher) handleBatchReply(sender peer.ID, reply *protocol.BatchRe
 func (s *Sealer) attestVoid(void protocol.Void) {
 	decision := protocol.Decision{Kind: protocol.VoidBatch, Height: void.Height, Index: void.BatchIndex}
 	state := s.getHeight(void.Height)
-	if state == nil || !s.canSign(void.Height) || !s.decisions.isUndecided(decision) ||
+	if state == nil || !s.canAttest(decision) || !s.decisions.isUndecided(decision) ||
 		slices.ContainsFunc(state.candidates, func(c *candidate) bool { return c.voted && !c.superseded }) {
 		return
 	}

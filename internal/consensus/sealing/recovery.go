@@ -66,7 +66,7 @@ func (s *Sealer) retryStalledHeights() {
 		heightCount, r.retryAt = retriedHeights, now.Add(computeBackoff(probeInterval, r.retryCount, maxRetryDelay))
 		r.retryCount++
 	}
-	s.env.Send(&sealStatus{Height: s.getSealedHeight()}, s.peers...)
+	s.env.Send(s.makeSealStatus(), s.peers...)
 	// Nobody can vote above a height that lacks approvals, so repeats there would only add load.
 	isVotable := true
 	for _, state := range s.listLowestHeights(heightCount) {
@@ -76,15 +76,15 @@ func (s *Sealer) retryStalledHeights() {
 			s.repeatVote(state, c)
 		}
 	}
-	if c := lowest.findApproved(); c != nil && s.decisions.hasVoidVotes(lowest.height) {
-		s.decisions.castVote(protocol.Decision{Kind: protocol.KeepHeight, Height: lowest.height, Index: c.result.Header.Voided.Count()})
+	if s.decisions.hasVoidVotes(lowest.height) {
+		s.voteToKeep(lowest)
 	}
 }
 
 func (s *Sealer) repeatAttestations(state *heightState) {
-	if s.canSign(state.height) {
-		for batchIndex := range state.attested.All() {
-			s.decisions.castVote(protocol.Decision{Kind: protocol.VoidBatch, Height: state.height, Index: batchIndex})
+	for batchIndex := range state.attested.All() {
+		if decision := (protocol.Decision{Kind: protocol.VoidBatch, Height: state.height, Index: batchIndex}); s.canAttest(decision) {
+			s.decisions.castVote(decision)
 		}
 	}
 }
@@ -105,11 +105,16 @@ func (s *Sealer) repeatVote(state *heightState, c *candidate) {
 	s.env.Send(&approvedNotice{Approved: *c.approved}, recipients...)
 }
 
+func (s *Sealer) makeSealStatus() *sealStatus {
+	return &sealStatus{Height: s.getSealedHeight(), AbstainThroughHeight: s.abstainThroughHeight}
+}
+
 func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {
 	if status.Height < s.getSealedHeight() {
-		s.env.Send(&sealStatus{Height: s.getSealedHeight()}, sender)
+		s.env.Send(s.makeSealStatus(), sender)
 	}
 	s.recovery.peerHeights[sender] = status.Height
+	s.recordAbstention(sender.Index, status.AbstainThroughHeight)
 	s.requestSeals()
 }
 

@@ -132,16 +132,17 @@ func (s *Sealer) advanceHeights() {
 		for _, c := range state.candidates {
 			parent := s.findParent(c)
 			s.updateCandidate(state, c, parent, voided)
-			if !c.live || !s.canSign(state.height) {
+			if !c.live || !s.canShare(state.height) {
 				continue
 			}
 			s.shareDraw(state, c)
-			if !isBlocked && (parent == nil || parent.voted) {
+			if !isBlocked && s.canVote(state.height) && (parent == nil || parent.voted) {
 				s.voteForSeal(state, c)
 			}
 		}
 	}
 	s.shareEarlyDraws()
+	s.keepRecoveredHeights()
 }
 
 // findParent returns the unsealed parent of c, or nil if it is sealed or unknown.

@@ -37,6 +37,8 @@ type Config struct {
 	OnSeal func(*protocol.SealRecord)
 	// OnDecision is called when ListDecisions has gained a decision.
 	OnDecision func()
+	// IntactNodeCount, if not 0, is the operator's statement that this many nodes have kept their disks.
+	IntactNodeCount int
 }
 
 // Sealer is the sealing half of a consensus node. Its methods run on the event loop.
@@ -51,6 +53,11 @@ type Sealer struct {
 	// faulty holds the nodes that sent an invalid BLS signature. Their later messages are ignored,
 	// so that each causes at most one slow verification.
 	faulty map[peer.ID]bool
+
+	// abstentions holds the height through which each consensus node claims to abstain, by index, and
+	// more than f of them reach recoveryHeight.
+	abstentions    []uint64
+	recoveryHeight uint64
 
 	started              bool
 	abstainThroughHeight uint64
@@ -71,11 +78,20 @@ type Sealer struct {
 	challenges *challengeQueue
 }
 
-// New restores the sealing state from the node's store and registers the message handlers.
-func New(env node.Env, config Config) (*Sealer, error) {
-	store, err := node.OpenEpochStore(env, "sealing", storage.Small, config.Committee.Epoch, nil)
+// OpenStore opens the store of a Sealer in epoch.
+func OpenStore(env node.Env, epoch uint64) (storage.Store, error) {
+	store, err := node.OpenEpochStore(env, "sealing", storage.Small, epoch, nil)
 	if err != nil {
 		return nil, fmt.Errorf("open sealing store: %w", err)
+	}
+	return store, nil
+}
+
+// New restores the sealing state from the node's store and registers the message handlers.
+func New(env node.Env, config Config) (*Sealer, error) {
+	store, err := OpenStore(env, config.Committee.Epoch)
+	if err != nil {
+		return nil, err
 	}
 	committee := config.Committee
 	s := &Sealer{
@@ -88,6 +104,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		offers:    offerQueue{waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{}},
 		recovery:  recovery{peerHeights: map[peer.ID]uint64{}},
 	}
+	s.abstentions = make([]uint64, len(committee.Consensus))
 	s.aggregator, s.silence, s.decisions = newAggregator(s), newSilenceTracker(s), newDecisionPool(s)
 	startBatchSearcher(s)
 	s.challenges = newChallengeQueue(s)
@@ -106,13 +123,15 @@ func New(env node.Env, config Config) (*Sealer, error) {
 }
 
 // Start allows signing. The node signs no draw share, seal vote or void attestation at heights up
-// to abstainThroughHeight, or up to the argument of an earlier Start on the same disk.
+// to abstainThroughHeight, or up to the argument of an earlier Start on the same disk, unless more
+// than f nodes abstain there.
 func (s *Sealer) Start(abstainThroughHeight uint64) {
 	if abstainThroughHeight > s.abstainThroughHeight {
 		s.abstainThroughHeight = abstainThroughHeight
 		s.saveAbstention()
 	}
 	s.started = true
+	s.recordAbstention(s.env.Self().Index, s.abstainThroughHeight)
 	s.advanceHeights()
 }
 
@@ -153,11 +172,6 @@ func (s *Sealer) ListSilenceReports(parent *protocol.BlockHeader) []protocol.Sil
 }
 
 func (s *Sealer) getSealedHeight() uint64 { return s.seal.Header.Height }
-
-// canSign reports whether the node may sign a share, seal vote or attestation at height.
-func (s *Sealer) canSign(height uint64) bool {
-	return s.started && height > s.abstainThroughHeight && !s.tip.Standing.IsBeyondEnd(height)
-}
 
 func (s *Sealer) markFaulty(id peer.ID, reason string) {
 	if !s.faulty[id] {

@@ -38,7 +38,7 @@
 //
 // The store holds the highest finalization; the certificates and own votes of later views; the
 // unfinalized blocks that the node voted for, with their ancestors; the rejoin record; and the launch
-// votes of the peers. A vote is sent after a sync that also covers all earlier writes.
+// vote and a recent vote of each peer. A vote is sent after a sync that also covers all earlier writes.
 //
 // # Rejoin (I4)
 //
@@ -47,6 +47,7 @@
 // highest vote of each kind, and whether the responder is informed, that is, has a rejoin record. A
 // valid vote or certificate that has the node's signature in an open view, but is not on its disk,
 // shows that the disk is old. The node then deletes its record, which makes the disk count as empty.
+// MarkDiskLost does the same for a node that finds by itself that a store has lost writes.
 //
 // A node with a synced record adds a launch vote to its requests, which each responder syncs before it
 // replies and returns ever after. So q-1 nodes hold that vote before the node signs any other in a new
@@ -70,4 +71,11 @@
 //
 // A node counts against f while it waits or abstains, which includes one that first starts after
 // the network did. So does a rollback that no responder can reveal.
+//
+// # More than f lost disks
+//
+// Fewer than q nodes are then informed, and view C+1 can get no certificate, so ordering halts. With
+// Config.IntactNodeCount = m, a node with an empty disk waits for only m informed replies, and signs Nullify
+// in a view through C+1 once m others have. Any quorum includes m-f of those m nodes. If one of these is
+// honest, C still bounds the certificates, and a view that they nullify has no finalization.
 package simplex

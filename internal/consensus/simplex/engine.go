@@ -44,6 +44,9 @@ type Config struct {
 	Store       storage.Store
 	Chain       *chain.Chain
 	Application Application
+	// IntactNodeCount, if not 0, is the operator's statement that this many nodes have kept their disks.
+	// See "More than f lost disks" in the package documentation.
+	IntactNodeCount int
 	// OnAccepted, if not nil, is called once with each block that the node votes to notarize. The call
 	// precedes the vote if the block lacks only the notarization of its parent.
 	OnAccepted func(block *protocol.Block)
@@ -105,6 +108,8 @@ type peerState struct {
 	// view is the highest view that the peer claimed to be in.
 	view        uint64
 	latestVotes [kindCount]Vote
+	// nextStoredView is the lowest view of a vote that replaces the peer's stored one.
+	nextStoredView uint64
 	// launchSignature is the synced, unverified signature of the peer on launchBallot, or nil.
 	launchSignature *bls.Signature
 	// heardAt and heardStep are the time and the pacemaker's step of the peer's last current vote.

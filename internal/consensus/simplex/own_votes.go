@@ -14,7 +14,7 @@ const maxFinalizeHold = 12 * time.Millisecond
 // castVote is the only function that decides to vote. It refuses a ballot that conflicts
 // with one that the node has cast, or may have cast before it lost its disk.
 func (e *Engine) castVote(ballot Ballot) {
-	if ballot.View <= e.finalized.View || !e.record.allows(ballot) {
+	if ballot.View <= e.finalized.View || e.mustAbstain(ballot) {
 		return
 	}
 	r := e.getRound(ballot.View)

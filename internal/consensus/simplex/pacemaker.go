@@ -79,7 +79,8 @@ func (e *Engine) enterView() {
 	e.view = view
 	skipped := e.listSkippedLeaders()
 	for ahead := view; ahead <= view+nullifyLookahead; ahead++ {
-		if skipped.Has(e.schedule.GetLeader(ahead)) {
+		// If more than f nodes cannot vote Notarize, their Nullify votes end the view without a timeout.
+		if skipped.Has(e.schedule.GetLeader(ahead)) || e.record.mayHaveForgotten(Notarize, ahead) {
 			e.castVote(Ballot{Kind: Nullify, View: ahead})
 		}
 		e.nullifyIfFailing(ahead)

@@ -127,7 +127,7 @@ func (e *Engine) voteForProposal() {
 	r := e.getRound(e.view)
 	for _, c := range r.proposals {
 		ballot := Ballot{Kind: Notarize, View: e.view, BlockID: c.id}
-		if r.cast[Notarize] != nil || !c.valid || !e.record.allows(ballot) {
+		if r.cast[Notarize] != nil || !c.valid || e.mustAbstain(ballot) {
 			continue
 		}
 		if justified, _ := e.checkJustification(c); !justified {

@@ -2,7 +2,6 @@ package simplex
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/remint/remint/internal/bitmap"
@@ -10,7 +9,6 @@ import (
 	"github.com/remint/remint/internal/consensus/chain"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/storage"
-	"github.com/remint/remint/internal/wire"
 )
 
 const (
@@ -20,29 +18,6 @@ const (
 	// first starts after the first certificate cannot tell that from a lost disk, and must abstain.
 	launchTimeout = 3 * time.Second
 )
-
-// forgottenViews bounds, for each kind, how far beyond rejoinRecord.floor a node may have voted
-// before it lost its disk. The package documentation derives the bounds.
-var forgottenViews = [kindCount]uint64{Finalize: 1, Notarize: nullifyLookahead + 2, Nullify: 2*nullifyLookahead + 2}
-
-// rejoinRecord is stored when a node first joins. A disk without it is empty or old.
-type rejoinRecord struct {
-	// floor is the highest certificate that a quorum reported after the node last lost its disk,
-	// or nil if it never did.
-	floor *Certificate
-}
-
-func (r *rejoinRecord) Code(c *wire.Codec) { wire.Optional(c, &r.floor) }
-
-// mayHaveForgotten reports whether the node may have signed a lost vote of kind in view.
-func (r *rejoinRecord) mayHaveForgotten(kind Kind, view uint64) bool {
-	return r != nil && r.floor != nil && view <= r.floor.View+forgottenViews[kind]
-}
-
-// allows reports whether ballot conflicts with no vote that the node may have forgotten.
-func (r *rejoinRecord) allows(ballot Ballot) bool {
-	return !r.mayHaveForgotten(getConflictingKind(ballot.Kind), ballot.View)
-}
 
 // rejoinState collects the replies to one nonce.
 type rejoinState struct {
@@ -181,7 +156,7 @@ func (e *Engine) addRejoinEvidence(missingVotes []Vote, certificates []Certifica
 		e.env.Logger().Warn("the disk lacks a vote of this node, so it is treated as empty", "finalized_view", e.finalized.View)
 		e.record = nil
 		var batch storage.Batch
-		batch.Delete([]byte{rejoinTable})
+		MarkDiskLost(&batch)
 		e.env.Persist(e.Store, &batch, nil)
 	}
 }
@@ -199,7 +174,7 @@ func (e *Engine) finishRejoinIfDecided() {
 		if state.responders.Count()+1 >= quorum {
 			e.awaitLaunch()
 		}
-	case state.informed.Count() >= min(quorum, len(e.others)):
+	case state.informed.Count() >= e.getIntactCount():
 		e.finishRejoin(&rejoinRecord{floor: state.highest})
 	}
 }
@@ -251,28 +226,4 @@ func (e *Engine) finishRejoin(record *rejoinRecord) {
 	e.castVote(Ballot{Kind: Finalize, View: e.notarized.View, BlockID: e.notarized.BlockID})
 	e.advance()
 	e.resendVotes()
-}
-
-// reportReady calls OnReady once the tip has reached readyView. Whatever was finalized before the
-// node lost its disk has a view of at most floor.View+1, and so is not above the first such block.
-func (e *Engine) reportReady() {
-	tip := e.Chain.GetTip()
-	if e.ready || tip.View < e.readyView {
-		return
-	}
-	e.ready = true
-	var abstainThroughHeight uint64
-	if floor := e.record.floor; floor != nil {
-		firstHeight := e.Committee.MakeFirstBlock().Header.Height
-		abstainThroughHeight = firstHeight + uint64(sort.Search(int(tip.Height-firstHeight), func(offset int) bool {
-			block, err := e.Chain.GetBlock(firstHeight + uint64(offset))
-			if err != nil {
-				e.env.Fail(err)
-				return false
-			}
-			return block.Header.View >= floor.View+forgottenViews[Finalize]
-		}))
-	}
-	e.env.Logger().Info("consensus is ready", "view", e.view, "height", tip.Height, "abstain_through_height", abstainThroughHeight)
-	e.OnReady(abstainThroughHeight)
 }

@@ -14,6 +14,7 @@ import (
 const (
 	certificateTable = 'c'
 	launchTable      = 'l'
+	peerVoteTable    = 'o'
 	blockTable       = 'p'
 	rejoinTable      = 'r'
 	voteTable        = 'v'
@@ -50,6 +51,7 @@ func (e *Engine) loadState() error {
 	return cmp.Or(
 		scanTable(e.Store, rejoinTable, func(record *rejoinRecord) { e.record = record }),
 		scanTable(e.Store, launchTable, e.indexLaunchRecord),
+		scanTable(e.Store, peerVoteTable, e.indexPeerVote),
 		scanTable(e.Store, certificateTable, e.indexCertificate),
 		scanTable(e.Store, voteTable, func(vote *Vote) { e.addOwnVote(*vote) }),
 		scanTable(e.Store, blockTable, func(block *protocol.Block) { e.addBlock(block.Header.ComputeID(), block).stored = true }),

@@ -26,9 +26,7 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 		state.heardAt, state.heardStep = e.env.Now(), e.pacemaker.step
 	}
 	for index, vote := range message.Votes {
-		if vote.View > state.latestVotes[vote.Kind].View {
-			state.latestVotes[vote.Kind] = vote
-		}
+		e.rememberVote(sender.Index, vote)
 		if e.isInWindow(vote.View, voteWindow) {
 			e.countVote(sender.Index, vote, message.getHint(index))
 		}

@@ -29,6 +29,7 @@ var faults = []fault{
 	{"power loss", func(r *run) func() { return crashMembers(r.members) }},
 	{"empty disk", (*run).eraseDisk},
 	{"old disk", (*run).restoreOldDisk},
+	{"lost store", (*run).loseStore},
 	{"full disk", (*run).fillDisks},
 	{"clock skew", (*run).skewClocks},
 }
@@ -141,6 +142,20 @@ func (r *run) restoreOldDisk() func() {
 		m.hadOldDisk = true
 		m.RestoreDisk(copies[m])
 		m.Restart()
+	})
+}
+
+// loseStore copies disks. When the fault ends, it deletes one store of each or restores that store's copy.
+// Unlike the rollback of a whole disk, this is detected locally, so it permits no conflicting signature.
+func (r *run) loseStore() func() {
+	copies, processes := map[*member]simulation.Disk{}, map[*member]node.Env{}
+	return applyToMembers(r.drawDiskTargets(), func(m *member) { copies[m], processes[m] = m.SaveDisk(), m.Env() }, func(m *member) {
+		if names := copies[m].ListStores(); len(names) > 0 {
+			// A power loss after the copy may have reverted the witness as well.
+			m.hadOldDisk = m.hadOldDisk || !m.IsRunning() || m.Env() != processes[m]
+			m.RestoreStore(pickOne(r.random, names...), pickOne(r.random, copies[m], nil))
+			m.Restart()
+		}
 	})
 }
 

@@ -1,0 +1,94 @@
+//go:build linux
+
+package test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// waitForReadiness waits until /readyz of each of names fails with reason or, if that is empty, succeeds.
+func (n *network) waitForReadiness(reason string, names ...string) {
+	n.Helper()
+	for _, name := range names {
+		n.waitUntil(name+" answers /readyz with \""+reason+"\"", func() bool {
+			body, isOK := n.fetchMonitorPage(name, "/readyz")
+			return isOK == (reason == "") && strings.Contains(body, reason)
+		})
+	}
+}
+
+// Two of four consensus nodes lose data while heights are unsealed: one only a store, the other all.
+func TestSealingResumesAfterLostDataOnTwoConsensusNodes(t *testing.T) {
+	n := startLoadedNetwork(t)
+	verifiers := n.listNodes("verifier")
+	n.killNodes(verifiers...)
+	n.waitForStatus("a backlog is ordered", func(status networkStatus) bool {
+		return status.OrderedTransactions-status.SealedTransactions >= defaultRate
+	})
+	for name, store := range map[string]string{"consensus-0": "sealing", "consensus-1": ""} {
+		n.killNodes(name)
+		requireNoError(t, os.RemoveAll(filepath.Join(n.getDataPath(name), store)))
+		n.startNodes(name)
+		n.waitForReadiness("abstaining from sealing", name)
+	}
+	n.killNodes("collector-0")
+	requireNoError(t, os.RemoveAll(filepath.Join(n.getDataPath("collector-0"), "batches")))
+	n.startNodes("collector-0")
+	n.waitForReadiness("the batch store is new or old", "collector-0")
+	if count := n.countLogLines("the store lacks synced writes", n.listNodes()...); count != 2 {
+		t.Errorf("%d stores were reported to lack writes, expected 2", count)
+	}
+
+	n.startNodes(verifiers...)
+	n.waitForReadiness("", n.listNodes()...)
+	n.requireSealing()
+	n.checkPromisesAllowingRefusals()
+}
+
+// The numbered steps are those of "More than f consensus nodes lost their data" in docs/operations.md.
+func TestManualResumesOrderingAfterMoreThanFLostDisks(t *testing.T) {
+	n := startLoadedNetwork(t)
+	lost, backupPath := []string{"consensus-0", "consensus-1"}, n.getPath("backup")
+	n.killNodes(lost[0])
+	requireNoError(t, os.CopyFS(backupPath, os.DirFS(n.getDataPath(lost[0]))))
+	n.startNodes(lost[0])
+	n.waitForReadiness("", lost[0])
+	n.requireSealing()
+	n.killNodes(lost...)
+	for _, name := range lost {
+		requireNoError(t, os.RemoveAll(n.getDataPath(name)))
+	}
+	requireNoError(t, os.Rename(backupPath, n.getDataPath(lost[0])))
+	n.startNodes(lost...)
+	const symptom = "empty or old disk"
+	n.waitForReadiness(symptom, lost...)
+	n.killNodes(n.listNodes()...)
+	n.startNodes(n.listNodes()...)
+	n.waitForReadiness(symptom, lost...)
+
+	// Step 2.
+	n.killNodes(lost...)
+	for _, name := range lost {
+		requireNoError(t, os.Rename(n.getDataPath(name), n.getDataPath(name)+".old"))
+	}
+	// Step 3.
+	for _, name := range lost {
+		command := newCommand(context.Background(), "node", "--dir", n.getPath("nodes", name), "--intact-nodes", "2")
+		n.running[name] = startProcess(t, command, n.getLogPath(name))
+	}
+	n.waitForReadiness("", n.listNodes("consensus")...)
+	// Step 4.
+	for _, name := range lost {
+		n.killNodes(name)
+		n.startNodes(name)
+		n.waitForReadiness("", name)
+	}
+
+	n.killNodes("consensus-3")
+	n.requireSealing()
+	n.checkPromisesAllowingRefusals()
+}
