@@ -30,8 +30,7 @@ type Config struct {
 	Identity  protocol.Identity
 	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
 	LoadGenesis func() (*state.Trie, error)
-	// RetainedHeights is the least number of recent sealed heights to keep. 0 keeps all.
-	RetainedHeights uint64
+	History     replica.HistoryConfig
 	// Workers are the stateless nodes that share this executor's computation.
 	Workers []peer.ID
 	// WorkerKeys holds the node key of each of Workers. If it is empty, they forward no chunks.
@@ -76,7 +75,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	var err error
 	e.primary, err = replica.OpenPrimary(env, replica.PrimaryConfig{
 		Config: replica.Config{
-			Committee: config.Committee, LoadGenesis: config.LoadGenesis, Memory: config.Memory, RetainedHeights: config.RetainedHeights,
+			Committee: config.Committee, LoadGenesis: config.LoadGenesis, Memory: config.Memory, History: config.History,
 			OnSealed: e.handleSealed, OnSkipped: e.releaseHeight, OnBlock: e.handleBlock,
 			DelegateEvidence: func(approved *protocol.ApprovedResult, done func(bool)) bool {
 				return e.engine.DelegateEvidence(approved, done)

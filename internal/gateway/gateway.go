@@ -28,8 +28,7 @@ type Config struct {
 	LoadGenesis func() (*state.Trie, error)
 	// ProcessEnv, which outlives the epoch, is required for EnterEpoch.
 	ProcessEnv node.Env
-	// RetainedHeights is the least number of recent sealed heights to keep. 0 keeps all.
-	RetainedHeights uint64
+	History    replica.HistoryConfig
 }
 
 // Gateway is the state machine of a gateway. Its methods may be called only from the loop, unless
@@ -83,8 +82,8 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g.replica, err = replica.Follow(epochEnv, replica.Config{
 		Committee: config.Committee, LoadGenesis: config.LoadGenesis, ProcessEnv: env,
 		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed,
-		OnBlock:         func(block *protocol.Block) { g.router.HandleBlock(block) },
-		RetainedHeights: config.RetainedHeights, IsConsumerBusy: func() bool { return g.index.IsBusy() },
+		OnBlock: func(block *protocol.Block) { g.router.HandleBlock(block) },
+		History: config.History, IsConsumerBusy: func() bool { return g.index.IsBusy() },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start replica: %w", err)

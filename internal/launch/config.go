@@ -13,10 +13,6 @@ import (
 	"github.com/remint/remint/internal/transport"
 )
 
-// minRetainedHeights covers the heights that are sealed while a peer fetches a snapshot, which it
-// must then replay: about 8 minutes at the default block interval.
-const minRetainedHeights = 10_000
-
 // makeConfigs lists the partners of the node. The members of the network are added with each epoch.
 func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (host.Config, roles.Config, error) {
 	config, nodeKey := &directory.Config, directory.Identity.NodeKey
@@ -27,8 +23,8 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity, LoadGenesis: func() (*state.Trie, error) {
 		return state.BuildTrie(genesisfile.MakeSource(directory.ResolvePath(config.AccountsFile), &committee.FindByEpoch(0).Genesis))
 	}}
-	roleConfig.RetainedHeights = config.RetainedHeights
-	if err := checkRetention(config); err != nil {
+	var err error
+	if roleConfig.History, err = makeHistoryConfig(directory); err != nil {
 		return hostConfig, roleConfig, err
 	}
 	if config.Role != peer.Gateway {
@@ -54,16 +50,4 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 		}
 	}
 	return hostConfig, roleConfig, nil
-}
-
-func checkRetention(config *nodedir.Config) error {
-	switch {
-	case config.RetainedHeights == 0:
-		return nil
-	case !config.Role.HasState():
-		return fmt.Errorf("retained_heights=%d on a %s, but only executors and gateways prune", config.RetainedHeights, config.Role)
-	case config.RetainedHeights < minRetainedHeights:
-		return fmt.Errorf("retained_heights=%d, expected 0 or at least %d", config.RetainedHeights, minRetainedHeights)
-	}
-	return nil
 }

@@ -38,6 +38,8 @@ type Config struct {
 	// RetainedHeights is the least number of recent sealed heights that an executor or a gateway
 	// keeps. 0 keeps all.
 	RetainedHeights uint64 `json:"retained_heights,omitempty"`
+	// PreferSnapshot makes an executor or a gateway that starts behind fetch the state before old blocks.
+	PreferSnapshot bool `json:"prefer_snapshot,omitempty"`
 	// Epoch is the latest that the node has entered or asked to join.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Listen is the address for peers or, on a gateway, for clients.

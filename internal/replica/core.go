@@ -21,6 +21,8 @@ type core struct {
 	// snapshots starts no sync before snapshotAllowedAt.
 	snapshots         *snapshotClient
 	snapshotAllowedAt time.Time
+	// startHeight is the sealed height that the node had on disk.
+	startHeight uint64
 	// committedAt is the time of the last commit, or of the epoch's start on this node.
 	committedAt time.Time
 	// nextRecordHeight is the height of the next seal record from the follower.
@@ -37,7 +39,7 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 	if c.ledger, err = openLedger(cmp.Or(config.ProcessEnv, env), &config); err != nil {
 		return fmt.Errorf("open ledger: %w", err)
 	}
-	c.snapshots = &snapshotClient{ledger: c.ledger}
+	c.snapshots, c.startHeight = &snapshotClient{ledger: c.ledger}, c.ledger.getHeight()
 	c.followEpoch(env, onBlock, onSlot)
 	return nil
 }

@@ -36,7 +36,7 @@
 // against a seal from the base on. The state is incomplete, and is neither read nor executed on,
 // until replay from the base reaches the highest of those seals and the root matches.
 //
-// The skipped heights are then backfilled in the background, down to Config.RetainedHeights. Until
+// The skipped heights are then backfilled in the background, down to the retention floor. Until
 // then, and after pruning, a lookup returns ErrNotRetained. An executor takes the blocks that no other
 // executor serves from a gateway, also those above its sealed height.
 //

@@ -26,8 +26,7 @@ type Config struct {
 	Committee *protocol.Committee
 	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
 	LoadGenesis func() (*state.Trie, error)
-	// RetainedHeights is the least number of recent heights that the archive keeps. 0 keeps all.
-	RetainedHeights uint64
+	History     HistoryConfig
 	// OnSealed receives each height above the one that GetSeal returns after the constructor, in
 	// order. The state and the archive already include it.
 	OnSealed func(*Sealed)
@@ -51,8 +50,6 @@ type Config struct {
 	Memory *Memory
 	// checkpointBytes, if not 0, replaces defaultCheckpointBytes.
 	checkpointBytes int
-	// snapshotOverhead, if not 0, replaces defaultSnapshotOverhead.
-	snapshotOverhead time.Duration
 }
 
 // Sealed is a verified sealed block. It is read-only.

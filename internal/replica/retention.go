@@ -14,6 +14,16 @@ const (
 	maxPruneStep = 256
 )
 
+// HistoryConfig holds an operator's choices about sealed blocks. The zero value keeps all of them.
+type HistoryConfig struct {
+	// RetainedHeights is the least number of recent heights that the node keeps. 0 keeps all.
+	RetainedHeights uint64
+	// PrefersSnapshot makes a node that starts more than maxReadyLag behind take a snapshot without
+	// comparing costs. It then has the latest state before it fetches any old block. It is off because
+	// replay is usually faster in total; turn it on for a slow link. See journal/backfill.md.
+	PrefersSnapshot bool
+}
+
 // extent describes the heights that the archive holds. Its last range continues with each sealed
 // height, and so ends at unknownHeight.
 type extent struct{ held heights.Set }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/remint/remint/internal/peer"
@@ -27,7 +26,7 @@ func (c *core) isSnapshotCheaper(heightCount uint64) bool {
 	transactionCount := time.Duration(tipCount - min(tipCount, c.ledger.orderedTransactions))
 	entryCount := time.Duration(c.ledger.state.entryCount.Load()) + transactionCount
 	return transactionCount*replayTransactionCost+time.Duration(heightCount)*replayHeightCost >
-		entryCount*snapshotEntryCost+cmp.Or(c.config.snapshotOverhead, defaultSnapshotOverhead)
+		entryCount*snapshotEntryCost+defaultSnapshotOverhead
 }
 
 // isSnapshotDue reports whether a snapshot at baseHeight is cheaper than replay, or at least one
@@ -42,7 +41,7 @@ func (c *core) isSnapshotDue(baseHeight uint64) bool {
 	if prunedCount := c.window.countPrunedSources(); prunedCount > c.config.Committee.GetFaultBound(peer.Executor) || prunedCount > 0 && isHistoryStalled {
 		return true
 	}
-	return baseHeight > height+maxReadyLag && c.ledger.state.isComplete() && c.isSnapshotCheaper(baseHeight-height)
+	return baseHeight > height+maxReadyLag && c.ledger.state.isComplete() && (c.config.History.PrefersSnapshot && height == c.startHeight || c.isSnapshotCheaper(baseHeight-height))
 }
 
 // startSnapshot starts a snapshot sync if one is due, in place of a commit, and reports whether it

@@ -17,7 +17,7 @@ import (
 var pagedWorkload = workload{keyCount: 10 * pageLeafCount, transactionCount: 16}
 
 // snapshotConfig makes any lag above maxReadyLag worth a snapshot.
-var snapshotConfig = Config{snapshotOverhead: time.Nanosecond}
+var snapshotConfig = Config{History: HistoryConfig{PrefersSnapshot: true}}
 
 // runUntil keeps sealing until isReached holds.
 func (n *network) runUntil(description string, isReached func() bool) {
@@ -151,7 +151,7 @@ func TestAbandonedSnapshotContinuesByReplay(t *testing.T) {
 func TestPrunedHeightsAreReportedAndReplacedByASnapshot(t *testing.T) {
 	t.Parallel()
 	const retainedHeights = 20
-	n := newNetwork(t, smallWorkload, Config{RetainedHeights: retainedHeights, checkpointBytes: 1})
+	n := newNetwork(t, smallWorkload, Config{History: HistoryConfig{RetainedHeights: retainedHeights}, checkpointBytes: 1})
 	e := n.executors[0]
 	n.runBlocks(10)
 	n.runEmptyBlocks(3 * retainedHeights)

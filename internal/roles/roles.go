@@ -25,10 +25,9 @@ type Config struct {
 	Committee   *protocol.Committee
 	Identity    protocol.Identity
 	LoadGenesis func() (*state.Trie, error)
-	// RetainedHeights is the least number of recent sealed heights to keep. 0 keeps all.
-	RetainedHeights uint64
-	Workers         []peer.ID
-	WorkerKeys      []eddsa.PublicKey
+	History     replica.HistoryConfig
+	Workers     []peer.ID
+	WorkerKeys  []eddsa.PublicKey
 	// ListChanges is that of consensus.Config, and requires Supervise.
 	ListChanges func() [][]byte
 	// IntactNodeCount is that of consensus.Config.
@@ -63,7 +62,7 @@ func (c Config) forConsensus() consensus.Config {
 func (c Config) forExecutor() executor.Config {
 	return executor.Config{
 		Committee: c.Committee, Identity: c.Identity, LoadGenesis: c.LoadGenesis, Workers: c.Workers, WorkerKeys: c.WorkerKeys,
-		Memory: c.memory, RetainedHeights: c.RetainedHeights,
+		Memory: c.memory, History: c.History,
 	}
 }
 
@@ -72,7 +71,7 @@ func (c Config) forVerifier() verifier.Config {
 }
 
 func (c Config) forGateway() gateway.Config {
-	return gateway.Config{Committee: c.Committee, ProcessEnv: c.processEnv, RetainedHeights: c.RetainedHeights, LoadGenesis: c.LoadGenesis}
+	return gateway.Config{Committee: c.Committee, ProcessEnv: c.processEnv, History: c.History, LoadGenesis: c.LoadGenesis}
 }
 
 // Start constructs the role of env.Self().

@@ -1,0 +1,70 @@
+//go:build linux
+
+package test
+
+import (
+	"encoding/json"
+	"maps"
+	"os"
+	"testing"
+)
+
+// snapshotHeight is a height from which a node with an empty disk and prefer_snapshot takes a snapshot.
+const snapshotHeight = 80
+
+// updateConfigs sets fields in the config.json of names, for their next start.
+func (n *network) updateConfigs(fields map[string]any, names ...string) {
+	n.Helper()
+	for _, name := range names {
+		path := n.getPath("nodes", name, "config.json")
+		config := decodeJSON[map[string]any](n.T, readFile(n.T, path))
+		maps.Copy(config, fields)
+		text, err := json.Marshal(config)
+		requireNoError(n.T, err)
+		requireNoError(n.T, os.WriteFile(path, text, 0o600))
+	}
+}
+
+// rebuildNodes restarts names with empty disks, and waits for their /readyz.
+func (n *network) rebuildNodes(names ...string) {
+	n.Helper()
+	n.killNodes(names...)
+	for _, name := range names {
+		requireNoError(n.T, os.RemoveAll(n.getDataPath(name)))
+	}
+	n.startUntilReadyz(names...)
+}
+
+func (n *network) startUntilReadyz(names ...string) {
+	n.Helper()
+	n.startNodes(names...)
+	for _, name := range names {
+		n.waitUntil(name+" answers /readyz", func() bool {
+			_, isOK := n.fetchMonitorPage(name, "/readyz")
+			return isOK
+		})
+	}
+}
+
+func TestEmptyingExecutorDisksLosesNoHistory(t *testing.T) {
+	n := startLoadedNetwork(t, "--block-interval-ms", "100")
+	executors := n.listNodes("executor")
+	n.updateConfigs(map[string]any{"prefer_snapshot": true}, n.listNodes("executor", "gateway")...)
+	n.waitForStatus("a snapshot is due", func(status networkStatus) bool { return status.SealedHeight > snapshotHeight })
+	for _, name := range append(executors, "gateway-1") {
+		n.rebuildNodes(name)
+		snapshotCount, firstHeight := n.countLogLines("fetched a snapshot", name), n.sumMetric("remint_replica_first_height", name)
+		if snapshotCount == 0 || firstHeight != 1 {
+			t.Fatalf("%s is ready after %d snapshots with first height %v, expected a snapshot and height 1", name, snapshotCount, firstHeight)
+		}
+	}
+	n.checkPromisesAllowingRefusals()
+}
+
+func TestGatewayRestoresAllExecutors(t *testing.T) {
+	n := startLoadedNetwork(t)
+	// Without the collectors' batches, no executor can run the sealed heights again.
+	n.rebuildNodes(n.listNodes("executor", "collector")...)
+	n.requireSealing()
+	n.checkPromisesAllowingRefusals()
+}
