@@ -56,6 +56,8 @@ type Executor struct {
 	primary *replica.Primary
 	holder  *availability.Holder
 	engine  engine
+	// batchLoss reports batches that the holder promised on a disk that it no longer has.
+	batchLoss *availability.LossTracker
 	// reportConflict is called when the sealed result contradicts the own one for the same input.
 	reportConflict func(error)
 
@@ -93,6 +95,9 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	e.holder, err = availability.NewHolder(env, availability.Config{
 		Committee: config.Committee, Identity: config.Identity, Chain: durableChain{e.primary}, OnBatch: e.handleBatch,
 	})
+	if err == nil {
+		e.batchLoss, err = e.holder.TrackLoss(e.primary.Follower())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("start batch holder: %w", err)
 	}

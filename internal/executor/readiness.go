@@ -1,11 +1,14 @@
 package executor
 
-import "errors"
+import (
+	"cmp"
+	"errors"
+)
 
-// CheckReady returns nil if the executor runs the latest blocks and holds its history (I15).
+// CheckReady returns nil if the executor runs the latest blocks and holds its history and batches (I15).
 func (e *Executor) CheckReady() error {
 	if !e.IsReady() {
 		return errors.New("catching up with the sealed height")
 	}
-	return e.primary.CheckHistory()
+	return cmp.Or(e.primary.CheckHistory(), e.batchLoss.CheckReady())
 }

@@ -2,7 +2,6 @@
 package roles
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 
@@ -99,16 +98,8 @@ func describeRole(role any, err error) (Running, error) {
 		return Running{}, err
 	}
 	running := Running{Role: role}
-	switch reporter := role.(type) {
-	case interface{ CheckReady() error }:
+	if reporter, ok := role.(interface{ CheckReady() error }); ok {
 		running.CheckReady = reporter.CheckReady
-	case interface{ IsReady() bool }:
-		running.CheckReady = func() error {
-			if !reporter.IsReady() {
-				return errors.New("catching up")
-			}
-			return nil
-		}
 	}
 	if server, ok := role.(interface{ Handler() http.Handler }); ok {
 		running.Handler = server.Handler()
