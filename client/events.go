@@ -144,8 +144,9 @@ func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
 	}
 	defer responses.Close()
 	for err == nil && monitor.receive(responses.Receive) {
-		if err = monitor.checkProgress(responses.Msg().Progress); err == nil {
-			err = s.visitEvents(responses.Msg().Events)
+		response := responses.Msg()
+		if err = cmp.Or(monitor.checkProgress(response.Progress), monitor.checkCursor(response.Cursor)); err == nil {
+			err = s.visitEvents(response.Events)
 		}
 	}
 	return watchdog.stop(cmp.Or(err, responses.Err(), errors.New("the stream ended")))

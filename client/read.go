@@ -35,9 +35,10 @@ type read struct {
 	query Query
 	// minHeight is the least height of a latest-height answer.
 	minHeight uint64
-	// rejected holds the gateways that rejected the query or forged an answer. It requires mutex.
-	rejected     gatewaySet
-	failureCount atomic.Int32
+	// rejected holds the gateways that rejected the query or forged an answer, and stale those that lag.
+	// Both require mutex.
+	rejected, stale gatewaySet
+	failureCount    atomic.Int32
 }
 
 func compareMinHeights(a, b *read) int { return cmp.Compare(a.minHeight, b.minHeight) }
@@ -45,11 +46,17 @@ func compareMinHeights(a, b *read) int { return cmp.Compare(a.minHeight, b.minHe
 func (r *read) handleFailure(g *gateway, failure error) {
 	r.failureCount.Add(1)
 	r.mutex.Lock()
-	if isRejection(failure) || errors.Is(failure, ErrInvalidProof) {
+	isUnanimous := false
+	switch gatewayCount := len(r.client.gateways); {
+	case isRejection(failure):
 		r.rejected |= g.bit
+		isUnanimous = (r.rejected | r.stale).count() == gatewayCount
+	case errors.Is(failure, ErrInvalidProof):
+		r.rejected |= g.bit
+		isUnanimous = r.rejected.count() == gatewayCount && r.roundCount+1 >= maxFailedRounds
+	case errors.Is(failure, ErrStale) && !errors.Is(failure, errBehind):
+		r.stale |= g.bit
 	}
-	isUnanimous := r.rejected.count() == len(r.client.gateways) && !errors.Is(failure, ErrStale) &&
-		(isRejection(failure) || r.roundCount+1 >= maxFailedRounds)
 	r.mutex.Unlock()
 	if isUnanimous {
 		r.fail(fmt.Errorf("%w: %w", ErrNotFound, failure))

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/client"
@@ -156,5 +157,17 @@ func TestReadRejectsOldSeal(t *testing.T) {
 	}
 	if _, err := c.Read(makeContext(t), client.QueryAccount(1).AtHeight(2)); err != nil {
 		t.Errorf("Read at a fixed height = %v, expected an answer", err)
+	}
+}
+
+func TestStaleGatewayDoesNotPostponeNotFound(t *testing.T) {
+	ledger := ledgertest.NewWithClockOffset(-time.Hour)
+	ledger.SetClockOffset(0)
+	ledger.Seal()
+	stale := startGateway(t, ledger, ledgertest.Faults{GetStaleHeight: func() uint64 { return 1 }})
+	c := openClient(t, ledger, stale, startGateway(t, ledger, ledgertest.Faults{}))
+	_, readErr := c.Read(makeContext(t), client.QueryAccount(1).AtHeight(99))
+	if _, err := c.GetReceipt(makeContext(t), client.Hash{1}); !errors.Is(err, client.ErrNotFound) || !errors.Is(readErr, client.ErrNotFound) {
+		t.Errorf("Read = %v and GetReceipt = %v, expected ErrNotFound", readErr, err)
 	}
 }

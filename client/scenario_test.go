@@ -86,6 +86,7 @@ func runStream(ctx context.Context, name string, c *client.Client, network *scen
 
 func checkCall(t *testing.T, name string, s *scenario.Scenario, network *scenario.Network) {
 	config := client.Config{Gateways: network.URLs[name], PreferredCount: 1, TrustLocalClock: s.TrustsLocalClock, SilenceTimeout: time.Minute}
+	config.MaxStaleness = time.Duration(s.MaxStalenessMs) * time.Millisecond
 	c, err := client.New([]byte(network.Genesis), config)
 	require.NoError(t, err)
 	defer c.Close()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"time"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
@@ -23,6 +24,9 @@ type streamMonitor struct {
 	// advanceTime is when the gateway last reported a new and recent seal, and currentTime when it was
 	// last not known to lag.
 	advanceTime, currentTime, probeTime time.Duration
+	// cursor is the latest one of an event stream, and cursorTime when it changed.
+	cursor     string
+	cursorTime time.Duration
 }
 
 func newStreamMonitor(g *connection, watchdog *watchdog) streamMonitor {
@@ -58,6 +62,18 @@ func (m *streamMonitor) checkProgress(progress *remintv1.Progress) error {
 	if m.waitedTime >= m.probeTime && m.height >= c.SealedHeight() {
 		m.probeTime = m.waitedTime + min(m.waitedTime-m.advanceTime, maxIntervalFactor*c.config.HedgeDelay)
 		m.connection.probeElsewhere()
+	}
+	return nil
+}
+
+// checkCursor returns ErrStale if an event stream stands still for Config.MaxStaleness. Unlike a
+// submission, it moves at no cost to the ledger, so it needs no evidence against the gateway.
+func (m *streamMonitor) checkCursor(cursor string) error {
+	if cursor != m.cursor {
+		m.cursor, m.cursorTime = cursor, m.waitedTime
+	}
+	if limit := m.connection.client.config.MaxStaleness; m.waitedTime-m.cursorTime > limit {
+		return fmt.Errorf("%w: the stream stayed at cursor %.64q for MaxStaleness=%s", ErrStale, cursor, limit)
 	}
 	return nil
 }

@@ -35,6 +35,8 @@ type Faults struct {
 	IgnoresTransactions bool
 	// SkipsEvents omits the events of a stream, reports a cursor after them, and ends the stream.
 	SkipsEvents bool
+	// OmitsProgress makes an event stream report no progress, like that of an earlier release.
+	OmitsProgress bool
 	// HidesExecution answers a duplicate with its own skip and not with the first outcome.
 	HidesExecution bool
 	// GetStaleHeight, if set, returns the gateway's sealed height, which must precede the ledger's first

@@ -82,7 +82,12 @@ func (g *gateway) StreamEvents(_ context.Context, request *connect.Request[remin
 				response.Events, cursor = append(response.Events, event), location
 			}
 		}
-		response.Cursor = cursor.FormatCursor()
+		if end := events.MakeEndLocation(response.Progress.Height); cursor.IsBefore(end) {
+			cursor = end
+		}
+		if response.Cursor = cursor.FormatCursor(); g.faults.OmitsProgress {
+			response.Progress = nil
+		}
 		if g.faults.SkipsEvents {
 			return stream.Send(&remintv1.StreamEventsResponse{Progress: response.Progress, Cursor: response.Cursor})
 		}

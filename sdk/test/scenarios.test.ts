@@ -14,6 +14,7 @@ import { runCommand, TIMEOUT_MS } from "./devnet.js";
 interface Scenario {
   name: string;
   trusts_local_clock?: boolean;
+  max_staleness_ms?: number;
   holds_receipt?: boolean;
   expects_no_answer?: boolean;
 }
@@ -66,6 +67,7 @@ async function checkCall(name: keyof typeof CALLS, scenario: Scenario, network: 
     gateways: network.urls[name],
     timeoutMs,
     trustLocalClock,
+    maxStalenessMs: scenario.max_staleness_ms ?? 30_000,
     silenceTimeoutMs: TIMEOUT_MS,
   });
   if (scenario.holds_receipt)

@@ -45,6 +45,8 @@ type Scenario struct {
 	// ClockErrorMs is how far the client's clock is ahead of the ledger's.
 	ClockErrorMs     int64 `json:"clock_error_ms"`
 	TrustsLocalClock bool  `json:"trusts_local_clock"`
+	// MaxStalenessMs defaults to the client's default.
+	MaxStalenessMs int64 `json:"max_staleness_ms"`
 	// HoldsReceipt makes the client verify the marker's receipt before the call.
 	HoldsReceipt bool `json:"holds_receipt"`
 	// Calls defaults to all calls. Each has its own client and servers.
@@ -149,6 +151,7 @@ func makeBehaviors() map[string]ledgertest.Faults {
 		"honest":             {},
 		"censoring":          {IgnoresTransactions: true, SkipsEvents: true},
 		"just_cut_off":       {GetStaleHeight: getRecentHeight},
+		"cut_off_no_report":  {GetStaleHeight: getRecentHeight, OmitsProgress: true},
 		"cut_off_overloaded": {GetStaleHeight: getRecentHeight, RefusalCode: client.RefusalOverloaded},
 		"cut_off_unfunded":   {GetStaleHeight: getRecentHeight, RefusalCode: "cannot_pay_fee"},
 		"cut_off":            {GetStaleHeight: func() uint64 { return 1 }},

@@ -1,4 +1,4 @@
-import { InvalidProofError } from "../errors.js";
+import { InvalidProofError, StaleAnswerError } from "../errors.js";
 import type { Event as EventMessage } from "../generated/remint/v1/storefront_pb.js";
 import type { Receipt } from "../protocol/receipt.js";
 import { decodeTransaction, type Transaction } from "../protocol/transaction.js";
@@ -68,11 +68,13 @@ export async function* followEvents(
 ): AsyncGenerator<LedgerEvent, never, undefined> {
   // A gateway's own cursor is unproven: resuming from it would let one gateway make the next skip events.
   let cursor = startCursor;
+  const { maxStalenessMs } = session.freshness.limits;
   const timeoutMs = ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs;
   for (let failureCount = 0; ;) {
     for (const gateway of session.rankGateways()) {
       const request = { ...filter, cursor, withReceipts: true };
       try {
+        let [claimedCursor, claimTimeMs] = [cursor, performance.now()];
         for await (const response of gateway.receiveStream(timeoutMs, signal, (streamSignal) =>
           gateway.storefront.streamEvents(request, { signal: streamSignal }),
         )) {
@@ -84,6 +86,10 @@ export async function* followEvents(
             yield event;
             signal.throwIfAborted();
           }
+          // Unlike a submission, a stream moves at no cost to the ledger, so it needs no evidence against the gateway.
+          if (response.cursor !== claimedCursor) [claimedCursor, claimTimeMs] = [response.cursor, performance.now()];
+          if (performance.now() - claimTimeMs > maxStalenessMs)
+            throw new StaleAnswerError(`the stream stood still for maxStalenessMs=${maxStalenessMs}`);
         }
         throw new Error("the event stream ended");
       } catch (error) {
