@@ -36,17 +36,6 @@ type heightState struct {
 	storedKeys [][]byte
 }
 
-// attemptKey is an executor with an input of one height.
-type attemptKey struct {
-	executor        int
-	parent, blockID protocol.Hash
-	voided          string
-}
-
-func makeAttemptKey(executor int, header *protocol.ResultHeader) attemptKey {
-	return attemptKey{executor: executor, parent: header.Parent, blockID: header.BlockID, voided: string(header.Voided)}
-}
-
 // thresholdSeal is a verified seal signature, whose result may be unknown.
 type thresholdSeal struct {
 	resultID  protocol.Hash

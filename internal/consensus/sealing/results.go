@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -195,48 +194,6 @@ func (s *Sealer) commitCandidate(state *heightState, c *candidate) {
 	observeSince(s.metrics.resultQuorum, state.finalizedAt, c.committedAt)
 	if len(c.result.Chunks) == 0 && c.approved == nil {
 		c.approved, c.approvedAt = &protocol.ApprovedResult{Result: c.result, Executors: slices.Clone(c.signatures)}, c.committedAt
-	}
-}
-
-// listUsableSigners returns the signers of c that are neither convicted nor counted toward another
-// result of the same input.
-func (s *Sealer) listUsableSigners(state *heightState, c *candidate) []int {
-	var signers []int
-	for _, signature := range c.signatures {
-		counted, isCounted := state.attempts[makeAttemptKey(signature.Index, &c.result.Header)]
-		if (!isCounted || counted == c.id) && !s.tip.Standing.ConvictedExecutors.Has(signature.Index) {
-			signers = append(signers, signature.Index)
-		}
-	}
-	return signers
-}
-
-// shareDraw spends the attempts of the signers of the valid candidate c, and sends the draw share.
-func (s *Sealer) shareDraw(state *heightState, c *candidate) {
-	if c.shared || len(c.result.Chunks) == 0 {
-		return
-	}
-	signers := s.listUsableSigners(state, c)
-	if len(signers) < s.committee.GetResultQuorum() {
-		return
-	}
-	c.shared = true
-	record := &attemptRecord{Header: c.result.Header}
-	for _, executor := range signers {
-		record.Executors.Set(executor)
-	}
-	state.addAttempts(record)
-	batch := s.makeHeightBatch(state, kindAttempt, c.id, record)
-	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeDrawStatement(c.id), func(share bls.Signature) {
-		c.drawShare = &protocol.DrawShare{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
-		s.env.Send(c.drawShare, s.executors...)
-	})
-}
-
-func (h *heightState) addAttempts(record *attemptRecord) {
-	resultID := record.Header.ComputeID()
-	for executor := range record.Executors.All() {
-		h.attempts[makeAttemptKey(executor, &record.Header)] = resultID
 	}
 }
 

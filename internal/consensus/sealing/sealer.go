@@ -69,6 +69,9 @@ type Sealer struct {
 	// recentSealed holds the latest sealed headers in height order, ending with seal's.
 	recentSealed []protocol.ResultHeader
 	heights      map[uint64]*heightState
+	// unsealedAttempts counts, by executor, the attempts that were not refunded. A restart keeps only
+	// those of unsealed heights.
+	unsealedAttempts map[int]int
 
 	offers     offerQueue
 	recovery   recovery
@@ -104,7 +107,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		offers:    offerQueue{waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{}},
 		recovery:  recovery{peerHeights: map[peer.ID]uint64{}},
 	}
-	s.abstentions = make([]uint64, len(committee.Consensus))
+	s.abstentions, s.unsealedAttempts = make([]uint64, len(committee.Consensus)), map[int]int{}
 	s.aggregator, s.silence, s.decisions = newAggregator(s), newSilenceTracker(s), newDecisionPool(s)
 	startBatchSearcher(s)
 	s.challenges = newChallengeQueue(s)
@@ -145,6 +148,7 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 		state.block, state.finalizedAt = block, s.env.Now()
 		state.dropAbandoned(block.Header.ComputeID())
 	}
+	s.refundPeriodically()
 	s.decisions.pruneBallots()
 	s.silence.handleFinalized(block)
 	s.advanceHeights()

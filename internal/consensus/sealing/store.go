@@ -156,7 +156,7 @@ func (s *Sealer) loadHeightValue(key, value []byte) error {
 	case kindAttempt:
 		var record attemptRecord
 		err = decodeValue(value, &record)
-		state.addAttempts(&record)
+		s.spendAttempts(state, &record)
 	case kindVote:
 		approved := &protocol.ApprovedResult{}
 		err = decodeValue(value, approved)

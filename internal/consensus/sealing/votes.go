@@ -102,6 +102,7 @@ func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
 	s.saveSeal(record, state)
 	s.setSeal(record.GetSeal())
 	s.record = record
+	s.refundSealedAttempts(state)
 	delete(s.heights, state.height)
 	now := s.env.Now()
 	observeSince(s.metrics.finalizedToSealed, state.finalizedAt, now)
