@@ -11,6 +11,7 @@
 //     syncs the signers' attempts and sends the executors its DrawShare. The block must be finalized,
 //     or be a child of the tip that has the node's synced Finalize vote and no decisions (I9). Other
 //     results wait, up to 16 heights above the tip. Seal votes always wait for the finalization.
+//     attempts.go bounds the attempts that voids can renew.
 //  2. An aggregator that has the DrawNotice collects Approval messages until every chunk passes a
 //     stage. It verifies their sums in batches as they pass, and sends its neighbors a partial
 //     approvedNotice after each batch. It broadcasts the complete one.

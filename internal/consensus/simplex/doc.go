@@ -77,5 +77,6 @@
 // Fewer than q nodes are then informed, and view C+1 can get no certificate, so ordering halts. With
 // Config.IntactNodeCount = m, a node with an empty disk waits for only m informed replies, and signs Nullify
 // in a view through C+1 once m others have. Any quorum includes m-f of those m nodes. If one of these is
-// honest, C still bounds the certificates, and a view that they nullify has no finalization.
+// honest, C still bounds the certificates, and a view that they nullify has no finalization. Such a node
+// never takes the network to be new.
 package simplex

@@ -151,17 +151,27 @@ func (e *Engine) requestMissingBlocks() {
 		e.runRetry.clear()
 		return
 	}
-	isSigner := func(index int) bool { return e.notarized.Quorum.Signers.Has(index) }
+	chooseBlockSources, chooseRunSources := e.newSourceChooser(), e.newSourceChooser()
 	e.blockRetry.update(e.env, e.missingBlock, 0, 3*e.pacemaker.latency, func() {
-		e.env.Send(&fetchRequest{BlockID: e.missingBlock}, e.choosePeers(hedgeCount, isSigner)...)
+		e.env.Send(&fetchRequest{BlockID: e.missingBlock}, chooseBlockSources(hedgeCount)...)
 	})
 	fromHeight := e.Chain.GetTip().Height + 1
 	e.runRetry.update(e.env, fromHeight, 0, e.pacemaker.getBaseTimeout(), func() {
-		for _, id := range e.choosePeers(1, isSigner) {
+		for _, id := range chooseRunSources(1) {
 			e.peers[id.Index].runRequested = true
 			e.env.Send(&protocol.BlockRequest{FromHeight: fromHeight}, id)
 		}
 	})
+}
+
+// newSourceChooser returns choosePeers for the repeats of one request. It prefers the signers of the
+// highest notarization only on every other call, because they may have lost their disks.
+func (e *Engine) newSourceChooser() func(count int) []peer.ID {
+	prefersSigners := false
+	return func(count int) []peer.ID {
+		prefersSigners = !prefersSigners
+		return e.choosePeers(count, func(index int) bool { return !prefersSigners || e.notarized.Quorum.Signers.Has(index) })
+	}
 }
 
 // findMissingBlock returns the ID of a notarized block that the node needs, or zero.

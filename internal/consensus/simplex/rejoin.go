@@ -170,7 +170,7 @@ func (e *Engine) finishRejoinIfDecided() {
 		if state.informed.Count()+1 >= quorum && !isDelayed {
 			e.finishRejoin(e.record)
 		}
-	case !state.revealedVote && state.highest.View == 0:
+	case !state.revealedVote && state.highest.View == 0 && e.IntactNodeCount == 0:
 		if state.responders.Count()+1 >= quorum {
 			e.awaitLaunch()
 		}

@@ -223,7 +223,10 @@ func (s diskScenario) resumeOrdering(lost []*member) {
 	s.runFor(3 * time.Second)
 	s.config.IntactNodeCount = len(s.committee.Consensus) - len(lost)
 	for _, m := range lost {
-		require.ErrorContains(s.t, checkReady(m), "rejoining with an empty or old disk")
+		if checkReady(m) == nil {
+			s.t.Fatalf("%s: CheckReady=nil, expected ordering to have halted", m.ID())
+		}
+		m.RestoreDisk(nil)
 	}
 	for _, m := range lost {
 		m.Restart()
@@ -249,6 +252,22 @@ func TestIntactNodeCountResumesOrdering(t *testing.T) {
 		s.runFor(s.drawDuration(0, 3*time.Second))
 		s.resumeOrdering(lost)
 		endFault()
+		s.waitUntilReady(lost...)
+	})
+}
+
+// The intact node has every seal, which docs/operations.md requires if at most f nodes are intact.
+func TestOneIntactNodeWithEverySealSuffices(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 6*time.Second)
+		s.runFor(2 * time.Second)
+		deliverVotes := s.dropMessages(sealVoteType)
+		s.runFor(2 * time.Second)
+		lost := s.listMembers(peer.Consensus)[1:]
+		crashMembers(lost)
+		s.runFor(time.Second)
+		s.resumeOrdering(lost)
+		deliverVotes()
 		s.waitUntilReady(lost...)
 	})
 }

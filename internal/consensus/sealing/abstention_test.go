@@ -1,0 +1,26 @@
+package sealing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
+)
+
+// Nodes 0 and 1 forget their part of a void certificate that no block holds yet. With the vote of node 3,
+// theirs would seal the result that the void supersedes.
+func TestRecoveredHeightIsSealedOnlyAfterItIsKept(t *testing.T) {
+	t.Parallel()
+	n := splitVotes(t, 3)
+	for index := range 2 {
+		n.abstentions[index] = 2
+		n.nodes[index].RestartWithEmptyDisk()
+	}
+	n.world.RunFor(5 * time.Second)
+	n.expectSealedHeight(0)
+	require.ErrorContains(t, n.sealers[0].CheckVoting(), "abstaining from sealing through height 2")
+	n.runBlocksUntil("the seal of height 2", 0, func(standing *protocol.Standing) bool { return standing.SealedHeight >= 2 })
+	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided, 1)
+	require.NoError(t, n.sealers[0].CheckVoting())
+}
