@@ -45,6 +45,8 @@ type Gateway struct {
 	chunks    *chunkFetcher
 	metrics   metrics
 
+	archiveLookups *archiveLookups
+
 	screenQueue    []*submission
 	screenJobCount int
 	credits        *senderCredits
@@ -68,7 +70,7 @@ type Gateway struct {
 func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	env := cmp.Or(config.ProcessEnv, epochEnv)
 	g := &Gateway{
-		env: env, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env),
+		env: env, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(),
 		router:  routing.NewRouter(epochEnv, config.Committee),
 		limiter: admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32)), env.Random()),
 		chunks:  newChunkFetcher(epochEnv, config.Committee),

@@ -20,6 +20,8 @@ const maxCachedChunks = 32
 type proofFinder struct {
 	gateway *Gateway
 	height  uint64
+	// isLocal makes a lookup return index.ErrRemote instead of reading the external archive.
+	isLocal bool
 	view    *index.View
 	chunks  map[events.Location]*sealedChunk
 }
@@ -27,7 +29,9 @@ type proofFinder struct {
 func (f *proofFinder) openView() (err error) {
 	if f.view == nil {
 		f.chunks = map[events.Location]*sealedChunk{}
-		f.view, err = f.gateway.index.OpenView(f.height)
+		if f.view, err = f.gateway.index.OpenView(f.height); err == nil {
+			f.view.IsLocal = f.isLocal
+		}
 	}
 	return err
 }
@@ -36,6 +40,9 @@ func (f *proofFinder) loadChunk(location events.Location) (*sealedChunk, error) 
 	location.Index = 0
 	if chunk := f.chunks[location]; chunk != nil {
 		return chunk, nil
+	}
+	if f.isLocal && f.gateway.replica.IsRemote(location.Height) {
+		return nil, index.ErrRemote
 	}
 	record, effects, err := f.gateway.replica.GetChunk(location.Height, location.ChunkIndex)
 	if err != nil {
@@ -48,26 +55,27 @@ func (f *proofFinder) loadChunk(location events.Location) (*sealedChunk, error) 
 	return f.chunks[location], nil
 }
 
-// findReceipt returns the receipt of the executed copy of a transaction, or ErrNotFound.
-func (f *proofFinder) findReceipt(id protocol.Hash) (Update, error) {
-	chunk, location, err := f.findTransaction(id)
+// findReceipt returns the receipt of the executed copy of a transaction above baseHeight, or ErrNotFound.
+func (f *proofFinder) findReceipt(id protocol.Hash, baseHeight uint64) (Update, error) {
+	chunk, location, err := f.findTransaction(id, baseHeight)
 	if err != nil {
 		return Update{}, err
 	}
 	return chunk.makeUpdate(location.Index), nil
 }
 
-// findTransaction returns the executed copy of a transaction and its checked chunk, or ErrNotFound.
-func (f *proofFinder) findTransaction(id protocol.Hash) (chunk *sealedChunk, location events.Location, err error) {
+// findTransaction is findReceipt, but returns the location and its checked chunk.
+func (f *proofFinder) findTransaction(id protocol.Hash, baseHeight uint64) (chunk *sealedChunk, location events.Location, err error) {
 	if err := f.openView(); err != nil {
 		return nil, location, err
 	}
-	found, err := f.view.FindTransaction(id, func(candidate events.Location) (_ bool, err error) {
+	found, err := f.view.FindTransaction(id, baseHeight, func(candidate events.Location) (_ bool, err error) {
 		location = candidate
 		if chunk, err = f.loadChunk(location); err == nil && chunk.checked.OutcomeTree == nil {
 			chunk.checked, err = chunk.proof.Chunk.CheckEffects(chunk.effects)
 		}
-		return err == nil && chunk.checked.TransactionIDs[location.Index] == id, err
+		return err == nil && location.Index < len(chunk.checked.TransactionIDs) &&
+			chunk.effects.Outcomes[location.Index].Reason.Status() != protocol.StatusSkipped && chunk.checked.TransactionIDs[location.Index] == id, err
 	})
 	if err == nil && !found {
 		err = fmt.Errorf("%w: transaction %s has not executed up to height %d", ErrNotFound, id, f.height)
@@ -76,9 +84,33 @@ func (f *proofFinder) findTransaction(id protocol.Hash) (chunk *sealedChunk, loc
 }
 
 // findFirstAnswer is findReceipt for a submission. It returns nil if the transaction has not
-// executed, and a retryable refusal if that cannot be determined.
+// executed, and a retryable refusal if that cannot be determined without waiting for the external archive.
 func (f *proofFinder) findFirstAnswer(id protocol.Hash) *Update {
-	update, err := f.findReceipt(id)
+	f.isLocal = true
+	update, err := f.findReceipt(id, 0)
+	if errors.Is(err, index.ErrRemote) {
+		if lookup := f.gateway.archiveLookups.requestLookup(id); lookup != nil && lookup.update != nil {
+			update, err = *lookup.update, nil
+		} else if lookup != nil {
+			if update, err = f.findReceipt(id, lookup.height); errors.Is(err, index.ErrRemote) {
+				f.gateway.archiveLookups.results.Remove(id)
+			}
+		}
+	}
+	return convertLookup(update, err)
+}
+
+// findRecentAnswer is findFirstAnswer for a pending transaction. It omits the external archive, whose
+// heights precede the transaction's screening.
+func (f *proofFinder) findRecentAnswer(id protocol.Hash) *Update {
+	var baseHeight uint64
+	if f.isLocal = true; f.gateway.replica.IsRemote(1) {
+		baseHeight = f.gateway.replica.GetFirstHeight() - 1
+	}
+	return convertLookup(f.findReceipt(id, baseHeight))
+}
+
+func convertLookup(update Update, err error) *Update {
 	if errors.Is(err, ErrNotFound) {
 		return nil
 	}

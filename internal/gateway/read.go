@@ -137,7 +137,7 @@ func (g *Gateway) FindReceipt(id protocol.Hash) (Update, error) {
 func (g *Gateway) findTransaction(id protocol.Hash) (*sealedChunk, events.Location, error) {
 	isReady := g.isReady.Load()
 	finder := proofFinder{gateway: g, height: g.getSealedHeight()}
-	chunk, location, err := finder.findTransaction(id)
+	chunk, location, err := finder.findTransaction(id, 0)
 	if errors.Is(err, ErrNotFound) && !isReady {
 		err = ErrNotReady
 	}

@@ -9,5 +9,5 @@ func (g *Gateway) CheckReady() error {
 	if err := g.replica.CheckHistory(); err != nil {
 		return err
 	}
-	return g.index.CheckHistory()
+	return g.index.CheckComplete()
 }

@@ -46,6 +46,7 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 		g.sendReceipts(sealed, matches)
 	}
 	g.index.Flush()
+	g.startArchiveLookups()
 	g.router.HandleSealed(&sealed.Block.Block)
 	g.credits.height = sealed.Block.Block.Header.Height
 	g.router.Route(g.credits.takeFunded()...)
@@ -115,7 +116,7 @@ func (g *Gateway) buildReceipts(sealed *replica.Sealed, matches [][]match) {
 			m.update = chunk.makeUpdate(m.index)
 			// Another copy may have been sealed between the screening and the routing of this one.
 			if m.update.Outcome.Reason.Status() == protocol.StatusSkipped {
-				if first := finder.findFirstAnswer(m.pending.id); first != nil {
+				if first := finder.findRecentAnswer(m.pending.id); first != nil {
 					m.update = *first
 				}
 			}

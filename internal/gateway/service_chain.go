@@ -87,7 +87,7 @@ func (s *service) waitForBlock(ctx context.Context, client string, height uint64
 	if err := s.gateway.waitForSeal(ctx, height); err != nil {
 		return nil, err
 	}
-	err = s.runWork(ctx, client, archiveWork, func() error {
+	err = s.runWork(ctx, client, s.selectWorkClass(height), func() error {
 		block, err := s.gateway.GetBlock(height)
 		if err == nil {
 			data = wire.Encode(block)
@@ -100,7 +100,7 @@ func (s *service) waitForBlock(ctx context.Context, client string, height uint64
 func (s *service) GetChunkData(ctx context.Context, request *connect.Request[remintv1.GetChunkDataRequest]) (*connect.Response[remintv1.GetChunkDataResponse], error) {
 	g := s.gateway
 	var head *protocol.SealedBlock
-	err := s.runWork(ctx, identifyClient(request.Peer().Addr), archiveWork, func() (err error) {
+	err := s.runWork(ctx, identifyClient(request.Peer().Addr), s.selectWorkClass(request.Msg.Height), func() (err error) {
 		head, err = g.getSealedHead(request.Msg.Height)
 		return err
 	})

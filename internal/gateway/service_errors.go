@@ -9,6 +9,7 @@ import (
 
 	"github.com/remint/remint/internal/gateway/index"
 	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/segments"
 )
 
 func newError(code connect.Code, format string, arguments ...any) error {
@@ -19,11 +20,13 @@ func newError(code connect.Code, format string, arguments ...any) error {
 func convertError(err error) error {
 	code := connect.CodeInternal
 	switch {
+	case errors.Is(err, segments.ErrUnavailable):
+		code = connect.CodeUnavailable
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return err
 	case errors.Is(err, ErrNotReady), errors.Is(err, index.ErrLagging), errors.Is(err, replica.ErrIncomplete):
 		code = connect.CodeUnavailable
-	case errors.Is(err, replica.ErrNotRetained):
+	case errors.Is(err, replica.ErrNotRetained), errors.Is(err, segments.ErrDamaged):
 		code = connect.CodeFailedPrecondition
 	case errors.Is(err, ErrNotSealed):
 		code = connect.CodeOutOfRange

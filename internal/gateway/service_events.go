@@ -27,10 +27,14 @@ func (s *service) ListTransactions(ctx context.Context, request *connect.Request
 	if err := cmp.Or(cursorErr, limitErr); err != nil {
 		return nil, err
 	}
-	return answerList(ctx, s, request, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
+	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
 		response := &remintv1.ListTransactionsResponse{IndexedHeight: lists.Height}
 		locations, err := lists.ListHistory(message.Account, newest, limit+1)
 		locations, response.NextCursor = splitPage(locations, limit, events.Location.FormatCursor)
+		// The page ends above the heights that could not be searched, and the next page reports them.
+		if err != nil && len(locations) > 0 {
+			response.NextCursor, err = events.UnpackLocation(locations[len(locations)-1].Pack()-1).FormatCursor(), nil
+		}
 		for _, expected := range locations {
 			if err == nil {
 				response.Events, err = s.listEvents(response.Events, expected, message.WithReceipts, func(location events.Location, event *events.Event) bool {
@@ -47,7 +51,7 @@ func (s *service) GetTransaction(ctx context.Context, request *connect.Request[r
 	if err != nil {
 		return nil, err
 	}
-	return answerFromArchive(ctx, s, request, func() (*remintv1.GetTransactionResponse, error) {
+	return answerFromArchive(ctx, s, request, 1, func() (*remintv1.GetTransactionResponse, error) {
 		_, expected, err := s.gateway.findTransaction(id)
 		if err != nil {
 			return nil, err
@@ -86,7 +90,7 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 		waitCtx, cancel := context.WithDeadline(ctx, sentAt.Add(keepAliveInterval))
 		err := s.gateway.waitForSeal(waitCtx, getNextChunk(cursor).Height)
 		if cancel(); err == nil {
-			err = s.runWork(ctx, client, archiveWork, func() (err error) {
+			err = s.runWork(ctx, client, s.selectWorkClass(getNextChunk(cursor).Height), func() (err error) {
 				messages, cursor, err = s.readEvents(request.Msg, cursor)
 				return err
 			})

@@ -16,7 +16,7 @@ import (
 )
 
 func (s *service) GetGenesis(ctx context.Context, request *connect.Request[remintv1.GetGenesisRequest]) (*connect.Response[remintv1.GetGenesisResponse], error) {
-	return answerFromArchive(ctx, s, request, func() (*remintv1.GetGenesisResponse, error) {
+	return answerFromArchive(ctx, s, request, noHeight, func() (*remintv1.GetGenesisResponse, error) {
 		text, err := json.Marshal(&s.gateway.committee.Genesis)
 		return &remintv1.GetGenesisResponse{Genesis: string(text), GenesisHash: s.gateway.committee.GenesisHash[:]}, err
 	})
@@ -28,7 +28,7 @@ func (s *service) ListHeights(ctx context.Context, request *connect.Request[remi
 	if err != nil {
 		return nil, err
 	}
-	return answerFromArchive(ctx, s, request, func() (*remintv1.ListHeightsResponse, error) {
+	return answerFromArchive(ctx, s, request, height-min(height, uint64(limit)), func() (*remintv1.ListHeightsResponse, error) {
 		response := &remintv1.ListHeightsResponse{}
 		for height = min(height, s.gateway.getSealedHeight()); height > 0 && len(response.Heights) < limit; height-- {
 			head, err := s.gateway.replica.GetHead(height)
@@ -45,7 +45,7 @@ func (s *service) ListHeights(ctx context.Context, request *connect.Request[remi
 }
 
 func (s *service) GetHeight(ctx context.Context, request *connect.Request[remintv1.GetHeightRequest]) (*connect.Response[remintv1.GetHeightResponse], error) {
-	return answerFromArchive(ctx, s, request, func() (*remintv1.GetHeightResponse, error) {
+	return answerFromArchive(ctx, s, request, request.Msg.Height, func() (*remintv1.GetHeightResponse, error) {
 		head, err := s.gateway.getSealedHead(request.Msg.Height)
 		if err != nil {
 			return nil, err
@@ -76,7 +76,7 @@ func (s *service) GetHeight(ctx context.Context, request *connect.Request[remint
 
 func (s *service) ListChunkEvents(ctx context.Context, request *connect.Request[remintv1.ListChunkEventsRequest]) (*connect.Response[remintv1.ListChunkEventsResponse], error) {
 	location := events.Location{Height: request.Msg.Height, ChunkIndex: int(request.Msg.ChunkIndex)}
-	return answerFromArchive(ctx, s, request, func() (*remintv1.ListChunkEventsResponse, error) {
+	return answerFromArchive(ctx, s, request, location.Height, func() (*remintv1.ListChunkEventsResponse, error) {
 		head, err := s.gateway.getSealedHead(location.Height)
 		if err != nil {
 			return nil, err
@@ -95,7 +95,7 @@ func (s *service) ListDecisions(ctx context.Context, request *connect.Request[re
 	if err != nil {
 		return nil, err
 	}
-	return answerList(ctx, s, request, func(lists index.Lists) (*remintv1.ListDecisionsResponse, error) {
+	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListDecisionsResponse, error) {
 		response := &remintv1.ListDecisionsResponse{IndexedHeight: lists.Height}
 		heights, err := lists.ListDecisionHeights(newest, limit+1)
 		for _, height := range heights {

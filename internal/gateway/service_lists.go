@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/gateway/index"
-	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 )
 
@@ -20,14 +19,14 @@ const (
 	// A list waits up to maxIndexWait for the index, so that it includes what a receipt just showed.
 	maxIndexWait      = 300 * time.Millisecond
 	indexPollInterval = 2 * time.Millisecond
-	// maxItemCandidates bounds the formerly owned items that one page skips.
-	maxItemCandidates = 1024
+	// noHeight is the firstHeight of an answer that reads no block.
+	noHeight = math.MaxUint64
 )
 
-// answerFromArchive returns the response of answer, which runs in an archive slot.
-func answerFromArchive[T any](ctx context.Context, s *service, request connect.AnyRequest, answer func() (*T, error)) (*connect.Response[T], error) {
+// answerFromArchive returns the response of answer, which reads blocks from firstHeight on.
+func answerFromArchive[T any](ctx context.Context, s *service, request connect.AnyRequest, firstHeight uint64, answer func() (*T, error)) (*connect.Response[T], error) {
 	var response *T
-	err := s.runWork(ctx, identifyClient(request.Peer().Addr), archiveWork, func() (err error) {
+	err := s.runWork(ctx, identifyClient(request.Peer().Addr), s.selectWorkClass(firstHeight), func() (err error) {
 		response, err = answer()
 		return err
 	})
@@ -38,19 +37,16 @@ func answerFromArchive[T any](ctx context.Context, s *service, request connect.A
 }
 
 // answerList is answerFromArchive for an answer from the index.
-func answerList[T any](ctx context.Context, s *service, request connect.AnyRequest, answer func(index.Lists) (*T, error)) (*connect.Response[T], error) {
+func answerList[T any](ctx context.Context, s *service, request connect.AnyRequest, firstHeight uint64, answer func(index.Lists) (*T, error)) (*connect.Response[T], error) {
 	g := s.gateway
 	if !g.isReady.Load() {
 		return nil, convertError(ErrNotReady)
-	}
-	if err := g.index.CheckLists(); err != nil {
-		return nil, convertError(err)
 	}
 	sealedHeight, deadline := g.getSealedHeight(), time.Now().Add(maxIndexWait)
 	for g.index.OpenLists().Height < sealedHeight && time.Now().Before(deadline) {
 		time.Sleep(indexPollInterval)
 	}
-	return answerFromArchive(ctx, s, request, func() (*T, error) {
+	return answerFromArchive(ctx, s, request, firstHeight, func() (*T, error) {
 		lists := g.index.OpenLists()
 		// After a crash, the index may be ahead of the archive.
 		lists.Height = min(lists.Height, g.getSealedHeight())
@@ -65,24 +61,16 @@ func (s *service) ListItems(ctx context.Context, request *connect.Request[remint
 	if err != nil {
 		return nil, err
 	}
-	return answerList(ctx, s, request, func(lists index.Lists) (*remintv1.ListItemsResponse, error) {
-		candidates, err := lists.ListAcquiredItems(account, first, maxItemCandidates+1)
+	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListItemsResponse, error) {
+		owned, err := lists.ListItems(account, first, limit+1)
+		if err == nil {
+			owned, err = s.gateway.removeGenesisItem(account, owned)
+		}
 		if err != nil {
 			return nil, err
 		}
-		// A development genesis gives each account this item, which the index does not hold.
-		genesisItem := events.ItemID{Serial: account}
-		if offset, found := slices.BinarySearchFunc(candidates, genesisItem, index.CompareItems); !found && index.CompareItems(genesisItem, first) >= 0 {
-			candidates = slices.Insert(candidates, offset, genesisItem)
-		}
-		formatItem := func(item events.ItemID) string { return formatCursor(item.Drop, item.Serial) }
-		candidates, nextCursor := splitPage(candidates, maxItemCandidates, formatItem)
-		owned, err := s.gateway.selectOwnedItems(account, candidates)
-		if err != nil {
-			return nil, err
-		}
-		owned, ownedCursor := splitPage(owned, limit, formatItem)
-		response := &remintv1.ListItemsResponse{NextCursor: cmp.Or(ownedCursor, nextCursor), IndexedHeight: lists.Height}
+		response := &remintv1.ListItemsResponse{IndexedHeight: lists.Height}
+		owned, response.NextCursor = splitPage(owned, limit, func(item events.ItemID) string { return formatCursor(item.Drop, item.Serial) })
 		response.Height, response.Items, err = s.gateway.readItemRows(owned, request.Msg.WithProofs, func(_ int, item contract.Item) bool { return item.Owner == account })
 		return response, err
 	})
@@ -94,7 +82,7 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 	if err != nil {
 		return nil, err
 	}
-	return answerList(ctx, s, request, func(lists index.Lists) (*remintv1.ListListingsResponse, error) {
+	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListListingsResponse, error) {
 		listings, err := lists.ListListings(request.Msg.Drop, first, limit+1)
 		if err != nil {
 			return nil, err
@@ -118,11 +106,8 @@ func (s *service) ListDrops(ctx context.Context, request *connect.Request[remint
 	if err != nil {
 		return nil, err
 	}
-	return answerList(ctx, s, request, func(lists index.Lists) (*remintv1.ListDropsResponse, error) {
+	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListDropsResponse, error) {
 		drops, err := lists.ListDrops(first, limit+1)
-		if first == 0 && s.gateway.committee.Development {
-			drops = slices.Insert(drops, 0, 0)
-		}
 		response := &remintv1.ListDropsResponse{IndexedHeight: lists.Height}
 		response.Drops, response.NextCursor = splitPage(drops, limit, formatNumber)
 		return response, err
@@ -137,18 +122,18 @@ func makeItemKeys(items []events.ItemID) []state.Key {
 	return keys
 }
 
-// selectOwnedItems returns those of items that account owns in the sealed state.
-func (g *Gateway) selectOwnedItems(account uint64, items []events.ItemID) (owned []events.ItemID, err error) {
-	keys, leaves := makeItemKeys(items), make([]state.Leaf, len(items))
-	err = g.replica.ReadSealed(func(trie *state.Trie, _ *protocol.Seal) {
-		trie.GetMany(keys, leaves)
-		for offset, leaf := range leaves {
-			if item, err := contract.DecodeItem(leaf.Value); err == nil && item.Owner == account {
-				owned = append(owned, items[offset])
-			}
-		}
-	})
-	return owned, err
+// removeGenesisItem removes from items the one that a development genesis gives account, unless account
+// owns it in the sealed state.
+func (g *Gateway) removeGenesisItem(account uint64, items []events.ItemID) ([]events.ItemID, error) {
+	offset := slices.Index(items, events.ItemID{Serial: account})
+	if offset < 0 {
+		return items, nil
+	}
+	_, rows, err := g.readItemRows(items[offset:offset+1], false, func(_ int, item contract.Item) bool { return item.Owner == account })
+	if len(rows) == 0 {
+		items = slices.Delete(items, offset, offset+1)
+	}
+	return items, err
 }
 
 // readItemRows returns the items that isCurrent accepts at the latest sealed height, which it also

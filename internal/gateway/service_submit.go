@@ -138,7 +138,7 @@ func (s *service) GetReceipt(ctx context.Context, request *connect.Request[remin
 	if err != nil {
 		return nil, err
 	}
-	return answerFromArchive(ctx, s, request, func() (*remintv1.GetReceiptResponse, error) {
+	return answerFromArchive(ctx, s, request, 1, func() (*remintv1.GetReceiptResponse, error) {
 		update, err := s.gateway.FindReceipt(id)
 		return &remintv1.GetReceiptResponse{Outcome: convertOutcome(&update)}, err
 	})

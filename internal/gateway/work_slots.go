@@ -13,8 +13,18 @@ type workClass int
 const (
 	stateWork workClass = iota
 	archiveWork
+	// remoteWork may wait for the external archive, so its outage leaves the other classes alone.
+	remoteWork
 	workClassCount
 )
+
+// selectWorkClass returns the class of work that reads blocks from firstHeight on.
+func (s *service) selectWorkClass(firstHeight uint64) workClass {
+	if s.gateway.replica.IsRemote(firstHeight) {
+		return remoteWork
+	}
+	return archiveWork
+}
 
 // workSlots lets each class of work use half of the cores.
 type workSlots [workClassCount]*semaphore.Weighted

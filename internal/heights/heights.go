@@ -25,8 +25,14 @@ func (r *Range) Code(c *wire.Codec) {
 // IsEmpty reports whether r has no height.
 func (r *Range) IsEmpty() bool { return r.First > r.Last }
 
+// CountHeights returns the number of heights in r, which must not be empty.
+func (r *Range) CountHeights() uint64 { return r.Last - r.First + 1 }
+
 // Set is an immutable list of ascending ranges that neither overlap nor touch.
 type Set []Range
+
+// MakeSet returns the heights from first to last, which may be none.
+func MakeSet(first, last uint64) Set { return Set(nil).AddRange(Range{first, last}) }
 
 // Code implements wire.Coder.
 func (s *Set) Code(c *wire.Codec) {
@@ -92,7 +98,7 @@ func (s Set) IntersectSet(other Set) Set {
 // CountHeights returns the number of heights in s.
 func (s Set) CountHeights() (count uint64) {
 	for _, r := range s {
-		count += r.Last - r.First + 1
+		count += r.CountHeights()
 	}
 	return count
 }

@@ -23,10 +23,6 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity, LoadGenesis: func() (*state.Trie, error) {
 		return state.BuildTrie(genesisfile.MakeSource(directory.ResolvePath(config.AccountsFile), &committee.FindByEpoch(0).Genesis))
 	}}
-	var err error
-	if roleConfig.History, err = makeHistoryConfig(directory); err != nil {
-		return hostConfig, roleConfig, err
-	}
 	if config.Role != peer.Gateway {
 		hostConfig.ListenAddress = config.Listen
 	}

@@ -70,6 +70,9 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 		return err
 	}
 	roleConfig.IntactNodeCount = options.IntactNodeCount
+	if roleConfig.History, err = makeHistoryConfig(ctx, directory, committee); err != nil {
+		return err
+	}
 	epochs := &epochHost{Directory: directory, registry: newRegistry(committee)}
 	if config.Role < peer.Gateway {
 		hostConfig.Self = epochs.registry.getID(config.Role, directory.Identity.NodeKey.Public())
@@ -78,7 +81,7 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	hostConfig.Logger, hostConfig.OnStorageFailure = log.newLogger(log), log.exitProcess
 	slog.SetDefault(hostConfig.Logger) // net/http logs through the default logger.
 	hostConfig.Registry = prometheus.NewRegistry()
-	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory))
 	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -17,7 +17,7 @@ func TestRetentionIsCheckedByRole(t *testing.T) {
 		{nodedir.Config{Role: peer.Gateway, RetainedHeights: minRetainedHeights}, true},
 		{nodedir.Config{Role: peer.Executor, RetainedHeights: minRetainedHeights - 1}, false},
 	} {
-		if err := checkRetention(&testCase.config); (err == nil) != testCase.isValid {
+		if err := checkRetention(&testCase.config, false); (err == nil) != testCase.isValid {
 			t.Errorf("%s with RetainedHeights=%d has error %v, expected isValid=%t", testCase.config.Role, testCase.config.RetainedHeights, err, testCase.isValid)
 		}
 	}

@@ -26,6 +26,16 @@ type Partner struct {
 	NodeKey eddsa.PublicKey `json:"node_key"`
 }
 
+// Archive locates the external archive: a Directory, or the URL of an S3-compatible bucket.
+type Archive struct {
+	Directory       string `json:"directory,omitempty"`
+	URL             string `json:"url,omitempty"`
+	Region          string `json:"region,omitempty"`
+	CredentialsFile string `json:"credentials_file,omitempty"`
+	// SegmentHeights, if not 0, shortens the segments of a development network.
+	SegmentHeights uint64 `json:"segment_heights,omitempty"`
+}
+
 // Config is the content of config.json. Relative paths start at the node's directory.
 type Config struct {
 	Version int       `json:"version"`
@@ -36,8 +46,10 @@ type Config struct {
 	// GenesisHash, if set, is the only genesis that the node accepts.
 	GenesisHash protocol.Hash `json:"genesis_hash,omitzero"`
 	// RetainedHeights is the least number of recent sealed heights that an executor or a gateway
-	// keeps. 0 keeps all.
+	// keeps. 0 keeps all, or a default number with an Archive.
 	RetainedHeights uint64 `json:"retained_heights,omitempty"`
+	// Archive, if not nil, receives the sealed blocks of an executor or a gateway.
+	Archive *Archive `json:"archive,omitempty"`
 	// PreferSnapshot makes an executor or a gateway that starts behind fetch the state before old blocks.
 	PreferSnapshot bool `json:"prefer_snapshot,omitempty"`
 	// Epoch is the latest that the node has entered or asked to join.

@@ -26,6 +26,7 @@ func (d *Directory) checkRole() error {
 		isSet, isAllowed bool
 	}{
 		{"accounts_file", config.AccountsFile != "", role.HasState()},
+		{"archive", config.Archive != nil, role.HasState()},
 		{"prefer_snapshot", config.PreferSnapshot, role.HasState()},
 		{"tls_certificate_file", config.TLSCertificateFile != "", role == peer.Gateway},
 		{"tls_key_file", config.TLSKeyFile != "", role == peer.Gateway},

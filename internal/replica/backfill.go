@@ -10,11 +10,9 @@ import (
 
 	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/node"
-	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/storage"
-	"github.com/remint/remint/internal/wire"
 )
 
 const (
@@ -38,8 +36,8 @@ type blocksFetch struct {
 	cancelTimeout func()
 }
 
-// backfill fetches whole blocks from any peer that claims them: the missing heights from the retention
-// floor on, and the next heights if no executor serves their parts. Each block is verified alone, by its
+// backfill fetches whole blocks from the external archive or any peer that claims them: the missing
+// heights, and the next heights if no executor serves their parts. Each block is verified alone, by its
 // seal and evidence. One request is open at a time, which bounds what a false claim costs.
 type backfill struct {
 	env       node.Env
@@ -78,7 +76,7 @@ func (b *backfill) handleTick() {
 	} else if b.stallCount >= maxStallCount {
 		b.restoreHeight = networkHeight
 	}
-	missing := b.core.ledger.listMissingHeights()
+	missing := b.core.listMissingHeights()
 	b.missingGauge.Set(float64(missing.CountHeights()))
 	b.holders.exchangeHoldings(len(missing) > 0 || height < b.restoreHeight)
 	b.startFetch()
@@ -98,7 +96,7 @@ func (b *backfill) selectNextRange(claimed heights.Set) (heights.Range, bool) {
 // ranges they must touch one, so that scattered claims cannot make it outgrow a Holdings message.
 func (b *backfill) selectMissingRange(claimed heights.Set) (heights.Range, bool) {
 	held := b.core.ledger.extent.held
-	for _, usable := range slices.Backward(claimed.IntersectSet(b.core.ledger.listMissingHeights())) {
+	for _, usable := range slices.Backward(claimed.IntersectSet(b.core.listMissingHeights())) {
 		usable.First = usable.Last - min(usable.Last-usable.First, maxRequestHeights-1)
 		if len(held.AddRange(usable)) <= max(len(held), maxHeldRanges/2) {
 			return usable, true
@@ -115,7 +113,7 @@ func (b *backfill) startFetch() {
 		if !c.isCommitting && height >= c.window.restoredHeight {
 			b.requestBlocks(b.selectNextRange)
 		}
-	case len(c.ledger.listMissingHeights()) > 0 && c.ledger.state.isComplete() && c.GetNetworkHeight() <= height+maxReadyLag:
+	case len(c.listMissingHeights()) > 0 && c.ledger.state.isComplete() && c.GetNetworkHeight() <= height+maxReadyLag:
 		b.requestBlocks(b.selectMissingRange)
 	}
 }
@@ -130,6 +128,15 @@ func (b *backfill) resumeRestore() {
 }
 
 func (b *backfill) requestBlocks(selectRange func(claimed heights.Set) (heights.Range, bool)) {
+	if span, found := selectRange(b.core.archiver.listAvailableHeights()); found {
+		b.isBusy = true
+		b.core.archiver.fetchBlocks(span, func(blocks []*Sealed) {
+			if b.isBusy = len(blocks) > 0; b.isBusy {
+				b.storeBlocks(blocks)
+			}
+		})
+		return
+	}
 	groups := [][]*holder{b.holders.executors, b.holders.gateways}
 	if b.prefersGateway {
 		slices.Reverse(groups)
@@ -137,7 +144,7 @@ func (b *backfill) requestBlocks(selectRange func(claimed heights.Set) (heights.
 	for _, candidates := range groups {
 		if target, span := b.holders.selectHolder(candidates, selectRange); target != nil {
 			fetch := &blocksFetch{request: BlocksRequest{ID: b.env.Random().Uint64(), Heights: span}, holder: target}
-			fetch.cancelTimeout = b.env.After(blocksTimeout, func() { b.finishFetch(fetch, 2*blocksTimeout) })
+			fetch.cancelTimeout = b.env.After(blocksTimeout, func() { b.failFetch(fetch, 2*blocksTimeout) })
 			b.current, b.isBusy = fetch, true
 			b.env.Send(&fetch.request, target.id)
 			return
@@ -145,10 +152,10 @@ func (b *backfill) requestBlocks(selectRange func(claimed heights.Set) (heights.
 	}
 }
 
-// finishFetch starts the next fetch. penalty is the time for which the holder is not asked, or 0 after a success.
-func (b *backfill) finishFetch(fetch *blocksFetch, penalty time.Duration) {
+// failFetch starts the next fetch. penalty is the time for which the holder is not asked.
+func (b *backfill) failFetch(fetch *blocksFetch, penalty time.Duration) {
 	fetch.holder.excludedUntil = b.env.Now().Add(penalty)
-	b.current, b.isBusy, b.prefersGateway = nil, false, penalty > 0 && fetch.holder.id.Role == peer.Executor
+	b.current, b.isBusy, b.prefersGateway = nil, false, fetch.holder.id.Role == peer.Executor
 	b.startFetch()
 }
 
@@ -174,63 +181,25 @@ func (b *backfill) handleFragment(sender peer.ID, fragment *BlocksFragment) {
 	}, func() {
 		switch {
 		case errors.Is(err, errShortReply):
-			b.finishFetch(fetch, holdingsInterval)
+			b.failFetch(fetch, holdingsInterval)
 		case err != nil:
 			b.core.window.invalidCounter.Inc()
 			node.BlamePeer(b.env, sender, err)
 			// The pause bounds the verifications that gateways with new keys can cause.
-			b.env.After(refusalPenalty, func() { b.finishFetch(fetch, invalidPenalty) })
+			b.env.After(refusalPenalty, func() { b.failFetch(fetch, invalidPenalty) })
 		default:
-			b.storeBlocks(blocks, func() { b.finishFetch(fetch, 0) })
+			b.storeBlocks(blocks)
 		}
 	})
-}
-
-// errShortReply reports that a peer no longer holds all that it claimed.
-var errShortReply = errors.New("the reply lacks requested blocks")
-
-// verifyReply returns the verified blocks of the reply to a request for span.
-func verifyReply(committee *protocol.Committee, reply []byte, span heights.Range) ([]*Sealed, error) {
-	var decoded []protocol.SealedBlock
-	requestedCount := int(span.Last - span.First + 1)
-	if err := wire.Decode(reply, wire.Func(func(c *wire.Codec) { wire.List(c, &decoded, requestedCount) })); err != nil {
-		return nil, err
-	}
-	if len(decoded) < requestedCount && len(reply) < replyBytes {
-		return nil, errShortReply
-	}
-	return verifyBlocks(committee, decoded, span.First)
-}
-
-// verifyBlocks checks, on several cores, that decoded holds the sealed blocks from firstHeight on.
-func verifyBlocks(committee *protocol.Committee, decoded []protocol.SealedBlock, firstHeight uint64) ([]*Sealed, error) {
-	blocks, errs := make([]*Sealed, len(decoded)), make([]error, len(decoded))
-	parallel.ForEach(len(decoded), func(index int) {
-		height := firstHeight + uint64(index)
-		if blocks[index], errs[index] = verifyBlock(committee, &decoded[index], height); errs[index] != nil {
-			errs[index] = fmt.Errorf("block %d: %w", height, errs[index])
-		}
-	})
-	if index := slices.IndexFunc(errs, func(err error) bool { return err != nil }); index >= 0 {
-		return nil, errs[index]
-	}
-	return blocks, nil
-}
-
-func verifyBlock(committee *protocol.Committee, block *protocol.SealedBlock, height uint64) (*Sealed, error) {
-	if err := block.CheckHead(height); err != nil {
-		return nil, err
-	}
-	if err := committee.VerifyRecord(&block.Record); err != nil {
-		return nil, err
-	}
-	checked, err := block.CheckEffects()
-	return &Sealed{Block: block, Checked: checked}, err
 }
 
 // storeBlocks passes consecutive blocks above the sealed height to the window. It adds older ones to
-// the archive, and pauses before it calls done.
-func (b *backfill) storeBlocks(blocks []*Sealed, done func()) {
+// the archive, and pauses before the next fetch.
+func (b *backfill) storeBlocks(blocks []*Sealed) {
+	done := func() {
+		b.isBusy, b.prefersGateway = false, false
+		b.startFetch()
+	}
 	l, firstHeight := b.core.ledger, blocks[0].Block.Block.Header.Height
 	span := heights.Range{First: firstHeight, Last: firstHeight + uint64(len(blocks)) - 1}
 	if span.Last > l.getHeight() {
@@ -253,20 +222,33 @@ func (b *backfill) storeBlocks(blocks []*Sealed, done func()) {
 			b.env.Fail(err)
 			return
 		}
-		// Pruning may have deleted the heights below the retention floor meanwhile.
-		span.First = max(span.First, l.getRetentionFloor())
-		l.storeExtent(l.extent.held.AddRange(span), &storage.Batch{}, nil)
+		// Pruning may have deleted the heights that are no longer required.
+		held := l.extent.held
+		for _, added := range b.core.listMissingHeights().IntersectSet(heights.Set{span}) {
+			held = held.AddRange(added)
+		}
+		var batch storage.Batch
+		for _, dropped := range (heights.Set{span}).RemoveRanges(held...) {
+			batch.DeleteRange(makeHeadKey(dropped.First), makeHeadKey(dropped.Last+1))
+		}
+		l.storeExtent(held, &batch, nil)
 		b.env.After(getBackfillDelay(byteCount), done)
 	})
 }
 
 // CheckHistory returns an error while the node lacks heights that it should hold and may still obtain
-// from executors (I15). An executor may be the last to have them, so it gives them up only if every
-// other executor denies having them. A gateway ignores f, who could otherwise keep all gateways unready.
+// (I15). An executor may be the last to have them, so it gives them up only if the external archive and
+// every other executor deny having them. A gateway ignores f executors and an outage of the archive,
+// either of which could otherwise keep all gateways unready.
 func (c *core) CheckHistory() error {
-	toleratedCount := 0
+	missing, toleratedCount := c.listMissingHeights(), 0
 	if c.env.Self().Role == peer.Gateway {
 		toleratedCount = c.config.Committee.GetFaultBound(peer.Executor)
+	} else if c.IsRemote(1) && c.archiver.listedAt.IsZero() {
+		return fmt.Errorf("the archive has not confirmed that it holds the heights below %d", c.GetFirstHeight())
 	}
-	return c.backfill.holders.checkUnavailable(c.ledger.listMissingHeights(), toleratedCount)
+	if archived := missing.IntersectSet(c.archiver.listAvailableHeights()); len(archived) > 0 {
+		return fmt.Errorf("backfilling heights %s from the archive", archived)
+	}
+	return c.backfill.holders.checkUnavailable(missing, toleratedCount)
 }

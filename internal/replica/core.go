@@ -18,6 +18,9 @@ type core struct {
 	window   *window
 	follower *follower.Follower
 	backfill *backfill
+	// remote and archiver are nil without an external archive.
+	remote   *remoteBlocks
+	archiver *archiver
 	// snapshots starts no sync before snapshotAllowedAt.
 	snapshots         *snapshotClient
 	snapshotAllowedAt time.Time
@@ -40,6 +43,9 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 		return fmt.Errorf("open ledger: %w", err)
 	}
 	c.snapshots, c.startHeight = &snapshotClient{ledger: c.ledger}, c.ledger.getHeight()
+	if config.History.Archive != nil {
+		c.remote = newRemoteBlocks(config.History.Archive, c.ledger.archive)
+	}
 	c.followEpoch(env, onBlock, onSlot)
 	return nil
 }
@@ -50,7 +56,7 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	c.env, c.committedAt = env, env.Now()
 	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
 	c.snapshots.followEpoch(env, config.Committee)
-	c.backfill = startBackfill(c)
+	c.backfill, c.archiver = startBackfill(c), startArchiver(c)
 	c.nextRecordHeight = c.ledger.getHeight() + 1
 	evidence := newEvidenceChecker(env, config, c.window)
 	onSeal := func(record *protocol.SealRecord) {
@@ -113,30 +119,3 @@ func (c *core) Follower() *follower.Follower { return c.follower }
 
 // GetSeal returns the seal of the local sealed state. It is safe for concurrent use.
 func (c *core) GetSeal() protocol.Seal { return *c.ledger.state.seal.Load() }
-
-// GetFirstHeight returns the height from which the archive is complete. It is safe for concurrent use.
-func (c *core) GetFirstHeight() uint64 { return c.ledger.archive.firstHeight.Load() }
-
-// GetBlock returns the sealed block at height. Its error wraps ErrNotFound for height 0 and heights
-// that are not archived yet, and ErrNotRetained for older ones. It is safe for concurrent use.
-func (c *core) GetBlock(height uint64) (*protocol.SealedBlock, error) {
-	return c.ledger.archive.getBlock(height)
-}
-
-// GetHead is GetBlock without the Effects.
-func (c *core) GetHead(height uint64) (*protocol.SealedBlock, error) {
-	return c.ledger.archive.getHead(height)
-}
-
-// GetChunk is GetBlock for one chunk, without reading the others.
-func (c *core) GetChunk(height uint64, chunkIndex int) (*protocol.SealRecord, *protocol.ChunkEffects, error) {
-	head, err := c.ledger.archive.getHead(height)
-	if err != nil {
-		return nil, nil, err
-	}
-	effects, err := c.ledger.archive.getEffects(height, chunkIndex)
-	if err != nil {
-		return nil, nil, err
-	}
-	return &head.Record, effects, nil
-}

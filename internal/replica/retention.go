@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/segments"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"
 )
@@ -22,6 +24,10 @@ type HistoryConfig struct {
 	// comparing costs. It then has the latest state before it fetches any old block. It is off because
 	// replay is usually faster in total; turn it on for a slow link. See journal/backfill.md.
 	PrefersSnapshot bool
+	// Archive, if not nil, receives every block before the node deletes it.
+	Archive *segments.Archive
+	// WorkEnv, if not nil, outlives the epoch and runs the calls of Archive.
+	WorkEnv node.Env
 }
 
 // extent describes the heights that the archive holds. Its last range continues with each sealed
@@ -88,26 +94,25 @@ func (l *ledger) listHeldHeights() heights.Set {
 	return l.extent.held.RemoveRanges(heights.Range{First: l.getHeight() + 1, Last: unknownHeight})
 }
 
-// listMissingHeights returns the sealed heights from the retention floor on that the archive lacks.
-func (l *ledger) listMissingHeights() heights.Set {
-	return heights.Set{{First: l.getRetentionFloor(), Last: unknownHeight}}.RemoveRanges(l.extent.held...)
-}
-
 // getRetentionFloor returns the lowest height that the archive should hold.
 func (l *ledger) getRetentionFloor() uint64 {
-	if l.retainedHeights == 0 {
+	if l.history.RetainedHeights == 0 {
 		return 1
 	}
-	return l.getHeight() - min(l.getHeight(), l.retainedHeights) + 1
+	return l.getHeight() - min(l.getHeight(), l.history.RetainedHeights) + 1
 }
 
-// pruneArchive deletes the heights below the retention floor that a restart does not replay.
+// getPruneHeight returns the highest height below the retention floor that a restart does not replay.
+func (l *ledger) getPruneHeight() uint64 {
+	return min(l.getRetentionFloor()-1, l.checkpointer.latest.BaseHeight)
+}
+
+// pruneArchive deletes the heights up to the prune height, unless an archiver does that.
 func (l *ledger) pruneArchive() {
-	firstHeight := min(l.getRetentionFloor(), l.checkpointer.latest.BaseHeight+1)
-	if l.retainedHeights == 0 || firstHeight < l.extent.held[0].First+min(l.retainedHeights, maxPruneStep) {
-		return
+	lastHeight := l.getPruneHeight()
+	if l.history.Archive == nil && lastHeight > 0 && lastHeight+1 >= l.extent.held[0].First+min(l.history.RetainedHeights, maxPruneStep) {
+		l.deleteHeights(heights.Range{First: 1, Last: lastHeight})
 	}
-	l.deleteHeights(heights.Range{First: 1, Last: firstHeight - 1})
 }
 
 func (l *ledger) deleteHeights(span heights.Range) {

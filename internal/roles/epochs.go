@@ -40,6 +40,7 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 		},
 	})
 	config.processEnv, config.memory, config.onTransition = env, &replica.Memory{}, supervisor.SubmitTransition
+	config.History.WorkEnv = env
 	if err := supervisor.Start(); err != nil {
 		return Running{}, err
 	}

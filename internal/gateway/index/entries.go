@@ -3,79 +3,60 @@ package index
 import (
 	"encoding/binary"
 
-	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/storage"
 )
 
-func makeAccountKey(account uint64) []byte {
-	var key [8]byte
-	binary.BigEndian.PutUint64(key[:], account)
-	return key[:]
+func makeAccountKey(account uint64) []byte { return binary.BigEndian.AppendUint64(nil, account) }
+
+// postingWriter derives the postings of sealed blocks.
+type postingWriter struct {
+	addPosting func(table postingTable, key []byte, location events.Location)
+	events     []events.Event
+	accountKey [8]byte
 }
 
-// entryWriter derives the index entries of sealed blocks.
-type entryWriter struct {
-	segment *segment
-	// rows holds the changes to the ordered tables.
-	rows   storage.Batch
-	events []events.Event
-}
-
-func (w *entryWriter) addBlock(sealed *replica.Sealed) {
-	height := sealed.Block.Block.Header.Height
-	if len(sealed.Block.Block.Payload.Decisions) > 0 {
-		w.rows.Set(storage.MakeKey(decisionTable, height), nil)
-	}
-	for chunkIndex := range sealed.Block.Effects {
-		effects := &sealed.Block.Effects[chunkIndex]
-		w.events = events.Append(w.events[:0], effects)
-		w.segment.mutex.Lock()
-		for offset := range w.events {
-			event := &w.events[offset]
-			w.addEvent(event, sealed.Checked[chunkIndex].TransactionIDs[event.Index], events.Location{Height: height, ChunkIndex: chunkIndex, Index: event.Index})
+func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
+	effects := &sealed.Block.Effects[chunkIndex]
+	location := events.Location{Height: sealed.Block.Block.Header.Height, ChunkIndex: chunkIndex}
+	for offset := range effects.Writes {
+		if write := &effects.Writes[offset]; write.Old.Height != location.Height {
+			w.addPosting(writePostings, write.Key[:], location)
 		}
-		for offset := range effects.Writes {
-			w.addWrite(&effects.Writes[offset], events.Location{Height: height, ChunkIndex: chunkIndex})
+	}
+	w.events = events.Append(w.events[:0], effects)
+	for offset := range w.events {
+		event := &w.events[offset]
+		location.Index = event.Index
+		w.addPosting(transactionPostings, sealed.Checked[chunkIndex].TransactionIDs[event.Index][:], location)
+		w.addHistory(event.Account, location)
+		if counterparty := event.GetCounterparty(); counterparty != event.Account {
+			w.addHistory(counterparty, location)
 		}
-		w.segment.mutex.Unlock()
 	}
 }
 
-func (w *entryWriter) addEvent(event *events.Event, id protocol.Hash, location events.Location) {
-	w.segment.addPosting(transactionPostings, id[:], location.Pack())
-	w.segment.addPosting(historyPostings, makeAccountKey(event.Account), location.Pack())
-	if counterparty := event.GetCounterparty(); counterparty != event.Account {
-		w.segment.addPosting(historyPostings, makeAccountKey(counterparty), location.Pack())
-	}
-	if event.Operation.Kind == protocol.CreateDrop && event.Outcome.Reason == protocol.CodeNone {
-		w.rows.Set(storage.MakeKey(dropTable, event.Operation.Drop), nil)
-	}
+func (w *postingWriter) addHistory(account uint64, location events.Location) {
+	w.addPosting(historyPostings, binary.BigEndian.AppendUint64(w.accountKey[:0], account), location)
 }
 
-func (w *entryWriter) addWrite(write *protocol.Write, location events.Location) {
-	if write.Old.Height != location.Height {
-		w.segment.addPosting(writePostings, write.Key[:], location.Pack())
+// addOldBlock adds the block that getBlock returns for height, and its rows. The lists need no old block.
+func (w *postingWriter) addOldBlock(getBlock func(uint64) (*protocol.SealedBlock, error), height uint64, rows *storage.Batch) error {
+	sealed, err := addTransactionIDs(getBlock(height))
+	if err != nil {
+		return err
 	}
-	drop, serial, isItem := contract.ParseItemKey(write.Key)
-	if !isItem {
-		return
+	for chunkIndex := range sealed.Checked {
+		w.addChunk(sealed, chunkIndex)
 	}
-	// Sealed records are valid, and a new item has the zero Item as its old one.
-	var oldItem contract.Item
-	if len(write.Old.Value) > 0 {
-		oldItem, _ = contract.DecodeItem(write.Old.Value)
-	}
-	newItem, _ := contract.DecodeItem(write.Value)
-	if len(write.Old.Value) == 0 || newItem.Owner != oldItem.Owner {
-		w.segment.addPosting(itemPostings, makeAccountKey(newItem.Owner), drop, serial)
-	}
-	if oldItem.Listed {
-		w.rows.Delete(storage.MakeKey(listingTable, drop, oldItem.Price, serial))
-	}
-	if newItem.Listed {
-		w.rows.Set(storage.MakeKey(listingTable, drop, newItem.Price, serial), nil)
+	addDecisionRow(rows, sealed.Block)
+	return nil
+}
+
+func addDecisionRow(rows *storage.Batch, block *protocol.SealedBlock) {
+	if len(block.Block.Payload.Decisions) > 0 {
+		rows.Set(storage.MakeKey(decisionTable, block.Block.Header.Height), nil)
 	}
 }

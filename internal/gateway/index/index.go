@@ -1,19 +1,25 @@
-// Package index locates executed transactions, state writes, items and listings in the archive of
-// sealed blocks.
+// Package index locates executed transactions and state writes in sealed blocks, and lists items,
+// listings and drops.
 //
 // The store "index" is derived data and is never synced. Postings collect in memory until their
-// segment is full. It is then stored atomically with the height that it reached, and a start
-// continues from the archive at that height. Repeating the changes to the ordered tables is harmless.
+// segment is full. It is then stored atomically with its heights, and a start continues from the
+// blocks above it. Repeating the changes to the ordered tables is harmless.
 //
 //	'm'                        the marker: format version, hash seed and stored height
 //	's' table bucket height    the postings of one bucket in the segment that ends at height
-//	'l' drop price serial      a listing
-//	'd' drop                   a created drop
+//	'r' height                 the heights of that segment
+//	'p'                        heights whose postings are being deleted
 //	'c' height                 a block with decisions
+//	'o' owner drop serial      an item
+//	'l' drop price serial      a listing
+//	'd' drop                   a drop
+//	'b'                        how far those three tables have been built from the state
+//	'a' level number           the digest of an index object in the external archive
+//	'A' level                  the heights of the segments with those numbers
 //
-// Heights are indexed in order, so the index waits at those that a snapshot skipped until the
-// archive is backfilled. Meanwhile its tail, a second Index in the store "index-tail", answers for
-// the heights from the snapshot on.
+// The latest heights are indexed in order. The index passes over those that it cannot replay, such as
+// the heights of a snapshot: it then builds the lists from the state, and adds the postings of old
+// blocks as they arrive. With an external archive, it writes the postings there and deletes its own.
 package index
 
 import (
@@ -22,89 +28,82 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/segments"
+	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
-	"github.com/remint/remint/internal/wire"
 )
 
 const (
-	markerTable   = 'm'
-	segmentTable  = 's'
-	listingTable  = 'l'
-	dropTable     = 'd'
-	decisionTable = 'c'
-
-	formatVersion = 1
 	// maxRecentChunks bounds the sealed data that waits in memory, and maxFlushChunks one flush. A
 	// height counts as one more chunk.
 	maxRecentChunks = 2048
 	maxFlushChunks  = 256
 	// A segment is full at either bound, which limits memory and the work of a restart.
-	// maxSegmentBytes holds about 200,000 transactions.
+	// maxSegmentBytes holds about 250,000 transactions.
 	maxSegmentBytes   = 16 << 20
 	maxSegmentHeights = 4096
+	// maxReplayHeights bounds the heights that a start indexes before it answers.
+	maxReplayHeights = 3 * maxSegmentHeights
 )
 
-// Archive is the source of sealed blocks. It must be safe for concurrent use.
-type Archive interface {
+// Ledger is the source of sealed blocks and state, with the methods of replica.Replica. All but
+// ListHeights must be safe for concurrent use.
+type Ledger interface {
 	GetBlock(height uint64) (*protocol.SealedBlock, error)
-	// GetFirstHeight returns the height below which GetBlock may return replica.ErrNotRetained.
+	GetLocalBlock(height uint64) (*protocol.SealedBlock, error)
 	GetFirstHeight() uint64
-}
-
-// marker records how far the stored segments reach.
-type marker struct{ seed, height uint64 }
-
-// Code implements wire.Coder.
-func (m *marker) Code(c *wire.Codec) {
-	c.Version("index", formatVersion)
-	wire.Uint(c, &m.seed)
-	wire.Uint(c, &m.height)
+	ListHeights() (local, remote heights.Set)
+	ListEntries(start state.Key, limit int) ([]state.Entry, error)
+	GetExternalArchive() *segments.Archive
 }
 
 // Index is written from the loop. OpenView and OpenLists are safe for concurrent use.
 type Index struct {
-	env     node.Env
-	store   storage.Store
-	archive Archive
-	// firstHeight is the lowest height to index. It exceeds 1 only in a tail.
-	firstHeight uint64
-	// sealedHeight is the highest height that the archive is known to hold.
+	env    node.Env
+	store  storage.Store
+	ledger Ledger
+	// sealedHeight is the highest height that the ledger is known to hold.
 	sealedHeight uint64
-	isFlushing   bool
+	// isFlushing is true while heights are indexed or the lists are built.
+	isFlushing bool
+	history    historyIndexer
 
 	// mutex guards writes from the loop and reads from elsewhere.
 	mutex sync.Mutex
-	// The store and segment are complete up to indexedHeight. It may exceed sealedHeight if a crash
-	// shortened the archive.
+	// segment has the heights up to indexedHeight, which may exceed sealedHeight if a crash
+	// shortened the ledger.
 	indexedHeight uint64
 	segment       *segment
+	// stored holds the heights whose postings are in the store, and archived those whose postings in
+	// the external archive are verified.
+	stored, archived heights.Set
 	// recent holds consecutive heights from indexedHeight+1. Its elements are never overwritten.
 	recent []*replica.Sealed
-	// tail is nil unless the index is behind because of a snapshot.
-	tail *Index
+	build  listBuild
 }
 
 // Open opens the index and starts to bring it up to sealedHeight.
-func Open(env node.Env, archive Archive, sealedHeight uint64) (*Index, error) {
+func Open(env node.Env, ledger Ledger, sealedHeight uint64) (*Index, error) {
 	store, err := env.OpenStore("index", storage.Index)
 	if err != nil {
 		return nil, err
 	}
-	data, found, err := store.Get([]byte{markerTable})
-	stored := marker{seed: env.Random().Uint64()}
-	if err == nil && found {
-		err = wire.Decode(data, &stored)
+	x := &Index{env: env, store: store, ledger: ledger, sealedHeight: sealedHeight}
+	if err := x.loadRecords(); err != nil {
+		return nil, fmt.Errorf("read the indexed heights: %w", err)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("read the indexed height: %w", err)
+	if err := startArchiveIndexer(x); err != nil {
+		return nil, fmt.Errorf("read the archived heights: %w", err)
 	}
-	x := &Index{
-		env: env, store: store, archive: archive, firstHeight: 1, sealedHeight: sealedHeight,
-		indexedHeight: stored.height, segment: &segment{seed: stored.seed, baseHeight: stored.height},
-	}
+	x.history.index = x
+	node.Repeat(env, backgroundInterval, func() {
+		x.Flush()
+		x.history.handleTick()
+	})
 	x.Flush()
 	return x, nil
 }
@@ -112,9 +111,6 @@ func Open(env node.Env, archive Archive, sealedHeight uint64) (*Index, error) {
 // Add makes the next sealed height visible from memory. A later Flush indexes it.
 func (x *Index) Add(sealed *replica.Sealed) {
 	x.sealedHeight = sealed.Block.Block.Header.Height
-	if x.tail != nil {
-		x.tail.Add(sealed)
-	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.sealedHeight == x.getCoveredHeight()+1 {
@@ -124,20 +120,11 @@ func (x *Index) Add(sealed *replica.Sealed) {
 
 func (x *Index) getCoveredHeight() uint64 { return x.indexedHeight + uint64(len(x.recent)) }
 
-// IsCurrent reports whether the store and memory cover every sealed height from the
-// archive's first one.
-func (x *Index) IsCurrent() bool {
-	if x.tail != nil {
-		return x.tail.IsCurrent()
-	}
-	return x.getCoveredHeight() >= x.sealedHeight
-}
+// IsCurrent reports whether the store and memory cover the latest sealed heights.
+func (x *Index) IsCurrent() bool { return x.getCoveredHeight() >= x.sealedHeight }
 
 // IsBusy reports whether further heights should wait for the store.
 func (x *Index) IsBusy() bool {
-	if x.tail != nil {
-		return x.tail.IsBusy()
-	}
 	chunkCount := 0
 	for _, sealed := range x.recent {
 		chunkCount += len(sealed.Checked) + 1
@@ -145,55 +132,112 @@ func (x *Index) IsBusy() bool {
 	return !x.IsCurrent() || chunkCount > maxRecentChunks
 }
 
-// Flush indexes all sealed heights, off the loop.
-func (x *Index) Flush() {
-	x.flushTail()
-	if x.isFlushing || x.indexedHeight >= x.sealedHeight || x.isBlocked() {
-		return
+// CheckComplete returns an error while the lists are being built or local blocks wait to be indexed.
+func (x *Index) CheckComplete() error {
+	if pending := x.history.listPendingHeights(); len(pending) > 0 {
+		return fmt.Errorf("%w: it lacks heights %s", ErrLagging, pending)
 	}
-	x.isFlushing = true
-	height, sealedHeight, recent, current := x.indexedHeight, x.sealedHeight, x.recent, x.segment
-	var err error
-	x.env.Go(func() {
-		if height, err = x.indexHeights(current, height, sealedHeight, recent); err == nil {
-			current, err = x.storeFullSegment(current, height)
-		}
-	}, func() {
-		if err != nil {
-			x.env.Fail(fmt.Errorf("index height %d: %w", height, err))
-			return
-		}
-		x.mutex.Lock()
-		x.recent = slices.Clone(x.recent[min(height-x.indexedHeight, uint64(len(x.recent))):])
-		x.indexedHeight, x.segment = height, current
-		x.mutex.Unlock()
-		x.isFlushing = false
-		x.Flush()
+	return x.build.checkComplete()
+}
+
+// Flush indexes all sealed heights and builds the lists, off the loop.
+func (x *Index) Flush() {
+	x.sealedHeight = max(x.sealedHeight, x.ledger.GetFirstHeight()-1)
+	switch {
+	case x.isFlushing:
+	case len(x.recent) == 0 && (x.indexedHeight+1 < x.ledger.GetFirstHeight() || x.indexedHeight+maxReplayHeights < x.sealedHeight):
+		x.skipHeights()
+	case x.indexedHeight < x.sealedHeight || !x.build.isComplete:
+		height, sealedHeight, recent, current, build := x.indexedHeight, x.sealedHeight, x.recent, x.segment, x.build
+		x.runFlush(func() (result flushResult, err error) {
+			if result.height, err = x.indexHeights(current, height, sealedHeight, recent); err != nil {
+				return result, err
+			}
+			if result.segment, err = x.storeFullSegment(current, result.height); err == nil {
+				result.build, err = x.buildLists(build)
+			}
+			return result, err
+		})
+	}
+}
+
+// skipHeights continues at the sealed height, with empty lists.
+func (x *Index) skipHeights() {
+	x.mutex.Lock()
+	x.build = listBuild{}
+	x.mutex.Unlock()
+	height, current, next := x.indexedHeight, x.segment, &segment{seed: x.segment.seed, baseHeight: x.sealedHeight}
+	x.runFlush(func() (flushResult, error) {
+		var batch storage.Batch
+		current.addRows(&batch, height)
+		addMarker(&batch, next)
+		clearLists(&batch)
+		return flushResult{height: next.baseHeight, segment: next, isSkip: true}, x.store.Apply(&batch)
 	})
 }
 
-// indexHeights indexes some heights above indexedHeight and returns the last of them.
-func (x *Index) indexHeights(current *segment, indexedHeight, sealedHeight uint64, recent []*replica.Sealed) (height uint64, err error) {
-	writer := entryWriter{segment: current}
+// flushResult is the state of the index after a flush.
+type flushResult struct {
+	height  uint64
+	segment *segment
+	build   listBuild
+	isSkip  bool
+}
+
+func (x *Index) runFlush(work func() (flushResult, error)) {
+	x.isFlushing = true
+	var result flushResult
+	var err error
+	x.env.Go(func() { result, err = work() }, func() {
+		if err != nil {
+			x.env.Fail(fmt.Errorf("index height %d: %w", result.height, err))
+			return
+		}
+		hasProgress := result.height != x.indexedHeight || result.build != x.build
+		storedHeight := result.segment.baseHeight
+		if result.isSkip {
+			storedHeight = x.indexedHeight
+		}
+		x.mutex.Lock()
+		x.stored = x.stored.AddRange(heights.Range{First: x.segment.baseHeight + 1, Last: storedHeight})
+		x.recent = slices.Clone(x.recent[min(result.height-x.indexedHeight, uint64(len(x.recent))):])
+		x.indexedHeight, x.segment, x.build = result.height, result.segment, result.build
+		x.mutex.Unlock()
+		if x.isFlushing = false; hasProgress || x.indexedHeight < x.sealedHeight {
+			x.Flush()
+		}
+	})
+}
+
+// indexHeights adds some heights above indexedHeight to current, and returns the last of them.
+func (x *Index) indexHeights(current *segment, indexedHeight, lastHeight uint64, recent []*replica.Sealed) (height uint64, err error) {
+	writer := postingWriter{addPosting: current.addPosting}
+	var rows storage.Batch
 	height = indexedHeight
-	for chunkCount := 0; height < sealedHeight && chunkCount < maxFlushChunks; {
+	for chunkCount := 0; height < lastHeight && chunkCount < maxFlushChunks; {
 		height++
 		var sealed *replica.Sealed
 		if len(recent) > 0 {
 			sealed, recent = recent[0], recent[1:]
-		} else if sealed, err = x.loadSealed(height); errors.Is(err, replica.ErrNotRetained) {
+		} else if sealed, err = addTransactionIDs(x.ledger.GetLocalBlock(height)); errors.Is(err, replica.ErrNotRetained) {
 			height--
 			break
 		} else if err != nil {
 			return height, err
 		}
-		writer.addBlock(sealed)
+		for chunkIndex := range sealed.Checked {
+			current.mutex.Lock()
+			writer.addChunk(sealed, chunkIndex)
+			current.mutex.Unlock()
+		}
+		addListChanges(&rows, sealed.Block)
+		addDecisionRow(&rows, sealed.Block)
 		chunkCount += len(sealed.Checked) + 1
 	}
-	if len(writer.rows.Operations) == 0 {
+	if len(rows.Operations) == 0 {
 		return height, nil
 	}
-	return height, x.store.Apply(&writer.rows)
+	return height, x.store.Apply(&rows)
 }
 
 // storeFullSegment stores current, which ends at height, if it is full. It returns the segment for
@@ -203,14 +247,14 @@ func (x *Index) storeFullSegment(current *segment, height uint64) (*segment, err
 		return current, nil
 	}
 	var batch storage.Batch
-	batch.Set([]byte{markerTable}, wire.Encode(&marker{seed: current.seed, height: height}))
+	next := &segment{seed: current.seed, baseHeight: height}
 	current.addRows(&batch, height)
-	return &segment{seed: current.seed, baseHeight: height}, x.store.Apply(&batch)
+	addMarker(&batch, next)
+	return next, x.store.Apply(&batch)
 }
 
-// loadSealed returns an archived height with its transaction IDs, and without outcome trees.
-func (x *Index) loadSealed(height uint64) (*replica.Sealed, error) {
-	block, err := x.archive.GetBlock(height)
+// addTransactionIDs returns block with its transaction IDs and without outcome trees, or err.
+func addTransactionIDs(block *protocol.SealedBlock, err error) (*replica.Sealed, error) {
 	if err != nil {
 		return nil, err
 	}

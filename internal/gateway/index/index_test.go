@@ -4,26 +4,37 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/segments"
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"
 )
 
-// testArchive holds blocks from height 1. Both chunks of a block contain the transaction of its
+// testLedger holds blocks from height 1. Both chunks of a block contain the transaction of its
 // height, which the first skips. Both chunks of each even height write hotKey.
-type testArchive []*replica.Sealed
+type testLedger struct {
+	blocks []*replica.Sealed
+	// absent holds the heights that are not local, and remote those in archive.
+	absent, remote heights.Set
+	archive        *segments.Archive
+	// entries is the sealed state.
+	entries map[state.Key][]byte
+}
 
 var hotKey = state.Key{1}
 
@@ -31,24 +42,41 @@ func makeTransaction(height uint64) protocol.RawTransaction {
 	return binary.BigEndian.AppendUint64(nil, height)
 }
 
-func (a *testArchive) GetBlock(height uint64) (*protocol.SealedBlock, error) {
-	if (*a)[height-1] == nil {
+func (a *testLedger) GetBlock(height uint64) (*protocol.SealedBlock, error) {
+	return a.blocks[height-1].Block, nil
+}
+
+func (a *testLedger) GetLocalBlock(height uint64) (*protocol.SealedBlock, error) {
+	if a.absent.ContainsRange(heights.Range{First: height, Last: height}) {
 		return nil, replica.ErrNotRetained
 	}
-	return (*a)[height-1].Block, nil
+	return a.GetBlock(height)
 }
 
-// GetFirstHeight returns the height after the last nil element.
-func (a *testArchive) GetFirstHeight() uint64 {
-	height := uint64(len(*a))
-	for height > 0 && (*a)[height-1] != nil {
-		height--
+func (a *testLedger) GetFirstHeight() uint64 {
+	if len(a.absent) == 0 {
+		return 1
 	}
-	return height + 1
+	return a.absent[len(a.absent)-1].Last + 1
 }
 
-func (a *testArchive) appendBlock(t *testing.T) *replica.Sealed {
-	height := uint64(len(*a) + 1)
+func (a *testLedger) ListHeights() (local, remote heights.Set) {
+	return heights.MakeSet(1, uint64(len(a.blocks))).RemoveRanges(a.absent...), a.remote
+}
+
+func (a *testLedger) GetExternalArchive() *segments.Archive { return a.archive }
+
+func (a *testLedger) ListEntries(start state.Key, limit int) (entries []state.Entry, _ error) {
+	for _, key := range slices.SortedFunc(maps.Keys(a.entries), state.CompareKeys) {
+		if state.CompareKeys(key, start) >= 0 && len(entries) < limit {
+			entries = append(entries, state.Entry{Key: key, Leaf: state.Leaf{Value: a.entries[key]}})
+		}
+	}
+	return entries, nil
+}
+
+func (a *testLedger) appendBlock(t *testing.T) *replica.Sealed {
+	height := uint64(len(a.blocks) + 1)
 	sealed := &replica.Sealed{Block: &protocol.SealedBlock{Block: protocol.Block{Header: protocol.BlockHeader{Height: height}}}}
 	for chunkIndex, outcome := range []protocol.Outcome{{Reason: protocol.CodeCongested}, {}} {
 		batch := protocol.NewBatch(chunkIndex, height, []protocol.RawTransaction{makeTransaction(height)})
@@ -69,22 +97,22 @@ func (a *testArchive) appendBlock(t *testing.T) *replica.Sealed {
 		result := &sealed.Block.Record.Approved.Result
 		result.Chunks, sealed.Block.Effects, sealed.Checked = append(result.Chunks, chunk), append(sealed.Block.Effects, effects), append(sealed.Checked, checked)
 	}
-	*a = append(*a, sealed)
+	a.blocks = append(a.blocks, sealed)
 	return sealed
 }
 
 type fixture struct {
 	*testing.T
-	world   *simulation.World
-	node    *simulation.Node
-	archive testArchive
-	index   *Index
+	world  *simulation.World
+	node   *simulation.Node
+	ledger testLedger
+	index  *Index
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, world: simulation.NewWorld(1, simulation.Options{})}
 	f.node = f.world.AddNode(peer.ID{Role: peer.Gateway}, func(env node.Env) (err error) {
-		f.index, err = Open(env, &f.archive, uint64(len(f.archive)))
+		f.index, err = Open(env, &f.ledger, uint64(len(f.ledger.blocks)))
 		return err
 	})
 	return f
@@ -92,18 +120,18 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) sealBlocks(count int) {
 	for range count {
-		f.index.Add(f.archive.appendBlock(f.T))
+		f.index.Add(f.ledger.appendBlock(f.T))
 	}
 }
 
 func (f *fixture) flushIndex() {
 	f.index.Flush()
-	if f.world.RunFor(time.Second); f.world.Err() != nil || f.index.IsBusy() {
+	if f.world.RunFor(2 * time.Second); f.world.Err() != nil || f.index.IsBusy() {
 		f.Fatalf("IsBusy()=%t after the flush; error: %v", f.index.IsBusy(), f.world.Err())
 	}
 }
 
-// checkView compares every lookup of the view at viewHeight with the pattern of testArchive.
+// checkView compares every lookup of the view at viewHeight with the pattern of testLedger.
 func (f *fixture) checkView(viewHeight uint64) {
 	f.Helper()
 	view, err := f.index.OpenView(viewHeight)
@@ -116,7 +144,7 @@ func (f *fixture) checkView(viewHeight uint64) {
 			location = candidate
 			return true, nil
 		}
-		found, err := view.FindTransaction(makeTransaction(height).ComputeID(), acceptLocation)
+		found, err := view.FindTransaction(makeTransaction(height).ComputeID(), 0, acceptLocation)
 		if expected := (events.Location{Height: height, ChunkIndex: 1}); err != nil || found != (height <= viewHeight) || found && location != expected {
 			f.Fatalf("view %d: transaction %d has location %+v, found=%t, error %v", viewHeight, height, location, found, err)
 		}
@@ -132,9 +160,9 @@ func TestViewsSpanStoreMemoryAndArchive(t *testing.T) {
 	f.sealBlocks(5)
 	f.flushIndex()
 	f.sealBlocks(5)
-	f.archive.appendBlock(t)
-	f.archive.appendBlock(t)
-	for height := range uint64(len(f.archive) + 1) {
+	f.ledger.appendBlock(t)
+	f.ledger.appendBlock(t)
+	for height := range uint64(len(f.ledger.blocks) + 1) {
 		f.checkView(height)
 	}
 }
@@ -172,7 +200,7 @@ func TestLookupsSpanSegmentsAndRestarts(t *testing.T) {
 	f.flushIndex()
 	lists := f.index.OpenLists()
 	f.storeSegment()
-	// The undecodable transactions of testArchive count for account 0.
+	// The undecodable transactions of testLedger count for account 0.
 	locations, err := lists.ListHistory(0, events.MakeEndLocation(events.MaxHeight), 1<<20)
 	if err != nil || uint64(len(locations)) != lists.Height || locations[0].Height != lists.Height {
 		t.Fatalf("%d locations after the segment was stored, expected %d; error: %v", len(locations), lists.Height, err)
@@ -183,43 +211,45 @@ func TestLookupsSpanSegmentsAndRestarts(t *testing.T) {
 		t.Fatalf("indexedHeight=%d after the restart, expected the end of the second segment", f.index.indexedHeight)
 	}
 	f.flushIndex()
-	f.checkView(uint64(len(f.archive)))
+	f.checkView(uint64(len(f.ledger.blocks)))
 }
 
 func TestSkippedHeightsAreUnknownUntilBackfilled(t *testing.T) {
 	f := newFixture(t)
 	f.sealBlocks(4)
 	f.flushIndex()
-	var skipped testArchive
 	for range 60 {
-		skipped = append(skipped, f.archive.appendBlock(t))
+		f.ledger.appendBlock(t)
 	}
-	clear(f.archive[4:])
+	f.ledger.absent = heights.MakeSet(5, 64)
 	for range 2 {
 		f.sealBlocks(3)
 		f.flushIndex()
 		view, err := f.index.OpenView(67)
-		if err != nil || !errors.Is(f.index.CheckLists(), replica.ErrNotRetained) {
-			t.Fatalf("OpenView has error %v and CheckLists %v, expected nil and ErrNotRetained", err, f.index.CheckLists())
+		if err != nil {
+			t.Fatal(err)
 		}
 		for height, expected := range map[uint64]error{30: replica.ErrNotRetained, 66: nil, 99: replica.ErrNotRetained} {
 			isMatch := func(location events.Location) (bool, error) { return location.Height == height, nil }
-			if found, err := view.FindTransaction(makeTransaction(height).ComputeID(), isMatch); !errors.Is(err, expected) || found != (expected == nil) {
+			if found, err := view.FindTransaction(makeTransaction(height).ComputeID(), 0, isMatch); !errors.Is(err, expected) || found != (expected == nil) {
 				t.Errorf("transaction %d has found=%t and error %v, expected error %v", height, found, err, expected)
 			}
 		}
 		for height, expected := range map[uint64]error{4: replica.ErrNotRetained, 63: replica.ErrNotRetained, 64: nil} {
-			isMatch := func(location events.Location) (bool, error) { return location.Height == 66, nil }
+			isMatch := func(location events.Location) (bool, error) { return location.Height == height+2-height%2, nil }
 			if found, err := view.FindNextWrite(hotKey, height, isMatch); !errors.Is(err, expected) || found != (expected == nil) {
 				t.Errorf("the write above height %d has found=%t and error %v, expected error %v", height, found, err, expected)
 			}
 		}
 		f.node.Restart()
 	}
-	copy(f.archive[4:], skipped)
+	f.ledger.absent = nil
+	if f.world.RunFor(time.Millisecond); !errors.Is(f.index.CheckComplete(), ErrLagging) {
+		t.Error("the index is complete before it has the backfilled heights")
+	}
 	f.flushIndex()
 	f.checkView(70)
-	if err := f.index.CheckLists(); err != nil {
+	if err := f.index.CheckComplete(); err != nil {
 		t.Error(err)
 	}
 }
@@ -227,7 +257,7 @@ func TestSkippedHeightsAreUnknownUntilBackfilled(t *testing.T) {
 func TestIndexAheadOfArchiveHidesLaterHeights(t *testing.T) {
 	f := newFixture(t)
 	f.storeSegment()
-	f.archive = f.archive[:maxSegmentHeights-6]
+	f.ledger.blocks = f.ledger.blocks[:maxSegmentHeights-6]
 	if f.node.Restart(); f.index.indexedHeight != maxSegmentHeights {
 		t.Fatalf("indexedHeight=%d, expected %d", f.index.indexedHeight, maxSegmentHeights)
 	}
@@ -239,7 +269,7 @@ func TestIndexAheadOfArchiveHidesLaterHeights(t *testing.T) {
 func TestPartialFlushDoesNotHideAWrite(t *testing.T) {
 	f := newFixture(t)
 	f.sealBlocks(6)
-	(&entryWriter{segment: f.index.segment}).addBlock(f.archive[3])
+	(&postingWriter{addPosting: f.index.segment.addPosting}).addChunk(f.ledger.blocks[3], 0)
 	f.checkView(6)
 }
 
@@ -248,13 +278,13 @@ func TestLookupContinuesAfterAFalseMatch(t *testing.T) {
 	f.sealBlocks(6)
 	id, expected := makeTransaction(2).ComputeID(), events.Location{Height: 2, ChunkIndex: 1}
 	f.flushIndex()
-	f.index.segment.addPosting(transactionPostings, id[:], events.Location{Height: 5}.Pack())
+	f.index.segment.addPosting(transactionPostings, id[:], events.Location{Height: 5})
 	view, err := f.index.OpenView(6)
 	if err != nil {
 		t.Fatal(err)
 	}
 	var candidates []events.Location
-	found, err := view.FindTransaction(id, func(location events.Location) (bool, error) {
+	found, err := view.FindTransaction(id, 0, func(location events.Location) (bool, error) {
 		candidates = append(candidates, location)
 		return location == expected, nil
 	})

@@ -2,10 +2,11 @@ package index
 
 import (
 	"cmp"
-	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/storage"
 )
 
@@ -15,85 +16,90 @@ type Listing struct{ Price, Serial uint64 }
 // Lists answers the queries of a storefront from the heights up to Height. The ordered tables may
 // already include later ones. It is safe for concurrent use.
 type Lists struct {
-	Height  uint64
-	store   storage.Store
-	segment *segment
+	Height uint64
+	coverage
+	build listBuild
 }
 
 // OpenLists returns the lists at the indexed height, which may be below the sealed one.
 func (x *Index) OpenLists() Lists {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return Lists{Height: x.indexedHeight, store: x.store, segment: x.segment}
+	return Lists{Height: x.indexedHeight, coverage: x.getCoverage(), build: x.build}
 }
 
-// CompareItems orders items by drop and serial.
-func CompareItems(a, b events.ItemID) int {
+// listRows returns the results of convert for the first limit keys from start to below end. The lists
+// must be complete both before and after the scan.
+func listRows[T any](l Lists, start, end []byte, limit int, convert func(key []byte) T) (rows []T, err error) {
+	err = l.index.store.Scan(start, end, func(key, _ []byte) bool {
+		rows = append(rows, convert(key))
+		return len(rows) < limit
+	})
+	later := l.index.OpenLists()
+	return rows, cmp.Or(err, l.build.checkComplete(), later.build.checkComplete())
+}
+
+// makeEndKey returns the key that follows all keys of table with three numbers, of which number is the first.
+func makeEndKey(table byte, number uint64) []byte {
+	return append(storage.MakeKey(table, number, math.MaxUint64, math.MaxUint64), 0)
+}
+
+func compareItems(a, b events.ItemID) int {
 	return cmp.Or(cmp.Compare(a.Drop, b.Drop), cmp.Compare(a.Serial, b.Serial))
 }
 
-// ListAcquiredItems returns, in order, the first limit items from first on that account acquired
-// after genesis. The caller checks in the state which of them it still owns.
-func (l Lists) ListAcquiredItems(account uint64, first events.ItemID, limit int) ([]events.ItemID, error) {
-	var items []events.ItemID
-	var cutoff *events.ItemID
-	truncateItems := func() {
-		slices.SortFunc(items, CompareItems)
-		if items = slices.Compact(items); len(items) > limit {
-			items, cutoff = items[:limit], new(items[limit])
-		}
-	}
-	err := l.segment.scanPostings(l.store, postingQuery{table: itemPostings, key: makeAccountKey(account)}, func(value []byte) bool {
-		item := events.ItemID{Drop: binary.BigEndian.Uint64(value), Serial: binary.BigEndian.Uint64(value[8:])}
-		if CompareItems(item, first) >= 0 && (cutoff == nil || CompareItems(item, *cutoff) < 0) {
-			if items = append(items, item); len(items) > 2*limit {
-				truncateItems()
-			}
-		}
-		return true
+// ListItems returns, in order, the first limit items from first on that account owns, and the item that
+// a development genesis gives it. The caller checks each in the state.
+func (l Lists) ListItems(account uint64, first events.ItemID, limit int) ([]events.ItemID, error) {
+	items, err := listRows(l, storage.MakeKey(ownerTable, account, first.Drop, first.Serial), makeEndKey(ownerTable, account), limit, func(key []byte) events.ItemID {
+		return events.ItemID{Drop: getKeyNumber(key, 1), Serial: getKeyNumber(key, 2)}
 	})
-	truncateItems()
+	genesisItem := events.ItemID{Serial: account}
+	if offset, _ := slices.BinarySearchFunc(items, genesisItem, compareItems); offset < limit && compareItems(genesisItem, first) >= 0 {
+		items = slices.Insert(items, offset, genesisItem)
+	}
 	return items, err
 }
 
+// ListListings returns the first limit listings of drop from first on, by price and serial.
+func (l Lists) ListListings(drop uint64, first Listing, limit int) ([]Listing, error) {
+	return listRows(l, storage.MakeKey(listingTable, drop, first.Price, first.Serial), makeEndKey(listingTable, drop), limit, func(key []byte) Listing {
+		return Listing{getKeyNumber(key, 1), getKeyNumber(key, 2)}
+	})
+}
+
+// ListDrops returns the first limit drops from first on.
+func (l Lists) ListDrops(first uint64, limit int) ([]uint64, error) {
+	return listRows(l, storage.MakeKey(dropTable, first), []byte{dropTable + 1}, limit, func(key []byte) uint64 { return getKeyNumber(key, 0) })
+}
+
 // ListHistory returns, newest first, at most limit locations up to newest that may involve account.
-// The caller checks each with Event.MatchesFilter.
+// The caller checks each with Event.MatchesFilter. With an error, it returns those above the heights
+// that it could not search.
 func (l Lists) ListHistory(account uint64, newest events.Location, limit int) (locations []events.Location, err error) {
-	query := postingQuery{table: historyPostings, key: makeAccountKey(account), isNewestFirst: true}
-	err = l.segment.scanPostings(l.store, query, func(value []byte) bool {
-		if location := decodeLocation(value); location.Height <= l.Height && !newest.IsBefore(location) {
+	query := postingQuery{table: historyPostings, key: makeAccountKey(account), heights: heights.Range{First: 1, Last: min(newest.Height, l.Height)}, isNewestFirst: true}
+	_, err = l.findPosting(query, func(location events.Location) (bool, error) {
+		if !newest.IsBefore(location) {
 			locations = append(locations, location)
 		}
-		return len(locations) < limit
+		return len(locations) == limit, nil
 	})
 	return locations, err
 }
 
-// ListListings returns the first limit listings of drop from first on, by price and serial.
-func (l Lists) ListListings(drop uint64, first Listing, limit int) (listings []Listing, err error) {
-	const maxNumber = ^uint64(0)
-	start, end := storage.MakeKey(listingTable, drop, first.Price, first.Serial), append(storage.MakeKey(listingTable, drop, maxNumber, maxNumber), 0)
-	err = l.store.Scan(start, end, func(key, _ []byte) bool {
-		listings = append(listings, Listing{binary.BigEndian.Uint64(key[9:]), binary.BigEndian.Uint64(key[17:])})
-		return len(listings) < limit
-	})
-	return listings, err
-}
-
-// ListDrops returns the first limit drops from first on that were created after genesis.
-func (l Lists) ListDrops(first uint64, limit int) ([]uint64, error) {
-	return listNumbers(l.store.Scan, storage.MakeKey(dropTable, first), []byte{dropTable + 1}, limit)
-}
-
 // ListDecisionHeights returns, newest first, at most limit heights up to newest that have decisions.
-func (l Lists) ListDecisionHeights(newest uint64, limit int) ([]uint64, error) {
-	return listNumbers(l.store.ScanReverse, []byte{decisionTable}, storage.MakeKey(decisionTable, min(newest, l.Height)+1), limit)
-}
-
-func listNumbers(scan func(start, end []byte, visit func(key, value []byte) bool) error, start, end []byte, limit int) (numbers []uint64, err error) {
-	err = scan(start, end, func(key, _ []byte) bool {
-		numbers = append(numbers, binary.BigEndian.Uint64(key[1:]))
-		return len(numbers) < limit
+func (l Lists) ListDecisionHeights(newest uint64, limit int) (found []uint64, err error) {
+	searched := heights.Range{First: 1, Last: min(newest, l.Height)}
+	err = l.index.store.ScanReverse([]byte{decisionTable}, storage.MakeKey(decisionTable, searched.Last+1), func(key, _ []byte) bool {
+		if found = append(found, getKeyNumber(key, 0)); len(found) == limit {
+			searched.First = found[limit-1]
+		}
+		return len(found) < limit
 	})
-	return numbers, err
+	for _, part := range l.splitHeights(searched) {
+		if part.source == noSource {
+			return nil, l.newGapError(part.Range)
+		}
+	}
+	return found, err
 }

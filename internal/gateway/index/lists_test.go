@@ -4,27 +4,82 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
+	"github.com/remint/remint/internal/state"
 )
 
-func TestAcquiredItemsAreSortedAndDistinct(t *testing.T) {
-	const limit = 10
-	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
-	var acquired []events.ItemID
-	for range 500 {
-		item := events.ItemID{Drop: random.Uint64N(5), Serial: random.Uint64N(40)}
-		f.index.segment.addPosting(itemPostings, makeAccountKey(7), item.Drop, item.Serial)
-		acquired = append(acquired, item)
+const ownerCount, itemCount = 5, 3 * buildPageEntries
+
+func makeRandomItem(random *rand.Rand) []byte {
+	item := contract.Item{Owner: random.Uint64N(ownerCount), Listed: random.IntN(2) == 0}
+	if item.Listed {
+		item.Price = random.Uint64N(3)
 	}
-	slices.SortFunc(acquired, CompareItems)
-	acquired = slices.Compact(acquired)
-	for offset, first := range acquired {
-		items, err := f.index.OpenLists().ListAcquiredItems(7, first, limit)
-		if expected := acquired[offset:min(offset+limit, len(acquired))]; err != nil || !slices.Equal(items, expected) {
-			t.Fatalf("items %v from %v, expected %v; error: %v", items, first, expected, err)
+	return item.Encode()
+}
+
+// tradeItems appends a block that changes random items of drop 1.
+func (f *fixture) tradeItems(random *rand.Rand) {
+	effects := &f.ledger.appendBlock(f.T).Block.Effects[0]
+	for _, serial := range random.Perm(itemCount)[:2000] {
+		key, value := contract.MakeItemKey(1, uint64(serial)), makeRandomItem(random)
+		effects.Writes = append(effects.Writes, protocol.Write{Key: key, Old: state.Leaf{Value: f.ledger.entries[key]}, Value: value})
+		f.ledger.entries[key] = value
+	}
+}
+
+func (f *fixture) checkLists() {
+	f.Helper()
+	items, listings := map[uint64][]events.ItemID{}, []Listing(nil)
+	for serial := range uint64(itemCount) {
+		item, err := contract.DecodeItem(f.ledger.entries[contract.MakeItemKey(1, serial)])
+		require.NoError(f, err)
+		if items[item.Owner] = append(items[item.Owner], events.ItemID{Drop: 1, Serial: serial}); item.Listed {
+			listings = append(listings, Listing{item.Price, serial})
 		}
+	}
+	slices.SortStableFunc(listings, func(a, b Listing) int { return int(a.Price) - int(b.Price) })
+	if actual, err := f.index.OpenLists().ListListings(1, Listing{}, 2*itemCount); err != nil || !slices.Equal(actual, listings) {
+		f.Fatalf("%d listings and error %v, expected the %d of the state", len(actual), err, len(listings))
+	}
+	for owner, expected := range items {
+		if actual, err := f.index.OpenLists().ListItems(owner, events.ItemID{Drop: 1}, itemCount); err != nil || !slices.Equal(actual, expected) {
+			f.Fatalf("account %d has %d items and error %v, expected the %d of the state", owner, len(actual), err, len(expected))
+		}
+	}
+}
+
+func TestListsAreBuiltFromAChangingStateAcrossRestarts(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	f.ledger.entries = map[state.Key][]byte{}
+	for serial := range uint64(itemCount) {
+		f.ledger.entries[contract.MakeItemKey(1, serial)] = makeRandomItem(random)
+	}
+	for restartStep := range 4 {
+		// A snapshot replaces this height.
+		f.tradeItems(random)
+		f.ledger.absent = heights.MakeSet(1, uint64(len(f.ledger.blocks)))
+		f.world.RunUntil(func() bool { return f.index.indexedHeight == uint64(len(f.ledger.blocks)) }, time.Second)
+		_, err := f.index.OpenLists().ListDrops(0, 1)
+		require.ErrorContains(t, err, "building the lists")
+		for step := 0; !f.index.build.isComplete; step++ {
+			if step == restartStep {
+				require.NoError(t, f.index.store.Sync())
+				f.node.Restart()
+			}
+			build := f.index.build
+			f.tradeItems(random)
+			f.world.RunUntil(func() bool { return f.index.build != build }, time.Second)
+			f.index.Add(f.ledger.blocks[len(f.ledger.blocks)-1])
+		}
+		f.flushIndex()
+		f.checkLists()
 	}
 }
 
@@ -32,7 +87,7 @@ func TestDecisionHeightsAreNewestFirst(t *testing.T) {
 	f := newFixture(t)
 	f.sealBlocks(9)
 	for _, height := range []int{2, 5, 6, 9} {
-		f.archive[height-1].Block.Block.Payload.Decisions = make([]protocol.CertifiedDecision, 1)
+		f.ledger.blocks[height-1].Block.Block.Payload.Decisions = make([]protocol.CertifiedDecision, 1)
 	}
 	f.flushIndex()
 	if heights, err := f.index.OpenLists().ListDecisionHeights(6, 2); err != nil || !slices.Equal(heights, []uint64{6, 5}) {

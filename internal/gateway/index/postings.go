@@ -8,10 +8,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/storage"
 )
 
-// postingTable is an append-only multimap from a hashed key to values of a fixed size.
+// postingTable is an append-only multimap from a hashed key to locations. The numbers are part of the format.
 type postingTable uint8
 
 const (
@@ -21,8 +23,6 @@ const (
 	writePostings
 	// historyPostings maps an account to the Location of each Event that involves it.
 	historyPostings
-	// itemPostings maps an account to the drop and serial of each item that it acquired.
-	itemPostings
 	postingTableCount
 )
 
@@ -30,14 +30,8 @@ const (
 	// A lookup reads one bucket, so it reads 1/bucketCount of a table.
 	bucketCount      = 1 << 14
 	fingerprintBytes = 4
+	postingBytes     = fingerprintBytes + 8
 )
-
-func (t postingTable) getPostingBytes() int {
-	if t == itemPostings {
-		return fingerprintBytes + 16
-	}
-	return fingerprintBytes + 8
-}
 
 // hashKey returns the bucket and fingerprint of key. The secret seed keeps clients from choosing
 // keys that share a bucket.
@@ -73,8 +67,8 @@ type postingLog struct {
 	newest   [bucketCount]uint32
 }
 
-// addPosting requires mutex.
-func (s *segment) addPosting(table postingTable, key []byte, values ...uint64) {
+// addPosting requires mutex, unless s has no readers.
+func (s *segment) addPosting(table postingTable, key []byte, location events.Location) {
 	if s.logs[table] == nil {
 		s.logs[table] = &postingLog{}
 	}
@@ -85,12 +79,10 @@ func (s *segment) addPosting(table postingTable, key []byte, values ...uint64) {
 	}
 	bucket, fingerprint := hashKey(s.seed, key)
 	log.postings = binary.LittleEndian.AppendUint32(log.postings, fingerprint)
-	for _, value := range values {
-		log.postings = binary.BigEndian.AppendUint64(log.postings, value)
-	}
+	log.postings = binary.BigEndian.AppendUint64(log.postings, location.Pack())
 	log.previous = append(log.previous, log.newest[bucket])
 	log.newest[bucket] = uint32(len(log.previous))
-	s.byteCount += table.getPostingBytes()
+	s.byteCount += postingBytes
 }
 
 // listBucket returns the postings that a bucket has now, newest first.
@@ -103,7 +95,6 @@ func (s *segment) listBucket(table postingTable, bucket uint16) iter.Seq[[]byte]
 		postings, previous, newest = log.postings, log.previous, log.newest[bucket]
 	}
 	s.mutex.RUnlock()
-	postingBytes := table.getPostingBytes()
 	return func(yield func([]byte) bool) {
 		for position := newest; position != 0 && yield(postings[int(position-1)*postingBytes:][:postingBytes]); {
 			position = previous[position-1]
@@ -113,6 +104,7 @@ func (s *segment) listBucket(table postingTable, bucket uint16) iter.Seq[[]byte]
 
 // addRows adds the segment, which ends at lastHeight, to batch.
 func (s *segment) addRows(batch *storage.Batch, lastHeight uint64) {
+	addRangeRow(batch, heights.Range{First: s.baseHeight + 1, Last: lastHeight})
 	// Each row is filled from its end, so that it is in ledger order.
 	rows, start := make([]byte, s.byteCount), s.byteCount
 	for table := range postingTableCount {
@@ -129,20 +121,11 @@ func (s *segment) addRows(batch *storage.Batch, lastHeight uint64) {
 	}
 }
 
-// postingQuery selects the postings of one key. Those of another key match with probability 2^-46
-// each, so the caller checks every value against the archive or the state.
-type postingQuery struct {
-	table postingTable
-	key   []byte
-	// Stored segments that end below minHeight are skipped.
-	minHeight     uint64
-	isNewestFirst bool
-}
-
-// scanPostings visits the values that match query in store and in s, until visit returns false.
-func (s *segment) scanPostings(store storage.Store, query postingQuery, visit func(value []byte) bool) error {
+// scanPostings visits the locations of query in store and in s, and some of other heights, until visit
+// returns false.
+func (s *segment) scanPostings(store storage.Store, query postingQuery, visit func(events.Location) bool) error {
 	bucket, fingerprint := hashKey(s.seed, query.key)
-	postingBytes, shouldContinue := query.table.getPostingBytes(), true
+	shouldContinue := true
 	visitBucket := func(_, postings []byte) bool {
 		offset, step := 0, postingBytes
 		if query.isNewestFirst {
@@ -150,13 +133,13 @@ func (s *segment) scanPostings(store storage.Store, query postingQuery, visit fu
 		}
 		for ; shouldContinue && offset >= 0 && offset+postingBytes <= len(postings); offset += step {
 			if binary.LittleEndian.Uint32(postings[offset:]) == fingerprint {
-				shouldContinue = visit(postings[offset+fingerprintBytes : offset+postingBytes])
+				shouldContinue = visit(events.UnpackLocation(binary.BigEndian.Uint64(postings[offset+fingerprintBytes:])))
 			}
 		}
 		return shouldContinue
 	}
 	// The end excludes s itself, which may have been stored since the caller obtained it.
-	start, end := makeBucketKey(query.table, bucket, query.minHeight), makeBucketKey(query.table, bucket, s.baseHeight+1)
+	start, end := makeBucketKey(query.table, bucket, query.heights.First), makeBucketKey(query.table, bucket, s.baseHeight+1)
 	unstored := s.listBucket(query.table, bucket)
 	if query.isNewestFirst {
 		for posting := range unstored {

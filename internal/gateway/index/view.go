@@ -1,53 +1,48 @@
 package index
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/storage"
 )
 
-// maxGapHeights bounds the heights that a view reads from the archive. A gap exists for an instant
+// maxGapHeights bounds the heights that a view reads from the ledger. A gap exists for an instant
 // after each seal, because the state includes a height before the loop calls Add.
 const maxGapHeights = 16
 
-// ErrLagging reports that the index is still catching up with the archive.
+// ErrLagging reports that the index is still catching up with the ledger.
 var ErrLagging = errors.New("the index is catching up")
 
 // View answers lookups over exactly the heights up to one sealed height. It is safe for concurrent
 // use.
 type View struct {
-	store   storage.Store
-	segment *segment
-	// firstHeight is the lowest height of the view.
-	firstHeight uint64
-	// indexedHeight is the highest height of the view up to which the postings are complete.
+	// IsLocal makes a lookup return ErrRemote instead of reading the external archive.
+	IsLocal bool
+	coverage
+	// indexedHeight is the highest height of the view that has postings.
 	indexedHeight uint64
-	// recent holds the heights that the postings may lack, in ascending order.
+	// recent holds the heights above it, in ascending order.
 	recent []*replica.Sealed
 }
 
-// OpenView returns the view up to height, which the archive must hold, or ErrLagging.
+// OpenView returns the view up to height, which the ledger must hold, or ErrLagging.
 func (x *Index) OpenView(height uint64) (*View, error) {
-	if tail := x.getTail(); tail != nil {
-		return tail.OpenView(height)
-	}
 	x.mutex.Lock()
-	indexedHeight, coveredHeight, recent, current := x.indexedHeight, x.getCoveredHeight(), x.recent, x.segment
+	indexedHeight, coveredHeight, recent, current := x.indexedHeight, x.getCoveredHeight(), x.recent, x.getCoverage()
 	x.mutex.Unlock()
 	if height > coveredHeight+maxGapHeights {
 		return nil, fmt.Errorf("%w: it is at height %d of %d", ErrLagging, coveredHeight, height)
 	}
 	recentCount := min(max(height, indexedHeight), coveredHeight) - indexedHeight
-	view := &View{store: x.store, segment: current, firstHeight: x.firstHeight, indexedHeight: min(indexedHeight, height), recent: slices.Clip(recent[:recentCount])}
+	view := &View{coverage: current, indexedHeight: min(indexedHeight, height), recent: slices.Clip(recent[:recentCount])}
 	for next := coveredHeight + 1; next <= height; next++ {
-		sealed, err := x.loadSealed(next)
+		sealed, err := addTransactionIDs(x.ledger.GetLocalBlock(next))
 		if err != nil {
 			return nil, err
 		}
@@ -56,32 +51,16 @@ func (x *Index) OpenView(height uint64) (*View, error) {
 	return view, nil
 }
 
-// Matcher reports whether the archive holds the sought entry at location. The postings may name
-// locations of other keys, and a lookup ends at the first location that its Matcher accepts.
-type Matcher func(location events.Location) (bool, error)
-
-func decodeLocation(value []byte) events.Location {
-	return events.UnpackLocation(binary.BigEndian.Uint64(value))
-}
-
-// findPosting reports whether isMatch accepts a location of query, from its minHeight on.
-func (v *View) findPosting(query postingQuery, isMatch Matcher) (found bool, err error) {
-	var matchErr error
-	err = v.segment.scanPostings(v.store, query, func(value []byte) bool {
-		if location := decodeLocation(value); location.Height >= query.minHeight && location.Height <= v.indexedHeight {
-			found, matchErr = isMatch(location)
-		}
-		return !found && matchErr == nil
-	})
-	return found, errors.Join(err, matchErr)
-}
-
-// FindTransaction reports whether isMatch accepted the executed copy of a transaction. A view
-// that lacks the first heights returns replica.ErrNotRetained instead of false.
-func (v *View) FindTransaction(id protocol.Hash, isMatch Matcher) (found bool, err error) {
-	found, err = v.findPosting(postingQuery{table: transactionPostings, key: id[:], isNewestFirst: true}, isMatch)
-	if found || err != nil {
-		return found, err
+// FindTransaction reports whether isMatch accepted the executed copy of a transaction above baseHeight.
+// A view that cannot search all of those heights returns an error instead of false.
+func (v *View) FindTransaction(id protocol.Hash, baseHeight uint64, isMatch Matcher) (found bool, err error) {
+	// The external archive comes last, because it is the slowest.
+	query := postingQuery{
+		table: transactionPostings, key: id[:], heights: heights.Range{First: baseHeight + 1, Last: v.indexedHeight},
+		isNewestFirst: true, isUnique: true, isLocal: true,
+	}
+	if found, err = v.findPosting(query, isMatch); found {
+		return true, nil
 	}
 	for _, sealed := range v.recent {
 		for chunkIndex, checked := range sealed.Checked {
@@ -93,16 +72,16 @@ func (v *View) FindTransaction(id protocol.Hash, isMatch Matcher) (found bool, e
 			}
 		}
 	}
-	return false, checkCoverage(v.firstHeight, 0)
+	if query.isLocal = v.IsLocal; !v.IsLocal && errors.Is(err, ErrRemote) {
+		return v.findPosting(query, isMatch)
+	}
+	return false, err
 }
 
 // FindNextWrite reports whether isMatch accepted the first chunk above height that wrote key.
 func (v *View) FindNextWrite(key state.Key, height uint64, isMatch Matcher) (found bool, err error) {
-	if err := checkCoverage(v.firstHeight, height); err != nil {
-		return false, err
-	}
-	found, err = v.findPosting(postingQuery{table: writePostings, key: key[:], minHeight: height + 1}, isMatch)
-	if found || err != nil {
+	query := postingQuery{table: writePostings, key: key[:], heights: heights.Range{First: height + 1, Last: v.indexedHeight}, isUnique: true, isLocal: v.IsLocal}
+	if found, err = v.findPosting(query, isMatch); found || err != nil {
 		return found, err
 	}
 	for _, sealed := range v.recent {

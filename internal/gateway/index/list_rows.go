@@ -1,0 +1,111 @@
+package index
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/wire"
+)
+
+// buildPageEntries is the number of state entries that one flush adds to the lists.
+const buildPageEntries = 4096
+
+// listBuild is the progress of a scan of the state, which fills the lists while sealing continues. A page
+// may be newer than the indexed height. That is harmless, because each later write replaces its old rows.
+type listBuild struct {
+	nextKey    state.Key
+	isComplete bool
+}
+
+// Code implements wire.Coder.
+func (b *listBuild) Code(c *wire.Codec) {
+	b.nextKey.Code(c)
+	c.Bool(&b.isComplete)
+}
+
+func (b *listBuild) checkComplete() error {
+	if b.isComplete {
+		return nil
+	}
+	drop, serial, _ := contract.ParseItemKey(b.nextKey)
+	return fmt.Errorf("%w: it is building the lists from the state, and is at drop %d, serial %d", ErrLagging, drop, serial)
+}
+
+func clearLists(batch *storage.Batch) {
+	for _, table := range []byte{ownerTable, listingTable, dropTable, buildTable} {
+		batch.DeleteRange([]byte{table}, []byte{table + 1})
+	}
+}
+
+// buildLists adds the next page of the state, if there is one. No height may be indexed meanwhile.
+func (x *Index) buildLists(build listBuild) (listBuild, error) {
+	if build.isComplete {
+		return build, nil
+	}
+	start := build.nextKey
+	if start == (state.Key{}) {
+		start = contract.MakeDropKey(0)
+	}
+	entries, err := x.ledger.ListEntries(start, buildPageEntries+1)
+	if errors.Is(err, replica.ErrIncomplete) {
+		return build, nil
+	} else if err != nil {
+		return build, err
+	}
+	if build.isComplete = len(entries) <= buildPageEntries; !build.isComplete {
+		entries, build.nextKey = entries[:buildPageEntries], entries[buildPageEntries].Key
+	}
+	var rows storage.Batch
+	for _, entry := range entries {
+		addListChange(&rows, entry.Key, nil, entry.Leaf.Value)
+	}
+	rows.Set([]byte{buildTable}, wire.Encode(&build))
+	return build, x.store.Apply(&rows)
+}
+
+func addListChanges(rows *storage.Batch, block *protocol.SealedBlock) {
+	for chunkIndex := range block.Effects {
+		for offset := range block.Effects[chunkIndex].Writes {
+			write := &block.Effects[chunkIndex].Writes[offset]
+			addListChange(rows, write.Key, write.Old.Value, write.Value)
+		}
+	}
+}
+
+// addListChange replaces the rows of the state entry with key and oldValue by those of value.
+func addListChange(rows *storage.Batch, key state.Key, oldValue, value []byte) {
+	drop, serial, isItem := contract.ParseItemKey(key)
+	if len(oldValue) == 0 && key == contract.MakeDropKey(drop) {
+		rows.Set(storage.MakeKey(dropTable, drop), nil)
+	}
+	if !isItem {
+		return
+	}
+	// Sealed records are valid, and a new item has the zero Item as its old one.
+	var oldItem contract.Item
+	newItem, _ := contract.DecodeItem(value)
+	if len(oldValue) > 0 {
+		if oldItem, _ = contract.DecodeItem(oldValue); oldItem.Owner != newItem.Owner {
+			rows.Delete(storage.MakeKey(ownerTable, oldItem.Owner, drop, serial))
+		}
+	}
+	// The item that a development genesis gives each account has no row. Every query tries it.
+	if (len(oldValue) == 0 || oldItem.Owner != newItem.Owner) && (drop != 0 || serial != newItem.Owner) {
+		rows.Set(storage.MakeKey(ownerTable, newItem.Owner, drop, serial), nil)
+	}
+	if oldItem.Listed {
+		rows.Delete(storage.MakeKey(listingTable, drop, oldItem.Price, serial))
+	}
+	if newItem.Listed {
+		rows.Set(storage.MakeKey(listingTable, drop, newItem.Price, serial), nil)
+	}
+}
+
+// getKeyNumber returns the number at index of a key from storage.MakeKey.
+func getKeyNumber(key []byte, index int) uint64 { return binary.BigEndian.Uint64(key[1+8*index:]) }
