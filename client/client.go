@@ -64,6 +64,9 @@ type Config struct {
 	// ConfirmationTimeout is how long a submission is retried after one gateway's permanent refusal
 	// while all other gateways are unreachable or unready. The default is 10 s.
 	ConfirmationTimeout time.Duration
+	// RulesVersion is a version that the network is known to have activated. The default is that of the
+	// genesis file, or the result of GetRulesVersion once it has been called.
+	RulesVersion RulesVersion
 }
 
 // Genesis is a validated genesis file.

@@ -24,6 +24,9 @@ var (
 	// ErrNonceUsed reports that a transaction's nonce is used, and that no gateway supplied a
 	// receipt of its execution. Either it or a different transaction used the nonce.
 	ErrNonceUsed = errors.New("nonce is used, by this or another transaction")
+	// ErrNonceEvicted reports that a transaction expired more than NonceRetention ago, and that the state
+	// no longer shows whether it executed before that. GetReceipt may still find its receipt.
+	ErrNonceEvicted = errors.New("transaction expired too long ago to prove whether it executed")
 
 	errSilent = errors.New("no response within the silence timeout")
 )

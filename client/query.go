@@ -40,6 +40,8 @@ type Answer struct {
 
 	// sealedTime is the time of the block at Height. Only a latest-height read sets it.
 	sealedTime time.Time
+	// nonceHorizonMs is contract.NonceStatus.HorizonMs.
+	nonceHorizonMs uint64
 }
 
 // ReadTrace describes how a Client obtained an Answer.
@@ -97,7 +99,7 @@ func QueryItem(drop, serial uint64) Query { return Query{kind: queryItem, id: dr
 // QueryDrop selects Answer.Drop.
 func QueryDrop(drop uint64) Query { return Query{kind: queryDrop, id: drop} }
 
-// QueryNonce selects Answer.IsNonceUsed.
+// QueryNonce selects Answer.IsNonceUsed. An expiring nonce may be unused again after NonceRetention.
 func QueryNonce(account, nonce uint64) Query {
 	return Query{kind: queryNonce, id: account, subID: nonce}
 }
@@ -115,7 +117,7 @@ func (q Query) makeMessage() *remintv1.Query {
 	case queryDrop:
 		return &remintv1.Query{Target: &remintv1.Query_Drop{Drop: q.id}}
 	case queryNonce:
-		return &remintv1.Query{Target: &remintv1.Query_Nonce{Nonce: &remintv1.NonceID{Account: q.id, Nonce: q.subID}}}
+		return &remintv1.Query{Target: &remintv1.Query_Nonce{Nonce: &remintv1.NonceID{Account: q.id, Nonce: q.subID, IncludeExpiring: true}}}
 	}
 	return &remintv1.Query{Target: &remintv1.Query_Account{Account: q.id}}
 }
@@ -128,7 +130,7 @@ func (q Query) makeKeys() []state.Key {
 	case queryDrop:
 		return []state.Key{contract.MakeDropKey(q.id), contract.MakeMintedKey(q.id)}
 	case queryNonce:
-		return []state.Key{contract.MakeNonceKey(q.id, q.subID)}
+		return contract.AppendNonceKeys(nil, q.id, q.subID)
 	}
 	return []state.Key{contract.MakeAccountKey(q.id)}
 }
@@ -136,10 +138,11 @@ func (q Query) makeKeys() []state.Key {
 // decodeValues sets the value of answer from the proven values of makeKeys.
 func (q Query) decodeValues(values [][]byte, answer *Answer) error {
 	switch {
-	case len(values[0]) == 0:
-		return nil
 	case q.kind == queryNonce:
-		answer.IsNonceUsed = contract.IsNonceUsed(values[0], q.subID)
+		status := contract.DecodeNonceStatus(values, q.subID)
+		answer.IsNonceUsed, answer.nonceHorizonMs = status.IsUsed, status.HorizonMs
+		return nil
+	case len(values[0]) == 0:
 		return nil
 	case q.kind == queryAccount:
 		account, err := contract.DecodeAccount(values[0])

@@ -18,7 +18,7 @@ const conclusiveRefusalCount = 2
 //
 // A Receipt with StatusSkipped means that a copy was skipped and that the transaction had not
 // executed at a later sealed height. Congested skips and skipped duplicates are retried instead.
-// The errors are *RefusalError, ErrExpired, ErrNonceUsed, ErrClosed and that of ctx.
+// The errors are *RefusalError, ErrExpired, ErrNonceUsed, ErrNonceEvicted, ErrClosed and that of ctx.
 func (c *Client) Submit(ctx context.Context, transaction *Transaction) (*Receipt, error) {
 	return await(func(callback func(*Receipt, error)) { c.SubmitAsync(ctx, transaction, 1, callback) })
 }
@@ -34,10 +34,12 @@ func (c *Client) SubmitOperation(ctx context.Context, account uint64, key *Priva
 	}
 	receipt, err := c.Submit(ctx, transaction)
 	isExpired := errors.Is(err, ErrExpired) || err == nil && receipt.reason == protocol.CodeExpired
-	if !isExpired || time.Since(startTime) > DefaultLifetime/2 {
+	// An execution during this call is too recent to be evicted. Only the wall clock counts a suspension.
+	elapsed := max(time.Since(startTime), time.Since(startTime.Round(0)))
+	if !isExpired && !errors.Is(err, ErrNonceEvicted) || elapsed > DefaultLifetime/2 {
 		return transaction, receipt, err
 	}
-	if transaction, err = c.SignWithNonce(account, key, operation, transaction.nonce, c.Now().Add(DefaultLifetime)); err != nil {
+	if transaction, err = c.signOperation(account, key, operation, transaction.nonce, c.Now().Add(DefaultLifetime), true); err != nil {
 		return nil, nil, err
 	}
 	receipt, err = c.Submit(ctx, transaction)
@@ -91,8 +93,8 @@ func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
 		s.mutex.Unlock()
 		s.retry(g, fmt.Errorf("skipped as congested at height %d", receipt.Height), 0)
 	case protocol.CodeNonceUsed:
-		s.handleUsedNonce(g)
-	case protocol.CodeExpired, protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee:
+		s.searchReceipt(g, ErrNonceUsed)
+	case protocol.CodeMalformed, protocol.CodeExpired, protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee:
 		// The caller may hold a later receipt, of a transaction that has since funded the account.
 		if err := s.client.checkHeight(receipt.Height, s.startHeight); err != nil {
 			s.handleFailure(g, err, false, 0)
@@ -115,15 +117,18 @@ func (s *submission) readNonce(g *gateway, handleUnused func(sealedTime time.Tim
 		case err != nil:
 			s.retry(g, err, maxRetryDelay)
 		case answer.IsNonceUsed:
-			s.handleUsedNonce(g)
+			s.searchReceipt(g, ErrNonceUsed)
+		case s.transaction.hasExpiringNonce && s.transaction.expiryMs < answer.nonceHorizonMs:
+			s.searchReceipt(g, ErrNonceEvicted)
 		default:
 			handleUnused(answer.sealedTime)
 		}
 	})
 }
 
-// handleUsedNonce asks the other gateways for the executed outcome, which g may be hiding.
-func (s *submission) handleUsedNonce(g *gateway) {
+// searchReceipt asks the other gateways for the executed outcome, which g may be hiding, and fails
+// with reason if none has it.
+func (s *submission) searchReceipt(g *gateway, reason error) {
 	const minRoundCount = 2
 	s.mutex.Lock()
 	s.isInDoubt = true
@@ -131,9 +136,9 @@ func (s *submission) handleUsedNonce(g *gateway) {
 	isUnanimous := s.nonceUsed.count() == len(s.client.gateways) && s.roundCount >= minRoundCount
 	s.mutex.Unlock()
 	if isUnanimous {
-		s.fail(ErrNonceUsed)
+		s.fail(reason)
 	}
-	s.retry(g, ErrNonceUsed, failureBackoff)
+	s.retry(g, reason, failureBackoff)
 }
 
 func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {

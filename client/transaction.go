@@ -8,13 +8,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/protocol"
 )
 
-// DefaultLifetime is the time from Sign to the expiry of a transaction.
-const DefaultLifetime = 5 * time.Minute
+const (
+	// DefaultLifetime is the time from Sign to the expiry of a transaction.
+	DefaultLifetime = 5 * time.Minute
+	// NonceRetention is the least time after a transaction's expiry for which the ledger keeps an expiring nonce.
+	NonceRetention = contract.NonceRetentionMs * time.Millisecond
+)
 
 type (
 	// PrivateKey is an Ed25519 signing key. Its Seed method returns the bytes to store.
@@ -49,6 +54,7 @@ type Transaction struct {
 	raw                      protocol.RawTransaction
 	id                       Hash
 	account, nonce, expiryMs uint64
+	hasExpiringNonce         bool
 }
 
 // ID returns the transaction ID, which covers the signature.
@@ -75,18 +81,31 @@ func (c *Client) ParseTransaction(data []byte) (*Transaction, error) {
 	return newTransaction(data, &parsed), nil
 }
 
-func newTransaction(data []byte, parsed *protocol.CheckedTransaction) *Transaction {
-	return &Transaction{raw: data, id: parsed.ID, account: parsed.Account, nonce: parsed.Nonce, expiryMs: parsed.ExpiryMs}
+func newTransaction(raw protocol.RawTransaction, fields *protocol.CheckedTransaction) *Transaction {
+	return &Transaction{
+		raw: raw, id: fields.ID, account: fields.Account, nonce: fields.Nonce, expiryMs: fields.ExpiryMs, hasExpiringNonce: fields.HasExpiringNonce,
+	}
 }
 
 // Sign signs operation for account, with a new nonce and an expiry of DefaultLifetime after Now.
 func (c *Client) Sign(account uint64, key *PrivateKey, operation Operation) (*Transaction, error) {
-	return c.SignWithNonce(account, key, operation, c.AllocateNonce(account), c.Now().Add(DefaultLifetime))
+	return c.SignWithExpiry(account, key, operation, c.Now().Add(DefaultLifetime))
+}
+
+// SignWithExpiry is Sign with a chosen expiry. Where rules version 2 is known to apply, the nonce is an
+// expiring one: the transaction executes at most once, but takes no space in the state after NonceRetention.
+func (c *Client) SignWithExpiry(account uint64, key *PrivateKey, operation Operation, expiry time.Time) (*Transaction, error) {
+	return c.signOperation(account, key, operation, c.AllocateNonce(account), expiry, true)
 }
 
 // SignWithNonce signs operation for account. Of all transactions with one account and nonce, at
-// most one executes, and it does so in a block whose time is at most expiry.
+// most one executes, and it does so in a block whose time is at most expiry. The ledger keeps this
+// nonce forever, but it may have dropped an earlier use by Sign after NonceRetention.
 func (c *Client) SignWithNonce(account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time) (*Transaction, error) {
+	return c.signOperation(account, key, operation, nonce, expiry, false)
+}
+
+func (c *Client) signOperation(account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time, mayNonceExpire bool) (*Transaction, error) {
 	if operation.Kind < protocol.Transfer || operation.Kind > protocol.TransferItem {
 		return nil, fmt.Errorf("operation has unknown Kind=%d", operation.Kind)
 	}
@@ -96,8 +115,9 @@ func (c *Client) SignWithNonce(account uint64, key *PrivateKey, operation Operat
 	unsigned := protocol.Transaction{
 		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, ExpiryMs: uint64(max(expiry.UnixMilli(), 0)), Operation: operation,
 	}
+	unsigned.HasExpiringNonce = mayNonceExpire && max(c.config.RulesVersion, c.getKnownRules(), unsigned.GetRequiredRules()) >= protocol.Rules2
 	raw := unsigned.Sign(key)
-	return &Transaction{raw: raw, id: raw.ComputeID(), account: account, nonce: nonce, expiryMs: unsigned.ExpiryMs}, nil
+	return newTransaction(raw, &protocol.CheckedTransaction{Transaction: unsigned, ID: raw.ComputeID()}), nil
 }
 
 // AllocateNonce returns a nonce that this Client has not returned for account before. Each Client

@@ -51,7 +51,11 @@ func TestStoredLedgerActivatesRules2(t *testing.T) {
 		t.Errorf("the workload has %+v, expected no refusal and no timeout", summary)
 	}
 	c.checkSafety()
-	if export := readFile(t, c.getPath("gateway-0.jsonl")); !bytes.HasPrefix(export, readFile(t, c.getPath(exportName))) {
+	export := readFile(t, c.getPath("gateway-0.jsonl"))
+	if !bytes.Contains(export, []byte(`"nonce_expiry_ms"`)) {
+		t.Error("the export has no expiring nonce, expected some after the activation")
+	}
+	if !bytes.HasPrefix(export, readFile(t, c.getPath(exportName))) {
 		t.Errorf("the export does not start with the stored %s", exportName)
 	}
 }

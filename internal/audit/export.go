@@ -76,6 +76,9 @@ func appendTransaction(line []byte, transaction *protocol.CheckedTransaction, co
 	line = hex.AppendEncode(append(line, `,"id":"`...), transaction.ID[:])
 	line = strconv.AppendUint(append(line, `","account":`...), transaction.Account, 10)
 	line = strconv.AppendUint(append(line, `,"nonce":`...), transaction.Nonce, 10)
+	if transaction.HasExpiringNonce {
+		line = strconv.AppendUint(append(line, `,"nonce_expiry_ms":`...), transaction.ExpiryMs, 10)
+	}
 	line = transaction.Operation.AppendJSONFields(append(line, ','))
 	line = append(append(line, `,"status":"`...), code.Status()...)
 	line = append(append(line, `","code":"`...), code.String()...)

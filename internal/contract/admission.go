@@ -7,7 +7,7 @@ import (
 
 // CheckAdmission returns the first code up to CodeCannotPayFee that skips transaction in a block
 // with timeMs, or CodeNone. get returns the value of a key, empty if absent. It is called at most
-// for the sender's MakeAccountKey and MakeNonceKey.
+// for the sender's MakeAccountKey and AppendNonceKeys.
 func CheckAdmission(get func(state.Key) []byte, transaction *protocol.CheckedTransaction, timeMs uint64, parameters *protocol.Parameters) protocol.Code {
 	if transaction.GetRequiredRules() > max(parameters.RulesVersion, protocol.Rules1) {
 		return protocol.CodeMalformed
@@ -24,10 +24,18 @@ func CheckAdmission(get func(state.Key) []byte, transaction *protocol.CheckedTra
 		return protocol.CodeUnknownAccount
 	case account.PublicKey != transaction.PublicKey:
 		return protocol.CodeWrongKey
-	case IsNonceUsed(get(MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce):
+	case isReplay(get, &transaction.Transaction, parameters.RulesVersion):
 		return protocol.CodeNonceUsed
 	case account.Balance < parameters.Fee:
 		return protocol.CodeCannotPayFee
 	}
 	return protocol.CodeNone
+}
+
+// isReplay reads no bucket under protocol.Rules1, whose chunks have no proof of one.
+func isReplay(get func(state.Key) []byte, transaction *protocol.Transaction, rules protocol.RulesVersion) bool {
+	if rules < protocol.Rules2 {
+		return IsNonceUsed(get(MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce)
+	}
+	return LookUpNonce(get, transaction.Account, transaction.Nonce).IsUsed
 }

@@ -15,9 +15,10 @@ const (
 	fieldFeePool      = 0
 	fieldAccountCount = 1
 
-	fieldAccount   = 0
-	fieldNonces    = 1
-	fieldPurchases = 2
+	fieldAccount     = 0
+	fieldNonces      = 1
+	fieldPurchases   = 2
+	fieldNonceBucket = 3
 
 	fieldDrop   = 0
 	fieldMinted = 1
@@ -40,9 +41,15 @@ func MakeAccountCountKey() state.Key { return makeKey(tableGlobal, 0, fieldAccou
 // MakeAccountKey returns the key of an Account.
 func MakeAccountKey(account uint64) state.Key { return makeKey(tableAccount, account, fieldAccount, 0) }
 
-// MakeNonceKey returns the key of the word that holds nonce of account.
+// MakeNonceKey returns the key of the permanent word that may hold nonce of account.
 func MakeNonceKey(account, nonce uint64) state.Key {
 	return makeKey(tableAccount, account, fieldNonces, nonce/NoncesPerWord)
+}
+
+// MakeNonceBucketKey returns the key of the bucket at level that may hold an expiring nonce of account.
+func MakeNonceBucketKey(account, nonce uint64, level int) state.Key {
+	bucketCount := uint64(1) << (level * bucketFanoutBits)
+	return makeKey(tableAccount, account, fieldNonceBucket, bucketCount+nonce/NoncesPerWord%bucketCount)
 }
 
 // MakePurchasesKey returns the key of the counter of account's purchases from drop. It is kept only

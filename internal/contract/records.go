@@ -13,8 +13,6 @@ import (
 const (
 	// CounterBytes is the length of a counter, which is the prefix of its value.
 	CounterBytes = 8
-	// NoncesPerWord is the number of consecutive nonces that share a key.
-	NoncesPerWord = 256
 
 	accountBytes      = CounterBytes + len(eddsa.PublicKey{})
 	unlistedItemBytes = 8
@@ -123,20 +121,4 @@ func GetCounter(value []byte) uint64 {
 		return 0
 	}
 	return binary.BigEndian.Uint64(value)
-}
-
-// IsNonceUsed reports whether nonce is set in word, the possibly absent value of its MakeNonceKey.
-func IsNonceUsed(word []byte, nonce uint64) bool {
-	index := int(nonce % NoncesPerWord / 8)
-	return index < len(word) && word[index]&(1<<(nonce%8)) != 0
-}
-
-// AppendUsedNonce appends to buffer a copy of word in which nonce is set.
-func AppendUsedNonce(buffer, word []byte, nonce uint64) []byte {
-	index := len(buffer) + int(nonce%NoncesPerWord/8)
-	for buffer = append(buffer, word...); len(buffer) <= index; {
-		buffer = append(buffer, 0)
-	}
-	buffer[index] |= 1 << (nonce % 8)
-	return buffer
 }

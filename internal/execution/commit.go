@@ -48,9 +48,12 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 	if c.dependencies = t.measureDependencies(at, balance); int(c.dependencies.all) >= t.parameters.CongestionLimit {
 		return protocol.CodeCongested
 	}
-	account, nonces, feePool := t.access(c.inputs[0]), t.access(c.nonces), t.access(t.feePool)
+	setValue := func(key state.Key, value []byte) {
+		t.access(t.getCandidateSlot(c, key)).value = t.arena.copyValue(value)
+	}
+	contract.UseNonce(getValue, setValue, t.nonceBuffer[:], &c.Transaction, t.timeMs)
+	account, feePool := t.access(c.inputs[0]), t.access(t.feePool)
 	account.value = t.arena.replaceCounter(account.value, balance)
-	nonces.value = contract.AppendUsedNonce(t.arena.reserveBytes(contract.NoncesPerWord/8), nonces.value, c.Nonce)
 	feePool.value = t.arena.replaceCounter(feePool.value, contract.GetCounter(feePool.value)+fee)
 	return protocol.CodeNone
 }
@@ -115,11 +118,10 @@ func (t *transition) getCandidateSlot(c *candidate, key state.Key) *slot {
 			return input
 		}
 	}
-	if c.nonces.key == key {
-		return c.nonces
-	}
-	if c.allocated != nil && c.allocated.key == key {
-		return c.allocated
+	for _, declared := range [...]*slot{c.nonceWord, c.nonceBucket, c.allocated} {
+		if declared != nil && declared.key == key {
+			return declared
+		}
 	}
 	return t.getSlot(key)
 }

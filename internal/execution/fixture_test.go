@@ -124,6 +124,10 @@ func (s *scenario) generateTransaction(random *rand.Rand, history []protocol.Raw
 			HasMaxPrice: len(history)%3 == 0, HasCreator: len(history)%9 == 0,
 		},
 	}
+	// Half of the nonces are scattered over words, so that buckets overflow.
+	if transaction.HasExpiringNonce = len(history)%4 > 0 && (s.committee.Parameters.RulesVersion > protocol.Rules1 || len(history)%16 == 1); transaction.Nonce%2 == 0 {
+		transaction.Nonce *= 64
+	}
 	if operation := &transaction.Operation; operation.Kind >= protocol.ListItem && random.IntN(3) > 0 {
 		operation.Drop, transaction.Account = 0, random.Uint64N(2)
 	}

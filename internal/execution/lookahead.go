@@ -13,7 +13,7 @@ import (
 const hedgeThreshold = 4
 
 // typicalAccessCount covers the journal entries of most transactions.
-const typicalAccessCount = 11
+const typicalAccessCount = 15
 
 // lookahead is the state that planRequests keeps between plans. It never affects a result.
 type lookahead struct {

@@ -112,11 +112,19 @@ var speculativeTransitions = sync.Pool{New: func() any { return &transition{chun
 
 // prepareSpeculations returns a speculation for each well-formed transaction of batch. Only those
 // that are admissible in the latest state get a run. It does not use the event loop.
-func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) []*speculation {
+func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) (speculations []*speculation) {
 	t := speculativeTransitions.Get().(*transition)
 	defer speculativeTransitions.Put(t)
 	t.chunks[0].parseCandidates(config.Committee.ChainID, batch.Transactions)
-	config.State.Read(func(trie *state.Trie) { t.reset(&config.Committee.Parameters, 0, timeMs, t.chunks, trie.GetMany) })
+	config.State.Read(func(trie *state.Trie) {
+		t.reset(&config.Committee.Parameters, 0, timeMs, t.chunks, trie.GetMany)
+		speculations = t.makeSpeculations()
+	})
+	return speculations
+}
+
+// makeSpeculations reads the state, because an admission may need nonce buckets that were not declared.
+func (t *transition) makeSpeculations() []*speculation {
 	speculations := make([]*speculation, 0, len(t.positions))
 	for _, at := range t.positions {
 		c := at.candidate
@@ -125,7 +133,7 @@ func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) [
 		}
 		next := &speculation{
 			task: task{id: c.ID, raw: c.raw, needsCheck: true}, copyCount: 1, byteCount: speculationOverheadBytes + len(c.raw),
-			deadlineMs: min(c.ExpiryMs, timeMs+uint64(maxSpeculationAge.Milliseconds())),
+			deadlineMs: min(c.ExpiryMs, t.timeMs+uint64(maxSpeculationAge.Milliseconds())),
 		}
 		if t.admitTransaction(at) == protocol.CodeNone {
 			next.task.needsRun, next.task.inputs = true, c.getInputs()

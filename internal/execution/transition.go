@@ -6,13 +6,14 @@ import (
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
 )
 
 const (
 	// loadGroupSize is the number of slots that are loaded together, while they are in the cache.
 	loadGroupSize = 120
-	// maxDeclaredSlots covers the inputs of a transaction, its nonces and the key that it allocates.
-	maxDeclaredSlots = contract.MaxInputs + 2
+	// maxDeclaredSlots covers the inputs of a transaction, its two nonce keys and the key that it allocates.
+	maxDeclaredSlots = contract.MaxInputs + 3
 )
 
 // candidate is a distinct transaction of a block. All of its copies share it.
@@ -30,8 +31,9 @@ type candidate struct {
 	// inputs has a slot for each contract.AppendInputs key. readable, writable and allocator are
 	// the inputs with that contract.Access, or nil.
 	inputs                        [contract.MaxInputs]*slot
-	nonces                        *slot
 	readable, writable, allocator *slot
+	// nonceBucket is that of level 0, or nil under protocol.Rules1.
+	nonceWord, nonceBucket *slot
 	// allocated, if not nil, is the slot that the transaction allocates if the allocationRank earlier
 	// candidates with its allocator all succeed.
 	allocated      *slot
@@ -63,6 +65,7 @@ type transition struct {
 	feePool        *slot
 	committedCount int
 	lookahead      lookahead
+	nonceBuffer    [state.MaxValueBytes]byte
 	// onChunkCommitted, if not nil, is called by commitPrefix after the last transaction of a chunk.
 	onChunkCommitted func(chunkIndex int)
 }
@@ -132,7 +135,10 @@ func (t *transition) loadInputs(chunk *chunkExecution) {
 		if c.Code != protocol.CodeNone {
 			continue
 		}
-		c.nonces = loader.declareSlot(&t.table, contract.MakeNonceKey(c.Account, c.Nonce))
+		c.nonceWord = loader.declareSlot(&t.table, contract.MakeNonceKey(c.Account, c.Nonce))
+		if t.parameters.RulesVersion >= protocol.Rules2 {
+			c.nonceBucket = loader.declareSlot(&t.table, contract.MakeNonceBucketKey(c.Account, c.Nonce, 0))
+		}
 		for inputIndex, input := range contract.AppendInputs(buffer[:0], &c.Transaction) {
 			c.setInput(inputIndex, input.Access, loader.declareSlot(&t.table, input.Key))
 		}

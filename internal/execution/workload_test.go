@@ -104,6 +104,7 @@ func (g *traffic) generateBlock(w workload, height uint64, transactionCount, bat
 		sender, operation := w.makeOperation(g)
 		transactions[index] = protocol.Transaction{
 			ChainID: g.committee.ChainID, Account: sender, Nonce: g.offset<<16 + g.nonces[sender], ExpiryMs: 2 * startTimeMs, Operation: operation,
+			HasExpiringNonce: g.committee.Parameters.RulesVersion >= protocol.Rules2,
 		}
 		g.nonces[sender]++
 		g.index++

@@ -85,7 +85,7 @@ func (g *Gateway) checkAgainstState(checked []protocol.CheckedTransaction, verdi
 			v.account, v.expiresSoon = transaction.Account, transaction.ExpiryMs < seal.Header.TimeMs+minLifetimeMs
 			// An executed transaction may since have expired or lost its key, and those codes come first.
 			v.isNonceUsed = v.code != protocol.CodeNone && transaction.Code == protocol.CodeNone &&
-				contract.IsNonceUsed(get(contract.MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce)
+				contract.LookUpNonce(get, transaction.Account, transaction.Nonce).MayHaveExecuted(&transaction.Transaction)
 		}
 	})
 	for index := 0; err != nil && index < len(verdicts); index++ {

@@ -89,6 +89,9 @@ func appendKeys(keys []state.Key, query *remintv1.Query) []state.Key {
 	case *remintv1.Query_Drop:
 		return append(keys, contract.MakeDropKey(target.Drop), contract.MakeMintedKey(target.Drop))
 	case *remintv1.Query_Nonce:
+		if target.Nonce.GetIncludeExpiring() {
+			return contract.AppendNonceKeys(keys, target.Nonce.GetAccount(), target.Nonce.GetNonce())
+		}
 		return append(keys, contract.MakeNonceKey(target.Nonce.GetAccount(), target.Nonce.GetNonce()))
 	}
 	return keys
@@ -102,7 +105,11 @@ func makeAnswer(query *remintv1.Query, values []ProvenValue) (*remintv1.Answer, 
 	}
 	value := values[0].Value
 	if nonce := query.GetNonce(); nonce != nil {
-		answer.Value = &remintv1.Answer_NonceUsed{NonceUsed: contract.IsNonceUsed(value, nonce.Nonce)}
+		records := make([][]byte, len(values))
+		for index := range values {
+			records[index] = values[index].Value
+		}
+		answer.Value = &remintv1.Answer_NonceUsed{NonceUsed: contract.DecodeNonceStatus(records, nonce.Nonce).IsUsed}
 		return answer, nil
 	}
 	if len(value) == 0 {

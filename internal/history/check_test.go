@@ -201,3 +201,16 @@ func BenchmarkCheck(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N)*lineCount/b.Elapsed().Seconds(), "lines/s")
 }
+
+func TestOnlyAnotherTransactionMayReuseAnEvictedNonce(t *testing.T) {
+	const line = `{"height":%d,"time_ms":%d,"id":%q,"account":1,"nonce":7,"nonce_expiry_ms":%d,"op":"transfer","status":"ok"}` + "\n"
+	for _, test := range []struct {
+		secondID                                    string
+		nonceExpiryMs, secondTimeMs, violationCount int
+	}{{"b", 5000, 3_605_001, 0}, {"b", 5000, 3_605_000, 1}, {"a", 5000, 3_605_001, 1}, {"b", 0, 3_605_001, 1}} {
+		export := fmt.Sprintf(line, 1, 2000, "a", test.nonceExpiryMs) + fmt.Sprintf(line, 2, test.secondTimeMs, test.secondID, 0)
+		if report := runCheck(t, "", export); report.ViolationCount != test.violationCount {
+			t.Errorf("%+v has the violations %v", test, report.Violations)
+		}
+	}
+}

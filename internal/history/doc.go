@@ -5,7 +5,7 @@
 // Check verifies that
 //
 //   - each exported status and code is the one that the model gives,
-//   - no transaction ID and no (account, nonce) pair takes effect twice,
+//   - no transaction ID takes effect twice, and no (account, nonce) pair within its retention,
 //   - balances and the fee pool sum to the genesis funds, and no drop exceeds its supply or limit,
 //   - each confirmed outcome is in the export at its height, and no transaction that a client was
 //     told would never execute is executed,

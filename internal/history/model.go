@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	genesisBalance = 1_000_000
-	maxRoyaltyBps  = 10_000
+	genesisBalance   = 1_000_000
+	maxRoyaltyBps    = 10_000
+	nonceRetentionMs = 3_600_000
 )
 
 // Genesis is what the model needs to know about a development genesis.
@@ -40,7 +41,8 @@ type model struct {
 	// items omits the genesis items that have never changed.
 	items          map[itemKey]item
 	purchaseCounts map[purchaseKey]uint64
-	usedNonces     map[nonceKey]struct{}
+	// usedNonces holds the NonceExpiryMs of the latest use.
+	usedNonces map[nonceKey]uint64
 	// The current block's time is known to be from minTimeMs to maxTimeMs.
 	minTimeMs, maxTimeMs uint64
 	// rulesVersion and fee are those of the current block.
@@ -52,7 +54,7 @@ func newModel(genesis Genesis) *model {
 		genesis:  genesis,
 		balances: slices.Repeat([]uint64{genesisBalance}, int(genesis.AccountCount)),
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
-		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]struct{}{},
+		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
 }
@@ -89,7 +91,10 @@ func (m *model) findSkipCode(outcome *Outcome) string {
 	if !m.hasAccount(outcome.Account) {
 		return "unknown_account"
 	}
-	if _, isUsed := m.usedNonces[nonceKey{outcome.Account, outcome.Nonce}]; isUsed {
+	// After the retention the ledger may or may not have evicted a nonce, so the claim decides.
+	expiryMs, isUsed := m.usedNonces[nonceKey{outcome.Account, outcome.Nonce}]
+	mayBeEvicted := expiryMs != 0 && m.minTimeMs > expiryMs && m.minTimeMs-expiryMs > nonceRetentionMs
+	if isUsed && (!mayBeEvicted || outcome.Code == "nonce_used") {
 		return "nonce_used"
 	}
 	if m.balances[outcome.Account] < m.fee {
@@ -114,7 +119,7 @@ func isSkipPossible(code, stateCode string) bool {
 // executeTransaction applies a transaction that is not skipped, and returns its failure code or "".
 // The claimed code is consulted only where the block's time is not known well enough.
 func (m *model) executeTransaction(record *Record) string {
-	m.usedNonces[nonceKey{record.Account, record.Nonce}] = struct{}{}
+	m.usedNonces[nonceKey{record.Account, record.Nonce}] = record.NonceExpiryMs
 	m.balances[record.Account] -= m.fee
 	m.feePool += m.fee
 	operation := &record.Operation

@@ -66,6 +66,8 @@ type Record struct {
 	// RulesVersion is 0 if it and Fee are those of the genesis.
 	RulesVersion uint64 `json:"rules_version,omitempty"`
 	Fee          uint64 `json:"fee,omitempty"`
+	// NonceExpiryMs is the expiry of a transaction with an expiring nonce, or 0.
+	NonceExpiryMs uint64 `json:"nonce_expiry_ms,omitempty"`
 	// PublicKey is not part of Outcome, because a trace may omit it.
 	PublicKey string `json:"public_key,omitempty"`
 	// AtMs and CompletedMs are on the clock of one history.
@@ -219,6 +221,8 @@ func (r *Record) findIntegerField(name string) *uint64 {
 		return r.Creator.markSet()
 	case "rules_version":
 		return &r.RulesVersion
+	case "nonce_expiry_ms":
+		return &r.NonceExpiryMs
 	case "fee":
 		return &r.Fee
 	}

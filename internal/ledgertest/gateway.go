@@ -208,7 +208,7 @@ func listKeys(query *remintv1.Query) []state.Key {
 	case *remintv1.Query_Drop:
 		return []state.Key{contract.MakeDropKey(target.Drop), contract.MakeMintedKey(target.Drop)}
 	case *remintv1.Query_Nonce:
-		return []state.Key{contract.MakeNonceKey(target.Nonce.Account, target.Nonce.Nonce)}
+		return contract.AppendNonceKeys(nil, target.Nonce.Account, target.Nonce.Nonce)
 	}
 	return []state.Key{contract.MakeAccountKey(query.GetAccount())}
 }

@@ -57,7 +57,7 @@ func signEvent(ledger *client.Client, e *event, sendTime time.Time) (*client.Tra
 			operation.PublicKey = key.Public()
 		}
 	}
-	return ledger.SignWithNonce(e.account, key, e.operation, ledger.AllocateNonce(e.account), ledger.Now().Add(time.Until(sendTime)+client.DefaultLifetime))
+	return ledger.SignWithExpiry(e.account, key, e.operation, ledger.Now().Add(time.Until(sendTime)+client.DefaultLifetime))
 }
 
 // send starts the request, and calls onResult once the result is set.

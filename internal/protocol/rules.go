@@ -13,7 +13,8 @@ type RulesVersion uint64
 const (
 	// Rules1 is the version of every genesis that names none.
 	Rules1 RulesVersion = iota + 1
-	// Rules2 adds the bounds of BuyDrop, rejects keys of small order and bounds dependency depth.
+	// Rules2 adds expiring nonces and the bounds of BuyDrop, rejects keys of small order, and bounds
+	// dependency depth.
 	Rules2
 	// LatestRules is the highest version that this binary implements.
 	LatestRules = Rules2

@@ -5,6 +5,9 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
+// expiringNonceFormat replaces Version in the encoding of a transaction with HasExpiringNonce.
+const expiringNonceFormat = 2
+
 // Transaction is one signed operation. It is expired in a block whose time exceeds ExpiryMs.
 type Transaction struct {
 	ChainID   ChainID
@@ -14,11 +17,21 @@ type Transaction struct {
 	ExpiryMs  uint64
 	Operation Operation
 	Signature eddsa.Signature
+	// HasExpiringNonce lets the state drop its record of Nonce some time after ExpiryMs.
+	HasExpiringNonce bool
 }
 
 // Code implements wire.Coder.
 func (t *Transaction) Code(c *wire.Codec) {
-	c.Version("transaction", Version)
+	format := uint8(Version)
+	if t.HasExpiringNonce {
+		format = expiringNonceFormat
+	}
+	if wire.Uint(c, &format); format != Version && format != expiringNonceFormat {
+		c.Reject("transaction has version %d, expected %d or %d", format, Version, expiringNonceFormat)
+	} else if c.IsDecoding() {
+		t.HasExpiringNonce = format == expiringNonceFormat
+	}
 	c.Fixed(t.ChainID[:])
 	wire.Uint(c, &t.Account)
 	t.PublicKey.Code(c)
@@ -31,7 +44,7 @@ func (t *Transaction) Code(c *wire.Codec) {
 // GetRequiredRules returns the first version that knows the encoding of t. Under earlier rules t
 // is malformed.
 func (t *Transaction) GetRequiredRules() RulesVersion {
-	if t.Operation.isBoundedBuyDrop() {
+	if t.HasExpiringNonce || t.Operation.isBoundedBuyDrop() {
 		return Rules2
 	}
 	return Rules1

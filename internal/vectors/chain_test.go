@@ -22,6 +22,8 @@ import (
 const (
 	genesisTimeMs = 1_700_000_000_000
 	expiryMs      = genesisTimeMs + 60_000
+	// The nonces from firstExpiringNonce to twice that are expiring ones.
+	firstExpiringNonce = 1 << 40
 )
 
 type request struct {
@@ -34,6 +36,8 @@ type chain struct {
 	signer    *chaintest.Chain
 	committee *protocol.Committee
 	trie      *state.Trie
+	// delayMs postpones the next blocks and expiries.
+	delayMs uint64
 	// seals is indexed by height.
 	seals []protocol.Seal
 	// writes holds the proof of the first write to each key in each block.
@@ -57,11 +61,12 @@ func newChain(t *testing.T) *chain {
 }
 
 func (c *chain) signRequest(r request) (protocol.RawTransaction, transactionVector) {
-	transaction := protocol.Transaction{ChainID: c.committee.ChainID, Account: r.account, Nonce: r.nonce, ExpiryMs: expiryMs, Operation: r.operation}
+	transaction := protocol.Transaction{ChainID: c.committee.ChainID, Account: r.account, Nonce: r.nonce, ExpiryMs: expiryMs + c.delayMs, Operation: r.operation}
+	transaction.HasExpiringNonce = r.nonce >= firstExpiringNonce && r.nonce < 2*firstExpiringNonce
 	raw := transaction.Sign(devkeys.DeriveAccountKey(c.committee.DevelopmentSeed, r.account))
 	vector := transactionVector{
-		Account: r.account, Nonce: r.nonce, ExpiryMs: expiryMs, Op: r.operation.Kind.String(), Integers: map[string]string{},
-		Metadata: string(r.operation.Metadata), Bytes: hex.EncodeToString(raw), ID: raw.ComputeID(),
+		Account: r.account, Nonce: r.nonce, ExpiryMs: expiryMs + c.delayMs, Op: r.operation.Kind.String(), Integers: map[string]string{},
+		Metadata: string(r.operation.Metadata), Bytes: hex.EncodeToString(raw), ID: raw.ComputeID(), HasExpiringNonce: transaction.HasExpiringNonce,
 	}
 	r.operation.VisitFields(func(name string, value *uint64) { vector.Integers[name] = strconv.FormatUint(*value, 10) })
 	if kind := r.operation.Kind; kind == protocol.CreateAccount || kind == protocol.RotateKey {
@@ -73,7 +78,7 @@ func (c *chain) signRequest(r request) (protocol.RawTransaction, transactionVect
 // sealBlock seals the next height and returns a vector for each of requests.
 func (c *chain) sealBlock(t *testing.T, requests []request) (vectors []transactionVector) {
 	height := uint64(len(c.seals))
-	block := protocol.Block{Header: protocol.BlockHeader{Height: height, TimeMs: genesisTimeMs + 1000*height}}
+	block := protocol.Block{Header: protocol.BlockHeader{Height: height, TimeMs: genesisTimeMs + 1000*height + c.delayMs}}
 	block.Header.Standing.Demoted.Set(2)
 	var batches []protocol.Batch
 	for _, r := range requests {

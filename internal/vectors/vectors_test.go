@@ -28,6 +28,8 @@ type vectorFile struct {
 	Seals        []string            `json:"seals"`
 	Transactions []transactionVector `json:"transactions"`
 	Reads        []readVector        `json:"reads"`
+	// EvictedReads holds account 2 and its first expiring nonce at height 4, which has evicted that nonce.
+	EvictedReads []readVector `json:"evictedReads"`
 }
 
 type transactionVector struct {
@@ -45,6 +47,8 @@ type transactionVector struct {
 	Status    protocol.Status   `json:"status"`
 	Code      string            `json:"code"`
 	Allocated uint64            `json:"allocated"`
+
+	HasExpiringNonce bool `json:"hasExpiringNonce"`
 }
 
 // readVector holds the proofs of a query, and the values of its keys at each height from 0. A nil
@@ -59,7 +63,7 @@ type readVector struct {
 func listBlocks(c *chain) [][]request {
 	key := devkeys.DeriveAccountKey(c.committee.DevelopmentSeed, 9).Public()
 	purchase := protocol.Operation{Kind: protocol.BuyDrop, Drop: 7}
-	return [][]request{
+	blocks := [][]request{
 		{
 			{1, 0, protocol.Operation{
 				Kind: protocol.CreateDrop, Drop: 7, Supply: 2, Price: 300, Limit: 1, RoyaltyBps: 500, StartTimeMs: 9, Metadata: []byte("<b>é🎴</b>"),
@@ -82,6 +86,11 @@ func listBlocks(c *chain) [][]request {
 			{5, 5, protocol.Operation{Kind: protocol.RotateKey}},
 		},
 	}
+	// The last of these words overflows the first bucket.
+	for index := range uint64(17) {
+		blocks[2] = append(blocks[2], request{2, firstExpiringNonce + 257*index, protocol.Operation{Kind: protocol.Transfer}})
+	}
+	return blocks
 }
 
 // addReads adds a vector for each set of proofs of keys.
@@ -126,9 +135,16 @@ func generateVectors(t *testing.T) *vectorFile {
 	for _, drop := range []uint64{0, 7, 8} {
 		v.addReads(c, "drop", []uint64{drop}, contract.MakeDropKey(drop), contract.MakeMintedKey(drop))
 	}
-	for _, nonce := range []uint64{300, 301} {
-		v.addReads(c, "nonce", []uint64{2, nonce}, contract.MakeNonceKey(2, nonce))
+	for _, nonce := range []uint64{300, 301, firstExpiringNonce + 1, firstExpiringNonce + 257*16} {
+		v.addReads(c, "nonce", []uint64{2, nonce}, contract.AppendNonceKeys(nil, 2, nonce)...)
 	}
+	c.delayMs = 2 * contract.NonceRetentionMs
+	c.sealBlock(t, []request{{2, 2*firstExpiringNonce - 1, protocol.Operation{Kind: protocol.Transfer}}})
+	var later vectorFile
+	c.writes = nil
+	later.addReads(c, "account", []uint64{2}, contract.MakeAccountKey(2))
+	later.addReads(c, "nonce", []uint64{2, firstExpiringNonce}, contract.AppendNonceKeys(nil, 2, firstExpiringNonce)...)
+	v.EvictedReads = later.Reads
 	return v
 }
 

@@ -1,10 +1,10 @@
-import { ExpiredError, StaleAnswerError } from "./errors.js";
+import { ExpiredError, NonceEvictedError, StaleAnswerError } from "./errors.js";
 import { Session, type CallOptions, type NetworkOptions } from "./network/session.js";
 import { fetchReceipt, Submission } from "./network/submission.js";
 import { NonceAllocator } from "./nonces.js";
 import { parseGenesis, type Genesis } from "./protocol/genesis.js";
 import type { PrivateKey } from "./protocol/key.js";
-import type { Operation } from "./protocol/operation.js";
+import { getRequiredRules, type Operation } from "./protocol/operation.js";
 import {
   queryAccount,
   queryDrop,
@@ -26,10 +26,12 @@ const DEFAULT_LIFETIME_MS = 5 * 60_000;
 export interface ClientOptions extends NetworkOptions {
   /** The text of the genesis file, from a trusted source. */
   genesis: string;
+  /** A rules version that the network is known to have activated. The default is that of the genesis. */
+  rulesVersion?: number;
 }
 
 export interface SignOptions {
-  /** The default is a nonce that this Client has not used. */
+  /** A nonce that the ledger keeps forever. The default is a new one, which expires under rules version 2. */
   nonce?: Uint64;
   /** The expiry in Unix milliseconds. The default is 5 minutes after Client.getTime. */
   expiryMs?: Uint64;
@@ -62,9 +64,14 @@ export class Client {
   readonly storefront: Storefront;
   private readonly session: Session;
   private readonly nonces = new NonceAllocator();
+  private readonly rulesVersion: number;
 
   constructor(options: ClientOptions) {
     this.genesis = parseGenesis(options.genesis);
+    this.rulesVersion = Math.max(
+      Number(convertUint64("rulesVersion", options.rulesVersion ?? 1)),
+      this.genesis.rulesVersion,
+    );
     this.session = new Session(this.genesis, options);
     this.verifier = this.session.verifier;
     this.storefront = new Storefront(
@@ -95,12 +102,16 @@ export class Client {
       await options.onSigned?.(transaction);
       return this.submitTransaction(transaction, options);
     };
-    const [startTimeMs, first] = [performance.now(), this.signOperation(account, key, operation)];
+    const [startTimeMs, startDateMs] = [performance.now(), Date.now()];
+    const first = this.signOperation(account, key, operation);
     try {
       return await submit(first);
     } catch (error) {
-      if (!(error instanceof ExpiredError) || performance.now() - startTimeMs > DEFAULT_LIFETIME_MS / 2) throw error;
-      return submit(this.signOperation(account, key, operation, { nonce: first.nonce }));
+      // An execution during this call is too recent to be evicted. Only the wall clock counts a suspension.
+      const elapsedMs = Math.max(performance.now() - startTimeMs, Date.now() - startDateMs);
+      if (!(error instanceof ExpiredError || error instanceof NonceEvictedError) || elapsedMs > DEFAULT_LIFETIME_MS / 2)
+        throw error;
+      return submit(signTransaction(this.genesis, key, { ...first, expiryMs: this.getTime() + DEFAULT_LIFETIME_MS }));
     }
   }
 
@@ -110,6 +121,7 @@ export class Client {
     return signTransaction(this.genesis, key, {
       account,
       nonce,
+      hasExpiringNonce: options.nonce === undefined && Math.max(this.rulesVersion, getRequiredRules(operation)) >= 2,
       expiryMs: options.expiryMs ?? this.getTime() + DEFAULT_LIFETIME_MS,
       operation,
     });

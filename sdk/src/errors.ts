@@ -28,6 +28,11 @@ export class ExpiredError extends RemintError {
   override name = "ExpiredError";
 }
 
+/** The transaction expired over an hour ago, the state no longer shows whether it executed, and no gateway supplied a receipt. */
+export class NonceEvictedError extends RemintError {
+  override name = "NonceEvictedError";
+}
+
 /** The nonce is provably used, by this or another transaction, and no gateway supplied a receipt. */
 export class NonceUsedError extends RemintError {
   override name = "NonceUsedError";

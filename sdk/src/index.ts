@@ -9,6 +9,7 @@ export {
 export {
   ExpiredError,
   InvalidProofError,
+  NonceEvictedError,
   NonceUsedError,
   NotFoundError,
   RefusalError,
@@ -20,12 +21,12 @@ export type { LedgerEvent } from "./network/events.js";
 export type { CallOptions } from "./network/session.js";
 export { parseGenesis, type Genesis } from "./protocol/genesis.js";
 export { deriveDevelopmentKey, PrivateKey } from "./protocol/key.js";
+export { queryNonce } from "./protocol/nonce.js";
 export { ANY_PRICE, type Operation } from "./protocol/operation.js";
 export {
   queryAccount,
   queryDrop,
   queryItem,
-  queryNonce,
   type Account,
   type Drop,
   type Item,

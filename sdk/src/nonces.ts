@@ -1,5 +1,5 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import { NONCES_PER_WORD } from "./protocol/query.js";
+import { NONCES_PER_WORD } from "./protocol/nonce.js";
 
 const COUNTER_COUNT = 4096n;
 

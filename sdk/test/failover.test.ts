@@ -258,3 +258,43 @@ test("the transport follows no redirect and bounds the size of a message", async
   });
   assert.match(failure, /exceeds 16777216 bytes/);
 });
+
+test("an executed transaction whose nonce is evicted is not reported as expired", async (context) => {
+  const executed = requireValue(vectors.transactions.find((vector) => vector.hasExpiringNonce));
+  const hideExecution: Script = (router) =>
+    router.service(LedgerService, {
+      async *submit() {
+        yield await Promise.resolve({
+          updates: [{ index: 0, update: { case: "refusal" as const, value: { code: "expired" } } }],
+        });
+      },
+      read: ({ queries }) => ({
+        height: 4n,
+        answers: queries.map(({ target }) => ({
+          proofs: requireValue(vectors.evictedReads.find((read) => read.query === target.case)).proofs.map(hexToBytes),
+        })),
+      }),
+      getReceipt: () => ({}),
+    });
+  const client = createScriptedClient(context, [hideExecution], 2 * 3_600_000);
+  await assert.rejects(
+    client.submitTransaction(sdk.parseTransaction(hexToBytes(executed.bytes))),
+    sdk.NonceEvictedError,
+  );
+});
+
+test("a nonce expires unless the caller chose it or the network may run rules version 1", () => {
+  const firstGenesis = genesisText.replace('"rules_version":2,', "");
+  const isExpiring = (options: Partial<sdk.ClientOptions>, maxPrice: bigint, signOptions?: sdk.SignOptions) =>
+    new sdk.Client({ genesis: firstGenesis, gateways: ["http://127.0.0.1/0"], ...options }).signOperation(
+      2,
+      new sdk.PrivateKey(),
+      { op: "buy_drop", drop: 7, maxPrice },
+      signOptions,
+    ).hasExpiringNonce;
+  assert.equal(isExpiring({}, sdk.ANY_PRICE), false);
+  assert.equal(isExpiring({}, 10n), true);
+  assert.equal(isExpiring({ rulesVersion: 2 }, sdk.ANY_PRICE), true);
+  assert.equal(isExpiring({ genesis: genesisText }, sdk.ANY_PRICE), true);
+  assert.equal(isExpiring({ genesis: genesisText }, 10n, { nonce: 1 }), false);
+});

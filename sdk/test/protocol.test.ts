@@ -42,7 +42,13 @@ test("every operation signs to the bytes that Go signs, and its receipt verifies
     const defaults = vector.op === "buy_drop" ? [["maxPrice", sdk.ANY_PRICE]] : [];
     const operation = Object.fromEntries([...defaults, ...fields, ...texts]) as sdk.Operation;
     const account = BigInt(vector.account);
-    const unsigned = { account, nonce: BigInt(vector.nonce), expiryMs: BigInt(vector.expiryMs), operation };
+    const unsigned = {
+      account,
+      nonce: BigInt(vector.nonce),
+      hasExpiringNonce: vector.hasExpiringNonce,
+      expiryMs: BigInt(vector.expiryMs),
+      operation,
+    };
     const transaction = sdk.signTransaction(genesis, sdk.deriveDevelopmentKey(genesis, account), unsigned);
     assert.deepEqual(
       [bytesToHex(transaction.bytes), transaction.id, transaction.operation],
@@ -103,6 +109,10 @@ test("records decode to the values of the scenario", () => {
   assert.deepEqual(
     [readValue("nonce", [2, 300], 0), readValue("nonce", [2, 300], 3), readValue("nonce", [2, 301], 3)],
     [false, true, false],
+  );
+  assert.deepEqual(
+    [1, 257 * 16].map((offset) => readValue("nonce", [2, 2 ** 40 + offset], 3)),
+    [false, true],
   );
   assert.equal(readValue("account", [99], 3), null);
 });

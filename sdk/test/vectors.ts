@@ -10,6 +10,7 @@ interface Vectors {
   transactions: {
     account: string;
     nonce: string;
+    hasExpiringNonce: boolean;
     expiryMs: string;
     op: string;
     integers: Record<string, string>;
@@ -29,6 +30,7 @@ interface Vectors {
     proofs: string[];
     values: (string[] | null)[];
   }[];
+  evictedReads: Vectors["reads"];
 }
 
 export const vectors = JSON.parse(

@@ -53,8 +53,7 @@ func (l *Ledger) ExecuteTransaction(transaction *protocol.CheckedTransaction) (p
 	if h.depth, h.senderDepth = l.measureDepth(&transaction.Transaction); h.depth > l.Parameters.CongestionLimit {
 		return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
 	}
-	nonceKey := contract.MakeNonceKey(transaction.Account, transaction.Nonce)
-	h.changes[nonceKey] = contract.AppendUsedNonce(nil, h.Read(nonceKey), transaction.Nonce)
+	contract.UseNonce(h.Read, func(key state.Key, value []byte) { h.changes[key] = value }, nil, &transaction.Transaction, l.TimeMs)
 	h.Subtract(contract.MakeAccountKey(transaction.Account), l.Parameters.Fee)
 	h.Credit(contract.MakeFeePoolKey(), l.Parameters.Fee)
 	l.applyChanges(h.changes)

@@ -61,6 +61,7 @@ func (c *client) submitNew() {
 		}
 		transaction := protocol.Transaction{
 			ChainID: c.committee.ChainID, Account: c.lastNonce.account, Nonce: c.lastNonce.nonce, ExpiryMs: math.MaxUint64, Operation: c.drawOperation(),
+			HasExpiringNonce: c.lastNonce.account > 0 || index%2 == 0,
 		}
 		group[index] = &submission{raw: transaction.Sign(c.keys[transaction.Account]), nonce: c.lastNonce}
 	}

@@ -40,8 +40,8 @@ var mutations = []mutation{
 	},
 	{
 		name: "no nonce check", file: "contract/admission.go",
-		original:    "case IsNonceUsed(",
-		replacement: "case false && IsNonceUsed(",
+		original:    "case isReplay(",
+		replacement: "case false && isReplay(",
 		expected:    "nonce reuse: ",
 	},
 	{

@@ -1,7 +1,15 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { ExpiredError, InvalidProofError, NonceUsedError, NotFoundError, RefusalError } from "../errors.js";
-import { queryAccount, queryNonce, type Account } from "../protocol/query.js";
+import {
+  ExpiredError,
+  InvalidProofError,
+  NonceEvictedError,
+  NonceUsedError,
+  NotFoundError,
+  RefusalError,
+} from "../errors.js";
+import { queryNonceStatus } from "../protocol/nonce.js";
+import { queryAccount, type Account } from "../protocol/query.js";
 import type { Receipt } from "../protocol/receipt.js";
 import type { Transaction } from "../protocol/transaction.js";
 import type { Answer } from "../verifier.js";
@@ -37,6 +45,7 @@ export class Submission {
   private readonly attempts = new Map<Gateway, Promise<Attempt>>();
   private readonly startTimeMs = performance.now();
   private lookupCount = 0;
+  private isNonceUsed = false;
 
   constructor(
     private readonly session: Session,
@@ -124,6 +133,11 @@ export class Submission {
       this.deadline.lastFailure = error;
       if (this.lookupCount < MAX_RECEIPT_LOOKUPS) return undefined;
       const { account, nonce, id } = this.transaction;
+      if (!this.isNonceUsed) {
+        throw new NonceEvictedError(`transaction ${id} expired too long ago to prove whether it executed`, {
+          cause: error,
+        });
+      }
       throw new NonceUsedError(
         `nonce ${nonce} of account ${account} is used, and no gateway has a receipt of transaction ${id}`,
         { cause: error },
@@ -135,8 +149,9 @@ export class Submission {
   private async checkState(): Promise<Receipt | undefined> {
     const { session, deadline, transaction } = this;
     const account = await session.readValue(deadline, queryAccount(transaction.account));
-    const nonce = await session.readValue(deadline, queryNonce(transaction.account, transaction.nonce));
-    if (nonce.value) {
+    const nonce = await session.readValue(deadline, queryNonceStatus(transaction.account, transaction.nonce));
+    this.isNonceUsed ||= nonce.value.isUsed;
+    if (this.isNonceUsed || (transaction.hasExpiringNonce && transaction.expiryMs < nonce.value.horizonMs)) {
       this.lookupCount++;
       return fetchReceipt(session, deadline, transaction.id);
     }

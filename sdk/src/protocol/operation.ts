@@ -52,9 +52,16 @@ function encodeField(name: string, value: unknown): Uint8Array {
   return encodeBytes(bytes);
 }
 
-function encodePurchase({ drop, maxPrice, creator }: Operation & { op: "buy_drop" }): Uint8Array {
+/** Returns the first rules version that accepts operation. */
+export function getRequiredRules(operation: Operation): number {
+  if (operation.op !== "buy_drop") return 1;
+  return convertUint64("maxPrice", operation.maxPrice) === ANY_PRICE && operation.creator === undefined ? 1 : 2;
+}
+
+function encodePurchase(purchase: Operation & { op: "buy_drop" }): Uint8Array {
+  const { drop, maxPrice, creator } = purchase;
   const hasCreator = creator !== undefined;
-  if (convertUint64("maxPrice", maxPrice) === ANY_PRICE && !hasCreator)
+  if (getRequiredRules(purchase) === 1)
     return concatBytes(Uint8Array.of(UNBOUNDED_BUY_DROP), encodeField("drop", drop));
   return concatBytes(
     Uint8Array.of(BOUNDED_BUY_DROP, Number(hasCreator)),

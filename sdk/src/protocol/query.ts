@@ -6,10 +6,9 @@ import { PUBLIC_KEY_BYTES } from "./key.js";
 import { readMetadata } from "./operation.js";
 import { convertUint64, encodeBigEndian, Reader, type Uint64 } from "./wire.js";
 
-export const NONCES_PER_WORD = 256n;
-const ACCOUNT_TABLE = 1;
+export const ACCOUNT_TABLE = 1;
 const DROP_TABLE = 2;
-const FIELDS = { record: 0, nonces: 1, minted: 1, item: 2 };
+export const FIELDS = { record: 0, nonces: 1, nonceBucket: 3, minted: 1, item: 2 };
 
 export interface Account {
   readonly balance: bigint;
@@ -44,7 +43,7 @@ export interface Query<T> {
   decodeValues(...values: Uint8Array[]): T;
 }
 
-function makeKey(table: number, id: bigint, field: number, subId = 0n): Uint8Array {
+export function makeKey(table: number, id: bigint, field: number, subId = 0n): Uint8Array {
   return concatBytes(Uint8Array.of(table), encodeBigEndian(id), Uint8Array.of(field), encodeBigEndian(subId));
 }
 
@@ -94,16 +93,5 @@ export function queryDrop(drop: Uint64): Query<Drop | null> {
         metadata: readMetadata(reader),
         minted: decodeRecord("counter", counter, (counterReader) => counterReader.readBigEndian()) ?? 0n,
       })),
-  };
-}
-
-/** Selects whether an executed transaction of account has consumed nonce. */
-export function queryNonce(account: Uint64, nonce: Uint64): Query<boolean> {
-  const id = { account: convertUint64("account", account), nonce: convertUint64("nonce", nonce) };
-  const bit = Number(id.nonce % NONCES_PER_WORD);
-  return {
-    message: { target: { case: "nonce", value: id } },
-    keys: [makeKey(ACCOUNT_TABLE, id.account, FIELDS.nonces, id.nonce / NONCES_PER_WORD)],
-    decodeValues: (word) => ((word[bit >> 3] ?? 0) & (1 << (bit & 7))) !== 0,
   };
 }

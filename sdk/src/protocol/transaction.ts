@@ -8,8 +8,9 @@ import { encodeOperation, readOperation, type Operation } from "./operation.js";
 import { convertUint64, encodeVarint, FORMAT_VERSION, Reader, type Uint64 } from "./wire.js";
 
 const SIGNATURE_BYTES = 64;
+const EXPIRING_NONCE_FORMAT = 2;
 
-/** A signed operation. Of all transactions with one account and nonce, at most one executes. */
+/** A signed operation. It executes at most once, and not while the ledger records another use of its nonce. */
 export interface Transaction {
   /** The hash of bytes, in hexadecimal. It covers the signature. */
   readonly id: string;
@@ -19,6 +20,8 @@ export interface Transaction {
   readonly account: bigint;
   readonly publicKey: string;
   readonly nonce: bigint;
+  /** Whether the ledger may drop its record of nonce an hour after expiryMs. */
+  readonly hasExpiringNonce: boolean;
   /** The latest block time at which the transaction executes, in Unix milliseconds. */
   readonly expiryMs: bigint;
   readonly operation: Operation<bigint>;
@@ -27,6 +30,8 @@ export interface Transaction {
 export interface UnsignedTransaction {
   account: Uint64;
   nonce: Uint64;
+  /** Needs rules version 2. By default the ledger records nonce forever. */
+  hasExpiringNonce?: boolean;
   expiryMs: Uint64;
   operation: Operation;
 }
@@ -34,7 +39,9 @@ export interface UnsignedTransaction {
 /** Decodes bytes without checking the signature. */
 export function decodeTransaction(bytes: Uint8Array): Transaction {
   return Reader.decodeAll("transaction", bytes, (reader) => {
-    reader.readVersion();
+    const format = reader.readByte();
+    if (format !== FORMAT_VERSION && format !== EXPIRING_NONCE_FORMAT)
+      reader.rejectInput(`version ${format}, expected ${FORMAT_VERSION} or ${EXPIRING_NONCE_FORMAT}`);
     const transaction = {
       id: bytesToHex(hashInDomain("transactionId", bytes)),
       bytes,
@@ -42,6 +49,7 @@ export function decodeTransaction(bytes: Uint8Array): Transaction {
       account: reader.readVarint(),
       publicKey: bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES)),
       nonce: reader.readVarint(),
+      hasExpiringNonce: format === EXPIRING_NONCE_FORMAT,
       expiryMs: reader.readVarint(),
       operation: readOperation(reader),
     };
@@ -64,7 +72,7 @@ export function parseTransaction(bytes: Uint8Array): Transaction {
 
 export function signTransaction(genesis: Genesis, key: PrivateKey, unsigned: UnsignedTransaction): Transaction {
   const body = concatBytes(
-    Uint8Array.of(FORMAT_VERSION),
+    Uint8Array.of(unsigned.hasExpiringNonce ? EXPIRING_NONCE_FORMAT : FORMAT_VERSION),
     hexToBytes(genesis.chainId),
     encodeVarint(convertUint64("account", unsigned.account)),
     hexToBytes(key.publicKey),

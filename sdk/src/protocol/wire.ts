@@ -57,7 +57,7 @@ export class Reader {
   static decodeAll<T>(format: string, data: Uint8Array, read: (reader: Reader) => T): T {
     const reader = new Reader(format, data);
     const value = read(reader);
-    if (reader.offset < data.length) reader.rejectInput(`${data.length - reader.offset} trailing bytes`);
+    if (reader.hasInput()) reader.rejectInput(`${data.length - reader.offset} trailing bytes`);
     return value;
   }
 
@@ -69,6 +69,10 @@ export class Reader {
   captureBytes<T>(read: () => T): [T, Uint8Array] {
     const start = this.offset;
     return [read(), this.data.subarray(start, this.offset)];
+  }
+
+  hasInput(): boolean {
+    return this.offset < this.data.length;
   }
 
   readByte(): number {
