@@ -37,7 +37,7 @@ func TestEvictedNonceIsNeitherReplayedNorReportedAsExpired(t *testing.T) {
 			t.Errorf("Submit = %+v, %v, expected %v", receipt, err, expected)
 		}
 	}
-	executed, unsent := signTransfer(time.Minute), signTransfer(time.Minute)
+	executed, unsent := signTransfer(time.Minute), signTransfer(time.Second)
 	unsentPermanent := signUntil(t, c, 1, client.Transfer(2, 10), executed.Expiry())
 	submitExpecting(t, c, executed, client.StatusOK, "")
 

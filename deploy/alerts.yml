@@ -14,6 +14,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} restarted {{ $value }} times in 15 minutes"}
 
+      - alert: RemintUpgradeRequired
+        expr: remint_rules_unsupported == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} lacks the network's rules and signs nothing"}
+
       # An idle network also seals blocks, so a constant height is always a fault.
       - alert: RemintSealingStalled
         expr: changes(remint_sealing_height[1m]) == 0 or changes(remint_replica_sealed_height[1m]) == 0
