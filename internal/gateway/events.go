@@ -31,10 +31,9 @@ func (s *service) loadEvents(location events.Location) (*eventChunk, error) {
 		}
 		return &eventChunk{
 			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events.Append(nil, effects),
-			getProver: sync.OnceValues(func() (chunk *sealedChunk, err error) {
-				chunk = newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
-				chunk.checked, err = chunk.proof.Chunk.CheckEffects(effects)
-				return chunk, err
+			getProver: sync.OnceValues(func() (*sealedChunk, error) {
+				chunk := newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
+				return chunk, s.gateway.checkStoredChunk(chunk, location)
 			}),
 		}, nil
 	})

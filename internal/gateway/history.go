@@ -72,7 +72,7 @@ func (f *proofFinder) findTransaction(id protocol.Hash, baseHeight uint64) (chun
 	found, err := f.view.FindTransaction(id, baseHeight, func(candidate events.Location) (_ bool, err error) {
 		location = candidate
 		if chunk, err = f.loadChunk(location); err == nil && chunk.checked.OutcomeTree == nil {
-			chunk.checked, err = chunk.proof.Chunk.CheckEffects(chunk.effects)
+			err = f.gateway.checkStoredChunk(chunk, location)
 		}
 		return err == nil && location.Index < len(chunk.checked.TransactionIDs) &&
 			chunk.effects.Outcomes[location.Index].Reason.Status() != protocol.StatusSkipped && chunk.checked.TransactionIDs[location.Index] == id, err
@@ -148,4 +148,14 @@ func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, 
 		Value: append([]byte(nil), next.Write.Old.Value...),
 		Proof: wire.Encode(&protocol.ValueProof{Seal: chunk.seal, NextWrite: next}),
 	}, nil
+}
+
+// checkStoredChunk sets chunk.checked. It stops the node if the archived effects at location differ from
+// their sealed hashes. It is safe for concurrent use.
+func (g *Gateway) checkStoredChunk(chunk *sealedChunk, location events.Location) (err error) {
+	if chunk.checked, err = chunk.proof.Chunk.CheckEffects(chunk.effects); err != nil {
+		err = fmt.Errorf("store archive: corrupt record of chunk %d at height %d: %w", location.ChunkIndex, location.Height, err)
+		g.env.Fail(err)
+	}
+	return err
 }

@@ -39,6 +39,8 @@ type archive struct {
 	store storage.Store
 	// firstHeight is the height from which no block is missing. It rises before a deletion.
 	firstHeight *atomic.Uint64
+	// failNode stops the node after a stored record has proved to be corrupt.
+	failNode func(error)
 }
 
 func makeHeadKey(height uint64) []byte { return storage.MakeKey(archiveTable, height, 0) }
@@ -83,7 +85,11 @@ func (a archive) decodeValue(key []byte, value wire.Coder) error {
 	if err != nil {
 		return err
 	}
-	return wire.Decode(data, value)
+	if err = wire.Decode(data, value); err != nil {
+		err = fmt.Errorf("store archive: corrupt record with key=%x: %w", key, err)
+		a.failNode(err)
+	}
+	return err
 }
 
 // getHead returns the block at height without its effects.
