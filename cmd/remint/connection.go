@@ -29,7 +29,7 @@ func addConnectionFlags(command *cobra.Command) *connection {
 	flags.IntVar(&c.config.PreferredCount, "prefer", 0, "use only the first `N` gateways until they fail (default: all)")
 	flags.DurationVar(&c.config.MaxStaleness, "max-staleness", client.DefaultMaxStaleness, "greatest age of a seal that counts as the latest")
 	flags.BoolVar(&c.config.TrustLocalClock, "trust-clock", false, "measure --max-staleness by this machine's clock even if all gateways disagree with it")
-	flags.StringVar(&c.caPath, "ca-file", "", "a PEM `FILE` with the authorities of https gateways (default: the system's)")
+	flags.StringVar(&c.caPath, "ca-file", "", "a PEM `FILE` with the authorities of https gateways (default: ca.pem in --dir, or the system's)")
 	return c
 }
 
@@ -46,9 +46,9 @@ func setClientAction(command *cobra.Command, action func(ledger *client.Client) 
 	}
 }
 
-// openClient returns a client for the selected network. The caller closes it.
+// openClient completes c.config and returns a client for the selected network. The caller closes it.
 func (c *connection) openClient() (*client.Client, error) {
-	genesisPath, config := c.genesisPath, c.config
+	genesisPath, config := c.genesisPath, &c.config
 	if c.directory == "" && (genesisPath == "" || len(config.Gateways) == 0) {
 		return nil, errors.New("no network selected: expected --dir DIRECTORY, or --genesis FILE and --gateway URL")
 	}
@@ -70,8 +70,12 @@ func (c *connection) openClient() (*client.Client, error) {
 		if config.RootCAs, err = readCertificatePool(c.caPath); err != nil {
 			return nil, fmt.Errorf("--ca-file: %w", err)
 		}
+	} else if c.directory != "" {
+		if config.RootCAs, err = readCertificatePool(filepath.Join(c.directory, devnet.AuthorityName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
 	}
-	ledger, err := client.New(genesisFile, config)
+	ledger, err := client.New(genesisFile, *config)
 	if err != nil {
 		return nil, fmt.Errorf("open the network of %s: %w", genesisPath, err)
 	}

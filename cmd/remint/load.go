@@ -26,6 +26,7 @@ type loadOptions struct {
 	config                             load.Config
 	tracePath, historyPath, reportPath string
 	startUnixTime                      int64
+	isPlayerMode, isHTTP1              bool
 	output                             summaryFormat
 }
 
@@ -47,6 +48,8 @@ func newLoadCommand() *cobra.Command {
 	flags.DurationVar(&config.Warmup, "warmup", 0, "leading whole seconds that the summary omits")
 	flags.Float64Var(&config.WarmupRate, "warmup-rate", 0, "transactions per second during the warm-up (default: --rate)")
 	flags.IntVar(&config.CopyCount, "copies", 1, "submissions of each transaction of the workload")
+	flags.BoolVar(&options.isPlayerMode, "players", false, "send each transaction on a new connection, in one request without retries")
+	flags.BoolVar(&options.isHTTP1, "http1", false, "make --players use HTTP/1.1 instead of HTTP/2 over TLS")
 	flags.Uint64Var(&config.Seed, "seed", 0, "selects the workload's drops and hot keys (default: from the start time)")
 	flags.Var(&config.Shard, "shard", "send every N-th event, from index I, to share one schedule among N machines")
 	flags.Int64Var(&options.startUnixTime, "start-at", 0, "the `UNIX_TIME` in seconds at which the schedule starts (default: now)")
@@ -70,6 +73,9 @@ func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
 	}
 	if o.historyPath != "" && filepath.Clean(o.historyPath) == filepath.Clean(o.reportPath) {
 		return fmt.Errorf("--history and --report are both %s, expected different files", o.historyPath)
+	}
+	if o.isHTTP1 && !o.isPlayerMode {
+		return errors.New("--http1 needs --players")
 	}
 	config := o.config
 	if !command.Flags().Changed("warmup-rate") {
@@ -96,6 +102,10 @@ func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
 		return err
 	}
 	defer config.Client.Close()
+	if o.isPlayerMode {
+		config.Players = load.NewPlayers(config.Client, o.connection.config, o.isHTTP1)
+		defer printFirstFailure(command, config.Players)
+	}
 	for writer, path := range map[*io.Writer]string{&config.History: o.historyPath, &config.Report: o.reportPath} {
 		if path == "" {
 			continue
@@ -113,6 +123,12 @@ func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
 		return err
 	}
 	return errors.Join(err, o.output.printSummary(command.OutOrStdout(), summary))
+}
+
+func printFirstFailure(command *cobra.Command, players *load.Players) {
+	if failure := players.GetFirstFailure(); failure != nil {
+		command.PrintErrln("first failed request:", failure)
+	}
 }
 
 // openTrace opens the trace at path, and checks its start if it is a regular file and not a pipe.

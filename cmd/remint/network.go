@@ -36,6 +36,7 @@ func addParameterFlags(flags *pflag.FlagSet, parameters *protocol.Parameters) {
 func addSpecFlags(flags *pflag.FlagSet, spec *devnet.Spec) {
 	addParameterFlags(flags, &spec.Parameters)
 	flags.Uint64Var(&spec.AgedEntryCount, "entries", 0, "age the ledger: fill the genesis state to `N` entries with old items, which remint load trades")
+	flags.BoolVar(&spec.TLS, "tls", false, "make the gateways serve HTTPS, with a development CA that commands with --dir trust")
 	flags.IntVar(&spec.BasePort, "base-port", 9000, "first port on each machine; each node takes two")
 }
 

@@ -19,11 +19,12 @@ type Scenario struct {
 }
 
 var scenarios = map[string]Scenario{
-	"step":   {},
-	"copies": {loadFlags: []string{"--copies=3"}},
-	"slow":   {planFaults: planSlowTenths},
-	"mixed":  {planFaults: planMixedSpeeds},
-	"outage": {planFaults: planOutage},
+	"step":    {},
+	"copies":  {loadFlags: []string{"--copies=3"}},
+	"players": {loadFlags: []string{"--players"}},
+	"slow":    {planFaults: planSlowTenths},
+	"mixed":   {planFaults: planMixedSpeeds},
+	"outage":  {planFaults: planOutage},
 }
 
 // ListScenarioNames returns the names that ParseScenario accepts.

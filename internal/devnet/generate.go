@@ -33,6 +33,8 @@ type Spec struct {
 	Parameters     protocol.Parameters
 	// BasePort is the first port on each host. Each node takes two, and gateways come first.
 	BasePort int
+	// TLS makes the gateways serve HTTPS, with certificates that AuthorityName verifies.
+	TLS bool
 	// GetSite, if not nil, replaces the site of its host as the registered site of a node.
 	GetSite func(peer.ID) string
 }
@@ -78,6 +80,13 @@ func Generate(directory string, spec Spec) error {
 	if err := genesisfile.Write(filepath.Join(directory, genesisfile.GenesisName), genesis, accountsPath); err != nil {
 		return err
 	}
+	scheme := "http://"
+	if spec.TLS {
+		scheme = "https://"
+		if err := writeCertificates(directory, nodes); err != nil {
+			return err
+		}
+	}
 	writeErrors := make([]error, len(nodes))
 	parallel.ForEach(len(nodes), func(index int) { writeErrors[index] = nodes[index].directory.Write() })
 	if err := errors.Join(writeErrors...); err != nil {
@@ -87,7 +96,7 @@ func Generate(directory string, spec Spec) error {
 	for _, node := range nodes {
 		manifest.Nodes = append(manifest.Nodes, node.entry)
 		if node.entry.Role == peer.Gateway {
-			manifest.Gateways = append(manifest.Gateways, "http://"+node.address)
+			manifest.Gateways = append(manifest.Gateways, scheme+node.address)
 		}
 	}
 	return manifest.write(directory)

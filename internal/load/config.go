@@ -21,6 +21,8 @@ const (
 // Config describes one run. Exactly one of Trace and Workload is set.
 type Config struct {
 	Client *client.Client
+	// Players, if not nil, sends the scheduled transactions instead of Client.
+	Players *Players
 	// Trace holds JSON Lines sorted by at_ms.
 	Trace io.Reader
 	// Workload is one of GetWorkloadNames.

@@ -95,7 +95,9 @@ func (r *recorder) addRequest(completed *request) {
 	case statusRefused:
 		counts.RefusedCount++
 	case statusTimeout:
-		counts.TimeoutCount++
+		if counts.TimeoutCount++; completed.code == codeRequestFailed {
+			counts.FailedRequestCount++
+		}
 	}
 	if completed.isSealed() {
 		counts.SealedCount++

@@ -49,6 +49,8 @@ type Counts struct {
 	SkippedCount int64 `json:"skipped_count"`
 	RefusedCount int64 `json:"refused_count"`
 	TimeoutCount int64 `json:"timeout_count"`
+	// FailedRequestCount is the part of TimeoutCount whose player had a connection error or an invalid answer.
+	FailedRequestCount int64 `json:"failed_request_count,omitzero"`
 	// ReadCount includes UnansweredReadCount.
 	ReadCount           int64 `json:"read_count"`
 	UnansweredReadCount int64 `json:"unanswered_read_count"`
@@ -65,6 +67,7 @@ func (c *Counts) merge(other Counts) {
 	c.SkippedCount += other.SkippedCount
 	c.RefusedCount += other.RefusedCount
 	c.TimeoutCount += other.TimeoutCount
+	c.FailedRequestCount += other.FailedRequestCount
 	c.ReadCount += other.ReadCount
 	c.UnansweredReadCount += other.UnansweredReadCount
 	c.RetriedReadCount += other.RetriedReadCount

@@ -115,11 +115,19 @@ func (s *sender) sendBatch(ctx context.Context, b *batch) error {
 		r.sentTime = time.Since(s.startTime)
 		b.pending.Add(1)
 		s.progress.sentCount.Add(1)
-		r.send(batchCtx, s.config.Client, func() {
+		onResult := func() {
 			r.completedTime = time.Since(s.startTime)
 			s.progress.addResult(r)
 			b.pending.Done()
-		})
+		}
+		if s.config.Players == nil || r.isRead() {
+			r.send(batchCtx, s.config.Client, onResult)
+			continue
+		}
+		go func() {
+			s.config.Players.submitRequest(batchCtx, r)
+			onResult()
+		}()
 	}
 	return nil
 }

@@ -11,6 +11,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "transactions\t%d: %d sealed (%d of them failed), %d skipped, %d refused, %d timed out\n",
 		s.TransactionCount, s.SealedCount, s.FailedCount, s.SkippedCount, s.RefusedCount, s.TimeoutCount)
+	if s.FailedRequestCount > 0 {
+		fmt.Fprintf(table, "failed requests\t%d, which count as timed out\n", s.FailedRequestCount)
+	}
 	fmt.Fprintf(table, "throughput\t%.1f sealed per second\n", s.SealedPerSecond)
 	fmt.Fprintf(table, "wait\tp50 %s, p99 %s, max %s, p99 of the worst %d s %s\n", s.P50Ms, s.P99Ms, s.MaxMs, windowSeconds, s.WorstWindowP99Ms)
 	if s.OutsideDropP99Ms != 0 {

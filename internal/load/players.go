@@ -1,0 +1,163 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// codeRequestFailed is the code of a player's transaction whose request ended without a valid answer.
+	codeRequestFailed = "request_failed"
+	// maxUpdateBytes bounds a response message with one receipt.
+	maxUpdateBytes = 64 << 10
+)
+
+// Players sends each transaction as a new player would: on its own connection with a full TLS handshake, in
+// one request that is never retried. The players share only ledger's genesis, clock and verified seals.
+type Players struct {
+	ledger   *client.Client
+	gateways []*connect.Client[remintv1.SubmitRequest, remintv1.SubmitResponse]
+	// The first copy of each transaction goes to the next of the first preferredCount gateways.
+	preferredCount int
+	sentCount      atomic.Uint64
+	firstFailure   atomic.Pointer[error]
+}
+
+// NewPlayers returns players of the gateways in config, with which ledger was made. Like browsers, they use
+// HTTP/2 over TLS unless isHTTP1 is set, and HTTP/1.1 otherwise.
+func NewPlayers(ledger *client.Client, config client.Config, isHTTP1 bool) *Players {
+	transport := &http.Transport{
+		Protocols: new(http.Protocols), DialContext: dialWithoutTimeWait, DisableCompression: true,
+		TLSClientConfig: &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS12},
+	}
+	transport.Protocols.SetHTTP1(true)
+	transport.Protocols.SetHTTP2(!isHTTP1)
+	p := &Players{ledger: ledger, preferredCount: min(cmp.Or(config.PreferredCount, client.MaxGateways), len(config.Gateways))}
+	for _, url := range config.Gateways {
+		p.gateways = append(p.gateways, connect.NewClient[remintv1.SubmitRequest, remintv1.SubmitResponse](
+			singleUseClient{transport}, strings.TrimRight(url, "/")+remintv1connect.LedgerServiceSubmitProcedure,
+			connect.WithReadMaxBytes(maxUpdateBytes), connect.WithAcceptCompression("gzip", nil, nil)))
+	}
+	return p
+}
+
+// GetFirstFailure returns the error of the first request that failed before its timeout, or nil.
+func (p *Players) GetFirstFailure() error {
+	if failure := p.firstFailure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// copyResult is the result of one request.
+type copyResult struct {
+	status client.Status
+	code   string
+	height uint64
+}
+
+// statusRanks orders the results of the copies of a transaction. A copy without an answer may have
+// executed, so it overrules a skip or a refusal of another.
+var statusRanks = map[client.Status]int{statusRefused: 1, client.StatusSkipped: 2, statusTimeout: 3, client.StatusFailed: 4, client.StatusOK: 4}
+
+// submitRequest sets the result of the transaction r, as soon as a copy has executed or all have ended.
+func (p *Players) submitRequest(ctx context.Context, r *request) {
+	copyCount, firstIndex := max(r.copyCount, 1), int(p.sentCount.Add(1)%uint64(p.preferredCount))
+	results := make(chan copyResult, copyCount)
+	for offset := range copyCount {
+		go func() { results <- p.submitCopy(ctx, (firstIndex+offset)%len(p.gateways), r.transaction) }()
+	}
+	for ; copyCount > 0 && !r.isSealed(); copyCount-- {
+		if result := <-results; statusRanks[result.status] > statusRanks[r.status] {
+			r.status, r.code, r.height = result.status, result.code, result.height
+		}
+	}
+}
+
+func (p *Players) submitCopy(ctx context.Context, gatewayIndex int, transaction *client.Transaction) copyResult {
+	update, err := p.requestUpdate(ctx, gatewayIndex, transaction)
+	if refusal := update.GetRefusal(); refusal != nil {
+		return copyResult{status: statusRefused, code: refusal.GetCode()}
+	}
+	var receipt *client.Receipt
+	if err == nil {
+		receipt, err = p.ledger.VerifyReceipt(transaction.ID(), update.GetOutcome().GetReceipt())
+	}
+	switch {
+	case err == nil && (receipt.Code == protocol.CodeCongested.String() || receipt.Code == protocol.CodeNonceUsed.String()):
+		return copyResult{status: statusTimeout, code: receipt.Code}
+	case err == nil:
+		return copyResult{receipt.Status, receipt.Code, receipt.Height}
+	case connect.CodeOf(err) == connect.CodeResourceExhausted && connect.IsWireError(err):
+		return copyResult{status: statusRefused, code: client.RefusalOverloaded}
+	case ctx.Err() != nil || connect.CodeOf(err) == connect.CodeDeadlineExceeded:
+		return copyResult{status: statusTimeout}
+	}
+	p.firstFailure.CompareAndSwap(nil, &err)
+	return copyResult{status: statusTimeout, code: codeRequestFailed}
+}
+
+func (p *Players) requestUpdate(ctx context.Context, gatewayIndex int, transaction *client.Transaction) (*remintv1.TransactionUpdate, error) {
+	stream, err := p.gateways[gatewayIndex].CallServerStream(ctx, connect.NewRequest(&remintv1.SubmitRequest{Transactions: [][]byte{transaction.Bytes()}}))
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	var updates []*remintv1.TransactionUpdate
+	for len(updates) <= 1 && stream.Receive() {
+		updates = append(updates, stream.Msg().GetUpdates()...)
+	}
+	if len(updates) == 0 {
+		return nil, cmp.Or(stream.Err(), errors.New("the stream ended without an update"))
+	}
+	return updates[0], nil
+}
+
+// singleUseClient opens a connection for each request, and closes it with the response body.
+type singleUseClient struct{ transport *http.Transport }
+
+// Do implements connect.HTTPClient.
+func (c singleUseClient) Do(request *http.Request) (*http.Response, error) {
+	url := request.URL
+	connection, err := c.transport.NewClientConn(request.Context(), url.Scheme, net.JoinHostPort(url.Hostname(), url.Port()))
+	if err != nil {
+		return nil, err
+	}
+	response, err := connection.RoundTrip(request)
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	response.Body = closingBody{response.Body, connection}
+	return response, nil
+}
+
+type closingBody struct {
+	io.ReadCloser
+	connection io.Closer
+}
+
+func (b closingBody) Close() error { return errors.Join(b.ReadCloser.Close(), b.connection.Close()) }
+
+// dialWithoutTimeWait returns a socket that closes with a reset. TIME_WAIT would hold each of the 28,000
+// ephemeral ports for 60 s, which allows 470 connections per second to one gateway.
+func dialWithoutTimeWait(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+	if err == nil {
+		_ = socket.(*net.TCPConn).SetLinger(0) // It fails only if the socket is already reset.
+	}
+	return socket, err
+}
