@@ -15,6 +15,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/resources"
 	"github.com/remint/remint/internal/state"
 )
 
@@ -26,6 +27,8 @@ type Config struct {
 	Committee *protocol.Committee
 	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
 	LoadGenesis func() (*state.Trie, error)
+	// ClientBudget bounds the requests of each Handler. The zero value selects the largest default budget.
+	ClientBudget resources.ClientBudget
 	// ProcessEnv, which outlives the epoch, is required for EnterEpoch.
 	ProcessEnv node.Env
 	History    replica.HistoryConfig
@@ -52,6 +55,7 @@ type Gateway struct {
 	credits        *senderCredits
 	pending        map[protocol.Hash]*pendingTransaction
 	clients        *cache.Generational[string, *clientLimits]
+	clientBudget   resources.ClientBudget
 
 	// isReady repeats IsReady for other goroutines.
 	isReady atomic.Bool
@@ -70,7 +74,7 @@ type Gateway struct {
 func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	env := cmp.Or(config.ProcessEnv, epochEnv)
 	g := &Gateway{
-		env: env, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(),
+		env: env, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(), clientBudget: config.ClientBudget,
 		router:  routing.NewRouter(epochEnv, config.Committee),
 		limiter: admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32)), env.Random()),
 		chunks:  newChunkFetcher(epochEnv, config.Committee),

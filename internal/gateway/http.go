@@ -1,16 +1,18 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/gateway/explorer"
+	"github.com/remint/remint/internal/resources"
 )
 
 const (
@@ -20,18 +22,13 @@ const (
 	maxRequestBytes = 1536 << 10
 	// maxQueryBytes bounds the requests of the storefront and explorer services.
 	maxQueryBytes = 4 << 10
-	// transferTimeout bounds the upload of a request and each write of a response, so that a client
-	// that stops reading releases its quotas. deadlineStep is the resolution of the latter.
-	transferTimeout = 60 * time.Second
-	deadlineStep    = 5 * time.Second
 )
 
 // service implements the Connect API on top of a Gateway.
 type service struct {
 	gateway *Gateway
-	// requests counts all calls, items the transactions and queries whose answers may be in memory.
-	requests, requestBytes, items, blockStreams, eventStreams *quota
-	slots                                                     workSlots
+	quotas
+	slots workSlots
 	// The values of these caches load on first use.
 	chunks      *cache.Generational[events.Location, func() (*eventChunk, error)]
 	chunkCounts *cache.Generational[uint64, func() (int, error)]
@@ -42,23 +39,22 @@ type service struct {
 // quotas. It is safe for concurrent use.
 func (g *Gateway) Handler() http.Handler {
 	s := &service{
-		gateway:      g,
-		requests:     newQuota("concurrent requests", 1<<16, 1<<15),
-		requestBytes: newQuota("bytes in open requests", 512<<20, 256<<20),
-		items:        newQuota("open transactions and queries", 1<<20, 1<<19),
-		blockStreams: newQuota("block streams", 256, 64),
-		eventStreams: newQuota("event streams", 1024, 64),
-		slots:        newWorkSlots(),
-		chunks:       cache.NewGenerational[events.Location, func() (*eventChunk, error)](chunkGenerationSize),
-		chunkCounts:  cache.NewGenerational[uint64, func() (int, error)](chunkGenerationSize),
+		gateway:     g,
+		quotas:      newQuotas(cmp.Or(g.clientBudget, resources.DivideMemory(resources.MaxDefaultClientBytes))),
+		slots:       newWorkSlots(),
+		chunks:      cache.NewGenerational[events.Location, func() (*eventChunk, error)](chunkGenerationSize),
+		chunkCounts: cache.NewGenerational[uint64, func() (int, error)](chunkGenerationSize),
 	}
 	// Proofs are hashes, which compression would spend CPU on without shrinking.
 	uncompressed, smallRequests := connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxQueryBytes)
-	shared := connect.WithHandlerOptions(uncompressed, withBoundedCodecs(), connect.WithInterceptors(connect.UnaryInterceptorFunc(g.delayUntilAnswered)))
+	shared := connect.WithHandlerOptions(uncompressed, withBoundedCodecs(), connect.WithInterceptors(responseLimiter{}, connect.UnaryInterceptorFunc(g.delayUntilAnswered)))
 	mux := http.NewServeMux()
 	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, shared, connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, shared, smallRequests))
 	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, shared, smallRequests))
+	reflector := grpcreflect.NewStaticReflector(remintv1connect.LedgerServiceName, remintv1connect.StorefrontServiceName, remintv1connect.ExplorerServiceName)
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, shared, smallRequests))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, shared, smallRequests))
 	return allowAnyOrigin(s.limitRequests(explorer.Mount(g.reportProgress(mux))))
 }
 
@@ -78,56 +74,6 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(writer, request)
 	})
-}
-
-func (s *service) limitRequests(next http.Handler) http.Handler {
-	errorWriter := connect.NewErrorWriter()
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		client := identifyClient(request.RemoteAddr)
-		if !s.gateway.getClientLimits(client).requests.AllowN(s.gateway.env.Now(), 1) {
-			_ = errorWriter.Write(writer, request, newError(connect.CodeResourceExhausted,
-				"address %s exceeds the limit of %d requests per second: send several transactions or queries per request", client, requestsPerSecond))
-			return
-		}
-		release, err := s.requests.acquire(client, 1)
-		if err != nil {
-			_ = errorWriter.Write(writer, request, err)
-			return
-		}
-		defer release()
-		body := &meteredBody{ReadCloser: request.Body, quota: s.requestBytes, client: client}
-		defer func() { s.requestBytes.release(client, body.byteCount) }()
-		metered := *request
-		metered.Body = body
-		controller := http.NewResponseController(writer)
-		_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
-		next.ServeHTTP(&deadlineWriter{ResponseWriter: writer, controller: controller}, &metered)
-	})
-}
-
-// deadlineWriter renews the write deadline while a response makes progress.
-type deadlineWriter struct {
-	http.ResponseWriter
-	controller *http.ResponseController
-	renewedAt  time.Time
-}
-
-func (w *deadlineWriter) Write(data []byte) (int, error) {
-	if now := time.Now(); now.Sub(w.renewedAt) > deadlineStep {
-		w.renewedAt = now
-		_ = w.controller.SetWriteDeadline(now.Add(transferTimeout))
-	}
-	return w.ResponseWriter.Write(data)
-}
-
-func (w *deadlineWriter) Flush() { _ = w.controller.Flush() }
-
-// acquireItems admits a request whose field holds count items.
-func (s *service) acquireItems(client, field string, count int) (release func(), err error) {
-	if count > maxRequestItems {
-		return nil, newError(connect.CodeInvalidArgument, "%d %s exceed the limit of %d per request", count, field, maxRequestItems)
-	}
-	return s.items.acquire(client, count)
 }
 
 // callOnLoop runs start on the loop and waits for the one value that it passes to deliver.

@@ -23,20 +23,23 @@ func identifyClient(remoteAddress string) string {
 // reservedClientCount is the number of clients that share the reserve of a quota.
 const reservedClientCount = 512
 
-// quota bounds a resource overall and per client. Above totalLimit it has a reserve of half as much, for
-// clients that hold little, so that a few addresses cannot exclude the others. It is safe for
-// concurrent use.
+// quota bounds a resource overall and per client. Only clients that hold at most reservedCount may exceed
+// sharedLimit, so that a few addresses cannot exclude the others. It is safe for concurrent use.
 type quota struct {
-	name                    string
-	totalLimit, clientLimit int
+	name                                                string
+	totalLimit, sharedLimit, clientLimit, reservedCount int
 
 	mutex        sync.Mutex
 	totalCount   int
 	clientCounts map[string]int
 }
 
-func newQuota(name string, totalLimit, clientLimit int) *quota {
-	return &quota{name: name, totalLimit: totalLimit, clientLimit: clientLimit, clientCounts: map[string]int{}}
+// newQuota returns a quota of which a client may hold half. A third is reserved, in shares of at least minShare.
+func newQuota(name string, totalLimit, minShare int) *quota {
+	return &quota{
+		name: name, totalLimit: totalLimit, sharedLimit: totalLimit - totalLimit/3, clientLimit: totalLimit / 2,
+		reservedCount: max(totalLimit/3/reservedClientCount, minShare), clientCounts: map[string]int{},
+	}
 }
 
 // acquire takes count units for client, or returns a resource_exhausted error that names the limit.
@@ -46,12 +49,12 @@ func (q *quota) acquire(client string, count int) (release func(), err error) {
 	if q.clientCounts[client]+count > q.clientLimit {
 		return nil, newError(connect.CodeResourceExhausted, "address %s exceeds the limit of %d %s per address", client, q.clientLimit, q.name)
 	}
-	limit, reserve := q.totalLimit, q.totalLimit/2
-	if q.clientCounts[client]+count <= max(reserve/reservedClientCount, 1) {
-		limit += reserve
+	limit := q.sharedLimit
+	if q.clientCounts[client]+count <= q.reservedCount {
+		limit = q.totalLimit
 	}
 	if q.totalCount+count > limit {
-		return nil, newError(connect.CodeResourceExhausted, "the gateway is at its limit of %d %s", q.totalLimit, q.name)
+		return nil, newError(connect.CodeResourceExhausted, "the gateway is at its limit of %d %s", limit, q.name)
 	}
 	q.addCount(client, count)
 	return func() { q.release(client, count) }, nil

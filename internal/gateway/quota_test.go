@@ -10,7 +10,7 @@ import (
 )
 
 func TestQuotaBoundsEachClientAndTheTotal(t *testing.T) {
-	q := newQuota("units", 15, 10)
+	q := newQuota("units", 21, 1)
 	release, err := q.acquire("a", 10)
 	if err != nil {
 		t.Fatal(err)
@@ -26,16 +26,16 @@ func TestQuotaBoundsEachClientAndTheTotal(t *testing.T) {
 }
 
 func TestFullQuotaHasAReserveForSmallClients(t *testing.T) {
-	const totalLimit, smallCount = 1 << 16, 64
-	q := newQuota("units", totalLimit, totalLimit/2)
+	const sharedLimit, smallCount = 1 << 16, 64
+	q := newQuota("units", sharedLimit*3/2, 1)
 	expectAdmission := func(client string, count int, expected bool) {
 		t.Helper()
 		if _, err := q.acquire(client, count); (err == nil) != expected {
 			t.Fatalf("acquire(%q, %d) has error %v, expected admission=%t", client, count, err, expected)
 		}
 	}
-	expectAdmission("first", totalLimit/2, true)
-	expectAdmission("second", totalLimit/2, true)
+	expectAdmission("first", sharedLimit/2, true)
+	expectAdmission("second", sharedLimit/2, true)
 	for index := range reservedClientCount {
 		expectAdmission(fmt.Sprint(index), smallCount, true)
 		expectAdmission(fmt.Sprint(index), 1, false)
@@ -44,7 +44,7 @@ func TestFullQuotaHasAReserveForSmallClients(t *testing.T) {
 }
 
 func TestMeteredBodyStopsAtTheQuota(t *testing.T) {
-	body := &meteredBody{ReadCloser: io.NopCloser(strings.NewReader(strings.Repeat("x", 5000))), quota: newQuota("bytes", 4000, 4000)}
+	body := &meteredBody{ReadCloser: io.NopCloser(strings.NewReader(strings.Repeat("x", 5000))), quota: newQuota("bytes", 8000, 1)}
 	if data, err := io.ReadAll(body); connect.CodeOf(err) != connect.CodeResourceExhausted || len(data) != body.quota.totalCount {
 		t.Fatalf("read %d bytes with %d charged and error %v, expected resource_exhausted", len(data), body.quota.totalCount, err)
 	}

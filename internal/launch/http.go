@@ -3,8 +3,7 @@ package launch
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
@@ -13,56 +12,40 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 
-	"github.com/remint/remint/internal/transport"
+	"github.com/remint/remint/internal/httpserver"
+	"github.com/remint/remint/internal/resources"
 )
 
-// The limits on open connections. One address may hold a quarter of them.
-const (
-	maxAPIConnections     = 16384
-	maxMonitorConnections = 256
-)
+// serveMonitor serves handler on address until ctx ends. Without HTTP/2, the limit on connections also
+// bounds the requests.
+func serveMonitor(ctx context.Context, address string, handler http.Handler, logger *slog.Logger) error {
+	return httpserver.ListenAndServe(ctx, address, httpserver.Config{
+		Handler: handler, Logger: logger, MaxConnections: resources.GetDescriptorLimit().CountMonitorConnections(), MaxLargeInputs: 4,
+	})
+}
 
-// maxConnectionStreams bounds the HTTP/2 streams of one connection, all of which net/http scans after
-// each frame that it writes. A client with more open requests uses further connections.
-const maxConnectionStreams = 512
-
-// serveHTTP serves HTTP/1.1 and HTTP/2 on address until ctx ends, with TLS if certificateFile is set.
-func serveHTTP(ctx context.Context, address string, handler http.Handler, maxConnections int, certificateFile, keyFile string) error {
-	tcp, err := net.Listen("tcp", address)
-	if err != nil {
-		return fmt.Errorf("serve HTTP on %s: %w", address, err)
-	}
-	defer tcp.Close()
-	listener := transport.LimitListener(tcp.(*net.TCPListener), maxConnections, maxConnections/4)
-	server := &http.Server{
-		Handler: handler, Protocols: new(http.Protocols),
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxConnectionStreams, MaxReceiveBufferPerConnection: 3 << 20,
-			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
-		},
-	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if certificateFile == "" {
-		err = server.Serve(listener)
-	} else {
-		err = server.ServeTLS(listener, certificateFile, keyFile)
-	}
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return fmt.Errorf("serve HTTP on %s: %w", address, err)
+// newMetricsHandler renders at most maxScrapeCount pages at a time, and sends each afterwards, so that
+// clients that do not read cannot exclude a scraper.
+func newMetricsHandler(registry *prometheus.Registry) http.Handler {
+	const maxScrapeCount, scrapeTimeout = 4, time.Minute
+	render := promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+	slots := semaphore.NewWeighted(maxScrapeCount)
+	// TimeoutHandler buffers the response.
+	return http.TimeoutHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if slots.Acquire(request.Context(), 1) == nil {
+			defer slots.Release(1)
+			render.ServeHTTP(writer, request)
+		}
+	}), scrapeTimeout, "")
 }
 
 // newMonitorHandler serves the operator's endpoints. /healthz succeeds while the process serves,
 // /startupz once the role has started, and /readyz while it is ready (I15) and its event loop responds.
 func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[runningNode], profiling bool) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
+	mux.Handle("GET /metrics", newMetricsHandler(registry))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /startupz", func(writer http.ResponseWriter, _ *http.Request) {
 		if running.Load() == nil {

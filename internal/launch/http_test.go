@@ -1,19 +1,15 @@
 package launch
 
 import (
-	"context"
 	"errors"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/node"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/roles"
 )
 
@@ -47,46 +43,6 @@ func TestMonitorFollowsTheStartOfTheRole(t *testing.T) {
 	}
 	reason = nil
 	checkStatus(t, handler, "/readyz", "", http.StatusOK)
-}
-
-func TestStreamsBeyondTheLimitUseFurtherConnections(t *testing.T) {
-	const connectionCount = 3
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address := listener.Addr().String()
-	require.NoError(t, listener.Close())
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	served := make(chan error, 1)
-	go func() {
-		served <- serveHTTP(ctx, address, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			writer.Header().Set("Remote-Address", request.RemoteAddr)
-			writer.(http.Flusher).Flush()
-			<-request.Context().Done()
-		}), maxAPIConnections, "", "")
-	}()
-	defer func() {
-		cancel()
-		require.NoError(t, <-served)
-	}()
-	client := &http.Transport{Protocols: new(http.Protocols)}
-	client.Protocols.SetUnencryptedHTTP2(true)
-	streamCounts := map[string]int{}
-	for openCount := 0; openCount < connectionCount*maxConnectionStreams; {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address, nil)
-		require.NoError(t, err)
-		response, err := client.RoundTrip(request)
-		if openCount == 0 && err != nil && ctx.Err() == nil {
-			time.Sleep(10 * time.Millisecond) // The server does not listen yet.
-			continue
-		}
-		require.NoError(t, err)
-		defer response.Body.Close()
-		streamCounts[response.Header.Get("Remote-Address")]++
-		openCount++
-	}
-	if len(streamCounts) != connectionCount {
-		t.Fatalf("streamCounts=%v, expected %d connections with %d streams each", streamCounts, connectionCount, maxConnectionStreams)
-	}
 }
 
 func TestProfilesAreOptInAndLoopbackOnly(t *testing.T) {

@@ -4,13 +4,16 @@ package launch
 import (
 	"context"
 	"log/slog"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/remint/remint/internal/host"
+	"github.com/remint/remint/internal/httpserver"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
@@ -40,6 +43,8 @@ type runningNode struct {
 // because Run does not wait for an unfinished start, which may take minutes and is safe to abandon as
 // in a crash. A storage failure exits the process directly.
 func Run(ctx context.Context, directory *nodedir.Directory, options Options) error {
+	// Certificate renewal hooks and log rotation send SIGHUP. Neither needs an action.
+	signal.Ignore(syscall.SIGHUP)
 	var running atomic.Pointer[runningNode]
 	result := make(chan error, 1)
 	go func() { result <- runNode(ctx, directory, options, &running) }()
@@ -73,13 +78,17 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	if roleConfig.History, err = makeHistoryConfig(ctx, directory, committee); err != nil {
 		return err
 	}
+	var api httpserver.Config
+	if api, roleConfig.ClientBudget, err = planAPI(directory, committee); err != nil {
+		return err
+	}
 	epochs := &epochHost{Directory: directory, registry: newRegistry(committee)}
 	if config.Role < peer.Gateway {
 		hostConfig.Self = epochs.registry.getID(config.Role, directory.Identity.NodeKey.Public())
 	}
 	log := &processLog{options: options, self: hostConfig.Self}
 	hostConfig.Logger, hostConfig.OnStorageFailure = log.newLogger(log), log.exitProcess
-	slog.SetDefault(hostConfig.Logger) // net/http logs through the default logger.
+	slog.SetDefault(hostConfig.Logger) // Libraries log through the default logger.
 	hostConfig.Registry = prometheus.NewRegistry()
 	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory))
 	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
@@ -87,7 +96,7 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	group, ctx := errgroup.WithContext(ctx)
 	if config.MonitorListen != "" {
 		handler := newMonitorHandler(hostConfig.Registry, running, options.Profiling)
-		group.Go(func() error { return serveHTTP(ctx, config.MonitorListen, handler, maxMonitorConnections, "", "") })
+		group.Go(func() error { return serveMonitor(ctx, config.MonitorListen, handler, hostConfig.Logger) })
 	}
 	group.Go(func() error {
 		return host.Run(ctx, hostConfig, func(env node.Env) error {
@@ -106,10 +115,8 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 				return err
 			}
 			if role.Handler != nil {
-				group.Go(func() error {
-					return serveHTTP(ctx, config.Listen, role.Handler, maxAPIConnections,
-						directory.ResolvePath(config.TLSCertificateFile), directory.ResolvePath(config.TLSKeyFile))
-				})
+				api.Handler, api.Logger, api.Metrics = role.Handler, hostConfig.Logger, hostConfig.Registry
+				group.Go(func() error { return httpserver.ListenAndServe(ctx, config.Listen, api) })
 			}
 			running.Store(&runningNode{env: env, role: role})
 			env.Logger().Info("started", "listen", config.Listen, "genesis", committee.GenesisHash.String())

@@ -59,6 +59,10 @@ type Config struct {
 	// TLSCertificateFile and TLSKeyFile make a gateway serve HTTPS.
 	TLSCertificateFile string `json:"tls_certificate_file,omitempty"`
 	TLSKeyFile         string `json:"tls_key_file,omitempty"`
+	// TrustedProxies holds the IP addresses and networks from which a gateway accepts X-Forwarded-For.
+	TrustedProxies []string `json:"trusted_proxies,omitzero"`
+	// ClientMemoryMebibytes replaces the default of the memory that a gateway's clients may hold, unless it is 0.
+	ClientMemoryMebibytes uint32 `json:"client_memory_mib,omitzero"`
 	// MonitorListen, if set, is the address of /metrics, /healthz and /readyz.
 	MonitorListen string    `json:"monitor_listen,omitempty"`
 	Partners      []Partner `json:"partners,omitempty"`

@@ -6,13 +6,15 @@ import (
 	"fmt"
 
 	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/httpserver"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/resources"
 )
 
 // Validate returns an error if the configuration is incomplete, or contradicts itself or the keys.
 // Load does not call it, because a running node loads a file that its operator may be editing.
 func (d *Directory) Validate() error {
-	if err := cmp.Or(d.checkRole(), d.checkFiles(), d.Config.checkListeners(), d.checkPartners()); err != nil {
+	if err := cmp.Or(d.checkRole(), d.checkFiles(), d.Config.checkListeners(), d.Config.checkClientSettings(), d.checkPartners()); err != nil {
 		return fmt.Errorf("%s: %w", d.ResolvePath(configName), err)
 	}
 	return nil
@@ -30,6 +32,8 @@ func (d *Directory) checkRole() error {
 		{"prefer_snapshot", config.PreferSnapshot, role.HasState()},
 		{"tls_certificate_file", config.TLSCertificateFile != "", role == peer.Gateway},
 		{"tls_key_file", config.TLSKeyFile != "", role == peer.Gateway},
+		{"trusted_proxies", len(config.TrustedProxies) > 0, role == peer.Gateway},
+		{"client_memory_mib", config.ClientMemoryMebibytes != 0, role == peer.Gateway},
 		{"partners", len(config.Partners) > 0, role == peer.Executor || role == peer.Worker},
 		{"vote_key in " + keysName, d.Identity.VoteKey != nil, role == peer.Consensus || role == peer.Verifier},
 		{"share_key in " + keysName, d.Identity.ShareKey != nil, role == peer.Consensus},
@@ -62,6 +66,14 @@ func (c *Config) checkListeners() error {
 	if port == monitorPort && (host == monitorHost || isWildcard(host) || isWildcard(monitorHost)) {
 		return fmt.Errorf("listen=%q and monitor_listen=%q, expected different ports", c.Listen, c.MonitorListen)
 	}
+	return err
+}
+
+func (c *Config) checkClientSettings() error {
+	if minMiB := uint32(resources.MinClientBytes >> 20); c.ClientMemoryMebibytes != 0 && c.ClientMemoryMebibytes < minMiB {
+		return fmt.Errorf("client_memory_mib=%d, expected at least %d", c.ClientMemoryMebibytes, minMiB)
+	}
+	_, err := httpserver.ParseProxies(c.TrustedProxies)
 	return err
 }
 

@@ -44,6 +44,9 @@ func TestValidateNamesTheContradiction(t *testing.T) {
 		"different ports":             func(c *Config) { c.MonitorListen = "127.0.0.1:9000" },
 		"tls_certificate_file is set": func(c *Config) { c.TLSCertificateFile, c.TLSKeyFile = "a", "b" },
 		"both or neither":             func(c *Config) { c.Role, c.TLSKeyFile = peer.Gateway, "b" },
+		"trusted_proxies is set":      func(c *Config) { c.TrustedProxies = []string{"192.0.2.1"} },
+		`trusted_proxies[0]="a"`:      func(c *Config) { c.Role, c.TrustedProxies = peer.Gateway, []string{"a"} },
+		"client_memory_mib=1,":        func(c *Config) { c.Role, c.ClientMemoryMebibytes = peer.Gateway, 1 },
 		"partners is set":             func(c *Config) { c.Role, c.Partners = peer.Gateway, []Partner{{"a:1", key}} },
 		"partners has 0 elements":     func(c *Config) { c.Role, c.AccountsFile = peer.Worker, "" },
 		`partners[0]: address=""`:     func(c *Config) { c.Partners = []Partner{{NodeKey: key}} },
@@ -63,9 +66,9 @@ func TestValidateNamesTheContradiction(t *testing.T) {
 func TestMakeListenAddress(t *testing.T) {
 	for address, expected := range map[string]string{
 		"127.0.0.1:1": "127.0.0.1:1", "[::1]:1": "[::1]:1", "localhost:1": "localhost:1",
-		"192.0.2.1:0100": ":100", "[2001:db8::1]:1": ":1", "node_0.1a.invalid.:1": ":1", "node0:1": ":1",
+		"192.0.2.1:0100": ":100", "[2001:db8::1]:1": ":1", "host_a.1a.invalid.:1": ":1", "example:1": ":1",
 		// An empty result stands for an error.
-		"127.0.0,1:1": "", " 127.0.0.1:1": "", "node one.invalid:1": "", "192.0.2:1": "", "192.0.2.256:1": "", "0127.0.0.1:1": "",
+		"127.0.0,1:1": "", " 127.0.0.1:1": "", "host one.invalid:1": "", "192.0.2:1": "", "192.0.2.256:1": "", "0127.0.0.1:1": "",
 		"0x7f000001:1": "", "a..invalid:1": "", "-a:1": "", "http://a:1": "", "a": "", ":1": "", "0.0.0.0:1": "", "a:0": "", "a:65536": "", "a:0x10": "",
 	} {
 		if listen, err := MakeListenAddress(address); listen != expected || (err != nil) != (expected == "") {

@@ -14,6 +14,7 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/resources"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/verifier"
 	"github.com/remint/remint/internal/worker"
@@ -29,6 +30,8 @@ type Config struct {
 	WorkerKeys  []eddsa.PublicKey
 	// ListChanges is that of consensus.Config, and requires Supervise.
 	ListChanges func() [][]byte
+	// ClientBudget is that of gateway.Config.
+	ClientBudget resources.ClientBudget
 	// IntactNodeCount is that of consensus.Config.
 	IntactNodeCount int
 
@@ -70,7 +73,7 @@ func (c Config) forVerifier() verifier.Config {
 }
 
 func (c Config) forGateway() gateway.Config {
-	return gateway.Config{Committee: c.Committee, ProcessEnv: c.processEnv, History: c.History, LoadGenesis: c.LoadGenesis}
+	return gateway.Config{Committee: c.Committee, ClientBudget: c.ClientBudget, ProcessEnv: c.processEnv, History: c.History, LoadGenesis: c.LoadGenesis}
 }
 
 // Start constructs the role of env.Self().

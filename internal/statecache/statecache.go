@@ -1,7 +1,7 @@
 // Package statecache chooses the size of the cache of state pages from the available memory.
 package statecache
 
-import "github.com/KimMachineGun/automemlimit/memlimit"
+import "github.com/remint/remint/internal/resources"
 
 const (
 	// MinBytes holds the pages of the unsealed blocks of a network under light load.
@@ -17,14 +17,7 @@ const (
 // GetDefaultBytes returns the cache size of each of processCount processes that share the memory of this
 // machine or, if that is less, of this container.
 func GetDefaultBytes(processCount int) int64 {
-	memoryBytes, err := memlimit.FromSystem()
-	if err != nil {
-		return minDefaultBytes
-	}
-	if containerBytes, err := memlimit.FromCgroup(); err == nil {
-		memoryBytes = min(memoryBytes, containerBytes)
-	}
-	return computeDefaultBytes(int64(memoryBytes) / int64(processCount))
+	return computeDefaultBytes(resources.GetMemoryBytes() / int64(processCount))
 }
 
 func computeDefaultBytes(memoryBytes int64) int64 {

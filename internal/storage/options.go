@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/remint/remint/internal/resources"
 )
 
 const mebibyte = 1 << 20
@@ -20,6 +22,7 @@ func makeOptions(profile Profile) *pebble.Options {
 		L0StopWritesThreshold:       64,
 		// Tables are written back in small steps, so that a log sync never waits for a whole flush.
 		BytesPerSync: mebibyte / 2,
+		MaxOpenFiles: resources.GetDescriptorLimit().CountStoreFiles(),
 	}
 	options.Experimental.FileCacheShards = 2
 	compression := pebble.DBCompressionNone
@@ -51,7 +54,7 @@ func makeOptions(profile Profile) *pebble.Options {
 		options.LBaseMaxBytes = 1024 * mebibyte
 		options.L0CompactionThreshold = 8
 		options.CompactionConcurrencyRange = func() (int, int) { return 1, 2 }
-		options.MaxOpenFiles, options.Experimental.FileCacheShards = 4096, 8
+		options.MaxOpenFiles, options.Experimental.FileCacheShards = 4*options.MaxOpenFiles, 8
 		options.Experimental.ReadSamplingMultiplier = -1
 		options.FlushDelayDeleteRange = 10 * time.Second
 		// A read then costs one block only in the levels that have a part of the value.

@@ -1,47 +1,64 @@
 package transport
 
 import (
+	"container/list"
+	"io"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 
 	"github.com/remint/remint/internal/peer"
 )
 
-// addressLimiter bounds a number of connections, in total and per remote address other than loopback.
+// AddressLimiter bounds a number of connections, in total and per remote address other than loopback.
 // When it is full, the addresses converge on equal shares: a new connection evicts the oldest one of
 // the address that holds the most. Excluding an address therefore takes maxTotal others.
-type addressLimiter struct {
+// Every operation takes constant time, and is safe for concurrent use.
+type AddressLimiter struct {
 	maxTotal, maxPerAddress int
 
-	mutex sync.Mutex
-	// slots is in order of admission.
-	slots  []*slot
-	usages map[netip.Addr]*addressUsage
+	mutex     sync.Mutex
+	slotCount int
+	usages    map[netip.Addr]*addressUsage
+	// ranks[i] lists each *addressUsage with i+1 slots. The last list is not empty.
+	ranks []*list.List
 }
 
 type addressUsage struct {
-	address   netip.Addr
-	slotCount int
+	address netip.Addr
+	// slots lists each *slot in order of admission.
+	slots       list.List
+	rankElement *list.Element
 }
 
 type slot struct {
-	connection net.Conn
-	usage      *addressUsage
+	connection io.Closer
+	// usage and element are nil for a trusted connection.
+	usage     *addressUsage
+	element   *list.Element
+	isRemoved bool
 }
 
-func newAddressLimiter(maxTotal, maxPerAddress int) *addressLimiter {
-	return &addressLimiter{maxTotal: maxTotal, maxPerAddress: maxPerAddress, usages: map[netip.Addr]*addressUsage{}}
+// NewAddressLimiter returns a limiter without connections.
+func NewAddressLimiter(maxTotal, maxPerAddress int) *AddressLimiter {
+	return &AddressLimiter{maxTotal: maxTotal, maxPerAddress: maxPerAddress, usages: map[netip.Addr]*addressUsage{}}
 }
 
 func getRemoteAddress(connection net.Conn) netip.Addr {
 	return peer.ParseAddress(connection.RemoteAddr().String())
 }
 
-// acquireSlot admits connection, which a later call may evict and close. release is idempotent.
-func (l *addressLimiter) acquireSlot(connection net.Conn) (release func(), admitted bool) {
-	added, evicted := l.addSlot(connection)
+// CountSlots returns the number of admitted connections.
+func (l *AddressLimiter) CountSlots() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.slotCount
+}
+
+// AcquireSlot admits connection, which a later call may evict and close unless isTrusted is set. A trusted
+// connection may also evict the last one of an address. release is idempotent.
+func (l *AddressLimiter) AcquireSlot(connection net.Conn, isTrusted bool) (release func(), admitted bool) {
+	added, evicted := l.addSlot(connection, isTrusted)
 	if evicted != nil {
 		_ = evicted.connection.Close() // Its owner sees the error of its next read.
 	}
@@ -52,7 +69,7 @@ func (l *addressLimiter) acquireSlot(connection net.Conn) (release func(), admit
 	}, added != nil
 }
 
-func (l *addressLimiter) addSlot(connection net.Conn) (added, evicted *slot) {
+func (l *AddressLimiter) addSlot(connection net.Conn, isTrusted bool) (added, evicted *slot) {
 	address := getRemoteAddress(connection)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -60,29 +77,55 @@ func (l *addressLimiter) addSlot(connection net.Conn) (added, evicted *slot) {
 	if usage == nil {
 		usage = &addressUsage{address: address}
 	}
-	if usage.slotCount >= l.maxPerAddress && !address.IsLoopback() {
+	if usage.slots.Len() >= l.maxPerAddress && !address.IsLoopback() {
 		return nil, nil
 	}
-	if len(l.slots) >= l.maxTotal {
-		// MaxFunc returns the first maximum. A difference of 1 would let two addresses evict each other forever.
-		evicted = slices.MaxFunc(l.slots, func(a, b *slot) int { return a.usage.slotCount - b.usage.slotCount })
-		if evicted.usage.slotCount-usage.slotCount < 2 {
+	if l.slotCount >= l.maxTotal {
+		// A difference of 1 would let two addresses evict each other forever.
+		if len(l.ranks) == 0 || !isTrusted && len(l.ranks)-usage.slots.Len() < 2 {
 			return nil, nil
 		}
+		evicted = l.ranks[len(l.ranks)-1].Front().Value.(*addressUsage).slots.Front().Value.(*slot)
 		l.removeSlot(evicted)
 	}
-	added = &slot{connection, usage}
-	usage.slotCount++
-	l.slots, l.usages[address] = append(l.slots, added), usage
+	added = &slot{connection: connection}
+	if l.slotCount++; !isTrusted {
+		added.usage, added.element = usage, usage.slots.PushBack(added)
+		l.updateRank(usage, usage.slots.Len()-1)
+	}
 	return added, evicted
 }
 
 // removeSlot requires the mutex.
-func (l *addressLimiter) removeSlot(removed *slot) {
-	if index := slices.Index(l.slots, removed); index >= 0 {
-		l.slots = slices.Delete(l.slots, index, index+1)
-		if removed.usage.slotCount--; removed.usage.slotCount == 0 {
-			delete(l.usages, removed.usage.address)
-		}
+func (l *AddressLimiter) removeSlot(removed *slot) {
+	if removed == nil || removed.isRemoved {
+		return
+	}
+	removed.isRemoved = true
+	l.slotCount--
+	if usage := removed.usage; usage != nil {
+		usage.slots.Remove(removed.element)
+		l.updateRank(usage, usage.slots.Len()+1)
+	}
+}
+
+// updateRank moves usage, which had previousCount slots, to its present rank. It requires the mutex.
+func (l *AddressLimiter) updateRank(usage *addressUsage, previousCount int) {
+	if previousCount == 0 {
+		l.usages[usage.address] = usage
+	} else {
+		l.ranks[previousCount-1].Remove(usage.rankElement)
+	}
+	count := usage.slots.Len()
+	if count > len(l.ranks) {
+		l.ranks = append(l.ranks, list.New())
+	}
+	if count == 0 {
+		delete(l.usages, usage.address)
+	} else {
+		usage.rankElement = l.ranks[count-1].PushBack(usage)
+	}
+	if lastIndex := len(l.ranks) - 1; l.ranks[lastIndex].Len() == 0 {
+		l.ranks = l.ranks[:lastIndex]
 	}
 }

@@ -63,9 +63,7 @@ const (
 	maxHandshakeBytes = 8 * kibibyte
 
 	// The limits per address do not apply to loopback. One machine may host many registered nodes.
-	maxHandshakes                     = 1024
 	maxHandshakesPerAddress           = 256
-	maxAnonymousConnections           = 512
 	maxAnonymousConnectionsPerAddress = 64
 )
 

@@ -7,14 +7,16 @@ import (
 	"net/netip"
 
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/resources"
 )
 
 func (t *Transport) acceptConnections() {
 	config := t.makeServerConfig()
+	limit := resources.GetDescriptorLimit()
 	// The addresses of the directory have their own handshake slots, which no other address can take.
-	registeredHandshakes := newAddressLimiter(maxHandshakes, maxHandshakesPerAddress)
-	otherHandshakes := newAddressLimiter(maxHandshakes, maxHandshakesPerAddress)
-	anonymous := newAddressLimiter(maxAnonymousConnections, maxAnonymousConnectionsPerAddress)
+	registeredHandshakes := NewAddressLimiter(limit.CountPeerHandshakes(), maxHandshakesPerAddress)
+	otherHandshakes := NewAddressLimiter(limit.CountPeerHandshakes(), maxHandshakesPerAddress)
+	anonymous := NewAddressLimiter(limit.CountAnonymousPeers(), maxAnonymousConnectionsPerAddress)
 	for {
 		tcp, err := t.config.Listener.Accept()
 		if err != nil {
@@ -29,7 +31,7 @@ func (t *Transport) acceptConnections() {
 		if t.isRegisteredAddress(getRemoteAddress(tcp)) {
 			handshakes = registeredHandshakes
 		}
-		release, admitted := handshakes.acquireSlot(tcp)
+		release, admitted := handshakes.AcquireSlot(tcp, false)
 		if !admitted {
 			c.close()
 			continue
@@ -56,7 +58,7 @@ func (t *Transport) isRegisteredAddress(address netip.Addr) bool {
 }
 
 // admitConnection gives an authenticated inbound connection to the remote that its key identifies.
-func (t *Transport) admitConnection(c *connection, anonymous *addressLimiter) error {
+func (t *Transport) admitConnection(c *connection, anonymous *AddressLimiter) error {
 	id, registered := t.findID(c.key)
 	switch {
 	case c.key == t.publicKey:
@@ -66,7 +68,7 @@ func (t *Transport) admitConnection(c *connection, anonymous *addressLimiter) er
 	case !t.config.AllowAnonymous:
 		return fmt.Errorf("%w %x: it is not in the directory", errUnexpectedKey, c.key)
 	default:
-		release, admitted := anonymous.acquireSlot(c.socket)
+		release, admitted := anonymous.AcquireSlot(c.socket, false)
 		if !admitted {
 			return fmt.Errorf("anonymous connections exceed the address's share of %d, or %d per address", anonymous.maxTotal, anonymous.maxPerAddress)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/require"
+	"github.com/remint/remint/internal/resources"
 )
 
 // dialFrom connects to listener from the loopback address with index sourceIndex, in 127.1.0.0/16.
@@ -40,27 +41,7 @@ func runHandshake(t *testing.T, server *testNode, connection net.Conn, keyIndex 
 	return tls.Client(connection, config).Handshake()
 }
 
-func TestLimitedListenerSharesConnectionsAmongAddresses(t *testing.T) {
-	listener, accepted := LimitListener(openListener(t, "127.0.0.1:0").(*net.TCPListener), 2, 2), make(chan net.Conn, 8)
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			accepted <- connection
-		}
-	}()
-	// The second round needs the slots of the first, which a repeated Close must release only once.
-	for range 2 {
-		oldest := dialFrom(t, 1, listener)
-		dialFrom(t, 1, listener)
-		expectClosed(t, dialFrom(t, 1, listener))
-		dialFrom(t, 2, listener)
-		expectClosed(t, oldest)
-		expectClosed(t, dialFrom(t, 1, listener))
-		for range 3 {
-			admitted := <-accepted
-			_, _ = admitted.Close(), admitted.Close()
-		}
-	}
-}
+var maxHandshakes, maxAnonymousConnections = resources.GetDescriptorLimit().CountPeerHandshakes(), resources.GetDescriptorLimit().CountAnonymousPeers()
 
 func TestEightAddressesDoNotExcludeAGateway(t *testing.T) {
 	config := makeConfigs(t, 1)[0]

@@ -1,0 +1,61 @@
+package httpserver
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// reloadInterval is how often the files of a certificate are read again.
+const reloadInterval = 5 * time.Second
+
+// certificateSource holds the latest valid content of a certificate file and its key file.
+type certificateSource struct {
+	certificateFile, keyFile string
+	logger                   *slog.Logger
+	current                  atomic.Pointer[tls.Certificate]
+}
+
+func newCertificateSource(certificateFile, keyFile string, logger *slog.Logger) (*certificateSource, error) {
+	s := &certificateSource{certificateFile: certificateFile, keyFile: keyFile, logger: logger}
+	return s, s.loadFiles()
+}
+
+func (s *certificateSource) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return s.current.Load(), nil
+}
+
+func (s *certificateSource) loadFiles() error {
+	loaded, err := tls.LoadX509KeyPair(s.certificateFile, s.keyFile)
+	if err != nil {
+		return fmt.Errorf("load tls_certificate_file=%s and tls_key_file=%s: %w", s.certificateFile, s.keyFile, err)
+	}
+	if previous := s.current.Load(); previous == nil || !slices.EqualFunc(previous.Certificate, loaded.Certificate, bytes.Equal) {
+		s.current.Store(&loaded)
+		s.logger.Info("loaded the TLS certificate", "expiry", loaded.Leaf.NotAfter, "key_algorithm", loaded.Leaf.PublicKeyAlgorithm.String())
+	}
+	return nil
+}
+
+// watchFiles reloads the files until ctx ends. A renewal replaces them one after the other, so a failure
+// keeps the current certificate.
+func (s *certificateSource) watchFiles(ctx context.Context) {
+	hasFailed := false
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reloadInterval):
+		}
+		err := s.loadFiles()
+		if err != nil && !hasFailed {
+			s.logger.Warn("keeping the previous TLS certificate", "error", err.Error())
+		}
+		hasFailed = err != nil
+	}
+}

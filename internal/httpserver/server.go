@@ -1,0 +1,98 @@
+// Package httpserver serves HTTP/1.1 and HTTP/2 to anonymous clients, and bounds what their connections
+// hold. The handler bounds what their requests hold.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// maxConnectionStreams bounds the HTTP/2 streams of one connection, all of which net/http scans after
+	// each frame that it writes. A client with more open requests uses further connections.
+	maxConnectionStreams = 512
+	// maxFrameBytes is the least that HTTP/2 allows. A frame's header alone allocates a buffer of its size.
+	maxFrameBytes = 16 << 10
+)
+
+// Config describes one listener.
+type Config struct {
+	Handler http.Handler
+	// ServesHTTP2 lets a connection have many open requests, which Handler must then bound.
+	ServesHTTP2 bool
+	// MaxLargeInputs of the MaxConnections connections may exceed maxSmallInputBytes.
+	MaxConnections, MaxLargeInputs int
+	// CertificateFile and KeyFile enable TLS. A change of the files applies without a restart.
+	CertificateFile, KeyFile string
+	TrustedProxies           Proxies
+	Logger                   *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// ListenAndServe serves on address until ctx ends.
+func ListenAndServe(ctx context.Context, address string, config Config) error {
+	// The timeouts of the server detect dead clients, and TCP keep-alive would cost 4 system calls per connection.
+	tcp, err := (&net.ListenConfig{KeepAlive: -1, Control: limitUnsentBytes}).Listen(context.WithoutCancel(ctx), "tcp", address)
+	if err == nil {
+		err = serveListener(ctx, tcp, config)
+	}
+	if err != nil {
+		return fmt.Errorf("serve HTTP on %s: %w", address, err)
+	}
+	return nil
+}
+
+func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
+	defer tcp.Close()
+	server := &http.Server{
+		Handler: settleInput(config.TrustedProxies.restoreClientAddress(config.Handler)), ConnContext: attachConnection,
+		Protocols: new(http.Protocols), ErrorLog: log.New(errorLog{config.Logger}, "", 0), DisableGeneralOptionsHandler: true,
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxConnectionStreams, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: 1 << 20,
+			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
+		},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(config.ServesHTTP2)
+	server.Protocols.SetUnencryptedHTTP2(config.ServesHTTP2)
+	var listener net.Listener = newLimitedListener(tcp, &config)
+	if config.CertificateFile != "" {
+		source, err := newCertificateSource(config.CertificateFile, config.KeyFile, config.Logger)
+		if err != nil {
+			return err
+		}
+		go source.watchFiles(ctx)
+		server.TLSConfig = &tls.Config{GetCertificate: source.getCertificate, NextProtos: []string{"h2", "http/1.1"}}
+		listener = tls.NewListener(listener, server.TLSConfig)
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// errorLog passes the lines of net/http to a Logger. Most describe a client's fault, and have the debug
+// level so that clients cannot fill the disk.
+type errorLog struct{ logger *slog.Logger }
+
+func (l errorLog) Write(line []byte) (int, error) {
+	text, level := strings.TrimSpace(string(line)), slog.LevelDebug
+	if _, detail, _ := strings.Cut(text, ": "); strings.HasPrefix(detail, "panic serving") || strings.HasPrefix(detail, "Accept error") {
+		level = slog.LevelError
+	}
+	l.logger.Log(context.Background(), level, "HTTP server error", "error", text)
+	return len(line), nil
+}
