@@ -24,3 +24,22 @@ func TestRecoveredHeightIsSealedOnlyAfterItIsKept(t *testing.T) {
 	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided, 1)
 	require.NoError(t, n.sealers[0].CheckVoting())
 }
+
+func TestAbstainingNodeAttestsOnlyAfterMoreThanFOthers(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.executors.honest = nil
+	n.runBlocks(1, 1)
+	n.abstentions[0] = 1
+	n.nodes[0].RestartWithEmptyDisk()
+	n.sealers[0].config.IntactNodeCount = 1
+	for index, expected := range []bool{false, true} {
+		for _, recipient := range []int{index + 1, 0} {
+			n.reportMissing(1, 0, recipient)
+			n.world.RunFor(3 * time.Second)
+		}
+		if actual := n.sealers[0].getHeight(1).attested.Has(0); actual != expected {
+			t.Fatalf("attested=%t after %d attestations, expected %t", actual, index+1, expected)
+		}
+	}
+}

@@ -27,9 +27,10 @@ type fixture struct {
 	peers      map[int]node.Env
 	engine     *Engine
 	// reply is the peers' answer to a rejoin request.
-	reply         rejoinReply
-	sentVotes     []Vote
-	verifiedViews []uint64
+	reply           rejoinReply
+	sentVotes       []Vote
+	verifiedViews   []uint64
+	intactNodeCount int
 }
 
 // newFixture makes the leader of view 3 the subject, so that peers lead views 1 and 2.
@@ -69,7 +70,7 @@ func (f *fixture) startEngine(env node.Env) error {
 	}
 	f.engine, err = Start(env, Config{
 		Committee: f.committee, VoteKey: f.identities[env.Self()].VoteKey, Store: store, Chain: blocks, Application: f,
-		OnFinalized: func([]*protocol.Block) {}, OnReady: func(uint64) {},
+		OnFinalized: func([]*protocol.Block) {}, OnReady: func(uint64) {}, IntactNodeCount: f.intactNodeCount,
 	})
 	return err
 }
