@@ -47,6 +47,9 @@ type Config struct {
 	// RootCAs verifies the certificates of https gateways. The default is the system's pool. Proxies are
 	// taken from HTTPS_PROXY, HTTP_PROXY and NO_PROXY.
 	RootCAs *x509.CertPool
+	// RandomNonces gives each transaction the first nonce of a new Client, so that one process can simulate
+	// many devices. It is off because consecutive nonces take less state (journal/players.md).
+	RandomNonces bool
 	// MaxStaleness bounds the age, by Client.Now, of the block behind a latest-height answer.
 	MaxStaleness time.Duration
 	// TrustLocalClock never concludes that the local clock is fast. MaxStaleness then holds even if all

@@ -123,6 +123,9 @@ func (c *Client) signOperation(account uint64, key *PrivateKey, operation Operat
 // AllocateNonce returns a nonce that this Client has not returned for account before. Each Client
 // counts from its own random start, so devices and restarts need no coordination.
 func (c *Client) AllocateNonce(account uint64) uint64 {
+	if c.config.RandomNonces {
+		return drawFirstNonce()
+	}
 	return c.nonces.start + c.nonces.counters[account%uint64(len(c.nonces.counters))].Add(1) - 1
 }
 
@@ -133,5 +136,7 @@ type nonceSource struct {
 	counters [1 << 16]atomic.Uint64
 }
 
-// newNonceSource starts at a leaf boundary below 2^52, so that every JSON parser reads nonces exactly.
-func newNonceSource() *nonceSource { return &nonceSource{start: mathrand.Uint64N(1<<44) << 8} }
+func newNonceSource() *nonceSource { return &nonceSource{start: drawFirstNonce()} }
+
+// drawFirstNonce returns a leaf boundary below 2^52, so that every JSON parser reads nonces exactly.
+func drawFirstNonce() uint64 { return mathrand.Uint64N(1<<44) << 8 }

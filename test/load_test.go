@@ -105,7 +105,7 @@ func (l *load) stop() loadSummary {
 // historyRecord is one line of a history. Expected passes through from the trace.
 type historyRecord struct {
 	Op, Status, Code, Expected string
-	Account                    int
+	Account, Nonce             int
 	Value                      json.RawMessage
 }
 

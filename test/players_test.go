@@ -31,7 +31,11 @@ func TestPlayersOverTLSAndCertificateRenewal(t *testing.T) {
 	for _, flags := range [][]string{{"--players"}, {"--players", "--http1"}} {
 		lines, initialCount := makeTransfers(transactionCount), n.sumMetric("remint_api_accepted_connections_total", gatewayName)
 		lines[0]["copies"] = 3
-		if summary := n.runTrace(lines, flags...).stop(); summary.SealedCount != transactionCount {
+		players := n.runTrace(lines, flags...)
+		if records := players.readHistory(); records[0].Nonce == records[1].Nonce {
+			t.Errorf("%v: two players have nonce=%d, expected independent ones", flags, records[0].Nonce)
+		}
+		if summary := players.stop(); summary.SealedCount != transactionCount {
 			t.Errorf("%v: summary %+v, expected %d sealed transactions", flags, summary, transactionCount)
 		}
 		if count := n.sumMetric("remint_api_accepted_connections_total", gatewayName) - initialCount; count < transactionCount+2 {

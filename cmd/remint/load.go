@@ -98,6 +98,7 @@ func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
 	if err := config.Validate(); err != nil {
 		return err
 	}
+	o.connection.config.RandomNonces = o.isPlayerMode
 	if config.Client, err = o.connection.openClient(); err != nil {
 		return err
 	}
