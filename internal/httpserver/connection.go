@@ -92,7 +92,7 @@ type connectionKey struct{}
 
 func attachConnection(ctx context.Context, accepted net.Conn) context.Context {
 	if encrypted, isTLS := accepted.(*tls.Conn); isTLS {
-		accepted = encrypted.NetConn()
+		accepted = encrypted.NetConn().(*scheduledConnection).Conn
 	}
 	return context.WithValue(ctx, connectionKey{}, accepted)
 }

@@ -5,7 +5,6 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log"
 	"log/slog"
@@ -23,6 +22,8 @@ const (
 	maxConnectionStreams = 512
 	// maxFrameBytes is the least that HTTP/2 allows. A frame's header alone allocates a buffer of its size.
 	maxFrameBytes = 16 << 10
+	// headerTimeout bounds a TLS handshake, and the header of a request.
+	headerTimeout = 10 * time.Second
 )
 
 // Config describes one listener.
@@ -55,10 +56,12 @@ func ListenAndServe(ctx context.Context, address string, config Config) error {
 
 func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
 	defer tcp.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	server := &http.Server{
 		Handler: settleInput(config.TrustedProxies.restoreClientAddress(config.Handler)), ConnContext: attachConnection,
 		Protocols: new(http.Protocols), ErrorLog: log.New(errorLog{config.Logger}, "", 0), DisableGeneralOptionsHandler: true,
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxConnectionStreams, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: 1 << 20,
 			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
@@ -75,10 +78,10 @@ func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
 		}
 		go source.watchFiles(ctx)
 		server.TLSConfig = &tls.Config{GetCertificate: source.getCertificate, NextProtos: []string{"h2", "http/1.1"}}
-		listener = tls.NewListener(listener, server.TLSConfig)
+		listener = startHandshakeListener(ctx, listener, server.TLSConfig)
 	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.Serve(listener); ctx.Err() == nil {
 		return err
 	}
 	return nil

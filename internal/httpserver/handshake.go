@@ -1,0 +1,156 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"hash/maphash"
+	"net"
+	"net/netip"
+	"runtime"
+
+	"github.com/remint/remint/internal/peer"
+)
+
+// addressQueueCount is the number of queues into which addresses are hashed.
+const addressQueueCount = 1024
+
+// handshakeListener returns connections whose TLS handshake has ended. net/http reports a failed one.
+//
+// Each handshake has its own goroutine, so that its large stack does not last as long as the connection.
+// Only one per core computes at a time, so that a burst does not fill the run queue ahead of the event loop.
+type handshakeListener struct {
+	net.Listener
+	ctx     context.Context
+	config  *tls.Config
+	slots   *computeSlots
+	results chan acceptResult
+}
+
+type acceptResult struct {
+	connection net.Conn
+	err        error
+}
+
+// startHandshakeListener accepts from inner until ctx ends.
+func startHandshakeListener(ctx context.Context, inner net.Listener, config *tls.Config) *handshakeListener {
+	l := &handshakeListener{Listener: inner, ctx: ctx, config: config, slots: newComputeSlots(runtime.GOMAXPROCS(0)), results: make(chan acceptResult)}
+	go l.acceptConnections()
+	return l
+}
+
+// Accept implements net.Listener.
+func (l *handshakeListener) Accept() (net.Conn, error) {
+	select {
+	case result := <-l.results:
+		return result.connection, result.err
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *handshakeListener) acceptConnections() {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err == nil {
+			go l.runHandshake(accepted)
+		} else if !l.deliverResult(acceptResult{err: err}) || errors.Is(err, net.ErrClosed) {
+			return
+		}
+	}
+}
+
+func (l *handshakeListener) runHandshake(accepted net.Conn) {
+	ctx, cancel := context.WithTimeout(l.ctx, headerTimeout)
+	defer cancel()
+	turn := &computeTurn{ctx: ctx, semaphores: l.slots.listSemaphores(peer.ParseAddress(accepted.RemoteAddr().String()))}
+	scheduled := &scheduledConnection{accepted, turn}
+	encrypted := tls.Server(scheduled, l.config)
+	_ = encrypted.HandshakeContext(ctx) // The next call returns the same error.
+	turn.releaseSlots()
+	if scheduled.turn = nil; !l.deliverResult(acceptResult{connection: encrypted}) {
+		_ = accepted.Close()
+	}
+}
+
+func (l *handshakeListener) deliverResult(result acceptResult) bool {
+	select {
+	case l.results <- result:
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
+}
+
+// computeSlots lets one address use every slot, but its further handshakes wait in its own queue.
+type computeSlots struct {
+	seed      maphash.Seed
+	shared    chan struct{}
+	byAddress [addressQueueCount]chan struct{}
+}
+
+func newComputeSlots(slotCount int) *computeSlots {
+	s := &computeSlots{seed: maphash.MakeSeed(), shared: make(chan struct{}, slotCount)}
+	for index := range s.byAddress {
+		s.byAddress[index] = make(chan struct{}, slotCount)
+	}
+	return s
+}
+
+func (s *computeSlots) listSemaphores(address netip.Addr) [2]chan struct{} {
+	return [...]chan struct{}{s.byAddress[maphash.Comparable(s.seed, address)%addressQueueCount], s.shared}
+}
+
+// computeTurn is the hold of one handshake on the first heldCount of its semaphores.
+type computeTurn struct {
+	ctx        context.Context
+	semaphores [2]chan struct{}
+	heldCount  int
+}
+
+func (t *computeTurn) acquireSlots() error {
+	for ; t.heldCount < len(t.semaphores); t.heldCount++ {
+		select {
+		case t.semaphores[t.heldCount] <- struct{}{}:
+		case <-t.ctx.Done():
+			return t.ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (t *computeTurn) releaseSlots() {
+	for ; t.heldCount > 0; t.heldCount-- {
+		<-t.semaphores[t.heldCount-1]
+	}
+}
+
+// scheduledConnection holds the slots of turn from the end of a Read to the next Read or Write, so never
+// while it waits for the client. turn is nil after the handshake.
+type scheduledConnection struct {
+	net.Conn
+	turn *computeTurn
+}
+
+// Read implements net.Conn.
+func (c *scheduledConnection) Read(buffer []byte) (int, error) {
+	if c.turn == nil {
+		return c.Conn.Read(buffer)
+	}
+	c.turn.releaseSlots()
+	byteCount, err := c.Conn.Read(buffer)
+	if err == nil {
+		if err = c.turn.acquireSlots(); err != nil {
+			return 0, err
+		}
+	}
+	return byteCount, err
+}
+
+// Write implements net.Conn.
+func (c *scheduledConnection) Write(data []byte) (int, error) {
+	if c.turn != nil {
+		c.turn.releaseSlots()
+	}
+	return c.Conn.Write(data)
+}
