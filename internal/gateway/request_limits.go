@@ -85,7 +85,7 @@ func (s *service) serveWithinQuotas(next http.Handler, client string, writer *de
 		return err
 	}
 	defer func() { s.requestBytes.release(client, body.byteCount) }()
-	meter := &responseMeter{quota: s.responseBytes, client: client}
+	meter := &responseMeter{quota: s.responseBytes, client: client, writer: writer}
 	defer meter.releaseMessage()
 	metered := request.WithContext(context.WithValue(request.Context(), responseMeterKey{}, meter))
 	metered.Body = body
@@ -118,6 +118,8 @@ type deadlineWriter struct {
 	controller               *http.ResponseController
 	renewedAt                time.Time
 	isMultiplexed, isFlushed bool
+	// isEnding defers flushes, so that the last message of a stream and its trailer share one system call.
+	isEnding bool
 }
 
 func (w *deadlineWriter) Write(data []byte) (int, error) {
@@ -130,14 +132,16 @@ func (w *deadlineWriter) Write(data []byte) (int, error) {
 }
 
 func (w *deadlineWriter) Flush() {
-	w.isFlushed = true
-	_ = w.controller.Flush()
+	if !w.isEnding {
+		w.isFlushed = true
+		_ = w.controller.Flush()
+	}
 }
 
 // drainBuffer waits until the client's HTTP/2 flow control admits the rest of the response. net/http would
 // otherwise wait after the handler, with a goroutine for each stream that no quota counts.
 func (w *deadlineWriter) drainBuffer() {
 	if w.isMultiplexed && !w.isFlushed {
-		w.Flush()
+		_ = w.controller.Flush()
 	}
 }

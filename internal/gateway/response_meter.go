@@ -16,6 +16,7 @@ type responseMeter struct {
 	quota     *quota
 	client    string
 	byteCount int
+	writer    *deadlineWriter
 }
 
 func getResponseMeter(ctx context.Context) *responseMeter {

@@ -92,6 +92,7 @@ func (s *service) streamUpdates(ctx context.Context, stream *connect.ServerStrea
 	for {
 		response := convertUpdates(updates)
 		response.Progress = s.gateway.getProgress()
+		getResponseMeter(ctx).writer.isEnding = len(updates) == count
 		if err := stream.Send(response); err != nil {
 			return err
 		}
