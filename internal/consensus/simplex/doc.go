@@ -23,7 +23,9 @@
 //     still wait for that notarization, so a view takes one message delay instead of two. If the parent
 //     fails, the leader sends one more proposal, with another parent.
 //   - A node may sign Nullify up to L = nullifyLookahead views ahead. It does so for up to f leaders
-//     that are disconnected, have stopped voting or failed recently, so their views cost no delay.
+//     that are disconnected, failed recently, or have voted for neither of the last two notarized blocks. So
+//     the views of dead, slow and returning nodes cost no delay. At least f+1 honest nodes voted for the
+//     last notarized block, and nobody skips them for lagging once their votes have arrived.
 //   - A leader that has neither proposed nor voted since the last notarization gets a shorter timeout.
 //   - It signs Nullify at once after an invalid or conflicting proposal, f+1 Nullify votes, or f+1
 //     Notarize votes for other blocks than its own.

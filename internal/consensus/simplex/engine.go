@@ -73,6 +73,8 @@ type Engine struct {
 	// finalized is the highest known finalization, which may be ahead of Chain. It closes all views
 	// up to its own. notarized is the highest notarization, or finalized if that is not lower.
 	finalized, notarized *Certificate
+	// previousNotarizedView is the view of the certificate that notarized replaced.
+	previousNotarizedView uint64
 	// rounds holds views above finalized, and blocks holds blocks above the tip of Chain.
 	rounds       map[uint64]*round
 	blocks       map[protocol.Hash]*pendingBlock
@@ -112,9 +114,6 @@ type peerState struct {
 	nextStoredView uint64
 	// launchSignature is the synced, unverified signature of the peer on launchBallot, or nil.
 	launchSignature *bls.Signature
-	// heardAt and heardStep are the time and the pacemaker's step of the peer's last current vote.
-	heardAt   time.Time
-	heardStep uint64
 	// failureCount counts the peer's views that failed since its last success as a leader.
 	failureCount    int
 	skipThroughView uint64

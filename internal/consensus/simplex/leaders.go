@@ -11,12 +11,8 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-const (
-	// silentSteps is the number of pacemaker steps without a vote after which a node is inactive.
-	silentSteps = 2
-	// A leader is skipped for 4^failureCount cycles, with failureCount at most maxFailureCount.
-	maxFailureCount = 4
-)
+// A leader is skipped for 4^failureCount cycles, with failureCount at most maxFailureCount.
+const maxFailureCount = 4
 
 // LeaderSchedule gives each node one view in each cycle of n views, in an order that differs
 // between cycles, so that nodes which fail together do not lead consecutive views.
@@ -58,16 +54,20 @@ func (s *LeaderSchedule) shuffleLeaders(cycle uint64) []int {
 	return leaders
 }
 
-// listSkippedLeaders returns at most f nodes: the inactive ones, then the penalized ones with the
-// most failures. It returns none unless a quorum is active, since the fault may then be local.
+// isLagging reports whether a peer is too far behind to lead in time, be it slow, dead or catching up: it
+// has voted for neither of the last two notarized blocks, or has not passed the last one within a timeout.
+func (e *Engine) isLagging(state *peerState) bool {
+	return state.latestVotes[Notarize].View < e.previousNotarizedView || e.pacemaker.isStalled && state.view <= e.notarized.View
+}
+
+// listSkippedLeaders returns at most f nodes: the lagging ones, then the penalized ones with the
+// most failures. It returns none if more than f lag, since the fault may then be local.
 func (e *Engine) listSkippedLeaders() bitmap.Bitmap {
 	var skipped bitmap.Bitmap
 	var penalized []int
-	silentBefore := e.env.Now().Add(-e.pacemaker.getBaseTimeout())
 	for _, id := range e.others {
 		state := &e.peers[id.Index]
-		isSilent := state.heardStep+silentSteps <= e.pacemaker.step && state.heardAt.Before(silentBefore)
-		if isSilent || !e.env.GetLink(id).Up {
+		if e.isLagging(state) || !e.env.GetLink(id).Up {
 			skipped.Set(id.Index)
 		} else if state.skipThroughView >= e.view {
 			penalized = append(penalized, id.Index)

@@ -31,8 +31,8 @@ type pacemaker struct {
 	latency time.Duration
 	// timeoutCount counts the views that timed out since the last finalization.
 	timeoutCount int
-	// step counts notarizations and timeouts. Unlike a skipped view, each takes a round of messages.
-	step uint64
+	// isStalled is true if a view has timed out since the highest notarization.
+	isStalled bool
 }
 
 func newPacemaker(committee *protocol.Committee) pacemaker {
@@ -52,7 +52,6 @@ func (p *pacemaker) getTimeout() time.Duration {
 // recordNotarization updates the estimate, which rises faster than it falls. A view that timed out
 // gives no sample, because it may span a partition.
 func (p *pacemaker) recordNotarization(r *round, now time.Time) {
-	p.step++
 	if r.votedAt.IsZero() || r.cast[Nullify] != nil {
 		return
 	}
@@ -77,15 +76,20 @@ func (e *Engine) enterView() {
 		e.metrics.views.Add(float64(view - e.view))
 	}
 	e.view = view
+	e.skipLeaders()
+	e.viewTimer.set(e.env, e.pacemaker.getTimeout()-e.pacemaker.idleInterval, e.checkLeader)
+}
+
+// skipLeaders votes Nullify in each view of the lookahead that is not expected to succeed in time.
+func (e *Engine) skipLeaders() {
 	skipped := e.listSkippedLeaders()
-	for ahead := view; ahead <= view+nullifyLookahead; ahead++ {
+	for ahead := e.view; ahead <= e.view+nullifyLookahead; ahead++ {
 		// If more than f nodes cannot vote Notarize, their Nullify votes end the view without a timeout.
 		if skipped.Has(e.schedule.GetLeader(ahead)) || e.record.mayHaveForgotten(Notarize, ahead) {
 			e.castVote(Ballot{Kind: Nullify, View: ahead})
 		}
 		e.nullifyIfFailing(ahead)
 	}
-	e.viewTimer.set(e.env, e.pacemaker.getTimeout()-e.pacemaker.idleInterval, e.checkLeader)
 }
 
 // checkLeader grants the idle interval only to a leader that has proposed, or has voted since the
@@ -102,12 +106,13 @@ func (e *Engine) checkLeader() {
 func (e *Engine) handleTimeout() {
 	e.metrics.timeouts.Inc()
 	e.env.Logger().Debug("view timed out", "view", e.view, "leader", e.schedule.GetLeader(e.view))
-	e.pacemaker.step++
+	e.pacemaker.isStalled = true
 	e.pacemaker.timeoutCount++
 	if e.getRound(e.view).cast[Nullify] != nil {
 		e.resendVotes()
 	} else {
 		e.failView(e.view)
+		e.skipLeaders()
 		e.signVotes()
 	}
 	e.scheduleResend()

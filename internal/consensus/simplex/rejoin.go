@@ -214,9 +214,6 @@ func (e *Engine) finishRejoin(record *rejoinRecord) {
 	if e.readyView = e.finalized.View; record.floor != nil {
 		e.readyView = max(e.readyView, record.floor.View+forgottenViews[Finalize])
 	}
-	for index := range e.peers {
-		e.peers[index].heardAt = e.env.Now()
-	}
 	for _, view := range e.listViews() {
 		for _, t := range e.rounds[view].tallies {
 			e.aggregateVotes(t)

@@ -22,9 +22,6 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 		return
 	}
 	state.view = max(state.view, message.View)
-	if message.View+nullifyLookahead >= e.view {
-		state.heardAt, state.heardStep = e.env.Now(), e.pacemaker.step
-	}
 	for index, vote := range message.Votes {
 		e.rememberVote(sender.Index, vote)
 		if e.isInWindow(vote.View, voteWindow) {
@@ -117,6 +114,9 @@ func (e *Engine) indexCertificate(certificate *Certificate) {
 		e.getRound(certificate.View).certificates[certificate.Kind] = certificate
 	}
 	if certificate.Kind != Nullify && certificate.View >= e.notarized.View {
+		if certificate.View > e.notarized.View {
+			e.previousNotarizedView, e.pacemaker.isStalled = e.notarized.View, false
+		}
 		e.notarized = certificate
 	}
 }
