@@ -96,6 +96,9 @@ func (e *Engine) appendBlocks(blocks []*protocol.Block, finalization protocol.Qu
 	if pending := e.blocks[e.Chain.GetTipID()]; pending != nil {
 		e.tipArrivedAt = pending.arrivedAt
 	}
+	if len(blocks[len(blocks)-1].Payload.Batches) > 0 {
+		e.lastBusyID = e.Chain.GetTipID()
+	}
 	e.OnFinalized(blocks)
 	e.metrics.height.Set(float64(e.Chain.GetTip().Height))
 	e.pruneBlocks()

@@ -79,6 +79,8 @@ type Engine struct {
 	rounds       map[uint64]*round
 	blocks       map[protocol.Hash]*pendingBlock
 	tipArrivedAt time.Time
+	// lastBusyID is the ID of the latest tip that had batches.
+	lastBusyID protocol.Hash
 
 	// rejoin is nil once the node may vote. record is nil while the disk is empty or old.
 	rejoin *rejoinState

@@ -3,6 +3,8 @@ package simplex
 import (
 	"testing"
 	"time"
+
+	"github.com/remint/remint/internal/protocol"
 )
 
 func TestLeaderIsSkippedAfterMissingTwoNotarizations(t *testing.T) {
@@ -34,5 +36,18 @@ func TestLeaderIsSkippedAfterMissingTwoNotarizations(t *testing.T) {
 		if f.RunFor(50 * time.Millisecond); (countSkips() > 0) != isSkipExpected {
 			t.Errorf("after the notarization of view %d: sentVotes=%v, but isSkipExpected=%t", parent.View, f.sentVotes, isSkipExpected)
 		}
+	}
+}
+
+func TestNoIdleIntervalFollowsABlockWithBatches(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.makeProposal(f.engine.Chain.GetTip())
+	proposal.Block.Payload.Batches = []protocol.BatchHeader{{TransactionCount: 1}}
+	proposal.Block.Header.PayloadHash = proposal.Block.Payload.ComputeHash()
+	f.sendProposal(proposal)
+	f.peers[f.engine.schedule.GetLeader(2)].Send(&Votes{View: 2}, f.subject.ID())
+	f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: proposal.Block.Header.ComputeID()})
+	if f.RunFor(f.engine.pacemaker.getTimeout() - minIdleInterval + f.engine.pacemaker.blockInterval); !f.hasSent(Nullify, 2) {
+		t.Errorf("sentVotes=%v, expected Nullify in view 2", f.sentVotes)
 	}
 }

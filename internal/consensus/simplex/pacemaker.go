@@ -92,15 +92,26 @@ func (e *Engine) skipLeaders() {
 	}
 }
 
-// checkLeader grants the idle interval only to a leader that has proposed, or has voted since the
+// checkLeader grants more time only to a leader that has proposed, or has voted since the
 // highest notarization. Any other has probably crashed, which its link shows only a second later.
 func (e *Engine) checkLeader() {
-	leader := e.schedule.GetLeader(e.view)
-	if leader == e.self || len(e.getRound(e.view).proposals) > 0 || e.peers[leader].view > e.notarized.View || e.notarized.View == 0 {
+	switch leader := e.schedule.GetLeader(e.view); {
+	case len(e.getRound(e.view).proposals) > 0:
 		e.viewTimer.set(e.env, e.pacemaker.idleInterval, e.handleTimeout)
-	} else {
+	case leader == e.self || e.peers[leader].view > e.notarized.View || e.notarized.View == 0:
+		e.viewTimer.set(e.env, e.getMaxProposalDelay(e.notarized.BlockID), e.handleTimeout)
+	default:
 		e.handleTimeout()
 	}
+}
+
+// getMaxProposalDelay returns how long a leader without work waits after the block with parentID. After a
+// block with batches the network is busy, and an empty pool says only that this leader lacks certificates.
+func (e *Engine) getMaxProposalDelay(parentID protocol.Hash) time.Duration {
+	if e.lastBusyID == parentID || e.blocks[parentID] != nil && len(e.blocks[parentID].Payload.Batches) > 0 {
+		return e.pacemaker.blockInterval
+	}
+	return e.pacemaker.idleInterval
 }
 
 func (e *Engine) handleTimeout() {

@@ -201,8 +201,8 @@ func (e *Engine) needsProposal(r *round, parent protocol.Hash) bool {
 	})
 }
 
-// proposeBlock proposes once the block interval has passed and there is work, or once the idle
-// interval has passed.
+// proposeBlock proposes once the block interval has passed and there is work, or once
+// getMaxProposalDelay has passed.
 func (e *Engine) proposeBlock() {
 	e.awaitingWork = false
 	view, parentID, found := e.findProposalSlot()
@@ -220,9 +220,9 @@ func (e *Engine) proposeBlock() {
 		return
 	}
 	block, evidence, hasWork := e.Application.BuildBlock(ancestors)
-	if !hasWork && age < e.pacemaker.idleInterval {
+	if delay := e.getMaxProposalDelay(parentID); !hasWork && age < delay {
 		e.awaitingWork = true
-		e.proposalTimer.set(e.env, e.pacemaker.idleInterval-age, e.advance)
+		e.proposalTimer.set(e.env, delay-age, e.advance)
 		return
 	}
 	header := &block.Header
