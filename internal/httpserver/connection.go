@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -88,6 +89,18 @@ func (c *connection) resetInput(isHandlerReading bool) {
 	c.setInput(0)
 }
 
+// settlingBody deducts from its connection's input the bytes that the handler has read, and bounds itself.
+type settlingBody struct {
+	io.ReadCloser
+	connection *connection
+}
+
+func (b settlingBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	b.connection.addInput(-byteCount)
+	return byteCount, err
+}
+
 type connectionKey struct{}
 
 func attachConnection(ctx context.Context, accepted net.Conn) context.Context {
@@ -103,6 +116,8 @@ func settleInput(next http.Handler) http.Handler {
 		c := request.Context().Value(connectionKey{}).(*connection)
 		if request.ProtoMajor == 1 {
 			c.resetInput(true)
+		} else {
+			request.Body = settlingBody{request.Body, c}
 		}
 		// An HTTP/2 stream that the client has reset ends although earlier frames are still queued.
 		if next.ServeHTTP(writer, request); request.ProtoMajor == 1 || request.Context().Err() == nil {

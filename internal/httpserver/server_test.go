@@ -87,7 +87,10 @@ func TestUnfinishedLargeHeadersAreLimitedAndShared(t *testing.T) {
 func TestStreamsBeyondTheLimitUseFurtherConnections(t *testing.T) {
 	const connectionCount = 3
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// The bodies of a connection exceed maxSmallInputBytes, but need no second slot once they are read.
+		_, _ = io.Copy(io.Discard, request.Body)
 		writer.Header().Set("Remote-Address", request.RemoteAddr)
+		_, _ = writer.Write(make([]byte, 50))
 		writer.(http.Flusher).Flush()
 		<-request.Context().Done()
 	})
@@ -98,7 +101,7 @@ func TestStreamsBeyondTheLimitUseFurtherConnections(t *testing.T) {
 	client.Protocols.SetUnencryptedHTTP2(true)
 	streamCounts := map[string]int{}
 	for range connectionCount * maxConnectionStreams {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address, nil)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address, strings.NewReader(strings.Repeat("x", 100)))
 		require.NoError(t, err)
 		response, err := client.RoundTrip(request)
 		require.NoError(t, err)
