@@ -12,12 +12,17 @@ import (
 const (
 	maxJobTasks = 128
 	maxJobBytes = 1 << 20
+	// fixedPairingCount is the cost, in approvals, of the draw and the executor signatures in evidence.
+	fixedPairingCount = 4
+)
 
-	// The estimated core time of each part of a task. They size jobs and credits, nothing else.
-	iterationCost = 100 * time.Nanosecond
-	checkCost     = 20 * time.Microsecond
-	approvalCost  = 500 * time.Microsecond
-	taskCost      = 3 * time.Microsecond
+// costTable is the estimated core time of each part of a task, on a fast machine. It affects only scheduling.
+type costTable struct{ task, check, iteration, approval time.Duration }
+
+var (
+	defaultCosts = costTable{task: 3 * time.Microsecond, check: 20 * time.Microsecond, iteration: 100 * time.Nanosecond, approval: 500 * time.Microsecond}
+	// costs differs from defaultCosts only in the drop day model.
+	costs = defaultCosts
 )
 
 // priority orders jobs, most urgent first.
@@ -56,15 +61,15 @@ func (t *task) Code(c *wire.Codec) {
 }
 
 func (t *task) estimateCost(work uint64) time.Duration {
-	cost := taskCost
+	cost := costs.task
 	if t.needsCheck {
-		cost += checkCost
+		cost += costs.check
 	}
 	if t.needsRun {
-		cost += time.Duration(work) * iterationCost
+		cost += time.Duration(work) * costs.iteration
 	}
 	if t.evidence != nil {
-		cost += time.Duration(len(t.evidence.Approvals)) * approvalCost
+		cost += time.Duration(len(t.evidence.Approvals)+fixedPairingCount) * costs.approval
 	}
 	return cost
 }

@@ -58,6 +58,9 @@ func computeWork(role peer.Role, counts meter.Counts, contractCost time.Duration
 	if role == peer.Consensus {
 		return serial + checks*signatureCost, parallel // These are tags, not transactions.
 	}
+	if role == peer.Worker || role == peer.Executor && commits == 0 && runs > 0 {
+		return serial + parallel + scale*checks*signatureCost, 0 // A runner gives each call one core.
+	}
 	if role == peer.Verifier {
 		serial += scale * checks * proofCost
 	}
