@@ -30,7 +30,6 @@ func startChangingNetwork(t *testing.T, faults ...fault) *changingNetwork {
 	directory := reserveSlots(t, small.slotCount)
 	basePort := lockPortBlock(t, membershipFirstPort, membershipBlockPortCount, membershipBlockCount)
 	c := &changingNetwork{network: newNetwork(t, directory), nextPort: basePort + membershipBlockPortCount/2}
-	// Workers do not follow epochs, so their executors must not depend on their members.
 	size := small
 	size.roleCounts += " worker=4"
 	c.generateAndStart(size, basePort, faults)
@@ -171,6 +170,12 @@ func TestReplaceNodeOfEachRoleUnderLoad(t *testing.T) {
 	if members := string(runCommand(t, "membership", "show", "--dir", c.directory)); !strings.HasPrefix(members, "epoch 2,") || !strings.Contains(members, address) {
 		t.Errorf("show printed %q, expected epoch 2 and address %s", members, address)
 	}
+
+	// A worker stores no epoch. After a restart it learns both, and accepts the new members' approvals.
+	c.killNodes("worker-2")
+	c.startNodes("worker-2")
+	c.waitForEpoch("worker-1", "worker-2")
+	c.waitForIncrease("remint_execution_delegated_evidence_total", "executor-2")
 
 	// Every block and result now needs the nodes that joined or returned.
 	c.waitForIncrease("remint_executor_transactions_total", "executor-1")

@@ -109,6 +109,7 @@ func (b *blockExecution) startPass() {
 			b.engine.metrics.rounds.Inc()
 			b.engine.pool.submitRound(result.critical, result.tasks, b.block.Header.TimeMs)
 		}
+		b.engine.pool.copyAwaitedJob()
 		if len(b.inbox) > 0 {
 			b.startPass()
 		}

@@ -46,7 +46,7 @@ func NewEngine(env node.Env, config Config) *Engine {
 	e.speculator = newSpeculator(env, config.Committee, e.metrics)
 	e.pool = newPool(env, config, e.metrics)
 	e.pool.takeSpeculativeTasks, e.pool.deliverResults = e.speculator.takeTasks, e.deliverResults
-	e.pool.estimateBacklogCost = e.speculator.estimateBacklogCost
+	e.pool.estimateBacklogCost, e.pool.isAwaited = e.speculator.estimateBacklogCost, e.isAwaited
 	return e
 }
 
@@ -119,6 +119,15 @@ func (e *Engine) RetainRuns() (release func()) {
 			e.speculator.retireTransactions(b.transition, false)
 		}
 	}
+}
+
+func (e *Engine) isAwaited(job *Job) bool {
+	for index := 0; e.current != nil && index < len(job.tasks); index++ {
+		if e.current.findCandidate(job.tasks[index].id) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // deliverResults passes each result to the speculator and to the current block, by transaction ID.

@@ -165,17 +165,6 @@ func TestEngineRefusesWrongParent(t *testing.T) {
 	s.newReference(t).checkOutput(t, s.blocks[0], c.executeBlock(t, s.blocks[0]))
 }
 
-func TestEvidenceIsDelegatedOnlyInTheEpochThatWorkersKnow(t *testing.T) {
-	for epoch, expected := range []bool{true, false} {
-		s := generateScenario(0)
-		s.committee.Epoch = uint64(epoch)
-		approved := &protocol.ApprovedResult{Approvals: make([]protocol.QuorumSignature, 1)}
-		if isDelegated := newCluster(t, s, 0, 1).engine.DelegateEvidence(approved, func(bool) {}); isDelegated != expected {
-			t.Errorf("epoch=%d: isDelegated=%t, expected %t", epoch, isDelegated, expected)
-		}
-	}
-}
-
 func FuzzWorkerMessages(f *testing.F) {
 	s := generateScenario(1)
 	c := newCluster(f, s, 1, 1)
@@ -185,6 +174,9 @@ func FuzzWorkerMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if result := new(execution.JobResult); wire.Decode(data, result) == nil && !bytes.Equal(wire.Encode(result), data) {
 			t.Fatalf("JobResult %x is not canonical", data)
+		}
+		if update := new(execution.EpochUpdate); wire.Decode(data, update) == nil && !bytes.Equal(wire.Encode(update), data) {
+			t.Fatalf("EpochUpdate %x is not canonical", data)
 		}
 		var job execution.Job
 		if wire.Decode(data, &job) != nil {
@@ -283,7 +275,7 @@ func TestSpeculationRunsLocallyOnlyAboveBacklogLimit(t *testing.T) {
 		c, g := newCluster(t, s, 1, 1), newTraffic(s.committee, uint64(s.accountCount), 0)
 		c.workers[0].Pause()
 		c.speculateBlock(g.generateBlock(workloads[0], 1, transactionCount, 64))
-		c.world.RunFor(100 * time.Millisecond)
+		c.world.RunFor(40 * time.Millisecond) // No job is overdue yet.
 		if runCount := getMetric(t, c.executor.Metrics(), "remint_execution_runs_total"); (runCount > 0) != expectsLocalRuns {
 			t.Errorf("transactionCount=%d: runs_total=%v, expected local runs: %t", transactionCount, runCount, expectsLocalRuns)
 		}

@@ -96,8 +96,10 @@ func (r *taskResult) Code(c *wire.Codec) {
 
 // Job is a list of tasks with all of their inputs. A job without tasks probes a worker.
 type Job struct {
-	id          uint64
-	priority    priority
+	id       uint64
+	priority priority
+	// epoch selects the committee that checks evidence.
+	epoch       uint64
 	environment runEnvironment
 	tasks       []task
 	// onVerified, which is not transmitted, is set if the only task has evidence.
@@ -116,16 +118,25 @@ func (j *Job) Code(c *wire.Codec) {
 	if j.priority >= priorityCount {
 		c.Reject("job has priority %d, expected less than %d", j.priority, priorityCount)
 	}
+	wire.Uint(c, &j.epoch)
 	j.environment.Code(c)
 	wire.List(c, &j.tasks, maxJobTasks)
 }
 
-// JobResult has one result for each task of a Job.
+// runnerStatus is what a Runner reports with each result.
+type runnerStatus struct {
+	coreCount, slowdownPercent uint16
+	// isIdle is true if the Runner has answered every job that it received.
+	isIdle bool
+	// epoch is the latest one whose committee the Runner knows.
+	epoch uint64
+}
+
+// JobResult has one result for each task of a Job, or none if the Runner refused it.
 type JobResult struct {
-	id uint64
-	// coreCount is the size of the Runner, from which the executor derives the worker's credit.
-	coreCount uint16
-	results   []taskResult
+	id      uint64
+	status  runnerStatus
+	results []taskResult
 }
 
 // Spec implements node.Message.
@@ -136,6 +147,9 @@ func (*JobResult) Spec() node.MessageSpec {
 // Code implements wire.Coder.
 func (r *JobResult) Code(c *wire.Codec) {
 	wire.Uint(c, &r.id)
-	wire.Uint(c, &r.coreCount)
+	wire.Uint(c, &r.status.coreCount)
+	wire.Uint(c, &r.status.slowdownPercent)
+	c.Bool(&r.status.isIdle)
+	wire.Uint(c, &r.status.epoch)
 	wire.List(c, &r.results, maxJobTasks)
 }

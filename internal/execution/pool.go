@@ -20,59 +20,40 @@ const (
 	maxSpeculativeJobCost = 34 * time.Millisecond
 	// localCoreCredit is the work per local core that finishes within one round trip to a worker.
 	localCoreCredit = 4 * time.Millisecond
-	// speculativeCreditFactor scales a worker's credit for speculation, whose jobs are larger and
-	// arrive in bursts.
-	speculativeCreditFactor = 2
-	// maxBacklogCreditFactor bounds the speculation that waits for the workers, as a multiple of
-	// their credit: about 56 ms. Only the excess runs on the local cores.
-	maxBacklogCreditFactor = 4
-	// maxRemoteAttempts is the number of timeouts after which a job runs only locally.
+	// maxUrgentQueueTime is the queue time below which a worker gets another urgent job. It covers a
+	// round trip and the signature check of that job, so that the worker does not idle.
+	maxUrgentQueueTime = 14 * time.Millisecond
+	// maxSpeculativeQueueTime is larger, because speculative jobs are larger and arrive in bursts.
+	maxSpeculativeQueueTime = 2 * maxUrgentQueueTime
+	// maxBacklogTime bounds the speculation that waits for the workers. Only the excess runs locally.
+	maxBacklogTime = 56 * time.Millisecond
+	// maxRemoteAttempts is the number of workers that get a job before it runs only locally.
 	maxRemoteAttempts = 2
 )
 
-// pooledJob is a job that awaits or occupies a target.
+// pooledJob is a job that awaits or occupies targets.
 type pooledJob struct {
 	Job
-	cost         time.Duration
-	timeoutCount int
+	cost               time.Duration
+	remoteAttemptCount int
+	// isLocal is set once the job has started on the local cores, which always answer.
+	isQueued, isLocal, isAnswered bool
 }
 
-// load is the estimated core time of the jobs that a target has not answered.
-type load struct {
-	// credit is the load below which the target gets another job. It is 0 for a suspended worker.
-	credit              time.Duration
-	urgent, speculative time.Duration
-}
+// dependsOnWorkers reports whether only a worker's result can answer the job.
+func (j *pooledJob) dependsOnWorkers() bool { return !j.isQueued && !j.isLocal && !j.isAnswered }
 
-func (l *load) addJob(job *pooledJob, sign time.Duration) {
-	if job.priority == prioritySpeculative {
-		l.speculative += sign * max(job.cost, minJobCost)
-	} else {
-		l.urgent += sign * max(job.cost, minJobCost)
-	}
-}
-
-// getUsage returns the used fraction of the credit. Urgent jobs overtake speculative ones, so they
-// have the whole credit to themselves.
-func (l *load) getUsage(isSpeculative bool) float64 {
-	switch {
-	case l.credit == 0:
-		return 1
-	case isSpeculative:
-		return float64(l.urgent+l.speculative) / float64(l.credit)
-	}
-	return float64(l.urgent) / float64(l.credit)
-}
-
-// pool distributes jobs over the local cores and the workers. A target gets jobs only while it has
-// credit, so a faster one gets more. Every job is answered exactly once, unless dropUrgentJobs
-// removes it. Its methods run on the event loop.
+// pool distributes jobs over the local cores and the workers. A job goes to the target that will finish
+// it first, by the speed that each reports. It runs a second time if a worker is overdue, or if the
+// current block waits for it and the local cores are idle. The first result counts, so every job is
+// answered exactly once, unless dropUrgentJobs removes it. Its methods run on the event loop.
 type pool struct {
 	env        node.Env
+	committee  *protocol.Committee
 	parameters *protocol.Parameters
 	metrics    *metrics
 	runner     *Runner
-	local      load
+	local      target
 	workers    []*remoteWorker
 	// queue holds the urgent and the retried jobs that await a target.
 	queue     []*pooledJob
@@ -81,7 +62,9 @@ type pool struct {
 	takeSpeculativeTasks func() []task
 	// estimateBacklogCost returns the core time of the speculation that awaits a job.
 	estimateBacklogCost func() time.Duration
-	deliverResults      func(job *Job, results []taskResult)
+	// isAwaited reports whether the current block contains a transaction of job.
+	isAwaited      func(job *Job) bool
+	deliverResults func(job *Job, results []taskResult)
 }
 
 func newPool(env node.Env, config Config, metrics *metrics) *pool {
@@ -92,17 +75,16 @@ func newPool(env node.Env, config Config, metrics *metrics) *pool {
 		}
 	}
 	p := &pool{
-		env: env, parameters: &config.Committee.Parameters, metrics: metrics,
+		env: env, committee: config.Committee, parameters: &config.Committee.Parameters, metrics: metrics,
 		runner: NewRunner(env, config.Committee, coreCount),
-		// The extra job keeps the cores busy during the signature check of the next one.
-		local: load{credit: time.Duration(coreCount)*localCoreCredit + maxJobCost},
+		local:  target{coreCount: coreCount, slowdown: 1},
 		// A random start keeps results that were meant for a previous process from matching a job.
-		nextJobID: env.Random().Uint64(),
+		nextJobID: env.Random().Uint64() >> 1,
 	}
 	node.Handle(env, p.handleJobResult, peer.Worker)
 	env.Connect(config.Workers...)
 	for _, id := range config.Workers {
-		worker := &remoteWorker{id: id, jobs: map[uint64]*remoteJob{}, timeout: initialJobTimeout}
+		worker := &remoteWorker{id: id, target: target{slowdown: 1}}
 		p.workers = append(p.workers, worker)
 		p.probeWorker(worker, minProbeInterval)
 	}
@@ -115,7 +97,7 @@ func (p *pool) getTinyRoundCost() time.Duration {
 }
 
 func (p *pool) newJob(tasks []task, priority priority, timeMs uint64) *pooledJob {
-	job := Job{priority: priority, environment: makeRunEnvironment(p.parameters, timeMs), tasks: tasks}
+	job := Job{priority: priority, epoch: p.committee.Epoch, environment: makeRunEnvironment(p.parameters, timeMs), tasks: tasks}
 	return &pooledJob{Job: job, cost: estimateTotalCost(tasks, p.parameters.Work)}
 }
 
@@ -125,7 +107,7 @@ func (p *pool) submitRound(critical, tasks []task, timeMs uint64) {
 		p.runLocally(p.newJob(critical, priorityCritical, timeMs))
 	}
 	cost := estimateTotalCost(tasks, p.parameters.Work)
-	if len(tasks) > 0 && cost+p.local.urgent <= p.getTinyRoundCost() && len(tasks) <= maxJobTasks {
+	if len(tasks) > 0 && p.local.estimateDuration(cost, false) <= localCoreCredit && len(tasks) <= maxJobTasks {
 		p.runLocally(p.newJob(tasks, priorityUrgent, timeMs))
 		return
 	}
@@ -135,7 +117,8 @@ func (p *pool) submitRound(critical, tasks []task, timeMs uint64) {
 		for taken := time.Duration(0); taken < jobCost && count < min(len(tasks), maxJobTasks); count++ {
 			taken += tasks[count].estimateCost(p.parameters.Work)
 		}
-		p.queue, tasks = append(p.queue, p.newJob(tasks[:count], priorityUrgent, timeMs)), tasks[count:]
+		job := p.newJob(tasks[:count], priorityUrgent, timeMs)
+		p.queue, tasks, job.isQueued = append(p.queue, job), tasks[count:], true
 	}
 	p.dispatchJobs()
 }
@@ -145,70 +128,95 @@ func (p *pool) dropUrgentJobs() {
 	p.queue = slices.DeleteFunc(p.queue, func(job *pooledJob) bool { return job.priority != prioritySpeculative })
 }
 
-// dispatchJobs hands out queued jobs, and then speculative ones, while a target has credit.
+// dispatchJobs hands out queued jobs, copies of awaited ones and then speculative ones, while a target
+// has space.
 func (p *pool) dispatchJobs() {
 	for len(p.queue) > 0 {
 		job := p.queue[0]
-		worker, hasCredit := p.chooseTarget(false)
-		if !hasCredit {
+		if !job.isAnswered && !p.startQueuedJob(job) {
 			return
 		}
-		if p.queue = p.queue[1:]; job.timeoutCount >= maxRemoteAttempts {
-			worker = nil
-		}
-		p.startJob(job, worker)
+		p.queue, job.isQueued = p.queue[1:], false
 	}
+	p.copyAwaitedJob()
 	for {
-		worker, hasCredit := p.chooseTarget(true)
-		if !hasCredit {
+		// Speculation takes local cores only if the workers are saturated, because the executor needs
+		// them for its critical path.
+		worker, _ := p.chooseWorker(maxSpeculativeJobCost, true)
+		if worker == nil && (!p.hasLocalSpace(true) || float64(p.estimateBacklogCost()) <= p.sumWorkerSpeed()*float64(maxBacklogTime)) {
 			return
 		}
 		tasks := p.takeSpeculativeTasks()
 		if len(tasks) == 0 {
 			return
 		}
-		p.startJob(p.newJob(tasks, prioritySpeculative, getTimeMs(p.env)), worker)
+		if job := p.newJob(tasks, prioritySpeculative, getTimeMs(p.env)); worker == nil {
+			p.runLocally(job)
+		} else {
+			p.sendJob(job, worker)
+		}
 	}
 }
 
-// chooseTarget returns the least loaded target, nil for the local cores. Speculation takes local
-// cores only if the workers are saturated, because the executor needs them for its critical path.
-func (p *pool) chooseTarget(isSpeculative bool) (chosen *remoteWorker, hasCredit bool) {
-	lowest, totalCredit := 1.0, time.Duration(0)
-	for _, worker := range p.workers {
-		usage := worker.getUsage(isSpeculative)
-		if isSpeculative {
-			usage /= speculativeCreditFactor
-		}
-		if totalCredit += worker.credit; worker.credit > 0 && usage < lowest {
-			chosen, lowest = worker, usage
-		}
-	}
-	isLocalPreferred := p.local.getUsage(false) <= lowest
-	if isSpeculative {
-		isLocalPreferred = chosen == nil && p.estimateBacklogCost() > maxBacklogCreditFactor*totalCredit
-	}
-	if isLocalPreferred && p.local.getUsage(isSpeculative) < 1 {
-		return nil, true
-	}
-	return chosen, chosen != nil
-}
-
-func (p *pool) startJob(job *pooledJob, worker *remoteWorker) {
-	if worker == nil {
+// startQueuedJob gives job to the target that will finish it first, and returns false if none has space.
+func (p *pool) startQueuedJob(job *pooledJob) bool {
+	worker, duration := p.chooseWorker(job.cost, false)
+	switch {
+	case job.remoteAttemptCount >= maxRemoteAttempts || job.onVerified != nil,
+		p.hasLocalSpace(false) && (worker == nil || p.local.estimateDuration(job.cost, false) <= duration):
 		p.runLocally(job)
-	} else {
+	case worker != nil:
 		p.sendJob(job, worker)
+	default:
+		return false
+	}
+	return true
+}
+
+// hasLocalSpace allows one job beyond localCoreCredit, which keeps the cores busy during the
+// signature check of the next one.
+func (p *pool) hasLocalSpace(isSpeculative bool) bool {
+	return p.local.estimateDuration(-maxJobCost, isSpeculative) < localCoreCredit
+}
+
+// copyAwaitedJob gives idle local cores the remote job for which the current block will wait longest,
+// if they will finish it first. A job that is late by some time is expected to take that time again.
+func (p *pool) copyAwaitedJob() {
+	if p.local.urgent+p.local.speculative > 0 {
+		return
+	}
+	var chosen *pooledJob
+	now, maxGain := p.env.Now(), time.Duration(0)
+	for _, worker := range p.workers {
+		for _, job := range worker.jobs {
+			gain := job.expectedAt.Sub(now).Abs() - p.local.estimateDuration(job.cost, false) - localCoreCredit
+			if gain > maxGain && job.dependsOnWorkers() && p.isAwaited(&job.Job) {
+				chosen, maxGain = job.pooledJob, gain
+			}
+		}
+	}
+	if chosen != nil {
+		p.metrics.retriedJobs.Inc()
+		p.runLocally(chosen)
 	}
 }
 
 func (p *pool) runLocally(job *pooledJob) {
+	job.isLocal = true
 	p.local.addJob(job, +1)
 	p.runner.Submit(&job.Job, func(result *JobResult) {
 		p.local.addJob(job, -1)
-		p.deliverResults(&job.Job, result.results)
+		p.local.slowdown = p.runner.speed.getSlowdown()
+		p.answerJob(job, result.results)
 		p.dispatchJobs()
 	})
+}
+
+func (p *pool) answerJob(job *pooledJob, results []taskResult) {
+	if !job.isAnswered {
+		job.isAnswered = true
+		p.deliverResults(&job.Job, results)
+	}
 }
 
 func getTimeMs(env node.Env) uint64 { return uint64(env.Now().UnixMilli()) }

@@ -122,8 +122,8 @@ func (r *contractRun) findWrite() *hostCall {
 // inputValues holds the value of each contract.AppendInputs key, after the fee.
 type inputValues [contract.MaxInputs][]byte
 
-// runEnvironment is what a run takes from its block and epoch. Each Job carries one, because workers
-// do not follow epochs.
+// runEnvironment is what a run takes from its block and epoch. Each Job carries one, so that a run
+// never depends on the epoch that its worker has reached.
 type runEnvironment struct {
 	rules        protocol.RulesVersion
 	work, timeMs uint64

@@ -23,6 +23,8 @@ type Runner struct {
 	committee            *protocol.Committee
 	coreCount, busyCount int
 	submittedCount       int
+	speed                speedMeter
+	isChangingEpoch      bool
 	// queue holds the unfinished jobs in ascending order of rank.
 	queue []*runningJob
 }
@@ -30,10 +32,11 @@ type Runner struct {
 // runningJob is a job in a Runner. Its signatures are checked as one batch, and then its tasks run
 // in slices on any free cores. Each slice writes only its own elements of result.
 type runningJob struct {
-	job    *Job
-	result *JobResult
-	done   func(*JobResult)
-	rank   int
+	job       *Job
+	committee *protocol.Committee
+	result    *JobResult
+	done      func(*JobResult)
+	rank      int
 
 	needsCheck, isChecking      bool
 	startedCount, finishedCount int
@@ -50,16 +53,21 @@ func NewRunner(env node.Env, committee *protocol.Committee, coreCount int) *Runn
 // CountJobs returns the number of unfinished jobs, which the caller of Submit bounds.
 func (r *Runner) CountJobs() int { return len(r.queue) }
 
-// Submit executes job and calls done on the loop: before it returns if job has no tasks.
+func (r *Runner) getStatus() runnerStatus {
+	return runnerStatus{coreCount: uint16(r.coreCount), slowdownPercent: uint16(100 * r.speed.getSlowdown()), isIdle: len(r.queue) == 0, epoch: r.committee.Epoch}
+}
+
+// Submit executes job and calls done on the loop. It does so before it returns, without results, if job
+// has no tasks or has evidence of a later epoch than the Runner's.
 func (r *Runner) Submit(job *Job, done func(*JobResult)) {
-	result := &JobResult{id: job.id, coreCount: uint16(r.coreCount), results: make([]taskResult, len(job.tasks))}
-	if len(job.tasks) == 0 {
-		done(result)
+	if len(job.tasks) == 0 || job.epoch > r.committee.Epoch && slices.ContainsFunc(job.tasks, func(t task) bool { return t.evidence != nil }) {
+		done(&JobResult{id: job.id, status: r.getStatus()})
 		return
 	}
+	result := &JobResult{id: job.id, results: make([]taskResult, len(job.tasks))}
 	r.submittedCount++
 	running := &runningJob{
-		job: job, result: result, done: done, rank: r.submittedCount + rankOffsets[job.priority],
+		job: job, committee: r.committee.FindByEpoch(job.epoch), result: result, done: done, rank: r.submittedCount + rankOffsets[job.priority],
 		needsCheck: slices.ContainsFunc(job.tasks, func(t task) bool { return t.needsCheck }),
 	}
 	index := len(r.queue)
@@ -85,7 +93,7 @@ func (r *Runner) fillCores() {
 func (r *Runner) startCheck(running *runningJob) {
 	r.busyCount++
 	running.needsCheck, running.isChecking = false, true
-	r.env.Go(func() { r.checkSignatures(running.job.tasks, running.result.results) }, func() {
+	r.env.Go(running.checkSignatures, func() {
 		r.busyCount--
 		running.isChecking = false
 		r.fillCores()
@@ -93,23 +101,26 @@ func (r *Runner) startCheck(running *runningJob) {
 }
 
 func (r *Runner) startSlice(running *runningJob) {
-	job, start := running.job, running.startedCount
-	for cost := time.Duration(0); cost < sliceCosts[job.priority] && running.startedCount < len(job.tasks); running.startedCount++ {
+	job, start, cost := running.job, running.startedCount, time.Duration(0)
+	for ; cost < sliceCosts[job.priority] && running.startedCount < len(job.tasks); running.startedCount++ {
 		cost += job.tasks[running.startedCount].estimateCost(job.environment.work)
 	}
-	end := running.startedCount
+	end, startedAt := running.startedCount, r.env.Now()
 	r.busyCount++
-	r.env.Go(func() { r.runTasks(job.tasks[start:end], running.result.results[start:end], job.environment) }, func() {
+	r.env.Go(func() { running.runTasks(start, end) }, func() {
+		r.speed.addSample(cost, r.env.Now().Sub(startedAt))
 		r.busyCount--
 		if running.finishedCount += end - start; running.finishedCount == len(job.tasks) {
 			r.queue = slices.DeleteFunc(r.queue, func(other *runningJob) bool { return other == running })
+			running.result.status = r.getStatus()
 			running.done(running.result)
 		}
 		r.fillCores()
 	})
 }
 
-func (r *Runner) checkSignatures(tasks []task, results []taskResult) {
+func (r *runningJob) checkSignatures() {
+	tasks, results := r.job.tasks, r.result.results
 	transactions := make([]protocol.RawTransaction, 0, len(tasks))
 	for index := range tasks {
 		if tasks[index].needsCheck {
@@ -124,7 +135,8 @@ func (r *Runner) checkSignatures(tasks []task, results []taskResult) {
 	}
 }
 
-func (r *Runner) runTasks(tasks []task, results []taskResult, environment runEnvironment) {
+func (r *runningJob) runTasks(start, end int) {
+	tasks, results := r.job.tasks[start:end], r.result.results[start:end]
 	for index := range tasks {
 		if evidence := tasks[index].evidence; evidence != nil && r.committee.VerifyApprovedResult(evidence) != nil {
 			results[index].code = protocol.CodeBadSignature
@@ -134,7 +146,7 @@ func (r *Runner) runTasks(tasks []task, results []taskResult, environment runEnv
 		}
 		transaction := protocol.ParseTransaction(r.committee.ChainID, tasks[index].raw)
 		if results[index].code = transaction.Code; transaction.Code == protocol.CodeNone {
-			results[index].run = runContract(&transaction, &tasks[index].inputs, environment)
+			results[index].run = runContract(&transaction, &tasks[index].inputs, r.job.environment)
 		}
 	}
 }

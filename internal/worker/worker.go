@@ -4,7 +4,8 @@
 // signatures, runs the contract and answers with an execution.JobResult. It holds no ledger state,
 // signs nothing and persists nothing. It belongs to the executor's operator and is trusted to
 // compute correctly: a wrong answer makes that executor faulty. A crash, a delay or a lost message
-// costs the executor a retry. A job may also hold the approvals of a seal record to check.
+// costs the executor a retry. A job may also hold the approvals of a seal record to check, so the
+// worker follows epochs: it verifies each transition, which its executor sends after every restart.
 //
 // A worker also forwards the chunk of a RelayRequest to the verifiers that the request describes.
 // They acknowledge it to the executor, so the worker keeps only its connections to them.
@@ -35,6 +36,7 @@ type Worker struct {
 	runner *execution.Runner
 	jobs   prometheus.Counter
 	drops  prometheus.Counter
+	epoch  prometheus.Gauge
 }
 
 // Start registers the worker's message handler.
@@ -47,8 +49,11 @@ func Start(env node.Env, config Config) (*Worker, error) {
 		runner: execution.NewRunner(env, config.Committee, cmp.Or(config.CoreCount, execution.CountCores())),
 		jobs:   node.NewCounter(env, "remint_worker_jobs_total", "Jobs answered, probes included."),
 		drops:  node.NewCounter(env, "remint_worker_dropped_jobs_total", "Jobs dropped because the queue was full."),
+		epoch:  node.NewGauge(env, "remint_epoch", "The latest epoch that this node knows."),
 	}
+	w.epoch.Set(float64(config.Committee.Epoch))
 	node.Handle(env, w.handleJob, peer.Executor)
+	node.Handle(env, w.handleEpochUpdate, peer.Executor)
 	node.Handle(env, w.handleRelayRequest, peer.Executor)
 	return w, nil
 }
@@ -61,6 +66,17 @@ func (w *Worker) handleJob(sender peer.ID, job *execution.Job) {
 	w.runner.Submit(job, func(result *execution.JobResult) {
 		w.jobs.Inc()
 		w.env.Send(result, sender)
+	})
+}
+
+func (w *Worker) handleEpochUpdate(sender peer.ID, update *execution.EpochUpdate) {
+	w.runner.ApplyUpdate(update, func(epoch uint64, status *execution.JobResult, err error) {
+		if err != nil {
+			w.env.Logger().Error("cannot follow the executor to the next epoch", "epoch", epoch, "error", err)
+			return
+		}
+		w.epoch.Set(float64(epoch))
+		w.env.Send(status, sender)
 	})
 }
 
