@@ -10,11 +10,16 @@
 // periodically. An executor also gets a VotedBlock for each accepted proposal. A subscriber requests
 // whatever it missed. The feed is silent until the node has caught up, and it stores nothing.
 //
+// A node keeps a bounded range of blocks and seal records. One that returns after the others have deleted
+// its next height skips to their lowest.
+//
 // Safety holds while at most f consensus nodes are faulty, under any message delay. Progress also
 // needs a quorum that is connected with eventually bounded delay.
 package consensus
 
 import (
+	"cmp"
+
 	"github.com/remint/remint/internal/consensus/chain"
 	"github.com/remint/remint/internal/consensus/ordering"
 	"github.com/remint/remint/internal/consensus/sealing"
@@ -31,6 +36,9 @@ type Config struct {
 	// on this many that kept theirs. It is off by default, because it tolerates only IntactNodeCount-f-1
 	// Byzantine nodes. Set it only for the procedure in docs/operations.md; see journal/lost-disks.md.
 	IntactNodeCount int
+	// RetainedHeights, if not 0, replaces defaultRetainedHeights in a simulation. It must be the same on
+	// all nodes and exceed protocol.MaxBatchLifetime.
+	RetainedHeights uint64
 	// ListChanges, if not nil, returns the JSON form of each protocol.Change that the operator has
 	// approved for the next epoch. It runs off the loop, and requires OnTransition.
 	ListChanges func() [][]byte
@@ -49,6 +57,7 @@ type Node struct {
 	membership *membership
 	// rejoinSealedHeight is the sealed height that the chain recorded when the node had caught up.
 	rejoinSealedHeight uint64
+	retainedHeights    uint64
 }
 
 // Start starts the role in env.
@@ -60,7 +69,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{env: env}
+	n := &Node{env: env, retainedHeights: cmp.Or(config.RetainedHeights, defaultRetainedHeights)}
 	n.membership = &membership{env: env, config: config, node: n, isReviewed: map[protocol.Decision]bool{}}
 	if n.chain, err = chain.Open(env, store, config.Committee); err != nil {
 		return nil, err
@@ -68,12 +77,12 @@ func Start(env node.Env, config Config) (*Node, error) {
 	n.feed = newFeed(env, n.GetStatus)
 	n.sealer, err = sealing.New(env, sealing.Config{
 		Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
-		IntactNodeCount: config.IntactNodeCount,
+		IntactNodeCount: config.IntactNodeCount, LowestHeight: n.chain.GetLowestHeight(), RetainedHeights: n.retainedHeights,
 	})
 	if err != nil {
 		return nil, err
 	}
-	n.orderer, err = ordering.New(env, ordering.Config{Committee: config.Committee, Chain: n.chain, Sealer: n.sealer, OnWork: n.notifyWork})
+	n.orderer, err = ordering.New(env, ordering.Config{Committee: config.Committee, Chain: chain.Recent{Chain: n.chain}, Sealer: n.sealer, OnWork: n.notifyWork})
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +117,7 @@ func (n *Node) handleReady(abstainThroughHeight uint64) {
 
 func (n *Node) handleFinalized(blocks []*protocol.Block) {
 	n.feed.pushBlocks(blocks, n.chain.GetFinalization())
+	n.pruneStores()
 	for _, block := range blocks {
 		n.orderer.HandleFinalized(block)
 		n.sealer.HandleFinalized(block)

@@ -27,7 +27,7 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 	var values []ProvenValue
 	class := stateWork
 	if request.Msg.Height != nil {
-		class = archiveWork
+		class = s.selectWorkClass(*request.Msg.Height + 1)
 	}
 	err = s.runWork(ctx, client, class, func() (err error) {
 		response.Height, values, err = s.gateway.ReadValues(keys, request.Msg.Height)

@@ -82,6 +82,21 @@ func (b *backfill) handleTick() {
 	b.startFetch()
 }
 
+// countPrunedHolders returns the number of executors that are ahead of a stalled node and lack its next
+// height. Such a node may get no seal record either, and so no PartRefusal.
+func (b *backfill) countPrunedHolders() (count int) {
+	next := heights.Range{First: b.core.ledger.getHeight() + 1, Last: b.core.ledger.getHeight() + 1}
+	if b.stallCount <= maxStallCount || b.stalledHeight+1 != next.First {
+		return 0
+	}
+	for _, executor := range b.holders.executors {
+		if claimed := executor.claimed; len(claimed) > 0 && claimed[len(claimed)-1].Last > next.Last && !claimed.ContainsRange(next) {
+			count++
+		}
+	}
+	return count
+}
+
 // selectNextRange returns the claimed heights that continue the ledger.
 func (b *backfill) selectNextRange(claimed heights.Set) (heights.Range, bool) {
 	height := b.core.ledger.getHeight()

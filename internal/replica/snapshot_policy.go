@@ -38,7 +38,7 @@ func (c *core) isSnapshotDue(baseHeight uint64) bool {
 		return false
 	}
 	isHistoryStalled := c.isBeforeEpoch() && c.env.Now().Sub(c.committedAt) > historyStallTimeout
-	if prunedCount := c.window.countPrunedSources(); prunedCount > c.config.Committee.GetFaultBound(peer.Executor) || prunedCount > 0 && isHistoryStalled {
+	if prunedCount := max(c.window.countPrunedSources(), c.backfill.countPrunedHolders()); prunedCount > c.config.Committee.GetFaultBound(peer.Executor) || prunedCount > 0 && isHistoryStalled {
 		return true
 	}
 	return baseHeight > height+maxReadyLag && c.ledger.state.isComplete() && (c.config.History.PrefersSnapshot && height == c.startHeight || c.isSnapshotCheaper(baseHeight-height))

@@ -6,6 +6,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/remint/remint/internal/node"
@@ -50,6 +51,7 @@ type Chain struct {
 	first, tip   *protocol.Block
 	tipID        protocol.Hash
 	finalization protocol.QuorumSignature
+	lowestHeight uint64
 	// cache holds the block of height h at index h%cacheSize.
 	cache [cacheSize]*protocol.Block
 }
@@ -71,10 +73,7 @@ func Open(env node.Env, store storage.Store, committee *protocol.Committee) (*Ch
 		c.cache[height%cacheSize] = &record.block
 		return c.tip.Header.Height-height < cacheSize-1
 	})
-	if err == nil {
-		err = decodeErr
-	}
-	if err != nil {
+	if err := cmp.Or(err, decodeErr, c.loadLowestHeight()); err != nil {
 		return nil, fmt.Errorf("load finalized blocks: %w", err)
 	}
 	c.tipID = c.tip.Header.ComputeID()
@@ -91,7 +90,7 @@ func (c *Chain) GetTipID() protocol.Hash { return c.tipID }
 // GetFinalization returns the finalization of the tip, which is zero for the first block.
 func (c *Chain) GetFinalization() protocol.QuorumSignature { return c.finalization }
 
-// GetBlock returns the block at height, which is from the epoch's base height to the tip's.
+// GetBlock returns the block at height, which is from the epoch's base height, and GetLowestHeight, to the tip's.
 func (c *Chain) GetBlock(height uint64) (*protocol.Block, error) {
 	if height == c.first.Header.Height {
 		return c.first, nil
@@ -121,7 +120,7 @@ func (c *Chain) FindRecentBlock(id protocol.Hash) *protocol.Block {
 	height, blockID := c.tip.Header.Height, c.tipID
 	for range min(height-c.first.Header.Height, cacheSize) {
 		block := c.cache[height%cacheSize]
-		if blockID == id {
+		if block == nil || blockID == id {
 			return block
 		}
 		height, blockID = height-1, block.Header.Parent
@@ -130,13 +129,16 @@ func (c *Chain) FindRecentBlock(id protocol.Hash) *protocol.Block {
 }
 
 // Append atomically extends the chain by consecutive blocks, of which finalization certifies the
-// last. It fails if the first is not a child of the tip.
+// last. The first is a child of the tip or, above a gap, replaces all earlier blocks.
 func (c *Chain) Append(blocks []*protocol.Block, finalization protocol.QuorumSignature) error {
-	if first := &blocks[0].Header; first.Parent != c.tipID {
+	var batch storage.Batch
+	if first := &blocks[0].Header; first.Height > c.tip.Header.Height+1 {
+		clear(c.cache[:])
+		c.addDeletion(&batch, first.Height)
+	} else if first.Parent != c.tipID {
 		return fmt.Errorf("finalized block %d has parent %s, expected the tip %s", first.Height, first.Parent, c.tipID)
 	}
 	last := blocks[len(blocks)-1]
-	var batch storage.Batch
 	for _, block := range blocks {
 		record := blockRecord{block: *block}
 		if block == last {

@@ -104,7 +104,7 @@ func (h *heightState) findApproved() *candidate {
 
 // getHeight returns the state of height, or nil if height is sealed or too far ahead.
 func (s *Sealer) getHeight(height uint64) *heightState {
-	if sealedHeight := s.getSealedHeight(); height <= sealedHeight || height-sealedHeight > maxPendingHeights {
+	if height < s.getNextHeight() || height-s.getSealedHeight() > maxPendingHeights {
 		return nil
 	}
 	state := s.heights[height]

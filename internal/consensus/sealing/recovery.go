@@ -58,7 +58,7 @@ func (s *Sealer) retryStalledHeights() {
 	}
 	lowest := s.getHeight(s.getSealedHeight() + 1)
 	s.requestSeals()
-	if now.Before(r.probeAt) {
+	if lowest == nil || now.Before(r.probeAt) {
 		return
 	}
 	heightCount := uint64(1)
@@ -154,7 +154,7 @@ func (s *Sealer) requestSeals() {
 	delete(r.peerHeights, source)
 	r.askedPeers = append(r.askedPeers[max(len(r.askedPeers)+1-maxOpenRequests, 0):], source)
 	r.requestAt = s.env.Now().Add(sealRequestTimeout)
-	s.env.Send(&protocol.SealRequest{FromHeight: s.getSealedHeight() + 1}, source)
+	s.env.Send(&protocol.SealRequest{FromHeight: s.getNextHeight()}, source)
 }
 
 func (s *Sealer) handleSealRecords(sender peer.ID, message *protocol.SealRecords) {
@@ -179,7 +179,9 @@ func (s *Sealer) handleSealRecords(sender peer.ID, message *protocol.SealRecords
 				s.markFaulty(sender, errs[index].Error())
 				break
 			}
-			if record.Approved.Result.Header.Height == s.getSealedHeight()+1 && s.appendSeal(record) {
+			if height := record.Approved.Result.Header.Height; height > s.getSealedHeight()+1 && s.canSkipTo(height) {
+				s.skipToRecord(record)
+			} else if height == s.getSealedHeight()+1 && height >= s.config.LowestHeight && s.appendSeal(record) {
 				s.metrics.fetchedSeals.Inc()
 			}
 		}
@@ -192,6 +194,9 @@ func (s *Sealer) handleSealRecords(sender peer.ID, message *protocol.SealRecords
 func (s *Sealer) selectNextRecords(records []protocol.SealRecord) []*protocol.SealRecord {
 	var selected []*protocol.SealRecord
 	nextHeight := s.getSealedHeight() + 1
+	if len(records) > 0 && s.canSkipTo(records[0].Approved.Result.Header.Height) {
+		nextHeight = records[0].Approved.Result.Header.Height
+	}
 	for index := range records {
 		if records[index].Approved.Result.Header.Height == nextHeight && nextHeight <= s.tip.Height {
 			selected = append(selected, &records[index])

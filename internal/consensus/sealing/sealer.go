@@ -32,6 +32,9 @@ type Config struct {
 	Identity  protocol.Identity
 	// Chain must be readable when New is called.
 	Chain Chain
+	// LowestHeight is the height below which Chain has no block. RetainedHeights is the number of sealed
+	// heights that every node keeps, or 0 for all.
+	LowestHeight, RetainedHeights uint64
 	// OnSeal receives each new record, read-only, in height order and before it is synced, so a
 	// restart may repeat some. The record's height never exceeds the tip's.
 	OnSeal func(*protocol.SealRecord)

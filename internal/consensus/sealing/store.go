@@ -147,7 +147,9 @@ func (s *Sealer) loadHeightValue(key, value []byte) error {
 	}
 	height, kind := binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:])
 	state := s.getHeight(height)
-	if state == nil {
+	if height < s.config.LowestHeight {
+		return nil // A crash came between the deletions in the two stores.
+	} else if state == nil {
 		return fmt.Errorf("height %d is not pending after sealed height %d", height, s.getSealedHeight())
 	}
 	state.storedKeys = append(state.storedKeys, key)

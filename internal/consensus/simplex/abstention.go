@@ -75,7 +75,7 @@ func (e *Engine) reportReady() {
 	e.ready = true
 	var abstainThroughHeight uint64
 	if floor := e.record.floor; floor != nil {
-		firstHeight := e.Committee.MakeFirstBlock().Header.Height
+		firstHeight := max(e.Committee.MakeFirstBlock().Header.Height, e.Chain.GetLowestHeight())
 		abstainThroughHeight = firstHeight + uint64(sort.Search(int(tip.Height-firstHeight), func(offset int) bool {
 			block, err := e.Chain.GetBlock(firstHeight + uint64(offset))
 			if err != nil {

@@ -121,6 +121,8 @@ type peerState struct {
 	skipThroughView uint64
 	// sentInvalidVote makes the node ignore the peer's votes, since each costs several pairings.
 	sentInvalidVote bool
+	// lowestHeight is the height below which the peer claimed to have no block.
+	lowestHeight uint64
 	// Only requested replies are verified.
 	certificatesRequested, runRequested bool
 	verifyingRejoin                     bool

@@ -155,13 +155,24 @@ func (e *Engine) requestMissingBlocks() {
 	e.blockRetry.update(e.env, e.missingBlock, 0, 3*e.pacemaker.latency, func() {
 		e.env.Send(&fetchRequest{BlockID: e.missingBlock}, chooseBlockSources(hedgeCount)...)
 	})
-	fromHeight := e.Chain.GetTip().Height + 1
+	fromHeight := e.getRunHeight()
 	e.runRetry.update(e.env, fromHeight, 0, e.pacemaker.getBaseTimeout(), func() {
 		for _, id := range chooseRunSources(1) {
 			e.peers[id.Index].runRequested = true
 			e.env.Send(&protocol.BlockRequest{FromHeight: fromHeight}, id)
 		}
 	})
+}
+
+// getRunHeight returns the height of the next block to fetch. It skips the blocks that f+1 peers, and so
+// an honest one, have deleted. Those are too old to affect any vote.
+func (e *Engine) getRunHeight() uint64 {
+	claims := make([]uint64, len(e.peers))
+	for index := range e.peers {
+		claims[index] = e.peers[index].lowestHeight
+	}
+	slices.Sort(claims)
+	return max(e.Chain.GetTip().Height+1, claims[len(claims)-max(1, min(e.getFaultBound()+1, e.getIntactCount()))])
 }
 
 // newSourceChooser returns choosePeers for the repeats of one request. It prefers the signers of the
@@ -216,10 +227,18 @@ func (e *Engine) handleFinalizedBlocks(sender peer.ID, run *protocol.FinalizedBl
 	if len(run.Blocks) == 0 || run.Blocks[len(run.Blocks)-1].Header.Height <= e.Chain.GetTip().Height {
 		return
 	}
+	if height := run.Blocks[0].Header.Height; height > e.getRunHeight() {
+		if state := &e.peers[sender.Index]; height > state.lowestHeight {
+			state.lowestHeight = height
+			e.runRetry.clear()
+			e.advance()
+		}
+		return
+	}
 	var finalization *Certificate
 	e.env.Go(func() { finalization = verifyRun(e.Committee, run) }, func() {
 		var blocks []*protocol.Block
-		nextHeight := e.Chain.GetTip().Height + 1
+		nextHeight := e.getRunHeight()
 		for _, block := range run.Blocks {
 			if block.Header.Height >= nextHeight {
 				blocks = append(blocks, &block)
