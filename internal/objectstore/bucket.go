@@ -95,8 +95,7 @@ func (b *Bucket) WriteObject(name string, write func(io.Writer) error) error {
 	if err := write(writer); err != nil {
 		// An unwrapped io.EOF would complete the upload.
 		writer.CloseWithError(fmt.Errorf("write object: %w", err))
-		<-uploaded
-		return err
+		return cmp.Or(err, <-uploaded)
 	}
 	return errors.Join(writer.Close(), <-uploaded)
 }

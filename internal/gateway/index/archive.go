@@ -80,6 +80,7 @@ type archiveIndexer struct {
 	isBusy    bool
 
 	failures       *node.FailureLog
+	objectCounter  prometheus.Counter
 	unindexedGauge prometheus.Gauge
 }
 
@@ -95,6 +96,7 @@ func startArchiveIndexer(x *Index) error {
 	}
 	x.archived = a.levels[0]
 	a.failures = node.NewFailureLog(x.env, "remint_archive_index_failures_total", "Failed attempts to index a segment of the archive.")
+	a.objectCounter = node.NewCounter(x.env, "remint_archive_index_objects_total", "Index objects that were stored or verified.")
 	a.unindexedGauge = node.NewGauge(x.env, "remint_archive_unindexed_heights", "Sealed heights without a verified index in the archive.")
 	node.Repeat(x.env, backgroundInterval, a.startJob)
 	return nil
@@ -150,6 +152,7 @@ func (a *archiveIndexer) runJob(id segments.IndexID) {
 		x.mutex.Lock()
 		x.archived = a.levels[0]
 		x.mutex.Unlock()
+		a.objectCounter.Inc()
 		a.startJob()
 	})
 }

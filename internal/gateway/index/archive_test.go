@@ -109,3 +109,10 @@ func TestPinnedStoresOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestPinnedLocation(t *testing.T) {
+	span, location := heights.Range{First: 1025, Last: 2048}, events.Location{Height: 1030, ChunkIndex: 3, Index: 7}
+	if value := packLocation(span, location); value != 393863 || unpackLocation(span, value) != location {
+		t.Errorf("value=%d unpacks to %+v, expected 393863 and %+v", value, unpackLocation(span, value), location)
+	}
+}
