@@ -167,6 +167,10 @@ func (a archive) replayWrites(trie *state.Trie, baseHeight uint64) (lastHeight u
 	lastHeight = baseHeight
 	nextUpdateBytes := replayGroupBytes
 	err = a.store.Scan(makeHeadKey(baseHeight+1), nil, func(key, value []byte) bool {
+		// The blocks above a gap belong to a state that the node has lost.
+		if binary.BigEndian.Uint64(key[1:]) > lastHeight+1 {
+			return false
+		}
 		lastHeight = binary.BigEndian.Uint64(key[1:])
 		if binary.BigEndian.Uint64(key[9:]) == 0 {
 			byteCount += heightOverheadBytes

@@ -72,6 +72,23 @@ func TestExecutorGivesUpHeightsOnlyIfEveryExecutorDeniesThem(t *testing.T) {
 	n.runUntil("readiness", emptied.isFullyReady)
 }
 
+func TestExecutorRecoversFromTheLossOfOneStoreAfterASnapshot(t *testing.T) {
+	t.Parallel()
+	n, _ := newAgedNetwork(t)
+	for index, name := range []string{"checkpoint", "archive"} {
+		e := n.executors[index]
+		e.RestartWithEmptyDisk()
+		n.runUntil("a block after a snapshot", func() bool {
+			return e.primary.GetFirstHeight() > 1 && e.primary.GetDurableSeal().Header.Height >= e.primary.GetFirstHeight()
+		})
+		e.Crash()
+		e.RestoreStore(name, nil)
+		e.Restart()
+		require.NoError(t, n.world.Err())
+		n.checkBackfill(&e.primary.core)
+	}
+}
+
 // addFalseHolder adds a gateway that claims every height, and passes each request to handleRequest.
 func (n *network) addFalseHolder(index int, handleRequest func(env node.Env, sender peer.ID, request *BlocksRequest)) {
 	n.world.AddNode(peer.ID{Role: peer.Gateway, Index: index}, func(env node.Env) error {

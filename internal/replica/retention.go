@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/node"
@@ -57,17 +60,21 @@ func (e *extent) getFirstHeight() uint64 { return e.held[len(e.held)-1].First }
 
 // loadExtent reads the extent, after the ledger has restored its sealed height.
 func (l *ledger) loadExtent() error {
-	var stored extent
-	found, err := loadRecord(l.archive.store, extentTable, &stored)
-	if err != nil {
+	stored, height := extent{heights.MakeSet(1, unknownHeight)}, l.getHeight()
+	var storedHeight uint64
+	_, err := loadRecord(l.archive.store, extentTable, &stored)
+	if err := cmp.Or(err, l.archive.store.ScanReverse(makeHeadKey(0), makeHeadKey(height+1), func(key, _ []byte) bool {
+		storedHeight = binary.BigEndian.Uint64(key[1:])
+		return false
+	})); err != nil {
 		return fmt.Errorf("read the archive's extent: %w", err)
 	}
-	// The next heights are missing from the stored extent if a crash interrupted a snapshot.
-	future := heights.Range{First: 1, Last: unknownHeight}
-	if found {
-		future.First = l.getHeight() + 1
+	// The extent lacks the next heights if a crash interrupted a snapshot, and has too many if the archive
+	// is older than the state.
+	held := stored.held.AddRange(heights.Range{First: height + 1, Last: unknownHeight}).RemoveRanges(heights.Range{First: storedHeight + 1, Last: height})
+	if l.publishExtent(held); !slices.Equal(held, stored.held) {
+		l.storeExtent(held, &storage.Batch{}, nil)
 	}
-	l.publishExtent(stored.held.AddRange(future))
 	return nil
 }
 
