@@ -33,6 +33,21 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} finalized blocks are not sealed on {{ $labels.instance }}"}
 
+      - alert: RemintDiskFilling
+        expr: remint_disk_available_bytes < 0.1 * remint_disk_size_bytes or predict_linear(remint_disk_available_bytes[1h], 12 * 3600) < 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} is 90% full, or fills within 12 hours"}
+
+      # A segment has 1,024 heights.
+      - alert: RemintArchiveFailing
+        expr: >-
+          increase(remint_archive_failures_total[10m]) > 0 or increase(remint_archive_index_failures_total[10m]) > 0
+          or remint_archive_pending_heights > 10000 and delta(remint_archive_pending_heights[30m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write or verify its archive"}
+
       - alert: RemintHistoryMissing
         expr: remint_replica_missing_heights > 0 and delta(remint_replica_missing_heights[10m]) >= 0
         for: 10m
