@@ -52,3 +52,6 @@ func (b *Batch) AddCached(key PublicKey, message []byte, signature Signature) {
 func (b *Batch) Verify() (allValid bool, valid []bool) {
 	return !slices.Contains(b.valid, false), b.valid
 }
+
+// NewBatch returns an empty batch.
+func NewBatch(int) *Batch { return new(Batch) }

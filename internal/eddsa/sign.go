@@ -29,6 +29,9 @@ type Batch struct {
 	verifier ed25519.BatchVerifier
 }
 
+// NewBatch returns an empty batch with memory for capacity signatures.
+func NewBatch(capacity int) *Batch { return &Batch{*ed25519.NewBatchVerifierWithCapacity(capacity)} }
+
 // Add appends one signature. It does not retain message.
 func (b *Batch) Add(key PublicKey, message []byte, signature Signature) {
 	// By default the library builds a table for each of the first 94 keys, which is used once in

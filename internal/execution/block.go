@@ -41,7 +41,7 @@ func ExecuteBlock(committee *protocol.Committee, trie *state.Trie, parent *proto
 
 // executeTransition commits t on threadCount local cores and applies it to trie.
 func (b *blockInput) executeTransition(t *transition, trie *state.Trie, threadCount int) *Output {
-	executeLocally(t, threadCount)
+	newLocalDriver(threadCount).commitTransition(t)
 	summaries := make([]chunkSummary, len(t.chunks))
 	parallel.ForEach(len(summaries), func(index int) { summaries[index] = t.chunks[index].summarize(t.height) })
 	return b.applySummaries(trie, summaries)

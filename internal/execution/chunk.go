@@ -21,29 +21,22 @@ type chunkExecution struct {
 	accesses []protocol.Write
 }
 
-// allocateChunkExecution returns a chunk of count transactions that has no candidates yet.
-func allocateChunkExecution(batches []protocol.Batch, count int) *chunkExecution {
-	return &chunkExecution{batches: batches, outcomes: make([]protocol.Outcome, 0, count), digests: make([]protocol.Hash, 0, count)}
-}
-
 // newChunkExecution parses the transactions of batches. With checkSignatures it also verifies them.
 func newChunkExecution(chainID protocol.ChainID, batches []protocol.Batch, checkSignatures bool) *chunkExecution {
-	transactions := protocol.ListTransactions(batches)
-	chunk := allocateChunkExecution(batches, len(transactions))
-	if !checkSignatures {
-		chunk.parseCandidates(chainID, transactions)
-		return chunk
+	chunk := new(chunkExecution)
+	if chunk.reset(chainID, batches); checkSignatures {
+		check := newSignatureCheck(chunk.candidates)
+		check.verifySignatures()
+		check.updateCandidates()
 	}
-	chunk.candidates = make([]candidate, len(transactions))
-	checkCandidates(chunk.candidates, chainID, transactions)
 	return chunk
 }
 
-// checkCandidates sets candidates to transactions, whose signatures it verifies as one batch.
-func checkCandidates(candidates []candidate, chainID protocol.ChainID, transactions []protocol.RawTransaction) {
-	for index, checked := range protocol.CheckTransactions(chainID, transactions) {
-		candidates[index] = candidate{CheckedTransaction: checked, raw: transactions[index], isChecked: true}
-	}
+// reset makes e the unexecuted chunk of batches, with unchecked candidates. It reuses the memory of e.
+func (e *chunkExecution) reset(chainID protocol.ChainID, batches []protocol.Batch) {
+	e.parseCandidates(chainID, protocol.ListTransactions(batches))
+	count := len(e.candidates)
+	e.batches, e.outcomes, e.digests, e.accesses = batches, slices.Grow(e.outcomes[:0], count), slices.Grow(e.digests[:0], count), nil
 }
 
 // parseCandidates replaces the candidates, in their memory, with the unchecked transactions.

@@ -21,23 +21,51 @@ var lowCPUStrategy = strategy{getWriterLimit: func(unchangedCount int) int { ret
 // thread that finds no request commits what it can and plans the next runs. A plan executes its whole
 // horizon tentatively, so one plan per run would repeat that work for every thread.
 type localDriver struct {
-	maxHorizon int
+	threadCount int
 	// mutex guards the remaining fields. changed signals new requests or completion.
-	mutex      sync.Mutex
-	changed    sync.Cond
+	mutex   sync.Mutex
+	changed sync.Cond
+	// transition is nil until commitTransition.
 	transition *transition
 	requests   []request
-	isFinished bool
+	// checks holds the signature checks that have not updated their candidates, which are the last
+	// uncheckedCount of the transition. No unchecked transaction is run.
+	checks         []*signatureCheck
+	uncheckedCount int
+	isFinished     bool
 }
 
-// executeLocally commits all of t, whose transactions must be checked, on up to threadCount cores.
-func executeLocally(t *transition, threadCount int) {
-	d := &localDriver{transition: t, maxHorizon: 3*threadCount - 2}
+func newLocalDriver(threadCount int) *localDriver {
+	d := &localDriver{threadCount: threadCount}
 	d.changed.L = &d.mutex
-	d.advanceTransition()
-	if !d.isFinished {
-		parallel.ForEach(min(threadCount, len(t.positions)), func(int) { d.serveRequests() })
+	return d
+}
+
+// prepareCheck returns the signature check of candidates, which the caller runs concurrently with
+// commitTransition. Successive calls must cover the end of the transition in order, before commitTransition.
+func (d *localDriver) prepareCheck(candidates []candidate) (run func()) {
+	check := newSignatureCheck(candidates)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.checks, d.uncheckedCount = append(d.checks, check), d.uncheckedCount+len(candidates)
+	return func() {
+		check.verifySignatures()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if check.isFinished = true; d.transition != nil && !d.isFinished && len(d.requests) == 0 {
+			d.advanceTransition()
+			d.changed.Signal()
+		}
 	}
+}
+
+// commitTransition commits all of t, each of whose transactions must be checked or have a prepareCheck.
+func (d *localDriver) commitTransition(t *transition) {
+	d.mutex.Lock()
+	d.transition = t
+	d.advanceTransition()
+	d.mutex.Unlock()
+	parallel.ForEach(min(d.threadCount, len(t.positions)), func(int) { d.serveRequests() })
 }
 
 func (d *localDriver) serveRequests() {
@@ -64,10 +92,16 @@ func (d *localDriver) serveRequests() {
 
 func (d *localDriver) advanceTransition() {
 	t := d.transition
+	for ; len(d.checks) > 0 && d.checks[0].isFinished; d.checks = d.checks[1:] {
+		d.checks[0].updateCandidates()
+		d.uncheckedCount -= d.checks[0].candidateCount
+	}
 	if d.isFinished = t.commitPrefix(); d.isFinished {
 		d.changed.Broadcast()
 		return
 	}
-	horizon := initialHorizon + t.committedCount - commitsPerWastedRun*t.lookahead.wastedRunCount
-	d.requests = t.planRequests(max(1, min(horizon, d.maxHorizon)), lowCPUStrategy)
+	horizon := min(initialHorizon+t.committedCount-commitsPerWastedRun*t.lookahead.wastedRunCount, 3*d.threadCount-2)
+	if checkedCount := len(t.positions) - d.uncheckedCount - t.committedCount; checkedCount > 0 {
+		d.requests = t.planRequests(min(max(horizon, 1), checkedCount), lowCPUStrategy)
+	}
 }

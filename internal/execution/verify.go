@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 
-	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -15,8 +15,9 @@ import (
 const (
 	// maxVerifyThreads bounds the cores of one verification, and with them the runs at risk of waste.
 	maxVerifyThreads = 8
-	// minPartSignatures is the least size of a signature batch, which takes about as long as the proof.
-	minPartSignatures = 24
+	// leadingSignatureCount signatures take about as long as the proof, and their runs as long as the other
+	// signatures. Those of a full chunk are then enough for the library's faster algorithm, which needs 95.
+	leadingSignatureCount = 32
 )
 
 var (
@@ -25,6 +26,9 @@ var (
 	// ErrWrongChunk reports a chunk that is not the canonical execution of the data it commits to.
 	ErrWrongChunk = errors.New("wrong chunk")
 )
+
+// reusableTransitions holds transitions of one chunk.
+var reusableTransitions = sync.Pool{New: func() any { return &transition{chunks: []*chunkExecution{{}}} }}
 
 // VerifyChunk executes data, the encoded protocol.ChunkData of chunk, at header's height and time,
 // and checks every field of chunk. The caller checks that chunk belongs to header. The error wraps
@@ -49,20 +53,25 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 	if err != nil {
 		return nil, err
 	}
-	threadCount := min(runtime.GOMAXPROCS(0), maxVerifyThreads)
-	execution, partial, err := checkInputs(committee.ChainID, chunk.StartRoot, decoded, threadCount)
+	t := reusableTransitions.Get().(*transition)
+	defer reusableTransitions.Put(t)
+	execution := t.chunks[0]
+	execution.reset(committee.ChainID, decoded.Batches)
+	driver := newLocalDriver(min(runtime.GOMAXPROCS(0), maxVerifyThreads))
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	for _, part := range splitSignatures(execution.candidates, driver.threadCount) {
+		checking.Go(driver.prepareCheck(part))
+	}
+	partial, err := state.OpenProof(chunk.StartRoot, decoded.Proof)
 	if err != nil {
 		return nil, err
 	}
+	defer partial.Release()
 	// A key that the proof lacks reads as absent, because a prefetch or a guess may name a key that
 	// the chunk never accesses. ApplyStep rejects the chunk below if it did access one.
-	source := func(keys []state.Key, leaves []state.Leaf) {
-		for index, key := range keys {
-			leaves[index], _ = partial.Get(key)
-		}
-	}
-	t := newTransition(&committee.Parameters, header.Height, header.TimeMs, []*chunkExecution{execution}, source)
-	executeLocally(t, threadCount)
+	t.reset(&committee.Parameters, header.Height, header.TimeMs, t.chunks, partial.GetMany)
+	driver.commitTransition(t)
 	summary := execution.summarize(header.Height)
 	proof, endRoot, err := partial.ApplyStep(summary.step)
 	if err != nil {
@@ -76,23 +85,13 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 	return &summary, nil
 }
 
-// checkInputs opens the proof of data on one thread while the others verify its signatures.
-func checkInputs(chainID protocol.ChainID, root protocol.Hash, data *protocol.ChunkData, threadCount int,
-) (execution *chunkExecution, partial *state.Partial, err error) {
-	transactions := protocol.ListTransactions(data.Batches)
-	count := len(transactions)
-	execution = allocateChunkExecution(data.Batches, count)
-	execution.candidates = make([]candidate, count)
-	partCount := max(min(count/minPartSignatures, threadCount-1), 1)
-	parallel.ForEach(partCount+1, func(index int) {
-		if index == partCount {
-			partial, err = state.OpenProof(root, data.Proof)
-			return
-		}
-		start, end := index*count/partCount, (index+1)*count/partCount
-		checkCandidates(execution.candidates[start:end], chainID, transactions[start:end])
-	})
-	return execution, partial, err
+// splitSignatures returns the batches in which the signatures of candidates are verified. One batch costs
+// least, but with several threads a small first one lets the runs start sooner.
+func splitSignatures(candidates []candidate, threadCount int) [][]candidate {
+	if threadCount == 1 || len(candidates) < 2*leadingSignatureCount {
+		return [][]candidate{candidates}
+	}
+	return [][]candidate{candidates[:leadingSignatureCount], candidates[leadingSignatureCount:]}
 }
 
 func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data []byte) (*protocol.ChunkData, error) {

@@ -31,6 +31,7 @@ func BenchmarkVerifyChunk(b *testing.B) {
 			}
 			slices.Sort(wallTimes)
 			slices.Sort(cpuTimes)
+			b.ReportMetric(float64(len(output.ChunkData[0]))/protocol.MaxBatchTransactions, "data-B/tx")
 			b.ReportMetric(wallTimes[b.N/10].Seconds()*1e3, "wall-ms")
 			b.ReportMetric(cpuTimes[b.N/10].Seconds()*1e6/protocol.MaxBatchTransactions, "cpu-us/tx")
 		})

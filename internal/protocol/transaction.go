@@ -59,6 +59,11 @@ func (t *Transaction) Sign(key *eddsa.PrivateKey) RawTransaction {
 	return raw
 }
 
+// AddSignature adds the signature of t, which was parsed from raw, to batch.
+func (t *Transaction) AddSignature(batch *eddsa.Batch, raw RawTransaction) {
+	batch.Add(t.PublicKey, raw.makeStatement(), t.Signature)
+}
+
 // RawTransaction is the bytes of a transaction as submitted and ordered. They may be malformed.
 type RawTransaction []byte
 
@@ -103,11 +108,11 @@ func ParseTransactionInto(checked *CheckedTransaction, chainID ChainID, raw RawT
 func CheckTransactions(chainID ChainID, transactions []RawTransaction) []CheckedTransaction {
 	results := make([]CheckedTransaction, len(transactions))
 	parsed := make([]*CheckedTransaction, 0, len(transactions))
-	var batch eddsa.Batch
+	batch := eddsa.NewBatch(len(transactions))
 	for index, raw := range transactions {
 		result := &results[index]
 		if ParseTransactionInto(result, chainID, raw); result.Code != CodeMalformed {
-			batch.Add(result.PublicKey, raw.makeStatement(), result.Signature)
+			result.AddSignature(batch, raw)
 			parsed = append(parsed, result)
 		}
 	}
