@@ -49,19 +49,15 @@ func (h *Hash) UnmarshalText(text []byte) error {
 }
 
 // HashLeaf returns the leaf hash of data.
-func HashLeaf(data []byte) (hash Hash) {
-	digest := sha256.New()
-	digest.Write([]byte{leafDomain})
-	digest.Write(data)
-	digest.Sum(hash[:0])
-	return hash
+func HashLeaf(data []byte) Hash {
+	return SumInPlace(append(append(make([]byte, 0, 4*sha256.BlockSize), leafDomain), data...))
 }
 
 func hashInner(left, right *Hash) Hash {
-	input := [1 + 2*sha256.Size]byte{innerDomain}
+	input := [2 * sha256.BlockSize]byte{innerDomain}
 	copy(input[1:], left[:])
 	copy(input[1+sha256.Size:], right[:])
-	return sha256.Sum256(input[:])
+	return SumInPlace(input[:1+2*sha256.Size])
 }
 
 func hashRoot(leafCount int, top Hash) Hash {

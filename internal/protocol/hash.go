@@ -61,7 +61,7 @@ func appendDomain(buffer []byte, domain Domain) []byte {
 func HashBytes(domain Domain, data []byte) Hash {
 	var buffer [256]byte
 	if len(data) <= len(buffer)-8 {
-		return sha256.Sum256(append(appendDomain(buffer[:0], domain), data...))
+		return merkle.SumInPlace(append(appendDomain(buffer[:0], domain), data...))
 	}
 	hasher := sha256.New()
 	hasher.Write(appendDomain(nil, domain))

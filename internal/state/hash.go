@@ -18,14 +18,14 @@ func hashLeaf(key *Key, leaf Leaf) merkle.Hash {
 	input := append(make([]byte, 0, 2*sha256.BlockSize), leafDomain)
 	input = append(input, key[:]...)
 	input = binary.BigEndian.AppendUint64(input, leaf.Height)
-	return sha256.Sum256(append(input, leaf.Value...))
+	return merkle.SumInPlace(append(input, leaf.Value...))
 }
 
 func hashBranch(bit uint8, hashes *hashPair) merkle.Hash {
-	input := [2 + 2*sha256.Size]byte{branchDomain, bit}
+	input := [2 * sha256.BlockSize]byte{branchDomain, bit}
 	*(*merkle.Hash)(input[2:]) = hashes[0]
 	*(*merkle.Hash)(input[2+sha256.Size:]) = hashes[1]
-	return sha256.Sum256(input[:])
+	return merkle.SumInPlace(input[:2+2*sha256.Size])
 }
 
 // rehashSubtree recomputes the hashes that writes have zeroed, in the subtree at top.
