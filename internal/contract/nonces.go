@@ -58,49 +58,42 @@ func DecodeNonceStatus(values [][]byte, nonce uint64) NonceStatus {
 // UseNonce records the nonce of an admitted transaction in a block with timeMs. set must copy the
 // value, which may be in the memory of buffer.
 func UseNonce(get func(state.Key) []byte, set func(state.Key, []byte), buffer []byte, transaction *protocol.Transaction, timeMs uint64) {
-	account, nonce := transaction.Account, transaction.Nonce
-	wordKey, level := MakeNonceKey(account, nonce), bucketLevelCount
-	word := get(wordKey)
-	if transaction.HasExpiringNonce && len(word) == 0 {
-		level = prepareBuckets(get, set, buffer, transaction, timeMs)
+	wordKey := MakeNonceKey(transaction.Account, transaction.Nonce)
+	if word := get(wordKey); len(word) > 0 || !transaction.HasExpiringNonce || !addToBuckets(get, set, buffer, transaction, timeMs) {
+		set(wordKey, AppendUsedNonce(buffer[:0], word, transaction.Nonce))
 	}
-	if level == bucketLevelCount {
-		set(wordKey, AppendUsedNonce(buffer[:0], word, nonce))
-		return
-	}
-	var bucket nonceBucket
-	key := MakeNonceBucketKey(account, nonce, level)
-	bucket.decode(get(key))
-	set(key, bucket.appendWithNonce(buffer[:0], nonce, transaction.ExpiryMs))
 }
 
-// prepareBuckets evicts the old entries on the path of the transaction's nonce. It returns the level
-// that has the entry of that nonce, or else the first with space, or else bucketLevelCount.
-func prepareBuckets(get func(state.Key) []byte, set func(state.Key, []byte), buffer []byte, transaction *protocol.Transaction, timeMs uint64) int {
+// addToBuckets evicts the old entries on the path of the transaction's nonce. It records the nonce in
+// the bucket that has its entry, or else in the first with space, and reports whether there was one.
+func addToBuckets(get func(state.Key) []byte, set func(state.Key, []byte), buffer []byte, transaction *protocol.Transaction, timeMs uint64) bool {
+	account, nonce := transaction.Account, transaction.Nonce
 	var bucket nonceBucket
 	freeLevel := bucketLevelCount
-	for level := range bucketLevelCount {
-		key := MakeNonceBucketKey(transaction.Account, transaction.Nonce, level)
+	for level := 0; level < bucketLevelCount && (level == 0 || bucket.hasOverflowed); level++ {
+		key := MakeNonceBucketKey(account, nonce, level)
 		bucket.decode(get(key))
 		isChanged := bucket.evictEntries(timeMs)
-		hasEntry := bucket.findEntry(transaction.Nonce) != nil
 		if bucket.entryCount < bucketCapacity {
 			freeLevel = min(freeLevel, level)
 		}
-		if !hasEntry && freeLevel == bucketLevelCount && !bucket.hasOverflowed {
+		if bucket.findEntry(nonce) != nil || freeLevel == level && !bucket.hasOverflowed {
+			set(key, bucket.appendWithNonce(buffer[:0], nonce, transaction.ExpiryMs))
+			return true
+		}
+		if freeLevel == bucketLevelCount && !bucket.hasOverflowed {
 			bucket.hasOverflowed, isChanged = true, true
 		}
 		if isChanged {
 			set(key, bucket.appendExcept(buffer[:0], nil))
 		}
-		if hasEntry {
-			return level
-		}
-		if !bucket.hasOverflowed {
-			break
-		}
 	}
-	return freeLevel
+	if freeLevel < bucketLevelCount {
+		key := MakeNonceBucketKey(account, nonce, freeLevel)
+		bucket.decode(get(key))
+		set(key, bucket.appendWithNonce(buffer[:0], nonce, transaction.ExpiryMs))
+	}
+	return freeLevel < bucketLevelCount
 }
 
 // IsNonceUsed reports whether nonce is set in word, its possibly empty bitmap.

@@ -40,7 +40,7 @@ func (t *transition) commitPrefix() bool {
 // admitTransaction returns the code that skips the transaction, or charges its nonce and fee.
 func (t *transition) admitTransaction(at position) protocol.Code {
 	c, fee := at.candidate, t.parameters.Fee
-	getValue := func(key state.Key) []byte { return t.access(t.getCandidateSlot(c, key)).value }
+	getValue := func(key state.Key) []byte { return t.access(t.getAdmissionSlot(c, key)).value }
 	if code := contract.CheckAdmission(getValue, &c.CheckedTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
 		return code
 	}
@@ -49,7 +49,7 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 		return protocol.CodeCongested
 	}
 	setValue := func(key state.Key, value []byte) {
-		t.access(t.getCandidateSlot(c, key)).value = t.arena.copyValue(value)
+		t.access(t.getAdmissionSlot(c, key)).value = t.arena.copyValue(value)
 	}
 	contract.UseNonce(getValue, setValue, t.nonceBuffer[:], &c.Transaction, t.timeMs)
 	account, feePool := t.access(c.inputs[0]), t.access(t.feePool)
@@ -118,7 +118,15 @@ func (t *transition) getCandidateSlot(c *candidate, key state.Key) *slot {
 			return input
 		}
 	}
-	for _, declared := range [...]*slot{c.nonceWord, c.nonceBucket, c.allocated} {
+	if c.allocated != nil && c.allocated.key == key {
+		return c.allocated
+	}
+	return t.getSlot(key)
+}
+
+// getAdmissionSlot is getCandidateSlot for the keys of c's admission.
+func (t *transition) getAdmissionSlot(c *candidate, key state.Key) *slot {
+	for _, declared := range [...]*slot{c.nonceBucket, c.nonceWord, c.inputs[0]} {
 		if declared != nil && declared.key == key {
 			return declared
 		}
