@@ -35,3 +35,4 @@ absence of a bit at a sealed time past the expiry proves that a transaction will
 
 State grows without bound: one leaf per 256 consecutive nonces, or one per transaction for a sender
 that scatters its nonces. Only the fee limits that. Clients should draw consecutive nonces.
+[expiring-nonces.md](expiring-nonces.md) ends that growth.

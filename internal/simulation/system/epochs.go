@@ -162,6 +162,9 @@ func (r *run) requireEpochChange() error {
 // a node counts against the fault bound for the rest of the run, and the bounds stay the same.
 func (r *run) drawChange(current *protocol.Committee) *protocol.Change {
 	change := &protocol.Change{Version: protocol.Version, GenesisHash: current.GenesisHash, Epoch: current.Epoch + 1, ClusterSize: 3}
+	if parameters := current.Parameters; parameters.RulesVersion < protocol.LatestRules {
+		parameters.RulesVersion, parameters.Work, parameters.Fee, change.Parameters = protocol.LatestRules, 2, 2, &parameters
+	}
 	for role := range peer.Gateway {
 		entries, convicted := current.GetMembers(role), r.checker.getStanding().GetConvicted(role)
 		for index := range convicted.All() {
