@@ -52,8 +52,8 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 	c.sendOffer(state, 1)
 	c.openSettlement(batch.Header, fingerprint, submissions)
 	for _, s := range submissions {
-		s.reply.Fingerprint = fingerprint
-		c.env.Send(&s.reply, s.gateway.id)
+		s.fingerprint = fingerprint
+		c.resolveSubmission(s)
 	}
 }
 
@@ -69,8 +69,16 @@ func (c *Collector) sendOffer(state *certification, attempt int) {
 	})
 }
 
-func (c *Collector) abandonBatch(state *certification) {
+// endCertification forgets a batch. If it is still not executed, it may be lost, so its copies are batched again.
+func (c *Collector) endCertification(state *certification) {
 	delete(c.certifications, state.fingerprint)
+	if open := c.settlements[state.fingerprint]; open != nil {
+		c.copies.removeOriginals(open.submissions...)
+	}
+}
+
+func (c *Collector) abandonBatch(state *certification) {
+	c.endCertification(state)
 	c.metrics.abandonedBatches.Inc()
 	// The failure counts as a sample, so that timeouts grow on a network that is merely slow.
 	c.recordDuration(c.env.Now().Sub(state.startedAt))
@@ -112,7 +120,7 @@ func (c *Collector) scheduleRepeat(state *certification, repeat int) {
 		if repeat < noticeRepeats {
 			c.scheduleRepeat(state, repeat+1)
 		} else {
-			delete(c.certifications, state.fingerprint)
+			c.endCertification(state)
 		}
 	})
 }

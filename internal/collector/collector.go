@@ -10,7 +10,6 @@ import (
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/follower"
 	"github.com/remint/remint/internal/node"
-	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -22,8 +21,6 @@ const (
 	// batchLifetime is the distance from the tip to ExpiryHeight. It leaves the rest of
 	// MaxBatchLifetime unused, so that a batch is not held longer than a stale tip requires.
 	batchLifetime = 200
-	// checkPartSize is the number of signatures that one core verifies together.
-	checkPartSize = 24
 )
 
 // Config configures a Collector.
@@ -47,6 +44,7 @@ type Collector struct {
 	connectedAt  time.Time
 	pendingBytes usage
 	credits      *gatewayCredits
+	copies       *copyIndex
 	// unsettled counts the transactions of the settlements whose outcomes are unknown.
 	settlements map[protocol.Hash]*settlement
 	unsettled   usage
@@ -54,8 +52,8 @@ type Collector struct {
 	// queue holds the checked submissions of the next batch.
 	queue       []*submission
 	queuedCount int
-	// isPacing is true for batchInterval after a batch, until the timer that cancelPacing stops.
-	isPacing     bool
+	lastBatchAt time.Time
+	// cancelPacing stops the timer of the next batch.
 	cancelPacing func()
 
 	certifications map[protocol.Hash]*certification
@@ -74,22 +72,8 @@ type Collector struct {
 }
 
 type metrics struct {
-	transactions, invalidTransactions, refusals, certificates, abandonedBatches prometheus.Counter
-	batchTimer, certifyTimer                                                    node.StageTimer
-}
-
-// submission is the accepted part of a request.
-type submission struct {
-	gateway gatewayKey
-	// reply lacks only the fingerprint.
-	reply      protocol.SubmitReply
-	receivedAt time.Time
-	byteCount  int
-	// transactions is nil once batchedCount of them are in a batch.
-	transactions []protocol.RawTransaction
-	batchedCount int
-	// refunds holds what each executor's outcomes are worth, in ascending order.
-	refunds []int
+	transactions, invalidTransactions, copies, refusals, certificates, abandonedBatches prometheus.Counter
+	batchTimer, certifyTimer                                                            node.StageTimer
 }
 
 // Start starts a collector.
@@ -97,6 +81,7 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	c := &Collector{
 		env: env, committee: config.Committee, newBatch: protocol.NewBatch, cancelPacing: func() {},
 		credits:        newGatewayCredits(config.Committee),
+		copies:         newCopyIndex(),
 		settlements:    map[protocol.Hash]*settlement{},
 		certifications: map[protocol.Hash]*certification{},
 		assemblies:     map[protocol.BatchHeader]*tally{},
@@ -105,6 +90,7 @@ func Start(env node.Env, config Config) (*Collector, error) {
 		metrics: metrics{
 			transactions:        node.NewCounter(env, "remint_collector_transactions_total", "Transactions put in a batch."),
 			invalidTransactions: node.NewCounter(env, "remint_collector_invalid_transactions_total", "Transactions dropped as invalid."),
+			copies:              node.NewCounter(env, "remint_collector_copies_total", "Transactions dropped because another request had brought them."),
 			refusals:            node.NewCounter(env, "remint_collector_refusals_total", "Requests refused, probes included."),
 			certificates:        node.NewCounter(env, "remint_collector_certificates_total", "Batches certified."),
 			abandonedBatches:    node.NewCounter(env, "remint_collector_abandoned_batches_total", "Batches that lacked votes."),
@@ -130,64 +116,30 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	return c, nil
 }
 
-func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitRequest) {
-	c.connectPeers()
-	if retryDelay := c.getRetryDelay(gateway); retryDelay > 0 {
-		c.refuseRequest(gateway, request.RequestID, retryDelay)
-		return
-	}
-	if len(request.Transactions) == 0 {
-		c.env.Send(&protocol.SubmitReply{RequestID: request.RequestID}, gateway)
-		return
-	}
-	key := gatewayKey{id: gateway, address: c.env.GetLink(gateway).Address}
-	accepted := request.Transactions[:min(len(request.Transactions), c.committee.Parameters.ChunkTransactions)]
-	if accepted = accepted[:c.credits.chargePrefix(key, accepted)]; len(accepted) == 0 {
-		c.refuseRequest(gateway, request.RequestID, overloadRetryDelay)
-		return
-	}
-	s := &submission{
-		gateway: key, receivedAt: c.env.Now(), byteCount: countBytes(request),
-		reply: protocol.SubmitReply{RequestID: request.RequestID, ExcessCount: len(request.Transactions) - len(accepted)},
-	}
-	c.pendingBytes.add(gateway, s.byteCount)
-	c.env.Go(func() { s.transactions = c.selectValid(accepted) }, func() { c.enqueueSubmission(s) })
-}
-
 func (c *Collector) handleStatus() {
 	c.credits.advanceHeight(c.chain.GetTip().Height)
 	c.expireSettlements()
 	c.rebuildCertificates()
 }
 
-// selectValid runs off the loop.
-func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protocol.RawTransaction {
-	parts := slices.Collect(slices.Chunk(transactions, checkPartSize))
-	validParts := make([][]protocol.RawTransaction, len(parts))
-	parallel.ForEach(len(parts), func(partIndex int) {
-		for index, checked := range protocol.CheckTransactions(c.committee.ChainID, parts[partIndex]) {
-			if checked.Code == protocol.CodeNone {
-				validParts[partIndex] = append(validParts[partIndex], parts[partIndex][index])
-			}
-		}
-	})
-	valid := slices.Concat(validParts...)
-	c.metrics.invalidTransactions.Add(float64(len(transactions) - len(valid)))
-	return valid
-}
-
 func (c *Collector) enqueueSubmission(s *submission) {
 	if len(s.transactions) == 0 {
-		c.releaseBytes(s)
-		c.env.Send(&s.reply, s.gateway.id)
+		c.resolveSubmission(s)
 		return
 	}
 	capacity := c.committee.Parameters.ChunkTransactions
 	if c.queuedCount+len(s.transactions) > capacity {
 		c.closeBatch()
 	}
-	c.queue = append(c.queue, s)
-	if c.queuedCount += len(s.transactions); !c.isPacing || c.queuedCount > capacity/2 {
+	c.queue, c.queuedCount = append(c.queue, s), c.queuedCount+len(s.transactions)
+	interval, dueCount := batchInterval, capacity/2+1
+	if !slices.ContainsFunc(c.queue, func(queued *submission) bool { return !queued.isHome }) {
+		interval, dueCount = c.committee.Parameters.GetBatchInterval(), capacity
+	}
+	c.cancelPacing()
+	if delay := interval - c.env.Now().Sub(c.lastBatchAt).Abs(); delay > 0 && c.queuedCount < dueCount {
+		c.cancelPacing = c.env.After(delay, c.closeBatch)
+	} else {
 		c.closeBatch()
 	}
 }
@@ -195,19 +147,12 @@ func (c *Collector) enqueueSubmission(s *submission) {
 // closeBatch makes a batch of the queue, which must not be empty.
 func (c *Collector) closeBatch() {
 	submissions, transactions := c.queue, make([]protocol.RawTransaction, 0, c.queuedCount)
-	c.queue, c.queuedCount = nil, 0
+	c.cancelPacing()
+	c.queue, c.queuedCount, c.lastBatchAt = nil, 0, c.env.Now()
 	for _, s := range submissions {
 		transactions, s.batchedCount, s.transactions = append(transactions, s.transactions...), len(s.transactions), nil
 		c.metrics.batchTimer.Observe(c.env.Now().Sub(s.receivedAt))
 	}
 	c.metrics.transactions.Add(float64(len(transactions)))
 	c.startCertification(c.newBatch(c.env.Self().Index, c.chain.GetTip().Height+batchLifetime, transactions), submissions)
-
-	c.cancelPacing()
-	c.isPacing = true
-	c.cancelPacing = c.env.After(batchInterval, func() {
-		if c.isPacing = false; len(c.queue) > 0 {
-			c.closeBatch()
-		}
-	})
 }

@@ -25,7 +25,7 @@ func TestOnlyValidTransactionsAreCertified(t *testing.T) {
 		t.Fatalf("certificates %+v, expected one with exactly 4 collectors and 5 executors", f.certificates)
 	}
 	for _, id := range []uint64{invalidID, probeID} {
-		if !slices.Equal(f.replies[id], []protocol.SubmitReply{{RequestID: id}}) {
+		if len(f.replies[id]) != 1 || f.isRefused(id) || len(f.replies[id][0].Fingerprints) > 0 {
 			t.Fatalf("request %d has the replies %+v, expected one without a batch", id, f.replies[id])
 		}
 	}
@@ -80,7 +80,7 @@ func TestBatchWithoutQuorumIsRefused(t *testing.T) {
 		id := f.sendRequest(0, f.makeTransactions(1))
 		f.runFor(50 * time.Millisecond)
 		// A collector of another cluster cannot complete the majority.
-		outsider, fingerprint := peer.ID{Role: peer.Collector, Index: 7}, f.replies[id][0].Fingerprint
+		outsider, fingerprint := peer.ID{Role: peer.Collector, Index: 7}, f.replies[id][0].Fingerprints[0]
 		signature := f.identities[outsider].NodeKey.Sign(f.committee.MakeAvailabilityStatement(fingerprint))
 		f.nodes[outsider].Env().Send(&protocol.AvailabilityVote{Header: f.batches[fingerprint].Header, Signature: signature}, authorID)
 		if f.requireIdle(); !f.isRefused(id) || len(f.certificates) > 0 {

@@ -55,19 +55,6 @@ func (c *gatewayCredits) addCredit(gateway gatewayKey, amount int) {
 	c.balances[gateway], c.addressDebts[gateway.address] = balance, addressDebt
 }
 
-// chargePrefix charges gateway for the first transactions that it can afford, and returns their number.
-func (c *gatewayCredits) chargePrefix(gateway gatewayKey, transactions []protocol.RawTransaction) (count int) {
-	available, total := c.getAvailable(gateway), 0
-	if available < credit.MinBatchCost {
-		return 0
-	}
-	for ; count < len(transactions) && total+credit.GetTransactionCost(transactions[count]) <= available; count++ {
-		total += credit.GetTransactionCost(transactions[count])
-	}
-	c.addCredit(gateway, -total)
-	return count
-}
-
 // advanceHeight applies the decay up to height, and deletes the balances that have reached 0.
 func (c *gatewayCredits) advanceHeight(height uint64) {
 	c.height = height

@@ -61,9 +61,12 @@ func TestRefundNeedsOneHonestExecutor(t *testing.T) {
 
 func TestNewConnectionsDoNotRenewTheCreditOfAnAddress(t *testing.T) {
 	credits := newGatewayCredits(newFixture(t).committee)
-	transactions, total := make([]protocol.RawTransaction, protocol.MaxBatchTransactions), 0
+	total := 0
 	for index := range 1000 {
-		total += credits.chargePrefix(gatewayKey{id: peer.ID{Role: peer.Gateway, Index: index}}, transactions)
+		gateway := gatewayKey{id: peer.ID{Role: peer.Gateway, Index: index}}
+		cost := credits.getAvailable(gateway)
+		credits.addCredit(gateway, -cost)
+		total += cost
 	}
 	available := credits.getAvailable(gatewayKey{address: netip.IPv6Loopback()})
 	if poolSize := int(credits.poolSize); total > poolSize/2 || available < poolSize/6 {

@@ -47,6 +47,7 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	}
 	g.index.Flush()
 	g.startArchiveLookups()
+	g.router.RecordOutcomes(sealed.Block.Effects)
 	g.router.HandleSealed(&sealed.Block.Block)
 	g.credits.height = sealed.Block.Block.Header.Height
 	g.router.Route(g.credits.takeFunded()...)

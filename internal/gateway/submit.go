@@ -149,7 +149,7 @@ func (g *Gateway) countUpdate(update *Update) {
 
 // startAttempt returns the next attempt to order p.
 func (g *Gateway) startAttempt(p *pendingTransaction, raw protocol.RawTransaction, arrivedAt time.Time) *routing.Transaction {
-	p.attempt = &routing.Transaction{Raw: raw, ArrivedAt: arrivedAt, ShouldRetry: func() bool { return g.retainIfAwaited(p) }}
+	p.attempt = &routing.Transaction{Raw: raw, Account: p.sender.account, ArrivedAt: arrivedAt, ShouldRetry: func() bool { return g.retainIfAwaited(p) }}
 	return p.attempt
 }
 

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/wire"
@@ -141,4 +143,11 @@ func (c *Committee) VerifyCertificateSignatures(certificates ...*Certificate) er
 		return newInvalidError("certificate signature")
 	}
 	return nil
+}
+
+// GetBatchInterval returns the time for which transactions are gathered into one batch. It grows with a long
+// block interval, in which more batches would only wait for the same block.
+func (p *Parameters) GetBatchInterval() time.Duration {
+	const minInterval = 20 * time.Millisecond
+	return max(minInterval, time.Duration(p.BlockIntervalMs)*time.Millisecond*2/5)
 }

@@ -14,6 +14,9 @@ import (
 type SubmitRequest struct {
 	RequestID    uint64
 	Transactions []RawTransaction
+	// IsHome is set if other gateways send the same accounts to this collector. It then drops the copies of
+	// transactions that it has batched, and waits for further requests to fill the batch.
+	IsHome bool
 }
 
 // Spec implements node.Message.
@@ -25,30 +28,34 @@ func (*SubmitRequest) Spec() node.MessageSpec {
 func (m *SubmitRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.RequestID)
 	wire.List(c, &m.Transactions, MaxBatchTransactions)
+	c.Bool(&m.IsHome)
 }
 
-// SubmitReply tells a gateway the fingerprint of the batch with its transactions, as soon as that
-// batch exists. A reply with Refused, which may also follow the first if certification fails, asks
+// SubmitReply tells a gateway the fingerprints of the batches with its transactions, as soon as those
+// batches exist. A reply with Refused, which may also follow the first if certification fails, asks
 // the gateway to use another cluster.
 type SubmitReply struct {
 	RequestID    uint64
-	Fingerprint  Hash
+	Fingerprints []Hash
 	Refused      bool
 	RetryDelayMs uint64
 	// ExcessCount is the number of transactions at the end of an accepted request that were left out.
 	ExcessCount int
+	// CopyCount is the number of accepted transactions that another request had brought.
+	CopyCount int
 }
 
 // Spec implements node.Message.
-func (*SubmitReply) Spec() node.MessageSpec { return node.MessageSpec{Type: 2, MaxBytes: 64} }
+func (*SubmitReply) Spec() node.MessageSpec { return node.MessageSpec{Type: 2, MaxBytes: 5 << 10} }
 
 // Code implements wire.Coder.
 func (m *SubmitReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.RequestID)
-	m.Fingerprint.Code(c)
+	wire.List(c, &m.Fingerprints, MaxBatchTransactions)
 	c.Bool(&m.Refused)
 	wire.Uint(c, &m.RetryDelayMs)
 	wire.Uint(c, &m.ExcessCount)
+	wire.Uint(c, &m.CopyCount)
 }
 
 // MaxAssemblers bounds the copies of an AvailabilityVote that an author can request.

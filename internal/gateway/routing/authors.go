@@ -50,6 +50,7 @@ type author struct {
 	// hasReplied is false from the author's selection to its first reply.
 	hasReplied       bool
 	missedProbeCount int
+	lastRepliedAt    time.Time
 	// minRoundTrip is the least round trip ever measured, which load does not raise, or 0 if unknown.
 	minRoundTrip time.Duration
 	// refusingSince is the start of the current run of refusals, or zero.
@@ -91,6 +92,8 @@ func (c *cluster) countFailures() (failureCount int) {
 type authorPool struct {
 	env     node.Env
 	authors []*author
+	// homeCandidates holds the first member of each cluster, in the order of the registry.
+	homeCandidates []*author
 	// clusters is in a random order, which breaks ties differently on each gateway.
 	clusters                  []*cluster
 	active                    []*author
@@ -106,13 +109,14 @@ func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
 			p.authors[index] = &author{id: peer.ID{Role: peer.Collector, Index: index}, cluster: c, window: maxWindow}
 			c.members = append(c.members, p.authors[index])
 		}
-		p.clusters = append(p.clusters, c)
+		p.clusters, p.homeCandidates = append(p.clusters, c), append(p.homeCandidates, c.members[0])
 	}
 	env.Random().Shuffle(len(p.clusters), func(i, j int) { p.clusters[i], p.clusters[j] = p.clusters[j], p.clusters[i] })
 	for _, c := range p.clusters {
 		p.selectMember(c)
 	}
 	node.Repeat(env, probeInterval, p.probeAuthors)
+	node.Repeat(env, probeInterval, p.probeHomes)
 	node.Repeat(env, failureMemory, p.decayFailures)
 	return p
 }
@@ -192,7 +196,7 @@ func (p *authorPool) recordReply(a *author, reply *protocol.SubmitReply) {
 	if !a.hasReplied {
 		p.active = nil
 	}
-	a.hasReplied, a.missedProbeCount = true, 0
+	a.hasReplied, a.missedProbeCount, a.lastRepliedAt = true, 0, p.env.Now()
 	if !reply.Refused && reply.ExcessCount == 0 {
 		return
 	}

@@ -133,7 +133,7 @@ func (n *network) handleRequest(env node.Env, sender peer.ID, request *protocol.
 			request.Transactions = nil
 		}
 		batch := protocol.NewBatch(env.Self().Index, uint64(n.batchCount), request.Transactions)
-		if reply.Fingerprint = batch.Header.ComputeFingerprint(); b != dropping {
+		if reply.Fingerprints = append(reply.Fingerprints, batch.Header.ComputeFingerprint()); b != dropping {
 			delay := orderDelay
 			if b == delaying {
 				delay += 2 * time.Second
@@ -177,7 +177,7 @@ func (n *network) makeTransaction() *Transaction {
 	transaction := &Transaction{
 		Raw: binary.BigEndian.AppendUint64(nil, uint64(len(n.transactions))), ArrivedAt: n.world.Now(), ShouldRetry: func() bool { return true },
 	}
-	n.transactions = append(n.transactions, transaction)
+	transaction.Account, n.transactions = uint64(len(n.transactions)), append(n.transactions, transaction)
 	return transaction
 }
 

@@ -10,12 +10,9 @@ const (
 	// targetBatchRate is the number of batches per second that all gateways together aim to stay
 	// under. Each batch costs every holder a sync and every consensus node a certificate check.
 	targetBatchRate = 400
-	// The bounds of the time between two requests that are not full.
+	// The bounds of the time between two requests that are not full. A longer batch interval raises both.
 	minFlushInterval = 20 * time.Millisecond
 	maxFlushInterval = 50 * time.Millisecond
-	// flushesPerBlock raises both bounds for a long block interval, in which more requests would only
-	// wait for the same block. The default block interval leaves them unchanged.
-	flushesPerBlock = 2.5
 	// ratePeriodMs is the least block time over which the network's rate is measured.
 	ratePeriodMs = 250
 )
@@ -24,7 +21,7 @@ const (
 // each fills its requests to the network's rate divided by targetBatchRate, their sum is that rate.
 type pacer struct {
 	batchSize     int
-	blockInterval time.Duration
+	batchInterval time.Duration
 	lastFlushAt   time.Time
 	// targetCount is the size from which a request waits only for minFlushInterval.
 	targetCount int
@@ -33,7 +30,7 @@ type pacer struct {
 }
 
 func newPacer(parameters *protocol.Parameters) pacer {
-	return pacer{batchSize: parameters.ChunkTransactions, blockInterval: time.Duration(parameters.BlockIntervalMs) * time.Millisecond}
+	return pacer{batchSize: parameters.ChunkTransactions, batchInterval: parameters.GetBatchInterval()}
 }
 
 func (p *pacer) recordBlock(header *protocol.BlockHeader) {
@@ -54,7 +51,7 @@ func (p *pacer) getDelay(now time.Time, queuedCount int) time.Duration {
 	case queuedCount < p.targetCount:
 		interval = maxFlushInterval
 	}
-	interval = max(interval, time.Duration(float64(p.blockInterval)/flushesPerBlock))
+	interval = max(interval, p.batchInterval)
 	// Abs keeps a clock that was set back from holding the queue.
 	return max(interval-now.Sub(p.lastFlushAt).Abs(), 0)
 }

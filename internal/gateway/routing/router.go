@@ -10,6 +10,9 @@
 //
 // Slowness must not multiply traffic. Each author has a window of unanswered requests, and while late
 // requests often complete after all, a late author gets no new requests and more time for its own.
+//
+// While clients send many copies, a transaction goes first to the home of its account, an author on which
+// all gateways agree and which drops the copies.
 package routing
 
 import (
@@ -28,6 +31,7 @@ import (
 // Transaction is one transaction on its way to a block. The router retries it until Finish.
 type Transaction struct {
 	Raw       protocol.RawTransaction
+	Account   uint64
 	ArrivedAt time.Time
 	// ShouldRetry is called before each retry. If it returns false, the router drops the transaction.
 	ShouldRetry func() bool
@@ -48,8 +52,10 @@ type request struct {
 	// isInWindow is set while the request counts in its author's unansweredCount.
 	isInWindow bool
 
-	hasReply    bool
-	fingerprint protocol.Hash
+	hasReply bool
+	// fingerprints holds the promised batches that are not finalized, and height the last height of the others.
+	fingerprints []protocol.Hash
+	height       uint64
 	// overtakenAt is when a newer request passed the stage that this one waits for, or zero.
 	overtakenAt time.Time
 	// isLate is set if the request exceeded the normal timeout of the stage that it waits for.
@@ -59,7 +65,6 @@ type request struct {
 
 	// isClosed is set once the request is refused or ordered.
 	isClosed  bool
-	height    uint64
 	orderedAt time.Time
 }
 
@@ -78,6 +83,12 @@ type Router struct {
 	pacer pacer
 	// cancelFlush stops the timer of the next flushQueue.
 	cancelFlush func()
+
+	// homeQueue holds the new transactions while home is active. Retries use queue.
+	home            homeMode
+	homeQueue       []*Transaction
+	lastHomeFlushAt time.Time
+	cancelHomeFlush func()
 
 	lastRequestID uint64
 	// unordered holds the requests that wait for a reply or a block, and ordered those that wait for
@@ -103,7 +114,7 @@ type Router struct {
 func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 	r := &Router{
 		env: env, pool: newAuthorPool(env, committee),
-		pacer: newPacer(&committee.Parameters), cancelFlush: func() {},
+		pacer: newPacer(&committee.Parameters), cancelFlush: func() {}, cancelHomeFlush: func() {},
 		// Replies to an earlier process must not match the requests of this one.
 		lastRequestID:   env.Random().Uint64() >> 16,
 		unsealedBatches: map[protocol.Hash]orderedBatch{},
@@ -122,7 +133,11 @@ func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 
 // Route sends transactions to collectors. The caller bounds the number of unfinished ones.
 func (r *Router) Route(transactions ...*Transaction) {
-	r.queue = append(r.queue, transactions...)
+	if r.home.isActive(r.env.Now()) {
+		r.homeQueue = append(r.homeQueue, transactions...)
+	} else {
+		r.queue = append(r.queue, transactions...)
+	}
 	r.flushQueue()
 }
 
@@ -137,13 +152,14 @@ func (r *Router) ListUnfinished() []*Transaction {
 			transactions = append(transactions, q.transactions...)
 		}
 	}
-	return slices.DeleteFunc(append(transactions, r.queue...), func(t *Transaction) bool { return t.isFinished })
+	return slices.DeleteFunc(slices.Concat(transactions, r.queue, r.homeQueue), func(t *Transaction) bool { return t.isFinished })
 }
 
 // SetOverloaded lengthens the timeouts of requests while isOverloaded is true.
 func (r *Router) SetOverloaded(isOverloaded bool) { r.isOverloaded = isOverloaded }
 
 func (r *Router) flushQueue() {
+	r.flushHomeQueue()
 	r.cancelFlush()
 	for len(r.queue) > 0 {
 		if delay := r.pacer.getDelay(r.env.Now(), len(r.queue)); delay > 0 {
@@ -156,19 +172,19 @@ func (r *Router) flushQueue() {
 			return
 		}
 		count := min(len(r.queue), r.pacer.batchSize)
-		r.sendRequest(a, slices.Clone(r.queue[:count]))
+		r.sendRequest(a, slices.Clone(r.queue[:count]), false)
+		r.pacer.lastFlushAt = r.env.Now()
 		clear(r.queue[:count])
 		r.queue = r.queue[count:]
 	}
 }
 
-func (r *Router) sendRequest(a *author, transactions []*Transaction) {
+func (r *Router) sendRequest(a *author, transactions []*Transaction, isHome bool) {
 	if transactions = slices.DeleteFunc(transactions, func(t *Transaction) bool { return t.isFinished }); len(transactions) == 0 {
 		return
 	}
 	r.lastRequestID++
-	r.pacer.lastFlushAt = r.env.Now()
-	message := &protocol.SubmitRequest{RequestID: r.lastRequestID, Transactions: make([]protocol.RawTransaction, len(transactions))}
+	message := &protocol.SubmitRequest{RequestID: r.lastRequestID, Transactions: make([]protocol.RawTransaction, len(transactions)), IsHome: isHome}
 	for index, transaction := range transactions {
 		message.Transactions[index] = transaction.Raw
 	}
@@ -177,7 +193,7 @@ func (r *Router) sendRequest(a *author, transactions []*Transaction) {
 	a.unansweredCount++
 	r.unordered = append(r.unordered, &request{
 		id: r.lastRequestID, author: a, transactions: transactions, isInWindow: true,
-		arrivedAt: transactions[0].ArrivedAt, sentAt: r.pacer.lastFlushAt, wasLinkUp: r.env.GetLink(a.id).Up,
+		arrivedAt: transactions[0].ArrivedAt, sentAt: r.env.Now(), wasLinkUp: r.env.GetLink(a.id).Up,
 	})
 	r.scheduleCheck()
 }
@@ -206,7 +222,8 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 		}
 		r.requeueTransactions(q, max(len(q.transactions)-reply.ExcessCount, 0))
 		r.recordPass(&r.replyStage, q, now)
-		q.hasReply, q.fingerprint, q.overtakenAt = true, reply.Fingerprint, time.Time{}
+		q.hasReply, q.fingerprints, q.overtakenAt = true, reply.Fingerprints, time.Time{}
+		r.home.recordCopies(&r.home.reported, reply.CopyCount, len(q.transactions), now)
 		r.replyTimer.Observe(now.Sub(q.arrivedAt))
 		r.matchBatch(q)
 	}
@@ -220,7 +237,8 @@ func (r *Router) HandleBlock(block *protocol.Block) {
 	}
 	r.blockHeight = block.Header.Height
 	r.pacer.recordBlock(&block.Header)
-	if len(r.unordered) == 0 {
+	// A home may answer a later request with one of these batches.
+	if len(r.unordered) == 0 && !r.home.isActive(r.env.Now()) {
 		return
 	}
 	for _, header := range block.Payload.Batches {
@@ -231,13 +249,22 @@ func (r *Router) HandleBlock(block *protocol.Block) {
 	}
 }
 
-// matchBatch moves q to ordered if the batch that its author promised is finalized.
+// matchBatch moves q to ordered once the batches that its author promised are finalized.
 func (r *Router) matchBatch(q *request) {
-	batch, found := r.unsealedBatches[q.fingerprint]
-	if !found || q.isClosed || batch.author != q.author.id.Index {
+	if q.isClosed {
 		return
 	}
-	q.isClosed, q.height, q.orderedAt = true, batch.height, r.env.Now()
+	q.fingerprints = slices.DeleteFunc(q.fingerprints, func(fingerprint protocol.Hash) bool {
+		batch, found := r.unsealedBatches[fingerprint]
+		if found = found && batch.author == q.author.id.Index; found {
+			q.height = max(q.height, batch.height)
+		}
+		return found
+	})
+	if len(q.fingerprints) > 0 || q.height == 0 {
+		return
+	}
+	q.isClosed, q.orderedAt = true, r.env.Now()
 	q.author.lastOrderedID, q.author.refusingSince = max(q.author.lastOrderedID, q.id), time.Time{}
 	r.recordPass(&r.orderStage, q, q.orderedAt)
 	if q.hasPenalized && q.orderedAt.Sub(q.sentAt) < r.orderStage.median+maxReordering {

@@ -199,7 +199,7 @@ func TestLostRequestsDoNotHoldTheWindowsOfWorkingAuthors(t *testing.T) {
 	}
 	for _, memberIndex := range []int{1, 0} {
 		for _, c := range router.pool.clusters {
-			router.sendRequest(c.members[memberIndex], []*Transaction{n.makeTransaction()})
+			router.sendRequest(c.members[memberIndex], []*Transaction{n.makeTransaction()}, false)
 		}
 	}
 	n.world.RunFor(200 * time.Millisecond)

@@ -1,0 +1,30 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// The rounds last longer than one period of home routing, which the homes' reports must therefore sustain.
+func TestCopiesAreOrderedOnceAfterTheFirstSealedOnes(t *testing.T) {
+	const roundCount, roundSize = 5, 256
+	n := newNetworkWithWindow(t, keyedAccountCount, protocol.GetDefaultParameters().WindowTransactions)
+	first, second := n.addGateway(gateway.Start), n.addGateway(gateway.Start)
+	for round := range uint64(roundCount) {
+		n.world.RunFor(1500 * time.Millisecond)
+		orderedCount, transactions := first.GetStatus().Tip.OrderedTransactions, make([]protocol.RawTransaction, roundSize)
+		for index := range uint64(roundSize) {
+			transactions[index] = n.signTransfer(index%keyedAccountCount, round*roundSize+index, 1)
+		}
+		updates, _ := n.startSubmission(second, transactions...)
+		n.submitAndWait(first, transactions...)
+		n.waitUntil("all copies have an update", func() bool { return len(updates) == roundSize })
+		n.requireReceipt(updates[roundSize-1], transactions[roundSize-1], protocol.CodeNone)
+		if count := first.GetStatus().Tip.OrderedTransactions - orderedCount; (count == roundSize) != (round > 0) {
+			t.Fatalf("round %d ordered %d transactions for %d distinct ones, expected copies only in round 0", round, count, roundSize)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package routing
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// maxHomeCount homes close about targetBatchRate batches per second together.
+	maxHomeCount = 6
+	// Home routing applies for homeDuration after a sample of at least minCopySample transactions in which one in
+	// copyShareDivisor was a copy. It costs most other transactions a wide-area delay (journal/copies.md).
+	homeDuration     = 5 * time.Second
+	copyShareDivisor = 5
+	minCopySample    = 256
+)
+
+// copyMeter finds the samples of a stream of transactions that have many copies.
+type copyMeter struct{ copyCount, totalCount int }
+
+// addCounts reports whether the counts complete such a sample.
+func (m *copyMeter) addCounts(copyCount, totalCount int) (hasManyCopies bool) {
+	m.copyCount += copyCount
+	if m.totalCount += totalCount; m.totalCount >= minCopySample {
+		hasManyCopies, *m = m.copyCount*copyShareDivisor >= m.totalCount, copyMeter{}
+	}
+	return hasManyCopies
+}
+
+// homeMode decides when transactions go to their homes. Sealed copies, which all gateways see alike, start
+// it. It then leaves none, so the copies that homes report sustain it.
+type homeMode struct {
+	sealed, reported copyMeter
+	lastCopiesAt     time.Time
+}
+
+func (m *homeMode) recordCopies(meter *copyMeter, copyCount, totalCount int, now time.Time) {
+	if meter.addCounts(min(copyCount, totalCount), totalCount) {
+		m.lastCopiesAt = now
+	}
+}
+
+func (m *homeMode) isActive(now time.Time) bool { return now.Sub(m.lastCopiesAt).Abs() < homeDuration }
+
+// RecordOutcomes notes the share of copies in a sealed block.
+func (r *Router) RecordOutcomes(effects []protocol.ChunkEffects) {
+	copyCount, totalCount := 0, 0
+	for index := range effects {
+		for _, outcome := range effects[index].Outcomes {
+			if totalCount++; outcome.Reason == protocol.CodeNonceUsed {
+				copyCount++
+			}
+		}
+	}
+	r.home.recordCopies(&r.home.sealed, copyCount, totalCount, r.env.Now())
+}
+
+// getHomeIndex spreads consecutive accounts evenly, by Fibonacci hashing.
+func (p *authorPool) getHomeIndex(account uint64) uint64 {
+	index, _ := bits.Mul64(account*0x9e3779b97f4a7c15, uint64(p.countHomes()))
+	return index
+}
+
+func (p *authorPool) countHomes() int { return min(len(p.homeCandidates), maxHomeCount) }
+
+// findHome returns the first usable candidate for the home with index, or nil. The candidates are the first members
+// of the clusters, in an order that depends only on the registry. Only recent faults exclude one, so that
+// gateways agree again soon after.
+func (p *authorPool) findHome(index int) *author {
+	now := p.env.Now()
+	for offset := range p.homeCandidates {
+		a := p.homeCandidates[(index*len(p.homeCandidates)/p.countHomes()+offset)%len(p.homeCandidates)]
+		if a.canAcceptRequest(now) && !now.Before(a.cluster.penaltyUntil) && p.env.GetLink(a.id).Up &&
+			now.Sub(a.lastRepliedAt).Abs() <= maxMissedProbes*probeInterval {
+			return a
+		}
+	}
+	return nil
+}
+
+// probeHomes probes the candidates that probeAuthors omits.
+func (p *authorPool) probeHomes() {
+	var recipients []peer.ID
+	for _, a := range p.homeCandidates {
+		if a != a.cluster.preferred {
+			recipients = append(recipients, a.id)
+		}
+	}
+	p.env.Send(&protocol.SubmitRequest{}, recipients...)
+}
+
+// flushHomeQueue sends each transaction of homeQueue to its home. Those without a usable one move to queue.
+func (r *Router) flushHomeQueue() {
+	r.cancelHomeFlush()
+	if len(r.homeQueue) == 0 {
+		return
+	}
+	// The home waits for the requests of other gateways too, so this wait is shorter than that of the pacer.
+	if delay := r.pacer.batchInterval/2 - r.env.Now().Sub(r.lastHomeFlushAt).Abs(); delay > 0 {
+		r.cancelHomeFlush = r.env.After(delay, r.flushQueue)
+		return
+	}
+	var groups [maxHomeCount][]*Transaction
+	for _, transaction := range r.homeQueue {
+		index := r.pool.getHomeIndex(transaction.Account)
+		groups[index] = append(groups[index], transaction)
+	}
+	r.homeQueue, r.lastHomeFlushAt = nil, r.env.Now()
+	for index, group := range groups {
+		for part := range slices.Chunk(group, r.pacer.batchSize) {
+			if a := r.pool.findHome(index); a != nil {
+				r.sendRequest(a, part, true)
+			} else {
+				r.queue = append(r.queue, part...)
+			}
+		}
+	}
+}
