@@ -76,6 +76,8 @@ type speculator struct {
 	rotation           []*authorQueue
 	backlog, byteCount int
 	isSweepScheduled   bool
+	// takenCount is the total that has left the backlog.
+	takenCount uint64
 }
 
 func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics) *speculator {
@@ -192,6 +194,7 @@ func (s *speculator) takeTasks() []task {
 			next := author.queued[0]
 			author.queued[0], author.queued = nil, author.queued[1:]
 			s.addBacklog(author, -1)
+			s.takenCount++
 			if next.stage == stageQueued {
 				next.stage, tasks = stageInFlight, append(tasks, next.task)
 				cost += next.task.estimateCost(s.work)

@@ -46,6 +46,8 @@ type engine interface {
 	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
 	RetainRuns() (release func())
 	AbortExecution()
+	IsExecuting() bool
+	GetSpeculationProgress() execution.Progress
 	DelegateEvidence(approved *protocol.ApprovedResult, done func(isValid bool)) (isDelegated bool)
 }
 
@@ -106,6 +108,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
 	e.early = earlyQueue{blocks: map[uint64]*earlyBlock{}, penaltyEnds: make([]time.Time, len(config.Committee.Consensus))}
 	node.Handle(env, e.handleVotedBlock, peer.Consensus)
+	startLoadReporter(e)
 	env.Connect(config.Committee.ListIDs(peer.Consensus)...)
 	e.updateBlockRange()
 	return e, nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +44,7 @@ type Gateway struct {
 	index     *index.Index
 	router    *routing.Router
 	limiter   *admission.Limiter
+	monitor   *admission.Monitor
 	chunks    *chunkFetcher
 	metrics   metrics
 
@@ -76,7 +76,8 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g := &Gateway{
 		env: env, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(), clientBudget: config.ClientBudget,
 		router:  routing.NewRouter(epochEnv, config.Committee),
-		limiter: admission.NewLimiter(int(min(config.Committee.Parameters.WindowTransactions, math.MaxInt32)), env.Random()),
+		limiter: admission.NewLimiter(admission.MakeConfig(&config.Committee.Parameters), env.Random()),
+		monitor: admission.NewMonitor(epochEnv, config.Committee),
 		chunks:  newChunkFetcher(epochEnv, config.Committee),
 		credits: newSenderCredits(config.Committee),
 		clients: cache.NewGenerational[string, *clientLimits](clientGenerationSize),
@@ -97,11 +98,8 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	if g.index, err = index.Open(env, g.replica, g.replica.GetSeal().Header.Height); err != nil {
 		return nil, fmt.Errorf("open index: %w", err)
 	}
-	node.Repeat(env, readinessInterval, func() {
-		g.IsReady()
-		g.metrics.inFlight.Set(float64(g.limiter.CountInFlight()))
-		g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit()))
-	})
+	node.Repeat(env, readinessInterval, func() { g.IsReady() })
+	node.Repeat(env, admission.SignalInterval, g.applyBackpressure)
 	return g, nil
 }
 
@@ -111,6 +109,8 @@ func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	unfinished, fetches := g.router.ListUnfinished(), g.chunks.fetches
 	g.latest.Store(committee)
 	g.router, g.chunks = routing.NewRouter(epochEnv, committee), newChunkFetcher(epochEnv, committee)
+	g.monitor = admission.NewMonitor(epochEnv, committee)
+	g.limiter.SetConfig(admission.MakeConfig(&committee.Parameters))
 	g.replica.EnterEpoch(epochEnv, committee)
 	g.router.Route(unfinished...)
 	for _, fetch := range fetches {

@@ -20,7 +20,7 @@ type metrics struct {
 	gatherer                            prometheus.Gatherer
 	submitted, sealed, congested, reads prometheus.Counter
 	refused                             *prometheus.CounterVec
-	inFlight, inFlightLimit             prometheus.Gauge
+	inFlight, inFlightLimit, queueTime  prometheus.Gauge
 	screenTimer, receiptTimer           node.StageTimer
 	// readTimer spans a ProveLatest request, of which readLockTimer is the wait for the state.
 	readTimer, readLockTimer node.StageTimer
@@ -43,6 +43,7 @@ func newMetrics(env node.Env) metrics {
 			Name: refusedMetric, Help: "Submitted transactions answered with a refusal."}, []string{"code"}),
 		inFlight:        node.NewGauge(env, inFlightMetric, "Admitted transactions without an answer."),
 		inFlightLimit:   node.NewGauge(env, inFlightLimitMetric, "Current limit on admitted transactions."),
+		queueTime:       node.NewGauge(env, "remint_gateway_queue_seconds", "Time that a new transaction would wait for processors in the network."),
 		screenTimer:     node.NewStageTimer(env, "gateway_arrival_to_screened"),
 		receiptTimer:    node.NewStageTimer(env, "gateway_arrival_to_receipt"),
 		readTimer:       node.NewStageTimer(env, "gateway_read"),

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/parallel"
@@ -51,19 +50,9 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	g.router.HandleSealed(&sealed.Block.Block)
 	g.credits.height = sealed.Block.Block.Header.Height
 	g.router.Route(g.credits.takeFunded()...)
-	g.recordSealLag(&sealed.Block.Block)
+	g.limiter.RecordSeal(int(countTransactions(sealed.Block.Block.Payload.Batches)))
 	g.IsReady()
 	close(*g.nextSeal.Swap(new(make(chan struct{}))))
-}
-
-// recordSealLag measures in block time, which the local clock's error does not affect.
-func (g *Gateway) recordSealLag(block *protocol.Block) {
-	transactionCount := 0
-	for _, batch := range block.Payload.Batches {
-		transactionCount += batch.TransactionCount
-	}
-	lagMs := max(g.replica.Follower().GetTip().TimeMs, block.Header.TimeMs) - block.Header.TimeMs
-	g.limiter.RecordSeal(g.env.Now(), time.Duration(lagMs)*time.Millisecond, transactionCount)
 }
 
 // collectMatches moves the pending transactions that sealed skipped, or else executed, to matches,
@@ -137,7 +126,7 @@ func (g *Gateway) answerMatches(matches []match) {
 			if receiptHeight, height := &w.submission.limits.receiptHeight, matches[index].update.Height; height > receiptHeight.Load() {
 				receiptHeight.Store(height)
 			}
-			g.limiter.Complete(now, w.submission.ticket)
+			g.limiter.Complete(w.submission.ticket)
 			g.metrics.receiptTimer.Observe(now.Sub(w.submission.arrivedAt))
 		}
 	}

@@ -39,21 +39,21 @@ type Update struct {
 
 // submission is one call of Submit.
 type submission struct {
-	arrivedAt time.Time
-	ticket    *admission.Ticket
-	limits    *clientLimits
+	arrivedAt, admittedAt time.Time
+	ticket                admission.Ticket
+	limits                *clientLimits
 	// transactions holds the admitted transactions until they are screened.
 	transactions []protocol.RawTransaction
-	// The admitted transactions begin at firstIndex and wrap around at totalCount.
-	firstIndex, totalCount int
+	// The admitted transactions begin at ticket.FirstIndex and wrap around at totalCount.
+	totalCount int
 	// deliver is nil after the client has left.
 	deliver func([]Update)
 	// unsent collects the updates of one event.
 	unsent []Update
 }
 
-// getIndex returns the index in the submission of the transaction at offset from firstIndex.
-func (s *submission) getIndex(offset int) int { return (s.firstIndex + offset) % s.totalCount }
+// getIndex returns the index in the submission of the transaction at offset from ticket.FirstIndex.
+func (s *submission) getIndex(offset int) int { return (s.ticket.FirstIndex + offset) % s.totalCount }
 
 // waiter is one admitted copy of a transaction. It keeps its admission slot even if the client
 // leaves, so that disconnecting does not bypass the limit.
@@ -86,32 +86,47 @@ func (p *pendingTransaction) getLimits() *clientLimits { return p.waiters[0].sub
 func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, deliver func([]Update)) (cancel func()) {
 	s := &submission{arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client), totalCount: len(transactions)}
 	g.metrics.submitted.Add(float64(len(transactions)))
-	admittedCount, refusal := 0, RefusalUnavailable
-	if s.limits.forgeries.TokensAt(s.arrivedAt) < 0 {
-		refusal = RefusalRateLimited
-	} else if g.IsReady() {
-		admittedCount, s.ticket = g.limiter.Admit(s.arrivedAt, client, len(transactions), g.replica.Follower().GetBacklog())
-		g.router.SetOverloaded(g.limiter.IsOverloaded())
-		refusal = RefusalOverloaded
-	}
-	if admittedCount > 0 {
-		s.firstIndex, s.transactions = s.ticket.FirstIndex, make([]protocol.RawTransaction, admittedCount)
-		for offset := range s.transactions {
-			s.transactions[offset] = transactions[s.getIndex(offset)]
-		}
-		g.screenQueue = append(g.screenQueue, s)
-		g.startScreening()
-	}
-	if refusedCount := len(transactions) - admittedCount; refusedCount > 0 {
-		retryDelay := minRetryDelay + g.drawDelay(minRetryDelay)
-		s.unsent = make([]Update, refusedCount)
-		for offset := range s.unsent {
-			s.unsent[offset] = Update{Index: s.getIndex(admittedCount + offset), Refusal: refusal, RetryDelay: retryDelay}
-		}
-		g.metrics.refused.WithLabelValues(refusal).Add(float64(refusedCount))
-		g.sendUpdates(s)
+	switch {
+	case s.limits.forgeries.TokensAt(s.arrivedAt) < 0:
+		g.refuseRemainder(s, RefusalRateLimited)
+	case !g.IsReady():
+		g.refuseRemainder(s, RefusalUnavailable)
+	default:
+		g.limiter.Admit(s.arrivedAt, client, len(transactions), func(ticket admission.Ticket) {
+			s.ticket = ticket
+			g.screenAdmitted(s, transactions)
+			g.refuseRemainder(s, RefusalOverloaded)
+		})
 	}
 	return func() { s.deliver = nil }
+}
+
+// screenAdmitted starts the screening of the transactions that the ticket of s covers.
+func (g *Gateway) screenAdmitted(s *submission, transactions []protocol.RawTransaction) {
+	if s.ticket.Count == 0 {
+		return
+	}
+	s.admittedAt, s.transactions = g.env.Now(), make([]protocol.RawTransaction, s.ticket.Count)
+	for offset := range s.transactions {
+		s.transactions[offset] = transactions[s.getIndex(offset)]
+	}
+	g.screenQueue = append(g.screenQueue, s)
+	g.startScreening()
+}
+
+// refuseRemainder answers the transactions that the ticket of s does not cover.
+func (g *Gateway) refuseRemainder(s *submission, refusal string) {
+	refusedCount := s.totalCount - s.ticket.Count
+	if refusedCount == 0 {
+		return
+	}
+	retryDelay := minRetryDelay + g.drawDelay(minRetryDelay)
+	s.unsent = make([]Update, refusedCount)
+	for offset := range s.unsent {
+		s.unsent[offset] = Update{Index: s.getIndex(s.ticket.Count + offset), Refusal: refusal, RetryDelay: retryDelay}
+	}
+	g.metrics.refused.WithLabelValues(refusal).Add(float64(refusedCount))
+	g.sendUpdates(s)
 }
 
 func (g *Gateway) drawDelay(limit time.Duration) time.Duration {

@@ -1,21 +1,35 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// peakDecay is applied once per ratePeriod, which halves a peak in about a minute.
-const peakDecay = 0.97
+const (
+	// rateMemory is the time constant of a rateMeter.
+	rateMemory = 2 * time.Second
+	// minMeasuredTime keeps a single seal from giving an arbitrarily high rate.
+	minMeasuredTime = 100 * time.Millisecond
+)
 
-// peakRate is the decaying maximum of a rate per second, measured over periods of ratePeriod.
-type peakRate struct {
-	peak        float64
-	periodStart time.Time
-	count       int
+// rateMeter is an exponentially weighted rate over selected intervals. The other intervals only reduce
+// the weight of what it holds, so a new measurement replaces an old one at once.
+type rateMeter struct {
+	count, seconds float64
+	// pendingCount is that of the current interval.
+	pendingCount int
 }
 
-func (r *peakRate) addCount(now time.Time, count int) {
-	r.count += count
-	if elapsed := now.Sub(r.periodStart).Abs(); elapsed >= ratePeriod {
-		r.peak = max(r.peak*peakDecay, float64(r.count)/elapsed.Seconds())
-		r.periodStart, r.count = now, 0
+func computeDecay(elapsed, memory time.Duration) float64 {
+	return math.Exp(-elapsed.Seconds() / memory.Seconds())
+}
+
+func (m *rateMeter) endInterval(elapsed time.Duration, isMeasured bool) {
+	decay := computeDecay(elapsed, rateMemory)
+	if m.count, m.seconds = m.count*decay, m.seconds*decay; isMeasured {
+		m.count, m.seconds = m.count+float64(m.pendingCount), m.seconds+elapsed.Seconds()
 	}
+	m.pendingCount = 0
 }
+
+func (m *rateMeter) getRate() float64 { return m.count / max(m.seconds, minMeasuredTime.Seconds()) }

@@ -27,8 +27,9 @@ type request struct {
 	raw    protocol.RawTransaction
 	sentAt time.Time
 	// wait is infiniteWait until the first receipt.
-	wait      time.Duration
-	isRefused bool
+	wait time.Duration
+	// refusedAt is the time of the latest refusal, or zero.
+	refusedAt time.Time
 }
 
 // generator sends the drop workload in an open loop.
@@ -94,7 +95,7 @@ func (g *generator) submitRequest(r *request, gatewayIndex int) {
 			case update.Refusal == gateway.RefusalUnavailable:
 				g.world.After(failoverDelay, func() { g.submitRequest(r, gatewayIndex+1) })
 			default:
-				r.isRefused = true
+				r.refusedAt = g.world.Now()
 			}
 		})
 	})
@@ -111,4 +112,4 @@ func (g *generator) submitRequest(r *request, gatewayIndex int) {
 	g.world.After(failoverDelay, checkGateway)
 }
 
-func (r *request) isAnswered() bool { return r.isRefused || r.wait != infiniteWait }
+func (r *request) isAnswered() bool { return !r.refusedAt.IsZero() || r.wait != infiniteWait }

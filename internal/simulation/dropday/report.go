@@ -20,16 +20,19 @@ type Report struct {
 	// The counts are scaled to real transactions.
 	TransactionCount, RefusedCount, TimeoutCount int
 	P50, P99, WorstWindowP99, MaxSealGap         time.Duration
-	Seconds                                      []Second
+	// AdmittedP99 ignores refused transactions. FirstRefusal counts from the step, and is infinite without one.
+	AdmittedP99, FirstRefusal time.Duration
+	Seconds                   []Second
 	// Roles omits the nodes that restarted.
 	Roles monitor.Report
 }
 
 // Second describes one second of the load.
 type Second struct {
-	DemotedCount  int
-	VerifierCores float64
-	waits         []time.Duration
+	// ReceiptCount is that of the receipts which arrived in this second.
+	DemotedCount, ReceiptCount int
+	VerifierCores              float64
+	waits                      []time.Duration
 }
 
 func computePercentile(seconds []Second, percent int) time.Duration {
@@ -46,6 +49,8 @@ func computePercentile(seconds []Second, percent int) time.Duration {
 
 func (r *Report) addRequests(requests []*request) {
 	var receiptTimes []time.Duration
+	var admitted Second
+	r.FirstRefusal = infiniteWait
 	for _, sent := range requests {
 		offset := sent.sentAt.Sub(requests[0].sentAt)
 		second := &r.Seconds[min(int(offset/time.Second), len(r.Seconds)-1)]
@@ -53,12 +58,19 @@ func (r *Report) addRequests(requests []*request) {
 		switch r.TransactionCount += scale; {
 		case sent.wait != infiniteWait:
 			receiptTimes = append(receiptTimes, offset+sent.wait)
-		case sent.isRefused:
+			admitted.waits = append(admitted.waits, sent.wait)
+			if index := int((offset + sent.wait) / time.Second); index < len(r.Seconds) {
+				r.Seconds[index].ReceiptCount += scale
+			}
+		case !sent.refusedAt.IsZero():
+			r.FirstRefusal = min(r.FirstRefusal, sent.refusedAt.Sub(requests[0].sentAt))
 			r.RefusedCount += scale
 		default:
 			r.TimeoutCount += scale
+			admitted.waits = append(admitted.waits, sent.wait)
 		}
 	}
+	r.AdmittedP99 = computePercentile([]Second{admitted}, 99)
 	slices.Sort(receiptTimes)
 	for index := 1; index < len(receiptTimes); index++ {
 		r.MaxSealGap = max(r.MaxSealGap, receiptTimes[index]-receiptTimes[index-1])
@@ -86,10 +98,13 @@ func (r *Report) Write(output io.Writer, verbose bool) error {
 	if err := r.Roles.WriteTables(output, verbose); err != nil {
 		return err
 	}
-	fmt.Fprintln(output, "\nsecond  p50 ms  p99 ms  demoted  verifier cores")
+	fmt.Fprintln(output, "\nsecond  p50 ms  p99 ms  receipts  demoted  verifier cores")
 	for index, second := range r.Seconds {
-		fmt.Fprintf(output, "%-7d %-7s %-7s %-8d %.0f\n", index,
-			formatMs(computePercentile([]Second{second}, 50)), formatMs(computePercentile([]Second{second}, 99)), second.DemotedCount, second.VerifierCores)
+		fmt.Fprintf(output, "%-7d %-7s %-7s %-9d %-8d %.0f\n", index,
+			formatMs(computePercentile([]Second{second}, 50)), formatMs(computePercentile([]Second{second}, 99)), second.ReceiptCount, second.DemotedCount, second.VerifierCores)
+	}
+	if r.RefusedCount > 0 {
+		fmt.Fprintf(output, "\noverload: admitted_p99_ms=%s first_refusal_ms=%s\n", formatMs(r.AdmittedP99), formatMs(r.FirstRefusal))
 	}
 	cores := 0.0
 	for role := range peer.RoleCount {

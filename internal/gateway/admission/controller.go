@@ -1,0 +1,132 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The pipeline is saturated while its queue time is at least saturatedQueueTime.
+	saturatedQueueTime = 200 * time.Millisecond
+	// The allowed wait is the latency plus allowedQueueTime, within these bounds. The lower one grows by
+	// two block intervals.
+	allowedQueueTime               = time.Second
+	minAllowedWait, maxAllowedWait = 1400 * time.Millisecond, 5 * time.Second
+	maxLatency                     = maxAllowedWait - allowedQueueTime
+	// latencyDecay, in seconds per second, is the rate at which a backlog drains with 10% of spare capacity.
+	latencyDecay = 0.1
+	// Saturation cancels saturationWeight times as much unsaturated time, so successive stalls add up.
+	saturationWeight = 2
+	// peakMemory is the time constant with which the peak seal rate decays, except in a stall.
+	peakMemory = 10 * time.Second
+	// The limit includes baseTime of the whole network's seals and a part of one batch, so that it can grow
+	// from a rate of 0 and so that the shares of competing gateways converge.
+	baseTime         = 20 * time.Millisecond
+	baseBatchDivisor = 16
+)
+
+// Signal is what a gateway knows of the load on the network.
+type Signal struct {
+	// QueueTime is the time that a new transaction would wait for a processor.
+	QueueTime time.Duration
+	// NetworkBacklog is the number of unsealed transactions from all gateways.
+	NetworkBacklog uint64
+}
+
+// controller derives the state of the pipeline and the gateway's limit from signals and seals.
+type controller struct {
+	config                 Config
+	updatedAt, saturatedAt time.Time
+	// capacity and networkCapacity are seal rates under backpressure, and sealRate is that at all times.
+	capacity, networkCapacity, sealRate rateMeter
+	peakSealRate                        float64
+	// latency is the decaying maximum of the time for which transactions have waited without saturation.
+	latency, unsaturatedTime time.Duration
+
+	isSaturated, isOverloaded bool
+	// deferralLimit is the number in flight from which requests wait at the gateway, where they can still be refused.
+	deferralLimit int
+	// hasRefused covers the time since the last update.
+	hasRefused bool
+	// confirmedAt is the time of the latest evidence of overload.
+	confirmedAt time.Time
+}
+
+func (c *controller) recordCompletion() {
+	c.capacity.pendingCount++
+	c.sealRate.pendingCount++
+}
+
+// applySignal ends an interval.
+func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog, deferredCount int, deferredAge time.Duration) {
+	elapsed, age := min(now.Sub(c.updatedAt).Abs(), rateMemory), inFlight.getAge(now)
+	if c.updatedAt, c.isSaturated = now, signal.QueueTime >= saturatedQueueTime; c.isSaturated {
+		c.saturatedAt = now
+	}
+	c.updateRates(elapsed, c.isSaturated || c.isOverloaded || deferredCount > 0, inFlight.count)
+	c.updateLatency(elapsed, age)
+	c.updateOverload(now, signal, inFlight.count+deferredCount, age, deferredAge)
+	c.deferralLimit = c.countSealable(c.getTargetWait())
+	switch {
+	case c.isOverloaded || !c.isSaturated && deferredCount == 0 || now.Sub(c.saturatedAt).Abs() >= c.getAllowedWait():
+		c.deferralLimit = math.MaxInt
+	case !c.isSaturated:
+		// Reports are delayed, so releasing everything would overshoot by the whole deferred queue.
+		growth := 1 + elapsed.Seconds()/c.getTargetWait().Seconds()
+		c.deferralLimit = max(c.deferralLimit, int(growth*float64(inFlight.count))+1)
+	}
+}
+
+func (c *controller) updateRates(elapsed time.Duration, hasBackpressure bool, inFlightCount int) {
+	if c.sealRate.pendingCount > 0 || inFlightCount == 0 {
+		c.peakSealRate *= computeDecay(elapsed, peakMemory)
+	}
+	c.capacity.endInterval(elapsed, hasBackpressure)
+	c.networkCapacity.endInterval(elapsed, hasBackpressure)
+	c.sealRate.endInterval(elapsed, true)
+	c.peakSealRate = max(c.peakSealRate, c.sealRate.getRate())
+}
+
+func (c *controller) updateLatency(elapsed, age time.Duration) {
+	if c.isSaturated {
+		c.unsaturatedTime = max(c.unsaturatedTime-saturationWeight*elapsed, 0)
+	} else {
+		c.unsaturatedTime = min(c.unsaturatedTime+elapsed, age, maxLatency)
+	}
+	c.latency = max(c.latency-time.Duration(latencyDecay*float64(elapsed)), c.unsaturatedTime)
+}
+
+func (c *controller) updateOverload(now time.Time, signal Signal, waitingCount int, age, deferredAge time.Duration) {
+	allowedWait := c.getAllowedWait()
+	// A stall adds to the age, and afterwards as much to the queue time.
+	expectedWait := age + max(signal.QueueTime-(allowedWait-c.getMinAllowedWait()), 0)
+	isLate := expectedWait >= allowedWait || c.isSaturated && deferredAge >= allowedWait/2
+	isExceeded := isLate && waitingCount > c.countSealable(allowedWait) || max(signal.NetworkBacklog, uint64(waitingCount)) >= uint64(c.config.Window)
+	// A refusal without a queue or a long wait only shows that the limit is below the capacity.
+	if isExceeded || c.isOverloaded && c.hasRefused && (c.isSaturated || age >= maxLatency+releaseTime/2) {
+		c.isOverloaded, c.confirmedAt = true, now
+	}
+	c.isOverloaded, c.hasRefused = c.isOverloaded && now.Sub(c.confirmedAt).Abs() < c.getTargetWait(), false
+}
+
+func (c *controller) getMinAllowedWait() time.Duration {
+	return minAllowedWait + 2*c.config.BlockInterval
+}
+
+func (c *controller) getAllowedWait() time.Duration {
+	return max(c.latency+allowedQueueTime, c.getMinAllowedWait())
+}
+
+// getTargetWait returns the wait in a steady overload.
+func (c *controller) getTargetWait() time.Duration { return c.getAllowedWait() - releaseTime }
+
+// countSealable returns the most transactions that the gateway can expect to get sealed within wait.
+func (c *controller) countSealable(wait time.Duration) int {
+	return max(c.config.BatchSize, int(max(c.capacity.getRate(), c.peakSealRate)*wait.Seconds()))
+}
+
+// computeLimit returns the limit in overload.
+func (c *controller) computeLimit() int {
+	baseCount := 1 + c.config.BatchSize/baseBatchDivisor + int(c.networkCapacity.getRate()*baseTime.Seconds())
+	return baseCount + int(c.capacity.getRate()*c.getAllowedWait().Seconds())
+}

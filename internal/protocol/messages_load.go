@@ -1,0 +1,31 @@
+package protocol
+
+import (
+	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/wire"
+)
+
+// LoadRequest asks an executor for a LoadReport. A gateway polls, so executors keep no state for it.
+type LoadRequest struct{}
+
+// Spec implements node.Message.
+func (*LoadRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 40, MaxBytes: 8} }
+
+// Code implements wire.Coder.
+func (*LoadRequest) Code(*wire.Codec) {}
+
+// LoadReport is the unproven time that new work would wait for a processor. A pipeline that waits
+// for a message or a timeout reports 0.
+type LoadReport struct {
+	// ExecutorQueueMs covers the sender and its workers, and VerifierQueueMs the median verifier.
+	ExecutorQueueMs, VerifierQueueMs uint16
+}
+
+// Spec implements node.Message.
+func (*LoadReport) Spec() node.MessageSpec { return node.MessageSpec{Type: 41, MaxBytes: 16} }
+
+// Code implements wire.Coder.
+func (m *LoadReport) Code(c *wire.Codec) {
+	wire.Uint(c, &m.ExecutorQueueMs)
+	wire.Uint(c, &m.VerifierQueueMs)
+}
