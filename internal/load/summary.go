@@ -20,6 +20,8 @@ type Summary struct {
 	P99Ms            Milliseconds `json:"p99_ms"`
 	MaxMs            Milliseconds `json:"max_ms"`
 	WorstWindowP99Ms Milliseconds `json:"worst_window_p99_ms"`
+	// AdmittedP99Ms ignores the refused transactions, and is set only if there are any.
+	AdmittedP99Ms Milliseconds `json:"admitted_p99_ms,omitzero"`
 	// OutsideDropP99Ms is set only by workloads with a hot drop.
 	OutsideDropP99Ms Milliseconds `json:"outside_drop_p99_ms,omitzero"`
 	// MaxSealGapMs is the longest time for which a generator verified no higher seal.
@@ -94,6 +96,10 @@ func Summarize(first *Report, others ...*Report) (Summary, error) {
 
 func (s *Summary) setPercentiles(total *distributions) {
 	s.P50Ms, s.P99Ms, s.MaxMs = total.waits.computePercentile(50), total.waits.computePercentile(99), total.waits.computePercentile(100)
+	if s.RefusedCount > 0 {
+		admitted := distribution{finite: total.waits.finite, infiniteCount: max(total.waits.infiniteCount-int64(s.RefusedCount), 0)}
+		s.AdmittedP99Ms = admitted.computePercentile(99)
+	}
 	s.OutsideDropP99Ms = total.outsideDropWaits.computePercentile(99)
 	s.ReadP50Ms, s.ReadP99Ms = total.readWaits.computePercentile(50), total.readWaits.computePercentile(99)
 	s.ReadRequestP99Ms, s.ReadVerificationP99Ms = total.readRequests.computePercentile(99), total.readVerifications.computePercentile(99)

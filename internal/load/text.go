@@ -16,6 +16,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintf(table, "throughput\t%.1f sealed per second\n", s.SealedPerSecond)
 	fmt.Fprintf(table, "wait\tp50 %s, p99 %s, max %s, p99 of the worst %d s %s\n", s.P50Ms, s.P99Ms, s.MaxMs, windowSeconds, s.WorstWindowP99Ms)
+	if s.AdmittedP99Ms != 0 {
+		fmt.Fprintf(table, "without refusals\tp99 %s\n", s.AdmittedP99Ms)
+	}
 	if s.OutsideDropP99Ms != 0 {
 		fmt.Fprintf(table, "outside the drop\tp99 %s\n", s.OutsideDropP99Ms)
 	}
