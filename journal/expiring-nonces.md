@@ -45,3 +45,6 @@ The serial commit of `BenchmarkEngine`, with the depth rule, took 1.5 to 1.7 µs
 3.5 µs for one hot sender instead of 0.5 (CPU profiles on a shared machine). The latter is 7% of a core at 20,000 tx/s. Most
 of it is decoding four levels twice, which fixed-width entries would avoid at the cost of bytes for every player. A verifier's
 time without contract work did not rise: 37 to 43 µs per transaction against 40 to 55, in three alternating runs.
+
+On the `small` profile with `--work 1`, `hot-sender` at 20,000 tx/s for 8 s sealed all 160,000, with a p99 of 436 ms (one run).
+Two earlier runs, while other jobs overloaded the machine, sealed 5,700 and 10,800 tx/s. The released binary sealed 6,800 then.
