@@ -14,8 +14,6 @@ const (
 
 	fieldFeePool      = 0
 	fieldAccountCount = 1
-	fieldRecentCount  = 2
-	fieldRecentPage   = 3
 
 	fieldAccount     = 0
 	fieldNonces      = 1
@@ -39,14 +37,6 @@ func MakeFeePoolKey() state.Key { return makeKey(tableGlobal, 0, fieldFeePool, 0
 
 // MakeAccountCountKey returns the key of the counter that holds the next account ID.
 func MakeAccountCountKey() state.Key { return makeKey(tableGlobal, 0, fieldAccountCount, 0) }
-
-// MakeRecentCountKey returns the key of the counter of all pages that were written to a MakeRecentPageKey.
-func MakeRecentCountKey() state.Key { return makeKey(tableGlobal, 0, fieldRecentCount, 0) }
-
-// MakeRecentPageKey returns the key of a list of recently executed transactions.
-func MakeRecentPageKey(index uint64) state.Key {
-	return makeKey(tableGlobal, 0, fieldRecentPage, index)
-}
 
 // MakeAccountKey returns the key of an Account.
 func MakeAccountKey(account uint64) state.Key { return makeKey(tableAccount, account, fieldAccount, 0) }

@@ -26,10 +26,8 @@ func (t *transition) commitPrefix() bool {
 		} else if c.requestedRunCount > 0 && c.copyCount == 1 {
 			t.lookahead.wastedRunCount++
 		}
-		t.recordOutcome(c, outcome.Reason)
 		t.commitJournal()
 		if chunk.outcomes = append(chunk.outcomes, outcome); len(chunk.outcomes) == len(chunk.candidates) {
-			t.writeRecentPages()
 			chunk.accesses = t.closeChunk(t.height)
 			if t.onChunkCommitted != nil {
 				t.onChunkCommitted(int(next.chunk))
@@ -42,9 +40,6 @@ func (t *transition) commitPrefix() bool {
 // admitTransaction returns the code that skips the transaction, or charges its nonce and fee.
 func (t *transition) admitTransaction(at position) protocol.Code {
 	c, fee := at.candidate, t.parameters.Fee
-	if t.isCopy(c) {
-		return protocol.CodeNonceUsed
-	}
 	getValue := func(key state.Key) []byte { return t.access(t.getAdmissionSlot(c, key)).value }
 	if code := contract.CheckAdmission(getValue, &c.CheckedTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
 		return code

@@ -179,7 +179,6 @@ func (r *reference) checkOutput(t reporter, next testBlock, output *execution.Ou
 			}
 		}
 		batches = batches[len(headers):]
-		r.ledger.EndChunk()
 		for key, value := range r.ledger.Values {
 			if !bytes.Equal(value, before[key]) {
 				r.trie.Update([]state.Entry{{Key: key, Leaf: state.Leaf{Value: value, Height: height}}})

@@ -65,7 +65,6 @@ type transition struct {
 	feePool        *slot
 	committedCount int
 	lookahead      lookahead
-	recent         recentTransactions
 	nonceBuffer    [state.MaxValueBytes]byte
 	// onChunkCommitted, if not nil, is called by commitPrefix after the last transaction of a chunk.
 	onChunkCommitted func(chunkIndex int)
@@ -76,7 +75,6 @@ type transition struct {
 func newTransition(parameters *protocol.Parameters, height, timeMs uint64, chunks []*chunkExecution, source leafSource) *transition {
 	t := new(transition)
 	t.reset(parameters, height, timeMs, chunks, source)
-	t.loadRecentTransactions()
 	return t
 }
 

@@ -57,27 +57,20 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 	defer reusableTransitions.Put(t)
 	execution := t.chunks[0]
 	execution.reset(committee.ChainID, decoded.Batches)
-	partial, err := state.OpenProof(chunk.StartRoot, decoded.Proof)
-	if err != nil {
-		return nil, err
-	}
-	defer partial.Release()
-	recentIDs := listRecentIDs(partial)
-	for index := range execution.candidates {
-		if c := &execution.candidates[index]; recentIDs[shortID(c.ID[:])] {
-			c.isChecked = true
-		}
-	}
 	driver := newLocalDriver(min(runtime.GOMAXPROCS(0), maxVerifyThreads))
 	var checking sync.WaitGroup
 	defer checking.Wait()
 	for _, part := range splitSignatures(execution.candidates, driver.threadCount) {
 		checking.Go(driver.prepareCheck(part))
 	}
+	partial, err := state.OpenProof(chunk.StartRoot, decoded.Proof)
+	if err != nil {
+		return nil, err
+	}
+	defer partial.Release()
 	// A key that the proof lacks reads as absent, because a prefetch or a guess may name a key that
 	// the chunk never accesses. ApplyStep rejects the chunk below if it did access one.
 	t.reset(&committee.Parameters, header.Height, header.TimeMs, t.chunks, partial.GetMany)
-	t.loadRecentTransactions()
 	driver.commitTransition(t)
 	summary := execution.summarize(header.Height)
 	proof, endRoot, err := partial.ApplyStep(summary.step)

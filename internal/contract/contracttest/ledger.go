@@ -21,8 +21,6 @@ type Ledger struct {
 	// Changes holds the Values that the current chunk has stored.
 	Changes map[state.Key][]byte
 	effects []effect
-	// executedIDs holds the concatenated short IDs of the current chunk.
-	executedIDs []byte
 }
 
 // NewLedger returns a ledger with a copy of the values of trie.
@@ -49,17 +47,11 @@ func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
 // ExecuteTransaction applies transaction. The digest is zero if the transaction is skipped.
 func (l *Ledger) ExecuteTransaction(transaction *protocol.CheckedTransaction) (protocol.Outcome, protocol.Hash) {
 	h := &host{ledger: l, sender: contract.MakeAccountKey(transaction.Account), changes: map[state.Key][]byte{}}
-	if l.isCopy(transaction) {
-		return protocol.Outcome{Reason: protocol.CodeNonceUsed}, protocol.Hash{}
-	}
 	if code := contract.CheckAdmission(h.Read, transaction, l.TimeMs, &l.Parameters); code != protocol.CodeNone {
 		return protocol.Outcome{Reason: code}, protocol.Hash{}
 	}
 	if h.depth, h.senderDepth = l.measureDepth(&transaction.Transaction); h.depth > l.Parameters.CongestionLimit {
 		return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
-	}
-	if l.Parameters.RulesVersion >= protocol.Rules2 {
-		l.executedIDs = append(l.executedIDs, transaction.ID[:shortIDBytes]...)
 	}
 	contract.UseNonce(h.Read, func(key state.Key, value []byte) { h.changes[key] = value }, nil, &transaction.Transaction, l.TimeMs)
 	h.Subtract(contract.MakeAccountKey(transaction.Account), l.Parameters.Fee)

@@ -78,7 +78,6 @@ func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []pr
 	}
 	var writes []protocol.Write
 	var entries []state.Entry
-	r.ledger.EndChunk()
 	for _, key := range slices.SortedFunc(maps.Keys(r.ledger.Changes), state.CompareKeys) {
 		if old, value := r.trie.Get(key), r.ledger.Changes[key]; !bytes.Equal(old.Value, value) {
 			writes = append(writes, protocol.Write{Key: key, Old: old, Value: value})
