@@ -53,7 +53,7 @@ func (n *network) expectCounter(name string, expected float64) {
 		n.Fatal(err)
 	}
 	for _, family := range families {
-		if family.GetName() == name && family.GetMetric()[0].GetCounter().GetValue() == expected {
+		if family.GetName() == name && family.GetMetric()[0].GetCounter().GetValue()+family.GetMetric()[0].GetGauge().GetValue() == expected {
 			return
 		}
 	}

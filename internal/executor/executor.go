@@ -43,6 +43,7 @@ type Config struct {
 type engine interface {
 	Speculate(batch *protocol.Batch)
 	SpeculateNext(batch *protocol.Batch)
+	SkipBlock(effects []protocol.ChunkEffects)
 	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
 	RetainRuns() (release func())
 	AbortExecution()
@@ -153,6 +154,9 @@ func (e *Executor) handleDraw(r *result) {
 
 func (e *Executor) handleSealed(sealed *replica.Sealed) {
 	e.holder.SettleBlock(sealed.Block.Block.Header.Height, sealed.Block.Effects)
+	if e.results.getResult(sealed.Block.Block.Header.Height) == nil {
+		e.engine.SkipBlock(sealed.Block.Effects)
+	}
 	e.releaseHeight(sealed.Block.Block.Header.Height)
 }
 
