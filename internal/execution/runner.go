@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ var (
 	// rankOffsets bounds how many later jobs overtake a job of each priority. Speculation must not
 	// starve, because the current block may wait for a speculative job.
 	rankOffsets = [priorityCount]int{0, 64, 76}
+	// modelCoreCount is 0 outside the drop day model.
+	modelCoreCount int
 )
 
 // Runner executes jobs on the cores of one machine. Its methods run on the event loop.
@@ -43,7 +46,7 @@ type runningJob struct {
 }
 
 // CountCores returns the number of cores that this process can occupy.
-func CountCores() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
+func CountCores() int { return cmp.Or(modelCoreCount, min(runtime.GOMAXPROCS(0), runtime.NumCPU())) }
 
 // NewRunner returns a runner that occupies at most coreCount cores.
 func NewRunner(env node.Env, committee *protocol.Committee, coreCount int) *Runner {

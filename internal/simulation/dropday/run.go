@@ -51,7 +51,7 @@ func Run(config Config) (*Report, error) {
 	if config.Rate < scale || config.CopyCount < 1 || config.Duration < time.Second || config.FaultPeriod <= 0 {
 		return nil, fmt.Errorf("%+v: expected a Rate of at least %d, a Duration of at least 1s, and a positive CopyCount and FaultPeriod", config, scale)
 	}
-	execution.ScaleCosts(scale, shape.work)
+	execution.ConfigureModel(coreCount, scale, shape.work)
 	world := simulation.NewWorld(config.Seed, simulation.Options{
 		Network: simulation.Network{Delay: time.Millisecond, Jitter: time.Millisecond}, MaxSyncDelay: 3500 * time.Microsecond, Logger: config.Logger,
 	})
