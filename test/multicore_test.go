@@ -120,7 +120,7 @@ func TestSealingCatchesUpFromFarBehind(t *testing.T) {
 	n.checkPromisesAllowingRefusals()
 }
 
-// A checkpoint follows 256 MiB of archived data. Drops with long metadata produce that soonest.
+// A checkpoint follows 128 MiB of archived data. Drops with long metadata produce that soonest.
 func TestRestartFromCheckpointsUnderHeavyLoad(t *testing.T) {
 	size := small
 	size.slotCount = maxSlotCount
@@ -136,7 +136,7 @@ func TestRestartFromCheckpointsUnderHeavyLoad(t *testing.T) {
 		})
 	})
 	replicas := n.listNodes("executor", "gateway")
-	for sealedCount := 0; slices.ContainsFunc(replicas, func(name string) bool { return n.countLogLines("wrote checkpoint", name) == 0 }); {
+	for sealedCount := 0; slices.ContainsFunc(replicas, func(name string) bool { return n.sumMetric("remint_state_checkpoint_height", name) == 0 }); {
 		sealedCount = n.waitForStatus("more drops are sealed", func(status networkStatus) bool { return status.SealedTransactions > sealedCount+2000 }).SealedTransactions
 	}
 	n.killNodes(n.listNodes()...)

@@ -19,6 +19,7 @@ func newNodeFlags(options *launch.Options) *pflag.FlagSet {
 	flags.TextVar(&options.LogLevel, "log-level", options.LogLevel, "debug, info, warn or error")
 	flags.BoolVar(&options.LogJSON, "log-json", false, "log one JSON object per line")
 	flags.DurationVar(&options.Emulation.RoundTrip, "emulate-round-trip", 0, "delay messages as if the nodes were in three regions this far apart")
+	flags.Uint32Var(&options.StateCacheMebibytes, "state-cache-mib", 0, "the state cache of an executor or a gateway, unless config.json sets it (default: by the available memory)")
 	return flags
 }
 

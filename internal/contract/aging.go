@@ -3,6 +3,8 @@ package contract
 import (
 	"fmt"
 	"math/bits"
+
+	"github.com/remint/remint/internal/state"
 )
 
 const (
@@ -62,10 +64,33 @@ func (a Aging) addCounters(add addFunc, account uint64) {
 	}
 }
 
-func (a Aging) emitDrops(emitter *sectionEmitter) {
-	for firstIndex := uint64(0); firstIndex < a.ItemCount && !emitter.isStopped; firstIndex += oldDropSupply {
+// GetDropKeys returns the keys of the old drops and their items. Without any, its Start equals its End.
+func (a Aging) GetDropKeys() state.KeyRange {
+	return state.KeyRange{Start: MakeDropKey(firstOldDrop), End: MakeDropKey(firstOldDrop + a.countDrops())}
+}
+
+// FindOwner returns the owner at height 0 of an item, if that is an old one.
+func (a Aging) FindOwner(drop, serial uint64) (owner uint64, isOld bool) {
+	index := (drop-firstOldDrop)*oldDropSupply + serial
+	return scatterIndex(index, a.accountCount), drop-firstOldDrop < a.countDrops() && serial < oldDropSupply && index < a.ItemCount
+}
+
+// VisitDrops passes the old drops with their IDs to visit, in ascending order, until it returns false.
+func (a Aging) VisitDrops(visit func(id uint64, drop Drop) bool) {
+	for firstIndex := uint64(0); firstIndex < a.ItemCount; firstIndex += oldDropSupply {
 		id, _, creator := a.GetItem(firstIndex)
-		drop := Drop{Creator: creator, Supply: min(oldDropSupply, a.ItemCount-firstIndex), Price: 5, Limit: oldDropSupply, RoyaltyBps: 500}
-		emitter.emitDrop(id, drop, func(serial uint64) uint64 { return scatterIndex(firstIndex+serial, a.accountCount) })
+		if !visit(id, Drop{Creator: creator, Supply: min(oldDropSupply, a.ItemCount-firstIndex), Price: 5, Limit: oldDropSupply, RoyaltyBps: 500}) {
+			return
+		}
 	}
+}
+
+func (a Aging) emitDrops(emitter *sectionEmitter) {
+	a.VisitDrops(func(id uint64, drop Drop) bool {
+		emitter.emitDrop(id, drop, func(serial uint64) uint64 {
+			owner, _ := a.FindOwner(id, serial)
+			return owner
+		})
+		return !emitter.isStopped
+	})
 }

@@ -2,9 +2,7 @@ package devnet
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/http"
 	"os"
@@ -16,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/statecache"
 	"github.com/remint/remint/internal/transport"
 )
 
@@ -85,6 +83,10 @@ func Start(ctx context.Context, directory string, options StartOptions) (*Networ
 func (n *Network) CountNodes() int { return len(n.processes) }
 
 func (n *Network) startNodes(ctx context.Context, directory string, options StartOptions) error {
+	stateFlags, err := n.prepareStateNodes(ctx, directory, options.Host)
+	if err != nil {
+		return err
+	}
 	var counts [peer.RoleCount]int
 	isOversubscribed := n.Manifest.countNodes(options.Host) >= oversubscribedNodesPerCore*runtime.GOMAXPROCS(0)
 	if isOversubscribed {
@@ -101,13 +103,11 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 			return fmt.Errorf("a node already answers at %s, the address of %s: stop it, or generate a network in a new directory with another --base-port",
 				entry.Monitor, entry.Name)
 		}
-		if entry.Role.HasState() {
-			if err := restoreAccountsFile(directory); err != nil {
-				return err
-			}
-		}
 		entry.Dir = getNodePath(directory, entry.Name)
 		arguments := []string{"node", "--dir", entry.Dir}
+		if entry.Role.HasState() {
+			arguments = append(arguments, stateFlags...)
+		}
 		if options.GetFlags != nil {
 			arguments = append(arguments, options.GetFlags(id)...)
 		}
@@ -128,18 +128,26 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 	return nil
 }
 
-// restoreAccountsFile derives the accounts file if it is absent, so that it need not be copied
-// to each machine.
-func restoreAccountsFile(directory string) error {
-	path := filepath.Join(directory, genesisfile.AccountsName)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// prepareStateNodes runs prepareGenesisState for the nodes of host, unless ctx ends first. It returns their
+// flags, which divide the memory among them.
+func (n *Network) prepareStateNodes(ctx context.Context, directory, host string) (flags []string, err error) {
+	var paths []string
+	for _, entry := range n.Manifest.Nodes {
+		if entry.Role.HasState() && (host == "" || entry.Host == host) {
+			paths = append(paths, getNodePath(directory, entry.Name))
+		}
 	}
-	committee, err := genesisfile.Load(filepath.Join(directory, genesisfile.GenesisName))
-	if err != nil {
-		return err
+	if len(paths) > 1 {
+		flags = []string{fmt.Sprint("--state-cache-mib=", statecache.GetDefaultBytes(len(paths))>>20)}
 	}
-	return genesisfile.WriteDerivedAccounts(path, &committee.Genesis)
+	result := make(chan error, 1)
+	go func() { result <- prepareGenesisState(directory, paths) }()
+	select {
+	case err := <-result:
+		return flags, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 func startProcess(entry *NodeEntry, command *exec.Cmd) (*process, error) {

@@ -66,7 +66,7 @@ func TestNodesOfOneHostStartStopAndResume(t *testing.T) {
 }
 
 func TestEarlyExitReportsTheLastLogLine(t *testing.T) {
-	directory, options := prepareNetwork(t, `[ -z "$4" ] && exec sleep 60; echo first; echo "invalid flag $4"; exit 3`)
+	directory, options := prepareNetwork(t, `[ -z "$5" ] && exec sleep 60; echo first; echo "invalid flag $5"; exit 3`)
 	options.GetFlags = func(id peer.ID) []string {
 		return map[peer.ID][]string{{Role: peer.Executor}: {"--unknown"}}[id]
 	}

@@ -83,6 +83,7 @@ func (b *blockExecution) start() {
 	b.isPassRunning = true
 	b.engine.env.Go(func() {
 		chunks := b.parseChunks(false)
+		prefetchChunks(&b.engine.config, chunks) // Speculation has loaded the pages, unless it skipped a batch.
 		b.readParentState(func(trie *state.Trie) { t = b.startTransition(chunks, trie) })
 	}, func() {
 		if t == nil {

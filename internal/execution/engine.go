@@ -11,8 +11,11 @@ import (
 	"github.com/remint/remint/internal/state"
 )
 
-// State is the executor's latest state. An Engine calls both methods off the event loop.
+// State is the executor's latest state. An Engine calls its methods off the event loop.
 type State interface {
+	// Prefetch loads keys from the disk, without a lock. It is unnecessary while IsResident.
+	Prefetch(keys []state.Key)
+	IsResident() bool
 	// Read calls read under a shared lock.
 	Read(read func(*state.Trie))
 	// Advance calls apply under the exclusive lock and records the block that it returns. apply

@@ -51,6 +51,10 @@ type lockedState struct {
 	trie  *state.Trie
 }
 
+func (*lockedState) Prefetch([]state.Key) {}
+
+func (*lockedState) IsResident() bool { return true }
+
 func (s *lockedState) Read(read func(*state.Trie)) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -118,6 +118,7 @@ func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) (
 	t := speculativeTransitions.Get().(*transition)
 	defer speculativeTransitions.Put(t)
 	t.chunks[0].parseCandidates(config.Committee.ChainID, batch.Transactions)
+	prefetchChunks(config, t.chunks)
 	config.State.Read(func(trie *state.Trie) {
 		t.reset(&config.Committee.Parameters, 0, timeMs, t.chunks, trie.GetMany)
 		speculations = t.makeSpeculations()

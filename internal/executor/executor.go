@@ -13,7 +13,6 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/state"
 )
 
 // distantLag is the lag, in heights, above which new batches and blocks will be sealed before this
@@ -28,9 +27,8 @@ const notifiedRoundCount = 3
 type Config struct {
 	Committee *protocol.Committee
 	Identity  protocol.Identity
-	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
-	LoadGenesis func() (*state.Trie, error)
-	History     replica.HistoryConfig
+	State     replica.StateConfig
+	History   replica.HistoryConfig
 	// Workers are the stateless nodes that share this executor's computation.
 	Workers []peer.ID
 	// WorkerKeys holds the node key of each of Workers. If it is empty, they forward no chunks.
@@ -80,7 +78,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	var err error
 	e.primary, err = replica.OpenPrimary(env, replica.PrimaryConfig{
 		Config: replica.Config{
-			Committee: config.Committee, LoadGenesis: config.LoadGenesis, Memory: config.Memory, History: config.History,
+			Committee: config.Committee, State: config.State, Memory: config.Memory, History: config.History,
 			OnSealed: e.handleSealed, OnSkipped: e.releaseHeight, OnBlock: e.handleBlock,
 			DelegateEvidence: func(approved *protocol.ApprovedResult, done func(bool)) bool {
 				return e.engine.DelegateEvidence(approved, done)

@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/replica/chaintest"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
@@ -21,12 +22,12 @@ const accountCount = 8
 
 var accountSeed = protocol.Hash{7}
 
-func loadGenesis() (*state.Trie, error) {
+func emitGenesis(emit func(state.Section) bool) error {
 	var accounts []contract.Account
 	for _, key := range devkeys.DeriveAccountKeys(accountSeed, accountCount) {
 		accounts = append(accounts, contract.Account{PublicKey: key, Balance: devkeys.AccountBalance})
 	}
-	return contract.BuildGenesisState(accounts, true)
+	return contract.MakeGenesis(accounts, true).EmitSections(emit)
 }
 
 // sentMessage is a message that an executor sent.
@@ -60,7 +61,7 @@ func newNetwork(t *testing.T, starts ...func(node.Env, Config) error) *network {
 		blocks: map[uint64]*protocol.Block{}, batches: map[protocol.BatchHeader]protocol.Batch{},
 	}
 	var err error
-	if n.trie, err = loadGenesis(); err == nil {
+	if n.trie, err = state.BuildTrie(emitGenesis); err == nil {
 		n.chain, err = chaintest.New(n.world, func(genesis *protocol.Genesis) {
 			genesis.StateRoot, genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = n.trie.Root(), 10, 4
 		})
@@ -75,7 +76,7 @@ func newNetwork(t *testing.T, starts ...func(node.Env, Config) error) *network {
 		}
 	})
 	for index, id := range n.committee.ListIDs(peer.Executor) {
-		config := Config{Committee: n.committee, Identity: n.chain.Identities[id], LoadGenesis: loadGenesis}
+		config := Config{Committee: n.committee, Identity: n.chain.Identities[id], State: replica.StateConfig{Genesis: emitGenesis}}
 		n.nodes = append(n.nodes, n.world.AddNode(id, func(env node.Env) (err error) {
 			if index < len(starts) {
 				return starts[index](env, config)

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/roles"
 	"github.com/remint/remint/internal/simulation"
@@ -25,7 +26,7 @@ type network struct {
 	testing.TB
 	world       *simulation.World
 	committee   *protocol.Committee
-	loadGenesis func() (*state.Trie, error)
+	stateConfig replica.StateConfig
 	nextIndex   int
 }
 
@@ -55,8 +56,8 @@ func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uin
 	for index, key := range devkeys.DeriveAccountKeys(protocol.Hash{}, keyedAccountCount) {
 		accounts[index] = contract.Account{PublicKey: key, Balance: devkeys.AccountBalance}
 	}
-	n.loadGenesis = func() (*state.Trie, error) { return contract.BuildGenesisState(accounts, true) }
-	trie, err := n.loadGenesis()
+	n.stateConfig.Genesis = contract.MakeGenesis(accounts, true).EmitSections
+	trie, err := state.BuildTrie(n.stateConfig.Genesis)
 	require.NoError(t, err)
 	genesis.TimeMs, genesis.StateRoot, genesis.AccountCount = uint64(n.world.Now().UnixMilli()), trie.Root(), uint64(accountCount)
 	// Each block costs pairings, so a long interval keeps the tests quick.
@@ -66,7 +67,7 @@ func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uin
 	for _, role := range []peer.Role{peer.Consensus, peer.Executor, peer.Verifier, peer.Collector} {
 		for _, id := range n.committee.ListIDs(role) {
 			n.world.AddNode(id, func(env node.Env) error {
-				_, err := roles.Start(env, roles.Config{Committee: n.committee, Identity: identities[id], LoadGenesis: n.loadGenesis})
+				_, err := roles.Start(env, roles.Config{Committee: n.committee, Identity: identities[id], State: n.stateConfig})
 				return err
 			})
 		}
@@ -79,7 +80,7 @@ func (n *network) addGateway(start func(node.Env, gateway.Config) (*gateway.Gate
 	n.Helper()
 	g := &testGateway{posted: make(chan func(), 1024)}
 	g.node = n.world.AddNode(peer.ID{Role: peer.Gateway, Index: n.nextIndex}, func(env node.Env) (err error) {
-		g.Gateway, err = start(postingEnv{env, g.posted}, gateway.Config{Committee: n.committee, LoadGenesis: n.loadGenesis})
+		g.Gateway, err = start(postingEnv{env, g.posted}, gateway.Config{Committee: n.committee, State: n.stateConfig})
 		return err
 	})
 	n.nextIndex++

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/cache"
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/gateway/admission"
 	"github.com/remint/remint/internal/gateway/index"
 	"github.com/remint/remint/internal/gateway/routing"
@@ -15,7 +16,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/resources"
-	"github.com/remint/remint/internal/state"
 )
 
 // readinessInterval is how often readiness is published while no seal arrives.
@@ -24,8 +24,7 @@ const readinessInterval = 200 * time.Millisecond
 // Config configures a gateway.
 type Config struct {
 	Committee *protocol.Committee
-	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
-	LoadGenesis func() (*state.Trie, error)
+	State     replica.StateConfig
 	// ClientBudget bounds the requests of each Handler. The zero value selects the largest default budget.
 	ClientBudget resources.ClientBudget
 	// ProcessEnv, which outlives the epoch, is required for EnterEpoch.
@@ -87,7 +86,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g.nextSeal.Store(new(make(chan struct{})))
 	var err error
 	g.replica, err = replica.Follow(epochEnv, replica.Config{
-		Committee: config.Committee, LoadGenesis: config.LoadGenesis, ProcessEnv: env,
+		Committee: config.Committee, State: config.State, ProcessEnv: env,
 		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed,
 		OnBlock: func(block *protocol.Block) { g.router.HandleBlock(block) },
 		History: config.History, IsConsumerBusy: func() bool { return g.index.IsBusy() },
@@ -95,7 +94,11 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start replica: %w", err)
 	}
-	if g.index, err = index.Open(env, g.replica, g.replica.GetSeal().Header.Height); err != nil {
+	aging, err := contract.PlanAging(g.committee.AccountCount, g.committee.AgedEntryCount)
+	if err != nil {
+		return nil, err
+	}
+	if g.index, err = index.Open(env, agedLedger{g.replica, aging}, g.replica.GetSeal().Header.Height); err != nil {
 		return nil, fmt.Errorf("open index: %w", err)
 	}
 	node.Repeat(env, readinessInterval, func() { g.IsReady() })

@@ -36,7 +36,7 @@ func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height 
 	}
 	values = make([]ProvenValue, len(keys))
 	var seal protocol.Seal
-	err = g.replica.ReadSealed(func(trie *state.Trie, latest *protocol.Seal) {
+	err = g.replica.ReadSealed(keys, func(trie *state.Trie, latest *protocol.Seal) {
 		if seal, height = *latest, latest.Header.Height; requestedHeight != nil {
 			height = *requestedHeight
 		}
@@ -82,7 +82,7 @@ func (g *Gateway) ProveLatest(keys []state.Key, minHeight uint64) (proof LatestP
 	slices.SortFunc(keys, state.CompareKeys)
 	distinctKeys := slices.Compact(keys)
 	requestedAt := g.env.Now()
-	err = g.replica.ReadSealed(func(trie *state.Trie, seal *protocol.Seal) {
+	err = g.replica.ReadSealed(distinctKeys, func(trie *state.Trie, seal *protocol.Seal) {
 		g.metrics.readLockTimer.Observe(g.env.Now().Sub(requestedAt))
 		if proof.Seal = *seal; seal.Header.Height >= minHeight {
 			proof.StateProof = trie.Prove(distinctKeys)

@@ -76,7 +76,13 @@ func (g *Gateway) screenTransactions(transactions []protocol.RawTransaction, ver
 // checkAgainstState fills verdicts from the sealed state, and sets their answers only if a snapshot
 // makes it unreadable. It returns the height of that state, and is safe for concurrent use.
 func (g *Gateway) checkAgainstState(checked []protocol.CheckedTransaction, verdicts []verdict) (height uint64) {
-	err := g.replica.ReadSealed(func(trie *state.Trie, seal *protocol.Seal) {
+	keys := make([]state.Key, 0, contract.AdmissionKeyCount*len(checked))
+	for index := range checked {
+		if checked[index].Code == protocol.CodeNone {
+			keys = contract.AppendAdmissionKeys(keys, &checked[index].Transaction)
+		}
+	}
+	err := g.replica.ReadSealed(keys, func(trie *state.Trie, seal *protocol.Seal) {
 		height = seal.Header.Height
 		get := func(key state.Key) []byte { return trie.Get(key).Value }
 		for index := range checked {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/remint/remint/internal/contract"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 // Genesis is what the model needs to know about a development genesis.
 type Genesis struct {
 	AccountCount, RulesVersion, Fee, TimeMs uint64
+	// Aging lists the old items of an aged ledger. It is data, and has none of the contract's rules.
+	Aging contract.Aging
 }
 
 type (
@@ -50,13 +54,17 @@ type model struct {
 }
 
 func newModel(genesis Genesis) *model {
-	return &model{
+	m := &model{
 		genesis:  genesis,
 		balances: slices.Repeat([]uint64{genesisBalance}, int(genesis.AccountCount)),
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
+	for id, old := range genesis.Aging.VisitDrops {
+		m.drops[id] = &drop{creator: old.Creator, supply: old.Supply, minted: old.Supply, price: old.Price, limit: old.Limit, royaltyBps: old.RoyaltyBps}
+	}
+	return m
 }
 
 // startBlock moves to the block of record.
@@ -74,6 +82,9 @@ func (m *model) hasAccount(account uint64) bool { return account < uint64(len(m.
 func (m *model) findItem(key itemKey) (item, bool) {
 	if found, exists := m.items[key]; exists {
 		return found, true
+	}
+	if owner, isOld := m.genesis.Aging.FindOwner(key.drop, key.serial); isOld {
+		return item{owner: owner}, true
 	}
 	return item{owner: key.serial}, key.drop == 0 && key.serial < m.genesis.AccountCount
 }

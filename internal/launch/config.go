@@ -9,7 +9,6 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/roles"
-	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/transport"
 )
 
@@ -20,9 +19,8 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 		Self: peer.ID{Role: config.Role}, Key: nodeKey.Standard(), ChainID: committee.GenesisHash, DataDirectory: directory.GetDataPath(),
 		AllowAnonymous: config.Role == peer.Collector || config.Role == peer.Consensus || config.Role == peer.Executor,
 	}
-	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity, LoadGenesis: func() (*state.Trie, error) {
-		return state.BuildTrie(genesisfile.MakeSource(directory.ResolvePath(config.AccountsFile), &committee.FindByEpoch(0).Genesis))
-	}}
+	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity}
+	roleConfig.State.Genesis = genesisfile.MakeSource(directory.ResolvePath(config.AccountsFile), &committee.FindByEpoch(0).Genesis)
 	if config.Role != peer.Gateway {
 		hostConfig.ListenAddress = config.Listen
 	}

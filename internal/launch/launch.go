@@ -29,6 +29,8 @@ type Options struct {
 	Emulation Emulation
 	// IntactNodeCount is that of consensus.Config.
 	IntactNodeCount int
+	// StateCacheMebibytes applies if the configuration has no state_cache_mib. 0 selects the default.
+	StateCacheMebibytes uint32
 	// Start constructs the role. It is roles.Start, except in Byzantine test builds.
 	Start func(env node.Env, config roles.Config) (roles.Running, error)
 }
@@ -80,6 +82,9 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	}
 	var api httpserver.Config
 	if api, roleConfig.ClientBudget, err = planAPI(directory, committee); err != nil {
+		return err
+	}
+	if roleConfig.State.CacheBytes, err = selectCacheBytes(config, &options); err != nil {
 		return err
 	}
 	epochs := &epochHost{Directory: directory, registry: newRegistry(committee)}

@@ -1,12 +1,16 @@
 package launch
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 
+	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/statecache"
 )
 
 // runtimeBudget is the Go runtime configuration of a role. A zero field keeps the default.
@@ -17,12 +21,12 @@ type runtimeBudget struct {
 	maxGarbageBytes uint64
 }
 
-// minGCPercent keeps collections rare however large the state is, which a memory limit would not.
+// minGCPercent keeps collections rare however large the state cache is, which a memory limit would not.
 const minGCPercent = 10
 
 // Light roles have small heaps, so they trade memory for fewer collections, up to a soft limit.
 // They also use few threads, because hundreds of them may share a machine. Executors and gateways
-// hold the state, which the garbage collector need not scan, so their garbage need not grow with it.
+// hold the state cache, which the garbage collector need not scan, so their garbage need not grow with it.
 var runtimeBudgets = [peer.RoleCount]runtimeBudget{
 	peer.Collector: {maxProcs: 2, gcPercent: 200, memoryLimit: 90 << 20},
 	peer.Consensus: {maxProcs: 4, gcPercent: 200, memoryLimit: 200 << 20},
@@ -46,6 +50,20 @@ func configureRuntime(role peer.Role) {
 	}
 	if budget.memoryLimit != 0 && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budget.memoryLimit)
+	}
+}
+
+// selectCacheBytes returns the size of the state cache, or 0 for a role without one.
+func selectCacheBytes(config *nodedir.Config, options *Options) (int64, error) {
+	switch byteCount := int64(cmp.Or(config.StateCacheMebibytes, options.StateCacheMebibytes)) << 20; {
+	case !config.Role.HasState():
+		return 0, nil
+	case byteCount == 0:
+		return statecache.GetDefaultBytes(1), nil
+	case byteCount < statecache.MinBytes || byteCount > statecache.MaxBytes:
+		return 0, fmt.Errorf("state_cache_mib=%d, expected %d to %d", byteCount>>20, statecache.MinBytes>>20, statecache.MaxBytes>>20)
+	default:
+		return byteCount, nil
 	}
 }
 

@@ -52,6 +52,8 @@ type Config struct {
 	Archive *Archive `json:"archive,omitempty"`
 	// PreferSnapshot makes an executor or a gateway that starts behind fetch the state before old blocks.
 	PreferSnapshot bool `json:"prefer_snapshot,omitempty"`
+	// StateCacheMebibytes, if not 0, replaces the default size of the state cache of an executor or a gateway.
+	StateCacheMebibytes uint32 `json:"state_cache_mib,omitempty"`
 	// Epoch is the latest that the node has entered or asked to join.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Listen is the address for peers or, on a gateway, for clients.

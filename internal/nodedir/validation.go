@@ -30,6 +30,7 @@ func (d *Directory) checkRole() error {
 		{"accounts_file", config.AccountsFile != "", role.HasState()},
 		{"archive", config.Archive != nil, role.HasState()},
 		{"prefer_snapshot", config.PreferSnapshot, role.HasState()},
+		{"state_cache_mib", config.StateCacheMebibytes != 0, role.HasState()},
 		{"tls_certificate_file", config.TLSCertificateFile != "", role == peer.Gateway},
 		{"tls_key_file", config.TLSKeyFile != "", role == peer.Gateway},
 		{"trusted_proxies", len(config.TrustedProxies) > 0, role == peer.Gateway},

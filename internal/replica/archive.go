@@ -159,9 +159,9 @@ type archivedChunk struct {
 	data   []byte
 }
 
-// replayWrites applies to trie the writes of all heights above baseHeight. It returns the last
+// replayWrites applies to target the writes of all heights above baseHeight. It returns the last
 // height and the replay cost in bytes.
-func (a archive) replayWrites(trie *state.Trie, baseHeight uint64) (lastHeight uint64, byteCount int, err error) {
+func (a archive) replayWrites(target *State, baseHeight uint64) (lastHeight uint64, byteCount int, err error) {
 	var group []archivedChunk
 	var groupErr error
 	lastHeight = baseHeight
@@ -178,13 +178,13 @@ func (a archive) replayWrites(trie *state.Trie, baseHeight uint64) (lastHeight u
 		}
 		group = append(group, archivedChunk{lastHeight, slices.Clone(value)})
 		if byteCount += len(value); byteCount >= nextUpdateBytes {
-			group, groupErr = nil, replayGroup(trie, group)
+			group, groupErr = nil, replayGroup(target, group)
 			nextUpdateBytes = byteCount + replayGroupBytes
 		}
 		return groupErr == nil
 	})
 	if err = errors.Join(err, groupErr); err == nil {
-		err = replayGroup(trie, group)
+		err = replayGroup(target, group)
 	}
 	if err != nil {
 		return 0, 0, fmt.Errorf("replay the archive up to height %d: %w", lastHeight, err)
@@ -192,8 +192,8 @@ func (a archive) replayWrites(trie *state.Trie, baseHeight uint64) (lastHeight u
 	return lastHeight, byteCount, nil
 }
 
-// replayGroup applies chunks in one trie update, on all cores.
-func replayGroup(trie *state.Trie, chunks []archivedChunk) error {
+// replayGroup applies the net change of chunks, on all cores.
+func replayGroup(target *State, chunks []archivedChunk) error {
 	runs, errs := make([][]state.Entry, len(chunks)), make([]error, len(chunks))
 	parallel.ForEach(len(chunks), func(index int) {
 		var effects protocol.ChunkEffects
@@ -203,6 +203,5 @@ func replayGroup(trie *state.Trie, chunks []archivedChunk) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	trie.Update(mergeRuns(runs))
-	return nil
+	return target.replayEntries(mergeRuns(runs))
 }

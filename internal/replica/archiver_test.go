@@ -27,7 +27,7 @@ func newArchivedNetwork(t *testing.T) (n *network, directory string) {
 	directory = filepath.Join(t.TempDir(), "archive")
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	history := HistoryConfig{RetainedHeights: testRetainedHeights, Archive: segments.New(objectstore.Directory(directory), protocol.Hash{}, testSegmentHeights)}
-	return newNetwork(t, smallWorkload, Config{History: history, checkpointBytes: 1}), directory
+	return newNetwork(t, smallWorkload, Config{History: history, State: StateConfig{CheckpointBytes: 1}}), directory
 }
 
 func (n *network) runUntilPruned(height uint64) {

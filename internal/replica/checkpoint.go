@@ -1,225 +1,200 @@
 package replica
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/remint/remint/internal/node"
-	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/storage"
-	"github.com/remint/remint/internal/wire"
 )
 
 const (
-	checkpointVersion = 1
-	manifestTable     = 'm'
-	// snapshotTable has one key, if the checkpoint was fetched from executors.
-	snapshotTable = 's'
-	// pageTable holds the pages of entries, under their generation and the start of their key range.
-	pageTable = 'p'
-
-	// A page holds the trie's read lock for about a millisecond. With pageInterval, a checkpoint
-	// writes at most 20 MB/s, a tenth of a slow disk.
-	pageBytes    = 256 << 10
-	pageInterval = 12 * time.Millisecond
-	// defaultCheckpointBytes is the least amount of archived data between checkpoints.
-	defaultCheckpointBytes = 256 << 20
-	// checkpointBytesPerEntry, about twice the size of an entry, scales that amount with the state.
-	checkpointBytesPerEntry = 96
+	// A step captures up to stepBytes, under at most stepCaptures holds of the read lock. With stepInterval,
+	// a sweep writes at most 25 MB/s, an eighth of a slow disk, unless the cache is full of changes.
+	stepBytes, stepCaptures = 512 << 10, 8
+	stepInterval            = 20 * time.Millisecond
+	// maintenanceInterval is the time between evictions, and between checks whether a sweep is due.
+	maintenanceInterval = 50 * time.Millisecond
+	// defaultCheckpointBytes is the archived data after which a sweep is due. It bounds the replay of a restart.
+	defaultCheckpointBytes = 128 << 20
+	// A sweep is also due when misses have loaded 1/missDivisor of the cache, which bounds the reads of that
+	// replay, and when the cache is 1/excessDivisor over its limit.
+	missDivisor, excessDivisor = 8, 32
+	// Writers wait for the sweep while the cache is 1/overflowDivisor over its limit.
+	overflowDivisor = 8
 )
 
-// manifest describes a complete checkpoint. Each page was read at some sealed height from
-// BaseHeight on, so the pages alone are not a state. Replaying the archive above BaseHeight makes
-// them one, because it overwrites every key that changed since.
-type manifest struct {
-	Generation, BaseHeight uint64
-}
-
-// Code implements wire.Coder.
-func (m *manifest) Code(c *wire.Codec) {
-	c.Version("checkpoint", checkpointVersion)
-	wire.Uint(c, &m.Generation)
-	wire.Uint(c, &m.BaseHeight)
-}
-
-// snapshotRecord accompanies the manifest of a fetched checkpoint, whose archive may still be empty.
-type snapshotRecord struct {
-	// Seal is that of the manifest's BaseHeight, and CompleteHeight the highest height of any page.
-	Seal           protocol.Seal
-	CompleteHeight uint64
-	// OrderedTransactions approximates the count of the block at Seal.
-	OrderedTransactions uint64
-}
-
-// Code implements wire.Coder.
-func (r *snapshotRecord) Code(c *wire.Codec) {
-	c.Version("snapshot", checkpointVersion)
-	r.Seal.Code(c)
-	wire.Uint(c, &r.CompleteHeight)
-	wire.Uint(c, &r.OrderedTransactions)
-}
-
-// loadRecord decodes the only key of table into value, which is unchanged if the key is absent.
-func loadRecord(store storage.Store, table byte, value wire.Coder) (found bool, err error) {
-	data, found, err := store.Get(storage.MakeKey(table))
-	if err != nil || !found {
-		return false, err
-	}
-	return true, wire.Decode(data, value)
-}
-
-func makeGenerationKey(generation uint64) []byte { return storage.MakeKey(pageTable, generation) }
-
-func makePageKey(generation uint64, start state.Key) []byte {
-	return append(makeGenerationKey(generation), start[:]...)
-}
-
-func makePageCoder(entries *[]state.Entry) wire.Coder {
-	return wire.Func(func(c *wire.Codec) { wire.List(c, entries, pageBytes) })
-}
-
-func encodePage(entries []state.Entry) []byte {
-	return wire.Append(make([]byte, 0, pageBytes), makePageCoder(&entries))
-}
-
-// checkpointer copies the sealed state to disk while sealing continues.
+// checkpointer schedules the write-back, the eviction and the preload of a State, while sealing continues.
 type checkpointer struct {
-	env     node.Env
-	store   storage.Store
-	archive archive
-	state   *State
-	// latest has Generation 0 if there is no checkpoint.
-	latest  manifest
-	running bool
-	// replayBytes is the data archived since the last checkpoint began. The next begins at dueBytes.
+	env    node.Env
+	state  *State
+	ledger *ledger
+	// latest is the durable manifest.
+	latest manifest
+	// isStepping is true while a job owns the state's writeBack, and isEvicting while one evicts or preloads.
+	isStepping, isEvicting, isPreloaded bool
+	cancelStep                          func()
+	// replayBytes is the data archived since the last sweep began. The next begins at dueBytes.
 	replayBytes, dueBytes, minBytes int
+	// missedBytes is the state's MissedBytes when the last sweep began.
+	missedBytes int64
+	// nextSnapshot, if not nil, becomes the base with the next sweep, after which onInstalled is called.
+	nextSnapshot *snapshotRecord
+	onInstalled  func()
+	waiters      []func()
+
+	heightGauge prometheus.Gauge
+	waitCounter prometheus.Counter
 }
 
-// loadTrie returns the entries of the latest checkpoint, or nil if there is none.
-func (c *checkpointer) loadTrie() (*state.Trie, error) {
-	found, err := loadRecord(c.store, manifestTable, &c.latest)
-	if err != nil || !found {
-		return nil, err
+func startCheckpointer(l *ledger, minBytes int) *checkpointer {
+	env, source := l.env, l.state
+	c := &checkpointer{
+		env: env, state: source, ledger: l, latest: source.writeBack.manifest,
+		minBytes: cmp.Or(minBytes, defaultCheckpointBytes), cancelStep: func() {},
+		heightGauge: node.NewGauge(env, "remint_state_checkpoint_height", "Height above which a restart replays the archive."),
+		waitCounter: node.NewCounter(env, "remint_state_write_waits_total", "Commits and snapshot pages that waited for the write-back of changed state pages."),
 	}
-	builder := state.NewBuilder()
-	var pageErr error
-	err = c.store.Scan(makeGenerationKey(c.latest.Generation), makeGenerationKey(c.latest.Generation+1), func(_, page []byte) bool {
-		pageErr = addPage(builder, page)
-		return pageErr == nil
-	})
-	if err = errors.Join(err, pageErr); err != nil {
-		return nil, err
-	}
-	return builder.Finish(), nil
+	c.drawDueBytes()
+	c.heightGauge.Set(float64(c.latest.BaseHeight))
+	registerStateMetrics(env, source.database)
+	node.Repeat(env, maintenanceInterval, c.startEviction)
+	c.scheduleStep(maintenanceInterval)
+	return c
 }
 
-// addPage adds the entries of page, which are encoded as a list.
-func addPage(builder *state.Builder, page []byte) error {
-	var entries []state.Entry
-	if err := wire.Decode(page, makePageCoder(&entries)); err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		if err := builder.Add(entry); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+// drawDueBytes adds jitter, so that the executors do not all load their disks at once.
+func (c *checkpointer) drawDueBytes() { c.dueBytes = c.minBytes + c.env.Random().IntN(c.minBytes/2+1) }
 
-// scheduleNext sets dueBytes, with jitter so that the executors do not all load their disks at once.
-func (c *checkpointer) scheduleNext() {
-	interval := max(c.minBytes, int(c.state.entryCount.Load())*checkpointBytesPerEntry)
-	c.dueBytes = interval + c.env.Random().IntN(interval/2+1)
-}
-
-// addArchivedBytes begins a checkpoint if one is due.
-func (c *checkpointer) addArchivedBytes(byteCount int) {
-	if c.replayBytes += byteCount; c.running || c.replayBytes < c.dueBytes || !c.state.isComplete() {
+func (c *checkpointer) startEviction() {
+	database, isPreloaded := c.state.database, c.isPreloaded
+	if c.isEvicting || isPreloaded && !database.NeedsEviction() {
 		return
 	}
-	c.running, c.replayBytes = true, 0
-	scan := &checkpointScan{manifest: manifest{c.latest.Generation + 1, c.state.seal.Load().Header.Height}}
-	c.env.Persist(c.store, c.makeCleanupBatch(), func() { c.writePage(scan) })
-}
-
-// makeCleanupBatch deletes the pages that an interrupted attempt left in the next generation.
-func (c *checkpointer) makeCleanupBatch() *storage.Batch {
-	var batch storage.Batch
-	batch.DeleteRange(makeGenerationKey(c.latest.Generation+1), makeGenerationKey(c.latest.Generation+2))
-	return &batch
-}
-
-// checkpointScan is the progress of one checkpoint.
-type checkpointScan struct {
-	manifest   manifest
-	nextKey    state.Key
-	entryCount int
-	finished   bool
-}
-
-// readPage returns the encoding of the next page of the sealed state and advances the scan.
-func (s *checkpointScan) readPage(source *State) []byte {
-	var body []byte
-	entryCount := 0
-	s.finished = true
-	source.scanSealed(s.nextKey, func(entry state.Entry) bool {
-		if len(body) >= pageBytes {
-			s.nextKey, s.finished = entry.Key, false
-			return false
+	c.isEvicting = true
+	c.env.Go(func() {
+		const preloadsPerEviction = 16
+		for count := 0; count < preloadsPerEviction && !isPreloaded; count++ {
+			isPreloaded = !database.Preload()
 		}
-		body = wire.Append(body, &entry)
-		entryCount++
-		return true
+		database.Evict()
+	}, func() {
+		if c.isEvicting, c.isPreloaded = false, isPreloaded; !isPreloaded {
+			c.startEviction()
+		}
 	})
-	s.entryCount += entryCount
-	return wire.Encode(wire.Func(func(c *wire.Codec) {
-		wire.Uint(c, &entryCount)
-		c.Fixed(body)
-	}))
 }
 
-func (c *checkpointer) writePage(scan *checkpointScan) {
-	var batch storage.Batch
-	generation := scan.manifest.Generation
-	key := makePageKey(generation, scan.nextKey)
+// exceedsLimit reports whether the cache is more than 1/divisor over its limit.
+func (c *checkpointer) exceedsLimit(divisor int64) bool {
+	statistics := c.state.database.GetStatistics()
+	return statistics.CachedBytes-statistics.CacheLimitBytes > statistics.CacheLimitBytes/divisor
+}
+
+func (c *checkpointer) isSweepDue() bool {
+	statistics := c.state.database.GetStatistics()
+	return c.nextSnapshot != nil || c.replayBytes >= c.dueBytes ||
+		c.replayBytes > 0 && (statistics.MissedBytes-c.missedBytes > statistics.CacheLimitBytes/missDivisor || c.exceedsLimit(excessDivisor))
+}
+
+func (c *checkpointer) beginSweep() {
+	base := &snapshotRecord{Seal: c.ledger.seal, CompleteHeight: c.getSnapshotHeight(), OrderedTransactions: c.ledger.orderedTransactions}
+	c.state.writeBack.sweepBase, c.nextSnapshot = cmp.Or(c.nextSnapshot, base), nil
+	c.replayBytes, c.missedBytes = 0, c.state.database.GetStatistics().MissedBytes
+	c.drawDueBytes()
+}
+
+func (c *checkpointer) scheduleStep(delay time.Duration) {
+	c.cancelStep = c.env.After(delay, c.startStep)
+}
+
+// startStep captures and writes the next changes.
+func (c *checkpointer) startStep() {
+	if c.isStepping {
+		return
+	}
+	c.cancelStep()
+	w, durableHeight := c.state.writeBack, c.ledger.durableSeal.Header.Height
+	if w.sweepBase == nil && c.isSweepDue() {
+		c.beginSweep()
+	}
+	queuedBytes, isWritable := w.measureQueue(durableHeight)
+	isCapturing := w.sweepBase != nil && queuedBytes < maxQueuedBytes
+	if !isCapturing && !isWritable {
+		c.scheduleStep(maintenanceInterval)
+		c.releaseWaiters()
+		return
+	}
+	c.isStepping = true
 	var err error
 	c.env.Go(func() {
-		batch.Set(key, scan.readPage(c.state))
-		// Syncing each page keeps the backlog of dirty data, which delays other syncs, small.
-		err = errors.Join(c.store.Apply(&batch), c.store.Sync())
-	}, func() {
-		switch {
-		case err != nil:
-			c.env.Fail(fmt.Errorf("write checkpoint %d: %w", generation, err))
-		case scan.finished:
-			// The archive must durably reach the height of the last page before the manifest exists.
-			c.env.Persist(c.archive.store, &storage.Batch{}, func() {
-				c.writeManifest(scan.manifest, nil, func() {
-					c.env.Logger().Info("wrote checkpoint", "base_height", c.latest.BaseHeight, "entry_count", scan.entryCount)
-				})
-			})
-		default:
-			c.env.After(pageInterval, func() { c.writePage(scan) })
+		for count, byteCount := 0, 0; isCapturing && w.sweepBase != nil && count < stepCaptures && byteCount < stepBytes; count++ {
+			byteCount += c.state.captureNext()
 		}
+		err = w.writeQueued(durableHeight)
+	}, func() {
+		if err != nil {
+			c.env.Fail(fmt.Errorf("write state pages: %w", err))
+			return
+		}
+		c.finishStep()
 	})
 }
 
-// writeManifest replaces the latest checkpoint with next. snapshot is nil unless next was fetched.
-func (c *checkpointer) writeManifest(next manifest, snapshot *snapshotRecord, done func()) {
-	var batch storage.Batch
-	batch.Set(storage.MakeKey(manifestTable), wire.Encode(&next))
-	if snapshot == nil {
-		batch.Delete(storage.MakeKey(snapshotTable))
-	} else {
-		batch.Set(storage.MakeKey(snapshotTable), wire.Encode(snapshot))
+func (c *checkpointer) finishStep() {
+	w := c.state.writeBack
+	if w.manifest.BaseHeight > c.latest.BaseHeight {
+		c.env.Logger().Debug("wrote checkpoint", "base_height", w.manifest.BaseHeight)
 	}
-	batch.DeleteRange(makeGenerationKey(0), makeGenerationKey(next.Generation))
-	c.env.Persist(c.store, &batch, func() {
-		c.latest, c.running = next, false
-		c.scheduleNext()
+	c.isStepping, c.latest = false, w.manifest
+	c.heightGauge.Set(float64(c.latest.BaseHeight))
+	if w.sweepBase != nil && (c.exceedsLimit(overflowDivisor) || c.onInstalled != nil) {
+		c.scheduleStep(0)
+	} else {
+		c.scheduleStep(stepInterval)
+		c.releaseWaiters()
+	}
+	if done := c.onInstalled; c.latest.BaseHeight > c.ledger.getHeight() && done != nil {
+		c.onInstalled = nil
 		done()
-	})
+	}
+}
+
+// waitForSpace calls proceed at once, unless the cache overflows. It then waits for as much of the sweep as
+// needs no later seal, so a writer never outruns the disk and never waits for itself.
+func (c *checkpointer) waitForSpace(proceed func()) {
+	if !c.exceedsLimit(overflowDivisor) {
+		proceed()
+		return
+	}
+	c.waitCounter.Inc()
+	c.waiters = append(c.waiters, proceed)
+	c.startStep()
+}
+
+func (c *checkpointer) releaseWaiters() {
+	waiters := c.waiters
+	c.waiters = nil
+	for _, proceed := range waiters {
+		proceed()
+	}
+}
+
+// installSnapshot writes the pages of the snapshot with record, makes it the checkpoint and calls done.
+func (c *checkpointer) installSnapshot(record *snapshotRecord, done func()) {
+	c.nextSnapshot, c.onInstalled = record, done
+	c.startStep()
+}
+
+// getSnapshotHeight returns the CompleteHeight of the last installed snapshot, or 0.
+func (c *checkpointer) getSnapshotHeight() uint64 {
+	return cmp.Or(c.latest.Base, &snapshotRecord{}).CompleteHeight
+}
+
+// hasPartialSnapshot reports whether the state is incomplete for another reason than an installed snapshot:
+// one that was abandoned or interrupted, or an archive that lost heights.
+func (c *checkpointer) hasPartialSnapshot() bool {
+	return !c.state.isComplete() && c.getSnapshotHeight() < c.state.completeHeight.Load()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica/chaintest"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
 )
@@ -28,15 +29,15 @@ func makeKey(number int) (key state.Key) {
 	return key
 }
 
-// loadGenesis creates the even keys, so that half of the first writes are insertions.
-func (w workload) loadGenesis() (*state.Trie, error) {
-	builder := state.NewBuilder()
-	for number := 0; number < w.keyCount; number += 2 {
-		if err := builder.Add(state.Entry{Key: makeKey(number), Leaf: state.Leaf{Value: make([]byte, 40)}}); err != nil {
-			return nil, err
+// emitGenesis creates the even keys, so that half of the first writes are insertions.
+func (w workload) emitGenesis(emit func(state.Section) bool) error {
+	emit(func(add func(state.Entry)) error {
+		for number := 0; number < w.keyCount; number += 2 {
+			add(state.Entry{Key: makeKey(number), Leaf: state.Leaf{Value: make([]byte, 40)}})
 		}
-	}
-	return builder.Finish(), nil
+		return nil
+	})
+	return nil
 }
 
 func (w workload) makeBatch(seed uint64) protocol.Batch {
@@ -129,7 +130,7 @@ func newNetwork(t testing.TB, w workload, template Config) *network {
 		blocks: map[uint64]*protocol.Block{}, sealed: map[uint64]*protocol.ExecutedBlock{}, sealedAt: map[uint64]time.Time{},
 	}
 	var err error
-	if n.trie, err = w.loadGenesis(); err == nil {
+	if n.trie, err = state.BuildTrie(w.emitGenesis); err == nil {
 		n.chain, err = chaintest.New(n.world, func(genesis *protocol.Genesis) { genesis.StateRoot = n.trie.Root() })
 	}
 	if err != nil {
@@ -152,9 +153,9 @@ func (n *network) startExecutor(e *testExecutor, env node.Env) (err error) {
 		OnConflict: func(_, _ *protocol.ResultHeader) { e.conflictCount++ },
 	}
 	config.OnBlock = func(*protocol.Block) {}
-	config.LoadGenesis = func() (*state.Trie, error) {
+	config.State.Genesis = func(emit func(state.Section) bool) error {
 		e.genesisLoadCount++
-		return n.loadGenesis()
+		return n.emitGenesis(emit)
 	}
 	e.primary, err = OpenPrimary(env, config)
 	return err
@@ -185,7 +186,7 @@ func (n *network) addGateway(index int) *testGateway {
 	g.Node = n.world.AddNode(peer.ID{Role: peer.Gateway, Index: index}, func(env node.Env) (err error) {
 		var lastHeight, assembledHeight uint64
 		config := n.template
-		config.LoadGenesis, config.IsConsumerBusy = n.loadGenesis, func() bool { return g.isBusy }
+		config.State.Genesis, config.IsConsumerBusy = n.emitGenesis, func() bool { return g.isBusy }
 		config.OnSkipped = func(height uint64) { lastHeight = height }
 		config.OnAssembled = func(sealed *Sealed) {
 			header := &sealed.Block.Record.Approved.Result.Header
@@ -250,9 +251,12 @@ func (n *network) waitUntilCurrent(c *core) {
 	if !n.world.RunUntil(isCurrent, 20*time.Second) || n.world.Err() != nil {
 		n.Fatalf("%s is at height %d, expected %d; error: %v", c.env.Self(), c.ledger.getHeight(), n.getSealedHeight(), n.world.Err())
 	}
-	builder := state.NewBuilder()
-	c.ledger.state.scanSealed(state.Key{}, func(entry state.Entry) bool { return builder.Add(entry) == nil })
-	if root := builder.Finish().Root(); root != n.trie.Root() {
+	var sealed *state.Trie
+	var err error
+	c.ledger.state.Read(func(trie *state.Trie) { sealed, err = state.BuildTrie(trie.EmitSections) })
+	require.NoError(n, err)
+	sealed.Update(listOldEntries(c.ledger.state.undoLog))
+	if root := sealed.Root(); root != n.trie.Root() {
 		n.Fatalf("%s has sealed root %s, expected %s", c.env.Self(), root, n.trie.Root())
 	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
@@ -10,13 +11,14 @@ import (
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"
 )
 
 // The stored ledgers in test/testdata are too small for a checkpoint, a snapshot or pruning, so the
-// version 1 records of those are pinned here.
+// records of those are pinned here.
 func TestPinnedRecordsLoad(t *testing.T) {
 	decodeHex := func(parts ...string) []byte {
 		data, err := hex.DecodeString(strings.Join(parts, ""))
@@ -35,21 +37,24 @@ func TestPinnedRecordsLoad(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	c := &checkpointer{store: store}
-	trie, err := c.loadTrie()
-	if expected := (manifest{Generation: 2, BaseHeight: 7}); err != nil || c.latest != expected {
-		t.Fatalf("manifest=%+v and error=%v, expected %+v", c.latest, err, expected)
-	}
-	if leaf := trie.Get(state.Key{5}); trie.Len() != 1 || !bytes.Equal(leaf.Value, []byte{0xab, 0xcd}) || leaf.Height != 6 {
-		t.Errorf("leaf=%+v among %d, expected only the value abcd of height 6", leaf, trie.Len())
-	}
-
 	header := protocol.ResultHeader{Height: 7, Parent: protocol.Hash{0x11}, BlockID: protocol.Hash{0x22}, TimeMs: 9, StateRoot: protocol.Hash{0x33}, ChunksRoot: protocol.Hash{0x44}}
 	expectedRecord := snapshotRecord{Seal: protocol.Seal{Header: header, Signature: bls.Signature{0x55}}, CompleteHeight: 8, OrderedTransactions: 10}
-	var record snapshotRecord
-	if _, err := loadRecord(store, snapshotTable, &record); err != nil || !reflect.DeepEqual(record, expectedRecord) {
-		t.Errorf("snapshot record=%+v and error=%v, expected %+v", record, err, expectedRecord)
+	expected := manifest{BaseHeight: 7, CompleteHeight: 8, Base: &expectedRecord}
+	_, err := migrateCheckpoint(store)
+	require.NoError(t, err)
+	var migrated, pinned manifest
+	_, err = loadRecord(store, manifestTable, &migrated)
+	require.NoError(t, errors.Join(err, wire.Decode(append(decodeHex("02", "07", "08", "01"), batch.Operations[2].Value...), &pinned)))
+	if !reflect.DeepEqual(migrated, expected) || !reflect.DeepEqual(pinned, expected) {
+		t.Errorf("the migrated manifest is %+v and that of version 2 is %+v, expected %+v", migrated, pinned, expected)
 	}
+	database, err := state.Open(store, state.Options{CacheBytes: 1})
+	require.NoError(t, err)
+	database.Read(func(trie *state.Trie) {
+		if leaf := trie.Get(state.Key{5}); trie.Len() != 1 || !bytes.Equal(leaf.Value, []byte{0xab, 0xcd}) || leaf.Height != 6 {
+			t.Errorf("leaf=%+v among %d, expected only the value abcd of height 6", leaf, trie.Len())
+		}
+	})
 
 	expectedExtent := extent{heights.Set{{First: 1, Last: 3}, {First: 8, Last: unknownHeight}}}
 	for _, encoding := range []string{"01080103", "0202010308ffffffffffffffffff01"} {

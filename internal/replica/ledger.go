@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -37,16 +36,9 @@ type ledger struct {
 	commitWaitTimer, commitTimer node.StageTimer
 }
 
-// Memory holds the ledger of a process between epochs. The zero value is empty.
-type Memory struct{ ledger *ledger }
-
 // openLedger restores the state from the latest checkpoint, or from genesis, and the archive.
 func openLedger(env node.Env, config *Config) (*ledger, error) {
 	archiveStore, err := env.OpenStore("archive", storage.Bulk)
-	if err != nil {
-		return nil, err
-	}
-	checkpointStore, err := env.OpenStore("checkpoint", storage.Bulk)
 	if err != nil {
 		return nil, err
 	}
@@ -57,90 +49,24 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 		commitWaitTimer:   node.NewStageTimer(env, "replica_seal_to_commit"),
 		commitTimer:       node.NewStageTimer(env, "replica_commit"),
 	}
-	l.checkpointer = &checkpointer{
-		env: env, store: checkpointStore, archive: l.archive, minBytes: cmp.Or(config.checkpointBytes, defaultCheckpointBytes),
-	}
-	if err := l.restoreState(config); err != nil {
-		return nil, err
-	}
-	if err := l.loadExtent(); err != nil {
-		return nil, err
-	}
 	// After a process crash, the archive can hold data that is not synced yet.
 	if err := archiveStore.Sync(); err != nil {
 		return nil, fmt.Errorf("sync the archive: %w", err)
 	}
-	l.durableSeal, l.checkpointer.state = l.seal, l.state
-	l.checkpointer.scheduleNext()
+	if err := l.restoreState(config); err != nil {
+		return nil, err
+	}
 	l.sealedHeightGauge.Set(float64(l.getHeight()))
-	env.Logger().Info("restored state", "sealed_height", l.getHeight(),
-		"checkpoint_height", l.checkpointer.latest.BaseHeight, "entry_count", l.state.entryCount.Load())
-	return l, nil
+	return l, l.loadExtent()
 }
 
-// restoreState sets the state and the seal to the last archived height.
-func (l *ledger) restoreState(config *Config) error {
-	base := snapshotRecord{Seal: protocol.Seal{Header: config.Committee.MakeGenesisResult()}}
-	trie, replayHeight, err := l.loadTrie(config.Memory)
-	if err == nil {
-		_, err = loadRecord(l.checkpointer.store, snapshotTable, &base)
-	}
-	if err != nil {
-		return fmt.Errorf("load checkpoint: %w", err)
-	}
-	if trie == nil {
-		if trie, err = config.LoadGenesis(); err == nil {
-			err = checkRoot(trie, &base.Seal.Header)
-		}
-		if err != nil {
-			return fmt.Errorf("load genesis state: %w", err)
-		}
-	}
-	height, byteCount, err := l.archive.replayWrites(trie, replayHeight)
-	if err != nil {
-		return err
-	}
-	l.checkpointer.replayBytes += byteCount
-	l.seal, l.orderedTransactions = base.Seal, base.OrderedTransactions
-	if height > base.Seal.Header.Height {
-		head, err := l.archive.getHead(height)
-		if err != nil {
-			return err
-		}
-		l.seal, l.orderedTransactions = head.Record.GetSeal(), head.Block.Header.OrderedTransactions
-	}
-	l.state = newState(trie, l.seal, base.CompleteHeight)
-	if err := checkRoot(trie, &l.seal.Header); err != nil && l.state.isComplete() {
-		return fmt.Errorf("restore state: %w", err)
-	}
-	return nil
-}
-
-// loadTrie returns the entries to which the archive above replayHeight applies: the sealed state of
-// the stopped ledger in memory, or else the checkpoint, or else nil. l replaces that ledger.
-func (l *ledger) loadTrie(memory *Memory) (trie *state.Trie, replayHeight uint64, err error) {
-	var stopped *ledger
-	if memory != nil {
-		stopped, memory.ledger = memory.ledger, l
-	}
-	if stopped == nil || !stopped.state.isComplete() {
-		trie, err = l.checkpointer.loadTrie()
-		return trie, l.checkpointer.latest.BaseHeight, err
-	}
-	header := &stopped.state.seal.Load().Header
-	l.checkpointer.replayBytes = stopped.checkpointer.replayBytes
-	_, err = loadRecord(l.checkpointer.store, manifestTable, &l.checkpointer.latest)
-	return stopped.state.trie, header.Height, cmp.Or(err, stopped.state.rollBack(header))
-}
-
-// installSnapshot makes the fetched pages the latest checkpoint, moves the ledger to the seal of
-// record and calls done. The manifest is the commit point: until then a restart uses the old state.
+// installSnapshot makes the fetched pages the checkpoint, moves the ledger to the seal of record and
+// calls done. The manifest is the commit point: until then a restart resumes from the old height.
 func (l *ledger) installSnapshot(record snapshotRecord, done func()) {
 	baseHeight := record.Seal.Header.Height
 	l.skipHeights(baseHeight, func() {
-		l.checkpointer.writeManifest(manifest{l.checkpointer.latest.Generation + 1, baseHeight}, &record, func() {
+		l.checkpointer.installSnapshot(&record, func() {
 			l.seal, l.durableSeal, l.orderedTransactions = record.Seal, record.Seal, record.OrderedTransactions
-			l.checkpointer.replayBytes = 0
 			// The seal comes first, so that no reader pairs a complete trie with the old one.
 			l.state.seal.Store(&record.Seal)
 			l.state.completeHeight.Store(record.CompleteHeight)
@@ -164,6 +90,10 @@ func (l *ledger) commitBlocks(blocks []*Sealed, isExecuted bool, done func()) {
 		}
 		seal = next
 	}
+	l.checkpointer.waitForSpace(func() { l.startCommit(blocks, seal, isExecuted, done) })
+}
+
+func (l *ledger) startCommit(blocks []*Sealed, seal protocol.Seal, isExecuted bool, done func()) {
 	var byteCount int
 	var err error
 	l.env.Go(func() {
@@ -189,7 +119,7 @@ func (l *ledger) commitBlocks(blocks []*Sealed, isExecuted bool, done func()) {
 		l.seal, l.orderedTransactions = seal, blocks[len(blocks)-1].Block.Block.Header.OrderedTransactions
 		l.sealedHeightGauge.Set(float64(l.getHeight()))
 		l.scheduleSync()
-		l.checkpointer.addArchivedBytes(byteCount)
+		l.checkpointer.replayBytes += byteCount
 		done()
 		l.pruneArchive()
 	})

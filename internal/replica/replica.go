@@ -14,6 +14,8 @@ const (
 	maxReadyLag = 64
 	// maxAssembledLead bounds the heights that OnAssembled may be ahead of the state.
 	maxAssembledLead = 8
+	// maxPrefetchJobs bounds the parts whose state pages are being loaded ahead of their commit.
+	maxPrefetchJobs = 16
 	// consumerRetryDelay is the time after which a busy consumer is asked again.
 	consumerRetryDelay = 5 * time.Millisecond
 )
@@ -24,9 +26,8 @@ var ErrIncomplete = errors.New("the state is being synchronized from a snapshot"
 // Config configures a Replica or a Primary. Callbacks run on the loop, and nil ones are skipped.
 type Config struct {
 	Committee *protocol.Committee
-	// LoadGenesis returns the state at height 0. It is called only if there is no checkpoint.
-	LoadGenesis func() (*state.Trie, error)
-	History     HistoryConfig
+	State     StateConfig
+	History   HistoryConfig
 	// OnSealed receives each height above the one that GetSeal returns after the constructor, in
 	// order. The state and the archive already include it.
 	OnSealed func(*Sealed)
@@ -48,8 +49,6 @@ type Config struct {
 	ProcessEnv node.Env
 	// Memory, if not nil, passes the state from a stopped Primary to the next in the same process.
 	Memory *Memory
-	// checkpointBytes, if not 0, replaces defaultCheckpointBytes.
-	checkpointBytes int
 }
 
 // Sealed is a verified sealed block. It is read-only.
@@ -81,7 +80,8 @@ type Replica struct {
 	nextBlockHeight uint64
 	retryScheduled  bool
 	// assembledHeight is the last height that OnAssembled received.
-	assembledHeight uint64
+	assembledHeight  uint64
+	prefetchJobCount int
 }
 
 // Follow restores the sealed state from disk and then keeps it at the latest seal.
@@ -109,7 +109,16 @@ func (r *Replica) EnterEpoch(env node.Env, committee *protocol.Committee) {
 	r.advanceReplica()
 }
 
+// prefetchPart loads the state pages that a part of height writes, usually before its seal arrives.
+func (r *Replica) prefetchPart(height uint64, part *checkedPart) {
+	if l := r.ledger; !l.state.IsResident() && r.prefetchJobCount < maxPrefetchJobs && height <= l.getHeight()+2*maxAssembledLead {
+		r.prefetchJobCount++
+		l.env.Go(func() { l.state.Prefetch(ListWrittenKeys(part.effects)) }, func() { r.prefetchJobCount-- })
+	}
+}
+
 func (r *Replica) startStream() {
+	r.window.onPart = r.prefetchPart
 	r.stream = stream{env: r.env, window: r.window, replacedAt: map[*source]time.Time{}}
 	node.Repeat(r.env, streamRenewalInterval/2, r.advanceReplica)
 }
@@ -120,9 +129,10 @@ func (r *Replica) IsReady() bool {
 }
 
 // ReadSealed calls read with the sealed state and its seal, under a read lock that delays the next
-// height, or returns ErrIncomplete. It is safe for concurrent use.
-func (r *Replica) ReadSealed(read func(trie *state.Trie, seal *protocol.Seal)) error {
+// height, or returns ErrIncomplete. It first loads the keys that read will access. It is safe for concurrent use.
+func (r *Replica) ReadSealed(keys []state.Key, read func(trie *state.Trie, seal *protocol.Seal)) error {
 	err := ErrIncomplete
+	r.ledger.state.Prefetch(keys)
 	r.ledger.state.Read(func(trie *state.Trie) {
 		if r.ledger.state.isComplete() {
 			err = nil

@@ -110,27 +110,6 @@ func TestGatewayCatchesUpPastFaultyPeers(t *testing.T) {
 	n.checkArchive(&g.replica.core)
 }
 
-func TestRestartsRestoreTheStateFromCheckpoints(t *testing.T) {
-	// The state has several pages, so that seals and unsealed writes fall between them.
-	n := newNetwork(t, workload{keyCount: 80_000, transactionCount: 128}, Config{checkpointBytes: 1})
-	for _, e := range n.executors[2:] {
-		e.Crash()
-	}
-	e := n.executors[0]
-	for round := range 6 {
-		n.runBlocks(3)
-		e.primary.ledger.checkpointer.addArchivedBytes(1 << 30)
-		n.runBlocks(1 + round%3*3)
-		e.Restart()
-	}
-	n.waitUntilCurrent(&e.primary.core)
-	n.checkArchive(&e.primary.core)
-	if e.primary.ledger.checkpointer.latest.Generation < 2 || e.genesisLoadCount > 2 {
-		t.Errorf("checkpoint=%+v and genesisLoadCount=%d, expected several checkpoints and at most 2 loads",
-			e.primary.ledger.checkpointer.latest, e.genesisLoadCount)
-	}
-}
-
 func TestLaggingExecutorCatchesUpWithoutExecutionAndRejoins(t *testing.T) {
 	n := newNetwork(t, smallWorkload, Config{})
 	e := n.executors[0]
@@ -183,7 +162,7 @@ func TestVoidsAndOtherSealsRollBack(t *testing.T) {
 func TestWrongGenesisStateIsRefused(t *testing.T) {
 	n := newNetwork(t, smallWorkload, Config{})
 	n.world.AddNode(peer.ID{Role: peer.Gateway}, func(env node.Env) error {
-		_, err := Follow(env, Config{Committee: n.chain.Committee, LoadGenesis: func() (*state.Trie, error) { return state.NewTrie(), nil }})
+		_, err := Follow(env, Config{Committee: n.chain.Committee, State: StateConfig{Genesis: state.NewTrie().EmitSections}})
 		return err
 	})
 	if err := n.world.Err(); err == nil || !strings.Contains(err.Error(), "state root") {
@@ -214,7 +193,7 @@ func TestLimiterBoundsEachPeerAndAllGateways(t *testing.T) {
 // FuzzBlockPart checks that no bytes cause a panic, and that a part which passes for the genuine
 // result has the genuine content.
 func FuzzBlockPart(f *testing.F) {
-	trie, _ := smallWorkload.loadGenesis()
+	trie, _ := state.BuildTrie(smallWorkload.emitGenesis)
 	block := &protocol.Block{Payload: protocol.Payload{Batches: []protocol.BatchHeader{smallWorkload.makeBatch(1).Header}}}
 	block.Header = protocol.BlockHeader{Height: 1, PayloadHash: block.Payload.ComputeHash()}
 	executed := smallWorkload.executeBlock(trie, &protocol.ResultHeader{}, block, nil)

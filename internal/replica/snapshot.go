@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/storage"
 )
 
 const (
@@ -24,8 +21,6 @@ const (
 	maxPageJobs           = 4
 	// maxRangeSplits bounds the ranges that one page adds. Only the largest subtrees are worth it.
 	maxRangeSplits = 3
-	// pagesPerSync keeps the backlog of dirty data, which delays other syncs, small.
-	pagesPerSync = 8
 
 	pageRequestTimeout = pageSealTimeout + time.Second
 	// A sync that stores no page for snapshotTimeout is abandoned, and replay continues.
@@ -97,17 +92,17 @@ func (c *snapshotClient) startSync(base snapshotRecord, done func(isInstalled bo
 		startedAt: now, progressAt: now, cancelRetry: func() {}, done: done,
 	}
 	c.env.Logger().Info("fetching a snapshot", "sealed_height", c.ledger.getHeight(), "base_height", base.Seal.Header.Height)
-	c.ledger.env.Persist(c.ledger.checkpointer.store, c.ledger.checkpointer.makeCleanupBatch(), func() {
-		c.current = s
-		c.advanceSync()
-	})
+	c.current = s
+	c.advanceSync()
 }
 
 func (c *snapshotClient) advanceSync() {
 	s := c.current
 	s.cancelRetry()
 	for ; len(s.replies) > 0 && s.jobCount < maxPageJobs; s.replies = slices.Delete(s.replies, 0, 1) {
-		c.startJob(s.replies[0])
+		fetch := s.replies[0]
+		s.jobCount++
+		c.ledger.checkpointer.waitForSpace(func() { c.startJob(fetch) })
 	}
 	switch {
 	case len(s.missing) == 0 && s.countActive() == 0:
@@ -191,45 +186,27 @@ func checkPage(committee *protocol.Committee, reply *StatePage) (*state.RangePag
 
 // startJob checks the reply of fetch and stores its entries, off the loop.
 func (c *snapshotClient) startJob(fetch *pageFetch) {
-	s, generation := c.current, c.ledger.checkpointer.latest.Generation+1
-	s.jobCount++
-	isSyncDue := (s.pageCount+s.jobCount)%pagesPerSync == 0
+	s, committee, height := c.current, c.committee, fetch.reply.Seal.Header.Height
 	var page *state.RangePage
-	var checkErr, storeErr error
-	committee := c.committee
+	var err error
 	c.ledger.env.Go(func() {
-		if page, checkErr = checkPage(committee, fetch.reply); checkErr == nil {
-			storeErr = c.storePage(makePageKey(generation, fetch.keys.Start), page.Entries, isSyncDue)
+		if page, err = checkPage(committee, fetch.reply); err == nil {
+			c.ledger.state.applyPage(page.Entries, height)
 		}
 	}, func() {
-		s.jobCount--
-		switch {
-		case storeErr != nil:
-			c.env.Fail(fmt.Errorf("store snapshot page: %w", storeErr))
-		case checkErr != nil:
+		if s.jobCount--; err != nil {
 			c.invalidCounter.Inc()
-			fetch.source.reportInvalid(c.env, checkErr)
+			fetch.source.reportInvalid(c.env, err)
 			c.retryFetch(fetch, invalidPenalty)
-		default:
-			s.pageCount, s.entryCount, s.progressAt = s.pageCount+1, s.entryCount+len(page.Entries), c.env.Now()
-			s.record.CompleteHeight = max(s.record.CompleteHeight, fetch.reply.Seal.Header.Height)
-			s.addMissing(page.Remainder)
-			c.entryCounter.Add(float64(len(page.Entries)))
-			c.advanceSync()
+			return
 		}
+		s.pageCount, s.entryCount, s.progressAt = s.pageCount+1, s.entryCount+len(page.Entries), c.env.Now()
+		s.record.CompleteHeight = max(s.record.CompleteHeight, height)
+		s.addMissing(page.Remainder)
+		c.ledger.checkpointer.replayBytes++ // A sweep needs a change, and snapshot pages add no replay.
+		c.entryCounter.Add(float64(len(page.Entries)))
+		c.advanceSync()
 	})
-}
-
-func (c *snapshotClient) storePage(key []byte, entries []state.Entry, isSyncDue bool) error {
-	store := c.ledger.checkpointer.store
-	var batch storage.Batch
-	batch.Set(key, encodePage(entries))
-	c.ledger.state.applyPage(entries)
-	err := store.Apply(&batch)
-	if isSyncDue {
-		err = errors.Join(err, store.Sync())
-	}
-	return err
 }
 
 // addMissing adds the consecutive ranges of remainder. It joins the first ones, and all of them if

@@ -24,7 +24,7 @@ const (
 func (c *core) isSnapshotCheaper(heightCount uint64) bool {
 	tipCount := c.follower.GetTip().OrderedTransactions
 	transactionCount := time.Duration(tipCount - min(tipCount, c.ledger.orderedTransactions))
-	entryCount := time.Duration(c.ledger.state.entryCount.Load()) + transactionCount
+	entryCount := time.Duration(c.ledger.state.countEntries()) + transactionCount
 	return transactionCount*replayTransactionCost+time.Duration(heightCount)*replayHeightCost >
 		entryCount*snapshotEntryCost+defaultSnapshotOverhead
 }
@@ -34,14 +34,15 @@ func (c *core) isSnapshotCheaper(heightCount uint64) bool {
 // earlier epoch, so one refusal suffices there once replay has stalled.
 func (c *core) isSnapshotDue(baseHeight uint64) bool {
 	height := c.ledger.getHeight()
-	if baseHeight <= height || c.ledger.checkpointer.running || c.env.Now().Before(c.snapshotAllowedAt) {
+	if baseHeight <= height || c.env.Now().Before(c.snapshotAllowedAt) {
 		return false
 	}
 	isHistoryStalled := c.isBeforeEpoch() && c.env.Now().Sub(c.committedAt) > historyStallTimeout
 	if prunedCount := max(c.window.countPrunedSources(), c.backfill.countPrunedHolders()); prunedCount > c.config.Committee.GetFaultBound(peer.Executor) || prunedCount > 0 && isHistoryStalled {
 		return true
 	}
-	return baseHeight > height+maxReadyLag && c.ledger.state.isComplete() && (c.config.History.PrefersSnapshot && height == c.startHeight || c.isSnapshotCheaper(baseHeight-height))
+	return baseHeight > height+maxReadyLag && (c.ledger.state.isComplete() || c.ledger.checkpointer.hasPartialSnapshot()) &&
+		(c.config.History.PrefersSnapshot && height == c.startHeight || c.isSnapshotCheaper(baseHeight-height))
 }
 
 // startSnapshot starts a snapshot sync if one is due, in place of a commit, and reports whether it

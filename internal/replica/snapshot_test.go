@@ -16,8 +16,8 @@ import (
 // pagedWorkload has a state of several pages, each of which changes every few heights.
 var pagedWorkload = workload{keyCount: 10 * pageLeafCount, transactionCount: 16}
 
-// snapshotConfig makes any lag above maxReadyLag worth a snapshot.
-var snapshotConfig = Config{History: HistoryConfig{PrefersSnapshot: true}}
+// snapshotConfig makes any lag above maxReadyLag worth a snapshot. Its cache holds a tenth of the state.
+var snapshotConfig = Config{State: StateConfig{CacheBytes: 300_000}, History: HistoryConfig{PrefersSnapshot: true}}
 
 // runUntil keeps sealing until isReached holds.
 func (n *network) runUntil(description string, isReached func() bool) {
@@ -79,7 +79,7 @@ func TestGatewaySyncsASnapshotPastFaultyExecutorsAndBackfills(t *testing.T) {
 	g := n.addGateway(0)
 	r := g.replica
 	n.runUntil("a snapshot in progress", func() bool { return r.snapshots.current != nil })
-	if err := r.ReadSealed(nil); !errors.Is(err, ErrIncomplete) || r.IsReady() {
+	if err := r.ReadSealed(nil, nil); !errors.Is(err, ErrIncomplete) || r.IsReady() {
 		t.Fatalf("ReadSealed has error %v and IsReady=%t during a snapshot, expected ErrIncomplete and false", err, r.IsReady())
 	}
 	n.runUntil("an installed snapshot", func() bool { return r.GetFirstHeight() > 1 })
@@ -101,8 +101,9 @@ func TestExecutorRestartsAtEachStageOfASnapshot(t *testing.T) {
 	t.Parallel()
 	for name, isAtStage := range map[string]func(*Primary) bool{
 		"fetching":        func(p *Primary) bool { return p.snapshots.current != nil && p.snapshots.current.pageCount > 2 },
+		"partly stored":   func(p *Primary) bool { return p.ledger.checkpointer.latest.CompleteHeight > p.GetSealedHeight() },
 		"before manifest": func(p *Primary) bool { return p.GetFirstHeight() > 1 },
-		"before replay":   func(p *Primary) bool { return p.ledger.checkpointer.latest.Generation > 0 },
+		"before replay":   func(p *Primary) bool { return p.ledger.checkpointer.getSnapshotHeight() > 0 },
 		"backfilling":     func(p *Primary) bool { return p.GetFirstHeight() > 1 && p.GetFirstHeight() < maxReadyLag },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,7 +118,7 @@ func TestExecutorRestartsAtEachStageOfASnapshot(t *testing.T) {
 			e.Restart()
 			n.runUntil("the stage", func() bool { return isAtStage(e.primary) })
 			e.Restart()
-			n.runUntil("a fetched checkpoint", func() bool { return e.primary.ledger.checkpointer.latest.Generation > 0 })
+			n.runUntil("a fetched checkpoint", func() bool { return e.primary.ledger.checkpointer.getSnapshotHeight() > 0 })
 			n.checkBackfill(&e.primary.core)
 			executionCount := e.executionCount
 			if n.runBlocks(5); e.executionCount == executionCount || e.conflictCount > 0 {
@@ -143,15 +144,15 @@ func TestAbandonedSnapshotContinuesByReplay(t *testing.T) {
 	n.world.RunFor(snapshotTimeout)
 	n.runUntil("readiness", r.IsReady)
 	n.checkBackfill(&r.core)
-	if generation := r.ledger.checkpointer.latest.Generation; generation != 0 {
-		t.Errorf("checkpoint generation is %d, expected 0", generation)
+	if height := r.ledger.checkpointer.getSnapshotHeight(); height != 0 {
+		t.Errorf("the checkpoint has a snapshot of height %d, expected none", height)
 	}
 }
 
 func TestPrunedHeightsAreReportedAndReplacedByASnapshot(t *testing.T) {
 	t.Parallel()
 	const retainedHeights = 20
-	n := newNetwork(t, smallWorkload, Config{History: HistoryConfig{RetainedHeights: retainedHeights}, checkpointBytes: 1})
+	n := newNetwork(t, smallWorkload, Config{History: HistoryConfig{RetainedHeights: retainedHeights}, State: StateConfig{CheckpointBytes: 1}})
 	e := n.executors[0]
 	n.runBlocks(10)
 	n.runEmptyBlocks(3 * retainedHeights)

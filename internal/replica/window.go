@@ -34,6 +34,8 @@ type window struct {
 	streamSource   *source
 	bufferedBytes  int
 	retryScheduled bool
+	// onPart, if not nil, receives each checked part.
+	onPart func(height uint64, part *checkedPart)
 	// restoredHeight is the highest height that addBlock has received.
 	restoredHeight uint64
 
@@ -176,8 +178,8 @@ func (w *window) storePart(height uint64, partIndex int, data *checkedPart) {
 	part.isChecking, part.data = false, data
 	if data == nil || (s.record != nil && data.resultID != s.resultID) {
 		w.dropPart(part)
-	} else {
-		part.finishRequest()
+	} else if part.finishRequest(); w.onPart != nil {
+		w.onPart(height, data)
 	}
 	w.onChange()
 }

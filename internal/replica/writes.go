@@ -34,6 +34,14 @@ func ListWrittenKeys(effects []protocol.ChunkEffects) (keys []state.Key) {
 	return keys
 }
 
+func listKeys(entries []state.Entry) []state.Key {
+	keys := make([]state.Key, len(entries))
+	for index := range entries {
+		keys[index] = entries[index].Key
+	}
+	return keys
+}
+
 // mergeWrites returns the net change of consecutive blocks. One trie update for all of them hashes
 // each shared branch once.
 func mergeWrites(blocks []*Sealed) []state.Entry {

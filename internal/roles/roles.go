@@ -15,19 +15,18 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/resources"
-	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/verifier"
 	"github.com/remint/remint/internal/worker"
 )
 
 // Config is the union of the roles' configurations.
 type Config struct {
-	Committee   *protocol.Committee
-	Identity    protocol.Identity
-	LoadGenesis func() (*state.Trie, error)
-	History     replica.HistoryConfig
-	Workers     []peer.ID
-	WorkerKeys  []eddsa.PublicKey
+	Committee  *protocol.Committee
+	Identity   protocol.Identity
+	State      replica.StateConfig
+	History    replica.HistoryConfig
+	Workers    []peer.ID
+	WorkerKeys []eddsa.PublicKey
 	// ListChanges is that of consensus.Config, and requires Supervise.
 	ListChanges func() [][]byte
 	// ClientBudget is that of gateway.Config.
@@ -64,7 +63,7 @@ func (c Config) forConsensus() consensus.Config {
 
 func (c Config) forExecutor() executor.Config {
 	return executor.Config{
-		Committee: c.Committee, Identity: c.Identity, LoadGenesis: c.LoadGenesis, Workers: c.Workers, WorkerKeys: c.WorkerKeys,
+		Committee: c.Committee, Identity: c.Identity, State: c.State, Workers: c.Workers, WorkerKeys: c.WorkerKeys,
 		Memory: c.memory, History: c.History,
 	}
 }
@@ -74,7 +73,7 @@ func (c Config) forVerifier() verifier.Config {
 }
 
 func (c Config) forGateway() gateway.Config {
-	return gateway.Config{Committee: c.Committee, ClientBudget: c.ClientBudget, ProcessEnv: c.processEnv, History: c.History, LoadGenesis: c.LoadGenesis}
+	return gateway.Config{Committee: c.Committee, ClientBudget: c.ClientBudget, ProcessEnv: c.processEnv, History: c.History, State: c.State}
 }
 
 // Start constructs the role of env.Self().

@@ -104,13 +104,17 @@ func Open(pages storage.Store, options Options) (*Database, error) {
 		var page loadedPage
 		page, err = d.readPage(items[0].id)
 		d.trie.root = page.subtree
+		d.nodes.leafCount.Store(int64(items[0].leafCount))
 	}
 	return d, err
 }
 
-// FinishRecovery declares that the trie is a state. From then on Len is valid, and each page that is
+// FinishRecovery declares that the trie is a state. From then on Len is exact, and each page that is
 // loaded is checked against the hash in its parent.
 func (d *Database) FinishRecovery() {
+	if !d.isRecovering.Load() {
+		return
+	}
 	d.Write(func(trie *Trie) {
 		d.nodes.leafCount.Store(int64(d.nodes.countLeaves(trie.root.node)))
 		d.isRecovering.Store(false)

@@ -241,7 +241,7 @@ func TestStoredPagesEqualThoseOfImport(t *testing.T) {
 		imported := storage.NewMemory()
 		importDatabase(f, imported, f.expected.EmitSections, 1)
 		expected, storedCount := listPages(f.T, imported), 0
-		require.NoError(f, f.pages.Scan([]byte{pageTable}, nil, func(_, _ []byte) bool {
+		require.NoError(f, f.pages.Scan([]byte{rootTable}, nil, func(_, _ []byte) bool {
 			storedCount++
 			return true
 		}))

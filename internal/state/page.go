@@ -9,7 +9,7 @@ import (
 // The tables of a store that this package uses. The owner of the store may use all others.
 const (
 	// pageTable holds each page under its last key and its depth, so that a page follows those below it.
-	pageTable = 'p'
+	pageTable = 't'
 	// rootTable has one key, whose value is a record with the top item or with none.
 	rootTable = 'r'
 )

@@ -46,3 +46,8 @@ func (p *Pebble) writeTable(path string, batch *Batch) error {
 	}
 	return errors.Join(err, writer.Close())
 }
+
+// CopyTo creates in directory a store with the same content. It shares the tables of p through hard links.
+func (p *Pebble) CopyTo(directory string) error {
+	return errors.Join(p.db.Flush(), p.db.Checkpoint(p.options.FS.PathJoin(directory, formatName)))
+}

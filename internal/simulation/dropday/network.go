@@ -140,8 +140,8 @@ func (n *network) completeGenesis(genesis *protocol.Genesis) (config roles.Confi
 	for _, key := range devkeys.DeriveAccountKeys(genesis.DevelopmentSeed, accountCount) {
 		accounts = append(accounts, contract.Account{PublicKey: key, Balance: devkeys.AccountBalance})
 	}
-	config.LoadGenesis = func() (*state.Trie, error) { return contract.BuildGenesisState(accounts, true) }
-	trie, err := config.LoadGenesis()
+	config.State.Genesis, config.State.CacheBytes = contract.MakeGenesis(accounts, true).EmitSections, 512<<20
+	trie, err := state.BuildTrie(config.State.Genesis)
 	if err != nil {
 		return config, err
 	}
