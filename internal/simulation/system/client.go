@@ -28,6 +28,8 @@ type client struct {
 	lastNonce    nonceKey
 	maxGroupSize int
 	pendingCount int
+	// sendsCopies sends each group to all gateways instead of a random one.
+	sendsCopies bool
 }
 
 // submission is one transaction of the client.
@@ -89,8 +91,18 @@ func (c *client) submitGroup(group []*submission) {
 	for _, s := range group {
 		transactions = append(transactions, s.raw)
 	}
-	target, cancel := pickOne(c.random, c.gateways...), func() {}
-	env := target.Env()
+	targets := c.gateways
+	if !c.sendsCopies {
+		targets = []*member{pickOne(c.random, c.gateways...)}
+	}
+	for _, target := range targets {
+		c.submitToGateway(target, group, transactions)
+	}
+	c.world.After(resubmitInterval, func() { c.submitGroup(group) })
+}
+
+func (c *client) submitToGateway(target *member, group []*submission, transactions []protocol.RawTransaction) {
+	env, cancel := target.Env(), func() {}
 	env.Post(func() {
 		cancel = target.role.(*gateway.Gateway).Submit("client", transactions, func(updates []gateway.Update) {
 			for _, update := range updates {
@@ -102,7 +114,6 @@ func (c *client) submitGroup(group []*submission) {
 			}
 		})
 	})
-	c.world.After(resubmitInterval, func() { c.submitGroup(group) })
 	c.world.After(clientTimeout, func() { env.Post(func() { cancel() }) })
 }
 
