@@ -13,5 +13,5 @@
 // accounts share one further development key. Unless a trace line has a public_key, create_account
 // installs that shared key and rotate_key reinstalls the signer's key, so that later lines and
 // later runs can still sign. Nonces count from a random start among 2^44 in each process, which
-// separates runs and shards.
+// separates runs and shards. With Players, each transaction has such a start of its own.
 package load
