@@ -10,11 +10,11 @@ import (
 func (g *Gateway) applyBackpressure() {
 	signal := admission.Signal{NetworkBacklog: g.replica.Follower().GetBacklog()}
 	if g.limiter.NeedsQueueTime() {
-		signal.QueueTime = g.getScreenQueueTime() + g.router.GetQueueTime() + g.monitor.GetQueueTime()
+		signal.QueueTime = g.getScreenQueueTime() + g.router.GetAuthorQueueTime() + g.monitor.GetQueueTime()
 		g.monitor.RequestReports()
 	}
 	g.limiter.ApplySignal(g.env.Now(), signal)
-	g.router.SetOverloaded(g.limiter.IsOverloaded())
+	g.router.SetQueueTime(g.limiter.GetQueueTime())
 	g.metrics.queueTime.Set(signal.QueueTime.Seconds())
 	g.metrics.inFlight.Set(float64(g.limiter.CountInFlight()))
 	g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit()))

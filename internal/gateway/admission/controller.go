@@ -43,7 +43,8 @@ type controller struct {
 	// latency is the decaying maximum of the time for which transactions have waited without saturation.
 	latency, unsaturatedTime time.Duration
 
-	isSaturated, isOverloaded bool
+	queueTime    time.Duration
+	isOverloaded bool
 	// deferralLimit is the number in flight from which requests wait at the gateway, where they can still be refused.
 	deferralLimit int
 	// hasRefused covers the time since the last update.
@@ -51,6 +52,8 @@ type controller struct {
 	// confirmedAt is the time of the latest evidence of overload.
 	confirmedAt time.Time
 }
+
+func (c *controller) isSaturated() bool { return c.queueTime >= saturatedQueueTime }
 
 func (c *controller) recordCompletion() {
 	c.capacity.pendingCount++
@@ -60,17 +63,17 @@ func (c *controller) recordCompletion() {
 // applySignal ends an interval.
 func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog, deferredCount int, deferredAge time.Duration) {
 	elapsed, age := min(now.Sub(c.updatedAt).Abs(), rateMemory), inFlight.getAge(now)
-	if c.updatedAt, c.isSaturated = now, signal.QueueTime >= saturatedQueueTime; c.isSaturated {
+	if c.updatedAt, c.queueTime = now, signal.QueueTime; c.isSaturated() {
 		c.saturatedAt = now
 	}
-	c.updateRates(elapsed, c.isSaturated || c.isOverloaded || deferredCount > 0, inFlight.count)
+	c.updateRates(elapsed, c.isSaturated() || c.isOverloaded || deferredCount > 0, inFlight.count)
 	c.updateLatency(elapsed, age)
 	c.updateOverload(now, signal, inFlight.count+deferredCount, age, deferredAge)
 	c.deferralLimit = c.countSealable(c.getTargetWait())
 	switch {
-	case c.isOverloaded || !c.isSaturated && deferredCount == 0 || now.Sub(c.saturatedAt).Abs() >= c.getAllowedWait():
+	case c.isOverloaded || !c.isSaturated() && deferredCount == 0 || now.Sub(c.saturatedAt).Abs() >= c.getAllowedWait():
 		c.deferralLimit = math.MaxInt
-	case !c.isSaturated:
+	case !c.isSaturated():
 		// Reports are delayed, so releasing everything would overshoot by the whole deferred queue.
 		growth := 1 + elapsed.Seconds()/c.getTargetWait().Seconds()
 		c.deferralLimit = max(c.deferralLimit, int(growth*float64(inFlight.count))+1)
@@ -88,7 +91,7 @@ func (c *controller) updateRates(elapsed time.Duration, hasBackpressure bool, in
 }
 
 func (c *controller) updateLatency(elapsed, age time.Duration) {
-	if c.isSaturated {
+	if c.isSaturated() {
 		c.unsaturatedTime = max(c.unsaturatedTime-saturationWeight*elapsed, 0)
 	} else {
 		c.unsaturatedTime = min(c.unsaturatedTime+elapsed, age, maxLatency)
@@ -100,10 +103,10 @@ func (c *controller) updateOverload(now time.Time, signal Signal, waitingCount i
 	allowedWait := c.getAllowedWait()
 	// A stall adds to the age, and afterwards as much to the queue time.
 	expectedWait := age + max(signal.QueueTime-(allowedWait-c.getMinAllowedWait()), 0)
-	isLate := expectedWait >= allowedWait || c.isSaturated && deferredAge >= allowedWait/2
+	isLate := expectedWait >= allowedWait || c.isSaturated() && deferredAge >= allowedWait/2
 	isExceeded := isLate && waitingCount > c.countSealable(allowedWait) || max(signal.NetworkBacklog, uint64(waitingCount)) >= uint64(c.config.Window)
 	// A refusal without a queue or a long wait only shows that the limit is below the capacity.
-	if isExceeded || c.isOverloaded && c.hasRefused && (c.isSaturated || age >= maxLatency+releaseTime/2) {
+	if isExceeded || c.isOverloaded && c.hasRefused && (c.isSaturated() || age >= maxLatency+releaseTime/2) {
 		c.isOverloaded, c.confirmedAt = true, now
 	}
 	c.isOverloaded, c.hasRefused = c.isOverloaded && now.Sub(c.confirmedAt).Abs() < c.getTargetWait(), false

@@ -186,5 +186,13 @@ func (l *Limiter) GetLimit() int {
 // CountInFlight returns the number of admitted transactions that are not released.
 func (l *Limiter) CountInFlight() int { return l.inFlight.count }
 
+// GetQueueTime returns the latest queue time. In overload, it is at least what the limit allows.
+func (l *Limiter) GetQueueTime() time.Duration {
+	if l.isOverloaded {
+		return max(l.queueTime, allowedQueueTime)
+	}
+	return l.queueTime
+}
+
 // IsOverloaded reports whether the measured limit applies.
 func (l *Limiter) IsOverloaded() bool { return l.isOverloaded }

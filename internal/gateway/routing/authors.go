@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -12,12 +11,10 @@ import (
 
 const (
 	// Beyond the first minActiveAuthors, an author is used only if it costs at most maxExtraCost more
-	// than the best, because the round trip adds to the wait of its transactions. That rule is
-	// suspended for searchDuration after two failures in that time, to find working authors sooner.
+	// than the best, because the round trip adds to the wait of its transactions.
 	minActiveAuthors = 2
 	maxActiveAuthors = 8
 	maxExtraCost     = roundTripStep
-	searchDuration   = 3 * time.Second
 	probeInterval    = time.Second
 	// Another member of the cluster replaces an author that has missed maxMissedProbes consecutive
 	// probes, or has refused for maxRefusalDuration without getting a batch ordered.
@@ -26,10 +23,12 @@ const (
 	// A cluster is excluded for minPenalty, doubled for each earlier failure up to maxPenaltyShift.
 	minPenalty      = time.Second
 	maxPenaltyShift = 6
-	// Each failure ranks a cluster as if its round trip were failureCost longer, until it is dropped
-	// after failureMemory.
+	// Each failure ranks an author as if its round trip were failureCost longer, until it is dropped after
+	// failureMemory. Those of the rest of its cluster add failureCost at most, less than a distant region does.
 	failureCost   = 50 * time.Millisecond
 	failureMemory = 5 * time.Minute
+	// excessDelayMemory is the number of probes, or of replies, over which an excessDelay decays.
+	excessDelayMemory = 4
 	// roundTripStep is the resolution of the ranking, so that jitter does not change it.
 	roundTripStep = 20 * time.Millisecond
 	// The bounds of the retry delay that a refusing author may ask for.
@@ -43,6 +42,7 @@ const (
 type author struct {
 	id      peer.ID
 	cluster *cluster
+	site    string
 	// failureCount counts lost requests. absenceCount counts replacements that lost none, which do not
 	// lower the cluster's rank: a start, an overload or the gateway's own outage causes them everywhere.
 	failureCount, absenceCount int
@@ -53,6 +53,8 @@ type author struct {
 	lastRepliedAt    time.Time
 	// minRoundTrip is the least round trip ever measured, which load does not raise, or 0 if unknown.
 	minRoundTrip time.Duration
+	// excessDelay is the recent time by which its replies took longer than those of other authors.
+	excessDelay time.Duration
 	// refusingSince is the start of the current run of refusals, or zero.
 	refusingSince, retryAt time.Time
 	// lastLateAt is the last check that found a late request, which suspends new ones.
@@ -68,15 +70,13 @@ func (a *author) canAcceptRequest(now time.Time) bool {
 	return !now.Before(a.retryAt) && a.unansweredCount < a.window && now.Sub(a.lastLateAt).Abs() > 2*checkInterval
 }
 
-// revokeFailure turns a failure into an absence, because the request was only a little late.
-func (a *author) revokeFailure() {
-	a.failureCount, a.absenceCount = max(a.failureCount-1, 0), a.absenceCount+1
+func (a *author) hasRecentReply(now time.Time) bool {
+	return now.Sub(a.lastRepliedAt).Abs() <= maxMissedProbes*probeInterval
 }
 
 type cluster struct {
 	members []*author
-	// preferred is a member with the fewest failures and absences: the first, so that gateways tend to
-	// share it, unless searchNearAuthor has replaced it.
+	// preferred is the member that gets probes: at first the first, so that gateways tend to share it.
 	preferred    *author
 	penaltyUntil time.Time
 }
@@ -95,10 +95,11 @@ type authorPool struct {
 	// homeCandidates holds the first member of each cluster, in the order of the registry.
 	homeCandidates []*author
 	// clusters is in a random order, which breaks ties differently on each gateway.
-	clusters                  []*cluster
-	active                    []*author
-	nextIndex                 int
-	lastFailedAt, searchUntil time.Time
+	clusters  []*cluster
+	active    []*author
+	nextIndex int
+	// siteRoundTrips holds the median of the measured round trips to each labelled site.
+	siteRoundTrips map[string]time.Duration
 }
 
 func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
@@ -106,7 +107,7 @@ func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
 	for _, indexes := range committee.Clusters {
 		c := &cluster{}
 		for _, index := range indexes {
-			p.authors[index] = &author{id: peer.ID{Role: peer.Collector, Index: index}, cluster: c, window: maxWindow}
+			p.authors[index] = &author{id: peer.ID{Role: peer.Collector, Index: index}, cluster: c, site: committee.Collectors[index].Site, window: maxWindow}
 			c.members = append(c.members, p.authors[index])
 		}
 		p.clusters, p.homeCandidates = append(p.clusters, c), append(p.homeCandidates, c.members[0])
@@ -121,16 +122,8 @@ func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
 	return p
 }
 
-func compareFaults(a, b *author) int {
-	return cmp.Compare(a.failureCount+a.absenceCount, b.failureCount+b.absenceCount)
-}
-
 func (p *authorPool) selectMember(c *cluster) {
-	p.setPreferred(slices.MinFunc(c.members, compareFaults))
-}
-
-func (p *authorPool) setPreferred(best *author) {
-	if c := best.cluster; best != c.preferred {
+	if best := slices.MinFunc(c.members, p.compareMembers); best != c.preferred {
 		c.preferred, best.hasReplied, best.missedProbeCount, best.refusingSince = best, false, 0, time.Time{}
 		p.env.Connect(best.id)
 		p.env.Send(&protocol.SubmitRequest{}, best.id)
@@ -149,40 +142,10 @@ func (p *authorPool) probeAuthors() {
 		recipients = append(recipients, c.preferred.id)
 	}
 	p.env.Send(&protocol.SubmitRequest{}, recipients...)
-	p.searchNearAuthor()
-	p.active = nil
-}
-
-// searchNearAuthor tries another member of one distant cluster while fewer than minActiveAuthors are
-// near, which is common with few clusters. Unmeasured members come first, so the search ends by itself.
-func (p *authorPool) searchNearAuthor() {
-	var distant []*cluster
-	nearCount := 0
-	for _, c := range p.clusters {
-		a := c.preferred
-		link := p.env.GetLink(a.id)
-		if !link.Up || !a.hasReplied {
-			continue
-		}
-		if a.minRoundTrip = min(cmp.Or(a.minRoundTrip, link.RoundTrip), link.RoundTrip); a.minRoundTrip < roundTripStep {
-			nearCount++
-		} else {
-			distant = append(distant, c)
-		}
+	for _, a := range p.authors {
+		a.excessDelay -= a.excessDelay / excessDelayMemory
 	}
-	// The next member may be down, so another cluster must be able to take the requests.
-	if nearCount >= minActiveAuthors || nearCount+len(distant) < 2 {
-		return
-	}
-	compare := func(a, b *author) int {
-		return cmp.Or(compareFaults(a, b), cmp.Compare(a.minRoundTrip/roundTripStep, b.minRoundTrip/roundTripStep))
-	}
-	for _, c := range distant {
-		if best := slices.MinFunc(c.members, compare); compare(best, c.preferred) < 0 {
-			p.setPreferred(best)
-			return
-		}
-	}
+	p.updateDistances()
 }
 
 func (p *authorPool) decayFailures() {
@@ -193,10 +156,10 @@ func (p *authorPool) decayFailures() {
 
 // recordReply notes that a is alive, and honours the retry delay of a whole or partial refusal.
 func (p *authorPool) recordReply(a *author, reply *protocol.SubmitReply) {
-	if !a.hasReplied {
-		p.active = nil
+	isFirstReply := !a.hasReplied
+	if a.hasReplied, a.missedProbeCount, a.lastRepliedAt = true, 0, p.env.Now(); isFirstReply {
+		p.updateDistances()
 	}
-	a.hasReplied, a.missedProbeCount, a.lastRepliedAt = true, 0, p.env.Now()
 	if !reply.Refused && reply.ExcessCount == 0 {
 		return
 	}
@@ -224,72 +187,7 @@ func (p *authorPool) penalize(a *author) {
 	now := p.env.Now()
 	a.cluster.penaltyUntil = now.Add(minPenalty << min(a.cluster.countFailures(), maxPenaltyShift))
 	a.failureCount++
-	if now.Sub(p.lastFailedAt) < searchDuration {
-		p.searchUntil = now.Add(searchDuration)
-	}
-	p.lastFailedAt = now
 	a.lastFailedAt, a.missedProbeCount = now, 0
 	p.selectMember(a.cluster)
 	p.active = nil
-}
-
-// pickAuthor returns the next active author in turn, or nil while none can accept a request.
-func (p *authorPool) pickAuthor() *author {
-	if a := p.pickActive(); a != nil {
-		return a
-	}
-	if p.active = p.rankAuthors(); len(p.active) == 0 {
-		return nil
-	}
-	return cmp.Or(p.pickActive(), p.active[0])
-}
-
-func (p *authorPool) pickActive() *author {
-	for range p.active {
-		p.nextIndex = (p.nextIndex + 1) % len(p.active)
-		if a := p.active[p.nextIndex]; a.canAcceptRequest(p.env.Now()) && p.env.GetLink(a.id).Up {
-			return a
-		}
-	}
-	return nil
-}
-
-// rankAuthors returns the nearest authors that reply and are not penalized or, if there is
-// none, the one whose penalty ends first.
-func (p *authorPool) rankAuthors() []*author {
-	now := p.env.Now()
-	var usable []*author
-	var fallback *author
-	costs := map[*author]time.Duration{}
-	for _, c := range p.clusters {
-		a := c.preferred
-		if !a.canAcceptRequest(now) {
-			continue
-		}
-		if link := p.env.GetLink(a.id); link.Up && a.hasReplied && !now.Before(c.penaltyUntil) {
-			usable = append(usable, a)
-			costs[a] = link.RoundTrip.Truncate(roundTripStep) + failureCost*time.Duration(c.countFailures())
-		} else if fallback == nil || p.isBetterFallback(a, fallback) {
-			fallback = a
-		}
-	}
-	if len(usable) == 0 && fallback != nil {
-		return []*author{fallback}
-	}
-	slices.SortStableFunc(usable, func(a, b *author) int { return cmp.Compare(costs[a], costs[b]) })
-	activeCount := min(len(usable), maxActiveAuthors)
-	for now.After(p.searchUntil) && activeCount > minActiveAuthors && costs[usable[activeCount-1]] > costs[usable[0]]+maxExtraCost {
-		activeCount--
-	}
-	return usable[:activeCount]
-}
-
-func (p *authorPool) isBetterFallback(a, b *author) bool {
-	if isUp := p.env.GetLink(a.id).Up; isUp != p.env.GetLink(b.id).Up {
-		return isUp
-	}
-	if a.hasReplied != b.hasReplied {
-		return a.hasReplied
-	}
-	return a.cluster.penaltyUntil.Before(b.cluster.penaltyUntil)
 }

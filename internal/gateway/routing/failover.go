@@ -13,13 +13,8 @@ const (
 	// longer than recent requests that passed after all. maxReordering bounds what slow authors can add.
 	minGrace      = 150 * time.Millisecond
 	maxReordering = 750 * time.Millisecond
-	// overloadGrace is added in overload, when busy authors are late and a copy would displace other work.
-	overloadGrace = 2 * time.Second
-	// overloadGrace also applies for congestionDuration after late requests have passed at more than this
-	// rate. Requests to a failed author never pass, so a failure alone does not delay its retries.
-	latePassesPerSecond = 4
-	latePassBurst       = 8
-	congestionDuration  = 3 * time.Second
+	// maxQueueGrace bounds the grace for a network with a queue, in which a copy would only displace other work.
+	maxQueueGrace = 2 * time.Second
 	// reorderingMemory is the number of passes over which an observed reordering decays by a factor e.
 	reorderingMemory = 512
 	// The medians that apply until there are samples.
@@ -57,13 +52,14 @@ func (s *stage) recordPass(q *request, now time.Time) {
 
 func (s *stage) getGrace() time.Duration { return max(s.median/2+minGrace, s.reordering) }
 
-// recordPass notes that q has passed s. If q was late, a retry of it was or would have been a duplicate.
+// recordPass notes that q has passed s. That is progress for the newer requests to its author, which wait behind it.
 func (r *Router) recordPass(s *stage, q *request, now time.Time) {
 	s.recordPass(q, now)
-	if q.isLate && !r.latePassLimit.AllowN(now, 1) {
-		r.congestedUntil = now.Add(congestionDuration)
+	for _, other := range r.unordered {
+		if other.author == q.author && other.id > q.id && other.hasReply == q.hasReply {
+			other.progressedAt = now
+		}
 	}
-	q.isLate = false
 }
 
 func (q *request) releaseWindow() {
@@ -117,11 +113,9 @@ func (r *Router) checkRequest(q *request, now time.Time) {
 	link, grace := r.env.GetLink(q.author.id), current.getGrace()
 	expected := max(current.median, link.RoundTrip)
 	if !q.overtakenAt.IsZero() && now.Sub(q.overtakenAt) >= grace && now.Sub(q.sentAt) >= expected+grace {
-		r.markLate(q, now)
+		q.author.lastLateAt = now
 	}
-	if r.isOverloaded || now.Before(r.congestedUntil) {
-		grace += overloadGrace
-	}
+	grace += r.queueGrace
 	timeout := expected + grace
 	// The request may be lost, and the author can only overtake it with a free window.
 	if now.Sub(q.sentAt) >= timeout {
@@ -130,7 +124,7 @@ func (r *Router) checkRequest(q *request, now time.Time) {
 	switch {
 	case q.wasLinkUp && !link.Up:
 		r.failRequest(q)
-	case now.Sub(q.sentAt) < timeout:
+	case now.Sub(q.sentAt) < timeout || now.Sub(q.progressedAt).Abs() < grace:
 	case !q.overtakenAt.IsZero():
 		if now.Sub(q.overtakenAt) >= grace {
 			r.failLateRequest(q)
@@ -138,16 +132,6 @@ func (r *Router) checkRequest(q *request, now time.Time) {
 	case now.Sub(r.lastBlindRetryAt) >= timeout:
 		r.lastBlindRetryAt = now
 		r.failRequest(q)
-	}
-}
-
-// markLate suspends the author of q. Congestion postpones the author's penalty, so an author that
-// exceeds maxReordering is replaced: a faulty one could otherwise sustain the congestion.
-func (r *Router) markLate(q *request, now time.Time) {
-	a := q.author
-	q.isLate, a.lastLateAt = true, now
-	if now.Before(r.congestedUntil) && !r.isOverloaded && a == a.cluster.preferred && now.Sub(q.overtakenAt) > maxReordering {
-		r.pool.replaceAuthor(a)
 	}
 }
 
@@ -159,7 +143,6 @@ func (r *Router) failLateRequest(late *request) {
 	}
 	for _, q := range r.unordered {
 		if q.author == late.author && q.id > late.id {
-			q.isLate = true
 			r.failRequest(q)
 		}
 	}
@@ -173,6 +156,14 @@ func (r *Router) failRequest(q *request) {
 		q.hasPenalized = true
 	}
 	r.requeueTransactions(q, 0)
+}
+
+// revokePenalty turns the failure of q, if any, into an absence, because its author was only slow.
+func (q *request) revokePenalty() {
+	if a := q.author; q.hasPenalized {
+		a.failureCount, a.absenceCount = max(a.failureCount-1, 0), a.absenceCount+1
+		q.hasPenalized, a.cluster.penaltyUntil = false, time.Time{}
+	}
 }
 
 // requeueTransactions moves the transactions of q from firstIndex to the queue.

@@ -52,6 +52,8 @@ type network struct {
 	routers    []*Router
 	isStalled  bool
 	getRegion  func(peer.ID) int
+	// getServiceTime, if not nil, returns the time that a collector takes for each request with transactions.
+	getServiceTime func(index int) time.Duration
 
 	header    protocol.BlockHeader
 	certified []protocol.Batch
@@ -95,7 +97,16 @@ func newNetworkInRegions(t *testing.T, gatewayCount int, getBehavior func(index 
 		}
 		committee.Clusters[index/clusterSize] = append(committee.Clusters[index/clusterSize], index)
 		n.collectors = append(n.collectors, n.world.AddNode(peer.ID{Role: peer.Collector, Index: index}, func(env node.Env) error {
-			node.Handle(env, func(sender peer.ID, request *protocol.SubmitRequest) { n.handleRequest(env, sender, request) }, peer.Gateway)
+			var busyUntil time.Time
+			node.Handle(env, func(sender peer.ID, request *protocol.SubmitRequest) {
+				if n.getServiceTime == nil || len(request.Transactions) == 0 {
+					n.handleRequest(env, sender, request)
+					return
+				}
+				delay := max(busyUntil.Sub(env.Now()), 0) + n.getServiceTime(index)
+				busyUntil = env.Now().Add(delay)
+				env.After(delay, func() { n.handleRequest(env, sender, request) })
+			}, peer.Gateway)
 			return nil
 		}))
 	}
@@ -106,7 +117,7 @@ func newNetworkInRegions(t *testing.T, gatewayCount int, getBehavior func(index 
 		}))
 	}
 	n.finalizeBlock()
-	n.world.RunFor(2 * probeInterval)
+	n.world.RunFor(probeInterval / 2)
 	return n
 }
 

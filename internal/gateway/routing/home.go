@@ -74,8 +74,7 @@ func (p *authorPool) findHome(index int) *author {
 	now := p.env.Now()
 	for offset := range p.homeCandidates {
 		a := p.homeCandidates[(index*len(p.homeCandidates)/p.countHomes()+offset)%len(p.homeCandidates)]
-		if a.canAcceptRequest(now) && !now.Before(a.cluster.penaltyUntil) && p.env.GetLink(a.id).Up &&
-			now.Sub(a.lastRepliedAt).Abs() <= maxMissedProbes*probeInterval {
+		if a.canAcceptRequest(now) && !now.Before(a.cluster.penaltyUntil) && p.env.GetLink(a.id).Up && a.hasRecentReply(now) {
 			return a
 		}
 	}

@@ -8,8 +8,9 @@
 // pipeline makes no request late: it causes only one retry per timeout, whose success is the
 // evidence against the rest. A retry may order a transaction twice, which its nonce makes harmless.
 //
-// Slowness must not multiply traffic. Each author has a window of unanswered requests, and while late
-// requests often complete after all, a late author gets no new requests and more time for its own.
+// Slowness must not multiply traffic. A request goes to an author with the fewest unanswered ones, and
+// a late author gets none. Its requests stay while it completes older ones, and for longer while
+// executors or verifiers report a queue.
 //
 // While clients send many copies, a transaction goes first to the home of its account, an author on which
 // all gateways agree and which drops the copies.
@@ -21,7 +22,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -58,8 +58,8 @@ type request struct {
 	height       uint64
 	// overtakenAt is when a newer request passed the stage that this one waits for, or zero.
 	overtakenAt time.Time
-	// isLate is set if the request exceeded the normal timeout of the stage that it waits for.
-	isLate bool
+	// progressedAt is when the author last got an older request through that stage, or zero.
+	progressedAt time.Time
 	// hasPenalized is set if the failure of this request counted against its author.
 	hasPenalized bool
 
@@ -101,10 +101,7 @@ type Router struct {
 	replyStage, orderStage stage
 	lastBlindRetryAt       time.Time
 	isCheckScheduled       bool
-	isOverloaded           bool
-	// Late requests that pass in excess of latePassLimit extend congestedUntil.
-	latePassLimit  *rate.Limiter
-	congestedUntil time.Time
+	queueGrace             time.Duration
 
 	replyTimer, orderTimer, sealTimer node.StageTimer
 	requestCounter, retryCounter      prometheus.Counter
@@ -120,7 +117,6 @@ func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 		unsealedBatches: map[protocol.Hash]orderedBatch{},
 		replyStage:      stage{median: initialReplyDuration},
 		orderStage:      stage{median: initialOrderDuration},
-		latePassLimit:   rate.NewLimiter(latePassesPerSecond, latePassBurst),
 		replyTimer:      node.NewStageTimer(env, "gateway_arrival_to_batch"),
 		orderTimer:      node.NewStageTimer(env, "gateway_arrival_to_ordered"),
 		sealTimer:       node.NewStageTimer(env, "gateway_ordered_to_sealed"),
@@ -155,8 +151,10 @@ func (r *Router) ListUnfinished() []*Transaction {
 	return slices.DeleteFunc(slices.Concat(transactions, r.queue, r.homeQueue), func(t *Transaction) bool { return t.isFinished })
 }
 
-// SetOverloaded lengthens the timeouts of requests while isOverloaded is true.
-func (r *Router) SetOverloaded(isOverloaded bool) { r.isOverloaded = isOverloaded }
+// SetQueueTime lengthens the timeouts of requests by twice the time that new work waits in the network.
+func (r *Router) SetQueueTime(queueTime time.Duration) {
+	r.queueGrace = min(2*queueTime, maxQueueGrace)
+}
 
 func (r *Router) flushQueue() {
 	r.flushHomeQueue()
@@ -221,6 +219,8 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 			a.window = min(a.window+1, maxWindow)
 		}
 		r.requeueTransactions(q, max(len(q.transactions)-reply.ExcessCount, 0))
+		q.revokePenalty()
+		r.pool.recordExcessDelay(a, now.Sub(q.sentAt)-2*r.replyStage.median)
 		r.recordPass(&r.replyStage, q, now)
 		q.hasReply, q.fingerprints, q.overtakenAt = true, reply.Fingerprints, time.Time{}
 		r.home.recordCopies(&r.home.reported, reply.CopyCount, len(q.transactions), now)
@@ -267,8 +267,8 @@ func (r *Router) matchBatch(q *request) {
 	q.isClosed, q.orderedAt = true, r.env.Now()
 	q.author.lastOrderedID, q.author.refusingSince = max(q.author.lastOrderedID, q.id), time.Time{}
 	r.recordPass(&r.orderStage, q, q.orderedAt)
-	if q.hasPenalized && q.orderedAt.Sub(q.sentAt) < r.orderStage.median+maxReordering {
-		q.author.revokeFailure()
+	if q.orderedAt.Sub(q.sentAt) < r.orderStage.median+maxReordering {
+		q.revokePenalty()
 	}
 	r.orderTimer.Observe(q.orderedAt.Sub(q.arrivedAt))
 	r.ordered = append(r.ordered, q)

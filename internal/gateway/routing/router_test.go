@@ -104,14 +104,14 @@ func TestJitterCausesFewRetries(t *testing.T) {
 }
 
 func TestOverloadSuppressesRetriesOfLateRequests(t *testing.T) {
-	countRetries := func(isOverloaded bool) int {
+	countRetries := func(queueTime time.Duration) int {
 		n := newNetwork(t, 1, nil)
-		n.routers[0].SetOverloaded(isOverloaded)
+		n.routers[0].SetQueueTime(queueTime)
 		n.world.SetNetwork(simulation.Network{Delay: time.Millisecond, Jitter: 1500 * time.Millisecond})
 		n.runLoad(3000, 10*time.Second)
 		return n.batchedCount - len(n.waits)
 	}
-	if normal, overloaded := countRetries(false), countRetries(true); normal == 0 || overloaded != 0 {
+	if normal, overloaded := countRetries(0), countRetries(time.Second); normal == 0 || overloaded != 0 {
 		t.Fatalf("%d retries normally and %d in overload, expected some and 0", normal, overloaded)
 	}
 }
@@ -152,7 +152,7 @@ func TestLocalityReturnsAfterIsolation(t *testing.T) {
 	n.world.RunFor(30 * time.Second)
 	n.world.Heal()
 	n.world.RunFor(2 * probeInterval)
-	if p99 := n.runLoad(3000, 2*time.Second); p99 > normalWait || n.remoteCount != 0 || len(n.routers[0].pool.active) != maxActiveAuthors {
+	if p99 := n.runLoad(3000, 2*time.Second); p99 > normalWait || n.remoteCount != 0 || len(n.routers[0].pool.rankAuthors()) != maxActiveAuthors {
 		t.Fatalf("p99=%s remoteCount=%d, expected normal waits over %d local authors", p99, n.remoteCount, maxActiveAuthors)
 	}
 }
@@ -192,7 +192,7 @@ func TestGatewayFindsNearMembersWhenEveryFirstMemberIsDistant(t *testing.T) {
 func TestLostRequestsDoNotHoldTheWindowsOfWorkingAuthors(t *testing.T) {
 	n := newNetwork(t, 1, nil)
 	router := n.routers[0]
-	router.SetOverloaded(true)
+	router.SetQueueTime(time.Second)
 	// A partition loses a request to a former author of each cluster, and then one to its present author.
 	for index := range n.behaviors {
 		n.behaviors[index] = silent
@@ -208,7 +208,41 @@ func TestLostRequestsDoNotHoldTheWindowsOfWorkingAuthors(t *testing.T) {
 	for _, c := range router.pool.clusters {
 		router.pool.recordReply(c.preferred, &protocol.SubmitReply{Refused: true})
 	}
-	if !n.world.RunUntil(func() bool { return len(n.waits) == len(n.transactions) }, 4*overloadGrace) {
-		t.Errorf("%d of %d transactions are sealed after %s, expected all", len(n.waits), len(n.transactions), 4*overloadGrace)
+	if !n.world.RunUntil(func() bool { return len(n.waits) == len(n.transactions) }, 4*maxQueueGrace) {
+		t.Errorf("%d of %d transactions are sealed after %s, expected all", len(n.waits), len(n.transactions), 4*maxQueueGrace)
+	}
+}
+
+func TestNearAuthorsAreUsedFromTheStart(t *testing.T) {
+	n := newNetworkInRegions(t, 3, nil, func(id peer.ID) int { return id.Index % clusterSize % regionCount })
+	if n.runLoad(3000, time.Second); n.remoteCount != 0 {
+		t.Errorf("remoteCount=%d, expected 0", n.remoteCount)
+	}
+	for _, router := range n.routers {
+		if count := len(router.pool.rankAuthors()); count != maxActiveAuthors {
+			t.Errorf("%d active authors, expected %d", count, maxActiveAuthors)
+		}
+	}
+}
+
+func TestBurstThroughUnequalAuthorsMakesNoCopies(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.getServiceTime = func(index int) time.Duration { return time.Duration(20+index/clusterSize%2*80) * time.Millisecond }
+	if n.runLoad(10_000_000, submitInterval); n.batchedCount != len(n.waits) {
+		t.Errorf("batchedCount=%d, expected %d", n.batchedCount, len(n.waits))
+	}
+}
+
+func TestSlowAuthorsAreAvoided(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.getServiceTime = func(index int) time.Duration {
+		if index/clusterSize%4 == 0 {
+			return 140 * time.Millisecond
+		}
+		return 0
+	}
+	n.runLoad(4000, 20*time.Second)
+	if p95 := n.waits[len(n.waits)*95/100]; p95 > normalWait-2*regionDelay || n.batchedCount != len(n.waits) {
+		t.Errorf("p95=%s batchedCount=%d, expected the wait of a fast author and no copies", p95, n.batchedCount)
 	}
 }
