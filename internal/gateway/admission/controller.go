@@ -13,6 +13,8 @@ const (
 	allowedQueueTime               = time.Second
 	minAllowedWait, maxAllowedWait = 1400 * time.Millisecond, 5 * time.Second
 	maxLatency                     = maxAllowedWait - allowedQueueTime
+	// maxBurstTime is the time for which any load is only deferred.
+	maxBurstTime = 600 * time.Millisecond
 	// latencyDecay, in seconds per second, is the rate at which a backlog drains with 10% of spare capacity.
 	latencyDecay = 0.1
 	// Saturation cancels saturationWeight times as much unsaturated time, so successive stalls add up.
@@ -47,8 +49,8 @@ type controller struct {
 	isOverloaded bool
 	// deferralLimit is the number in flight from which requests wait at the gateway, where they can still be refused.
 	deferralLimit int
-	// hasRefused covers the time since the last update.
-	hasRefused bool
+	// hasRequest and hasRefused cover the time since the last update.
+	hasRequest, hasRefused bool
 	// confirmedAt is the time of the latest evidence of overload.
 	confirmedAt time.Time
 }
@@ -104,12 +106,15 @@ func (c *controller) updateOverload(now time.Time, signal Signal, waitingCount i
 	// A stall adds to the age, and afterwards as much to the queue time.
 	expectedWait := age + max(signal.QueueTime-(allowedWait-c.getMinAllowedWait()), 0)
 	isLate := expectedWait >= allowedWait || c.isSaturated() && deferredAge >= allowedWait/2
-	isExceeded := isLate && waitingCount > c.countSealable(allowedWait) || max(signal.NetworkBacklog, uint64(waitingCount)) >= uint64(c.config.Window)
+	// Refusing the rest of a burst that has ended would shorten no other wait.
+	isExceeded := c.hasRequest && age >= maxBurstTime && isLate && waitingCount > c.countSealable(allowedWait) ||
+		max(signal.NetworkBacklog, uint64(waitingCount)) >= uint64(c.config.Window)
 	// A refusal without a queue or a long wait only shows that the limit is below the capacity.
 	if isExceeded || c.isOverloaded && c.hasRefused && (c.isSaturated() || age >= maxLatency+releaseTime/2) {
 		c.isOverloaded, c.confirmedAt = true, now
 	}
-	c.isOverloaded, c.hasRefused = c.isOverloaded && now.Sub(c.confirmedAt).Abs() < c.getTargetWait(), false
+	c.hasRequest, c.hasRefused = false, false
+	c.isOverloaded = c.isOverloaded && now.Sub(c.confirmedAt).Abs() < c.getTargetWait()
 }
 
 func (c *controller) getMinAllowedWait() time.Duration {

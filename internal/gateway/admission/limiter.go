@@ -75,6 +75,7 @@ func (l *Limiter) SetConfig(config Config) { l.config = config }
 func (l *Limiter) Admit(now time.Time, client string, count int, decide func(Ticket)) {
 	l.deferred = append(l.deferred, request{client, count, now, decide})
 	l.deferredCount += count
+	l.hasRequest = true
 	l.decideRequests(now)
 }
 

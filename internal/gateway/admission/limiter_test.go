@@ -49,6 +49,15 @@ func TestBriefQueueDuringStepOnlyDefers(t *testing.T) {
 	}
 }
 
+func TestBurstOnIdleNetworkIsPacedWithoutRefusal(t *testing.T) {
+	m := newModel(1, 2000)
+	refusedCount := m.runLoad(200*time.Millisecond, 100_000).refusedCount
+	result := m.runLoad(12 * time.Second)
+	if requireNoRefusal(t, refusedCount+result.refusedCount); result.sealedCount != 20_000 {
+		t.Errorf("sealedCount=%d, expected 20000", result.sealedCount)
+	}
+}
+
 func TestStepThroughSlowPipelineIsAdmitted(t *testing.T) {
 	for _, delayBeforeStep := range []time.Duration{pipelineDelay, 4 * time.Second} {
 		m := newModel(4, 30_000)
