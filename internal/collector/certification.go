@@ -50,6 +50,9 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 	}
 	c.certifications[fingerprint] = state
 	c.sendOffer(state, 1)
+	if len(state.offer.Assemblers) > 0 {
+		c.env.Send(&protocol.BatchAnnouncement{Header: batch.Header}, c.nearConsensus...)
+	}
 	c.openSettlement(batch.Header, fingerprint, submissions)
 	for _, s := range submissions {
 		s.fingerprint = fingerprint

@@ -10,7 +10,8 @@
 //
 // The offer names an assembler for each distant site: a member of the cluster there. Holders send it a
 // copy of their votes, and it sends its own certificate to the consensus nodes of its site. They get it
-// after one wide-area delay, and the author's after three.
+// after one wide-area delay, and the author's after three. The author's own site needs two, so a
+// BatchAnnouncement lets a leader there propose the batch after one.
 //
 // Executors charge the collector for each batch (package credit), so it charges the gateways. It accepts
 // only the part of a request that the gateway can afford, and refunds it after the executors' BatchOutcomes.

@@ -67,6 +67,9 @@ func TestBlockValidity(t *testing.T) {
 		{"repeated holder", "ascending", alter(func(p *simplex.Proposal) { p.Evidence[0].Executors[1] = p.Evidence[0].Executors[0] })},
 		{"wrong signature", "signature", alter(func(p *simplex.Proposal) { p.Evidence[0].Executors = fresh.Executors })},
 		{"wrong signature of a pooled batch", "", makeProposal(parent, pooled)},
+		{"placeholder of a pooled batch", "", makeProposal(parent, protocol.Certificate{Header: pooled.Header})},
+		{"placeholder of an uncertified batch", "no result", makeProposal(parent, protocol.Certificate{Header: fresh.Header})},
+		{"placeholder with an invalid header", "Author", makeProposal(parent, protocol.Certificate{Header: protocol.BatchHeader{Author: 1 << 20, ExpiryHeight: 100}})},
 		{"wrong total", "totals", alter(func(p *simplex.Proposal) { p.Block.Header.OrderedBytes-- })},
 		{"sealed height without a seal", "Standing", alter(func(p *simplex.Proposal) { p.Block.Header.Standing.SealedHeight = 1 })},
 		{"unsigned seal", "seal signature", alter(func(p *simplex.Proposal) {
@@ -74,7 +77,7 @@ func TestBlockValidity(t *testing.T) {
 		})},
 	} {
 		err := errors.New("no result")
-		n.nodes[0].orderer.VerifyBlock([]*protocol.Block{ancestor}, &test.proposal.Block, test.proposal.Evidence, func(result error) { err = result })
+		n.nodes[0].orderer.VerifyBlock([]*protocol.Block{ancestor}, &test.proposal.Block, test.proposal.Evidence, func() {}, func(result error) { err = result })
 		n.RunFor(10 * time.Millisecond)
 		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%s: error=%v, expected %q", test.name, err, test.expectedError)

@@ -107,6 +107,18 @@ func (m *AvailabilityVote) Code(c *wire.Codec) {
 	m.Signature.Code(c)
 }
 
+// BatchAnnouncement tells the consensus nodes of an author's site about a batch that it has just offered,
+// so that their leader can propose it while the votes of the distant holders are on their way.
+type BatchAnnouncement struct {
+	Header BatchHeader
+}
+
+// Spec implements node.Message.
+func (*BatchAnnouncement) Spec() node.MessageSpec { return node.MessageSpec{Type: 15, MaxBytes: 128} }
+
+// Code implements wire.Coder.
+func (m *BatchAnnouncement) Code(c *wire.Codec) { m.Header.Code(c) }
+
 // CertificateNotice carries a certificate from its author to every consensus node, or from an
 // assembler to those of its site.
 type CertificateNotice struct {

@@ -25,6 +25,11 @@ func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block
 	for _, e := range selected {
 		block.Payload.Batches, evidence = append(block.Payload.Batches, e.certificate.Header), append(evidence, *e.certificate)
 	}
+	for _, header := range o.listImminentBatches() {
+		if placeholder := (protocol.Certificate{Header: header}); !isLimited && d.addBatch(&placeholder) == nil {
+			block.Payload.Batches, evidence = append(block.Payload.Batches, header), append(evidence, placeholder)
+		}
+	}
 	block.Header = protocol.BlockHeader{Standing: standing, OrderedTransactions: d.orderedTransactions, OrderedBytes: d.orderedBytes}
 	return block, evidence, len(selected) > 0 || len(block.Payload.Decisions) > 0 || isLimited && block.Payload.Seal != nil
 }

@@ -57,7 +57,10 @@ func (d *draft) addBatch(certificate *protocol.Certificate) error {
 	if header.ExpiryHeight < height || header.ExpiryHeight > height+protocol.MaxBatchLifetime {
 		return fmt.Errorf("%w batch: ExpiryHeight=%d, expected %d to %d", protocol.ErrInvalid, header.ExpiryHeight, height, height+protocol.MaxBatchLifetime)
 	}
-	if err := committee.CheckHolders(certificate, &d.parent.Standing); err != nil {
+	if err := committee.CheckBatchHeader(&header); err != nil {
+		return err
+	}
+	if err := committee.CheckHolders(certificate, &d.parent.Standing); err != nil && !isPlaceholder(certificate) {
 		return err
 	}
 	transactions, bytes := d.orderedTransactions+uint64(header.TransactionCount), d.orderedBytes+uint64(header.ByteCount)
@@ -73,3 +76,8 @@ func (d *draft) addBatch(certificate *protocol.Certificate) error {
 }
 
 func isFull(err error) bool { return errors.Is(err, errBlockFull) || errors.Is(err, errWindowFull) }
+
+// isPlaceholder reports whether certificate only names a batch, whose certificate each voter must get by itself.
+func isPlaceholder(certificate *protocol.Certificate) bool {
+	return len(certificate.Collectors)+len(certificate.Executors) == 0
+}

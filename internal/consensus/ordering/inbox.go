@@ -85,9 +85,11 @@ func (o *Orderer) verifyNotices() {
 			o.inbox.senders[n.sender].pendingCount--
 			if !slices.Contains(invalidSenders, n.sender) && o.needsCertificate(n.certificate) {
 				o.pool.add(n.certificate, n.arrivedAt)
+				o.announcers[n.certificate.Header.Author].recordCertificate(n.certificate.Header, o.env.Now())
 			}
 		}
 		o.verifyNotices()
+		o.releaseWaitingBlocks()
 		o.OnWork()
 	})
 }

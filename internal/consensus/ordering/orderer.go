@@ -3,7 +3,8 @@
 //
 // A block is valid on top of its ancestors if:
 //   - each batch has a certificate that passes CheckHolders under the parent's Standing and whose
-//     signatures verify. The proposal carries one, which a voter verifies unless its pool has one;
+//     signatures verify. The proposal carries one, which a voter verifies unless its pool has one. For a
+//     batch that was only announced to the leader it carries none, and a voter waits until its pool has one;
 //   - Height <= ExpiryHeight <= Height+MaxBatchLifetime for each batch;
 //   - no batch appears twice in the block or appears in an ancestor;
 //   - it has at most MaxBlockBatches batches and MaxBlockTransactions transactions, and its totals
@@ -18,6 +19,10 @@
 package ordering
 
 import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -54,6 +59,11 @@ type Orderer struct {
 	Config
 	inbox inbox
 	pool  pool
+	// announcers is indexed by author.
+	announcers            []announcer
+	waitingBlocks         []*waitingBlock
+	anticipationResumesAt time.Time
+	lateCertificates      prometheus.Counter
 	// ordered holds the finalized batches that have not expired, by ExpiryHeight.
 	ordered map[uint64]map[protocol.BatchHeader]struct{}
 	// convictionCount is the number of convicted executors when the pool was last checked.
@@ -68,9 +78,11 @@ type Orderer struct {
 func New(env node.Env, config Config) (*Orderer, error) {
 	o := &Orderer{
 		env: env, Config: config, ordered: map[uint64]map[protocol.BatchHeader]struct{}{},
-		inbox:         inbox{senders: make([]senderState, len(config.Committee.Collectors))},
-		pool:          newPool(len(config.Committee.Collectors)),
-		proposalTimer: node.NewStageTimer(env, "certificate_to_proposal"), standingGauges: newStandingGauges(env),
+		inbox:            inbox{senders: make([]senderState, len(config.Committee.Collectors))},
+		pool:             newPool(len(config.Committee.Collectors)),
+		announcers:       make([]announcer, len(config.Committee.Collectors)),
+		lateCertificates: node.NewCounter(env, "remint_consensus_late_certificates_total", "Proposals whose announced batches were not certified in time."),
+		proposalTimer:    node.NewStageTimer(env, "certificate_to_proposal"), standingGauges: newStandingGauges(env),
 	}
 	tipHeight := config.Chain.GetTip().Height
 	for height := tipHeight - min(tipHeight-config.Committee.GetBaseHeight(), protocol.MaxBatchLifetime); height <= tipHeight; height++ {
@@ -81,6 +93,7 @@ func New(env node.Env, config Config) (*Orderer, error) {
 		o.HandleFinalized(block)
 	}
 	node.Handle(env, o.handleNotice, peer.Collector)
+	node.Handle(env, o.handleAnnouncement, peer.Collector)
 	return o, nil
 }
 

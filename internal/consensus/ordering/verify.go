@@ -25,21 +25,24 @@ func (o *Orderer) RememberSeal(seal *protocol.Seal) {
 }
 
 // VerifyBlock checks block as a child of ancestors, and calls done with the result in a later
-// event. It verifies no certificate of a batch for which the pool has a valid one.
-func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, evidence []protocol.Certificate, done func(error)) {
+// event. It verifies no certificate of a batch for which the pool has a valid one. If block lacks only
+// the certificates of placeholders, it calls onWaiting, and calls done if and when those arrive.
+func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, evidence []protocol.Certificate, onWaiting func(), done func(error)) {
 	if err := o.checkRules(ancestors, block, evidence); err != nil {
 		o.env.After(0, func() { done(err) })
 		return
 	}
 	var unverified []*protocol.Certificate
-	standing := &o.getParent(ancestors).Standing
-	for index := range evidence {
-		// The pooled certificate may have other signers, since each site assembles its own.
-		e := o.pool.entries[evidence[index].Header]
-		if e == nil || o.Committee.CheckHolders(e.certificate, standing) != nil {
+	waiting := &waitingBlock{parent: o.getParent(ancestors), onValid: func() { done(nil) }}
+	for index, certificate := range evidence {
+		switch {
+		case o.hasCertificate(certificate.Header, waiting.parent):
+		case isPlaceholder(&certificate):
+			waiting.batches = append(waiting.batches, certificate.Header)
+		default:
 			unverified = append(unverified, &evidence[index])
 		}
-		if e != nil && !e.proposed {
+		if e := o.pool.entries[certificate.Header]; e != nil && !e.proposed {
 			e.proposed = true
 			o.proposalTimer.Observe(o.env.Now().Sub(e.arrivedAt))
 		}
@@ -49,7 +52,14 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 		seal = nil
 	}
 	var err error
-	o.env.Go(func() { err = verifySignatures(o.Committee, &block.Payload, unverified, seal) }, func() { done(err) })
+	o.env.Go(func() { err = verifySignatures(o.Committee, &block.Payload, unverified, seal) }, func() {
+		if err != nil || len(waiting.batches) == 0 {
+			done(err)
+			return
+		}
+		onWaiting()
+		o.awaitCertificates(waiting)
+	})
 }
 
 func verifySignatures(committee *protocol.Committee, payload *protocol.Payload, certificates []*protocol.Certificate, seal *protocol.Seal) error {

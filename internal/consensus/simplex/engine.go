@@ -32,8 +32,9 @@ type Application interface {
 	// BuildBlock returns a block with its Payload, Standing and totals set, the evidence for its
 	// batches, and whether the block is worth proposing before the idle interval ends.
 	BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, evidence []protocol.Certificate, hasWork bool)
-	// VerifyBlock checks what BuildBlock sets, and calls done on the loop, in a later event.
-	VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, evidence []protocol.Certificate, done func(error))
+	// VerifyBlock checks what BuildBlock sets, and calls done on the loop, in a later event. If
+	// block is valid apart from certificates that may still arrive, it calls onWaiting first, and perhaps never done.
+	VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, evidence []protocol.Certificate, onWaiting func(), done func(error))
 }
 
 // Config configures an Engine.
@@ -48,7 +49,7 @@ type Config struct {
 	// See "More than f lost disks" in the package documentation.
 	IntactNodeCount int
 	// OnAccepted, if not nil, is called once with each block that the node votes to notarize. The call
-	// precedes the vote if the block lacks only the notarization of its parent.
+	// precedes the vote if the block lacks only certificates or the notarization of its parent.
 	OnAccepted func(block *protocol.Block)
 	// OnFinalizeVote, if not nil, is called when the node's Finalize vote for a known block is synced.
 	OnFinalizeVote func(block *protocol.Block)

@@ -79,7 +79,7 @@ func (f *fixture) BuildBlock([]*protocol.Block) (*protocol.Block, []protocol.Cer
 	return &protocol.Block{}, nil, false
 }
 
-func (f *fixture) VerifyBlock(_ []*protocol.Block, block *protocol.Block, _ []protocol.Certificate, done func(error)) {
+func (f *fixture) VerifyBlock(_ []*protocol.Block, block *protocol.Block, _ []protocol.Certificate, _ func(), done func(error)) {
 	f.verifiedViews = append(f.verifiedViews, block.Header.View)
 	f.subject.Env().After(0, func() { done(nil) })
 }

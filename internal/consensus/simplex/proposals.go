@@ -19,6 +19,8 @@ type candidate struct {
 	// evidence is released when the verification starts.
 	evidence                 []protocol.Certificate
 	started, valid, accepted bool
+	// isWaiting is true once the block lacked only certificates to be valid.
+	isWaiting bool
 }
 
 func (e *Engine) handleProposal(sender peer.ID, proposal *Proposal) {
@@ -78,7 +80,10 @@ func (e *Engine) verifyProposal(c *candidate) {
 		return
 	}
 	e.prepareVotes(c)
-	e.Application.VerifyBlock(ancestors, c.Block, evidence, func(err error) {
+	e.Application.VerifyBlock(ancestors, c.Block, evidence, func() {
+		c.isWaiting = true
+		e.acceptNextProposal()
+	}, func(err error) {
 		finish(err)
 		e.advance()
 	})
@@ -154,7 +159,7 @@ func (e *Engine) acceptNextProposal() {
 		return
 	}
 	for _, c := range e.getRound(view).proposals {
-		if c.valid && c.Header.Parent == parentID {
+		if (c.valid || c.isWaiting) && c.Header.Parent == parentID {
 			e.acceptProposal(c)
 		}
 	}
