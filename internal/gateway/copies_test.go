@@ -11,7 +11,7 @@ import (
 // The rounds last longer than one period of home routing, which the homes' reports must therefore sustain.
 func TestCopiesAreOrderedOnceAfterTheFirstSealedOnes(t *testing.T) {
 	const roundCount, roundSize = 5, 256
-	n := newNetworkWithWindow(t, keyedAccountCount, protocol.GetDefaultParameters().WindowTransactions)
+	n := newNetwork(t, keyedAccountCount)
 	first, second := n.addGateway(gateway.Start), n.addGateway(gateway.Start)
 	for round := range uint64(roundCount) {
 		n.world.RunFor(1500 * time.Millisecond)

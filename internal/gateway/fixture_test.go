@@ -46,10 +46,6 @@ type postingEnv struct {
 func (e postingEnv) Post(callback func()) { e.posted <- callback }
 
 func newNetwork(t testing.TB, accountCount int) *network {
-	return newNetworkWithWindow(t, accountCount, 2000)
-}
-
-func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uint64) *network {
 	n := &network{TB: t, world: simulation.NewWorld(1, simulation.Options{})}
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 2, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 4})
 	accounts := make([]contract.Account, accountCount)
@@ -61,7 +57,7 @@ func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uin
 	require.NoError(t, err)
 	genesis.TimeMs, genesis.StateRoot, genesis.AccountCount = uint64(n.world.Now().UnixMilli()), trie.Root(), uint64(accountCount)
 	// Each block costs pairings, so a long interval keeps the tests quick.
-	genesis.Parameters.Work, genesis.Parameters.BlockIntervalMs, genesis.Parameters.WindowTransactions = 1, 200, windowTransactions
+	genesis.Parameters.Work, genesis.Parameters.BlockIntervalMs, genesis.Parameters.WindowTransactions = 1, 200, 2000
 	n.committee, err = protocol.NewCommittee(genesis)
 	require.NoError(t, err)
 	for _, role := range []peer.Role{peer.Consensus, peer.Executor, peer.Verifier, peer.Collector} {

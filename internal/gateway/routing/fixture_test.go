@@ -34,6 +34,8 @@ const (
 	substituting
 	// refusing answers probes and refuses transactions.
 	refusing
+	// lackingCredit refuses with the shortest retry delay.
+	lackingCredit
 	// delaying has its batches ordered 2 s late.
 	delaying
 	// stalling is honest, but handles no request for stallDuration of every stallPeriod.
@@ -131,6 +133,8 @@ func (n *network) handleRequest(env node.Env, sender peer.ID, request *protocol.
 		env.After(stallDuration-phase, func() { n.handleRequest(env, sender, request) })
 		return
 	case len(request.Transactions) == 0:
+	case b == lackingCredit:
+		reply.Refused = true
 	case b == refusing:
 		reply.Refused, reply.RetryDelayMs = true, 250
 		n.refusedCount += len(request.Transactions)

@@ -17,6 +17,8 @@ const (
 	homeDuration     = 5 * time.Second
 	copyShareDivisor = 5
 	minCopySample    = 256
+	// maxHomeRetries retry delays cover the time in which the copies from other regions arrive.
+	maxHomeRetries = 2
 )
 
 // copyMeter finds the samples of a stream of transactions that have many copies.
@@ -74,11 +76,38 @@ func (p *authorPool) findHome(index int) *author {
 	now := p.env.Now()
 	for offset := range p.homeCandidates {
 		a := p.homeCandidates[(index*len(p.homeCandidates)/p.countHomes()+offset)%len(p.homeCandidates)]
-		if a.canAcceptRequest(now) && !now.Before(a.cluster.penaltyUntil) && p.env.GetLink(a.id).Up && a.hasRecentReply(now) {
+		if a.canBeHome(now) && !now.Before(a.cluster.penaltyUntil) && p.env.GetLink(a.id).Up && a.hasRecentReply(now) {
 			return a
 		}
 	}
 	return nil
+}
+
+// canBeHome is canAcceptRequest without the effects of a refusal for lack of credit, for which transactions wait.
+func (a author) canBeHome(now time.Time) bool {
+	a.retryAt, a.window = a.retryAt.Add(-minRetryDelay), maxWindow
+	return a.canAcceptRequest(now)
+}
+
+// retryAtHome moves the transactions that reply refuses from q to homeQueue, and clears its ExcessCount. Another
+// gateway has probably paid for them by the retry, and another author would order them twice. A home that
+// refuses a transaction more often is excluded for maxRetryDelay instead.
+func (r *Router) retryAtHome(q *request, reply *protocol.SubmitReply) {
+	if !q.isHome || q.hasReply {
+		return
+	}
+	refused := q.transactions
+	if !reply.Refused {
+		refused = refused[max(len(refused)-reply.ExcessCount, 0):]
+	}
+	for _, transaction := range refused {
+		if transaction.homeRetryCount++; transaction.homeRetryCount > maxHomeRetries {
+			q.author.retryAt = r.env.Now().Add(maxRetryDelay)
+			return
+		}
+	}
+	r.homeQueue = slices.Concat(refused, r.homeQueue)
+	q.transactions, reply.ExcessCount = q.transactions[:len(q.transactions)-len(refused)], 0
 }
 
 // probeHomes probes the candidates that probeAuthors omits.
@@ -99,7 +128,8 @@ func (r *Router) flushHomeQueue() {
 		return
 	}
 	// The home waits for the requests of other gateways too, so this wait is shorter than that of the pacer.
-	if delay := r.pacer.batchInterval/2 - r.env.Now().Sub(r.lastHomeFlushAt).Abs(); delay > 0 {
+	interval := r.pacer.batchInterval / 2
+	if delay := interval - r.env.Now().Sub(r.lastHomeFlushAt).Abs(); delay > 0 {
 		r.cancelHomeFlush = r.env.After(delay, r.flushQueue)
 		return
 	}
@@ -111,11 +141,17 @@ func (r *Router) flushHomeQueue() {
 	r.homeQueue, r.lastHomeFlushAt = nil, r.env.Now()
 	for index, group := range groups {
 		for part := range slices.Chunk(group, r.pacer.batchSize) {
-			if a := r.pool.findHome(index); a != nil {
-				r.sendRequest(a, part, true)
-			} else {
+			switch a := r.pool.findHome(index); {
+			case a == nil:
 				r.queue = append(r.queue, part...)
+			case r.env.Now().Before(a.retryAt):
+				r.homeQueue = append(r.homeQueue, part...)
+			default:
+				r.sendRequest(a, part, true)
 			}
 		}
+	}
+	if len(r.homeQueue) > 0 {
+		r.cancelHomeFlush = r.env.After(interval, r.flushQueue)
 	}
 }

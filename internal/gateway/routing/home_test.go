@@ -87,3 +87,23 @@ func TestFaultyHomesCostOnlyFailovers(t *testing.T) {
 		}
 	}
 }
+
+func TestShortRefusalIsRetriedAtTheHomeAndALastingOneElsewhere(t *testing.T) {
+	for refusalCount, isHomeExpected := range map[int]bool{maxHomeRetries: true, maxHomeRetries + 1: false} {
+		n := newNetwork(t, 1, nil)
+		home, recipients := n.routers[0].pool.findHome(0).id, []peer.ID{}
+		n.behaviors[home.Index] = lackingCredit
+		n.world.AddObserver(func(_, to peer.ID, message node.Message) {
+			if request, isRequest := message.(*protocol.SubmitRequest); isRequest && len(request.Transactions) > 0 {
+				if recipients = append(recipients, to); len(recipients) > refusalCount {
+					clear(n.behaviors)
+				}
+			}
+		})
+		n.sealCopies(500)
+		n.submitTransaction(n.routers[0])
+		if n.world.RunFor(2 * time.Second); len(n.waits) != 1 || len(recipients) != refusalCount+1 || (recipients[refusalCount] == home) != isHomeExpected {
+			t.Errorf("%d refusals by %s led to requests to %v, expected one more with isHome=%t", refusalCount, home, recipients, isHomeExpected)
+		}
+	}
+}

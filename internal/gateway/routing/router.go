@@ -34,8 +34,9 @@ type Transaction struct {
 	Account   uint64
 	ArrivedAt time.Time
 	// ShouldRetry is called before each retry. If it returns false, the router drops the transaction.
-	ShouldRetry func() bool
-	isFinished  bool
+	ShouldRetry    func() bool
+	isFinished     bool
+	homeRetryCount int
 }
 
 // Finish ends the routing of t, because a sealed block contains it.
@@ -48,7 +49,7 @@ type request struct {
 	// transactions lacks those that have moved to other requests.
 	transactions      []*Transaction
 	arrivedAt, sentAt time.Time
-	wasLinkUp         bool
+	wasLinkUp, isHome bool
 	// isInWindow is set while the request counts in its author's unansweredCount.
 	isInWindow bool
 
@@ -190,7 +191,7 @@ func (r *Router) sendRequest(a *author, transactions []*Transaction, isHome bool
 	r.requestCounter.Inc()
 	a.unansweredCount++
 	r.unordered = append(r.unordered, &request{
-		id: r.lastRequestID, author: a, transactions: transactions, isInWindow: true,
+		id: r.lastRequestID, author: a, transactions: transactions, isInWindow: true, isHome: isHome,
 		arrivedAt: transactions[0].ArrivedAt, sentAt: r.env.Now(), wasLinkUp: r.env.GetLink(a.id).Up,
 	})
 	r.scheduleCheck()
@@ -205,6 +206,7 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 	}
 	q, now := r.unordered[index], r.env.Now()
 	q.releaseWindow()
+	r.retryAtHome(q, reply)
 	switch {
 	case reply.Refused:
 		q.isClosed = true

@@ -54,7 +54,7 @@ func TestPowerLossCostsOneRetry(t *testing.T) {
 }
 
 func TestFaultyThirdIsAvoided(t *testing.T) {
-	names := []string{silent: "silent", dropping: "dropping", substituting: "substituting", refusing: "refusing", delaying: "delaying"}
+	names := []string{silent: "silent", dropping: "dropping", substituting: "substituting", refusing: "refusing", lackingCredit: "lacking credit", delaying: "delaying"}
 	for b := silent; b <= delaying; b++ {
 		t.Run(names[b], func(t *testing.T) {
 			// Half of the first members, which gateways try first, and a third of all collectors.
