@@ -5,6 +5,7 @@ run:
   build-tags:
     - byzantine
     - multicore
+    - promises
 
 linters:
   default: standard

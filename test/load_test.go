@@ -82,6 +82,7 @@ func (n *network) startLoadCommand(flags ...string) *load {
 	l := &load{network: n, historyPath: n.getPath(fmt.Sprintf("history-%d.jsonl", len(n.loads))), stopTrace: func() {}}
 	command := newCommand(context.Background(),
 		append([]string{"load", "--dir", n.directory, "--history", l.historyPath, "--timeout", waitTimeout.String(), "--json"}, flags...)...)
+	n.adaptCommand("", command)
 	command.Stdout = &l.output
 	var err error
 	l.input, err = command.StdinPipe()
@@ -104,9 +105,9 @@ func (l *load) stop() loadSummary {
 
 // historyRecord is one line of a history. Expected passes through from the trace.
 type historyRecord struct {
-	Op, Status, Code, Expected string
-	Account, Nonce             int
-	Value                      json.RawMessage
+	ID, Op, Status, Code, Expected string
+	Account, Nonce                 int
+	Value                          json.RawMessage
 }
 
 func (l *load) readHistory() (records []historyRecord) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -69,10 +70,12 @@ type network struct {
 	behaviors map[string]string
 	// loads holds every load that has started, for the history check.
 	loads []*load
+	// adaptCommand may change the command of the node with name, or of a load if name is empty.
+	adaptCommand func(name string, command *exec.Cmd)
 }
 
 func newNetwork(t *testing.T, directory string) *network {
-	return &network{T: t, directory: directory, running: map[string]*process{}, behaviors: map[string]string{}}
+	return &network{T: t, directory: directory, running: map[string]*process{}, behaviors: map[string]string{}, adaptCommand: func(string, *exec.Cmd) {}}
 }
 
 // startNetwork returns a new network when all of its nodes are ready.
@@ -135,7 +138,9 @@ func (n *network) startNodes(names ...string) {
 		if behavior := n.behaviors[name]; behavior != "" {
 			arguments = append(arguments, "--byzantine", behavior)
 		}
-		n.running[name] = startProcess(n.T, newCommand(context.Background(), arguments...), n.getLogPath(name))
+		command := newCommand(context.Background(), arguments...)
+		n.adaptCommand(name, command)
+		n.running[name] = startProcess(n.T, command, n.getLogPath(name))
 	}
 }
 
