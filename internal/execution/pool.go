@@ -26,7 +26,8 @@ const (
 	// maxSpeculativeQueueTime is larger, because speculative jobs are larger and arrive in bursts.
 	maxSpeculativeQueueTime = 2 * maxUrgentQueueTime
 	// maxBacklogTime bounds the speculation that waits for the workers. Only the excess runs locally.
-	maxBacklogTime = 56 * time.Millisecond
+	// With more, a block arrives before the speculation on its last batches has started.
+	maxBacklogTime = 14 * time.Millisecond
 	// maxRemoteAttempts is the number of workers that get a job before it runs only locally.
 	maxRemoteAttempts = 2
 )
