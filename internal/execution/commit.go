@@ -114,7 +114,7 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 // getCandidateSlot is getSlot without a table lookup for the keys that c declared.
 func (t *transition) getCandidateSlot(c *candidate, key state.Key) *slot {
 	for _, input := range c.inputs {
-		if input != nil && input.key == key {
+		if input != nil && input.key.Equal(&key) {
 			return input
 		}
 	}
@@ -127,7 +127,7 @@ func (t *transition) getCandidateSlot(c *candidate, key state.Key) *slot {
 // getAdmissionSlot is getCandidateSlot for the keys of c's admission.
 func (t *transition) getAdmissionSlot(c *candidate, key state.Key) *slot {
 	for _, declared := range [...]*slot{c.nonceBucket, c.nonceWord, c.inputs[0]} {
-		if declared != nil && declared.key == key {
+		if declared != nil && declared.key.Equal(&key) {
 			return declared
 		}
 	}

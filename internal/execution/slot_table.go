@@ -48,7 +48,7 @@ func (t *slotTable) findOrAddSlot(unused *slot) *slot {
 		if entry.Load() == nil && entry.CompareAndSwap(nil, unused) {
 			return unused
 		}
-		if existing := entry.Load(); existing.key == unused.key {
+		if existing := entry.Load(); existing.key.Equal(&unused.key) {
 			return existing
 		}
 	}

@@ -39,6 +39,11 @@ func CompareKeys(a, b Key) int {
 	return 0
 }
 
+// Equal reports whether k == other. It is inlined, whereas the operator calls a function.
+func (k *Key) Equal(other *Key) bool {
+	return [8]byte(k[2:]) == [8]byte(other[2:]) && [8]byte(k[10:]) == [8]byte(other[10:]) && [2]byte(k[:]) == [2]byte(other[:])
+}
+
 // getBit returns the bit at index, where index 0 is the most significant bit of the first byte.
 func (k *Key) getBit(index uint8) uint8 { return k[index/8] >> (7 - index%8) & 1 }
 
