@@ -113,3 +113,26 @@ All figures here are estimates.
   rule, and each further height costs every consensus node about 25 ms of CPU.
 - **The draw share follows two syncs in series**: the Finalize vote, then the executors' attempts. Overlapping them
   would save about 2 ms.
+
+## Proposing a batch before its certificate
+
+On 155 cores in three sites (48 consensus nodes, `--work 1`, 2,400 tx/s, a44b87b) the wait was 392 ms at the median and 476 to
+502 ms at p99, although verification took 4 ms. So a p99 of 500 ms with real work needed time from ordering too. The slowest
+batches are those of the leader's own site, whose certificate takes 82 ms there against 45 elsewhere.
+
+The table above rejected proposing before the certificate because a faulty author could fail an honest leader's view. Two
+observations make it affordable. First, the leader's site does not vote until the parent is notarized, about 42 ms after the
+proposal, so a certificate that arrives by then delays nothing. Second, the damage needs no attribution: after one late
+certificate every node that waited proposes only certified batches for 20 s.
+
+| Option | Status |
+|---|---|
+| The author announces a batch to its site. The leader proposes it once the certificate is expected within half of that author's recent certification time. Voters wait for their own copy | Built and chosen (6a08dcf) |
+| Propose at the announcement | Reasoned. A quorum needs the author's site, whose votes would then be 40 ms late for every batch of the block |
+| Distrust each author that fails, instead of one pause | Reasoned. 93 faulty authors could fail 93 views in a row, with backoff |
+| Vote without a certificate and void later | Reasoned. It breaks I3, and a void costs seconds |
+| Share the draw at the Notarize vote | Reasoned again. The leader's site has f+1 results only after a round trip, so it gains nothing, and abandoned blocks would give free draws |
+
+In the 900-node model (network H, 25,000 tx/s for 10 s, two seeds), the change alone took p50 / p99 from 407 / 469 and 411 / 476 ms to
+396 / 454 and 398 / 443 ms. It costs 21 more small messages per batch. A faulty author or leader can switch the gain off, and an
+author can fail one view in 20 s.

@@ -14,14 +14,14 @@ const certificationDelay = 80 * time.Millisecond
 
 // announceBatches announces batchCount batches, 10 ms apart, and certifies those that isCertified selects.
 // It returns the others.
-func (n *network) announceBatches(batchCount int, isCertified func(index int) bool) (uncertified []protocol.BatchHeader) {
+func (n *network) announceBatches(batchCount int, isCertified func(index int) bool) (uncertified []protocol.Certificate) {
 	for index := range batchCount {
 		certificate := n.makeCertificate(n.tipHeight + protocol.MaxBatchLifetime/2)
 		n.collectors[certificate.Header.Author].Env().Send(&protocol.BatchAnnouncement{Header: certificate.Header}, n.committee.ListIDs(peer.Consensus)...)
 		if isCertified(index) {
 			n.After(certificationDelay, func() { n.sendNotice(certificate) })
 		} else {
-			uncertified = append(uncertified, certificate.Header)
+			uncertified = append(uncertified, certificate)
 		}
 		n.RunFor(10 * time.Millisecond)
 	}
@@ -65,12 +65,14 @@ func TestFalseAnnouncementsAreNeverOrderedAndFailOneView(t *testing.T) {
 	n.requireProgress()
 	views, failedViews := n.recordPlaceholders(), map[uint64]bool{}
 	uncertified := n.announceBatches(600, func(index int) bool { return index%5 != 0 })
-	n.requireProgress()
-	for _, header := range uncertified {
-		if height := n.orderedAt[header]; height != 0 {
+	if n.RunFor(2 * time.Second); len(n.orderedAt) != 1+600-len(uncertified) {
+		t.Errorf("%d batches were ordered, expected %d", len(n.orderedAt), 1+600-len(uncertified))
+	}
+	for _, certificate := range uncertified {
+		if height := n.orderedAt[certificate.Header]; height != 0 {
 			t.Errorf("an uncertified batch was ordered at height %d", height)
 		}
-		if view, isProposed := views[header]; isProposed {
+		if view, isProposed := views[certificate.Header]; isProposed {
 			failedViews[view] = true
 		}
 	}
