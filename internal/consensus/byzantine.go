@@ -12,7 +12,7 @@ import (
 )
 
 // Behaviors lists the arguments that StartByzantine accepts.
-var Behaviors = []string{"equivocate", "censor", "silent", "forge-block"}
+var Behaviors = []string{"equivocate", "censor", "silent", "forge-block", "delay", "withhold"}
 
 // StartByzantine starts a consensus node that misbehaves.
 func StartByzantine(env node.Env, config Config, behavior string) error {
@@ -28,6 +28,10 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		env = &silentEnv{env, reportFault}
 	case "forge-block":
 		env = &forgingEnv{Env: env, reportFault: reportFault}
+	case "delay":
+		env = delayProposals(env, config.Committee, reportFault)
+	case "withhold":
+		env = withholdSealing(env, reportFault)
 	default:
 		return fmt.Errorf("unknown consensus behavior %q: expected one of %v", behavior, Behaviors)
 	}

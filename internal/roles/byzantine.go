@@ -4,6 +4,8 @@ package roles
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/remint/remint/internal/collector"
 	"github.com/remint/remint/internal/consensus"
@@ -16,14 +18,20 @@ import (
 
 // ListBehaviors returns the Byzantine behaviours of role.
 func ListBehaviors(role peer.Role) []string {
-	return map[peer.Role][]string{
+	if role == peer.Worker {
+		return nil
+	}
+	return slices.Concat(map[peer.Role][]string{
 		peer.Collector: collector.Behaviors, peer.Consensus: consensus.Behaviors, peer.Executor: executor.Behaviors,
 		peer.Verifier: verifier.Behaviors, peer.Gateway: gateway.Behaviors,
-	}[role]
+	}[role], slices.Sorted(maps.Keys(replayRates)))
 }
 
 // StartByzantine constructs the role of env.Self() with one of its Byzantine behaviours.
 func StartByzantine(env node.Env, config Config, behavior string) (Running, error) {
+	if replayRates[behavior] > 0 {
+		return Start(startReplay(env, config.Committee, behavior), config)
+	}
 	switch role := env.Self().Role; role {
 	case peer.Collector:
 		return Running{}, collector.StartByzantine(env, config.forCollector(), behavior)

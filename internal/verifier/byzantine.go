@@ -5,6 +5,7 @@ package verifier
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/remint/remint/internal/node"
@@ -19,9 +20,14 @@ import (
 //   - silent sends nothing.
 //   - intermittent withholds its answers half of the time, in periods of intermittentPeriod.
 //   - false-challenge challenges every chunk.
-var Behaviors = []string{"approve-all", "approve-wrong", "silent", "intermittent", "false-challenge"}
+//   - report-idle reports no queue and the highest speed, and sends each approval after approvalDelay.
+//   - report-busy reports the longest queue and the lowest speed, so that others get its chunks.
+var Behaviors = []string{"approve-all", "approve-wrong", "silent", "intermittent", "false-challenge", "report-idle", "report-busy"}
 
-const intermittentPeriod = 5 * time.Second
+const (
+	intermittentPeriod = 5 * time.Second
+	approvalDelay      = 800 * time.Millisecond
+)
 
 // StartByzantine starts a verifier with one of Behaviors.
 func StartByzantine(env node.Env, config Config, behavior string) error {
@@ -33,12 +39,34 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 	case "silent", "intermittent":
 		_, err := Start(&mutedEnv{Env: env, isAlways: behavior == "silent", report: report}, config)
 		return err
+	case "report-idle", "report-busy":
+		claimed := protocol.VerifierReport{ChunkMs: math.MaxUint16, QueueMs: math.MaxUint16, BusyPercent: 100}
+		if behavior == "report-idle" {
+			claimed = protocol.VerifierReport{ChunkMs: 1}
+			env = node.DelayMessages[*protocol.Approval](env, func() time.Duration { return approvalDelay }, report)
+		}
+		_, err := Start(replaceReports(env, claimed, report), config)
+		return err
 	case "approve-wrong":
 		return startWithVerdict(env, config, nil, report)
 	case "false-challenge":
 		return startWithVerdict(env, config, errors.New("injected false challenge"), report)
 	}
 	return fmt.Errorf("unknown verifier behavior %q: expected one of %v", behavior, Behaviors)
+}
+
+// replaceReports returns an Env that sends the capacity in claimed with every report.
+func replaceReports(env node.Env, claimed protocol.VerifierReport, reportFault func()) node.Env {
+	return node.FilterMessages(env, func(message node.Message, _ []peer.ID) node.Message {
+		genuine, isReport := message.(*protocol.VerifierReport)
+		if !isReport {
+			return message
+		}
+		reportFault()
+		forged := claimed
+		forged.TimeMs, forged.SupplierRank = genuine.TimeMs, genuine.SupplierRank
+		return &forged
+	})
 }
 
 func startApprovingAll(env node.Env, config Config, report func()) {

@@ -2,9 +2,16 @@
 
 package system
 
-import "github.com/remint/remint/internal/roles"
+import (
+	"slices"
 
-var (
-	listBehaviors  = roles.ListBehaviors
-	startByzantine = roles.StartByzantine
+	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/roles"
 )
+
+var startByzantine = roles.StartByzantine
+
+// listBehaviors omits "spam": these nodes have unlimited cores, so it would only be a slower "mutate".
+func listBehaviors(role peer.Role) []string {
+	return slices.DeleteFunc(roles.ListBehaviors(role), func(behavior string) bool { return behavior == "spam" })
+}
