@@ -55,6 +55,7 @@ type host struct {
 	stop   context.CancelCauseFunc
 	random *rand.Rand
 	loop   *eventLoop
+	inbox  *inbox
 	stores []*openStore
 	// posted holds one element per callback from Post that has not run.
 	posted     chan struct{}
@@ -100,6 +101,7 @@ func newHost(ctx context.Context, config Config, listener net.Listener) (*host, 
 		loop:   newEventLoop(config.Registry),
 		posted: make(chan struct{}, maxPostedCount),
 	}
+	h.inbox = newInbox(h.loop)
 	h.ctx, h.stop = context.WithCancelCause(ctx)
 	var err error
 	h.Transport, err = transport.New(h.ctx, transport.Config{
@@ -132,7 +134,7 @@ func (h *host) receiveMessage(sender peer.ID, message node.Message, release func
 	if message.Spec().Bulk {
 		class = lowPriority
 	}
-	h.loop.push(class, func() {
+	h.inbox.addMessage(inboxKey{sender, class}, func() {
 		h.Deliver(sender, message)
 		release()
 	})

@@ -82,7 +82,22 @@ func (t *Transport) getRemote(id peer.ID) *remote {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.remotes[id] == nil {
-		t.remotes[id] = newRemote(t, *t.directory[id], &registeredLimits)
+		t.remotes[id] = newRemote(t, *t.directory[id], t.computeLimits(id.Role))
 	}
 	return t.remotes[id]
+}
+
+// computeLimits returns the limits of one registered peer of role. The members of a large role divide
+// its inbound rate, so that their faulty third cannot occupy all cores (I14). The caller holds the mutex.
+func (t *Transport) computeLimits(role peer.Role) *[laneCount]laneLimits {
+	memberCount, limits := 0, registeredLimits
+	for id := range t.directory {
+		if id.Role == role && role < peer.Gateway {
+			memberCount++
+		}
+	}
+	for index := range limits {
+		limits[index].bytesPerSecond /= min(max(memberCount/fullRateMemberCount, 1), maxRateDivisor)
+	}
+	return &limits
 }

@@ -54,6 +54,9 @@ const (
 	// frameRateCost turns the byte rates into message rates: 32,768 control messages per second for
 	// a registered peer and 8,192 for an anonymous one.
 	frameRateCost = 8 * kibibyte
+	// A role has the inbound rate of fullRateMemberCount peers, and a member at least 1/maxRateDivisor of one.
+	fullRateMemberCount = 16
+	maxRateDivisor      = 32
 	// frameMemoryCost is added to each queued or pending frame, which bounds their number too.
 	frameMemoryCost = 512
 	// selfPendingBytes bounds a node's unreleased messages to itself.
