@@ -132,10 +132,10 @@ func (h *historyFetcher) handleRefusal(sender peer.ID, refusal *PartRefusal) {
 
 // handleSealRequest serves a historyFetcher or a backfill.
 func (s *server) handleSealRequest(sender peer.ID, request *protocol.SealRequest) {
-	if s.pendingReads[sender.Role] >= maxPendingReads || !s.limiter.AdmitRequest(sender) {
+	if !s.pendingReads.hasCapacity(sender) || !s.limiter.AdmitRequest(sender) {
 		return
 	}
-	s.pendingReads[sender.Role]++
+	closeRequest := s.pendingReads.openRequest(sender)
 	var reply protocol.SealRecords
 	chunkCount := 0
 	s.env.Go(func() {
@@ -155,7 +155,7 @@ func (s *server) handleSealRequest(sender peer.ID, request *protocol.SealRequest
 			s.sendRefusal(sender, &PartRequest{Height: request.FromHeight})
 		}
 	}, func() {
-		s.pendingReads[sender.Role]--
+		closeRequest()
 		s.limiter.ChargeReply(sender, len(reply.Records)*heightOverheadBytes+chunkCount*historyChunkBytes)
 	})
 }

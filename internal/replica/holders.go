@@ -90,18 +90,24 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 }
 
 // selectHolder returns a random one of candidates that is not excluded and for whose claim
-// selectRange finds heights, with those heights.
+// selectRange finds heights, with those heights. The gateways of one address count as one candidate.
 func (h *holders) selectHolder(candidates []*holder, selectRange func(claimed heights.Set) (heights.Range, bool)) (*holder, heights.Range) {
+	var selected *holder
+	var selectedSpan heights.Range
+	parties := map[node.Party]bool{}
 	for _, index := range h.env.Random().Perm(len(candidates)) {
 		candidate := candidates[index]
 		if h.env.Now().Before(candidate.excludedUntil) || candidate.id.Role == peer.Executor && !h.env.GetLink(candidate.id).Up {
 			continue
 		}
-		if span, found := selectRange(candidate.claimed); found {
-			return candidate, span
+		party := node.GetParty(h.env, candidate.id)
+		if span, found := selectRange(candidate.claimed); found && !parties[party] {
+			if parties[party] = true; h.env.Random().IntN(len(parties)) == 0 {
+				selected, selectedSpan = candidate, span
+			}
 		}
 	}
-	return nil, heights.Range{}
+	return selected, selectedSpan
 }
 
 // checkUnavailable returns an error if more than toleratedCount executors may hold any of missing.

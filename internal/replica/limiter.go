@@ -16,6 +16,8 @@ const (
 	// gatewayShareCount is the number of full peer rates that all gateways together may use. They are
 	// anonymous, so their number proves nothing.
 	gatewayShareCount = 3
+	// addressShareCount is the part of them that the gateways of one address may use (I14).
+	addressShareCount = 2
 	// maxIdleBuckets is the number of buckets above which the full ones are dropped.
 	maxIdleBuckets = 4096
 )
@@ -25,6 +27,7 @@ type Limiter struct {
 	env            node.Env
 	bytesPerSecond int
 	buckets        map[peer.ID]*rate.Limiter
+	addressBuckets map[node.Party]*rate.Limiter
 	gatewayBucket  *rate.Limiter
 }
 
@@ -32,7 +35,8 @@ type Limiter struct {
 func NewLimiter(env node.Env, bytesPerSecond int) *Limiter {
 	return &Limiter{
 		env: env, bytesPerSecond: bytesPerSecond,
-		buckets: map[peer.ID]*rate.Limiter{}, gatewayBucket: newBucket(gatewayShareCount * bytesPerSecond),
+		buckets: map[peer.ID]*rate.Limiter{}, addressBuckets: map[node.Party]*rate.Limiter{},
+		gatewayBucket: newBucket(gatewayShareCount * bytesPerSecond),
 	}
 }
 
@@ -40,17 +44,23 @@ func newBucket(bytesPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), bytesPerSecond/2)
 }
 
-func (l *Limiter) listBuckets(id peer.ID, now time.Time) []*rate.Limiter {
-	if l.buckets[id] == nil {
-		if len(l.buckets) >= maxIdleBuckets {
-			maps.DeleteFunc(l.buckets, func(_ peer.ID, bucket *rate.Limiter) bool { return bucket.TokensAt(now) >= float64(bucket.Burst()) })
+// getBucket returns the bucket of key, which it adds to buckets if it is absent.
+func getBucket[K comparable](buckets map[K]*rate.Limiter, key K, bytesPerSecond int, now time.Time) *rate.Limiter {
+	if buckets[key] == nil {
+		if len(buckets) >= maxIdleBuckets {
+			maps.DeleteFunc(buckets, func(_ K, bucket *rate.Limiter) bool { return bucket.TokensAt(now) >= float64(bucket.Burst()) })
 		}
-		l.buckets[id] = newBucket(l.bytesPerSecond)
+		buckets[key] = newBucket(bytesPerSecond)
 	}
-	if id.Role == peer.Gateway {
-		return []*rate.Limiter{l.buckets[id], l.gatewayBucket}
+	return buckets[key]
+}
+
+func (l *Limiter) listBuckets(id peer.ID, now time.Time) []*rate.Limiter {
+	own := getBucket(l.buckets, id, l.bytesPerSecond, now)
+	if id.Role != peer.Gateway {
+		return []*rate.Limiter{own}
 	}
-	return []*rate.Limiter{l.buckets[id]}
+	return []*rate.Limiter{own, getBucket(l.addressBuckets, node.GetParty(l.env, id), addressShareCount*l.bytesPerSecond, now), l.gatewayBucket}
 }
 
 // AdmitRequest reports whether id may make a request now, and charges its fixed cost.

@@ -13,8 +13,8 @@ const (
 	maxStreams = 12
 	// partBytesPerSecond is about what one connection carries.
 	partBytesPerSecond = 48 << 20
-	// maxPendingReads bounds the requests of one role that are being read from disk.
-	maxPendingReads = 4 * maxSourceRequests
+	// maxPendingReads bounds the requests of one executor that are being read from disk.
+	maxPendingReads = 2 * maxSourceRequests
 )
 
 // server gives an executor's blocks to gateways and to other executors.
@@ -25,11 +25,12 @@ type server struct {
 	getUnsealed  func(height uint64) *protocol.ExecutedBlock
 	limiter      *Limiter
 	leases       *node.Leases[struct{}]
-	pendingReads [peer.RoleCount]int
+	pendingReads *requestQuota
 }
 
 func newServer(env node.Env, a archive, getUnsealed func(uint64) *protocol.ExecutedBlock) *server {
 	s := &server{env: env, archive: a, getUnsealed: getUnsealed, limiter: NewLimiter(env, partBytesPerSecond)}
+	s.pendingReads = newRequestQuota(env, maxPendingReads)
 	s.leases = node.NewLeases[struct{}](env, streamLease, maxStreams)
 	node.Handle(env, s.handleStreamRequest, peer.Gateway)
 	node.Handle(env, s.handlePartRequest, peer.Gateway, peer.Executor)
@@ -59,11 +60,11 @@ func (s *server) pushBlock(executed *protocol.ExecutedBlock) {
 }
 
 func (s *server) handlePartRequest(sender peer.ID, request *PartRequest) {
-	if s.pendingReads[sender.Role] >= maxPendingReads || !s.limiter.AdmitRequest(sender) {
+	if !s.pendingReads.hasCapacity(sender) || !s.limiter.AdmitRequest(sender) {
 		s.sendRefusal(sender, request)
 		return
 	}
-	s.pendingReads[sender.Role]++
+	closeRequest := s.pendingReads.openRequest(sender)
 	unsealed, byteCount := s.getUnsealed(request.Height), 0
 	s.env.Go(func() {
 		part, err := s.readPart(request, unsealed)
@@ -77,7 +78,7 @@ func (s *server) handlePartRequest(sender peer.ID, request *PartRequest) {
 			s.env.Fail(err)
 		}
 	}, func() {
-		s.pendingReads[sender.Role]--
+		closeRequest()
 		s.limiter.ChargeReply(sender, byteCount)
 	})
 }

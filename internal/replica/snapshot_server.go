@@ -12,9 +12,6 @@ import (
 const (
 	// pageBytesPerSecond is about 100 pages per second for each peer.
 	pageBytesPerSecond = 12 << 20
-	// maxGatewayPages bounds the unanswered requests of all gateways, which are anonymous. Each
-	// executor may have maxSourcePageRequests, so that faulty ones cannot exclude another.
-	maxGatewayPages = 3 * maxSourcePageRequests
 	// pageSealTimeout is the time for which a request may wait for its proof and its seal.
 	pageSealTimeout = 3 * time.Second
 )
@@ -26,6 +23,7 @@ type openPage struct {
 	proof         []byte
 	root          protocol.Hash
 	cancelTimeout func()
+	closeRequest  func()
 }
 
 // snapshotServer proves pages of an executor's state. The trie includes unsealed writes, so a proof
@@ -35,37 +33,28 @@ type snapshotServer struct {
 	env     node.Env
 	state   *State
 	limiter *Limiter
+	quota   *requestQuota
 	// pages is in order of arrival.
 	pages     []*openPage
 	isReading bool
 }
 
 func newSnapshotServer(env node.Env, source *State) *snapshotServer {
-	s := &snapshotServer{env: env, state: source, limiter: NewLimiter(env, pageBytesPerSecond)}
+	s := &snapshotServer{env: env, state: source, limiter: NewLimiter(env, pageBytesPerSecond), quota: newRequestQuota(env, maxSourcePageRequests)}
 	node.Handle(env, s.handleRequest, peer.Executor, peer.Gateway)
 	return s
 }
 
 func (s *snapshotServer) handleRequest(sender peer.ID, request *PageRequest) {
 	if s.state.seal.Load().Header.Height < request.MinHeight || !s.state.isComplete() ||
-		!s.hasQuota(sender) || !s.limiter.AdmitRequest(sender) {
+		!s.quota.hasCapacity(sender) || !s.limiter.AdmitRequest(sender) {
 		s.env.Send(&StatePage{Keys: request.Keys}, sender)
 		return
 	}
-	page := &openPage{sender: sender, request: request}
+	page := &openPage{sender: sender, request: request, closeRequest: s.quota.openRequest(sender)}
 	page.cancelTimeout = s.env.After(pageSealTimeout, func() { s.closePage(page, nil) })
 	s.pages = append(s.pages, page)
 	s.readNext()
-}
-
-func (s *snapshotServer) hasQuota(sender peer.ID) bool {
-	isGateway, openCount := sender.Role == peer.Gateway, 0
-	for _, page := range s.pages {
-		if page.sender == sender || isGateway && page.sender.Role == peer.Gateway {
-			openCount++
-		}
-	}
-	return openCount < maxSourcePageRequests || isGateway && openCount < maxGatewayPages
 }
 
 func (s *snapshotServer) readNext() {
@@ -97,6 +86,7 @@ func (s *snapshotServer) sendSealedPages(seal protocol.Seal) {
 // closePage sends the proof of page with seal, or a refusal if seal is nil.
 func (s *snapshotServer) closePage(page *openPage, seal *protocol.Seal) {
 	page.cancelTimeout()
+	page.closeRequest()
 	s.pages = slices.DeleteFunc(s.pages, func(other *openPage) bool { return other == page })
 	reply := &StatePage{Keys: page.request.Keys, Seal: seal, Proof: page.proof}
 	s.env.Go(func() { s.env.Send(reply, page.sender) }, nil)

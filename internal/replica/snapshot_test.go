@@ -194,7 +194,7 @@ func TestFaultyExecutorDoesNotExcludePageRequests(t *testing.T) {
 	n.finalizeBlock(1)
 	n.world.RunFor(time.Second)
 	server, faulty, requester := n.executors[0].ID(), n.executors[1].Env(), n.executors[2].Env()
-	for range 2 * maxGatewayPages {
+	for range 2 * gatewayShareCount * maxSourcePageRequests {
 		faulty.Send(&PageRequest{Keys: state.KeyRange{End: makeKey(1)}}, server)
 	}
 	n.world.RunFor(time.Second)
