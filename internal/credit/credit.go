@@ -36,11 +36,14 @@ const (
 	maxAuthorDebtLimit = 8192
 )
 
+// modelScale is the number of transactions for which one stands. Only a simulation changes it.
+var modelScale uint64 = 1
+
 // GetAuthorDebtLimit returns the unpaid work that one author may introduce at once: its equal share of
 // the window. Each height forgives 1/512 of a debt.
 func GetAuthorDebtLimit(committee *protocol.Committee) int {
 	share := committee.Parameters.WindowTransactions / uint64(len(committee.Collectors))
-	return int(min(max(share, minAuthorDebtLimit), maxAuthorDebtLimit))
+	return int(min(max(share, minAuthorDebtLimit/modelScale), maxAuthorDebtLimit/modelScale))
 }
 
 // GetTransactionCost returns the cost of transaction.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/consensus"
+	"github.com/remint/remint/internal/credit"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/monitor"
 	"github.com/remint/remint/internal/peer"
@@ -51,6 +52,7 @@ func Run(config Config) (*Report, error) {
 	if config.Rate < scale || config.CopyCount < 1 || config.Duration < time.Second || config.FaultPeriod <= 0 {
 		return nil, fmt.Errorf("%+v: expected a Rate of at least %d, a Duration of at least 1s, and a positive CopyCount and FaultPeriod", config, scale)
 	}
+	credit.ConfigureModel(scale)
 	execution.ConfigureModel(coreCount, scale, shape.work)
 	world := simulation.NewWorld(config.Seed, simulation.Options{
 		Network: simulation.Network{Delay: time.Millisecond, Jitter: time.Millisecond}, MaxSyncDelay: 3500 * time.Microsecond, Logger: config.Logger,
