@@ -36,6 +36,10 @@ func (f *feed) start() {
 }
 
 func (f *feed) handleSubscribe(sender peer.ID, topics *protocol.Subscribe) {
+	// The faulty nodes of the large roles could otherwise fill this node's link with blocks and seals (I14).
+	if !sender.Role.HasState() {
+		topics = &protocol.Subscribe{Status: topics.Status}
+	}
 	if f.subscriptions.RenewLease(sender, *topics) && f.started {
 		f.env.Send(f.getStatus(), sender)
 	}

@@ -35,7 +35,7 @@ func startServer(env node.Env, chain *Chain) {
 	s.requests = node.NewRequestQueue(env, func(sender peer.ID, request *protocol.BlockRequest) time.Duration {
 		return replyDelay + time.Duration(s.sendBlocks(sender, max(request.FromHeight, 1)))*delayPerByte
 	})
-	node.Handle(env, s.handleRequest, peer.Collector, peer.Consensus, peer.Executor, peer.Verifier, peer.Gateway)
+	node.Handle(env, s.handleRequest, peer.Consensus, peer.Executor, peer.Gateway)
 }
 
 func (s *server) handleRequest(sender peer.ID, request *protocol.BlockRequest) {
