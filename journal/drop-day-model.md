@@ -52,4 +52,4 @@ collection and no scheduling delay on a busy machine. It does reproduce the coll
 ## What it omits
 
 Handshakes are free, so the model cannot show the cost of a returning node's connections. Disks have a sync delay and no
-bandwidth. An executor sizes its jobs for one iteration of the contract, so it balances them over workers less finely than a real one.
+bandwidth. A task stands for 16 transactions, so an executor balances jobs less finely than a real one.

@@ -146,3 +146,19 @@ commit, and so stayed behind. Since 99838ed it speculates on the next block duri
 With one executor on its own machine and `--work 100`, two runs before the change sealed 60,000 and 71,000 of 100,000 tx/s, and one
 run after it sealed all. An alternating comparison failed for a mistake in its set-up, so
 **the gain of this change alone is not established**.
+
+## Third round: the limit remains
+
+At 100,000 tx/s, 8 cores allow 80 µs per transaction for the process and the kernel together, and a block's path allows 10 µs of wall time.
+At full size the process used 61 µs, so with the kernel both limits are close.
+
+A local executor with one worker and `--work 1` used 50 µs at 20,000 tx/s (one profile): 10 for the trie, 6 for loading keys twice, 5 for the event loop,
+4.5 for the transport, 4 for BLS, 2.5 for hashing effects and 2.2 for the serial commit. With the state in pages and
+[the cheaper SHA-256 calls](verification-cpu.md), it used 46 µs at 17,500 tx/s on an overloaded machine, of which 7.4 for the trie. No part exceeds a fifth.
+
+The commit is half of a block's wall time, 2.0 of 3.9 µs in the benchmark. Comparing keys inline there took `Execute` from 14.7 to 13.4 µs of CPU on one
+thread, in one simultaneous pair.
+
+Not done (reasoned): sharding the state over workers would move the trie and the loading of keys, about a third of the process. It would add a round trip
+to every block, and the proofs, 600 bytes per transaction, would cross the network once more. A lost worker would then cost a shard of the state
+instead of a retry, which is against the targets for failures. **No run of this round reached 75,000 tx/s, so the limit is not known to have moved.**

@@ -108,15 +108,15 @@ func (s *speculator) estimateTaskCost() time.Duration {
 	return (&task{needsCheck: true, needsRun: true}).estimateCost(s.work)
 }
 
-// speculativeTransitions holds transitions of one chunk, whose memory is still in the cache when
-// the next batch arrives.
-var speculativeTransitions = sync.Pool{New: func() any { return &transition{chunks: []*chunkExecution{{}}} }}
+// reusableTransitions holds transitions of one chunk, whose memory is still in the cache when
+// the next batch or chunk arrives.
+var reusableTransitions = sync.Pool{New: func() any { return &transition{chunks: []*chunkExecution{{}}} }}
 
 // prepareSpeculations returns a speculation for each well-formed transaction of batch. Only those
 // that are admissible in the latest state get a run. It does not use the event loop.
 func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) (speculations []*speculation) {
-	t := speculativeTransitions.Get().(*transition)
-	defer speculativeTransitions.Put(t)
+	t := reusableTransitions.Get().(*transition)
+	defer reusableTransitions.Put(t)
 	t.chunks[0].parseCandidates(config.Committee.ChainID, batch.Transactions)
 	prefetchChunks(config, t.chunks)
 	config.State.Read(func(trie *state.Trie) {

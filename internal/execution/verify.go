@@ -27,9 +27,6 @@ var (
 	ErrWrongChunk = errors.New("wrong chunk")
 )
 
-// reusableTransitions holds transitions of one chunk.
-var reusableTransitions = sync.Pool{New: func() any { return &transition{chunks: []*chunkExecution{{}}} }}
-
 // VerifyChunk executes data, the encoded protocol.ChunkData of chunk, at header's height and time,
 // and checks every field of chunk. The caller checks that chunk belongs to header. The error wraps
 // ErrWrongData or ErrWrongChunk, and is the same on every machine.
