@@ -1,0 +1,20 @@
+//go:build byzantine && fakecrypto
+
+package dropday
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/require"
+)
+
+// Without the reports of executors and verifiers, the first refusal would take 5 s of virtual time.
+func TestReportedQueuesBoundTheWaitInOverload(t *testing.T) {
+	const maxWait = 2 * time.Second
+	report, err := Run(Config{Seed: 1, Network: "small", Scenario: "healthy", Rate: 36_000, CopyCount: 1, Duration: 3 * time.Second, FaultPeriod: time.Second})
+	require.NoError(t, err)
+	if report.FirstRefusal > maxWait || report.AdmittedP99 > maxWait {
+		t.Errorf("FirstRefusal=%s AdmittedP99=%s, expected at most %s", report.FirstRefusal, report.AdmittedP99, maxWait)
+	}
+}
