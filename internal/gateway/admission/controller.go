@@ -19,7 +19,9 @@ const (
 	latencyDecay = 0.1
 	// Saturation cancels saturationWeight times as much unsaturated time, so successive stalls add up.
 	saturationWeight = 2
-	// peakMemory is the time constant with which the peak seal rate decays, except in a stall.
+	// Sealing is impaired while its rate is at most stalledShare of the peak.
+	stalledShare = 0.75
+	// peakMemory is the time constant with which the peak seal rate decays.
 	peakMemory = 10 * time.Second
 	// The limit includes baseTime of the whole network's seals and a part of one batch, so that it can grow
 	// from a rate of 0 and so that the shares of competing gateways converge.
@@ -83,7 +85,8 @@ func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog
 }
 
 func (c *controller) updateRates(elapsed time.Duration, hasBackpressure bool, inFlightCount int) {
-	if c.sealRate.pendingCount > 0 || inFlightCount == 0 {
+	// Neither a stall nor a rate that only the limit bounds shows a lower capacity.
+	if (c.sealRate.pendingCount > 0 || inFlightCount == 0) && (c.isSaturated() || !c.isOverloaded) {
 		c.peakSealRate *= computeDecay(elapsed, peakMemory)
 	}
 	c.capacity.endInterval(elapsed, hasBackpressure)
@@ -98,7 +101,12 @@ func (c *controller) updateLatency(elapsed, age time.Duration) {
 	} else {
 		c.unsaturatedTime = min(c.unsaturatedTime+elapsed, age, maxLatency)
 	}
-	c.latency = max(c.latency-time.Duration(latencyDecay*float64(elapsed)), c.unsaturatedTime)
+	sample := c.unsaturatedTime
+	// A wait that grows at the peak seal rate is a queue at a stage that does not report it.
+	if c.sealRate.getRate() > stalledShare*c.peakSealRate {
+		sample = min(sample, max(c.latency, c.getMinAllowedWait()-allowedQueueTime))
+	}
+	c.latency = max(c.latency-time.Duration(latencyDecay*float64(elapsed)), sample)
 }
 
 func (c *controller) updateOverload(now time.Time, signal Signal, waitingCount int, age, deferredAge time.Duration) {
@@ -110,7 +118,7 @@ func (c *controller) updateOverload(now time.Time, signal Signal, waitingCount i
 	isExceeded := c.hasRequest && age >= maxBurstTime && isLate && waitingCount > c.countSealable(allowedWait) ||
 		max(signal.NetworkBacklog, uint64(waitingCount)) >= uint64(c.config.Window)
 	// A refusal without a queue or a long wait only shows that the limit is below the capacity.
-	if isExceeded || c.isOverloaded && c.hasRefused && (c.isSaturated() || age >= maxLatency+releaseTime/2) {
+	if isExceeded || c.isOverloaded && c.hasRefused && (c.isSaturated() || age >= c.latency+releaseTime/2) {
 		c.isOverloaded, c.confirmedAt = true, now
 	}
 	c.hasRequest, c.hasRefused = false, false

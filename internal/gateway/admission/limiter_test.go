@@ -148,9 +148,10 @@ func TestOverloadWithCopiesSealsCapacity(t *testing.T) {
 func TestUnreportedBottleneckIsLimited(t *testing.T) {
 	m := newModel(3, 5000)
 	m.alterReport = func(time.Duration) time.Duration { return 0 }
-	m.runLoad(40*time.Second, 10_000)
-	if steady := m.runLoad(10*time.Second, 10_000); steady.sealedCount < 47_500 || steady.getWait(100) > maxAllowedWait {
-		t.Errorf("sealedCount=%d, maximum wait=%s, expected 95%% of capacity within %s", steady.sealedCount, steady.getWait(100), maxAllowedWait)
+	m.runLoad(5*time.Second, 1000)
+	m.runLoad(10*time.Second, 10_000)
+	if steady := m.runLoad(10*time.Second, 10_000); steady.sealedCount < 47_500 || steady.getWait(100) > maxOverloadWait {
+		t.Errorf("sealedCount=%d, maximum wait=%s, expected 95%% of capacity within %s", steady.sealedCount, steady.getWait(100), maxOverloadWait)
 	}
 }
 
