@@ -19,6 +19,15 @@ Measured with `drop`, 1,000,000 accounts, 3,000 tx/s for 200 s on a shared machi
 transactions, at 150 and 152 B each with zstd's default level, against about 330 B on disk. Signature and public key are 96 B
 of that. The gateway with an archive used 104.9 s of CPU and 1,092 MiB, the one beside it without 100.3 s and 974 MiB. One run.
 
+A second run had six nodes on one directory, with segments of 256 heights and 2,000 retained heights, for 1,620,000
+transactions. An executor's block store stayed between 234 and 402 MB after its first deletion. The run showed a fault that no
+test had: nodes uploaded the same segment at once, read each other's version back and reported damage, 5 or 6 times each on the
+two that I watched. A differing read-back now leads to a verification, which follows a replacement, and a random lag spreads
+the uploads. Conditional writes would prevent the race, but not every S3-compatible service has them.
+
+In that run five archived receipts took 6 to 8 ms and an unknown ID 1.5 ms. A gateway with an emptied disk was ready after 22 s
+and had verified the archive after 58 s, and a full audit through it passed at 20,800 tx/s.
+
 ## The index (options reasoned)
 
 A year has 616,000 segments, and a lookup of an unknown transaction ID must rule out all of them.
@@ -33,7 +42,7 @@ A year has 616,000 segments, and a lookup of an unknown transaction ID must rule
 
 Level L of 16^L segments has 16^L shards, so every object is about the size of one segment's index, and every job reads 16
 slices and writes one object. In a test with 4,660 segments an absent key takes at most 20 reads. Level 0 measured 31 B per
-transaction.
+transaction, and level 1 14 B.
 
 An index has no seal, and a forged one could hide a transaction. Its bytes depend only on the blocks, so each gateway computes
 it and keeps the digest. That is why index pages use varints and no zstd, whose output may change with its version. A
@@ -53,6 +62,9 @@ first failed read until a listing succeeds.
 Items were postings of every acquisition, which a scan of the state cannot produce in bounded memory and which grew with
 trades. They are now ordered rows by owner, at one more row per mint and two per trade. The scan runs between flushes while
 sealing continues, and needs no consistent view, because each later write deletes the rows of its old value.
+
+That has a cost. `BenchmarkStoreHeights` with 3,840,000 mints, run alternately, took 4.6, 3.7 and 3.9 µs of CPU per transaction
+before and 7.8, 6.9 and 7.6 µs after: a tenth of a core at 25,000 tx/s.
 
 ## Consensus stores (reasoned)
 

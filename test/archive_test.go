@@ -14,7 +14,7 @@ import (
 	"testing"
 )
 
-const segmentHeights, retainedHeights = 8, 24
+const segmentHeights, retainedHeights = 8, 48
 
 // callAPI returns the JSON response or error of a unary method of the gateway with gatewayIndex.
 func (n *network) callAPI(gatewayIndex int, method, request string) string {
@@ -61,17 +61,20 @@ func TestArchiveReplacesLocalHistory(t *testing.T) {
 		id, height := n.getFirstTransaction()
 		receipt := n.getReceipt(0, id)
 
+		n.waitForStatus("a snapshot is due", func(status networkStatus) bool { return status.SealedHeight > height+snapshotHeight })
+		n.waitUntil("the archive catches up", func() bool { return n.sumMetric("remint_archive_unindexed_heights", "gateway-0") < 2*segmentHeights })
+		n.rebuildNodes("executor-0")
+		n.rebuildNodes("gateway-1")
 		archive.stop()
-		n.waitForStatus("sealing continues without the archive", func(status networkStatus) bool { return status.SealedHeight > height+snapshotHeight })
-		if sum := n.sumMetric("remint_replica_first_height", replicas...); sum > float64(len(replicas)*height) {
-			t.Fatalf("the first heights add up to %v during the outage, expected at most %d each", sum, height)
+		// The rebuilt gateway's checkpoint is above its retained heights, so only the outage delays their deletion.
+		const firstHeightMetric = "remint_replica_first_height"
+		firstHeight := n.sumMetric(firstHeightMetric, "gateway-1")
+		n.waitForMetric("remint_replica_sealed_height", firstHeight+2*retainedHeights, "gateway-1")
+		if later := n.sumMetric(firstHeightMetric, "gateway-1"); firstHeight <= float64(height+segmentHeights) || later > firstHeight+segmentHeights {
+			t.Fatalf("the first height went from %v to %v, expected one well above %d and at most the deletion in progress", firstHeight, later, height)
 		}
 		archive.restart()
-		n.waitUntil("the archive catches up", func() bool { return n.sumMetric("remint_archive_unindexed_heights", "gateway-0") < 2*segmentHeights })
-		n.rebuildNodes("executor-0", "gateway-1")
-		if firstHeight := n.sumMetric("remint_replica_first_height", "gateway-1"); firstHeight <= float64(height+segmentHeights) {
-			t.Fatalf("the rebuilt gateway has first height %v, expected one well above %d", firstHeight, height)
-		}
+		n.waitForMetric(firstHeightMetric, firstHeight+segmentHeights, "gateway-1")
 		n.waitUntil("the gateway proves an absence", func() bool { return strings.Contains(n.getReceipt(1, make([]byte, len(id))), "not_found") })
 		if actual := n.getReceipt(1, id); actual != receipt {
 			t.Errorf("the receipt from the archive is %s, expected %s", actual, receipt)

@@ -37,6 +37,9 @@ type archiver struct {
 	// postponed holds the segments whose job failed. They wait until no other job is left.
 	postponed heights.Set
 	isBusy    bool
+	// uploadLag is the number of heights by which an upload is delayed. It is random, so that the nodes
+	// that share an archive seldom all upload one segment.
+	uploadLag uint64
 
 	failures        *node.FailureLog
 	unarchivedGauge prometheus.Gauge
@@ -50,6 +53,7 @@ func startArchiver(c *core) *archiver {
 	c.remote.committee.Store(c.config.Committee)
 	a := &archiver{
 		env: c.env, workEnv: cmp.Or(c.config.History.WorkEnv, c.env), core: c, remote: c.remote,
+		uploadLag:       c.env.Random().Uint64N(c.remote.GetHeights(0).Last/4 + 1),
 		failures:        node.NewFailureLog(c.env, "remint_archive_failures_total", "Failed listings, uploads and verifications of segments."),
 		unarchivedGauge: node.NewGauge(c.env, "remint_archive_pending_heights", "Sealed heights that are in no segment of the archive."),
 	}
@@ -78,7 +82,7 @@ func (a *archiver) startJob() {
 	l := a.core.ledger
 	held := l.listHeldHeights().RemoveRanges(a.postponed...)
 	deletable := a.remote.TrimToGroups(heights.MakeSet(1, l.getPruneHeight()), 0).IntersectSet(a.stored).IntersectSet(held)
-	unstored := a.remote.TrimToGroups(held, 0).RemoveRanges(a.stored...)
+	unstored := a.remote.TrimToGroups(held.IntersectSet(heights.MakeSet(1, l.getHeight()-min(l.getHeight(), a.uploadLag))), 0).RemoveRanges(a.stored...)
 	switch {
 	case a.isBusy:
 	case a.isListingDue():

@@ -68,9 +68,11 @@ func (r *remoteBlocks) verifySegment(number uint64) error {
 
 // storeSegment writes a segment from the local blocks, unless another node has stored a valid one.
 func (r *remoteBlocks) storeSegment(number uint64) error {
-	err := r.verifySegment(number)
-	if errors.Is(err, segments.ErrDamaged) {
-		err = r.WriteSegment(number, r.encodeLocal)
+	if err := r.verifySegment(number); !errors.Is(err, segments.ErrDamaged) {
+		return err
 	}
-	return err
+	if err := r.WriteSegment(number, r.encodeLocal); !errors.Is(err, segments.ErrDamaged) {
+		return err
+	}
+	return r.verifySegment(number)
 }

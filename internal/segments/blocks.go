@@ -1,6 +1,8 @@
 package segments
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"sort"
 	"sync"
@@ -8,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/remint/remint/internal/cache"
+	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -15,6 +18,8 @@ const (
 	blocksKind = "blocks"
 	// blockPageBytes is the size, before compression, at which a page of blocks ends.
 	blockPageBytes = 512 << 10
+	// maxReplacements bounds the versions of a segment that one check follows.
+	maxReplacements = 8
 )
 
 // The options are constant, so the constructors cannot fail.
@@ -49,7 +54,8 @@ func (a *Archive) decodeBlocks(name string, compressed []byte) (blocks [][]byte,
 	return blocks, nil
 }
 
-// WriteSegment stores the encoded blocks that getBlock returns as a segment, and reads it back.
+// WriteSegment stores the encoded blocks that getBlock returns as a segment, and reads it back. The
+// error wraps ErrDamaged if that differs, as it does if another node has just stored its own version.
 func (a *Archive) WriteSegment(number uint64, getBlock func(height uint64) ([]byte, error)) error {
 	span := a.GetHeights(number)
 	return a.writeObject(a.makeName(blocksKind, number), func(addPage func(uint64, []byte) error) error {
@@ -82,15 +88,24 @@ func newAbsenceError(name string, height uint64) error {
 }
 
 // CheckSegment reads all of a segment, past every cache, and passes each block to check in order. If it
-// succeeds, ReadBlock finds each of those blocks.
-func (a *Archive) CheckSegment(number uint64, check BlockCheck) error {
-	span := a.GetHeights(number)
-	o, err := a.loadObject(a.makeName(blocksKind, number))
-	if err != nil {
-		return err
+// succeeds, ReadBlock finds each of those blocks. It starts again if the segment is replaced meanwhile.
+func (a *Archive) CheckSegment(number uint64, check BlockCheck) (err error) {
+	var checked Digest
+	for range maxReplacements {
+		o, loadErr := a.loadObject(a.makeName(blocksKind, number))
+		if loadErr != nil || o.digest == checked {
+			return cmp.Or(loadErr, err)
+		}
+		if checked, err = o.digest, a.checkBlocks(o, a.GetHeights(number), check); !errors.Is(err, ErrDamaged) {
+			break
+		}
 	}
+	return err
+}
+
+func (a *Archive) checkBlocks(o *object, span heights.Range, check BlockCheck) error {
 	height := span.First
-	err = a.scanPages(o.name, o.pages, func(p *page, data []byte) error {
+	err := a.scanPages(o.name, o.pages, func(p *page, data []byte) error {
 		blocks, err := a.decodeBlocks(o.name, data)
 		if err == nil && (p.firstKey != height || len(blocks) == 0 || height+uint64(len(blocks)) > span.Last+1) {
 			err = newAbsenceError(o.name, height)

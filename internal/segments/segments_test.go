@@ -87,6 +87,23 @@ func TestBlocksSpanPages(t *testing.T) {
 	}
 }
 
+func TestCheckFollowsAReplacementByAnotherNode(t *testing.T) {
+	a, _ := newMemoryArchive()
+	random := rand.NewChaCha8([32]byte{})
+	makeRandomBlock := func(uint64) ([]byte, error) { return io.ReadAll(io.LimitReader(random, maxReadBytes/2)) }
+	require.NoError(t, a.WriteSegment(0, makeRandomBlock))
+	var visited []uint64
+	require.NoError(t, a.CheckSegment(0, func(height uint64, _ []byte) error {
+		if visited = append(visited, height); len(visited) == 1 {
+			return a.WriteSegment(0, makeRandomBlock)
+		}
+		return nil
+	}))
+	if expected := []uint64{1, 1, 2, 3, 4}; !slices.Equal(visited, expected) {
+		t.Errorf("visited %v, expected %v", visited, expected)
+	}
+}
+
 func TestLongTableOfContents(t *testing.T) {
 	a, _ := newMemoryArchive()
 	require.NoError(t, a.writeObject("long", func(addPage func(uint64, []byte) error) (err error) {
