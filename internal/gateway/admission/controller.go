@@ -117,8 +117,8 @@ func (c *controller) updateOverload(now time.Time, signal Signal, waitingCount i
 	// Refusing the rest of a burst that has ended would shorten no other wait.
 	isExceeded := c.hasRequest && age >= maxBurstTime && isLate && waitingCount > c.countSealable(allowedWait) ||
 		max(signal.NetworkBacklog, uint64(waitingCount)) >= uint64(c.config.Window)
-	// A refusal without a queue or a long wait only shows that the limit is below the capacity.
-	if isExceeded || c.isOverloaded && c.hasRefused && (c.isSaturated() || age >= c.latency+releaseTime/2) {
+	// A refusal without a recent queue or a long wait only shows that the limit is below the capacity.
+	if isExceeded || c.isOverloaded && c.hasRefused && (now.Sub(c.saturatedAt).Abs() < 2*rateMemory || age >= c.latency+releaseTime/2) {
 		c.isOverloaded, c.confirmedAt = true, now
 	}
 	c.hasRequest, c.hasRefused = false, false
@@ -141,8 +141,8 @@ func (c *controller) countSealable(wait time.Duration) int {
 	return max(c.config.BatchSize, int(max(c.capacity.getRate(), c.peakSealRate)*wait.Seconds()))
 }
 
-// computeLimit returns the limit in overload.
-func (c *controller) computeLimit() int {
+// computeLimit returns the number of transactions that the gateway gets sealed within duration in overload.
+func (c *controller) computeLimit(duration time.Duration) int {
 	baseCount := 1 + c.config.BatchSize/baseBatchDivisor + int(c.networkCapacity.getRate()*baseTime.Seconds())
-	return baseCount + int(c.capacity.getRate()*c.getAllowedWait().Seconds())
+	return baseCount + int(c.capacity.getRate()*duration.Seconds())
 }

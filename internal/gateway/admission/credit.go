@@ -5,6 +5,10 @@ import "time"
 // releaseTime is the time constant with which free slots become credit.
 const releaseTime = 500 * time.Millisecond
 
+// maxReleaseTime bounds the free slots that count, as a time at the capacity. Admission thus exceeds the capacity by
+// a fifth at most, and a burst of seals does not become the next burst of work.
+const maxReleaseTime = releaseTime * 6 / 5
+
 // credit is a token bucket that releases free slots gradually. Its rate follows the free slots and
 // not the offered load, so admission grows for as long as the wait is below the target.
 type credit struct {

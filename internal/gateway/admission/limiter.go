@@ -145,7 +145,8 @@ func (l *Limiter) computeShare(client string) int {
 func (l *Limiter) countUsableSlots(now time.Time, own *clientState, share int) int {
 	commonCount, ownCount := l.GetLimit()-l.inFlight.count, share-own.inFlightCount
 	if l.isOverloaded {
-		commonCount, ownCount = l.credit.refill(now, commonCount), own.credit.refill(now, ownCount)
+		maxFreeCount := l.computeLimit(maxReleaseTime)
+		commonCount, ownCount = l.credit.refill(now, min(commonCount, maxFreeCount)), own.credit.refill(now, min(ownCount, 1+maxFreeCount*share/l.GetLimit()))
 	}
 	return min(max(commonCount, ownCount), l.config.Window-l.inFlight.count)
 }
@@ -181,7 +182,7 @@ func (l *Limiter) GetLimit() int {
 	if !l.isOverloaded {
 		return maxLimit
 	}
-	return min(l.computeLimit(), maxLimit)
+	return min(l.computeLimit(l.getAllowedWait()), maxLimit)
 }
 
 // CountInFlight returns the number of admitted transactions that are not released.
