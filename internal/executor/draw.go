@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/sampling"
+	"github.com/remint/remint/internal/scheduling"
 )
 
 const (
@@ -21,11 +22,14 @@ const (
 )
 
 // drawnSample is the draw of a result, with what follows from it. Its functions compute their value
-// on the first call, and are for use off the loop.
+// on the first call, and are safe for concurrent use.
 type drawnSample struct {
 	signature     bls.Signature
 	getAssignment func() *sampling.Assignment
 	getTickets    func() []protocol.ChunkTicket
+	// plan and substitutes are set once, before the first push.
+	plan        protocol.VerificationPlan
+	substitutes bitmap.Bitmap
 }
 
 func newDrawnSample(committee *protocol.Committee, drawn *protocol.Result, signature bls.Signature) *drawnSample {
@@ -54,10 +58,14 @@ type drawer struct {
 	// faulty holds the consensus nodes that sent an invalid share. Their later shares are ignored,
 	// because each costs a pairing for every share of its height.
 	faulty bitmap.Bitmap
+	// sharedHeights holds the height of the latest share of each consensus node, and drawnHeight that of the latest draw.
+	sharedHeights []uint64
+	drawnHeight   uint64
 }
 
 func newDrawer(env node.Env, committee *protocol.Committee, primary *replica.Primary, results *resultList, onDraw func(*result)) *drawer {
 	d := &drawer{env: env, committee: committee, primary: primary, results: results, onDraw: onDraw, heights: map[uint64]*heightShares{}}
+	d.sharedHeights = make([]uint64, len(committee.Consensus))
 	node.Handle(env, d.handleShare, peer.Consensus)
 	return d
 }
@@ -67,6 +75,7 @@ func (d *drawer) handleShare(sender peer.ID, share *protocol.DrawShare) {
 	if d.faulty.Has(sender.Index) || share.Height <= sealedHeight || share.Height-sealedHeight > maxShareDistance {
 		return
 	}
+	d.sharedHeights[sender.Index] = max(d.sharedHeights[sender.Index], share.Height)
 	shares := d.heights[share.Height]
 	if shares == nil {
 		shares = &heightShares{tallies: map[protocol.Hash]*bls.Tally{}, openedCounts: make([]uint8, len(d.committee.Consensus))}
@@ -116,11 +125,16 @@ func (d *drawer) combineShares(r *result) {
 		case !d.results.isLive(r):
 		case isValid:
 			r.draw = newDrawnSample(d.committee, &r.output.Executed.Result, draw)
+			r.draw.substitutes = scheduling.ChooseSubstitutes(d.committee, r.getHeight(), d.isResponsive)
+			d.drawnHeight = r.getHeight()
 			d.onDraw(r)
 		case len(invalid) > 0:
 			d.combineShares(r)
 		}
 	})
 }
+
+// isResponsive reports whether the share of a consensus node for the previous draw has arrived.
+func (d *drawer) isResponsive(id peer.ID) bool { return d.sharedHeights[id.Index] >= d.drawnHeight }
 
 func (d *drawer) releaseHeight(height uint64) { delete(d.heights, height) }

@@ -2,7 +2,6 @@ package executor
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/availability"
@@ -13,15 +12,12 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
+	"github.com/remint/remint/internal/scheduling"
 )
 
 // distantLag is the lag, in heights, above which new batches and blocks will be sealed before this
 // executor can execute them.
 const distantLag = 64
-
-// notifiedRoundCount is the number of aggregator rounds that get a draw at once, so that a failed
-// first round is replaced without waiting for the result's repeat.
-const notifiedRoundCount = 3
 
 // Config configures an executor.
 type Config struct {
@@ -141,13 +137,8 @@ func (e *Executor) handleBatch(batch *protocol.Batch) {
 
 func (e *Executor) handleDraw(r *result) {
 	e.metrics.drawTimer.Observe(e.env.Now().Sub(r.readyAt))
-	var aggregators []peer.ID
-	for round := range notifiedRoundCount {
-		aggregators = append(aggregators, e.config.Committee.ListAggregators(r.getHeight(), round)...)
-	}
-	slices.SortFunc(aggregators, func(a, b peer.ID) int { return a.Index - b.Index })
-	e.env.Send(r.makeDrawNotice(), slices.Compact(aggregators)...)
 	e.supplier.pushChunks(r)
+	e.env.Send(r.makeDrawNotice(), scheduling.ListCandidateAggregators(e.config.Committee, r.getHeight())...)
 }
 
 func (e *Executor) handleSealed(sealed *replica.Sealed) {

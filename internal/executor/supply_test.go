@@ -33,10 +33,12 @@ func newSupplyNetwork(t *testing.T) *supplyNetwork {
 }
 
 // drawBlock finalizes and draws a block whose chunks reach every verifier.
-func (n *supplyNetwork) drawBlock() {
+func (n *supplyNetwork) drawBlock() protocol.Result {
 	n.finalizeBatches(4)
-	n.sendShares(&n.executeNext(nil).Executed.Result.Header)
+	result := n.executeNext(nil).Executed.Result
+	n.sendShares(&result.Header)
 	n.runFor(50 * time.Millisecond)
+	return result
 }
 
 // requireSuppliers requires that each verifier got valid pushes from exactly one executor: the supplier
@@ -110,4 +112,45 @@ func TestConvictedExecutorSuppliesNobody(t *testing.T) {
 	n.sealNext(nil)
 	n.drawBlock()
 	n.requireSuppliers(map[int]int{0: 1})
+}
+
+func TestSlowVerifierGetsNoChunks(t *testing.T) {
+	n := newSupplyNetwork(t)
+	n.reports[0].ChunkMs = 500
+	n.runFor(time.Second)
+	n.drawBlock()
+	pushCounts := make([]int, len(n.reports))
+	for _, sent := range n.sent {
+		if _, isPush := sent.message.(*protocol.ChunkPush); isPush {
+			pushCounts[sent.to.Index]++
+		}
+	}
+	if expected := []int{0, 4, 4, 4}; !slices.Equal(pushCounts, expected) {
+		t.Fatalf("pushCounts=%v, expected %v", pushCounts, expected)
+	}
+}
+
+func TestAggregatorWithoutThePreviousShareGetsASubstitute(t *testing.T) {
+	n := newSupplyNetwork(t)
+	// Consensus node 0 sends invalid shares, so it is ignored from the second height on.
+	ignored := n.chain.Nodes[0].ID()
+	n.world.SetLinkDelay(func(from, _ peer.ID) time.Duration {
+		if from.Role == peer.Consensus && from != ignored {
+			return 5 * time.Millisecond
+		}
+		return 0
+	})
+	substitutedCount := 0
+	for height := uint64(1); height <= 10; height++ {
+		n.sent = nil
+		n.chain.SealResult(n.drawBlock())
+		substitutes := listSent[*protocol.DrawNotice](n.network, 0, ignored)[0].Substitutes
+		if expected := height > 2 && slices.Contains(n.committee.ListAggregators(height, 0), ignored); (substitutes.Count() == 1) != expected {
+			t.Fatalf("height %d: Substitutes=%v, expected one: %t", height, slices.Collect(substitutes.All()), expected)
+		}
+		substitutedCount += substitutes.Count()
+	}
+	if substitutedCount == 0 {
+		t.Fatalf("%s aggregated no height", ignored)
+	}
 }

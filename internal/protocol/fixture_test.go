@@ -78,7 +78,7 @@ func approveResult(result protocol.Result) protocol.ApprovedResult {
 	}
 	assignment := committee.AssignVerifiers(&result.Header, approved.Draw)
 	for index := range result.Chunks {
-		approvers := assignment.GetSample(index, 0)[:assignment.Stages()[0].ApprovalCount]
+		approvers := assignment.GetSample(index, len(assignment.Stages())-1)[:assignment.GetBaseStage().ApprovalCount]
 		approved.Approvals = append(approved.Approvals, signByVotes(peer.Verifier, committee.MakeApprovalStatement(resultID, index), approvers...))
 	}
 	return approved

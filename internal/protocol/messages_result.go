@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/node"
@@ -42,22 +43,27 @@ func (m *DrawShare) Code(c *wire.Codec) {
 	m.Hint.Code(c)
 }
 
-// DrawNotice carries a draw from an executor to the first aggregators, and with each repeated
+// DrawNotice carries a draw from an executor to the candidate aggregators, and with each repeated
 // SignedResult to every consensus node.
 type DrawNotice struct {
 	Height   uint64
 	ResultID Hash
 	Draw     bls.Signature
+	Plan     VerificationPlan
+	// Substitutes holds the consensus nodes that aggregate beside slow or silent ones of round 0.
+	Substitutes bitmap.Bitmap
 }
 
 // Spec implements node.Message.
-func (*DrawNotice) Spec() node.MessageSpec { return node.MessageSpec{Type: 18, MaxBytes: 128} }
+func (*DrawNotice) Spec() node.MessageSpec { return node.MessageSpec{Type: 18, MaxBytes: 2 << 10} }
 
 // Code implements wire.Coder.
 func (m *DrawNotice) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	m.ResultID.Code(c)
 	m.Draw.Code(c)
+	m.Plan.Code(c)
+	m.Substitutes.Code(c)
 }
 
 // ChunkPush carries a chunk from an executor to a verifier that it supplies.
@@ -67,6 +73,8 @@ type ChunkPush struct {
 	Data []byte
 	// Seal is the executor's latest, which ends the verifier's waiting work up to its height.
 	Seal Seal
+	// Substitutes is that of the DrawNotice.
+	Substitutes bitmap.Bitmap
 }
 
 // Spec implements node.Message.
@@ -79,19 +87,24 @@ func (m *ChunkPush) Code(c *wire.Codec) {
 	m.Ticket.Code(c)
 	c.Bytes(&m.Data, MaxChunkDataBytes)
 	m.Seal.Code(c)
+	m.Substitutes.Code(c)
 }
 
-// VerifyRequest is an aggregator's request for a verifier's approval: in a wider stage, as a
-// reminder, or to probe a demoted verifier.
+// VerifyRequest is an aggregator's request for a verifier's approval that no push has produced.
 type VerifyRequest struct {
 	Ticket ChunkTicket
+	// IsPushOverdue means that the verifier was planned, and that others have long answered their pushes.
+	IsPushOverdue bool
 }
 
 // Spec implements node.Message.
 func (*VerifyRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 22, MaxBytes: 4 << 10} }
 
 // Code implements wire.Coder.
-func (m *VerifyRequest) Code(c *wire.Codec) { m.Ticket.Code(c) }
+func (m *VerifyRequest) Code(c *wire.Codec) {
+	m.Ticket.Code(c)
+	c.Bool(&m.IsPushOverdue)
+}
 
 // ChunkReference identifies a chunk of a result.
 type ChunkReference struct {
@@ -104,20 +117,6 @@ func (r *ChunkReference) Code(c *wire.Codec) {
 	r.ResultID.Code(c)
 	wire.Uint(c, &r.ChunkIndex)
 }
-
-// VerifyAcknowledgement answers a VerifyRequest for a chunk that the verifier has not finished.
-type VerifyAcknowledgement struct{ ChunkReference }
-
-// Spec implements node.Message.
-func (*VerifyAcknowledgement) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 28, MaxBytes: 64}
-}
-
-// VerifyRelease tells a late verifier that the sender no longer needs its approval of a chunk.
-type VerifyRelease struct{ ChunkReference }
-
-// Spec implements node.Message.
-func (*VerifyRelease) Spec() node.MessageSpec { return node.MessageSpec{Type: 31, MaxBytes: 64} }
 
 // ChunkRequest asks an executor for chunk data. Verifiers send it for unsealed results, and
 // gateways for recently sealed ones.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/wire"
 )
@@ -10,7 +11,8 @@ import (
 type VerifierReport struct {
 	// TimeMs is the verifier's clock. The report applies to blocks from that time on.
 	TimeMs uint64
-	// ChunkMs is the recent time of one verification, and QueueMs that of all waiting ones.
+	// ChunkMs is the recent time of one verification, and QueueMs that of the chunks that kept waiting
+	// throughout the last report interval.
 	ChunkMs, QueueMs uint16
 	// BusyPercent is the recent share of the time with a verification in progress.
 	BusyPercent uint8
@@ -48,3 +50,32 @@ func (m *SupplyPromise) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	m.ResultID.Code(c)
 }
+
+// VerificationPlan is an executor's choice of the verifiers that it asks for the chunks of a result.
+type VerificationPlan struct {
+	// Skipped holds the verifiers that are slow or silent.
+	Skipped bitmap.Bitmap
+	// SpareCount is the number of asked verifiers that a chunk can do without.
+	SpareCount uint8
+	// DelayMs is the time that the median verifier needs for its queue and its chunks of the result.
+	DelayMs uint16
+}
+
+// Code implements wire.Coder.
+func (p *VerificationPlan) Code(c *wire.Codec) {
+	p.Skipped.Code(c)
+	wire.Uint(c, &p.SpareCount)
+	wire.Uint(c, &p.DelayMs)
+}
+
+// SilentVerifiers tells every consensus node from which verifiers an executor has long had no report.
+// It replaces the executor's previous one, and is repeated unless it is empty.
+type SilentVerifiers struct {
+	Verifiers bitmap.Bitmap
+}
+
+// Spec implements node.Message.
+func (*SilentVerifiers) Spec() node.MessageSpec { return node.MessageSpec{Type: 28, MaxBytes: 1 << 10} }
+
+// Code implements wire.Coder.
+func (m *SilentVerifiers) Code(c *wire.Codec) { m.Verifiers.Code(c) }

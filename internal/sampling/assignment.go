@@ -9,11 +9,11 @@ import (
 // Assignment orders the verifiers for every chunk of one result. It is immutable and safe for
 // concurrent use.
 //
-// Chunk c reads the permutation of the active verifiers from offset c times the first sample
+// Chunk c reads the permutation of the active verifiers from offset c times the base sample
 // size, wraps within them, and ends with the demoted verifiers. Each chunk's order is therefore
-// uniform, and consecutive chunks have disjoint first samples until the offset wraps.
+// uniform, and consecutive chunks have disjoint base samples until the offset wraps.
 type Assignment struct {
-	stages      []Stage
+	stageTable
 	activeCount int
 	order       []int // The verifier at each rank of chunk 0.
 	ranks       []int // The inverse of order.
@@ -32,7 +32,7 @@ func NewAssignment(seed [32]byte, verifierCount int, demoted bitmap.Bitmap, secu
 		}
 	}
 	assignment := &Assignment{
-		stages:      ComputeStages(verifierCount, len(demotedOrder), securityBits),
+		stageTable:  getStageTable(parameters{verifierCount, len(demotedOrder), securityBits}),
 		activeCount: len(order),
 		order:       append(order, demotedOrder...),
 		ranks:       make([]int, verifierCount),
@@ -69,16 +69,23 @@ func drawBelow(source rand.Source, limit uint64) uint64 {
 // Stages returns the stages, which the caller must not modify.
 func (a *Assignment) Stages() []Stage { return a.stages }
 
+// GetBaseStage returns the stage that suits a network with spare capacity and no faults.
+func (a *Assignment) GetBaseStage() Stage { return a.base }
+
+// GetVerifier returns the verifier at rank, which is below the verifier count, in the order of a chunk.
+func (a *Assignment) GetVerifier(chunkIndex, rank int) int {
+	return a.order[a.rotateRank(rank, a.getOffset(chunkIndex))]
+}
+
 // GetSample returns a new slice with the verifiers of one stage of a chunk, in rank order. It
 // extends the sample of the previous stage. It is nil if stageIndex is out of range.
 func (a *Assignment) GetSample(chunkIndex, stageIndex int) []int {
 	if stageIndex < 0 || stageIndex >= len(a.stages) {
 		return nil
 	}
-	offset := a.getOffset(chunkIndex)
 	sample := make([]int, a.stages[stageIndex].SampleSize)
 	for rank := range sample {
-		sample[rank] = a.order[a.rotateRank(rank, offset)]
+		sample[rank] = a.GetVerifier(chunkIndex, rank)
 	}
 	return sample
 }
@@ -97,9 +104,9 @@ func (a *Assignment) GetRank(chunkIndex, verifierIndex int) int {
 // of approvers, which is a set of verifier indexes.
 func (a *Assignment) IsApproved(chunkIndex int, approvers bitmap.Bitmap) bool {
 	offset := a.getOffset(chunkIndex)
-	rank, approvalCount := 0, 0
+	rank, approvalCount, approverCount := 0, 0, approvers.Count()
 	for _, stage := range a.stages {
-		for ; rank < stage.SampleSize; rank++ {
+		for ; rank < stage.SampleSize && approvalCount < approverCount; rank++ {
 			if approvers.Has(a.order[a.rotateRank(rank, offset)]) {
 				approvalCount++
 			}
@@ -114,7 +121,7 @@ func (a *Assignment) IsApproved(chunkIndex int, approvers bitmap.Bitmap) bool {
 // getOffset returns the index of order at which a chunk starts. It accepts any chunkIndex.
 func (a *Assignment) getOffset(chunkIndex int) int {
 	modulus := uint64(max(a.activeCount, 1))
-	return int(uint64(chunkIndex) % modulus * uint64(a.stages[0].SampleSize) % modulus)
+	return int(uint64(chunkIndex) % modulus * uint64(a.base.SampleSize) % modulus)
 }
 
 // rotateRank advances an active rank by offset, cyclically. Demoted ranks do not move.

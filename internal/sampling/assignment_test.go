@@ -73,11 +73,11 @@ func TestSamplesAndRanksAgree(t *testing.T) {
 	}
 }
 
-func TestFirstSamplesPartitionTheVerifiers(t *testing.T) {
+func TestBaseSamplesPartitionTheVerifiers(t *testing.T) {
 	assignment := NewAssignment([32]byte{3}, 546, nil, 30)
 	var sampled bitmap.Bitmap
 	for chunkIndex := range 546 / 26 {
-		sampled = sampled.Union(bitmap.New(assignment.GetSample(chunkIndex, 0)...))
+		sampled = sampled.Union(bitmap.New(assignment.GetSample(chunkIndex, assignment.GetBaseStage().getSlack())...))
 	}
 	if sampled.Count() != 546 {
 		t.Fatalf("21 chunks sample %d verifiers, expected 546", sampled.Count())

@@ -32,10 +32,16 @@ func (s Stage) getSlack() int { return s.SampleSize - s.ApprovalCount }
 
 type parameters struct{ verifierCount, demotedCount, securityBits int }
 
+// stageTable is the read-only result of deriveStages. base is the first coarse stage.
+type stageTable struct {
+	stages []Stage
+	base   Stage
+}
+
 var stageCache = struct {
 	sync.Mutex
-	lists map[parameters][]Stage
-}{lists: map[parameters][]Stage{}}
+	lists map[parameters]stageTable
+}{lists: map[parameters]stageTable{}}
 
 // ComputeStages returns the stages in order of increasing SampleSize. With f = (verifierCount-1)/3
 // faulty verifiers, none of them demoted, the faulty verifiers alone satisfy some stage with
@@ -45,27 +51,35 @@ var stageCache = struct {
 // The arithmetic is exact and the result is memoised. ComputeStages panics unless verifierCount is
 // positive, demotedCount is in [0, verifierCount] and securityBits is not negative.
 func ComputeStages(verifierCount, demotedCount, securityBits int) []Stage {
-	key := parameters{verifierCount, demotedCount, securityBits}
-	if verifierCount < 1 || demotedCount < 0 || demotedCount > verifierCount || securityBits < 0 {
+	return slices.Clone(getStageTable(parameters{verifierCount, demotedCount, securityBits}).stages)
+}
+
+func getStageTable(key parameters) stageTable {
+	if key.verifierCount < 1 || key.demotedCount < 0 || key.demotedCount > key.verifierCount || key.securityBits < 0 {
 		panic(fmt.Sprintf("compute sampling stages: invalid parameters %+v", key))
 	}
 	stageCache.Lock()
 	defer stageCache.Unlock()
-	stages, found := stageCache.lists[key]
+	table, found := stageCache.lists[key]
 	if !found {
 		if len(stageCache.lists) == maxCachedStageLists {
 			clear(stageCache.lists)
 		}
-		stages = key.deriveStages()
-		stageCache.lists[key] = stages
+		table = key.deriveStages()
+		stageCache.lists[key] = table
 	}
-	return slices.Clone(stages)
+	return table
 }
 
-// deriveStages allows the stages 1/4, 1/4, 1/8, 1/16, ... of the total risk. These sum to less
-// than 3/4, so the union bound proves the contract of ComputeStages. A stage that requires f+1
-// approvals has no risk, so no stage requires more.
-func (p parameters) deriveStages() []Stage {
+func (p parameters) deriveStages() stageTable {
+	coarse := p.deriveCoarseStages()
+	return stageTable{p.refineStages(coarse), coarse[0]}
+}
+
+// deriveCoarseStages allows the stages 1/4, 1/4, 1/8, 1/16, ... of the total risk. These sum to less
+// than 3/4, and refineStages spends the rest. A stage that requires f+1 approvals has no risk, so
+// no stage requires more. Stored seal records rely on these stages, so they must stay valid.
+func (p parameters) deriveCoarseStages() []Stage {
 	faultyCount := peer.ComputeFaultBound(p.verifierCount)
 	activeCount := p.verifierCount - p.demotedCount
 	maxSize := min(activeCount, p.verifierCount-1)
@@ -91,7 +105,7 @@ func (p parameters) deriveStages() []Stage {
 	for step := 1; stage.SampleSize < maxSize; step++ {
 		size := min(computeWidenedSize(stages[0].SampleSize, step), activeCount)
 		if 4*size > 3*p.verifierCount {
-			break // The last stage costs little more and saves a timeout.
+			break // The last stage costs little more.
 		}
 		stage = distribution.computeStage(size, p.securityBits+1+step)
 		if stage.getSlack() > stages[len(stages)-1].getSlack() {
@@ -103,7 +117,7 @@ func (p parameters) deriveStages() []Stage {
 
 // computeWidenedSize returns the sample size after step widenings. The first two steps are small,
 // because a few slow verifiers are the common case and each sampled verifier repeats the
-// execution. Later steps double, because each step costs a timeout.
+// execution. Later steps double.
 func computeWidenedSize(firstSize, step int) int {
 	if step == 1 {
 		return firstSize * 7 / 5

@@ -36,7 +36,8 @@ func computeEscapeProbability(p parameters, stages []Stage) *big.Rat {
 	return escape
 }
 
-func TestStagesArePinned(t *testing.T) {
+// Commit 198a0f1 had only these stages, and its seal records must stay valid.
+func TestCoarseStagesArePinned(t *testing.T) {
 	for p, expected := range map[parameters][]Stage{
 		{546, 0, 30}:   {{26, 24}, {36, 30}, {56, 41}, {112, 67}, {224, 111}, {546, 182}},
 		{546, 181, 30}: {{39, 37}, {54, 48}, {84, 68}, {168, 115}, {336, 182}, {365, 182}, {546, 182}},
@@ -50,16 +51,35 @@ func TestStagesArePinned(t *testing.T) {
 		{4, 0, 30}:     {{3, 2}, {4, 2}},
 		{1, 0, 30}:     {{1, 1}},
 	} {
-		actual := ComputeStages(p.verifierCount, p.demotedCount, p.securityBits)
+		actual := p.deriveCoarseStages()
 		if !slices.Equal(actual, expected) {
 			t.Errorf("%+v: stages=%v, expected %v", p, actual, expected)
 		}
 	}
 }
 
+func TestFineStagesArePinned(t *testing.T) {
+	for p, expected := range map[parameters][]int{
+		{546, 0, 30}:   {20, 23, 24, 26, 28, 30, 30, 32, 34, 36, 37, 39, 40, 41, 41, 41, 44},
+		{546, 136, 30}: {26, 30, 32, 35, 37, 40, 41, 44, 46, 48, 50, 53, 55, 56, 57, 57, 57},
+		{76, 0, 30}:    {16, 18, 19, 20, 21, 21, 22, 23, 23, 24, 24, 25, 25, 25, 26, 26, 26},
+		{7, 0, 30}:     {3, 3, 3, 3, 3},
+	} {
+		var actual []int
+		for slack, stage := range ComputeStages(p.verifierCount, p.demotedCount, p.securityBits) {
+			if slack < 17 && stage.getSlack() == slack {
+				actual = append(actual, stage.ApprovalCount)
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("%+v: the approval counts by slack are %#v, expected %v", p, actual, expected)
+		}
+	}
+}
+
 func TestEscapeProbabilityAtFullSize(t *testing.T) {
 	actual := computeEscapeProbability(parameters{546, 0, 30}, ComputeStages(546, 0, 30)).FloatString(13)
-	if expected := "0.0000000005194"; actual != expected {
+	if expected := "0.0000000008451"; actual != expected {
 		t.Fatalf("escape probability=%s, expected %s", actual, expected)
 	}
 }
@@ -88,9 +108,14 @@ func checkStages(t *testing.T, p parameters) {
 	}
 	for index, stage := range stages[:len(stages)-1] {
 		next := stages[index+1]
-		if stage.getSlack() < 1 || stage.SampleSize >= next.SampleSize || stage.ApprovalCount > last.ApprovalCount ||
+		if stage.getSlack() < 0 || stage.SampleSize >= next.SampleSize || stage.ApprovalCount > last.ApprovalCount ||
 			stage.SampleSize > p.verifierCount-p.demotedCount {
 			t.Fatalf("%+v: stage %d of %v is malformed", p, index, stages)
+		}
+	}
+	for _, coarse := range p.deriveCoarseStages() {
+		if !slices.ContainsFunc(stages, func(s Stage) bool { return s.getSlack() == coarse.getSlack() && s.SampleSize <= coarse.SampleSize }) {
+			t.Fatalf("%+v: stages %v reject approvals that satisfy %v", p, stages, coarse)
 		}
 	}
 	limit := new(big.Rat).SetFrac(big.NewInt(1), new(big.Int).Lsh(big.NewInt(1), uint(p.securityBits)))

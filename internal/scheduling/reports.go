@@ -15,6 +15,10 @@ const (
 	// ReportsPerInterval bounds the reports of a verifier whose delay keeps changing.
 	ReportsPerInterval = 4
 	retainedReports    = ReportsPerInterval + 2
+	// A verifier is skipped after silentIntervals without a report, and demoted after twice as long.
+	silentIntervals = 2.5
+	// startupIntervals is the time in which every running verifier connects to a new executor and reports.
+	startupIntervals = 15
 )
 
 // GetReportInterval returns the longest time between two reports of a verifier. It is the unit of the
@@ -31,8 +35,9 @@ type receivedReport struct {
 
 // ReportTable is an executor's record of the verifiers' reports. Its methods run on the event loop.
 type ReportTable struct {
-	env      node.Env
-	interval time.Duration
+	env                    node.Env
+	interval, silenceLimit time.Duration
+	isStarting             bool
 	// histories holds the latest reports of each verifier, oldest first.
 	histories [][]receivedReport
 }
@@ -40,6 +45,8 @@ type ReportTable struct {
 // NewReportTable returns an empty table and registers the handler that fills it.
 func NewReportTable(env node.Env, committee *protocol.Committee) *ReportTable {
 	t := &ReportTable{env: env, interval: GetReportInterval(committee), histories: make([][]receivedReport, len(committee.Verifiers))}
+	t.silenceLimit, t.isStarting = time.Duration(silentIntervals*float64(t.interval)), true
+	env.After(startupIntervals*t.interval, func() { t.isStarting = false })
 	node.Handle(env, t.handleReport, peer.Verifier)
 	return t
 }
@@ -50,16 +57,46 @@ func (t *ReportTable) handleReport(sender peer.ID, report *protocol.VerifierRepo
 	t.histories[sender.Index] = append(history, receivedReport{report, t.env.Now()})
 }
 
+func (t *ReportTable) listSilent(duration time.Duration) (silent bitmap.Bitmap) {
+	now := t.env.Now()
+	for verifier, history := range t.histories {
+		if len(history) == 0 || now.Sub(history[len(history)-1].receivedAt) > duration {
+			silent.Set(verifier)
+		}
+	}
+	return silent
+}
+
+// IsUsable is false while missing reports are probably this executor's doing: after its start, and
+// while most are missing.
+func (t *ReportTable) IsUsable() bool {
+	return !t.isStarting && 2*t.listSilent(t.silenceLimit).Count() <= len(t.histories)
+}
+
+// ListLongSilent returns the verifiers that should be demoted. It is empty unless t is usable.
+func (t *ReportTable) ListLongSilent() bitmap.Bitmap {
+	if !t.IsUsable() {
+		return nil
+	}
+	if silent := t.listSilent(t.silenceLimit); silent.Count() > max(len(t.histories)/maxSkippedDivisor, 1) {
+		return silent // Skipping so many overloads the others.
+	}
+	return t.listSilent(2 * t.silenceLimit)
+}
+
 // View holds the read-only report of each verifier, or nil for a silent one.
 type View []*protocol.VerifierReport
 
 // GetView returns the reports that apply to a block with timeMs. They were sent before its proposal,
 // so every executor has them at the draw, and the executors agree without exchanging their views.
-// A verifier is silent once two reports in a row are missing.
+// The view is nil unless t is usable.
 func (t *ReportTable) GetView(timeMs uint64) View {
-	view, now := make(View, len(t.histories)), t.env.Now()
+	if !t.IsUsable() {
+		return nil
+	}
+	view, now, silent := make(View, len(t.histories)), t.env.Now(), t.listSilent(t.silenceLimit)
 	for verifier, history := range t.histories {
-		if len(history) == 0 || now.Sub(history[len(history)-1].receivedAt) > t.interval*5/2 {
+		if silent.Has(verifier) {
 			continue
 		}
 		// A wrong clock or a flood of reports must not hide a verifier that is not silent.
@@ -92,9 +129,11 @@ func (v View) ComputeCapacity(demoted bitmap.Bitmap) Capacity {
 	return Capacity{
 		ReportingCount: len(chunkTimes), ChunkMs: chunkTimes[middle],
 		QueueMs:     v.sortValues(demoted, func(report *protocol.VerifierReport) int { return int(report.QueueMs) })[middle],
-		BusyPercent: v.sortValues(demoted, func(report *protocol.VerifierReport) int { return int(report.BusyPercent) })[middle],
+		BusyPercent: v.sortValues(demoted, getBusyPercent)[middle],
 	}
 }
+
+func getBusyPercent(report *protocol.VerifierReport) int { return int(report.BusyPercent) }
 
 // sortValues returns a value of each report outside demoted, in ascending order.
 func (v View) sortValues(demoted bitmap.Bitmap, getValue func(*protocol.VerifierReport) int) []int {

@@ -10,6 +10,9 @@ import (
 	"github.com/remint/remint/internal/peer"
 )
 
+// maxControlBytes is the size above which a message queues like a bulk one, as it would among other connections.
+const maxControlBytes = 32 << 10
+
 // Costs converts what the nodes of a Machine do into CPU time and bytes. Times are for speed 1.
 type Costs struct {
 	// ComputeWork returns the time of counts on a node of role: the part that one thread runs, and the
@@ -144,7 +147,7 @@ func (c *Costs) getMessageWork(byteCount int) time.Duration {
 // cores both bound the rate, so a slow machine also sends slowly.
 func (m *Machine) reserveEgress(sent *packet) time.Duration {
 	now, freeAt, bitSeconds := m.world.elapsed.load(), &m.egressFreeAt[0], float64(8*sent.byteCount)*float64(time.Second)
-	if sent.spec.Bulk {
+	if sent.spec.Bulk || sent.byteCount > maxControlBytes {
 		freeAt = &m.egressFreeAt[1]
 	}
 	processing := m.getDuration(m.costs.getMessageWork(sent.byteCount))

@@ -74,7 +74,7 @@ func startApprovingAll(env node.Env, config Config, report func()) {
 	approve := func(sender peer.ID, ticket *protocol.ChunkTicket) {
 		height := ticket.Header.Height
 		approval := signApproval(config, height, makeChunkKey(ticket), protocol.Hash{})
-		env.Send(approval, listRecipients(config.Committee, height, []peer.ID{sender})...)
+		env.Send(approval, listRecipients(config.Committee, height, nil, []peer.ID{sender})...)
 		report()
 	}
 	node.Handle(env, func(sender peer.ID, push *protocol.ChunkPush) { approve(sender, &push.Ticket) }, peer.Executor)

@@ -121,15 +121,16 @@ func (f *fixture) drawResult(height uint64, chunk protocol.Chunk, data []byte) *
 	return &protocol.ChunkPush{Ticket: result.MakeTickets(chaintest.SignByThreshold(f.committee, f.identities, f.committee.MakeDrawStatement(resultID)))[0], Data: data}
 }
 
-// makePush returns a correct chunk at height, whose first sample holds the verifier if isFirstStage.
-func (f *fixture) makePush(height uint64, isFirstStage bool) *protocol.ChunkPush {
+// makePush returns a correct chunk at height, whose base stage holds the verifier if isInBase.
+func (f *fixture) makePush(height uint64, isInBase bool) *protocol.ChunkPush {
 	for attempt := range uint64(1000) {
 		push := f.drawResult(height, protocol.Chunk{}, binary.BigEndian.AppendUint64(nil, attempt))
-		if slices.Contains(f.committee.AssignVerifiers(&push.Ticket.Header, push.Ticket.Draw).GetSample(0, 0), verifierID.Index) == isFirstStage {
+		assignment := f.committee.AssignVerifiers(&push.Ticket.Header, push.Ticket.Draw)
+		if assignment.GetRank(0, verifierID.Index) < assignment.GetBaseStage().SampleSize == isInBase {
 			return push
 		}
 	}
-	f.Fatalf("no draw has isFirstStage=%t", isFirstStage)
+	f.Fatalf("no draw has isInBase=%t", isInBase)
 	return nil
 }
 
@@ -146,11 +147,7 @@ func (f *fixture) getSupplier() *scriptedExecutor {
 func (f *fixture) pushChunk(push *protocol.ChunkPush) { f.getSupplier().Env().Send(push, verifierID) }
 
 func (f *fixture) requestChunk(consensusIndex int, push *protocol.ChunkPush) {
-	f.consensus[consensusIndex].Env().Send(&protocol.VerifyRequest{Ticket: push.Ticket}, verifierID)
-}
-
-func (f *fixture) releaseChunk(consensusIndex int, push *protocol.ChunkPush) {
-	f.consensus[consensusIndex].Env().Send(&protocol.VerifyRelease{ChunkReference: makeChunkKey(&push.Ticket)}, verifierID)
+	f.consensus[consensusIndex].Env().Send(&protocol.VerifyRequest{Ticket: push.Ticket, IsPushOverdue: true}, verifierID)
 }
 
 // listApprovalRecipients returns the recipient of each approval of push, after checking the approval.

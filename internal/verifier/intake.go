@@ -68,32 +68,28 @@ func (i *intake) admits(sender peer.ID) bool {
 	return !i.banned[sender] && i.pendingBytes[sender] < maxCheckBytes
 }
 
-// checkRequest calls accept if ticket is valid. A request may name a verifier of any rank.
-func (i *intake) checkRequest(sender peer.ID, ticket *protocol.ChunkTicket, accept func(isFirstStage bool)) {
-	if !i.admits(sender) {
-		return
-	}
-	checkTicket, isFirstStage := i.makeTicketCheck(ticket), false
-	i.runCheck(sender, 0, func() (err error) {
-		isFirstStage, err = checkTicket()
-		return err
-	}, func() { accept(isFirstStage) })
+// checkRequest calls accept if ticket is valid. isInBase tells whether the base stage of the chunk holds
+// the verifier, but it may be asked at any rank.
+func (i *intake) checkRequest(sender peer.ID, ticket *protocol.ChunkTicket, accept func(isInBase bool)) {
+	i.checkTicket(sender, ticket, 0, func() error { return nil }, accept)
 }
 
-// checkPush calls accept if push has a valid ticket for the verifier's first stage, and its data.
-func (i *intake) checkPush(sender peer.ID, push *protocol.ChunkPush, accept func()) {
+// checkPush is checkRequest for a ticket with its data.
+func (i *intake) checkPush(sender peer.ID, push *protocol.ChunkPush, accept func(isInBase bool)) {
+	i.checkTicket(sender, &push.Ticket, len(push.Data), func() error { return checkDataHash(&push.Ticket, push.Data) }, accept)
+}
+
+func (i *intake) checkTicket(sender peer.ID, ticket *protocol.ChunkTicket, byteCount int, checkData func() error, accept func(isInBase bool)) {
 	if !i.admits(sender) {
 		return
 	}
-	checkTicket := i.makeTicketCheck(&push.Ticket)
-	i.runCheck(sender, len(push.Data), func() error {
-		if isFirstStage, err := checkTicket(); err != nil {
+	check, isInBase := i.makeTicketCheck(ticket), false
+	i.runCheck(sender, byteCount, func() (err error) {
+		if isInBase, err = check(); err != nil {
 			return err
-		} else if !isFirstStage {
-			return fmt.Errorf("%w push at height %d: the verifier is not in the first stage", protocol.ErrInvalid, push.Ticket.Header.Height)
 		}
-		return checkDataHash(&push.Ticket, push.Data)
-	}, accept)
+		return checkData()
+	}, func() { accept(isInBase) })
 }
 
 // checkData calls accept if data belongs to the valid ticket.
@@ -122,7 +118,7 @@ func checkDataHash(ticket *protocol.ChunkTicket, data []byte) error {
 }
 
 // makeTicketCheck returns a check for use off the loop, which shares one pairing per result.
-func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (isFirstStage bool, err error) {
+func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (isInBase bool, err error) {
 	header, self := ticket.Header, i.env.Self().Index
 	key := drawKey{header.ComputeID(), ticket.Draw}
 	checkDraw := i.draws.Get(key)
@@ -143,7 +139,7 @@ func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (isFirstSt
 		if err != nil {
 			return false, err
 		}
-		return assignment.GetRank(ticket.Proof.Path.Index, self) < assignment.Stages()[0].SampleSize, nil
+		return assignment.GetRank(ticket.Proof.Path.Index, self) < assignment.GetBaseStage().SampleSize, nil
 	}
 }
 

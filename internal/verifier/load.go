@@ -4,21 +4,32 @@ import (
 	"math"
 	"time"
 
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/scheduling"
 )
 
-// sampleWeight is the weight of one verification in the moving average of their time.
-const sampleWeight = 0.25
+const (
+	// sampleWeight is the weight of one verification in the moving average of their time.
+	sampleWeight = 0.33
+	minDecayRate = 0.025
+)
 
 // loadMeter measures how fast and how busy the verifier is.
 type loadMeter struct {
 	// window is the time constant of busyShare.
-	window    time.Duration
+	window time.Duration
+	// decayRate is per window. It differs between verifiers, so that those of one slow machine are not all tried again at once.
+	decayRate float64
 	updatedAt time.Time
 	busyShare float64
 	chunkTime time.Duration
 	// startTimes holds the start of each verification in progress, oldest first.
 	startTimes []time.Time
+}
+
+func newLoadMeter(env node.Env, committee *protocol.Committee) loadMeter {
+	return loadMeter{window: 2 * scheduling.GetReportInterval(committee), decayRate: minDecayRate * (1 + 3*env.Random().Float64())}
 }
 
 // advanceClock accounts for the time until now. chunkTime decays while the verifier is idle, so that
@@ -29,7 +40,7 @@ func (m *loadMeter) advanceClock(now time.Time) {
 	if len(m.startTimes) > 0 {
 		m.busyShare += 1 - retained
 	} else {
-		m.chunkTime = time.Duration(float64(m.chunkTime) * math.Sqrt(retained))
+		m.chunkTime = time.Duration(float64(m.chunkTime) * math.Pow(retained, m.decayRate))
 	}
 }
 
@@ -52,7 +63,7 @@ func (m *loadMeter) getElapsed(now time.Time) time.Duration {
 	return max(now.Sub(m.startTimes[0]), 0) / time.Duration(len(m.startTimes))
 }
 
-// makeReport returns the load with waitingCount chunks in the queue. A verification that already takes
+// makeReport returns the load with waitingCount chunks in the queue. A verification that takes
 // longer than usual counts before it ends.
 func (m *loadMeter) makeReport(now time.Time, waitingCount int) protocol.VerifierReport {
 	m.advanceClock(now)

@@ -7,31 +7,20 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-const (
-	// The next executor is asked after a timeout that grows by half, between these bounds. An
-	// earlier one may still answer.
-	minPullTimeout = 200 * time.Millisecond
-	maxPullTimeout = 2 * time.Second
-)
-
-// pullData asks the next source of t. A task is dropped after the last one, until it is requested again.
+// pullData asks the next source of t, and another after a timeout that grows with each. An earlier one
+// may still answer. After the last source, the task waits until it is requested again.
 func (v *Verifier) pullData(t *task) {
 	t.cancelPull()
 	if len(t.sources) == 0 {
-		t.asked, t.isPullExhausted = peer.ID{}, true
-		t.cancelPull = v.env.After(maxPullTimeout, func() {
-			v.queue.remove(t)
-			v.scheduleTasks()
-		})
+		t.asked, t.isPulling, t.isPullExhausted = peer.ID{}, false, true
+		v.scheduleTasks()
 		return
 	}
 	t.asked, t.sources = t.sources[0], t.sources[1:]
 	v.pulls.Inc()
 	v.env.Send(&protocol.ChunkRequest{Height: t.getHeight(), ResultID: t.key.ResultID, ChunkIndex: t.key.ChunkIndex}, t.asked)
-	t.cancelPull = v.env.After(t.pullTimeout, func() {
-		t.pullTimeout = min(t.pullTimeout*3/2, maxPullTimeout)
-		v.pullData(t)
-	})
+	askedCount := len(v.choice.suppliers) - len(t.sources)
+	t.cancelPull = v.env.After(time.Duration(askedCount)*v.choice.interval/2, func() { v.pullData(t) })
 }
 
 func (v *Verifier) handleChunkReply(sender peer.ID, reply *protocol.ChunkReply) {

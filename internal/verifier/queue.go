@@ -1,12 +1,12 @@
 package verifier
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -22,6 +22,8 @@ const (
 	// maxSenderPulls bounds the tasks of one sender that have data or pull it, so that a sender
 	// cannot make the verifier pull faster than it verifies.
 	maxSenderPulls = 8
+	// Irregular tasks may overtake maxOvertakes times in a row, and then once per overtakeCost regular ones.
+	maxOvertakes, overtakeCost = 64, 3
 )
 
 // task is one chunk, from its valid ticket until its answer is synced.
@@ -34,17 +36,18 @@ type task struct {
 
 	data                          []byte
 	isPulling, hasData, isStarted bool
-	// isFirstStage is set by a request. A pull for such a task means that the push is late.
-	isFirstStage bool
-	// isSurplus is true from a release that left no request until the next request.
-	isSurplus bool
+	// isRegular means that the chunk was pushed within the base stage or by the preferred supplier, so that
+	// other faulty nodes cannot add such tasks.
+	isPushed, isRegular bool
+	// isPushOverdue is that of a request, and substitutes that of the push.
+	isPushOverdue bool
+	substitutes   bitmap.Bitmap
 	// isPullExhausted is true once every executor was asked, until the next request.
 	isPullExhausted bool
 	// sources holds the executors that the pull has not asked yet, and asked the last one it has.
-	sources     []peer.ID
-	asked       peer.ID
-	pullTimeout time.Duration
-	cancelPull  func()
+	sources    []peer.ID
+	asked      peer.ID
+	cancelPull func()
 }
 
 func (t *task) setData(data []byte, now time.Time) {
@@ -63,10 +66,10 @@ type taskQueue struct {
 	env node.Env
 	// tasks is in order of height.
 	tasks []*task
-	// The turn in which each role and sender last had a task started.
-	turn        int
-	roleTurns   [peer.RoleCount]int
-	senderTurns map[peer.ID]int
+	// turn counts the started tasks, and senderTurns holds the turn of the last one of each sender.
+	turn         int
+	senderTurns  map[peer.ID]int
+	overtakeDebt int
 
 	shedCount prometheus.Counter
 }
@@ -74,7 +77,7 @@ type taskQueue struct {
 func newTaskQueue(env node.Env) *taskQueue {
 	return &taskQueue{
 		env: env, senderTurns: map[peer.ID]int{},
-		shedCount: node.NewCounter(env, "remint_verifier_shed_chunks_total", "Chunks dropped as sealed, released, too old or beyond the queue's bound."),
+		shedCount: node.NewCounter(env, "remint_verifier_shed_chunks_total", "Chunks dropped as sealed, too old or beyond the queue's bound."),
 	}
 }
 
@@ -97,7 +100,7 @@ func (q *taskQueue) get(key chunkKey) *task {
 func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, sender peer.ID) *task {
 	t := q.get(key)
 	if t == nil {
-		t = &task{key: key, ticket: *ticket, addedAt: q.env.Now(), pullTimeout: minPullTimeout, cancelPull: func() {}}
+		t = &task{key: key, ticket: *ticket, addedAt: q.env.Now(), cancelPull: func() {}}
 		index := len(q.tasks)
 		for index > 0 && q.tasks[index-1].getHeight() > ticket.Header.Height {
 			index--
@@ -105,22 +108,8 @@ func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, sender peer.
 		q.tasks = slices.Insert(q.tasks, index, t)
 	}
 	t.senders, t.requestedAt = appendUnique(t.senders, sender), q.env.Now()
-	t.isSurplus = t.isSurplus && sender.Role != peer.Consensus
-	if t.isPullExhausted {
-		t.isPulling, t.isPullExhausted = false, false
-	}
+	t.isPullExhausted = false
 	return t
-}
-
-// release withdraws the request of aggregator for t, if it has not started. A task without other
-// requests is dropped, or if it was pushed, waits until no other is ready.
-func (q *taskQueue) release(t *task, aggregator peer.ID) {
-	if t.isStarted {
-		return
-	}
-	t.senders = slices.DeleteFunc(t.senders, func(id peer.ID) bool { return id == aggregator })
-	t.isSurplus = !slices.ContainsFunc(t.senders, func(id peer.ID) bool { return id.Role == peer.Consensus })
-	q.dropTasks(func(t *task) bool { return len(t.senders) == 0 })
 }
 
 func (q *taskQueue) remove(t *task) {
@@ -147,38 +136,48 @@ func (q *taskQueue) hasWaitingTask(maxHeight uint64) bool {
 
 func (q *taskQueue) countReady() (readyCount int) {
 	for _, t := range q.tasks {
-		if t.hasData && !t.isStarted && !t.isSurplus {
+		if t.hasData && !t.isStarted {
 			readyCount++
 		}
 	}
 	return readyCount
 }
 
-// takeReady marks a task with data as started and returns it, or returns nil. Surplus tasks go
-// last. The role that has waited longest goes first, within it the sender, and of that sender's
-// tasks the lowest.
+// takeReady marks a task with data as started and returns it, or returns nil. The lower height goes
+// first, but irregular tasks overtake regular ones only within a budget: honest nodes add them in
+// bursts, after a failure, and faulty ones can add them without end.
 func (q *taskQueue) takeReady() *task {
-	var best *task
-	var bestSender peer.ID
+	next, sender := q.findNext(true)
+	irregular, irregularSender := q.findNext(false)
+	switch {
+	case next == nil:
+		next, sender = irregular, irregularSender
+	case irregular != nil && irregular.getHeight() <= next.getHeight() && q.overtakeDebt < maxOvertakes*overtakeCost:
+		next, sender = irregular, irregularSender
+		q.overtakeDebt += overtakeCost
+	default:
+		q.overtakeDebt = max(q.overtakeDebt-1, 0)
+	}
+	if next != nil {
+		q.turn++
+		next.isStarted, q.senderTurns[sender] = true, q.turn
+	}
+	return next
+}
+
+// findNext returns the lowest ready task of one kind, of the sender that has waited longest, or nil.
+func (q *taskQueue) findNext(isRegular bool) (next *task, nextSender peer.ID) {
 	for _, t := range q.tasks {
-		if !t.hasData || t.isStarted {
+		if !t.hasData || t.isStarted || t.isRegular != isRegular {
 			continue
 		}
 		for _, sender := range t.senders {
-			if best == nil || best.isSurplus && !t.isSurplus || best.isSurplus == t.isSurplus && q.compareTurns(sender, bestSender) < 0 {
-				best, bestSender = t, sender
+			if next == nil || q.senderTurns[sender] < q.senderTurns[nextSender] {
+				next, nextSender = t, sender
 			}
 		}
 	}
-	if best != nil {
-		q.turn++
-		best.isStarted, q.roleTurns[bestSender.Role], q.senderTurns[bestSender] = true, q.turn, q.turn
-	}
-	return best
-}
-
-func (q *taskQueue) compareTurns(a, b peer.ID) int {
-	return cmp.Or(cmp.Compare(q.roleTurns[a.Role], q.roleTurns[b.Role]), cmp.Compare(q.senderTurns[a], q.senderTurns[b]))
+	return next, nextSender
 }
 
 // takePullable marks as pulling and returns the tasks without data that maxSenderPulls admits.
@@ -195,7 +194,7 @@ func (q *taskQueue) takePullable() (pullable []*task) {
 		}
 	}
 	for _, t := range q.tasks {
-		if !t.hasData && !t.isPulling && slices.ContainsFunc(t.senders, func(id peer.ID) bool { return activeCounts[id] < maxSenderPulls }) {
+		if !t.hasData && !t.isPulling && !t.isPullExhausted && slices.ContainsFunc(t.senders, func(id peer.ID) bool { return activeCounts[id] < maxSenderPulls }) {
 			t.isPulling, pullable = true, append(pullable, t)
 			countTask(t)
 		}

@@ -59,8 +59,8 @@ func (r *reporter) handleTick() {
 	}
 }
 
-// differsFromLast is true for another supplier, and for a delay that has doubled or halved by at least a tick.
+// differsFromLast is true for another supplier, and for a delay that has changed by half and by at least a tick.
 func (r *reporter) differsFromLast(report *protocol.VerifierReport) bool {
 	low, high := min(report.GetDelayMs(), r.last.GetDelayMs()), max(report.GetDelayMs(), r.last.GetDelayMs())
-	return report.SupplierRank != r.last.SupplierRank || high-low >= max(low, int(r.interval.Milliseconds())/scheduling.ReportsPerInterval)
+	return report.SupplierRank != r.last.SupplierRank || high-low >= max(low/2, int(r.interval.Milliseconds())/scheduling.ReportsPerInterval)
 }

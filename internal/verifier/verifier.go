@@ -2,12 +2,10 @@ package verifier
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/execution"
@@ -52,9 +50,6 @@ type Verifier struct {
 	isCheckingSeal bool
 	// relayingExecutors holds the executors whose workers may push.
 	relayingExecutors bitmap.Bitmap
-	// cancelLimiters bounds the pulls that each consensus node cancels by a release. Requests that
-	// alternate with releases would otherwise evade maxSenderPulls.
-	cancelLimiters []*rate.Limiter
 
 	chunks, transactions, challenges, pulls prometheus.Counter
 	queueTimer, verifyTimer                 node.StageTimer
@@ -68,7 +63,7 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	}
 	v := &Verifier{
 		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers, queue: newTaskQueue(env),
-		choice: newSupplierChoice(env, config.Committee), load: loadMeter{window: 5 * scheduling.GetReportInterval(config.Committee)},
+		choice: newSupplierChoice(env, config.Committee), load: newLoadMeter(env, config.Committee),
 		chunks:       node.NewCounter(env, "remint_verifier_chunks_total", "Chunks verified."),
 		transactions: node.NewCounter(env, "remint_verifier_transactions_total", "Transactions in the chunks verified."),
 		challenges:   node.NewCounter(env, "remint_verifier_challenges_total", "Chunks found wrong."),
@@ -76,16 +71,12 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 		queueTimer:   node.NewStageTimer(env, "verifier_queue"),
 		verifyTimer:  node.NewStageTimer(env, "verifier_verify"),
 	}
-	for range config.Committee.Consensus {
-		v.cancelLimiters = append(v.cancelLimiters, rate.NewLimiter(rate.Every(time.Second), maxSenderPulls))
-	}
 	v.reporter = startReporter(env, config.Committee, v.makeReport)
 	v.intake = newIntake(env, config.Committee, v.choice.recordInvalidMessage)
 	node.Handle(env, v.handlePush, peer.Executor)
 	node.Handle(env, v.handleRelayOffer, peer.Executor)
 	node.Handle(env, v.handleRelayedPush, peer.Worker)
 	node.Handle(env, v.handleRequest, peer.Consensus)
-	node.Handle(env, v.handleRelease, peer.Consensus)
 	node.Handle(env, v.handleChunkReply, peer.Executor)
 	return v, nil
 }
@@ -99,12 +90,14 @@ func (v *Verifier) makeReport() protocol.VerifierReport {
 func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 	key := makeChunkKey(&push.Ticket)
 	v.dropSealedTasks(sender, &push.Seal)
-	if t := v.queue.get(key); v.answers.get(key) != nil || t != nil && t.hasData {
+	if t := v.queue.get(key); v.answers.get(key) != nil || t != nil && t.isPushed {
 		return
 	}
-	v.intake.checkPush(sender, push, func() {
+	v.intake.checkPush(sender, push, func(isInBase bool) {
 		if v.choice.lastPusher = sender.Index; v.answers.get(key) == nil {
-			v.queue.add(key, &push.Ticket, sender).setData(push.Data, v.env.Now())
+			t := v.queue.add(key, &push.Ticket, sender)
+			t.isPushed, t.isRegular, t.substitutes = true, isInBase || sender == v.choice.getPreferred(), push.Substitutes
+			t.setData(push.Data, v.env.Now())
 			v.scheduleTasks()
 		}
 	})
@@ -130,30 +123,13 @@ func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest
 	if v.repeatAnswer(key, sender) {
 		return
 	}
-	v.env.Send(&protocol.VerifyAcknowledgement{ChunkReference: key}, sender)
-	v.intake.checkRequest(sender, &request.Ticket, func(isFirstStage bool) {
-		if v.repeatAnswer(key, sender) {
-			return
+	v.intake.checkRequest(sender, &request.Ticket, func(isInBase bool) {
+		if !v.repeatAnswer(key, sender) {
+			t := v.queue.add(key, &request.Ticket, sender)
+			t.isPushOverdue = t.isPushOverdue || isInBase && request.IsPushOverdue
+			v.scheduleTasks()
 		}
-		if isFirstStage && v.queue.get(key) == nil {
-			v.choice.recordMissingPush(request.Ticket.Header.TimeMs)
-		}
-		v.queue.add(key, &request.Ticket, sender).isFirstStage = isFirstStage
-		v.scheduleTasks()
 	})
-}
-
-// handleRelease heeds only a node that awaits the chunk. Any other's request overrides it.
-func (v *Verifier) handleRelease(sender peer.ID, release *protocol.VerifyRelease) {
-	t := v.queue.get(release.ChunkReference)
-	if t == nil || !slices.Contains(listRecipients(v.config.Committee, t.getHeight(), t.senders), sender) {
-		return
-	}
-	cancelsPull := t.isPulling && !t.isStarted && slices.Equal(t.senders, []peer.ID{sender})
-	if !cancelsPull || v.cancelLimiters[sender.Index].AllowN(v.env.Now(), 1) {
-		v.queue.release(t, sender)
-		v.scheduleTasks()
-	}
 }
 
 func (v *Verifier) repeatAnswer(key chunkKey, requester peer.ID) bool {
@@ -175,14 +151,15 @@ func (v *Verifier) scheduleTasks() {
 		v.runTask(t)
 	}
 	for _, t := range v.queue.takePullable() {
-		t.sources = v.choice.listSources(t.isFirstStage)
+		t.sources = v.choice.listSources(t.isPushOverdue)
 		v.pullData(t)
 	}
 }
 
 func (v *Verifier) runTask(t *task) {
 	v.runningCount++
-	v.load.startVerification(v.env.Now())
+	startedAt := v.env.Now()
+	v.load.startVerification(startedAt)
 	v.queueTimer.Observe(v.env.Now().Sub(t.readyAt))
 	v.env.Logger().Debug("verifying a chunk", "height", t.getHeight(), "chunk", t.key.ChunkIndex, "senders", t.senders,
 		"pulled_from", t.asked, "data_wait", t.readyAt.Sub(t.addedAt), "queue_wait", v.env.Now().Sub(t.readyAt))
@@ -192,6 +169,7 @@ func (v *Verifier) runTask(t *task) {
 		answer = v.computeAnswer(t.key, &t.ticket, t.data)
 	}, func() {
 		t.data = nil
+		v.verifyTimer.Observe(v.env.Now().Sub(startedAt))
 		v.load.finishVerification(v.env.Now())
 		releaseSlot := sync.OnceFunc(func() {
 			v.runningCount--
@@ -200,7 +178,10 @@ func (v *Verifier) runTask(t *task) {
 		cancelTimer := v.env.After(maxSyncWait, releaseSlot)
 		v.answers.add(t.key, answer, func() {
 			v.queue.remove(t)
-			v.env.Send(answer, listRecipients(v.config.Committee, t.getHeight(), t.senders)...)
+			v.env.Send(answer, listRecipients(v.config.Committee, t.getHeight(), t.substitutes, t.senders)...)
+			if t.isPushOverdue && !t.isPushed {
+				v.choice.recordMissingPush(t.ticket.Header.TimeMs)
+			}
 			cancelTimer()
 			releaseSlot()
 			v.scheduleTasks()
@@ -210,9 +191,8 @@ func (v *Verifier) runTask(t *task) {
 
 // computeAnswer runs off the loop.
 func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, data []byte) node.Message {
-	committee, self, startedAt := v.config.Committee, v.env.Self().Index, v.env.Now()
+	committee, self := v.config.Committee, v.env.Self().Index
 	workDigest, err := v.verifyChunk(committee, &ticket.Header, &ticket.Proof.Chunk, data)
-	v.verifyTimer.Observe(v.env.Now().Sub(startedAt))
 	v.chunks.Inc()
 	if decoded := new(protocol.ChunkData); wire.Decode(data, decoded) == nil {
 		v.transactions.Add(float64(len(protocol.ListTransactions(decoded.Batches))))
@@ -235,8 +215,8 @@ func signApproval(config Config, height uint64, key chunkKey, tag protocol.Hash)
 }
 
 // listRecipients returns the first aggregators of height and the other consensus nodes in senders.
-func listRecipients(committee *protocol.Committee, height uint64, senders []peer.ID) []peer.ID {
-	recipients := committee.ListAggregators(height, 0)
+func listRecipients(committee *protocol.Committee, height uint64, substitutes bitmap.Bitmap, senders []peer.ID) []peer.ID {
+	recipients := scheduling.ListFirstAggregators(committee, height, substitutes)
 	for _, sender := range senders {
 		if sender.Role == peer.Consensus {
 			recipients = appendUnique(recipients, sender)

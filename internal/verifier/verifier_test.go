@@ -74,7 +74,6 @@ func TestInvalidPushIsIgnoredAndChangesSupplier(t *testing.T) {
 		"draw":        func(f *fixture, push *protocol.ChunkPush) { push.Ticket.Draw = f.makePush(2, true).Ticket.Draw },
 		"chunk":       func(_ *fixture, push *protocol.ChunkPush) { push.Ticket.Proof.Chunk.EndRoot[0]++ },
 		"chunk index": func(_ *fixture, push *protocol.ChunkPush) { push.Ticket.Proof.Path.Index++ },
-		"sample":      func(f *fixture, push *protocol.ChunkPush) { *push = *f.makePush(1, false) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, widenableCount, simulation.Options{})
@@ -132,56 +131,54 @@ func TestLowestHeightIsVerifiedFirst(t *testing.T) {
 	f.requireVerified(7, 8, 9)
 }
 
-func TestReplayedRequestsDoNotStarvePushes(t *testing.T) {
-	f := newFixture(t, widenableCount, simulation.Options{})
-	release := f.holdVerification()
-	for height := range uint64(20) {
-		f.requestChunk(0, f.makePush(height+1, false))
+func TestIrregularTasksOvertakePushesOnlyWithinTheBudget(t *testing.T) {
+	f := newFixture(t, 4, simulation.Options{})
+	queue, taskCount := f.verifier.queue, 0
+	addTask := func(height uint64, sender peer.ID) *task {
+		taskCount++
+		added := queue.add(chunkKey{ChunkIndex: taskCount}, &protocol.ChunkTicket{Header: protocol.ResultHeader{Height: height}}, sender)
+		added.setData(nil, f.world.Now())
+		return added
 	}
-	f.pushChunk(f.makePush(100, true))
-	f.runFor(100 * time.Millisecond)
-	release()
-	f.runFor(time.Second)
-	if index := slices.Index(f.verifiedHeights, 100); index < 0 || index > 2 || len(f.verifiedHeights) != 21 {
-		t.Fatalf("verified heights %v, expected all 21 with 100 among the first 3", f.verifiedHeights)
+	// Faulty nodes always have a task of a lower height waiting.
+	countRegularTurns := func(turnCount int) (regularCount int) {
+		for turn := range turnCount {
+			addTask(1, f.consensus[turn%len(f.consensus)].ID())
+			addTask(2, f.executors[0].ID()).isRegular = true
+			if queue.takeReady().isRegular {
+				regularCount++
+			}
+		}
+		return regularCount
+	}
+	if inBurst, afterBurst := countRegularTurns(maxOvertakes), countRegularTurns(100); inBurst != 0 || afterBurst != 75 {
+		t.Fatalf("pushes had %d turns in the burst and %d of the next 100, expected 0 and 75", inBurst, afterBurst)
 	}
 }
 
-func TestReleasedChunkYieldsUntilRequested(t *testing.T) {
-	f := newFixture(t, widenableCount, simulation.Options{})
-	resume := f.holdVerification()
-	running, surplus, requestedAgain, widened := f.makePush(1, true), f.makePush(2, true), f.makePush(3, true), f.makePush(4, false)
-	for _, push := range []*protocol.ChunkPush{running, surplus, requestedAgain, f.makePush(5, true)} {
-		f.pushChunk(push)
-		f.runFor(20 * time.Millisecond)
-	}
-	for _, push := range []*protocol.ChunkPush{surplus, requestedAgain, widened} {
-		f.requestChunk(0, push)
-		f.runFor(20 * time.Millisecond)
-		f.releaseChunk(0, push)
-		f.runFor(20 * time.Millisecond)
-	}
-	f.requestChunk(1, requestedAgain)
-	f.runFor(20 * time.Millisecond)
-	resume()
-	f.runFor(time.Second)
-	f.requireVerified(1, 3, 5, 2)
-}
-
-func TestRepeatedReleasesCauseBoundedPulls(t *testing.T) {
+func TestOnlyThePreferredSupplierAddsRegularTasksBeyondTheBaseStage(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
 	f.holdVerification()
-	push := f.makePush(1, false)
-	f.sent = nil
-	for range 5 * maxSenderPulls {
-		f.requestChunk(0, push)
-		f.runFor(10 * time.Millisecond)
-		f.releaseChunk(0, push)
-		f.runFor(10 * time.Millisecond)
+	for rank, expected := range []bool{true, false} {
+		push := f.makePush(uint64(rank+1), false)
+		f.executors[f.verifier.choice.suppliers[rank]].Env().Send(push, verifierID)
+		if f.runFor(50 * time.Millisecond); f.verifier.queue.get(makeChunkKey(&push.Ticket)).isRegular != expected {
+			t.Errorf("the push of the supplier at rank %d has isRegular=%t", rank, !expected)
+		}
 	}
-	pulls := slices.DeleteFunc(listSent[*protocol.ChunkRequest](f), func(request *protocol.ChunkRequest) bool { return request.Height == 0 })
-	if len(pulls) != maxSenderPulls+1 {
-		t.Fatalf("%d pulls without a verification, expected %d", len(pulls), maxSenderPulls+1)
+}
+
+func TestReportShowsSpeedAndQueue(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{MaxWorkDelay: 400 * time.Millisecond})
+	for height := range uint64(20) {
+		f.pushChunk(f.makePush(height+1, true))
+	}
+	// A verification takes 200 ms on average.
+	if f.runFor(time.Second); f.report.ChunkMs < 50 || f.report.QueueMs < 5*f.report.ChunkMs || f.report.BusyPercent < 60 {
+		t.Errorf("report=%+v, expected a slow, busy verifier with a queue", f.report)
+	}
+	if f.runFor(3 * time.Minute); f.report.GetDelayMs() > 10 || f.report.BusyPercent > 0 {
+		t.Errorf("report=%+v, expected an idle verifier that is tried again", f.report)
 	}
 }
 

@@ -1,7 +1,6 @@
 package sealing
 
 import (
-	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -72,7 +71,7 @@ func (s *Sealer) verifyNextOffer(resultID protocol.Hash) {
 			case err != nil:
 				s.markFaulty(next.sender, err.Error())
 			case verified.IsComplete():
-				s.acceptApproved(resultID, verified, next.Late)
+				s.acceptApproved(resultID, verified)
 			case c != nil:
 				c.partial = verified
 			}
@@ -89,8 +88,8 @@ func (q *offerQueue) removeFirst(resultID protocol.Hash) {
 	q.waiting[resultID] = q.waiting[resultID][1:]
 }
 
-// acceptApproved records the verified approved result with resultID. late is approvedNotice.Late.
-func (s *Sealer) acceptApproved(resultID protocol.Hash, approved *protocol.ApprovedResult, late bitmap.Bitmap) {
+// acceptApproved records the verified approved result with resultID.
+func (s *Sealer) acceptApproved(resultID protocol.Hash, approved *protocol.ApprovedResult) {
 	height := approved.Result.Header.Height
 	if !s.needsApprovals(height, resultID) {
 		return
@@ -99,7 +98,6 @@ func (s *Sealer) acceptApproved(resultID protocol.Hash, approved *protocol.Appro
 	c := state.addCandidate(resultID, &approved.Result)
 	c.approved, c.approvedAt = approved, s.env.Now()
 	s.advanceHeights()
-	s.silence.recordApprovers(approved, late)
 	// No draw limits the number of results without chunks, so only a live one is kept.
 	if len(c.result.Chunks) == 0 && !c.live && !c.voted {
 		c.approved = nil

@@ -4,59 +4,35 @@ import (
 	"slices"
 	"time"
 
-	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/consensus/aggregation"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
 
-const (
-	// minAuditDelay is the least time for which late approvals and the work digests are awaited.
-	minAuditDelay = 1500 * time.Millisecond
-	// evidenceRepeatDelay gives peers time to decide the challenge that evidence depends on.
-	evidenceRepeatDelay = 3 * time.Second
-)
+// evidenceRepeatDelay gives peers time to decide the challenge that evidence depends on.
+const evidenceRepeatDelay = 3 * time.Second
 
-func (a *aggregator) handleWorkReveal(_ peer.ID, reveal *protocol.WorkReveal) {
-	// The order of iteration has no effect, because each aggregation is matched by itself.
-	for _, target := range a.aggregations {
-		result := &target.candidate.result
-		if result.Header.Height == reveal.Height && target.workDigests == nil &&
-			slices.EqualFunc(result.Chunks, reveal.WorkDigests, func(chunk protocol.Chunk, digest protocol.Hash) bool {
-				return chunk.WorkHash == protocol.HashWorkDigest(digest)
-			}) {
-			target.workDigests = reveal.WorkDigests
-		}
+// AuditTags publishes the wrong tags among approvals. Only their signatures are verified.
+func (s schedulerAccess) AuditTags(ticket *protocol.ChunkTicket, workDigest protocol.Hash, approvals []aggregation.Approval) {
+	resultID, evidence := ticket.Header.ComputeID(), &tagEvidence{Header: ticket.Header, Proof: ticket.Proof, WorkDigest: workDigest}
+	for _, approval := range approvals {
+		evidence.Tags = append(evidence.Tags, signedTag{Tag: approval.Tag, Signer: protocol.NodeSignature{Index: approval.Verifier, Signature: approval.TagSignature}})
 	}
-}
-
-// scheduleAudit ends an aggregation whose height is sealed or whose result is refuted.
-func (a *aggregation) scheduleAudit() {
-	if !a.auditScheduled {
-		a.auditScheduled = true
-		a.sealer.env.After(max(minAuditDelay, 3*a.sealer.aggregator.latencies.getTimeout()), a.auditApprovals)
+	wrong := s.challenges.selectWrongTags(resultID, evidence)
+	if len(wrong) == 0 {
+		return
 	}
-}
-
-// auditApprovals verifies the tag signatures, scores the verifiers and publishes any evidence.
-func (a *aggregation) auditApprovals() {
-	s := a.sealer
-	delete(s.aggregator.aggregations, a.candidate.id)
-	tags := make([][]signedTag, len(a.chunks))
-	for chunkIndex, chunk := range a.chunks {
-		for _, received := range chunk.received {
-			signer := protocol.NodeSignature{Index: received.verifier, Signature: received.approval.TagSignature}
-			tags[chunkIndex] = append(tags[chunkIndex], signedTag{Tag: received.approval.Tag, Signer: signer})
+	s.env.Go(func() { evidence.Tags = selectSignedTags(s.committee, resultID, ticket.Proof.Path.Index, wrong) }, func() {
+		for _, tag := range wrong {
+			if !slices.Contains(evidence.Tags, tag) {
+				s.markFaulty(peer.ID{Role: peer.Verifier, Index: tag.Signer.Index}, "invalid tag signature")
+			}
 		}
-	}
-	s.env.Go(func() {
-		for chunkIndex := range tags {
-			tags[chunkIndex] = selectSignedTags(s.committee, a.candidate.id, chunkIndex, tags[chunkIndex])
-		}
-	}, func() {
-		for chunkIndex := range a.chunks {
-			a.scoreVerifiers(chunkIndex, tags[chunkIndex])
-			a.publishEvidence(chunkIndex, tags[chunkIndex])
+		if len(evidence.Tags) > 0 {
+			s.challenges.convictTagSigners(evidence.Tags)
+			s.env.Send(evidence, s.peers...)
+			s.env.After(evidenceRepeatDelay, func() { s.env.Send(evidence, s.peers...) })
 		}
 	})
 }
@@ -78,44 +54,6 @@ func selectSignedTags(committee *protocol.Committee, resultID protocol.Hash, chu
 		}
 	}
 	return selected
-}
-
-// scoreVerifiers scores the first sample and the probes of a chunk. The chunk must have passed here,
-// or elsewhere with half of the first sample heard here. Otherwise the misses say nothing about the
-// verifiers, because the data may have been wrong or withheld, or this node disconnected.
-func (a *aggregation) scoreVerifiers(chunkIndex int, tags []signedTag) {
-	if !a.chunks[chunkIndex].passed && (a.candidate.approved == nil || 2*len(tags) < a.assignment.Stages()[0].SampleSize) {
-		return
-	}
-	var answered bitmap.Bitmap
-	for _, tag := range tags {
-		answered.Set(tag.Signer.Index)
-	}
-	verifiers := a.assignment.GetSample(chunkIndex, 0)
-	for verifier := range a.probes.All() {
-		if a.getProbeChunk(verifier) == chunkIndex {
-			verifiers = append(verifiers, verifier)
-		}
-	}
-	for _, verifier := range verifiers {
-		if silence := a.sealer.silence; answered.Has(verifier) || a.chunks[chunkIndex].replaced.Has(verifier) || !silence.isExcusable(verifier) {
-			silence.recordOutcome(verifier, answered.Has(verifier))
-		}
-	}
-}
-
-func (a *aggregation) publishEvidence(chunkIndex int, tags []signedTag) {
-	s := a.sealer
-	evidence := &tagEvidence{Header: a.candidate.result.Header, Proof: a.tickets[chunkIndex].Proof, Tags: tags}
-	if a.workDigests != nil {
-		evidence.WorkDigest = a.workDigests[chunkIndex]
-	}
-	if evidence.Tags = s.challenges.selectWrongTags(a.candidate.id, evidence); len(evidence.Tags) == 0 {
-		return
-	}
-	s.challenges.convictTagSigners(evidence.Tags)
-	s.env.Send(evidence, s.peers...)
-	s.env.After(evidenceRepeatDelay, func() { s.env.Send(evidence, s.peers...) })
 }
 
 // selectWrongTags returns the tags of evidence that convict a new verifier if they are signed.

@@ -9,7 +9,6 @@ import (
 	"github.com/remint/remint/internal/cputime"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/protocol"
 )
 
 var fullSize = networkOptions{consensusCount: 64, executorCount: 10, verifierCount: 546}
@@ -64,7 +63,7 @@ func BenchmarkHeight(b *testing.B) {
 			for b.Loop() {
 				n.finalizeBlock(chunkCount)
 				n.waitUntilSealed()
-				n.world.RunFor(2 * minAuditDelay)
+				n.world.RunFor(3 * time.Second)
 				for _, env := range envs {
 					role := "voter"
 					if slices.Contains(n.committee.ListAggregators(n.getTip().Height, 0), env.Self()) {
@@ -78,50 +77,6 @@ func BenchmarkHeight(b *testing.B) {
 			for unit, values := range samples {
 				slices.Sort(values)
 				b.ReportMetric(values[len(values)/2], unit)
-			}
-		})
-	}
-}
-
-// BenchmarkOutage logs, for each second of virtual time at full size and 200 chunks/s, how sealing
-// responds when 1/divisor of the verifiers and consensus nodes stops, and unsuppliedCount verifiers
-// get no pushes for a second, as after the loss of their executors. Run it with -benchtime 1x.
-func BenchmarkOutage(b *testing.B) {
-	const chunkCount, blocksPerSecond, warmupSeconds, outageSeconds = 20, int(time.Second / blockInterval), 3, 6
-	for _, outage := range []struct{ divisor, unsuppliedCount int }{{10, 0}, {10, 110}, {3, 0}} {
-		divisor := outage.divisor
-		b.Run(fmt.Sprintf("divisor=%d,unsupplied=%d", divisor, outage.unsuppliedCount), func(b *testing.B) {
-			n := newTestNetwork(b, fullSize)
-			n.runBlocks(warmupSeconds*blocksPerSecond, chunkCount)
-			n.breakVerifiers(silentVerifier, (len(n.committee.Verifiers)-1)/divisor)
-			for _, index := range n.world.Random().Perm(len(n.nodes))[:len(n.nodes)/divisor] {
-				n.nodes[index].Crash()
-			}
-			n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
-				return !isType[*protocol.ChunkPush](message) || to.Index >= outage.unsuppliedCount
-			})
-			n.world.After(time.Second, func() { n.world.SetFilter(nil) })
-			var executionCounts []int
-			for range outageSeconds {
-				n.verifiers.executionCount = 0
-				n.runBlocks(blocksPerSecond, chunkCount)
-				executionCounts = append(executionCounts, n.verifiers.executionCount)
-			}
-			n.waitUntilSealed()
-			for second, executionCount := range executionCounts {
-				var maxLatency, maxGap time.Duration
-				firstHeight := (warmupSeconds+second)*blocksPerSecond + 1
-				for height := firstHeight; height < firstHeight+blocksPerSecond; height++ {
-					maxLatency = max(maxLatency, n.sealTimes[height].Sub(time.UnixMilli(int64(n.blocks[height].Header.TimeMs))))
-				}
-				for height := 2; height < len(n.sealTimes); height++ {
-					if int(n.sealTimes[height].Sub(n.sealTimes[0])/time.Second) == warmupSeconds+second {
-						maxGap = max(maxGap, n.sealTimes[height].Sub(n.sealTimes[height-1]))
-					}
-				}
-				b.Logf("second %d: finalized to sealed <= %d ms, gap <= %d ms, %d executions per chunk, %d demoted at its end", second+1,
-					maxLatency.Milliseconds(), maxGap.Milliseconds(), executionCount/blocksPerSecond/chunkCount,
-					n.blocks[firstHeight+blocksPerSecond-1].Header.Standing.Demoted.Count())
 			}
 		})
 	}

@@ -173,8 +173,6 @@ func (s *Sealer) refuteResult(height uint64, key chunkKey) {
 	if c := state.findCandidate(key.resultID); c != nil {
 		s.convictSigners(c)
 	}
-	if refuted := s.aggregator.aggregations[key.resultID]; refuted != nil {
-		refuted.scheduleAudit()
-	}
+	s.aggregator.ScheduleAudit(key.resultID)
 	s.advanceHeights()
 }

@@ -84,19 +84,3 @@ func TestNoticeWithoutChunksIsInvalidAfterPartialResult(t *testing.T) {
 		t.Fatalf("faulty=%v, expected %s", voter.faulty, sender.ID())
 	}
 }
-
-func TestEarlySumsCauseNoAbsences(t *testing.T) {
-	t.Parallel()
-	n, voterIndex := startPartialHeight(t)
-	notices := recordMessages[*approvedNotice](n)
-	n.world.SetFilter(nil)
-	n.waitUntilSealed()
-	if !slices.ContainsFunc(*notices, func(sent sentMessage[*approvedNotice]) bool { return sent.message.Late.Count() > 0 }) {
-		t.Fatal("no notice has a late verifier, expected at least one")
-	}
-	for verifier, record := range n.sealers[voterIndex].silence.verifiers {
-		if record.absenceCount > 1 {
-			t.Errorf("verifier %d: absenceCount=%d, expected at most 1, from the last chunk", verifier, record.absenceCount)
-		}
-	}
-}

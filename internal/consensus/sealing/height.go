@@ -31,7 +31,6 @@ type heightState struct {
 	votes     map[int]*sealVote
 	combining bool
 	seal      *thresholdSeal
-	intake    aggregationIntake
 	// storedKeys holds the keys to delete when the height is sealed.
 	storedKeys [][]byte
 }

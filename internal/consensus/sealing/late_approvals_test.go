@@ -30,7 +30,7 @@ func (e lateApprovalEnv) Register(route node.Route) {
 	e.Env.Register(route)
 }
 
-// The delays span the timeouts of reminders, acknowledgements, work and later rounds of aggregators.
+// The delays span the timeouts of stragglers, overdue waves, repeats and later rounds of aggregators.
 func TestEveryOrderOfApprovalsAndTimeoutsSeals(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

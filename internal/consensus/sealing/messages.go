@@ -1,7 +1,6 @@
 package sealing
 
 import (
-	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
@@ -15,9 +14,6 @@ const maxMessageVotes = 256
 // An aggregator first sends its neighbors partial ones, which they verify while it waits for the rest.
 type approvedNotice struct {
 	Approved protocol.ApprovedResult
-	// Late holds the verifiers that are missing from a sum only because it was formed early. It is
-	// unproven, so it can only clear absences.
-	Late bitmap.Bitmap
 }
 
 // Spec implements node.Message. The notice is on the critical path and usually about 6 KB.
@@ -26,10 +22,7 @@ func (*approvedNotice) Spec() node.MessageSpec {
 }
 
 // Code implements wire.Coder.
-func (m *approvedNotice) Code(c *wire.Codec) {
-	m.Approved.Code(c)
-	m.Late.Code(c)
-}
+func (m *approvedNotice) Code(c *wire.Codec) { m.Approved.Code(c) }
 
 // sealVote carries the sender's share of a seal.
 type sealVote struct {
@@ -89,17 +82,6 @@ func (*decisionVotes) Spec() node.MessageSpec { return node.MessageSpec{Type: 98
 
 // Code implements wire.Coder.
 func (m *decisionVotes) Code(c *wire.Codec) { wire.List(c, &m.Votes, maxMessageVotes) }
-
-// silenceNotice carries the sender's silence report.
-type silenceNotice struct {
-	Report protocol.SilenceReport
-}
-
-// Spec implements node.Message.
-func (*silenceNotice) Spec() node.MessageSpec { return node.MessageSpec{Type: 99, MaxBytes: 1 << 10} }
-
-// Code implements wire.Coder.
-func (m *silenceNotice) Code(c *wire.Codec) { m.Report.Code(c) }
 
 // signedTag is the tag of a verifier's approval.
 type signedTag struct {

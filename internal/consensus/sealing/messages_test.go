@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/consensus/demotion"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -17,7 +18,7 @@ import (
 // listHandledMessages returns a zero value of each message that a Sealer handles.
 func listHandledMessages() []node.Message {
 	return []node.Message{
-		&approvedNotice{}, &sealVote{}, &sealStatus{}, &decisionVotes{}, &silenceNotice{}, &tagEvidence{},
+		&approvedNotice{}, &sealVote{}, &sealStatus{}, &decisionVotes{}, &demotion.Notice{}, &tagEvidence{},
 		&protocol.SignedResult{}, &protocol.DrawNotice{}, &protocol.Approval{}, &protocol.Challenge{}, &protocol.WorkReveal{},
 		&protocol.MissingBatch{}, &protocol.BatchReply{}, &protocol.SealRequest{}, &protocol.SealRecords{},
 	}

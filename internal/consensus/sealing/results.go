@@ -50,7 +50,7 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 	slices.SortFunc(c.signatures, func(a, b protocol.NodeSignature) int { return cmp.Compare(a.Index, b.Index) })
 	if len(c.signatures) >= s.committee.GetResultQuorum() && !c.shared {
 		s.advanceHeights()
-		s.aggregator.startAggregations(state)
+		s.aggregator.StartAggregations(state.height)
 	}
 }
 

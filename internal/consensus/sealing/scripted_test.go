@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/scheduling"
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -19,6 +20,8 @@ const (
 	verifyTime = 70 * time.Millisecond
 	busyTime   = 500 * time.Millisecond
 )
+
+var scriptedPlan = protocol.VerificationPlan{SpareCount: scheduling.MaxSpareCount, DelayMs: uint16(verifyTime / time.Millisecond)}
 
 // scriptedResult is a result whose chunks are correct if the first byte of their data is 0.
 type scriptedResult struct {
@@ -136,7 +139,7 @@ func (e *scriptedExecutors) scheduleRepeat(env node.Env, r *scriptedResult, sign
 }
 
 func (r *scriptedResult) makeDrawNotice() *protocol.DrawNotice {
-	return &protocol.DrawNotice{Height: r.result.Header.Height, ResultID: r.id, Draw: *r.draw}
+	return &protocol.DrawNotice{Height: r.result.Header.Height, ResultID: r.id, Draw: *r.draw, Plan: scriptedPlan}
 }
 
 func (e *scriptedExecutors) handleShare(sender peer.ID, share *protocol.DrawShare) {
@@ -152,7 +155,7 @@ func (e *scriptedExecutors) handleShare(sender peer.ID, share *protocol.DrawShar
 	e.getEnv().Send(r.makeDrawNotice(), committee.ListAggregators(share.Height, 0)...)
 	assignment := committee.AssignVerifiers(&r.result.Header, draw)
 	for chunkIndex, ticket := range r.result.MakeTickets(draw) {
-		for _, verifier := range assignment.GetSample(chunkIndex, 0) {
+		for _, verifier := range scheduling.ListPlanned(assignment, chunkIndex, &scriptedPlan) {
 			e.getEnv().Send(&protocol.ChunkPush{Ticket: ticket}, peer.ID{Role: peer.Verifier, Index: verifier})
 		}
 	}
@@ -176,9 +179,8 @@ const (
 	// colludingVerifier approves wrong chunks too.
 	colludingVerifier
 	falseChallengeVerifier
-	// busyVerifier answers busyTime late, and stallingVerifier only acknowledges.
+	// busyVerifier answers busyTime late.
 	busyVerifier
-	stallingVerifier
 )
 
 // scriptedVerifiers plays all verifiers, which have unlimited cores.
@@ -231,7 +233,9 @@ func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTa
 		if isRequest {
 			delay += 2 * oneWayDelay // The verifier pulls the data.
 		}
-		delay += map[verifierBehavior]time.Duration{busyVerifier: busyTime, stallingVerifier: time.Hour}[v.behaviors[env.Self().Index]]
+		if v.behaviors[env.Self().Index] == busyVerifier {
+			delay += busyTime
+		}
 		env.After(delay, func() {
 			task.answer = v.computeAnswer(env.Self().Index, ticket)
 			for index := range task.recipients.All() {
@@ -243,7 +247,6 @@ func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTa
 		env.Send(task.answer, sender)
 	} else if isRequest {
 		task.recipients.Set(sender.Index)
-		env.Send(&protocol.VerifyAcknowledgement{ChunkReference: protocol.ChunkReference{ResultID: key.resultID, ChunkIndex: key.chunkIndex}}, sender)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/consensus/aggregation"
+	"github.com/remint/remint/internal/consensus/demotion"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -78,8 +80,8 @@ type Sealer struct {
 
 	offers     offerQueue
 	recovery   recovery
-	aggregator *aggregator
-	silence    *silenceTracker
+	aggregator *aggregation.Aggregator
+	silence    *demotion.Tracker
 	decisions  *decisionPool
 	challenges *challengeQueue
 }
@@ -111,7 +113,8 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		recovery:  recovery{peerHeights: map[peer.ID]uint64{}},
 	}
 	s.abstentions, s.unsealedAttempts = make([]uint64, len(committee.Consensus)), map[int]int{}
-	s.aggregator, s.silence, s.decisions = newAggregator(s), newSilenceTracker(s), newDecisionPool(s)
+	s.silence = demotion.New(env, demotion.Config{Committee: committee, PublishReport: schedulerAccess{s}.publishReport, MarkFaulty: s.markFaulty}, &s.tip)
+	s.aggregator, s.decisions = aggregation.New(env, committee, schedulerAccess{s}, s.silence), newDecisionPool(s)
 	startBatchSearcher(s)
 	s.challenges = newChallengeQueue(s)
 	if err := s.loadState(); err != nil {
@@ -153,7 +156,7 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 	}
 	s.refundPeriodically()
 	s.decisions.pruneBallots()
-	s.silence.handleFinalized(block)
+	s.silence.HandleFinalized(block)
 	s.advanceHeights()
 	if s.tip.Standing.SealedHeight > s.getSealedHeight() {
 		s.requestSeals()
@@ -175,7 +178,7 @@ func (s *Sealer) ListDecisions() []protocol.CertifiedDecision { return s.decisio
 
 // ListSilenceReports returns nil, or a quorum of reports that changes Demoted in a child of parent.
 func (s *Sealer) ListSilenceReports(parent *protocol.BlockHeader) []protocol.SilenceReport {
-	return s.silence.listReports(parent)
+	return s.silence.ListReports(parent)
 }
 
 func (s *Sealer) getSealedHeight() uint64 { return s.seal.Header.Height }
@@ -189,7 +192,9 @@ func (s *Sealer) markFaulty(id peer.ID, reason string) {
 
 func (s *Sealer) handleTick() {
 	s.retryStalledHeights()
-	s.aggregator.joinLaterRounds()
+	s.aggregator.JoinLaterRounds()
 	s.decisions.resendVotes()
-	s.silence.broadcastReport()
+	if s.started {
+		s.silence.BroadcastReport()
+	}
 }

@@ -32,7 +32,7 @@ func TestNormalPathNeedsNoRetry(t *testing.T) {
 	standing := n.getTip().Standing
 	expectSet(t, "demoted or convicted nodes", standing.Demoted.Union(standing.ConvictedExecutors).Union(standing.ConvictedVerifiers))
 	for index, sealer := range n.sealers {
-		if len(sealer.heights) > 1 || len(sealer.aggregator.aggregations) > 0 || len(sealer.offers.waiting) > 0 {
+		if len(sealer.heights) > 1 || sealer.aggregator.CountRetained() > 0 || len(sealer.offers.waiting) > 0 {
 			t.Errorf("node %d retains the state of sealed heights", index)
 		}
 	}

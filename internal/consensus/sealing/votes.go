@@ -113,7 +113,7 @@ func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
 			s.convictSigners(c)
 		}
 	}
-	s.aggregator.closeHeight(state)
+	s.aggregator.HandleSealed(state.height)
 	if s.config.OnSeal != nil {
 		s.config.OnSeal(record)
 	}

@@ -1,14 +1,16 @@
 package sealing
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/consensus/demotion"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/sampling"
+	"github.com/remint/remint/internal/scheduling"
 )
 
 // breakVerifiers gives behavior to count random verifiers and returns them.
@@ -20,7 +22,7 @@ func (n *testNetwork) breakVerifiers(behavior verifierBehavior, count int) []int
 
 func TestWideningSealsWithThirdFaulty(t *testing.T) {
 	t.Parallel()
-	for _, behavior := range []verifierBehavior{silentVerifier, stallingVerifier, invalidSignatureVerifier} {
+	for _, behavior := range []verifierBehavior{silentVerifier, invalidSignatureVerifier} {
 		n := newTestNetwork(t, networkOptions{verifierCount: 546})
 		broken := bitmap.New(n.breakVerifiers(behavior, 181)...)
 		n.finalizeBlock(2)
@@ -38,16 +40,18 @@ func TestWithheldWrongChunkIsNeverSealed(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{verifierCount: 76})
 	n.breakVerifiers(silentVerifier, 76)
-	n.breakVerifiers(colludingVerifier, 25)
+	colluding, approvals := n.breakVerifiers(colludingVerifier, 25), recordMessages[*protocol.Approval](n)
 	n.executors.honest = nil
 	n.finalizeBlock(1)
 	wrong := n.executors.makeResult(1, 1)
 	n.executors.signResult(wrong, 0, 1, 2, 3)
 	n.world.RunFor(testTimeout)
 	n.expectSealedHeight(0)
-	if chunk := n.sealers[1].aggregator.aggregations[wrong.id].chunks[0]; len(chunk.received) != 25 || chunk.passed {
-		t.Fatalf("%d approvals and passed=%t, expected 25 and false", len(chunk.received), chunk.passed)
+	var approvers bitmap.Bitmap
+	for _, sent := range *approvals {
+		approvers.Set(sent.sender.Index)
 	}
+	expectSet(t, "approvers", approvers, colluding...)
 	n.runBlocks(1, 0)
 	expectSet(t, "Demoted", n.getTip().Standing.Demoted)
 }
@@ -63,97 +67,57 @@ func TestReminderReplacesLostPush(t *testing.T) {
 	}
 }
 
-func TestBusyVerifiersAreNotReplaced(t *testing.T) {
+// drawBlock finalizes a block and runs until its draw.
+func (n *testNetwork) drawBlock(chunkCount int) *sampling.Assignment {
+	n.finalizeBlock(chunkCount)
+	r := n.executors.getCorrect(n.getTip().Height)
+	n.world.RunUntil(func() bool { return r.draw != nil }, testTimeout)
+	return n.committee.AssignVerifiers(&r.result.Header, *r.draw)
+}
+
+func TestGeneralBacklogCausesNoReplacement(t *testing.T) {
 	t.Parallel()
-	for _, absenceCount := range []int{0, suspectAbsenceCount} {
+	for _, busyCount := range []int{50, 76} {
 		n := newTestNetwork(t, networkOptions{verifierCount: 76})
-		for _, verifier := range n.breakVerifiers(busyVerifier, 25) {
-			for _, sealer := range n.sealers {
-				sealer.silence.verifiers[verifier].absenceCount = absenceCount
-			}
-		}
+		n.breakVerifiers(busyVerifier, busyCount)
 		n.finalizeBlock(4)
 		n.waitUntilSealed()
-		if count := n.sumCounter("widened_chunks"); count > 0 || n.sumCounter("verify_requests") == 0 {
-			t.Errorf("absenceCount=%d: widened_chunks=%d, expected reminders only", absenceCount, count)
+		if count := n.sumCounter("widened_chunks"); count > 0 {
+			t.Errorf("busyCount=%d: widened_chunks=%d, expected 0", busyCount, count)
 		}
 	}
 }
 
-func TestAbsentVerifiersAreRemindedAtDraw(t *testing.T) {
+func TestTimeOfReplacementFollowsTheEvidence(t *testing.T) {
 	t.Parallel()
-	n := newTestNetwork(t, networkOptions{})
-	n.verifiers.setBehavior(silentVerifier, 0, 1, 2, 3)
-	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*silenceNotice](message) })
-	// The audit delay has not elapsed when the last block is drawn, so no miss is scored.
-	n.runBlocks(3, 4)
-	n.waitUntilSealed()
-	n.finalizeBlock(8)
-	r := n.executors.getCorrect(4)
-	n.world.RunUntil(func() bool { return n.sealers[0].aggregator.aggregations[r.id] != nil }, testTimeout)
-	if !slices.ContainsFunc(n.sealers[0].aggregator.aggregations[r.id].chunks, func(chunk chunkApprovals) bool { return len(chunk.requests) > 0 }) {
-		t.Fatal("no verifier is reminded at the start of the aggregation")
-	}
-	n.waitUntilSealed()
-}
-
-func TestOnlyUnneededVerifiersAreReleased(t *testing.T) {
-	t.Parallel()
-	n := newTestNetwork(t, networkOptions{verifierCount: 76})
-	n.breakVerifiers(busyVerifier, 25)
-	releasedByChunk := make([]bitmap.Bitmap, 4)
-	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
-		if release, isRelease := message.(*protocol.VerifyRelease); isRelease {
-			releasedByChunk[release.ChunkIndex].Set(to.Index)
-		}
-		return true
-	})
-	n.finalizeBlock(len(releasedByChunk))
-	n.waitUntilSealed()
-	approved := &n.records[1].Approved
-	assignment := n.committee.AssignVerifiers(&approved.Result.Header, approved.Draw)
-	for chunkIndex, released := range releasedByChunk {
-		sample := bitmap.New(assignment.GetSample(chunkIndex, 0)...)
-		expectSet(t, "released or approving verifiers", released.Union(approved.Approvals[chunkIndex].Signers), slices.Collect(sample.All())...)
-		for verifier := range released.All() {
-			if n.verifiers.behaviors[verifier] != busyVerifier {
-				t.Errorf("chunk %d: prompt verifier %d was released", chunkIndex, verifier)
+	for name, c := range map[string]struct {
+		blockIntervalMs           uint64
+		chunkCount, silentPercent int
+		minDelayMs, maxDelayMs    time.Duration
+	}{
+		"a few stragglers":           {100, 4, 15, 300, 450},
+		"too many to replace early":  {100, 8, 33, 900, 1300},
+		"majority of a small sample": {50, 1, 66, 600, 1600},
+		"outage":                     {50, 1, 85, 3000, 5500},
+		"outage with rare blocks":    {400, 1, 100, 12_000, 20_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, networkOptions{verifierCount: 546, blockIntervalMs: c.blockIntervalMs})
+			assignment := n.drawBlock(c.chunkCount)
+			for chunkIndex := range c.chunkCount {
+				planned := scheduling.ListPlanned(assignment, chunkIndex, &scriptedPlan)
+				n.verifiers.setBehavior(silentVerifier, planned[:len(planned)*c.silentPercent/100]...)
 			}
-		}
+			if n.world.RunFor(c.minDelayMs * time.Millisecond); n.sumCounter("widened_chunks") > 0 {
+				t.Errorf("a chunk was widened within %d ms", c.minDelayMs)
+			}
+			if n.world.RunFor((c.maxDelayMs - c.minDelayMs) * time.Millisecond); n.sumCounter("widened_chunks") == 0 {
+				t.Errorf("no chunk was widened within %d ms", c.maxDelayMs)
+			}
+			n.waitUntilSealed()
+		})
 	}
-}
-
-func TestReleaseAfterInvalidApprovalIsWithdrawn(t *testing.T) {
-	t.Parallel()
-	n := newTestNetwork(t, networkOptions{verifierCount: 76})
-	n.breakVerifiers(stallingVerifier, 76)
-	n.finalizeBlock(1)
-	r, aggregatorID := n.executors.getCorrect(1), n.committee.ListAggregators(1, 0)[0]
-	aggregations := n.sealers[aggregatorID.Index].aggregator.aggregations
-	n.world.RunUntil(func() bool { return aggregations[r.id] != nil && len(aggregations[r.id].chunks[0].requests) > 0 }, testTimeout)
-	n.world.RunFor(3 * oneWayDelay)
-	// All have acknowledged a reminder. The chunk passes with one invalid approval, which releases the rest.
-	a := aggregations[r.id]
-	sample, approvalCount := a.assignment.GetSample(0, 0), a.assignment.Stages()[0].ApprovalCount
-	n.verifiers.setBehavior(invalidSignatureVerifier, sample[0])
-	var released bitmap.Bitmap
-	releaseCount := 0
-	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
-		if from == aggregatorID && isType[*protocol.VerifyRelease](message) {
-			released.Set(to.Index)
-			releaseCount++
-		} else if from == aggregatorID && isType[*protocol.VerifyRequest](message) {
-			released = bitmap.New(slices.DeleteFunc(slices.Collect(released.All()), func(index int) bool { return index == to.Index })...)
-		}
-		return true
-	})
-	for _, verifier := range sample[:approvalCount] {
-		n.verifiers.nodes[verifier].Env().Send(n.verifiers.computeAnswer(verifier, &a.tickets[0]), aggregatorID)
-	}
-	if n.world.RunFor(3 * oneWayDelay); releaseCount == 0 || a.chunks[0].passed {
-		t.Fatalf("releaseCount=%d and passed=%t, expected releases for a chunk that then failed", releaseCount, a.chunks[0].passed)
-	}
-	expectSet(t, "needed verifiers that remain released", released)
 }
 
 func TestSkippingUnneededChunksDoesNotDemote(t *testing.T) {
@@ -170,12 +134,11 @@ func TestSkippingUnneededChunksDoesNotDemote(t *testing.T) {
 		}
 		return 0
 	})
+	reports := recordMessages[*demotion.Notice](n)
 	n.runBlocks(45, 3)
 	n.waitUntilSealed()
-	for index, sealer := range n.sealers {
-		if score := sealer.silence.verifiers[3].missScore; score > 0 {
-			t.Errorf("consensus node %d: missScore=%.2f, expected 0", index, score)
-		}
+	if len(*reports) > 0 {
+		t.Errorf("%d silence reports, expected none", len(*reports))
 	}
 }
 
