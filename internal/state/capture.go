@@ -160,11 +160,11 @@ func (c *capture) settleChild(parent nodeID, side uint8, isPage, isDivided bool)
 }
 
 // writePage encodes the page with the top branch at node. It appends the changes to the stored page, until
-// those outweigh the page, so that the written and the stored bytes both stay within twice their minimum.
+// those outweigh the page. That bounds the stored bytes to twice the page, and the written to twice the changes.
 func (c *capture) writePage(node nodeID) {
 	current, id := c.nodes.getBranch(node), c.nodes.getPageID(node)
 	key, appendedWeight := c.encoder.encodeStoreKey(id), current.status.getAppendedWeight()
-	isWhole := current.flags&isPageTop == 0 || appendedWeight >= int(current.shape.weight)*3/4 || c.options.RewritesPages
+	isWhole := current.flags&isPageTop == 0 || appendedWeight >= int(current.shape.weight)*3/4
 	if current.flags&isPageTop == 0 {
 		c.obsoletePages.removePage(id)
 	}

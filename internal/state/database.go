@@ -19,8 +19,6 @@ type Options struct {
 	// OnReadError, if not nil, receives each failure to load a page, on any goroutine. A prefetch then
 	// returns, and a method of the trie panics.
 	OnReadError func(error)
-	// RewritesPages makes a capture write each changed page whole, instead of appending its changes.
-	RewritesPages bool
 }
 
 // Database is a trie whose pages are in a store, with a cache of them in memory. It starts no background

@@ -17,7 +17,6 @@ import (
 var (
 	agedEntryCount = flag.Uint64("entries", 120_000_000, "number of entries in BenchmarkAgedState")
 	cacheMebibytes = flag.Int64("cache-mib", 3072, "cache size in BenchmarkAgedState")
-	rewritesPages  = flag.Bool("rewrite-pages", false, "write whole pages in BenchmarkAgedState")
 )
 
 const (
@@ -75,7 +74,6 @@ func BenchmarkAgedState(b *testing.B) {
 			require.NoError(b, err)
 			defer pages.Close()
 			database := importDatabase(b, pages, emitAgedSections, *cacheMebibytes<<20)
-			database.options.RewritesPages = *rewritesPages
 			for database.Preload() {
 			}
 			random, blockCount, before := rand.New(rand.NewPCG(1, 2)), uint64(0), readTotals(b, database)

@@ -1,8 +1,11 @@
 // Package state is the authenticated key-value store of the ledger: a binary crit-bit
-// (path-compressed) SHA-256 Merkle trie in memory, with multiproofs of presence and absence.
+// (path-compressed) SHA-256 Merkle trie, with multiproofs of presence and absence.
 //
 // Executors and replicas hold a [Trie]. Verifiers and clients hold a [Partial], the part of a trie
 // that a proof reveals. Both use the same node store and the same insertion and hashing code.
+//
+// A [Database] keeps a Trie in a store, as pages of which it caches some. [Import] creates one. The
+// division into pages (page.go) and their encoding (page_codec.go) affect no root and no proof.
 //
 // # Structure
 //
