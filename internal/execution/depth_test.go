@@ -103,22 +103,22 @@ var failureChains = map[string]chainLink{
 	},
 }
 
-func TestCongestionBoundsRoundsPerChunk(t *testing.T) { checkRoundsPerChunk(t, dependencyChains, 4) }
+func TestCongestionBoundsRoundsPerChunk(t *testing.T) { checkRoundCount(t, dependencyChains, 8, 4*8) }
 
-func TestHedgingBoundsRoundsPerChunk(t *testing.T) { checkRoundsPerChunk(t, failureChains, 12) }
+// Of 31 chunks, 5 reveal a chain, and each of those may take 12 rounds. The short horizon adds one per chunk.
+func TestHedgingBoundsRoundsPerBlock(t *testing.T) { checkRoundCount(t, failureChains, 31, 5*12+31) }
 
-func checkRoundsPerChunk(t *testing.T, chains map[string]chainLink, maxRoundCount int) {
-	const chunkCount = 8
+func checkRoundCount(t *testing.T, chains map[string]chainLink, chunkCount, maxRoundCount int) {
 	for name, addLink := range chains {
 		t.Run(name, func(t *testing.T) {
 			parameters := p.GetDefaultParameters()
 			parameters.Work = 1
-			b := newChainBuilder(t, parameters, 2000)
+			b := newChainBuilder(t, parameters, 250*chunkCount)
 			next := b.buildBlock(addLink, chunkCount)
 			c := newCluster(t, b.scenario, 1, 0)
 			b.newReference(t).checkOutput(t, next, c.executeBlock(t, next))
-			if count, limit := getMetric(t, c.executor.Metrics(), "remint_execution_rounds_total"), maxRoundCount*chunkCount; int(count) > limit {
-				t.Errorf("rounds_total=%v, expected at most %d", count, limit)
+			if count := getMetric(t, c.executor.Metrics(), "remint_execution_rounds_total"); int(count) > maxRoundCount {
+				t.Errorf("rounds_total=%v, expected at most %d", count, maxRoundCount)
 			}
 		})
 	}

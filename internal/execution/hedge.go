@@ -15,15 +15,28 @@ const maxHedgeCount = 6
 //
 // More than CongestionLimit of them reveal a chain that congestion does not bound: each transaction
 // succeeds because an earlier one failed. The cores are then idle, so the lookahead hedges: it runs
-// the rest of the chunk on the inputs that other outcomes would give.
+// the rest of the chunk on the inputs that other outcomes would give. Each further chain that it finds in
+// the block doubles the number of hedged chunks, so a block of n chunks stalls in at most log2(n)+1 of them.
 type stallCounter struct {
 	chunk int32
 	count int
+	// hedgeEnd is the first chunk after the hedgedChunkCount that are hedged.
+	hedgeEnd, hedgedChunkCount int32
 }
 
-// planHedge returns inputs that the transaction at may get and for which it has no valid run.
-func (t *transition) planHedge(at position) (inputs inputValues, found bool) {
-	c := at.candidate
+func (s *stallCounter) recordStall(chunk int32, congestionLimit int) {
+	if s.chunk != chunk {
+		s.chunk, s.count = chunk, 0
+	}
+	if s.count++; s.count > congestionLimit && chunk >= s.hedgeEnd {
+		s.hedgedChunkCount = max(2*s.hedgedChunkCount, 1)
+		s.hedgeEnd = chunk + s.hedgedChunkCount
+	}
+}
+
+// planHedge returns inputs that the transaction at positionIndex may get and for which it has no valid run.
+func (t *transition) planHedge(positionIndex int) (inputs inputValues, found bool) {
+	c := t.positions[positionIndex].candidate
 	if c.Code != protocol.CodeNone || c.hedgeCount == maxHedgeCount {
 		return inputs, false
 	}
@@ -33,7 +46,7 @@ func (t *transition) planHedge(at position) (inputs inputValues, found bool) {
 		if index == len(declared) {
 			return !slices.ContainsFunc(c.runs, func(run *contractRun) bool { return run.isValidFor(declared, &inputs, t.timeMs) })
 		}
-		return slices.ContainsFunc(t.listPossibleValues(at, index, declared[index].Access), func(value []byte) bool {
+		return slices.ContainsFunc(t.listPossibleValues(positionIndex, index, declared[index].Access), func(value []byte) bool {
 			inputs[index] = value
 			return searchFrom(index + 1)
 		})
@@ -45,18 +58,18 @@ func (t *transition) planHedge(at position) (inputs inputValues, found bool) {
 }
 
 // listPossibleValues returns values that give each answer which the input with index may give.
-func (t *transition) listPossibleValues(at position, index int, access contract.Access) [][]byte {
+func (t *transition) listPossibleValues(positionIndex, index int, access contract.Access) [][]byte {
 	if index == 0 || access == contract.AccessIncrement || access == contract.AccessAllocate {
 		return [][]byte{contract.EncodeCounter(math.MaxUint64), contract.EncodeCounter(0)}
 	}
-	input := at.candidate.inputs[index]
+	input := t.positions[positionIndex].candidate.inputs[index]
 	values := [][]byte{input.value, input.old.Value}
-	for _, earlier := range t.positions[t.committedCount:] {
-		if earlier == at {
-			break
+	for _, earlier := range t.positions[max(t.committedCount, positionIndex-t.parameters.ChunkTransactions):positionIndex] {
+		if earlier.candidate.writable != input {
+			continue
 		}
 		for _, run := range earlier.candidate.runs {
-			if write := run.findWrite(); write != nil && write.key == input.key && len(values) < maxHedgeCount {
+			if write := run.findWrite(); write != nil && len(values) < maxHedgeCount {
 				values = append(values, write.value)
 			}
 		}

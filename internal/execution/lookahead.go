@@ -68,10 +68,7 @@ func (t *transition) planRequests(horizon int, strategy strategy) []request {
 	positions := t.positions[t.committedCount:min(t.committedCount+horizon, len(t.positions))]
 	t.journal = slices.Grow(t.journal, typicalAccessCount*len(positions))
 	stalls := &t.lookahead.stalls
-	if stalls.chunk != positions[0].chunk {
-		*stalls = stallCounter{chunk: positions[0].chunk}
-	}
-	isStalled := strategy.allowsHedging && stalls.count > t.parameters.CongestionLimit
+	hedgeEnd := stalls.hedgeEnd
 	for index, at := range positions {
 		c := at.candidate
 		next := request{candidate: c}
@@ -81,7 +78,7 @@ func (t *transition) planRequests(horizon int, strategy strategy) []request {
 		case forecast == forecastUnresolved:
 			next.needsRun, next.inputs = true, c.getInputs()
 			if isRefuted = isRefuted || c.wasRefused; index == 0 {
-				stalls.count++
+				stalls.recordStall(at.chunk, t.parameters.CongestionLimit)
 			}
 		case forecast == forecastRefused:
 			c.wasRefused = true
@@ -90,8 +87,8 @@ func (t *transition) planRequests(horizon int, strategy strategy) []request {
 				next.inputs[0] = t.arena.replaceCounter(next.inputs[0], math.MaxUint64)
 			}
 		}
-		if isStalled && at.chunk == stalls.chunk && !c.isInFlight && !next.needsRun {
-			next.inputs, next.needsRun = t.planHedge(at)
+		if strategy.allowsHedging && at.chunk < hedgeEnd && !c.isInFlight && !next.needsRun {
+			next.inputs, next.needsRun = t.planHedge(t.committedCount + index)
 		}
 		if !c.isInFlight && (next.needsRun || !c.isChecked) {
 			requests = append(requests, next)
