@@ -4,14 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
 
 const (
-	// maxPendingBytes bounds the submissions from their arrival to their certificate. A gateway may
+	// maxPendingBytes bounds the submissions from their arrival to their certificate. An address may
 	// hold as much as is still free: one alone gets half, a second of the full load, and each further
-	// gateway finds free capacity.
+	// address finds free capacity.
 	maxPendingBytes = 8 << 20
 	// submissionOverheadBytes makes the bound on bytes also a bound on the number of submissions.
 	submissionOverheadBytes = 1024
@@ -43,7 +44,7 @@ func (c *Collector) getRetryDelay(gateway peer.ID) time.Duration {
 		return unavailableRetryDelay
 	case c.exceedsWindowShare(gateway):
 		return backlogRetryDelay
-	case c.pendingBytes.byGateway[gateway] >= maxPendingBytes-c.pendingBytes.total:
+	case c.pendingBytes.byGateway[node.GetParty(c.env, gateway)] >= maxPendingBytes-c.pendingBytes.total:
 		return overloadRetryDelay
 	}
 	return 0
@@ -83,17 +84,17 @@ func countBytes(request *protocol.SubmitRequest) int {
 	return byteCount
 }
 
-func (c *Collector) releaseBytes(s *submission) { c.pendingBytes.add(s.gateway.id, -s.byteCount) }
+func (c *Collector) releaseBytes(s *submission) { c.pendingBytes.add(s.party, -s.byteCount) }
 
 // usage counts a resource in total and by gateway. The zero value is empty.
-type usage struct {
+type usage[K comparable] struct {
 	total     int
-	byGateway map[peer.ID]int
+	byGateway map[K]int
 }
 
-func (u *usage) add(gateway peer.ID, count int) {
+func (u *usage[K]) add(gateway K, count int) {
 	if u.byGateway == nil {
-		u.byGateway = map[peer.ID]int{}
+		u.byGateway = map[K]int{}
 	}
 	u.total += count
 	if u.byGateway[gateway] += count; u.byGateway[gateway] == 0 {

@@ -42,12 +42,12 @@ type Collector struct {
 
 	// connectedAt is the time of the first request, or zero.
 	connectedAt  time.Time
-	pendingBytes usage
+	pendingBytes usage[node.Party]
 	credits      *gatewayCredits
 	copies       *copyIndex
 	// unsettled counts the transactions of the settlements whose outcomes are unknown.
 	settlements map[protocol.Hash]*settlement
-	unsettled   usage
+	unsettled   usage[peer.ID]
 
 	// queue holds the checked submissions of the next batch.
 	queue       []*submission

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/credit"
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -16,6 +17,7 @@ const checkPartSize = 24
 // submission is the accepted part of a request.
 type submission struct {
 	gateway    gatewayKey
+	party      node.Party
 	receivedAt time.Time
 	byteCount  int
 	isHome     bool
@@ -50,7 +52,7 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 	}
 	s := &submission{
 		gateway: gatewayKey{id: gateway, address: c.env.GetLink(gateway).Address}, receivedAt: c.env.Now(), byteCount: countBytes(request),
-		isHome: request.IsHome, reply: protocol.SubmitReply{RequestID: request.RequestID}, awaitedCount: 1,
+		isHome: request.IsHome, reply: protocol.SubmitReply{RequestID: request.RequestID}, awaitedCount: 1, party: node.GetParty(c.env, gateway),
 	}
 	acceptedCount := c.acceptPrefix(s, request.Transactions)
 	if s.reply.ExcessCount = len(request.Transactions) - acceptedCount; acceptedCount == 0 && s.reply.ExcessCount > 0 {
@@ -58,7 +60,7 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 		return
 	}
 	c.metrics.copies.Add(float64(s.reply.CopyCount))
-	c.pendingBytes.add(gateway, s.byteCount)
+	c.pendingBytes.add(s.party, s.byteCount)
 	if len(s.transactions) == 0 {
 		c.resolveSubmission(s)
 		return

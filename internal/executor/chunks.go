@@ -14,9 +14,10 @@ const (
 	// maxCachedBytes bounds the chunk data of sealed results, about 15 s at 25,000 tx/s.
 	maxCachedBytes = 384 << 20
 	// Each peer may pull an even share of totalPullBytesPerSecond among the verifiers, but at least
-	// minPullBytesPerSecond, which covers a verifier's chunks when a third of the others are silent.
+	// minPullBytesPerSecond, and a verifier can pull from every executor. The faulty third then gets
+	// less than half of a link (I14).
 	totalPullBytesPerSecond = 512 << 20
-	minPullBytesPerSecond   = 8 << 20
+	minPullBytesPerSecond   = 1 << 20
 	// A request waits for a result at most maxWaitingDistance heights above the latest one.
 	maxWaitingDistance = 8
 	// maxWaitingRequests bounds the waiting requests of one verifier at one height.
