@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -207,7 +208,7 @@ func (p *Primary) advancePrimary() {
 		p.startCatchUp(p.config.Committee.GetBaseHeight())
 	} else if p.window.restoredHeight > p.GetHead().Height {
 		p.startCatchUp(p.window.restoredHeight)
-	} else if lag > maxExecutionLag && p.GetHead().Height >= p.fallbackHeight || !p.ledger.state.isComplete() {
+	} else if lag > maxExecutionLag && !p.isFallingBack() || !p.ledger.state.isComplete() {
 		p.startCatchUp(0)
 	} else if p.isCatchingUp && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUpHeight {
 		p.isCatchingUp = false
@@ -220,6 +221,12 @@ func (p *Primary) advancePrimary() {
 		p.window.pullParts()
 	}
 	p.callbacks.OnChange()
+}
+
+// isFallingBack reports whether sealed heights are executed again after a catch-up without progress. That
+// ends once an honest executor has deleted the next height, because its block and batches may be deleted too.
+func (p *Primary) isFallingBack() bool {
+	return p.GetHead().Height < p.fallbackHeight && p.backfill.countPrunedHolders() <= p.config.Committee.GetFaultBound(peer.Executor)
 }
 
 func (p *Primary) startCatchUp(height uint64) {
