@@ -198,7 +198,12 @@ func (s diskScenario) permitNullifyWithoutFinalization(signers map[peer.ID]bool)
 		}
 	}
 	s.t.Cleanup(func() {
-		maps.Copy(votes, listFinalizeVotes())
+		for slot, blockID := range listFinalizeVotes() {
+			if forgotten, found := votes[slot]; found && forgotten != blockID {
+				s.t.Errorf("%s voted Finalize for %s and %s in view %d", slot.signer, forgotten, blockID, slot.number)
+			}
+			votes[slot] = blockID
+		}
 		voteCounts := map[uint64]int{}
 		for slot := range votes {
 			voteCounts[slot.number]++
