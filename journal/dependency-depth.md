@@ -41,3 +41,21 @@ transaction is repeated until it executes, so the chain continues in each chunk.
 
 The hedge costs 2.6 runs per transaction in such a chunk instead of 1.7, and nothing in other chunks. It is not a proof: a
 chain whose links each have more than 6 possible inputs would be slower, though it would have fewer links per chunk.
+
+## Hedging across chunks
+
+Each chunk had to reveal its chain anew, so the rounds still grew by 7 per chunk. Now each chain that is found doubles the number of
+hedged chunks, and a block of n chunks stalls in at most log2(n)+1 of them. The short horizon adds about one round per chunk.
+
+| Chain (one run each, load average about 100) | Before: rounds, runs | After |
+|---|---|---|
+| Failed bids on listings | 603, 21,270 | 114, 21,784 |
+| Failed bids on a drop's last item | 831, 22,534 | 151, 25,838 |
+
+The machine was too busy for a time. Two other options were only reasoned about:
+
+- Hedging the whole block at the first chain needs fewer rounds, but 15 transactions would multiply the runs of every honest one.
+  With doubling, that takes chains in log2(n)+1 chunks.
+- A rule could reserve each purchase's `max_price` whatever its outcome, and skip a sender whose reservations exceed its funds. That skip
+  depends on no outcome, so it is no link. But a payment that a failure omits still forms a chain, and a second `buy_drop` without
+  `max_price` would always be congested.

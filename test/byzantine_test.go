@@ -218,7 +218,7 @@ func testDemotion(t *testing.T, size topology, verifiers fault) {
 }
 
 func TestFaultyLeader(t *testing.T) {
-	for _, behavior := range []string{"equivocate", "censor", "silent", "forge-block"} {
+	for _, behavior := range []string{"equivocate", "censor", "silent", "forge-block", "delay"} {
 		t.Run(behavior, func(t *testing.T) {
 			n := startFaultyNetwork(t, small, fault{"consensus", behavior, 1})
 			// Each node leads within any 8 views.
