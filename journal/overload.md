@@ -1,5 +1,7 @@
 # Overload: hedges, detection, duplicates and silent gateways
 
+The limiter's detection and the router's congestion state were replaced later: see [backpressure.md](backpressure.md).
+
 ## Problem
 
 A run on separate machines in three regions (3 gateways, 3 generators that each prefer one, a

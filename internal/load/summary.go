@@ -97,7 +97,7 @@ func Summarize(first *Report, others ...*Report) (Summary, error) {
 func (s *Summary) setPercentiles(total *distributions) {
 	s.P50Ms, s.P99Ms, s.MaxMs = total.waits.computePercentile(50), total.waits.computePercentile(99), total.waits.computePercentile(100)
 	if s.RefusedCount > 0 {
-		admitted := distribution{finite: total.waits.finite, infiniteCount: max(total.waits.infiniteCount-int64(s.RefusedCount), 0)}
+		admitted := distribution{finite: total.waits.finite, infiniteCount: max(total.waits.infiniteCount-s.RefusedCount, 0)}
 		s.AdmittedP99Ms = admitted.computePercentile(99)
 	}
 	s.OutsideDropP99Ms = total.outsideDropWaits.computePercentile(99)
