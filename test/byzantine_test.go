@@ -261,19 +261,19 @@ func TestByzantineNodesInEveryRole(t *testing.T) {
 	n.checkPromises()
 }
 
+func TestRandomFaultsWithByzantineNodes(t *testing.T) { testRandomFaults(t, drawByzantineNodes) }
+
 // The Byzantine nodes are firstNodes, so they share the fault bounds with the lost disks.
-func TestRandomFaultsWithByzantineNodes(t *testing.T) {
-	testRandomFaults(t, func(random *rand.Rand) []fault {
-		drawFault := func(role string, count int, behaviors ...string) fault {
-			return fault{role, behaviors[random.IntN(len(behaviors))], count}
-		}
-		return []fault{
-			drawFault("collector", 2, "withhold", "garbage", "silent", "drop"),
-			drawFault("consensus", 1, "equivocate", "censor", "silent"),
-			drawFault("executor", 1, "wrong-result", "wrong-root", "wrong-outcomes", "withhold", "slow"),
-			drawFault("verifier", 2, "approve-all", "approve-wrong", "silent", "intermittent", "false-challenge"),
-		}
-	})
+func drawByzantineNodes(random *rand.Rand) []fault {
+	drawFault := func(role string, count int, behaviors ...string) fault {
+		return fault{role, behaviors[random.IntN(len(behaviors))], count}
+	}
+	return []fault{
+		drawFault("collector", 2, "withhold", "garbage", "silent", "drop"),
+		drawFault("consensus", 1, "equivocate", "censor", "silent"),
+		drawFault("executor", 1, "wrong-result", "wrong-root", "wrong-outcomes", "withhold", "slow"),
+		drawFault("verifier", 2, "approve-all", "approve-wrong", "silent", "intermittent", "false-challenge"),
+	}
 }
 
 func TestConvictedExecutorIsReplaced(t *testing.T) {

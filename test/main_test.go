@@ -125,10 +125,15 @@ func newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 
 // tryCommand runs remint and returns its standard output.
 func tryCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	return tryAdaptedCommand(ctx, func(*exec.Cmd) {}, arguments)
+}
+
+func tryAdaptedCommand(ctx context.Context, adaptCommand func(*exec.Cmd), arguments []string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*waitTimeout)
 	defer cancel()
 	var stderr bytes.Buffer
 	command := newCommand(ctx, arguments...)
+	adaptCommand(command)
 	command.Stderr = &stderr
 	output, err := command.Output()
 	if err != nil {

@@ -70,7 +70,7 @@ type network struct {
 	behaviors map[string]string
 	// loads holds every load that has started, for the history check.
 	loads []*load
-	// adaptCommand may change the command of the node with name, or of a load if name is empty.
+	// adaptCommand may change the command of the node with name, or of a client if name is empty.
 	adaptCommand func(name string, command *exec.Cmd)
 }
 
@@ -142,6 +142,14 @@ func (n *network) startNodes(names ...string) {
 		n.adaptCommand(name, command)
 		n.running[name] = startProcess(n.T, command, n.getLogPath(name))
 	}
+}
+
+// runClientCommand is runCommand with n.adaptCommand.
+func (n *network) runClientCommand(arguments ...string) []byte {
+	n.Helper()
+	output, err := tryAdaptedCommand(n.Context(), func(command *exec.Cmd) { n.adaptCommand("", command) }, arguments)
+	requireNoError(n.T, err)
+	return output
 }
 
 func (n *network) signalNodes(signal syscall.Signal, names ...string) {

@@ -85,7 +85,7 @@ func (n *network) checkSafety() checkReport {
 	report := decodeJSON[checkReport](n.T, runCommand(n.T, arguments...))
 	audited := decodeJSON[struct {
 		ReexecutedCount int `json:"reexecuted_count"`
-	}](n.T, runCommand(n.T, "audit", "--dir", n.directory, "--json"))
+	}](n.T, n.runClientCommand("audit", "--dir", n.directory, "--json"))
 	if audited.ReexecutedCount < report.TransactionCount {
 		n.Errorf("audit has reexecuted_count=%d, expected the %d exported transactions", audited.ReexecutedCount, report.TransactionCount)
 	}

@@ -1,0 +1,27 @@
+#!/bin/bash
+# Runs the promise check of docs/guarantees.md. The arguments go to `go test`, as in `-first-seed 7` or
+# `-run TestPromiseUpgrade`. It needs root, iproute2, util-linux, e2fsprogs and Node.js.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+released_commit=198a0f1
+released_directory=$PWD/bin/released-$released_commit
+
+build_sdk() {
+  (cd "$1/sdk" && { [[ -d node_modules ]] || npm ci --silent; } && npm run --silent build)
+}
+
+if [[ ! -x $released_directory/remint ]]; then
+  mkdir -p "$released_directory"
+  git archive "$released_commit" | tar --extract --directory "$released_directory"
+  build_sdk "$released_directory"
+  # Earlier checkpoints save minutes of load. -released-binary selects an unchanged binary instead.
+  sed -i -e 's/defaultCheckpointBytes = 256/defaultCheckpointBytes = 8/' -e 's/checkpointBytesPerEntry = 96/checkpointBytesPerEntry = 8/' \
+    "$released_directory/internal/replica/checkpoint.go"
+  go build -C "$released_directory" -buildvcs=false -o remint ./cmd/remint
+fi
+build_sdk .
+
+# The private namespaces contain every address, route and mount, and end with the test process.
+exec go test -tags byzantine,promises -exec "unshare --net --mount" -count 1 -timeout 30m -v -run TestPromise ./test \
+  -seed-count 1 -released-binary "$released_directory/remint" -released-sdk "$released_directory/sdk/dist/index.js" "$@"
