@@ -26,13 +26,15 @@ type failover struct {
 	// The fields below describe the failures since the last progress.
 	startTime  time.Time
 	roundCount int
-	tried      gatewaySet
-	failures   []error
-	staleErr   error
+	// staleRoundCount is the part of roundCount in which a gateway answered, but was stale.
+	staleRoundCount int
+	tried           gatewaySet
+	failures        []error
+	staleErr        error
 }
 
 func (f *failover) reset() {
-	f.startTime, f.roundCount, f.tried, f.failures, f.staleErr = time.Now(), 0, 0, nil, nil
+	f.startTime, f.roundCount, f.staleRoundCount, f.tried, f.failures, f.staleErr = time.Now(), 0, 0, 0, nil, nil
 }
 
 // recordVisit notes that a stream has made progress. visitErr, the result of the caller's callback, ends it.
@@ -89,10 +91,10 @@ func (f *failover) endRound(ctx context.Context) error {
 	case f.isEndless:
 	// A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
 	case errors.Is(failure, errBehind), errors.Is(failure, ErrStale) && !isRejected:
-		if time.Since(f.startTime) > f.client.config.MaxStaleness {
+		if f.staleRoundCount++; time.Since(f.startTime) > f.client.config.MaxStaleness {
 			return failure
 		}
-	case isRejected, f.roundCount >= maxFailedRounds:
+	case isRejected, f.roundCount-f.staleRoundCount >= maxFailedRounds:
 		return fmt.Errorf("%w: %w", ErrNotFound, failure)
 	}
 	f.tried, f.failures = 0, nil

@@ -107,8 +107,12 @@ type freshness struct {
 // requireLatest returns the freshness of a call that starts now.
 func (c *Client) requireLatest() freshness { return freshness{minHeight: c.SealedHeight()} }
 
-// checkAbsence returns ErrStale if err is a stale gateway's claim that data does not exist, and otherwise err.
+// checkAbsence returns ErrStale if err is a stale gateway's claim that data does not exist, or a gateway's
+// answer that it cannot supply the data yet. Otherwise it returns err.
 func (c *Client) checkAbsence(ctx context.Context, err error, required freshness) error {
+	if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable && !required.ignoresAge {
+		return fmt.Errorf("%w: %w", ErrStale, err)
+	}
 	rejection, isRejection := errors.AsType[*connect.Error](err)
 	if !isRejection || (rejection.Code() != connect.CodeNotFound && rejection.Code() != connect.CodeOutOfRange) {
 		return err
