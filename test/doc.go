@@ -8,7 +8,8 @@
 //	go test -tags byzantine ./test             also Byzantine nodes; runs on 2 cores
 //	go test -tags byzantine,multicore ./test   also large networks and long runs; needs about 16 cores
 //
-// The tagged sets may need a -timeout above the default.
+// The tagged sets may need a -timeout above the default. promise_check.sh runs the scenarios with the
+// tag promises, which need root.
 //
 // A failed scenario keeps its directory, with the logs, histories and exports, and prints its path.
 package test

@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/remint/remint/client"
 )
 
@@ -181,9 +183,25 @@ func (p *probe) runRound() error {
 		},
 	}
 	for _, index := range p.random.Perm(len(calls)) {
-		err = errors.Join(err, calls[index]())
+		callErr := calls[index]()
+		for isConnectionFailure(callErr) && ctx.Err() == nil {
+			callErr = calls[index]()
+		}
+		err = errors.Join(err, callErr)
 	}
 	return err
+}
+
+// isConnectionFailure reports whether a call ended because no gateway answered at all.
+func isConnectionFailure(err error) bool {
+	return errors.Is(err, client.ErrNotFound) && !hasGatewayAnswer(err)
+}
+
+func hasGatewayAnswer(err error) bool {
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		return slices.ContainsFunc(joined.Unwrap(), hasGatewayAnswer)
+	}
+	return err != nil && (connect.IsWireError(err) || errors.Is(err, client.ErrInvalidProof) || hasGatewayAnswer(errors.Unwrap(err)))
 }
 
 // readAccount records an answer that must reflect the receipts from before atMs.
@@ -197,7 +215,7 @@ func (p *probe) readAccount(ctx context.Context, account uint64, query client.Qu
 
 func (p *probe) lookUpReceipt(ctx context.Context, expected *client.Receipt) error {
 	if actual, err := p.ledger.GetReceipt(ctx, expected.TransactionID); err != nil || actual.Height != expected.Height {
-		return fmt.Errorf("GetReceipt returned %+v with error=%v, expected height=%d", actual, err, expected.Height)
+		return fmt.Errorf("GetReceipt returned %+v with error=%w, expected height=%d", actual, err, expected.Height)
 	}
 	return nil
 }
@@ -209,7 +227,7 @@ func (p *probe) findInAccountHistory(ctx context.Context, account uint64, receip
 			return nil
 		}
 		if request.Cursor = page.NextCursor; err != nil || request.Cursor == "" {
-			return fmt.Errorf("ListTransactions of account=%d lacks the receipt of height=%d: indexed_height=%d, error=%v", account, receipt.Height, page.IndexedHeight, err)
+			return fmt.Errorf("ListTransactions of account=%d lacks the receipt of height=%d: indexed_height=%d, error=%w", account, receipt.Height, page.IndexedHeight, err)
 		}
 	}
 }

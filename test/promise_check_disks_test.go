@@ -30,7 +30,10 @@ func (s *scenario) createVolume() {
 		requireNoError(s.T, os.Mkdir(s.getPath(volumeName, name), 0o700))
 		requireNoError(s.T, os.Symlink(s.getPath(volumeName, name), s.getDataPath(name)))
 	}
+	s.syncVolume()
 }
+
+func (s *scenario) syncVolume() { s.runTool("", "sync", "--file-system", s.getPath(volumeName)) }
 
 // The long commit interval leaves it to the nodes to sync directories.
 func (s *scenario) mountVolume() {

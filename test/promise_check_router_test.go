@@ -80,7 +80,7 @@ func (s *scenario) dropPackets(senders, receivers []string) {
 	var rules strings.Builder
 	for _, sender := range senders {
 		for _, receiver := range receivers {
-			fmt.Fprintf(&rules, "rule add priority 100 from %s to %s blackhole\n", s.getNodeAddress(sender), s.getNodeAddress(receiver))
+			fmt.Fprintf(&rules, "rule add priority %d from %s to %s blackhole\n", s.subnet, s.getNodeAddress(sender), s.getNodeAddress(receiver))
 			s.dropRuleCount++
 		}
 	}
@@ -97,7 +97,7 @@ func (s *scenario) partitionNodes(names ...string) {
 }
 
 func (s *scenario) healPartitions() {
-	s.runTool(strings.Repeat("rule delete priority 100\n", s.dropRuleCount), "ip", "-batch", "-")
+	s.runTool(strings.Repeat(fmt.Sprintf("rule delete priority %d\n", s.subnet), s.dropRuleCount), "ip", "-batch", "-")
 	s.dropRuleCount = 0
 }
 

@@ -3,16 +3,14 @@
 package test
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,13 +35,14 @@ func (s *scenario) startScatteredLoad() {
 // configureArchive makes the replicas prune into the new directory with path.
 func (s *scenario) configureArchive(path string) {
 	requireNoError(s.T, os.Mkdir(path, 0o700))
+	s.selectScaledBinary()
 	archive := map[string]any{"directory": path, "segment_heights": segmentHeights}
-	s.updateConfigs(map[string]any{"archive": archive, "retained_heights": retainedHeights}, s.listReplicas()...)
+	s.updateConfigs(map[string]any{"archive": archive, "retained_heights": scaledRetainedHeights}, s.listReplicas()...)
 }
 
 func TestPromisePartitions(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.generateNetwork()
+		s.generateNetwork("--rules-version", "1")
 		s.startUnderLoad()
 		for _, clockOffset := range []time.Duration{45 * time.Second, -6 * time.Minute, 24 * time.Hour} {
 			s.startSDKClient(currentSDKPath, clockOffset, s.startBalancer(honestClientHost))
@@ -78,6 +77,9 @@ func TestPromisePartitions(t *testing.T) {
 		if laterSum := s.sumMetric("remint_consensus_finalized_height", consensus...); laterSum != heightSum {
 			s.Errorf("the sum of the finalized heights rose from %v to %v without a quorum", heightSum, laterSum)
 		}
+		s.healPartitions()
+		s.requireSealing()
+		s.approveRules2()
 		for range 6 {
 			s.healPartitions()
 			senders := s.sampleNodes(0.4)
@@ -86,22 +88,38 @@ func TestPromisePartitions(t *testing.T) {
 			s.sleepUpTo(3 * time.Second)
 		}
 		s.healPartitions()
+		s.waitForRules2()
 		s.checkRecord()
 	})
 }
 
 func TestPromisePowerLoss(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.generateNetwork(largeStateFlags...)
+		s.generateNetwork(append([]string{"--rules-version", "1"}, largeStateFlags...)...)
 		s.createVolume()
 		s.configureArchive(s.getPath(volumeName, "segments"))
-		s.runTool("", "sync", "--file-system", s.getPath(volumeName))
+		s.syncVolume()
 		s.replicaFlags = smallCacheFlags
 		s.startUnderLoad()
 		s.startScatteredLoad()
 		var maxLostByteCount int64
-		for index := range 8 {
-			s.sleepUpTo(3 * time.Second)
+		s.waitForMetric("remint_replica_first_height", 1, "executor-0")
+		for index := range 10 {
+			maxDelay := 3 * time.Second
+			switch index {
+			case 2:
+				s.approveRules2()
+				maxDelay = 1500 * time.Millisecond
+			case 6:
+				s.killNodes(firstNodes...)
+				for _, name := range firstNodes {
+					s.emptyDisk(name)
+				}
+				s.syncVolume()
+				s.startNodes(firstNodes...)
+				maxDelay = 8 * time.Second
+			}
+			s.sleepUpTo(maxDelay)
 			lostByteCount := s.cutPower()
 			s.logStep("the power loss discarded %d bytes", lostByteCount)
 			maxLostByteCount = max(maxLostByteCount, lostByteCount)
@@ -213,7 +231,7 @@ func TestPromiseArchive(t *testing.T) {
 func (s *scenario) damageAndRepairSegment(damage func(path string, content []byte) error) {
 	var paths []string
 	requireNoError(s.T, filepath.WalkDir(s.getPath("segments"), func(path string, entry os.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && entry.Name()[0] != '.' && bytes.Contains([]byte(path), []byte("/blocks/")) {
+		if err == nil && !entry.IsDir() && entry.Name()[0] != '.' && strings.Contains(path, "/blocks/") {
 			paths = append(paths, path)
 		}
 		return err
@@ -232,26 +250,10 @@ func (s *scenario) damageAndRepairSegment(damage func(path string, content []byt
 	s.waitForReadiness("", s.listReplicas()...)
 }
 
-// buildWithNonceRetention returns a binary that differs only in the hour for which it keeps expired nonces.
-func (s *scenario) buildWithNonceRetention(retention time.Duration) string {
-	sourcePath, err := filepath.Abs("../internal/contract/nonces.go")
-	requireNoError(s.T, err)
-	before, after, isFound := bytes.Cut(readFile(s.T, sourcePath), []byte("NonceRetentionMs = 3_600_000"))
-	if !isFound {
-		s.Fatalf("%s does not define NonceRetentionMs as an hour", sourcePath)
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: s.getPath("nonces.go")}})
-	requireNoError(s.T, errors.Join(err,
-		os.WriteFile(s.getPath("nonces.go"), fmt.Appendf(nil, "%sNonceRetentionMs = %d%s", before, retention.Milliseconds(), after), 0o600),
-		os.WriteFile(s.getPath("overlay.json"), overlay, 0o600)))
-	s.runTool("", "go", "build", "-overlay", s.getPath("overlay.json"), "-o", s.getPath("remint"), "../cmd/remint")
-	return s.getPath("remint")
-}
-
 func TestPromiseExpiringNonces(t *testing.T) {
-	const firstAccount, senderCount, lifetime, retention = 50, 6, 20 * time.Second, 10 * time.Second
+	const firstAccount, senderCount, lifetime = 50, 6, 20 * time.Second
 	runScenario(t, func(s *scenario) {
-		s.binaryPath = s.buildWithNonceRetention(retention)
+		s.selectScaledBinary()
 		s.generateNetwork()
 		s.startUnderLoad()
 		ctx, cancel := context.WithTimeout(s.Context(), 2*waitTimeout)
@@ -291,7 +293,7 @@ func TestPromiseExpiringNonces(t *testing.T) {
 		requireAnswers(unsent, client.ErrExpired, s.Gateways...)
 		requireAnswers(executed, nil, s.Gateways...)
 
-		time.Sleep(time.Until(executed[senderCount-1].Expiry().Add(retention + 2*time.Second)))
+		time.Sleep(time.Until(executed[senderCount-1].Expiry().Add(scaledNonceRetention + 2*time.Second)))
 		s.logStep("the next transactions evict the nonces")
 		requireAnswers(signTransfers(client.DefaultLifetime), nil, s.Gateways...)
 		for _, transfer := range executed {

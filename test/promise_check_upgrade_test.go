@@ -12,11 +12,19 @@ import (
 	"time"
 )
 
-// activateRules2 follows "Rules and parameters" in docs/membership.md.
-func (s *scenario) activateRules2() {
+// approveRules2 follows "Rules and parameters" in docs/membership.md.
+func (s *scenario) approveRules2() {
 	s.beginChange()
 	s.proposeChange("--rules-version", "2")
 	s.runOperatorStep("approve", s.listNodes("consensus")...)
+}
+
+func (s *scenario) activateRules2() {
+	s.approveRules2()
+	s.waitForRules2()
+}
+
+func (s *scenario) waitForRules2() {
 	for _, name := range s.listNodes(storingRoles...) {
 		s.waitForMetric("remint_rules_version", 1, name)
 	}
@@ -30,6 +38,7 @@ func TestPromiseUpgrade(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.binaryPath = *releasedBinaryPath
 		s.generateNetwork(largeStateFlags...)
+		s.createVolume()
 		s.startUntilReadyz(s.listNodes()...)
 		s.startLoad(defaultRate)
 		s.startScatteredLoad()
@@ -47,14 +56,18 @@ func TestPromiseUpgrade(t *testing.T) {
 		drops.stop()
 		releasedExport := s.runClientCommand("export", "--dir", s.directory, "--to", strconv.Itoa(s.getStatus().SealedHeight))
 
-		s.logStep("upgrade, with kills during the migration")
+		s.logStep("upgrade, with kills and power losses during the migration")
 		s.stopNodes()
 		s.binaryPath, s.replicaFlags = binaryPath, smallCacheFlags
 		s.startNodes(s.listNodes()...)
 		for maxDelay := 100 * time.Millisecond; maxDelay < 2*time.Second || s.countLogLines("migrated the checkpoint", s.listReplicas()...) == 0; maxDelay += maxDelay / 4 {
 			s.sleepUpTo(maxDelay)
-			s.killNodes(s.listReplicas()...)
-			s.startNodes(s.listReplicas()...)
+			if s.random.IntN(3) == 0 {
+				s.cutPower()
+			} else {
+				s.killNodes(s.listReplicas()...)
+			}
+			s.restoreNodes(s.listNodes())
 		}
 		s.waitForReadiness("", s.listNodes()...)
 		s.startProbes()
