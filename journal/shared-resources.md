@@ -24,16 +24,19 @@ The figures follow from the constants. None of these attacks was measured at ful
 | One address could get 31 of 32 fetches of a restore, for 5 s each | An address is one candidate |
 | New keys renewed the share of a collector's pending bytes | Shares by address |
 | Collectors and verifiers could subscribe to and request all blocks | They get only the status, which is all that they use |
-| 181 verifiers could pull 1.4 GiB/s from an executor | 181 MiB/s |
+| 181 verifiers could pull 1.4 GiB/s from an executor | 362 MiB/s, which is still about one link. Half of that was tried, but an honest verifier pulls up to 2.5 MB at once in an outage |
 
 ## Costs in the model
 
-Network A at 25,000 tx/s for 6 s, one seed, f nodes with one behaviour. A healthy run of 15 s had a p99 of 489 ms.
+Network A at 25,000 tx/s for 6 s, one seed, f nodes with one behaviour. A healthy run of 15 s had a p99 of 489 ms. The verifier rows are
+from 54cb720, and the others from commits before the scheduling by capacity.
 
 | Behaviour | p50 (ms) | p99 (ms) | Refused |
 |---|---|---|---|
-| `verifier:intermittent`, before scheduling by capacity | 3,893 | infinite | 36% |
-| `verifier:report-idle`, likewise | 2,570 | infinite | 37% |
+| `verifier:report-idle` | 3,414 | infinite | 48% |
+| `verifier:intermittent` | 2,311 | infinite | 30% |
+| `verifier:report-busy` | 827 | 1,111 | 0 |
+| Collectors that flood or withhold, leaders that equivocate or withhold, and withholding executors together | 887 | 1,298 | 0 |
 | `consensus:equivocate` | 540 | 1,492 | 0 |
 | `consensus:silent` | 669 | 1,200 | 0 |
 | `consensus:withhold` | 668 | 1,173 | 0 |
@@ -41,9 +44,9 @@ Network A at 25,000 tx/s for 6 s, one seed, f nodes with one behaviour. A health
 | `collector:flood` | 446 | 694 | 0 |
 | `collector:withhold` | 612 | 691 | 0 |
 | `executor:slow`, `executor:withhold` | 427, 429 | 538, 501 | 0 |
-| `censor`, `forge-block`, `collector:drop`, both `report-busy` | At most 431 | At most 490 | 0 |
+| `censor`, `forge-block`, `collector:drop`, `executor:report-busy` | At most 431 | At most 490 | 0 |
 
 Two results were misleading. `collector:flood` first refused 37%, because the model did not scale the lower bound of the debt limit. And
-`executor:spam` refused 29%, but the model multiplies bulk bytes by 16 after the rate limits, and lacks the transport's limits and the
-fair event loop. That is the probable cause, which only a real run can confirm. `consensus:equivocate` refused 60% and `censor` had a
+`executor:spam` refused 29%, but the model multiplies bulk bytes by 16 after the rate limits. With the rates of parts, pages and
+backfill divided by 16, it had no refusal and a p99 of 771 ms. `consensus:equivocate` refused 60% and `censor` had a
 p99 of 1,893 ms on an earlier commit (6f95800). Which later change removed that was not isolated.

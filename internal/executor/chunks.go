@@ -14,10 +14,11 @@ const (
 	// maxCachedBytes bounds the chunk data of sealed results, about 15 s at 25,000 tx/s.
 	maxCachedBytes = 384 << 20
 	// Each peer may pull an even share of totalPullBytesPerSecond among the verifiers, but at least
-	// minPullBytesPerSecond, and a verifier can pull from every executor. The faulty third then gets
-	// less than half of a link (I14).
+	// minPullBytesPerSecond, which also bounds what the faulty third takes of the link (I14).
 	totalPullBytesPerSecond = 512 << 20
-	minPullBytesPerSecond   = 1 << 20
+	minPullBytesPerSecond   = 2 << 20
+	// minPullBurstBytes covers the chunks that a verifier pulls when its supplier fails.
+	minPullBurstBytes = 4 << 20
 	// A request waits for a result at most maxWaitingDistance heights above the latest one.
 	maxWaitingDistance = 8
 	// maxWaitingRequests bounds the waiting requests of one verifier at one height.
@@ -50,9 +51,10 @@ type chunkServer struct {
 }
 
 func newChunkServer(env node.Env, committee *protocol.Committee, primary *replica.Primary, results *resultList) *chunkServer {
+	pullRate := max(minPullBytesPerSecond, totalPullBytesPerSecond/len(committee.Verifiers))
 	c := &chunkServer{
 		env: env, primary: primary, results: results,
-		limiter: replica.NewLimiter(env, max(minPullBytesPerSecond, totalPullBytesPerSecond/len(committee.Verifiers))),
+		limiter: replica.NewLimiterWithBurst(env, pullRate, max(pullRate/2, minPullBurstBytes)),
 		waiting: map[uint64]*waitingList{}, cache: cache.NewFIFO[protocol.Hash, [][]byte](maxCachedBytes),
 		pullCounter: node.NewCounter(env, "remint_executor_pulled_bytes_total", "Chunk data sent on request."),
 	}

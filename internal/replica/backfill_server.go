@@ -21,7 +21,7 @@ type blockServer struct {
 }
 
 func startBlockServer(env node.Env, a archive) {
-	s := &blockServer{env: env, archive: a, gatewayBucket: newBucket(gatewayShareCount * backfillBytesPerSecond)}
+	s := &blockServer{env: env, archive: a, gatewayBucket: NewLimiter(env, backfillBytesPerSecond).gatewayBucket}
 	node.Handle(env, node.NewRequestQueue(env, s.serveRequest).AddRequest, peer.Executor, peer.Gateway)
 }
 

@@ -24,43 +24,49 @@ const (
 
 // Limiter bounds the bytes that peers obtain by request. It may be used only from the loop.
 type Limiter struct {
-	env            node.Env
-	bytesPerSecond int
-	buckets        map[peer.ID]*rate.Limiter
-	addressBuckets map[node.Party]*rate.Limiter
-	gatewayBucket  *rate.Limiter
+	env                        node.Env
+	bytesPerSecond, burstBytes int
+	buckets                    map[peer.ID]*rate.Limiter
+	addressBuckets             map[node.Party]*rate.Limiter
+	gatewayBucket              *rate.Limiter
 }
 
 // NewLimiter returns a limiter that gives each peer bytesPerSecond, with a burst of half a second.
 func NewLimiter(env node.Env, bytesPerSecond int) *Limiter {
-	return &Limiter{
-		env: env, bytesPerSecond: bytesPerSecond,
-		buckets: map[peer.ID]*rate.Limiter{}, addressBuckets: map[node.Party]*rate.Limiter{},
-		gatewayBucket: newBucket(gatewayShareCount * bytesPerSecond),
-	}
+	return NewLimiterWithBurst(env, bytesPerSecond, bytesPerSecond/2)
 }
 
-func newBucket(bytesPerSecond int) *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), bytesPerSecond/2)
+// NewLimiterWithBurst returns a limiter that gives each peer bytesPerSecond, and burstBytes at once.
+func NewLimiterWithBurst(env node.Env, bytesPerSecond, burstBytes int) *Limiter {
+	l := &Limiter{
+		env: env, bytesPerSecond: bytesPerSecond, burstBytes: burstBytes,
+		buckets: map[peer.ID]*rate.Limiter{}, addressBuckets: map[node.Party]*rate.Limiter{},
+	}
+	l.gatewayBucket = l.newBucket(gatewayShareCount)
+	return l
+}
+
+func (l *Limiter) newBucket(shareCount int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(shareCount*l.bytesPerSecond), shareCount*l.burstBytes)
 }
 
 // getBucket returns the bucket of key, which it adds to buckets if it is absent.
-func getBucket[K comparable](buckets map[K]*rate.Limiter, key K, bytesPerSecond int, now time.Time) *rate.Limiter {
+func getBucket[K comparable](l *Limiter, buckets map[K]*rate.Limiter, key K, shareCount int, now time.Time) *rate.Limiter {
 	if buckets[key] == nil {
 		if len(buckets) >= maxIdleBuckets {
 			maps.DeleteFunc(buckets, func(_ K, bucket *rate.Limiter) bool { return bucket.TokensAt(now) >= float64(bucket.Burst()) })
 		}
-		buckets[key] = newBucket(bytesPerSecond)
+		buckets[key] = l.newBucket(shareCount)
 	}
 	return buckets[key]
 }
 
 func (l *Limiter) listBuckets(id peer.ID, now time.Time) []*rate.Limiter {
-	own := getBucket(l.buckets, id, l.bytesPerSecond, now)
+	own := getBucket(l, l.buckets, id, 1, now)
 	if id.Role != peer.Gateway {
 		return []*rate.Limiter{own}
 	}
-	return []*rate.Limiter{own, getBucket(l.addressBuckets, node.GetParty(l.env, id), addressShareCount*l.bytesPerSecond, now), l.gatewayBucket}
+	return []*rate.Limiter{own, getBucket(l, l.addressBuckets, node.GetParty(l.env, id), addressShareCount, now), l.gatewayBucket}
 }
 
 // AdmitRequest reports whether id may make a request now, and charges its fixed cost.
