@@ -50,3 +50,10 @@ Two results were misleading. `collector:flood` first refused 37%, because the mo
 `executor:spam` refused 29%, but the model multiplies bulk bytes by 16 after the rate limits. With the rates of parts, pages and
 backfill divided by 16, it had no refusal and a p99 of 771 ms. `consensus:equivocate` refused 60% and `censor` had a
 p99 of 1,893 ms on an earlier commit (6f95800). Which later change removed that was not isolated.
+
+## Not solved: verifiers that report capacity and do not answer
+
+Their demotion takes about 3 s, probably because 22 nodes must each see a verifier miss, and only 3 aggregate a height. Meanwhile
+widening uses all 880 cores, and receipts fall to 2,500 a second. In runs of 16 s, refusals went on for 8 s after the demotion, although
+the verifiers were nearly idle for some of them. Scoring after at most one report interval demoted 1 s sooner and refused as much
+(48,688 against 44,576 for `intermittent`), so it was not kept.
