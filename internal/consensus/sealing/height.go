@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -30,15 +29,11 @@ type heightState struct {
 	// votes holds the latest seal vote of each consensus node, by index.
 	votes     map[int]*sealVote
 	combining bool
-	seal      *thresholdSeal
+	// seal is verified, but its result may be unknown. The first of receivedSeals is being verified.
+	seal          *sealNotice
+	receivedSeals []receivedSeal
 	// storedKeys holds the keys to delete when the height is sealed.
 	storedKeys [][]byte
-}
-
-// thresholdSeal is a verified seal signature, whose result may be unknown.
-type thresholdSeal struct {
-	resultID  protocol.Hash
-	signature bls.Signature
 }
 
 // candidate is a result whose chunks match its header.

@@ -43,6 +43,23 @@ func (m *sealVote) Code(c *wire.Codec) {
 	m.Hint.Code(c)
 }
 
+// sealNotice carries a seal from a node that combined it.
+type sealNotice struct {
+	Height    uint64
+	ResultID  protocol.Hash
+	Signature bls.Signature
+}
+
+// Spec implements node.Message.
+func (*sealNotice) Spec() node.MessageSpec { return node.MessageSpec{Type: 102, MaxBytes: 128} }
+
+// Code implements wire.Coder.
+func (m *sealNotice) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Height)
+	m.ResultID.Code(c)
+	m.Signature.Code(c)
+}
+
 // sealStatus carries the sender's sealed height. A stalled node broadcasts it, and the peers that are
 // ahead answer with theirs.
 type sealStatus struct {

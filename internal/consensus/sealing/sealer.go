@@ -53,7 +53,7 @@ type Sealer struct {
 	committee *protocol.Committee
 	store     storage.Store
 	metrics   metrics
-	// peers holds the other consensus nodes.
+	// peers holds the other consensus nodes, the neighbors first.
 	peers, executors []peer.ID
 	// faulty holds the nodes that sent an invalid BLS signature. Their later messages are ignored,
 	// so that each causes at most one slow verification.
@@ -104,7 +104,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	committee := config.Committee
 	s := &Sealer{
 		env: env, config: config, committee: committee, store: store, metrics: newMetrics(env),
-		peers:     slices.DeleteFunc(committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == env.Self() }),
+		peers:     listPeers(committee, env.Self()),
 		executors: committee.ListIDs(peer.Executor),
 		faulty:    map[peer.ID]bool{},
 		tip:       *config.Chain.GetTip(),
@@ -123,12 +123,18 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	node.Handle(env, s.handleSignedResult, peer.Executor)
 	node.Handle(env, s.handleApprovedNotice, peer.Consensus)
 	node.Handle(env, s.handleSealVote, peer.Consensus)
+	node.Handle(env, s.handleSealNotice, peer.Consensus)
 	node.Handle(env, s.handleSealStatus, peer.Consensus)
 	node.Handle(env, s.handleSealRecords, peer.Consensus)
 	startSealServer(env, store)
 	env.Connect(slices.Concat(s.peers, s.executors)...)
 	node.Repeat(env, tickInterval, s.handleTick)
 	return s, nil
+}
+
+func listPeers(committee *protocol.Committee, self peer.ID) []peer.ID {
+	neighbors := committee.ListNeighbors(self)
+	return append(neighbors, slices.DeleteFunc(committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == self || slices.Contains(neighbors, id) })...)
 }
 
 // Start allows signing. The node signs no draw share, seal vote or void attestation at heights up

@@ -1,7 +1,6 @@
 package sealing
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -25,54 +24,8 @@ func (s *Sealer) voteForSeal(state *heightState, c *candidate) {
 	batch := s.makeHeightBatch(state, kindVote, c.id, c.approved)
 	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeSealStatement(c.id), func(share bls.Signature) {
 		c.vote = &sealVote{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
-		s.env.Send(c.vote, s.peers...)
+		s.env.Send(c.vote, slices.DeleteFunc(s.listCombiners(state.height), func(id peer.ID) bool { return id == s.env.Self() })...)
 		s.handleSealVote(s.env.Self(), c.vote)
-	})
-}
-
-func (s *Sealer) handleSealVote(sender peer.ID, vote *sealVote) {
-	state := s.getHeight(vote.Height)
-	if state == nil || s.faulty[sender] {
-		return
-	}
-	state.votes[sender.Index] = vote
-	s.combineVotes(state, vote.ResultID)
-}
-
-// combineVotes computes the seal of resultID if a quorum voted for it.
-func (s *Sealer) combineVotes(state *heightState, resultID protocol.Hash) {
-	quorum := s.committee.GetQuorum()
-	if state.seal != nil || state.combining || len(state.votes) < quorum {
-		return
-	}
-	shares := make([]bls.Share, 0, len(state.votes))
-	for index, vote := range state.votes {
-		if vote.ResultID == resultID && !s.faulty[peer.ID{Role: peer.Consensus, Index: index}] {
-			shares = append(shares, bls.Share{Index: index, Signature: vote.Share, Hint: vote.Hint})
-		}
-	}
-	if len(shares) < quorum {
-		return
-	}
-	slices.SortFunc(shares, func(a, b bls.Share) int { return cmp.Compare(a.Index, b.Index) })
-	state.combining = true
-	var signature bls.Signature
-	var isCombined bool
-	var invalid []int
-	s.env.Go(func() {
-		statement := s.committee.MakeSealStatement(resultID)
-		signature, isCombined, invalid = bls.CombineValid(s.committee.SealKey, s.committee.ShareKeys, quorum, statement, shares)
-	}, func() {
-		state.combining = false
-		for _, index := range invalid {
-			s.markFaulty(peer.ID{Role: peer.Consensus, Index: index}, "invalid seal vote")
-		}
-		if isCombined {
-			state.seal = &thresholdSeal{resultID: resultID, signature: signature}
-			s.advanceHeights()
-		} else if len(invalid) > 0 {
-			s.combineVotes(state, resultID)
-		}
 	})
 }
 
@@ -83,8 +36,8 @@ func (s *Sealer) commitSeals() {
 		if state == nil || state.seal == nil {
 			return
 		}
-		c := state.findCandidate(state.seal.resultID)
-		if c == nil || c.approved == nil || !s.appendSeal(&protocol.SealRecord{Approved: *c.approved, Signature: state.seal.signature}) {
+		c := state.findCandidate(state.seal.ResultID)
+		if c == nil || c.approved == nil || !s.appendSeal(&protocol.SealRecord{Approved: *c.approved, Signature: state.seal.Signature}) {
 			return
 		}
 	}
