@@ -99,7 +99,7 @@ func (s *Sealer) acceptApproved(resultID protocol.Hash, approved *protocol.Appro
 	c.approved, c.approvedAt = approved, s.env.Now()
 	s.advanceHeights()
 	// No draw limits the number of results without chunks, so only a live one is kept.
-	if len(c.result.Chunks) == 0 && !c.live && !c.voted {
+	if len(c.result.Chunks) == 0 && !c.live && !s.commitments.HasVoted(height, resultID) {
 		c.approved = nil
 		state.dropUnsupported()
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/consensus/safety"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -41,27 +43,28 @@ func TestVoidsRenewAttemptsOnlyAtTheLowestHeight(t *testing.T) {
 			drawCount++
 		}
 	}
-	if expected := maxPipelinedAttempts*(heightCount-1) + voidCount; drawCount != expected {
+	if expected := safety.MaxPipelinedAttempts*(heightCount-1) + voidCount; drawCount != expected {
 		t.Errorf("%d of %d wrong results were drawn, expected %d", drawCount, len(wrongResults), expected)
 	}
 	n.world.SetFilter(nil)
 	startedAt := n.world.Now()
 	n.waitUntilSealed()
 	t.Logf("drawCount=%d, and the backlog was sealed in %s", drawCount, n.world.Now().Sub(startedAt))
-	if actual := n.sealers[0].unsealedAttempts; actual[0] != drawCount || actual[9] != drawCount {
-		t.Errorf("unsealedAttempts=%v, expected %d for each signer", actual, drawCount)
+	if count := n.sealers[0].commitments.CountUnsealedAttempts; count(0) != drawCount || count(9) != drawCount {
+		t.Errorf("%d and %d unsealed attempts, expected %d for each signer", count(0), count(9), drawCount)
 	}
 }
 
 func TestExhaustedAttemptsWaitForTheRefund(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{consensusCount: 1})
-	for executor := range n.committee.Executors {
-		n.sealers[0].unsealedAttempts[executor] = maxUnsealedAttempts
+	for offset := range uint64(safety.MaxUnsealedAttempts) {
+		header := protocol.ResultHeader{Height: 1<<20 + offset}
+		n.sealers[0].commitments.RestoreAttempts(&safety.AttemptRecord{Header: header, Executors: bitmap.New(0, 1, 2, 3)})
 	}
 	shares := recordMessages[*protocol.DrawShare](n)
 	n.runBlocks(3, 1)
-	for n.getTip().Height < attemptRefundInterval-1 {
+	for n.getTip().Height < safety.AttemptRefundInterval-1 {
 		n.finalizeBlock(0)
 	}
 	if n.world.RunFor(time.Second); len(*shares) > 0 {

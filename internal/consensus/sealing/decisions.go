@@ -88,6 +88,18 @@ func (p *decisionPool) hasVoted(decision protocol.Decision) bool {
 	return b != nil && b.voted
 }
 
+func (p *decisionPool) countVotes(decision protocol.Decision) int {
+	if b := p.ballots[decision]; b != nil {
+		return b.tally.Count()
+	}
+	return 0
+}
+
+// canRepeatVote reports whether the node may sign decision again, for which it has a stored vote.
+func (p *decisionPool) canRepeatVote(decision protocol.Decision) bool {
+	return decision.Kind != protocol.VoidBatch || p.sealer.commitments.CanAttest(p.sealer.getChain(), decision.Height, p.countVotes(decision))
+}
+
 // hasVoidVotes reports whether any node is known to have attested a batch of height.
 func (p *decisionPool) hasVoidVotes(height uint64) bool {
 	return slices.ContainsFunc(p.ordered, func(b *ballot) bool {
@@ -105,7 +117,7 @@ func (p *decisionPool) castVote(decision protocol.Decision) {
 	if !p.isUndecided(decision) || p.hasVoted(decision) {
 		return
 	}
-	if !s.started {
+	if !s.commitments.IsStarted() {
 		if !slices.Contains(p.deferred, decision) {
 			p.deferred = append(p.deferred, decision)
 		}
@@ -213,12 +225,12 @@ func (p *decisionPool) deleteVote(decision protocol.Decision) {
 // resendVotes casts the deferred votes and repeats the node's votes until the chain decides them.
 func (p *decisionPool) resendVotes() {
 	s := p.sealer
-	if !s.started || s.env.Now().Before(p.repeatAt) {
+	if !s.commitments.IsStarted() || s.env.Now().Before(p.repeatAt) {
 		return
 	}
 	p.repeatAt = s.env.Now().Add(voteRepeatInterval)
 	for _, decision := range p.deferred {
-		if p.isUndecided(decision) && (decision.Kind != protocol.VoidBatch || s.canAttest(decision)) {
+		if p.isUndecided(decision) && p.canRepeatVote(decision) {
 			p.castVote(decision)
 		} else {
 			p.deleteVote(decision)

@@ -1,7 +1,7 @@
 // Package sealing is the half of a consensus node that turns finalized blocks into seals. It
-// commits results, shares draws, aggregates approvals, votes on seals and produces the decisions
-// and silence reports that package ordering puts into blocks. It follows the rules of drawing and
-// sealing in docs/architecture.md.
+// commits results, shares draws, votes on seals and produces the decisions that package ordering puts
+// into blocks. Package safety decides what it may sign. Packages aggregation and demotion schedule the
+// verification, and reach the Sealer only through scheduler.go.
 //
 // # Normal path
 //
@@ -11,29 +11,23 @@
 //     syncs the signers' attempts and sends the executors its DrawShare. The block must be finalized,
 //     or be a child of the tip that has the node's synced Finalize vote and no decisions (I9). Other
 //     results wait, up to 16 heights above the tip. Seal votes always wait for the finalization.
-//     attempts.go bounds the attempts that voids can renew.
-//  2. An aggregator that has the DrawNotice collects Approval messages until every chunk passes a
-//     stage. It verifies their sums in batches as they pass, and sends its neighbors a partial
-//     approvedNotice after each batch. It broadcasts the complete one.
-//  3. Each node verifies one sum per chunk, syncs the approved result and broadcasts a sealVote. A
-//     quorum of votes interpolates to the seal.
+//  2. An aggregator sends its neighbors a partial approvedNotice after each batch of chunks that have
+//     passed, and broadcasts the complete one.
+//  3. Each node verifies one sum per chunk, syncs the approved result and sends a sealVote to the
+//     height's combiners. They interpolate a quorum of votes to the seal, and pass it on in a sealNotice.
 //
 // # Timeouts
 //
-// An aggregator reminds late verifiers with VerifyRequest. It widens a chunk only for those that do
-// not acknowledge or stay late, and sends VerifyRelease to those that a chunk no longer needs. Later
-// rounds of aggregators join at the lowest unsealed heights. While the sealed height does not rise,
-// a node repeats its votes, forwards its approved results and broadcasts a sealStatus to find a
-// peer for its SealRequest, so one honest holder of the evidence suffices. Only the repeats above the
-// lowest unsealed height back off.
+// While the sealed height does not rise, a node repeats its votes to all, forwards its approved results
+// and broadcasts a sealStatus to find a peer for its SealRequest, so one honest holder of the evidence
+// suffices. Only the repeats above the lowest unsealed height back off.
 //
 // # Decisions
 //
 // A MissingBatch starts a search whose failure is a VoidBatch vote. If such votes and seal votes
 // split, holders of the approved result vote for KeepHeight. A Challenge is re-executed and
 // forwarded. Tags are audited after the seal, and wrong ones are forwarded as tagEvidence. A node
-// also joins any conviction that f+1 nodes voted for. The audit yields each verifier's miss score,
-// from which a silenceNotice follows while it differs from the demoted set.
+// also joins any conviction that f+1 nodes voted for.
 //
 // # Faults
 //
@@ -45,5 +39,5 @@
 //
 // The store "sealing" holds every seal record, the abstention bound, the undecided decision votes
 // and, per unsealed height, the attempts, voted results, attestations and refuted results. Each
-// signature is released only after its record is synced (I4). Miss scores are not stored.
+// signature is released only after its record is synced (I4).
 package sealing

@@ -24,7 +24,7 @@ func (s *Sealer) HandleFinalizeVote(block *protocol.Block) {
 // convict a signer. For any other block, the tip's Standing gives the same answers as its own.
 func (s *Sealer) shareEarlyDraws() {
 	state := s.heights[s.tip.Height+1]
-	if state == nil || state.votedBlock == nil || len(state.votedBlock.Payload.Decisions) > 0 || !s.canShare(state.height) {
+	if state == nil || state.votedBlock == nil || len(state.votedBlock.Payload.Decisions) > 0 {
 		return
 	}
 	block := state.votedBlock

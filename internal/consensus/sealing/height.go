@@ -20,10 +20,6 @@ type heightState struct {
 	// finalVoided is the voided set, once the tip's Standing has pruned it.
 	finalVoided *bitmap.Bitmap
 	candidates  []*candidate
-	// attempts holds the result toward which each executor was counted.
-	attempts map[attemptKey]protocol.Hash
-	// attested holds the indexes of the batches that this node attested to be missing.
-	attested bitmap.Bitmap
 	// refuted holds the IDs of the results that failed a challenge.
 	refuted []protocol.Hash
 	// votes holds the latest seal vote of each consensus node, by index.
@@ -55,10 +51,10 @@ type candidate struct {
 	approvedAt  time.Time
 	// partial holds the verified part of the approvals that peers have sent, or nil.
 	partial *protocol.ApprovedResult
-	// shared and voted are set when the record is written, and the signatures once it is synced.
-	shared, voted bool
-	drawShare     *protocol.DrawShare
-	vote          *sealVote
+	// shared is set when its record is written, and the signatures once theirs is synced.
+	shared    bool
+	drawShare *protocol.DrawShare
+	vote      *sealVote
 	// voteSigning means that this process has started to sign the vote.
 	voteSigning bool
 }
@@ -103,7 +99,7 @@ func (s *Sealer) getHeight(height uint64) *heightState {
 	}
 	state := s.heights[height]
 	if state == nil {
-		state = &heightState{height: height, attempts: map[attemptKey]protocol.Hash{}, votes: map[int]*sealVote{}}
+		state = &heightState{height: height, votes: map[int]*sealVote{}}
 		s.heights[height] = state
 	}
 	return state

@@ -9,6 +9,7 @@ import (
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/consensus/demotion"
+	"github.com/remint/remint/internal/consensus/safety"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -69,11 +70,11 @@ func FuzzMessages(f *testing.F) {
 
 // FuzzStoredValue checks that a corrupt stored value is an error or is loaded, without a panic.
 func FuzzStoredValue(f *testing.F) {
-	for kind, value := range []wire.Coder{&attemptRecord{}, &protocol.ApprovedResult{}, new(bitmap.New(1)), &protocol.Hash{}} {
+	for kind, value := range []wire.Coder{&safety.AttemptRecord{}, &protocol.ApprovedResult{}, new(bitmap.New(1)), &protocol.Hash{}} {
 		f.Add(uint64(kind), wire.Encode(addVersion(value)))
 	}
 	f.Fuzz(func(t *testing.T, kind uint64, value []byte) {
-		sealer := &Sealer{heights: map[uint64]*heightState{}}
+		sealer := &Sealer{heights: map[uint64]*heightState{}, commitments: safety.New(&protocol.Committee{}, 0)}
 		err := sealer.loadHeightValue(makeHeightKey(1, kind, protocol.Hash{}), value)
 		if err == nil && (kind > kindRefutation || value[0] != storeVersion) {
 			t.Fatalf("kind %d with value %x was loaded, expected an error", kind, value)

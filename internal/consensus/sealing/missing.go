@@ -121,22 +121,26 @@ func (b *batchSearcher) handleBatchReply(sender peer.ID, reply *protocol.BatchRe
 	})
 }
 
-// attestVoid attests that a batch is missing, unless the node has voted for a result of its height
-// that can still be sealed. A vote at a greater height implies such a vote, or a seal.
+// attestVoid attests that a batch is missing, if the rules allow it.
 func (s *Sealer) attestVoid(void protocol.Void) {
 	decision := protocol.Decision{Kind: protocol.VoidBatch, Height: void.Height, Index: void.BatchIndex}
 	state := s.getHeight(void.Height)
-	if state == nil || !s.canAttest(decision) || !s.decisions.isUndecided(decision) ||
-		slices.ContainsFunc(state.candidates, func(c *candidate) bool { return c.voted && !c.superseded }) {
+	if state == nil || !s.decisions.isUndecided(decision) {
 		return
 	}
 	// The last entries of Standing.Voids are reserved for the height whose seal frees entries.
 	if void.Height > s.getSealedHeight()+1 && len(s.tip.Standing.Voids) >= protocol.MaxVoids/2 {
 		return
 	}
-	if !state.attested.Has(void.BatchIndex) {
-		state.attested.Set(void.BatchIndex)
-		s.env.Persist(s.store, s.makeHeightBatch(state, kindAttestations, protocol.Hash{}, &state.attested), nil)
+	isStored := s.commitments.GetAttested(void.Height).Has(void.BatchIndex)
+	if !s.commitments.AttestVoid(s.getChain(), void, s.decisions.countVotes(decision), func(resultID protocol.Hash) bool {
+		c := state.findCandidate(resultID)
+		return c != nil && c.superseded
+	}) {
+		return
+	}
+	if attested := s.commitments.GetAttested(void.Height); !isStored {
+		s.env.Persist(s.store, s.makeHeightBatch(state, kindAttestations, protocol.Hash{}, &attested), nil)
 	}
 	s.decisions.castVote(decision)
 }

@@ -82,8 +82,8 @@ func (s *Sealer) retryStalledHeights() {
 }
 
 func (s *Sealer) repeatAttestations(state *heightState) {
-	for batchIndex := range state.attested.All() {
-		if decision := (protocol.Decision{Kind: protocol.VoidBatch, Height: state.height, Index: batchIndex}); s.canAttest(decision) {
+	for batchIndex := range s.commitments.GetAttested(state.height).All() {
+		if decision := (protocol.Decision{Kind: protocol.VoidBatch, Height: state.height, Index: batchIndex}); s.decisions.canRepeatVote(decision) {
 			s.decisions.castVote(decision)
 		}
 	}
@@ -106,7 +106,7 @@ func (s *Sealer) repeatVote(state *heightState, c *candidate) {
 }
 
 func (s *Sealer) makeSealStatus() *sealStatus {
-	return &sealStatus{Height: s.getSealedHeight(), AbstainThroughHeight: s.abstainThroughHeight}
+	return &sealStatus{Height: s.getSealedHeight(), AbstainThroughHeight: s.commitments.GetAbstentionHeight()}
 }
 
 func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {

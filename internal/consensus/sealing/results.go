@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -120,22 +121,10 @@ func (h *heightState) dropUnsupported() {
 // advanceHeights seals what it can, and then signs every share and vote that the rules allow.
 func (s *Sealer) advanceHeights() {
 	s.commitSeals()
-	// isBlocked means that an attestation of this node is undecided at this height or a lower one.
-	isBlocked := false
 	for _, state := range s.listLowestHeights(maxPendingHeights) {
-		if len(state.candidates) == 0 && len(state.attested) == 0 {
-			continue
-		}
-		voided := s.getVoided(state)
-		isBlocked = isBlocked || (state.height > s.tip.Standing.KeptHeight && !isSubset(state.attested, voided))
 		for _, c := range state.candidates {
-			parent := s.findParent(c)
-			s.updateCandidate(state, c, parent, voided)
-			if !c.live || !s.canShare(state.height) {
-				continue
-			}
-			s.shareDraw(state, c)
-			if !isBlocked && s.canVote(state.height) && (parent == nil || parent.voted) {
+			if s.updateCandidate(state, c, s.findParent(c), s.getVoided(state)); c.live {
+				s.shareDraw(state, c)
 				s.voteForSeal(state, c)
 			}
 		}
@@ -176,7 +165,7 @@ func (s *Sealer) updateCandidate(state *heightState, c, parent *candidate, voide
 	if parentHeader == nil || c.superseded || !header.Voided.Equal(voided) || slices.Contains(state.refuted, c.id) {
 		return
 	}
-	if c.approved == nil && c.committedAt.IsZero() && len(s.listUsableSigners(state, c)) < s.committee.GetResultQuorum() {
+	if c.approved == nil && c.committedAt.IsZero() && len(s.commitments.ListUsableSigners(s.getChain(), header, c.signatures)) < s.committee.GetResultQuorum() {
 		return
 	}
 	if !c.checked {
@@ -195,6 +184,22 @@ func (s *Sealer) commitCandidate(state *heightState, c *candidate) {
 	if len(c.result.Chunks) == 0 && c.approved == nil {
 		c.approved, c.approvedAt = &protocol.ApprovedResult{Result: c.result, Executors: slices.Clone(c.signatures)}, c.committedAt
 	}
+}
+
+// shareDraw sends the draw share of the valid candidate c, if its signers have the attempts.
+func (s *Sealer) shareDraw(state *heightState, c *candidate) {
+	if c.shared || len(c.result.Chunks) == 0 {
+		return
+	}
+	record := s.commitments.SpendAttempts(s.getChain(), &c.result.Header, c.signatures)
+	if c.shared = record != nil; !c.shared {
+		return
+	}
+	batch := s.makeHeightBatch(state, kindAttempt, c.id, record)
+	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeDrawStatement(c.id), func(share bls.Signature) {
+		c.drawShare = &protocol.DrawShare{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
+		s.env.Send(c.drawShare, s.executors...)
+	})
 }
 
 func (s *Sealer) convictSigners(c *candidate) {

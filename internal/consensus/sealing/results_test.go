@@ -51,8 +51,10 @@ func TestShareWaitsForSync(t *testing.T) {
 		if isType[*protocol.DrawShare](message) && to.Index == 0 && from.Index == 0 && shareCount < 20 {
 			shareCount++
 			n.world.After(0, func() {
-				if n.nodes[0].Restart(); n.sealers[0].getSealedHeight() < message.(*protocol.DrawShare).Height &&
-					len(n.sealers[0].getHeight(message.(*protocol.DrawShare).Height).attempts) == 0 {
+				n.nodes[0].Restart()
+				s, other := n.sealers[0], &n.executors.makeResult(message.(*protocol.DrawShare).Height, 1).result.Header
+				if signatures := []protocol.NodeSignature{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}}; s.getSealedHeight() < other.Height &&
+					len(s.commitments.ListUsableSigners(s.getChain(), other, signatures)) == len(signatures) {
 					t.Error("a power loss after the share erased the attempts")
 				}
 			})

@@ -24,6 +24,7 @@ func (s *Sealer) deleteHeights(endHeight uint64, batch *storage.Batch) {
 			delete(s.heights, height)
 		}
 	}
+	s.commitments.DeleteBelow(endHeight)
 	batch.DeleteRange(storage.MakeKey(tableHeights, 0), storage.MakeKey(tableHeights, endHeight))
 	batch.DeleteRange(storage.MakeKey(tableSeals, 0), storage.MakeKey(tableSeals, min(endHeight, s.getSealedHeight())))
 	s.env.Persist(s.store, batch, nil)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/consensus/aggregation"
 	"github.com/remint/remint/internal/consensus/demotion"
+	"github.com/remint/remint/internal/consensus/safety"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// maxPendingHeights is the number of heights above the sealed one for which messages are kept.
-	maxPendingHeights = 256
+	maxPendingHeights = safety.MaxPendingHeights
 	// tickInterval is the resolution of the retry timeouts. The normal path uses none of them.
 	tickInterval = 100 * time.Millisecond
 )
@@ -59,24 +60,16 @@ type Sealer struct {
 	// so that each causes at most one slow verification.
 	faulty map[peer.ID]bool
 
-	// abstentions holds the height through which each consensus node claims to abstain, by index, and
-	// more than f of them reach recoveryHeight.
-	abstentions    []uint64
-	recoveryHeight uint64
-
-	started              bool
-	abstainThroughHeight uint64
-	tip                  protocol.BlockHeader
-	seal                 protocol.Seal
-	sealedID             protocol.Hash
+	// commitments decides what the node may sign.
+	commitments *safety.Commitments
+	tip         protocol.BlockHeader
+	seal        protocol.Seal
+	sealedID    protocol.Hash
 	// record is that of seal, or nil if the epoch has no seal yet.
 	record *protocol.SealRecord
 	// recentSealed holds the latest sealed headers in height order, ending with seal's.
 	recentSealed []protocol.ResultHeader
 	heights      map[uint64]*heightState
-	// unsealedAttempts counts, by executor, the attempts that were not refunded. A restart keeps only
-	// those of unsealed heights.
-	unsealedAttempts map[int]int
 
 	offers     offerQueue
 	recovery   recovery
@@ -112,7 +105,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		offers:    offerQueue{waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{}},
 		recovery:  recovery{peerHeights: map[peer.ID]uint64{}},
 	}
-	s.abstentions, s.unsealedAttempts = make([]uint64, len(committee.Consensus)), map[int]int{}
+	s.commitments = safety.New(committee, config.IntactNodeCount)
 	s.silence = demotion.New(env, demotion.Config{Committee: committee, PublishReport: schedulerAccess{s}.publishReport, MarkFaulty: s.markFaulty}, &s.tip)
 	s.aggregator, s.decisions = aggregation.New(env, committee, schedulerAccess{s}, s.silence), newDecisionPool(s)
 	startBatchSearcher(s)
@@ -141,12 +134,11 @@ func listPeers(committee *protocol.Committee, self peer.ID) []peer.ID {
 // to abstainThroughHeight, or up to the argument of an earlier Start on the same disk, unless more
 // than f nodes abstain there.
 func (s *Sealer) Start(abstainThroughHeight uint64) {
-	if abstainThroughHeight > s.abstainThroughHeight {
-		s.abstainThroughHeight = abstainThroughHeight
+	if s.commitments.AbstainThrough(abstainThroughHeight) {
 		s.saveAbstention()
 	}
-	s.started = true
-	s.recordAbstention(s.env.Self().Index, s.abstainThroughHeight)
+	s.commitments.Start()
+	s.recordAbstention(s.env.Self().Index, s.commitments.GetAbstentionHeight())
 	s.advanceHeights()
 }
 
@@ -160,7 +152,7 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 		state.block, state.finalizedAt = block, s.env.Now()
 		state.dropAbandoned(block.Header.ComputeID())
 	}
-	s.refundPeriodically()
+	s.commitments.HandleFinalized(s.tip.Height)
 	s.decisions.pruneBallots()
 	s.silence.HandleFinalized(block)
 	s.advanceHeights()
@@ -189,6 +181,10 @@ func (s *Sealer) ListSilenceReports(parent *protocol.BlockHeader) []protocol.Sil
 
 func (s *Sealer) getSealedHeight() uint64 { return s.seal.Header.Height }
 
+func (s *Sealer) getChain() safety.Chain {
+	return safety.Chain{Standing: &s.tip.Standing, SealedID: s.sealedID}
+}
+
 func (s *Sealer) markFaulty(id peer.ID, reason string) {
 	if !s.faulty[id] {
 		s.faulty[id] = true
@@ -200,7 +196,7 @@ func (s *Sealer) handleTick() {
 	s.retryStalledHeights()
 	s.aggregator.JoinLaterRounds()
 	s.decisions.resendVotes()
-	if s.started {
+	if s.commitments.IsStarted() {
 		s.silence.BroadcastReport()
 	}
 }

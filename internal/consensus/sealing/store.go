@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/consensus/safety"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"
@@ -26,23 +27,11 @@ const (
 
 // The kinds of value in tableHeights. The numbers are part of the format.
 const (
-	kindAttempt      uint64 = iota // An attemptRecord.
+	kindAttempt      uint64 = iota // A safety.AttemptRecord.
 	kindVote                       // The ApprovedResult that the node voted for.
 	kindAttestations               // The bitmap of attested batches, under a zero result ID.
 	kindRefutation                 // The ID of a result that failed a challenge.
 )
-
-// attemptRecord lists the executors that were counted toward the draw share of Header.
-type attemptRecord struct {
-	Header    protocol.ResultHeader
-	Executors bitmap.Bitmap
-}
-
-// Code implements wire.Coder.
-func (r *attemptRecord) Code(c *wire.Codec) {
-	r.Header.Code(c)
-	r.Executors.Code(c)
-}
 
 func addVersion(value wire.Coder) wire.Coder {
 	return wire.AddVersion("sealing store", storeVersion, value)
@@ -93,7 +82,11 @@ func (s *Sealer) saveSeal(record *protocol.SealRecord, state *heightState) {
 	s.env.Persist(s.store, batch, nil)
 }
 
-func (s *Sealer) codeAbstention(c *wire.Codec) { wire.Uint(c, &s.abstainThroughHeight) }
+func (s *Sealer) codeAbstention(c *wire.Codec) {
+	height := s.commitments.GetAbstentionHeight()
+	wire.Uint(c, &height)
+	s.commitments.AbstainThrough(height)
+}
 
 // saveAbstention needs no callback, because any later signature waits for a later sync.
 func (s *Sealer) saveAbstention() {
@@ -156,16 +149,19 @@ func (s *Sealer) loadHeightValue(key, value []byte) error {
 	var err error
 	switch kind {
 	case kindAttempt:
-		var record attemptRecord
+		var record safety.AttemptRecord
 		err = decodeValue(value, &record)
-		s.spendAttempts(state, &record)
+		s.commitments.RestoreAttempts(&record)
 	case kindVote:
 		approved := &protocol.ApprovedResult{}
 		err = decodeValue(value, approved)
 		c := state.addCandidate(approved.Result.Header.ComputeID(), &approved.Result)
-		c.approved, c.voted = approved, true
+		c.approved = approved
+		s.commitments.RestoreVote(&approved.Result.Header)
 	case kindAttestations:
-		err = decodeValue(value, &state.attested)
+		var attested bitmap.Bitmap
+		err = decodeValue(value, &attested)
+		s.commitments.RestoreAttestations(height, attested)
 	case kindRefutation:
 		var resultID protocol.Hash
 		err = decodeValue(value, &resultID)

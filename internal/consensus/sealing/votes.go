@@ -12,15 +12,13 @@ import (
 // recentSealCount is the number of sealed heights at which a late, wrong result still convicts.
 const recentSealCount = 64
 
-// voteForSeal votes for the live candidate c if it is approved and its input has no other vote.
+// voteForSeal votes for the live candidate c if it is approved and the rules allow it.
 // The approved result is stored as the vote, so that it survives a restart of every node.
 func (s *Sealer) voteForSeal(state *heightState, c *candidate) {
-	if c.approved == nil || c.voteSigning || slices.ContainsFunc(state.candidates, func(other *candidate) bool {
-		return other != c && other.voted && other.result.Header.HasSameInput(&c.result.Header)
-	}) {
+	if c.approved == nil || c.voteSigning || !s.commitments.CastVote(s.getChain(), &c.result.Header) {
 		return
 	}
-	c.voted, c.voteSigning = true, true
+	c.voteSigning = true
 	batch := s.makeHeightBatch(state, kindVote, c.id, c.approved)
 	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeSealStatement(c.id), func(share bls.Signature) {
 		c.vote = &sealVote{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
@@ -55,7 +53,7 @@ func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
 	s.saveSeal(record, state)
 	s.setSeal(record.GetSeal())
 	s.record = record
-	s.refundSealedAttempts(state)
+	s.commitments.HandleSealed(header)
 	delete(s.heights, state.height)
 	now := s.env.Now()
 	observeSince(s.metrics.finalizedToSealed, state.finalizedAt, now)
