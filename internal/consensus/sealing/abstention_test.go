@@ -27,12 +27,11 @@ func TestRecoveredHeightIsSealedOnlyAfterItIsKept(t *testing.T) {
 
 func TestAbstainingNodeAttestsOnlyAfterMoreThanFOthers(t *testing.T) {
 	t.Parallel()
-	n := newTestNetwork(t, networkOptions{})
+	n := newTestNetwork(t, networkOptions{intactNodeCount: 1})
 	n.executors.honest = nil
 	n.runBlocks(1, 1)
 	n.abstentions[0] = 1
 	n.nodes[0].RestartWithEmptyDisk()
-	n.sealers[0].config.IntactNodeCount = 1
 	for index, expected := range []bool{false, true} {
 		for _, recipient := range []int{index + 1, 0} {
 			n.reportMissing(1, 0, recipient)

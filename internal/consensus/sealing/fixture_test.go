@@ -27,6 +27,7 @@ const (
 type networkOptions struct {
 	seed, blockIntervalMs                                      uint64
 	consensusCount, executorCount, verifierCount, securityBits int
+	intactNodeCount                                            int
 	// wrapEnv, if not nil, replaces the environment of each Sealer.
 	wrapEnv func(node.Env) node.Env
 }
@@ -87,7 +88,9 @@ func (n *testNetwork) startSealer(env node.Env) error {
 	if n.options.wrapEnv != nil {
 		env = n.options.wrapEnv(env)
 	}
-	sealer, err := New(env, Config{Committee: n.committee, Identity: n.identities[env.Self()], Chain: n.chains[env.Self().Index], OnSeal: n.checkSeal})
+	sealer, err := New(env, Config{
+		Committee: n.committee, Identity: n.identities[env.Self()], Chain: n.chains[env.Self().Index], OnSeal: n.checkSeal, IntactNodeCount: n.options.intactNodeCount,
+	})
 	if err != nil {
 		return err
 	}
