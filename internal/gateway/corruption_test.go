@@ -9,10 +9,13 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
+	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
 )
 
@@ -21,6 +24,11 @@ type corruptingEnv struct {
 	node.Env
 	alterValue atomic.Pointer[func([]byte) []byte]
 	failure    atomic.Pointer[error]
+}
+
+func (e *corruptingEnv) startGateway(original node.Env, config gateway.Config) (*gateway.Gateway, error) {
+	e.Env = original
+	return gateway.Start(e, config)
 }
 
 func (e *corruptingEnv) Fail(err error) { e.failure.Store(&err) }
@@ -53,6 +61,16 @@ func (s corruptingStore) Get(key []byte) (value []byte, found bool, err error) {
 	return value, found, err
 }
 
+// sealCorruptibleTransfer returns a gateway that has stored a transfer of account 1.
+func sealCorruptibleTransfer(t *testing.T) (*network, *corruptingEnv, *testGateway, protocol.RawTransaction) {
+	n, env := newNetwork(t, keyedAccountCount), &corruptingEnv{}
+	g := n.addGateway(env.startGateway)
+	transaction := n.signTransfer(1, 0, 1)
+	n.requireReceipt(n.submitAndWait(g, transaction)[0], transaction, protocol.CodeNone)
+	n.world.RunFor(time.Second) // The index then holds the transaction.
+	return n, env, g, transaction
+}
+
 func TestCorruptRecordInAHandlerStopsTheNode(t *testing.T) {
 	for name, alterValue := range map[string]func([]byte, protocol.RawTransaction) []byte{
 		"undecodable": func(value []byte, _ protocol.RawTransaction) []byte { return value[:len(value)/2] },
@@ -61,14 +79,7 @@ func TestCorruptRecordInAHandlerStopsTheNode(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n, env := newNetwork(t, keyedAccountCount), &corruptingEnv{}
-			g := n.addGateway(func(original node.Env, config gateway.Config) (*gateway.Gateway, error) {
-				env.Env = original
-				return gateway.Start(env, config)
-			})
-			transaction := n.signTransfer(1, 0, 1)
-			n.requireReceipt(n.submitAndWait(g, transaction)[0], transaction, protocol.CodeNone)
-			n.world.RunFor(time.Second) // The index then holds the transaction.
+			n, env, g, transaction := sealCorruptibleTransfer(t)
 			env.alterValue.Store(new(func(value []byte) []byte { return alterValue(value, transaction) }))
 			ctx, api := n.serveAPI(g)
 			id := transaction.ComputeID()
@@ -79,4 +90,45 @@ func TestCorruptRecordInAHandlerStopsTheNode(t *testing.T) {
 			require.ErrorContains(t, *env.failure.Load(), "corrupt record")
 		})
 	}
+}
+
+func TestCorruptRecordIsNotIndexed(t *testing.T) {
+	n, env, g, transaction := sealCorruptibleTransfer(t)
+	env.alterValue.Store(new(func(value []byte) []byte { return bytes.ReplaceAll(value, transaction, forgeSignature(transaction)) }))
+	g.node.Restart()
+	if !n.world.RunUntil(func() bool { return env.failure.Load() != nil }, 2*time.Second) {
+		t.Fatal("the altered block was indexed, expected a call of Fail")
+	}
+	require.ErrorContains(t, *env.failure.Load(), "corrupt record")
+}
+
+func TestCorruptRecordIsNotServedAsAPastValue(t *testing.T) {
+	_, env, g, _ := sealCorruptibleTransfer(t)
+	keys := []state.Key{contract.MakeAccountKey(1)}
+	_, values, err := g.ReadValues(keys, new(uint64))
+	require.NoError(t, err)
+	altered := bytes.Clone(values[0].Value)
+	altered[0]++
+	env.alterValue.Store(new(func(value []byte) []byte { return bytes.ReplaceAll(value, values[0].Value, altered) }))
+	_, _, err = g.ReadValues(keys, new(uint64))
+	if require.ErrorContains(t, err, "corrupt record"); env.failure.Load() == nil {
+		t.Fatal("the gateway still runs, expected a call of Fail")
+	}
+}
+
+func TestUndecodableStateValueStopsTheNode(t *testing.T) {
+	n, env := newNetwork(t, keyedAccountCount, state.Entry{Key: contract.MakeItemKey(9, 0), Leaf: state.Leaf{Value: []byte{1}}}), &corruptingEnv{}
+	g := n.addGateway(env.startGateway)
+	n.world.RunFor(time.Second)
+	ctx, server := n.startServer(g)
+	api, storefront := remintv1connect.NewLedgerServiceClient(server.Client(), server.URL), remintv1connect.NewStorefrontServiceClient(server.Client(), server.URL)
+	requireFailure := func(_ any, err error) {
+		t.Helper()
+		if connect.CodeOf(err) != connect.CodeInternal || env.failure.Swap(nil) == nil {
+			t.Errorf("error=%v, expected an internal error and a call of Fail", err)
+		}
+	}
+	query := &remintv1.Query{Target: &remintv1.Query_Item{Item: &remintv1.ItemID{Drop: 9}}}
+	requireFailure(api.Read(ctx, connect.NewRequest(&remintv1.ReadRequest{Queries: []*remintv1.Query{query}})))
+	requireFailure(storefront.ListItems(ctx, connect.NewRequest(&remintv1.ListItemsRequest{})))
 }

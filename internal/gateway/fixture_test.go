@@ -45,7 +45,8 @@ type postingEnv struct {
 
 func (e postingEnv) Post(callback func()) { e.posted <- callback }
 
-func newNetwork(t testing.TB, accountCount int) *network {
+// newNetwork appends lastEntries to the genesis state.
+func newNetwork(t testing.TB, accountCount int, lastEntries ...state.Entry) *network {
 	n := &network{TB: t, world: simulation.NewWorld(1, simulation.Options{})}
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 2, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 4})
 	accounts := make([]contract.Account, accountCount)
@@ -55,6 +56,10 @@ func newNetwork(t testing.TB, accountCount int) *network {
 	n.stateConfig.Genesis = contract.MakeGenesis(accounts, true).EmitSections
 	trie, err := state.BuildTrie(n.stateConfig.Genesis)
 	require.NoError(t, err)
+	if len(lastEntries) > 0 {
+		trie.Update(lastEntries)
+		n.stateConfig.Genesis = trie.EmitSections
+	}
 	genesis.TimeMs, genesis.StateRoot, genesis.AccountCount = uint64(n.world.Now().UnixMilli()), trie.Root(), uint64(accountCount)
 	// Each block costs pairings, so a long interval keeps the tests quick.
 	genesis.Parameters.Work, genesis.Parameters.BlockIntervalMs, genesis.Parameters.WindowTransactions = 1, 200, 2000

@@ -51,8 +51,12 @@ func (f *proofFinder) loadChunk(location events.Location) (*sealedChunk, error) 
 	if len(f.chunks) >= maxCachedChunks {
 		clear(f.chunks)
 	}
-	f.chunks[location] = newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
-	return f.chunks[location], nil
+	chunk := newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
+	if err := f.gateway.checkStoredChunk(chunk, location); err != nil {
+		return nil, err
+	}
+	f.chunks[location] = chunk
+	return chunk, nil
 }
 
 // findReceipt returns the receipt of the executed copy of a transaction above baseHeight, or ErrNotFound.
@@ -71,9 +75,7 @@ func (f *proofFinder) findTransaction(id protocol.Hash, baseHeight uint64) (chun
 	}
 	found, err := f.view.FindTransaction(id, baseHeight, func(candidate events.Location) (_ bool, err error) {
 		location = candidate
-		if chunk, err = f.loadChunk(location); err == nil && chunk.checked.OutcomeTree == nil {
-			err = f.gateway.checkStoredChunk(chunk, location)
-		}
+		chunk, err = f.loadChunk(location)
 		return err == nil && location.Index < len(chunk.checked.TransactionIDs) &&
 			chunk.effects.Outcomes[location.Index].Reason.Status() != protocol.StatusSkipped && chunk.checked.TransactionIDs[location.Index] == id, err
 	})

@@ -143,3 +143,10 @@ func (g *Gateway) findTransaction(id protocol.Hash) (*sealedChunk, events.Locati
 	}
 	return chunk, location, err
 }
+
+// reportInvalidRecord stops the node, because no rules write the sealed value of key, and returns the reason.
+func (g *Gateway) reportInvalidRecord(key state.Key, cause error) error {
+	err := fmt.Errorf("the sealed state has a corrupt record with key=%x: %w", key, cause)
+	g.env.Fail(err)
+	return err
+}

@@ -139,9 +139,13 @@ func (g *Gateway) removeGenesisItem(account uint64, items []events.ItemID) ([]ev
 // readItemRows returns the items that isCurrent accepts at the latest sealed height, which it also
 // returns. A lagging index can therefore omit a row, but cannot return an outdated one.
 func (g *Gateway) readItemRows(items []events.ItemID, withProofs bool, isCurrent func(offset int, item contract.Item) bool) (height uint64, rows []*remintv1.ItemRow, err error) {
-	height, values, err := g.ReadValues(makeItemKeys(items), nil)
+	keys := makeItemKeys(items)
+	height, values, err := g.ReadValues(keys, nil)
 	for offset, value := range values {
 		item, decodeErr := contract.DecodeItem(value.Value)
+		if decodeErr != nil && len(value.Value) > 0 {
+			return 0, nil, g.reportInvalidRecord(keys[offset], decodeErr)
+		}
 		if decodeErr != nil || !isCurrent(offset, item) {
 			continue
 		}

@@ -35,7 +35,9 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 	})
 	for index := 0; err == nil && index < len(queries); index++ {
 		response.Answers[index], err = makeAnswer(queries[index], values[:keyCounts[index]])
-		values = values[keyCounts[index]:]
+		if values = values[keyCounts[index]:]; err != nil {
+			err = s.gateway.reportInvalidRecord(keys[len(keys)-len(values)-keyCounts[index]], err)
+		}
 	}
 	if err != nil {
 		return nil, convertError(err)

@@ -85,10 +85,16 @@ func (a archive) decodeValue(key []byte, value wire.Coder) error {
 	if err != nil {
 		return err
 	}
-	if err = wire.Decode(data, value); err != nil {
-		err = fmt.Errorf("store archive: corrupt record with key=%x: %w", key, err)
-		a.failNode(err)
+	return a.reportCorruption(key, wire.Decode(data, value))
+}
+
+// reportCorruption stops the node and returns the reason, unless cause is nil.
+func (a archive) reportCorruption(key []byte, cause error) error {
+	if cause == nil {
+		return nil
 	}
+	err := fmt.Errorf("store archive: corrupt record with key=%x: %w", key, cause)
+	a.failNode(err)
 	return err
 }
 
@@ -126,6 +132,16 @@ func (a archive) getBlock(height uint64) (*protocol.SealedBlock, error) {
 		block.Effects = append(block.Effects, *effects)
 	}
 	return block, nil
+}
+
+// getCheckedBlock is getBlock, after a check of the block against the hashes of its seal.
+func (a archive) getCheckedBlock(height uint64) (*Sealed, error) {
+	block, err := a.getBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	checked, err := block.CheckEffects()
+	return &Sealed{Block: block, Checked: checked}, a.reportCorruption(makeHeadKey(height), errors.Join(err, block.CheckHead(height)))
 }
 
 // getPart returns the part that request names, without decoding its effects.
@@ -200,8 +216,8 @@ func replayGroup(target *State, chunks []archivedChunk) error {
 		errs[index] = wire.Decode(chunks[index].data, &effects)
 		runs[index] = listEntries(chunks[index].height, effects.Writes)
 	})
-	if err := errors.Join(errs...); err != nil {
+	if err := errors.Join(errs...); err != nil || len(chunks) == 0 {
 		return err
 	}
-	return target.replayEntries(mergeRuns(runs))
+	return target.replayEntries(mergeRuns(runs), chunks[len(chunks)-1].height)
 }

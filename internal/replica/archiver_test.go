@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/segments"
+	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -144,4 +145,24 @@ func TestLostSegmentIsRestoredFromAGatewayThatKeepsAll(t *testing.T) {
 	})
 	n.waitUntilCurrent(&e.primary.core)
 	n.checkArchive(&e.primary.core)
+}
+
+func TestCorruptLocalBlockIsNotUploaded(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	n.runBlocks(testSegmentHeights / 2)
+	for _, e := range n.executors {
+		n.waitUntilCurrent(&e.primary.core)
+		effects, err := e.primary.ledger.archive.getEffects(1, 0)
+		require.NoError(t, err)
+		effects.Outcomes[0].Reason = protocol.CodeCongested
+		var batch storage.Batch
+		batch.Set(makeChunkKey(1, 0), wire.Encode(effects))
+		require.NoError(t, e.primary.ledger.archive.store.Apply(&batch))
+	}
+	n.runEmptyBlocks(2 * testSegmentHeights)
+	n.world.RunFor(2 * time.Second)
+	require.ErrorContains(t, n.world.Err(), "corrupt record")
+	if stored, err := n.template.History.Archive.ListHeights(); err != nil || len(stored) > 0 {
+		t.Errorf("the archive has heights %s and error %v, expected neither", stored, err)
+	}
 }

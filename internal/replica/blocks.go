@@ -34,9 +34,18 @@ func (c *core) listMissingHeights() heights.Set {
 	return required.AddRange(heights.Range{First: c.ledger.getRetentionFloor(), Last: unknownHeight}).RemoveRanges(c.ledger.extent.held...)
 }
 
-// GetLocalBlock is GetBlock without the external archive.
-func (c *core) GetLocalBlock(height uint64) (*protocol.SealedBlock, error) {
-	return c.ledger.archive.getBlock(height)
+// GetLocalBlock is GetCheckedBlock without the external archive.
+func (c *core) GetLocalBlock(height uint64) (*Sealed, error) {
+	return c.ledger.archive.getCheckedBlock(height)
+}
+
+// GetCheckedBlock is GetBlock, but also checks a local block against its hashes. A mismatch stops the node.
+func (c *core) GetCheckedBlock(height uint64) (*Sealed, error) {
+	sealed, err := c.GetLocalBlock(height)
+	if c.remote != nil && errors.Is(err, ErrNotRetained) {
+		return c.remote.loadBlock(height)
+	}
+	return sealed, err
 }
 
 // GetBlock returns the sealed block at height, which is read-only. Its error wraps ErrNotFound for height 0

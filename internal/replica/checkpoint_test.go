@@ -162,3 +162,21 @@ func TestStateOutlivesItsArchive(t *testing.T) {
 	}
 	n.checkBackfill(&e.primary.core)
 }
+
+// The replay of the first restart overflows the cache, so it writes pages above the checkpoint.
+func TestArchiveIsLostAfterAReplayWrotePages(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, sweptWorkload, Config{})
+	e := n.executors[0]
+	n.runBlocks(20)
+	n.world.RunFor(time.Second)
+	n.template.State.CacheBytes = 200_000
+	e.Restart()
+	require.NoError(t, e.primary.ledger.state.writeBack.store.Sync())
+	e.Crash()
+	e.RestoreStore("archive", nil)
+	e.Restart()
+	require.NoError(t, n.world.Err())
+	n.runEmptyBlocks(20)
+	n.waitUntilCurrent(&e.primary.core)
+}

@@ -47,11 +47,11 @@ func (r *remoteBlocks) loadBlock(height uint64) (*Sealed, error) {
 }
 
 func (r *remoteBlocks) encodeLocal(height uint64) ([]byte, error) {
-	block, err := r.local.getBlock(height)
+	sealed, err := r.local.getCheckedBlock(height)
 	if err != nil {
 		return nil, err
 	}
-	return wire.Encode(block), nil
+	return wire.Encode(sealed.Block), nil
 }
 
 // verifySegment reads every block of a segment. One that differs from the local block needs its

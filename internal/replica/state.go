@@ -43,8 +43,11 @@ func newState(w *writeBack) *State {
 	return s
 }
 
-// replayEntries writes entries of the durable archive, before finishReplay.
-func (s *State) replayEntries(entries []state.Entry) error {
+// replayEntries writes entries of the durable archive up to height, before finishReplay.
+func (s *State) replayEntries(entries []state.Entry, height uint64) error {
+	if err := s.writeBack.raiseCompleteHeight(height); err != nil {
+		return err
+	}
 	// A group loads a small part of the cache, even if each entry needs two pages.
 	const cacheBytesPerEntry, minGroupLength = 64 << 10, 256
 	for group := range slices.Chunk(entries, max(int(s.database.GetStatistics().CacheLimitBytes/cacheBytesPerEntry), minGroupLength)) {

@@ -123,3 +123,11 @@ func (w *writeBack) writeQueued(durableHeight uint64) error {
 	w.unsyncedBytes = 0
 	return w.store.Sync()
 }
+
+// raiseCompleteHeight must precede a write of pages with height that bypasses the queue.
+func (w *writeBack) raiseCompleteHeight(height uint64) error {
+	w.manifest.CompleteHeight = max(w.manifest.CompleteHeight, height)
+	var batch storage.Batch
+	w.manifest.addTo(&batch)
+	return w.store.Apply(&batch)
+}

@@ -1,8 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,13 +12,17 @@ import (
 	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/segments"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"
 )
 
 const (
+	// readGroupHeights bounds the blocks of a segment that are in memory together.
+	readGroupHeights = 32
 	// chunkPositionCount exceeds every index in a chunk. It is part of the archive's format.
 	chunkPositionCount = 128
 	// This fails to compile if chunks outgrow it.
@@ -167,9 +173,19 @@ func (a *archiveIndexer) storeObject(id segments.IndexID, rows *storage.Batch) (
 	writer := postingWriter{addPosting: func(table postingTable, key []byte, location events.Location) {
 		entries = append(entries, segments.Entry{Hash: segments.HashKey(byte(table), key), Value: packLocation(span, location)})
 	}}
-	for height := span.First; height <= span.Last; height++ {
-		if err := writer.addOldBlock(a.index.ledger.GetBlock, height, rows); err != nil {
+	// The signatures of the blocks take most of the time. Half of the cores remain for clients.
+	threadCount := (runtime.GOMAXPROCS(0) + 1) / 2
+	for height := span.First; height <= span.Last; height += readGroupHeights {
+		count := min(readGroupHeights, span.Last-height+1)
+		blocks, errs := make([]*replica.Sealed, count), make([]error, count)
+		parallel.ForEachLimited(len(blocks), threadCount, func(index int) {
+			blocks[index], errs[index] = a.index.ledger.GetCheckedBlock(height + uint64(index))
+		})
+		if err := cmp.Or(errs...); err != nil {
 			return segments.Digest{}, err
+		}
+		for _, sealed := range blocks {
+			writer.addOldBlock(sealed, rows)
 		}
 	}
 	return a.archive.StoreIndex(id, entries)

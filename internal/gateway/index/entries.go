@@ -42,17 +42,12 @@ func (w *postingWriter) addHistory(account uint64, location events.Location) {
 	w.addPosting(historyPostings, binary.BigEndian.AppendUint64(w.accountKey[:0], account), location)
 }
 
-// addOldBlock adds the block that getBlock returns for height, and its rows. The lists need no old block.
-func (w *postingWriter) addOldBlock(getBlock func(uint64) (*protocol.SealedBlock, error), height uint64, rows *storage.Batch) error {
-	sealed, err := addTransactionIDs(getBlock(height))
-	if err != nil {
-		return err
-	}
+// addOldBlock adds the postings and rows of sealed. The lists need no old block.
+func (w *postingWriter) addOldBlock(sealed *replica.Sealed, rows *storage.Batch) {
 	for chunkIndex := range sealed.Checked {
 		w.addChunk(sealed, chunkIndex)
 	}
 	addDecisionRow(rows, sealed.Block)
-	return nil
 }
 
 func addDecisionRow(rows *storage.Batch, block *protocol.SealedBlock) {

@@ -84,11 +84,13 @@ func (h *historyIndexer) indexHeights(span heights.Range, isSettled bool) {
 		var batch storage.Batch
 		writer := postingWriter{addPosting: current.addPosting}
 		for ; height < span.Last && current.byteCount < maxSegmentBytes; height++ {
-			if err := writer.addOldBlock(x.ledger.GetLocalBlock, height+1, &batch); errors.Is(err, replica.ErrNotRetained) {
+			sealed, err := x.ledger.GetLocalBlock(height + 1)
+			if errors.Is(err, replica.ErrNotRetained) {
 				break
 			} else if err != nil {
 				return err
 			}
+			writer.addOldBlock(sealed, &batch)
 		}
 		current.addRows(&batch, height)
 		return x.store.Apply(&batch)

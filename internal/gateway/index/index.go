@@ -30,7 +30,6 @@ import (
 
 	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/node"
-	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/segments"
 	"github.com/remint/remint/internal/state"
@@ -53,8 +52,8 @@ const (
 // Ledger is the source of sealed blocks and state, with the methods of replica.Replica. All but
 // ListHeights must be safe for concurrent use.
 type Ledger interface {
-	GetBlock(height uint64) (*protocol.SealedBlock, error)
-	GetLocalBlock(height uint64) (*protocol.SealedBlock, error)
+	GetCheckedBlock(height uint64) (*replica.Sealed, error)
+	GetLocalBlock(height uint64) (*replica.Sealed, error)
 	GetFirstHeight() uint64
 	ListHeights() (local, remote heights.Set)
 	ListEntries(start state.Key, limit int) ([]state.Entry, error)
@@ -153,7 +152,9 @@ func (x *Index) Flush() {
 			if result.height, err = x.indexHeights(current, height, sealedHeight, recent); err != nil {
 				return result, err
 			}
-			if result.segment, err = x.storeFullSegment(current, result.height); err == nil {
+			// A state below the indexed height lacks writes that no later flush adds.
+			result.build = build
+			if result.segment, err = x.storeFullSegment(current, result.height); err == nil && result.height <= sealedHeight {
 				result.build, err = x.buildLists(build)
 			}
 			return result, err
@@ -219,7 +220,7 @@ func (x *Index) indexHeights(current *segment, indexedHeight, lastHeight uint64,
 		var sealed *replica.Sealed
 		if len(recent) > 0 {
 			sealed, recent = recent[0], recent[1:]
-		} else if sealed, err = addTransactionIDs(x.ledger.GetLocalBlock(height)); errors.Is(err, replica.ErrNotRetained) {
+		} else if sealed, err = x.ledger.GetLocalBlock(height); errors.Is(err, replica.ErrNotRetained) {
 			height--
 			break
 		} else if err != nil {
@@ -251,19 +252,4 @@ func (x *Index) storeFullSegment(current *segment, height uint64) (*segment, err
 	current.addRows(&batch, height)
 	addMarker(&batch, next)
 	return next, x.store.Apply(&batch)
-}
-
-// addTransactionIDs returns block with its transaction IDs and without outcome trees, or err.
-func addTransactionIDs(block *protocol.SealedBlock, err error) (*replica.Sealed, error) {
-	if err != nil {
-		return nil, err
-	}
-	sealed := &replica.Sealed{Block: block, Checked: make([]protocol.CheckedEffects, len(block.Effects))}
-	for index := range block.Effects {
-		checked := &sealed.Checked[index]
-		for _, transaction := range protocol.ListTransactions(block.Effects[index].Batches) {
-			checked.TransactionIDs = append(checked.TransactionIDs, transaction.ComputeID())
-		}
-	}
-	return sealed, nil
 }

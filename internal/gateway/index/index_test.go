@@ -42,15 +42,15 @@ func makeTransaction(height uint64) protocol.RawTransaction {
 	return binary.BigEndian.AppendUint64(nil, height)
 }
 
-func (a *testLedger) GetBlock(height uint64) (*protocol.SealedBlock, error) {
-	return a.blocks[height-1].Block, nil
+func (a *testLedger) GetCheckedBlock(height uint64) (*replica.Sealed, error) {
+	return a.blocks[height-1], nil
 }
 
-func (a *testLedger) GetLocalBlock(height uint64) (*protocol.SealedBlock, error) {
+func (a *testLedger) GetLocalBlock(height uint64) (*replica.Sealed, error) {
 	if a.absent.ContainsRange(heights.Range{First: height, Last: height}) {
 		return nil, replica.ErrNotRetained
 	}
-	return a.GetBlock(height)
+	return a.GetCheckedBlock(height)
 }
 
 func (a *testLedger) GetFirstHeight() uint64 {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -22,6 +23,13 @@ func makeRandomItem(random *rand.Rand) []byte {
 		item.Price = random.Uint64N(3)
 	}
 	return item.Encode()
+}
+
+func (f *fixture) createItems(random *rand.Rand) {
+	f.ledger.entries = map[state.Key][]byte{}
+	for serial := range uint64(itemCount) {
+		f.ledger.entries[contract.MakeItemKey(1, serial)] = makeRandomItem(random)
+	}
 }
 
 // tradeItems appends a block that changes random items of drop 1.
@@ -57,10 +65,7 @@ func (f *fixture) checkLists() {
 
 func TestListsAreBuiltFromAChangingStateAcrossRestarts(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
-	f.ledger.entries = map[state.Key][]byte{}
-	for serial := range uint64(itemCount) {
-		f.ledger.entries[contract.MakeItemKey(1, serial)] = makeRandomItem(random)
-	}
+	f.createItems(random)
 	for restartStep := range 4 {
 		// A snapshot replaces this height.
 		f.tradeItems(random)
@@ -93,4 +98,23 @@ func TestDecisionHeightsAreNewestFirst(t *testing.T) {
 	if heights, err := f.index.OpenLists().ListDecisionHeights(6, 2); err != nil || !slices.Equal(heights, []uint64{6, 5}) {
 		t.Fatalf("heights %v, expected 6 and 5; error: %v", heights, err)
 	}
+}
+
+func TestListsAreNotBuiltFromAStateBelowTheIndexedHeight(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	f.createItems(random)
+	earlier := testLedger{entries: maps.Clone(f.ledger.entries)}
+	f.tradeItems(random)
+	f.ledger.absent = heights.MakeSet(1, 1)
+	f.world.RunUntil(func() bool { return f.index.indexedHeight == 1 }, time.Second)
+	require.NoError(t, f.index.store.Sync())
+	// A power loss keeps the index, whose lists are incomplete, and drops the ledger's last height.
+	later := f.ledger
+	f.ledger = earlier
+	f.node.Restart()
+	f.flushIndex()
+	f.ledger = later
+	f.index.Add(later.blocks[0])
+	f.flushIndex()
+	f.checkLists()
 }

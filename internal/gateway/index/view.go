@@ -42,7 +42,7 @@ func (x *Index) OpenView(height uint64) (*View, error) {
 	recentCount := min(max(height, indexedHeight), coveredHeight) - indexedHeight
 	view := &View{coverage: current, indexedHeight: min(indexedHeight, height), recent: slices.Clip(recent[:recentCount])}
 	for next := coveredHeight + 1; next <= height; next++ {
-		sealed, err := addTransactionIDs(x.ledger.GetLocalBlock(next))
+		sealed, err := x.ledger.GetLocalBlock(next)
 		if err != nil {
 			return nil, err
 		}
