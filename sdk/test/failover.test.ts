@@ -154,6 +154,34 @@ test("a false refusal is never reported", async (context) => {
   await assert.rejects(client.submitTransaction(unexecuted, { timeoutMs: 500 }), sdk.TimeoutError);
 });
 
+test("a refusal for the fee follows the receipts, not the fee of the genesis", async (context) => {
+  const submitUnexecuted = (client: sdk.Client, timeoutMs: number) => {
+    const operation = { op: "transfer", to: 1, amount: 1 } as const;
+    return client.submitTransaction(
+      client.signOperation(2, sdk.deriveDevelopmentKey(genesis, 2), operation, { nonce: 301 }),
+      { timeoutMs },
+    );
+  };
+  const withRaisedFee = createScriptedClient(context, [scriptSubmissions(() => ({ case: "outcome", value: outcome }))]);
+  const skipped = {
+    ...withRaisedFee.verifier.verifyReceipt(transfer.id, outcome.receipt),
+    status: "skipped",
+    code: "cannot_pay_fee",
+    height: 3n,
+  };
+  context.mock.method(withRaisedFee.verifier, "verifyReceipt", () => skipped);
+  // The account may have been funded after a receipt that is not above the read.
+  await assert.rejects(submitUnexecuted(withRaisedFee, 300), sdk.TimeoutError);
+  skipped.height++;
+  await assert.rejects(submitUnexecuted(withRaisedFee, 10_000), { name: "RefusalError", code: "cannot_pay_fee" });
+
+  const withLoweredFee = createScriptedClient(context, [
+    scriptSubmissions(() => ({ case: "refusal", value: { code: "cannot_pay_fee" } })),
+  ]);
+  Object.assign(withLoweredFee.genesis, { fee: 2n ** 63n });
+  await assert.rejects(submitUnexecuted(withLoweredFee, 300), sdk.TimeoutError);
+});
+
 test("an overloaded or unavailable gateway does not confirm a false refusal", async (context) => {
   const scriptRefusal = (code: string) => scriptSubmissions(() => ({ case: "refusal", value: { code } }));
   for (const code of ["overloaded", "rate_limited", "unavailable"]) {

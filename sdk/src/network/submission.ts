@@ -24,7 +24,7 @@ const MAX_RECEIPT_LOOKUPS = 5;
 
 /** The result of sending one copy: an executed receipt, a skip or refusal code, or an error. */
 type Attempt = { gateway: Gateway } & (
-  { receipt: Receipt } | { code: string; retryDelayMs: number } | { error: unknown }
+  { receipt: Receipt } | { code: string; retryDelayMs: number; skippedHeight?: bigint } | { error: unknown }
 );
 
 /** Returns the receipt of the execution of the transaction with transactionId, or throws NotFoundError. */
@@ -46,6 +46,10 @@ export class Submission {
   private readonly startTimeMs = performance.now();
   private lookupCount = 0;
   private isNonceUsed = false;
+  /** The height of the last verified receipt with cannot_pay_fee. */
+  private unpaidHeight = 0n;
+  /** The first read of the account that showed its present balance. */
+  private balanceRead: Answer<Account | null> | undefined;
 
   constructor(
     private readonly session: Session,
@@ -109,7 +113,9 @@ export class Submission {
         return { gateway, code: update.value.code.slice(0, 32), retryDelayMs: update.value.retryDelayMs };
       if (update.case !== "outcome") throw new InvalidProofError("the update has neither an outcome nor a refusal");
       const receipt = this.session.verifier.verifyReceipt(this.transaction.id, update.value.receipt);
-      return receipt.status === "skipped" ? { gateway, code: receipt.code, retryDelayMs: 0 } : { gateway, receipt };
+      return receipt.status === "skipped"
+        ? { gateway, code: receipt.code, retryDelayMs: 0, skippedHeight: receipt.height }
+        : { gateway, receipt };
     } catch (error) {
       return { gateway, error };
     }
@@ -122,6 +128,8 @@ export class Submission {
     if (attempt) {
       isRefused = "code" in attempt && !TEMPORARY_CODES.includes(attempt.code);
       const error = "code" in attempt ? new Error(`answered with code ${attempt.code}`) : attempt.error;
+      if ("code" in attempt && attempt.code === "cannot_pay_fee")
+        this.unpaidHeight = attempt.skippedHeight ?? this.unpaidHeight;
       const isCongested = "code" in attempt && attempt.code === "congested";
       this.deadline.lastFailure = isCongested ? error : attempt.gateway.recordFailure(error);
     }
@@ -165,9 +173,9 @@ export class Submission {
     return undefined;
   }
 
-  private checkAccount({ value, height }: Answer<Account | null>): void {
+  private checkAccount(answer: Answer<Account | null>): void {
+    const { value, height } = answer;
     const { account, publicKey } = this.transaction;
-    const { fee } = this.session.verifier.genesis;
     if (!value) throw new RefusalError("unknown_account", height, `account ${account} does not exist`);
     if (value.publicKey !== publicKey) {
       throw new RefusalError(
@@ -176,11 +184,13 @@ export class Submission {
         `account ${account} has public key ${value.publicKey}, but the signer has ${publicKey}`,
       );
     }
-    if (value.balance < fee)
+    // An epoch can change the fee, so the proof is a copy that was skipped between two reads of one balance.
+    if (this.balanceRead?.value?.balance !== value.balance) this.balanceRead = answer;
+    if (this.unpaidHeight > this.balanceRead.height || (value.balance === 0n && this.session.verifier.genesis.fee > 0n))
       throw new RefusalError(
         "cannot_pay_fee",
         height,
-        `account ${account} has balance ${value.balance}, but the fee is ${fee}`,
+        `account ${account} has balance ${value.balance}, which is below the fee`,
       );
   }
 }
