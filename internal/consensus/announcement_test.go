@@ -80,3 +80,28 @@ func TestFalseAnnouncementsAreNeverOrderedAndFailOneView(t *testing.T) {
 		t.Errorf("views %v had an uncertified batch, expected one view", failedViews)
 	}
 }
+
+// The leaders that get every certificate never wait for one, but their proposals lack a quorum.
+func TestCertificatesForAMinorityFailOneView(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, networkOptions{size: makeSize(4)})
+	n.requireProgress()
+	views, minority := n.recordPlaceholders(), n.committee.ListIDs(peer.Consensus)[:2]
+	for range 600 {
+		certificate := n.makeCertificate(n.tipHeight + protocol.MaxBatchLifetime/2)
+		env := n.collectors[certificate.Header.Author].Env()
+		env.Send(&protocol.BatchAnnouncement{Header: certificate.Header}, minority...)
+		n.After(certificationDelay, func() { env.Send(&protocol.CertificateNotice{Certificate: certificate}, minority...) })
+		n.RunFor(10 * time.Millisecond)
+	}
+	n.RunFor(2 * time.Second)
+	failedViews := map[uint64]bool{}
+	for header, view := range views {
+		if height := n.orderedAt[header]; height == 0 || n.blocks[height].Header.View != view {
+			failedViews[view] = true
+		}
+	}
+	if len(failedViews) != 1 {
+		t.Errorf("views %v failed with an announced batch, expected one view", failedViews)
+	}
+}

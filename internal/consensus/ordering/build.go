@@ -25,6 +25,7 @@ func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block
 	for _, e := range selected {
 		block.Payload.Batches, evidence = append(block.Payload.Batches, e.certificate.Header), append(evidence, *e.certificate)
 	}
+	o.detectFailedAnticipation(parent)
 	for _, header := range o.listImminentBatches() {
 		if placeholder := (protocol.Certificate{Header: header}); !isLimited && d.addBatch(&placeholder) == nil {
 			block.Payload.Batches, evidence = append(block.Payload.Batches, header), append(evidence, placeholder)

@@ -63,7 +63,9 @@ type Orderer struct {
 	announcers            []announcer
 	waitingBlocks         []*waitingBlock
 	anticipationResumesAt time.Time
-	lateCertificates      prometheus.Counter
+	// anticipating is the last verified proposal that has a placeholder.
+	anticipating     protocol.BlockHeader
+	lateCertificates prometheus.Counter
 	// ordered holds the finalized batches that have not expired, by ExpiryHeight.
 	ordered map[uint64]map[protocol.BatchHeader]struct{}
 	// convictionCount is the number of convicted executors when the pool was last checked.

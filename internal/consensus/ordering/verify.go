@@ -3,6 +3,7 @@ package ordering
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/protocol"
@@ -34,6 +35,11 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 	}
 	var unverified []*protocol.Certificate
 	waiting := &waitingBlock{parent: o.getParent(ancestors), onValid: func() { done(nil) }}
+	if block.Header.View > o.anticipating.View {
+		if o.detectFailedAnticipation(waiting.parent); slices.ContainsFunc(evidence, func(c protocol.Certificate) bool { return isPlaceholder(&c) }) {
+			o.anticipating = block.Header
+		}
+	}
 	for index, certificate := range evidence {
 		switch {
 		case o.hasCertificate(certificate.Header, waiting.parent):

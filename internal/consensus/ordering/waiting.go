@@ -10,8 +10,9 @@ import (
 const (
 	// maxWaitingBlocks covers the proposals of all the views that the engine verifies ahead.
 	maxWaitingBlocks = 32
-	// A node that waits maxWaitIntervals block intervals for a certificate proposes only certified batches
-	// for anticipationPause, so all faulty authors together can fail one view in that time.
+	// A node that waits maxWaitIntervals block intervals for a certificate, or sees a proposal with a placeholder
+	// fail, proposes only certified batches for anticipationPause,
+	// so all faulty authors together can fail one view in that time.
 	maxWaitIntervals  = 2
 	anticipationPause = 20 * time.Second
 )
@@ -32,6 +33,14 @@ func (o *Orderer) awaitCertificates(block *waitingBlock) {
 		}
 	})
 	o.releaseWaitingBlocks()
+}
+
+// detectFailedAnticipation pauses the anticipation if a child of parent replaces a proposal with a placeholder.
+// An author that sends its certificates to less than a quorum makes none of those nodes wait.
+func (o *Orderer) detectFailedAnticipation(parent *protocol.BlockHeader) {
+	if parent.Height < o.anticipating.Height {
+		o.anticipationResumesAt = o.env.Now().Add(anticipationPause)
+	}
 }
 
 func (o *Orderer) releaseWaitingBlocks() {
