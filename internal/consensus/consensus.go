@@ -90,6 +90,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
 		Application: n.orderer, OnAccepted: n.feed.pushVotedBlock, OnFinalizeVote: n.sealer.HandleFinalizeVote,
 		OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
+		CheckEpochUnsealed: func(done func(bool)) { checkEpochUnsealed(env, config.Committee, done) },
 	})
 	if err != nil {
 		return nil, err

@@ -87,10 +87,19 @@ func newNetwork(t testing.TB, seed uint64, options networkOptions) *network {
 		subscribe := func() { env.Send(&protocol.Subscribe{Blocks: true}, committee.ListIDs(peer.Consensus)...) }
 		subscribe()
 		node.Repeat(env, time.Second, subscribe)
-		return nil
+		return reportNoSeal(env)
 	})
+	for _, id := range committee.ListIDs(peer.Executor)[1:] {
+		n.AddNode(id, reportNoSeal)
+	}
 	t.Cleanup(n.auditChains)
 	return n
+}
+
+// reportNoSeal starts an executor that only lets the consensus nodes launch.
+func reportNoSeal(env node.Env) error {
+	node.Handle(env, func(sender peer.ID, _ *protocol.SealedHeightRequest) { env.Send(&protocol.SealedHeightReply{}, sender) }, peer.Consensus)
+	return nil
 }
 
 func (n *network) startNode(env node.Env) (err error) {

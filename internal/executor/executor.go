@@ -103,6 +103,9 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
 	e.early = earlyQueue{blocks: map[uint64]*earlyBlock{}, penaltyEnds: make([]time.Time, len(config.Committee.Consensus))}
 	node.Handle(env, e.handleVotedBlock, peer.Consensus)
+	node.Handle(env, func(sender peer.ID, _ *protocol.SealedHeightRequest) {
+		env.Send(&protocol.SealedHeightReply{Height: e.primary.GetSealedHeight()}, sender)
+	}, peer.Consensus)
 	startLoadReporter(e)
 	env.Connect(config.Committee.ListIDs(peer.Consensus)...)
 	e.updateBlockRange()

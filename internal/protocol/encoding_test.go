@@ -24,7 +24,7 @@ var codedValues = []wire.Coder{
 	&SignedResult{}, &DrawShare{}, &DrawNotice{}, &VerifierReport{}, &SupplyPromise{}, &ChunkPush{}, &VerifyRequest{}, &SilentVerifiers{},
 	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{}, &RelayOffer{}, &RelayRequest{}, &RelayAcknowledgement{}, &RelayedPush{},
 	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{}, &Transition{},
-	&LoadReport{},
+	&LoadReport{}, &SealedHeightReply{},
 }
 
 func allocateValue(typeIndex int) wire.Coder {

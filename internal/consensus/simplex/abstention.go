@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sort"
 
@@ -50,6 +51,8 @@ func (e *Engine) mustAbstain(ballot Ballot) bool {
 func (e *Engine) CheckVoting() error {
 	tip := e.Chain.GetTip()
 	switch {
+	case e.rejoin != nil && e.rejoin.isCheckingEpoch && e.mayBeNewNetwork():
+		return errors.New("rejoining with an empty or old disk: waiting for all but f executors to confirm that the epoch has no seal")
 	case e.rejoin != nil && e.record == nil:
 		return fmt.Errorf("rejoining with an empty or old disk: %d consensus nodes with an intact disk have answered, expected %d",
 			e.rejoin.informed.Count(), e.getIntactCount())

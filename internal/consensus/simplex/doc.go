@@ -58,7 +58,8 @@
 //
 //   - Intact disk: it resumes after q-1 informed replies. Nodes reply during their own rejoin, so this
 //     succeeds with f others silent or with all restarting at once.
-//   - Empty disk, and no reply shows a certificate or a vote of the node: the network is new. After
+//   - Empty disk, and no reply shows a certificate or a vote of the node: the network is new, if
+//     CheckEpochUnsealed agrees. Otherwise a quorum of emptied nodes could order a second chain. After
 //     q-1 replies it syncs a record and starts again as with an intact disk, but waits up to launchTimeout
 //     for all nodes to be informed, so that nodes which start together need not abstain.
 //   - Any other empty disk: it waits for q informed replies from other nodes, and records the view C

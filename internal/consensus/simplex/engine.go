@@ -48,6 +48,9 @@ type Config struct {
 	// IntactNodeCount, if not 0, is the operator's statement that this many nodes have kept their disks.
 	// See "More than f lost disks" in the package documentation.
 	IntactNodeCount int
+	// CheckEpochUnsealed, if not nil, is called once by a node with an empty disk, which takes the network
+	// to be new only after done(true). It calls done in a later event.
+	CheckEpochUnsealed func(done func(isUnsealed bool))
 	// OnAccepted, if not nil, is called once with each block that the node votes to notarize. The call
 	// precedes the vote if the block lacks only certificates or the notarization of its parent.
 	OnAccepted func(block *protocol.Block)

@@ -30,12 +30,21 @@ type rejoinState struct {
 	revealedVote       bool
 	// awaitingLaunch is true for launchTimeout after the node found the network to be new.
 	awaitingLaunch bool
+	// isCheckingEpoch is true until CheckEpochUnsealed has answered.
+	isCheckingEpoch bool
 }
 
 func (e *Engine) startRejoin() {
 	state := e.rejoin
 	state.nonce, state.highest, state.finalized = e.env.Random().Uint64(), e.getHighestCertificate(), e.finalized
 	e.sendRejoinRequests()
+	if state.isCheckingEpoch = e.record == nil && e.CheckEpochUnsealed != nil; state.isCheckingEpoch {
+		e.CheckEpochUnsealed(func(isUnsealed bool) {
+			// A seal has the same effect as a vote: the node may have signed before.
+			state.isCheckingEpoch, state.revealedVote = false, state.revealedVote || !isUnsealed
+			e.finishRejoinIfDecided()
+		})
+	}
 	// A network of one node needs no reply.
 	e.env.After(0, e.finishRejoinIfDecided)
 }
@@ -170,13 +179,18 @@ func (e *Engine) finishRejoinIfDecided() {
 		if state.informed.Count()+1 >= quorum && !isDelayed {
 			e.finishRejoin(e.record)
 		}
-	case !state.revealedVote && state.highest.View == 0 && e.IntactNodeCount == 0:
-		if state.responders.Count()+1 >= quorum {
+	case e.mayBeNewNetwork():
+		if state.responders.Count()+1 >= quorum && !state.isCheckingEpoch {
 			e.awaitLaunch()
 		}
 	case state.informed.Count() >= e.getIntactCount():
 		e.finishRejoin(&rejoinRecord{floor: state.highest})
 	}
+}
+
+// mayBeNewNetwork reports whether a node that rejoins with an empty disk has seen no sign of a history.
+func (e *Engine) mayBeNewNetwork() bool {
+	return !e.rejoin.revealedVote && e.rejoin.highest.View == 0 && e.IntactNodeCount == 0
 }
 
 // awaitLaunch makes the node informed with an empty history, and delays its first vote.

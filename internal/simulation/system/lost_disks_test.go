@@ -292,3 +292,32 @@ func TestIntactNodeCountVoidsLostBatch(t *testing.T) {
 		}
 	})
 }
+
+// The intact nodes are down, so only the executors can show that the chain has begun.
+func TestEmptiedQuorumDoesNotOrderASecondChain(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 6*time.Second)
+		s.runFor(2 * time.Second)
+		deliverVotes := s.dropMessages(sealVoteType)
+		s.runFor(2 * time.Second)
+		members := s.listMembers(peer.Consensus)
+		restartIntactNode, lost := crashMembers(members[:1]), members[1:]
+		crashMembers(lost)
+		s.runFor(time.Second)
+		stopObserving := s.addFilter(func(_ peer.ID, message node.Message) bool {
+			if proposal, isProposal := message.(*simplex.Proposal); isProposal {
+				s.t.Fatalf("height %d was proposed, expected no proposal without an intact node", proposal.Block.Header.Height)
+			}
+			return false
+		})
+		for _, m := range append(s.listMembers(peer.Executor)[:1], lost...) {
+			m.RestartWithEmptyDisk()
+		}
+		s.runFor(10 * time.Second)
+		stopObserving()
+		restartIntactNode()
+		s.resumeOrdering(lost)
+		deliverVotes()
+		s.waitUntilReady(lost...)
+	})
+}
