@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/objectstore"
+	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/segments"
@@ -28,6 +29,9 @@ const (
 func makeHistoryConfig(ctx context.Context, directory *nodedir.Directory, committee *protocol.Committee) (replica.HistoryConfig, error) {
 	config := &directory.Config
 	history := replica.HistoryConfig{RetainedHeights: config.RetainedHeights, PrefersSnapshot: config.PreferSnapshot}
+	if isRetentionIgnored(config) {
+		history.RetainedHeights = 0
+	}
 	if err := checkRetention(config, committee.Development); err != nil || config.Archive == nil {
 		return history, err
 	}
@@ -38,6 +42,12 @@ func makeHistoryConfig(ctx context.Context, directory *nodedir.Directory, commit
 	history.RetainedHeights = cmp.Or(config.RetainedHeights, defaultRetainedHeights)
 	history.Archive = segments.New(store, committee.GenesisHash, cmp.Or(config.Archive.SegmentHeights, segments.DefaultHeightCount))
 	return history, nil
+}
+
+// isRetentionIgnored reports whether retained_heights would delete the last copies of sealed blocks (I17).
+// A gateway may delete its own, because the executors keep every block or archive it.
+func isRetentionIgnored(config *nodedir.Config) bool {
+	return config.Role == peer.Executor && config.RetainedHeights > 0 && config.Archive == nil
 }
 
 func checkRetention(config *nodedir.Config, isDevelopment bool) error {

@@ -36,3 +36,16 @@ func TestArchiveSettingsAreChecked(t *testing.T) {
 		}
 	}
 }
+
+func TestExecutorWithoutAnArchiveKeepsEveryBlock(t *testing.T) {
+	for _, testCase := range []struct {
+		role     peer.Role
+		archive  *nodedir.Archive
+		expected uint64
+	}{{peer.Executor, nil, 0}, {peer.Executor, &nodedir.Archive{Directory: t.TempDir()}, minRetainedHeights}, {peer.Gateway, nil, minRetainedHeights}} {
+		directory := &nodedir.Directory{Config: nodedir.Config{Role: testCase.role, Archive: testCase.archive, RetainedHeights: minRetainedHeights}}
+		if history, err := makeHistoryConfig(t.Context(), directory, &protocol.Committee{}); err != nil || history.RetainedHeights != testCase.expected {
+			t.Errorf("%+v gives RetainedHeights=%d and error %v", testCase, history.RetainedHeights, err)
+		}
+	}
+}

@@ -94,6 +94,9 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	log := &processLog{options: options, self: hostConfig.Self}
 	hostConfig.Logger, hostConfig.OnStorageFailure = log.newLogger(log), log.exitProcess
 	slog.SetDefault(hostConfig.Logger) // Libraries log through the default logger.
+	if isRetentionIgnored(config) {
+		hostConfig.Logger.Warn("keeping every block: an executor applies retained_heights only with an archive", "retained_heights", config.RetainedHeights)
+	}
 	hostConfig.Registry = prometheus.NewRegistry()
 	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory))
 	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
