@@ -61,11 +61,26 @@ The same reproductions after the change, one run each on a busy 32-core machine,
 
 The limits are 9 times those of the reference network here, because 8 authors share the window.
 
-In the [model](drop-day-model.md) of network A at 25,000 tx/s, with the constants of package `credit` divided by the model's scale, 93
-flooding collectors caused no refusal. Verifiers made 26.6 checks per transaction instead of 25.0. The p99 of a second was 506 to
-836 ms, against 488 ms without them, apart from two seconds. The step had 1.6 s. The second in which all unorderable batches became
-orderable together had 2.8 s, with a view timeout. The model overstates that block, because it multiplies the size of a proposal by 16
-and does not scale `MaxBlockTransactions`. It was not tried on real machines. Without the division of the constants, the model's flood is 9
-times too large, exceeds the window, and causes refusals for 2 s.
+## The burst
+
+Credit bounds the total, but 93 authors can spend theirs in the same block. `collector:flood` does that when its unorderable batches
+all become orderable. I had guessed that 83,000 skips would pass unnoticed. The [model](drop-day-model.md) at 25,000 tx/s showed
+otherwise, one run of 13 s each:
+
+| Leader | Network | Refused | Worst p99 of a second in the burst | p99 of the run | Longest seal gap |
+|---|---|---|---|---|---|
+| Fills the block in fair order | A | 8,480 | Infinite | Infinite | 1,011 ms |
+| Fills the block in fair order | H | 3,936 | Infinite | Infinite | 1,348 ms |
+| **Spreads a burst** | A | 0 | 642 ms | 912 ms | 198 ms |
+| **Spreads a burst** | H | 0 | 642 ms | 813 ms | 145 ms |
+
+A leader now gives each author 8 times its recent mean per block, and all authors together 8 chunks beyond that, least usage first.
+The runs without faults, with and without copies, had the same waits before and after. A smaller block for everybody was rejected
+by reasoning: honest authors would get a fifth of it during the burst. The rest of the tail is in the first two seconds, when gateways
+fail over from flooding authors, whose batches executors refuse.
+
+These runs changed the model in two places. Its minimum batch cost was 1, because one simulated transaction stands for 16. And it did not
+multiply the size of proposals and blocks by 16, which turns a block of 512 batches into view timeouts for several seconds. The burst was not tried
+on real machines.
 
 [docs/security.md](../docs/security.md#work-that-pays-no-fee) lists what remains.

@@ -53,7 +53,14 @@ func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader) protocol.Pa
 // the first entry that does not fit, so that small batches cannot starve large ones.
 func (o *Orderer) selectEntries(d *draft) (selected []*entry, isLimited bool) {
 	signatureCount := 0
-	for _, e := range o.pool.queue {
+	orderable := slices.DeleteFunc(slices.Clone(o.pool.queue), func(e *entry) bool {
+		return d.isDuplicate(e.certificate.Header) || !d.allowsExpiry(e.certificate.Header.ExpiryHeight)
+	})
+	deferred := o.pacer.findDeferred(d.parent.Height+1, orderable)
+	for _, e := range orderable {
+		if deferred[e] {
+			continue
+		}
 		err := d.addBatch(e.certificate)
 		if err == nil {
 			selected = append(selected, e)

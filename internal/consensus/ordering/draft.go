@@ -51,10 +51,10 @@ func (d *draft) addBatch(certificate *protocol.Certificate) error {
 	if d.hasEpochEnded {
 		return errEpochEnded
 	}
-	if _, included := d.included[header]; included || d.orderer.isOrdered(header) {
+	if d.isDuplicate(header) {
 		return errDuplicate
 	}
-	if header.ExpiryHeight < height || header.ExpiryHeight > height+protocol.MaxBatchLifetime {
+	if !d.allowsExpiry(header.ExpiryHeight) {
 		return fmt.Errorf("%w batch: ExpiryHeight=%d, expected %d to %d", protocol.ErrInvalid, header.ExpiryHeight, height, height+protocol.MaxBatchLifetime)
 	}
 	if err := committee.CheckBatchHeader(&header); err != nil {
@@ -73,6 +73,15 @@ func (d *draft) addBatch(certificate *protocol.Certificate) error {
 	d.included[header] = struct{}{}
 	d.batchCount, d.orderedTransactions, d.orderedBytes = d.batchCount+1, transactions, bytes
 	return nil
+}
+
+func (d *draft) isDuplicate(header protocol.BatchHeader) bool {
+	_, isIncluded := d.included[header]
+	return isIncluded || d.orderer.isOrdered(header)
+}
+
+func (d *draft) allowsExpiry(expiryHeight uint64) bool {
+	return expiryHeight > d.parent.Height && expiryHeight <= d.parent.Height+1+protocol.MaxBatchLifetime
 }
 
 func isFull(err error) bool { return errors.Is(err, errBlockFull) || errors.Is(err, errWindowFull) }

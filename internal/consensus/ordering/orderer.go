@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/credit"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -59,6 +60,7 @@ type Orderer struct {
 	Config
 	inbox inbox
 	pool  pool
+	pacer burstPacer
 	// announcers is indexed by author.
 	announcers            []announcer
 	waitingBlocks         []*waitingBlock
@@ -82,6 +84,7 @@ func New(env node.Env, config Config) (*Orderer, error) {
 		env: env, Config: config, ordered: map[uint64]map[protocol.BatchHeader]struct{}{},
 		inbox:            inbox{senders: make([]senderState, len(config.Committee.Collectors))},
 		pool:             newPool(len(config.Committee.Collectors)),
+		pacer:            burstPacer{parameters: &config.Committee.Parameters, usages: make([]credit.Balance, len(config.Committee.Collectors))},
 		announcers:       make([]announcer, len(config.Committee.Collectors)),
 		lateCertificates: node.NewCounter(env, "remint_consensus_late_certificates_total", "Proposals whose announced batches were not certified in time."),
 		proposalTimer:    node.NewStageTimer(env, "certificate_to_proposal"), standingGauges: newStandingGauges(env),
@@ -113,6 +116,7 @@ func (o *Orderer) HandleFinalized(block *protocol.Block) {
 		}
 		o.ordered[header.ExpiryHeight][header] = struct{}{}
 		o.pool.markOrdered(header)
+		o.pacer.recordBatch(block.Header.Height, &header)
 	}
 	height, standing := block.Header.Height, &block.Header.Standing
 	delete(o.ordered, height)
