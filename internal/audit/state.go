@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/statecache"
 	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/storage/pebblestore"
 )
 
 // withGenesisState calls use with the genesis state, in a temporary directory that it then deletes.
@@ -21,7 +22,7 @@ func (c *Config) withGenesisState(genesis *protocol.Genesis, use func(*state.Dat
 		return fmt.Errorf("create a directory for the state: %w", err)
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	pages, err := storage.Open(directory, storage.Pages, slog.Default(), nil)
+	pages, err := pebblestore.Open(directory, storage.Pages, slog.Default(), nil)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/storage/pebblestore"
 )
 
 // prepareGenesisState provides what the new executors and gateways in nodePaths need to start.
@@ -51,7 +52,7 @@ func shareAgedState(temporaryPath, accountsPath string, genesis *protocol.Genesi
 	if err := os.RemoveAll(temporaryPath); err != nil {
 		return err
 	}
-	pages, err := storage.Open(filepath.Join(temporaryPath, "pages"), storage.Pages, slog.Default(), nil)
+	pages, err := pebblestore.Open(filepath.Join(temporaryPath, "pages"), storage.Pages, slog.Default(), nil)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (
@@ -35,7 +36,7 @@ type bufferedMessage struct {
 
 // sendKey identifies a request or transition.
 type sendKey struct {
-	messageType node.MessageType
+	messageType wire.MessageType
 	epoch       uint64
 }
 

@@ -15,7 +15,7 @@ type Envelope struct {
 }
 
 // Spec implements node.Message.
-func (e *Envelope) Spec() node.MessageSpec {
+func (e *Envelope) Spec() wire.MessageSpec {
 	spec := e.Message.Spec()
 	spec.MaxBytes += binary.MaxVarintLen64
 	return spec
@@ -33,7 +33,7 @@ func (e *Envelope) Code(c *wire.Codec) {
 // transitionRequest asks for the transition that ends Epoch. A node that lacks it does not answer.
 type transitionRequest struct{ Epoch uint64 }
 
-func (*transitionRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 160, MaxBytes: 16} }
+func (*transitionRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 160, MaxBytes: 16} }
 func (m *transitionRequest) Code(c *wire.Codec)   { wire.Uint(c, &m.Epoch) }
 
 // transitionNotice carries the transition that ends Epoch, pushed or requested.
@@ -42,8 +42,8 @@ type transitionNotice struct {
 	Transition protocol.Transition
 }
 
-func (*transitionNotice) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 161, MaxBytes: 2 * protocol.MaxChangeBytes}
+func (*transitionNotice) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 161, MaxBytes: 2 * protocol.MaxChangeBytes}
 }
 
 func (m *transitionNotice) Code(c *wire.Codec) {

@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -13,8 +12,8 @@ type EpochUpdate struct {
 }
 
 // Spec implements node.Message.
-func (*EpochUpdate) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 130, Bulk: true, MaxBytes: 2 * protocol.MaxChangeBytes}
+func (*EpochUpdate) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 130, Bulk: true, MaxBytes: 2 * protocol.MaxChangeBytes}
 }
 
 // Code implements wire.Coder.

@@ -3,7 +3,6 @@ package execution
 import (
 	"time"
 
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -107,8 +106,8 @@ type Job struct {
 }
 
 // Spec implements node.Message.
-func (*Job) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 128, Bulk: true, MaxBytes: maxJobBytes}
+func (*Job) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 128, Bulk: true, MaxBytes: maxJobBytes}
 }
 
 // Code implements wire.Coder.
@@ -140,8 +139,8 @@ type JobResult struct {
 }
 
 // Spec implements node.Message.
-func (*JobResult) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 129, Bulk: true, MaxBytes: maxJobBytes}
+func (*JobResult) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 129, Bulk: true, MaxBytes: maxJobBytes}
 }
 
 // Code implements wire.Coder.

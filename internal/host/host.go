@@ -37,7 +37,7 @@ type Config struct {
 	AllowAnonymous bool
 	// DataDirectory holds one subdirectory per store. It may be empty for a node without stores.
 	DataDirectory string
-	// OnStorageFailure is the onFailure of storage.Open for each store.
+	// OnStorageFailure is the onFailure of pebblestore.Open for each store.
 	OnStorageFailure func(error)
 	Logger           *slog.Logger
 	Registry         *prometheus.Registry

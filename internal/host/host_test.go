@@ -25,7 +25,7 @@ var errFinished = errors.New("test finished")
 type note struct{ Number int }
 
 func (n *note) Code(c *wire.Codec)   { wire.Uint(c, &n.Number) }
-func (*note) Spec() node.MessageSpec { return node.MessageSpec{Type: 1, MaxBytes: 10} }
+func (*note) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 1, MaxBytes: 10} }
 
 func makeConfig(t *testing.T, role peer.Role) Config {
 	seed := [ed25519.SeedSize]byte{byte(role)}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/storage/pebblestore"
 )
 
 const lockFileName = "node.lock"
@@ -51,7 +52,7 @@ func createDirectory(directory string) error {
 type openStore struct {
 	*node.WitnessedStore
 	name     string
-	database *storage.Pebble
+	database *pebblestore.Pebble
 	witness  witnessFile
 
 	mutex   sync.Mutex
@@ -73,7 +74,7 @@ func (h *host) OpenStore(name string, profile storage.Profile) (storage.Store, e
 		return nil, err
 	}
 	s := &openStore{name: name}
-	if s.database, err = storage.Open(directory, profile, h.config.Logger, h.config.OnStorageFailure); err != nil {
+	if s.database, err = pebblestore.Open(directory, profile, h.config.Logger, h.config.OnStorageFailure); err != nil {
 		return nil, err
 	}
 	if s.witness, err = openWitnessFile(h.config.DataDirectory, name); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/storage/pebblestore"
 )
 
 // syncOnce runs a node that clears the lost writes of the store "test" in one sync, and returns whether
@@ -71,7 +72,7 @@ func TestLostWritesAreDetected(t *testing.T) {
 
 func TestStoreWithoutSyncCountIsIntact(t *testing.T) {
 	config := makeConfig(t, peer.Consensus)
-	store, err := storage.Open(filepath.Join(config.DataDirectory, "test"), storage.Small, nil, nil)
+	store, err := pebblestore.Open(filepath.Join(config.DataDirectory, "test"), storage.Small, nil, nil)
 	require.NoError(t, err)
 	require.NoError(t, store.Close())
 	if syncOnce(t, config, nil) {

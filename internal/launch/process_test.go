@@ -23,6 +23,7 @@ import (
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/roles"
 	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/storage/pebblestore"
 )
 
 // childDirectoryVariable makes the test binary run a node in that directory.
@@ -60,7 +61,7 @@ func writeCorruptStore(t *testing.T, path string, key []byte) {
 	batch.Set(key, bytes.Repeat([]byte("value"), 1000))
 	// The second Open flushes the first one's write-ahead log.
 	for _, batch := range []*storage.Batch{&batch, {}} {
-		store, err := storage.Open(path, storage.Bulk, slog.Default(), nil)
+		store, err := pebblestore.Open(path, storage.Bulk, slog.Default(), nil)
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(store.Apply(batch), store.Sync(), store.Close()))
 	}

@@ -80,27 +80,15 @@ type Link struct {
 	Address netip.Addr
 }
 
-// MessageType numbers the messages. Package protocol lists the ranges.
-type MessageType uint8
-
-// MessageSpec is the constant description of a message type.
-type MessageSpec struct {
-	Type MessageType
-	// Bulk selects a separate connection, so that control messages never queue behind data.
-	Bulk bool
-	// MaxBytes bounds the encoding. A larger message is dropped before it is buffered.
-	MaxBytes int
-}
-
 // Message is a value that nodes exchange.
 type Message interface {
 	wire.Coder
-	Spec() MessageSpec
+	Spec() wire.MessageSpec
 }
 
 // Route delivers one message type from the roles that may send it.
 type Route struct {
-	Spec    MessageSpec
+	Spec    wire.MessageSpec
 	Senders []peer.Role
 	// New returns a zero message to decode into.
 	New     func() Message

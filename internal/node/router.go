@@ -25,7 +25,7 @@ type Router struct {
 	routes [256][]Route
 }
 
-// Register adds route. It panics if another Go type already uses the same MessageType.
+// Register adds route. It panics if another Go type already uses the same wire.MessageType.
 func (r *Router) Register(route Route) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -36,7 +36,7 @@ func (r *Router) Register(route Route) {
 	r.routes[route.Spec.Type] = append(routes, route)
 }
 
-func (r *Router) getRoutes(messageType MessageType) []Route {
+func (r *Router) getRoutes(messageType wire.MessageType) []Route {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.routes[messageType]
@@ -44,7 +44,7 @@ func (r *Router) getRoutes(messageType MessageType) []Route {
 
 // Admit returns a route for a message of size bytes from the sender role, or ErrUnknownType,
 // ErrForbiddenSender or ErrTooLarge. It needs only the frame header and does not allocate.
-func (r *Router) Admit(sender peer.Role, messageType MessageType, size int) (*Route, error) {
+func (r *Router) Admit(sender peer.Role, messageType wire.MessageType, size int) (*Route, error) {
 	routes := r.getRoutes(messageType)
 	if len(routes) == 0 {
 		return nil, ErrUnknownType

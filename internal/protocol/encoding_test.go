@@ -145,7 +145,7 @@ func TestAlteredEncodingIsCanonicalOrMalformed(t *testing.T) {
 }
 
 func TestMessageTypesAreDistinct(t *testing.T) {
-	owners := map[node.MessageType]node.Message{}
+	owners := map[wire.MessageType]node.Message{}
 	for _, value := range codedValues {
 		if message, isMessage := value.(node.Message); isMessage {
 			if owner := owners[message.Spec().Type]; owner != nil {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/wire"
 )
@@ -20,8 +19,8 @@ type SubmitRequest struct {
 }
 
 // Spec implements node.Message.
-func (*SubmitRequest) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 1, Bulk: true, MaxBytes: 160 << 10}
+func (*SubmitRequest) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 1, Bulk: true, MaxBytes: 160 << 10}
 }
 
 // Code implements wire.Coder.
@@ -46,7 +45,7 @@ type SubmitReply struct {
 }
 
 // Spec implements node.Message.
-func (*SubmitReply) Spec() node.MessageSpec { return node.MessageSpec{Type: 2, MaxBytes: 5 << 10} }
+func (*SubmitReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 2, MaxBytes: 5 << 10} }
 
 // Code implements wire.Coder.
 func (m *SubmitReply) Code(c *wire.Codec) {
@@ -69,8 +68,8 @@ type BatchOffer struct {
 }
 
 // Spec implements node.Message.
-func (*BatchOffer) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 3, Bulk: true, MaxBytes: 160 << 10}
+func (*BatchOffer) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 3, Bulk: true, MaxBytes: 160 << 10}
 }
 
 // Code implements wire.Coder.
@@ -99,7 +98,7 @@ type AvailabilityVote struct {
 }
 
 // Spec implements node.Message.
-func (*AvailabilityVote) Spec() node.MessageSpec { return node.MessageSpec{Type: 4, MaxBytes: 160} }
+func (*AvailabilityVote) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 4, MaxBytes: 160} }
 
 // Code implements wire.Coder.
 func (m *AvailabilityVote) Code(c *wire.Codec) {
@@ -114,7 +113,7 @@ type BatchAnnouncement struct {
 }
 
 // Spec implements node.Message.
-func (*BatchAnnouncement) Spec() node.MessageSpec { return node.MessageSpec{Type: 15, MaxBytes: 128} }
+func (*BatchAnnouncement) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 15, MaxBytes: 128} }
 
 // Code implements wire.Coder.
 func (m *BatchAnnouncement) Code(c *wire.Codec) { m.Header.Code(c) }
@@ -126,8 +125,8 @@ type CertificateNotice struct {
 }
 
 // Spec implements node.Message.
-func (*CertificateNotice) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 5, MaxBytes: 16 << 10}
+func (*CertificateNotice) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 5, MaxBytes: 16 << 10}
 }
 
 // Code implements wire.Coder.
@@ -139,7 +138,7 @@ type BatchRequest struct {
 }
 
 // Spec implements node.Message.
-func (*BatchRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 6, MaxBytes: 128} }
+func (*BatchRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 6, MaxBytes: 128} }
 
 // Code implements wire.Coder.
 func (m *BatchRequest) Code(c *wire.Codec) { m.Header.Code(c) }
@@ -150,8 +149,8 @@ type BatchReply struct {
 }
 
 // Spec implements node.Message.
-func (*BatchReply) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 7, Bulk: true, MaxBytes: 160 << 10}
+func (*BatchReply) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 7, Bulk: true, MaxBytes: 160 << 10}
 }
 
 // Code implements wire.Coder.
@@ -164,7 +163,7 @@ type MissingBatch struct {
 }
 
 // Spec implements node.Message.
-func (*MissingBatch) Spec() node.MessageSpec { return node.MessageSpec{Type: 8, MaxBytes: 32} }
+func (*MissingBatch) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 8, MaxBytes: 32} }
 
 // Code implements wire.Coder.
 func (m *MissingBatch) Code(c *wire.Codec) { m.Batch.Code(c) }
@@ -177,7 +176,7 @@ type BatchOutcomes struct {
 }
 
 // Spec implements node.Message.
-func (*BatchOutcomes) Spec() node.MessageSpec { return node.MessageSpec{Type: 9, MaxBytes: 512} }
+func (*BatchOutcomes) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 9, MaxBytes: 512} }
 
 // Code implements wire.Coder.
 func (m *BatchOutcomes) Code(c *wire.Codec) {

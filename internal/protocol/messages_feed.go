@@ -3,7 +3,6 @@ package protocol
 import (
 	"time"
 
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -16,7 +15,7 @@ type Subscribe struct {
 }
 
 // Spec implements node.Message.
-func (*Subscribe) Spec() node.MessageSpec { return node.MessageSpec{Type: 32, MaxBytes: 8} }
+func (*Subscribe) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 32, MaxBytes: 8} }
 
 // Code implements wire.Coder.
 func (m *Subscribe) Code(c *wire.Codec) {
@@ -37,7 +36,7 @@ type ChainStatus struct {
 }
 
 // Spec implements node.Message.
-func (*ChainStatus) Spec() node.MessageSpec { return node.MessageSpec{Type: 33, MaxBytes: 64 << 10} }
+func (*ChainStatus) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 33, MaxBytes: 64 << 10} }
 
 // Code implements wire.Coder.
 func (m *ChainStatus) Code(c *wire.Codec) {
@@ -53,7 +52,7 @@ type BlockRequest struct {
 }
 
 // Spec implements node.Message.
-func (*BlockRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 34, MaxBytes: 16} }
+func (*BlockRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 34, MaxBytes: 16} }
 
 // Code implements wire.Coder.
 func (m *BlockRequest) Code(c *wire.Codec) { wire.Uint(c, &m.FromHeight) }
@@ -66,8 +65,8 @@ type FinalizedBlocks struct {
 }
 
 // Spec implements node.Message.
-func (*FinalizedBlocks) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 35, Bulk: true, MaxBytes: 16 << 20}
+func (*FinalizedBlocks) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 35, Bulk: true, MaxBytes: 16 << 20}
 }
 
 // Code implements wire.Coder.
@@ -84,8 +83,8 @@ type VotedBlock struct {
 }
 
 // Spec implements node.Message.
-func (*VotedBlock) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 38, Bulk: true, MaxBytes: 2 << 20}
+func (*VotedBlock) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 38, Bulk: true, MaxBytes: 2 << 20}
 }
 
 // Code implements wire.Coder.
@@ -97,7 +96,7 @@ type SealRequest struct {
 }
 
 // Spec implements node.Message.
-func (*SealRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 36, MaxBytes: 16} }
+func (*SealRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 36, MaxBytes: 16} }
 
 // Code implements wire.Coder.
 func (m *SealRequest) Code(c *wire.Codec) { wire.Uint(c, &m.FromHeight) }
@@ -108,8 +107,8 @@ type SealRecords struct {
 }
 
 // Spec implements node.Message.
-func (*SealRecords) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 37, Bulk: true, MaxBytes: 4 << 20}
+func (*SealRecords) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 37, Bulk: true, MaxBytes: 4 << 20}
 }
 
 // Code implements wire.Coder.
@@ -126,7 +125,7 @@ const (
 type SealedHeightRequest struct{}
 
 // Spec implements node.Message.
-func (*SealedHeightRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 46, MaxBytes: 8} }
+func (*SealedHeightRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 46, MaxBytes: 8} }
 
 // Code implements wire.Coder.
 func (*SealedHeightRequest) Code(*wire.Codec) {}
@@ -135,7 +134,7 @@ func (*SealedHeightRequest) Code(*wire.Codec) {}
 type SealedHeightReply struct{ Height uint64 }
 
 // Spec implements node.Message.
-func (*SealedHeightReply) Spec() node.MessageSpec { return node.MessageSpec{Type: 47, MaxBytes: 16} }
+func (*SealedHeightReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 47, MaxBytes: 16} }
 
 // Code implements wire.Coder.
 func (m *SealedHeightReply) Code(c *wire.Codec) { wire.Uint(c, &m.Height) }

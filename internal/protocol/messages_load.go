@@ -1,15 +1,12 @@
 package protocol
 
-import (
-	"github.com/remint/remint/internal/node"
-	"github.com/remint/remint/internal/wire"
-)
+import "github.com/remint/remint/internal/wire"
 
 // LoadRequest asks an executor for a LoadReport. A gateway polls, so executors keep no state for it.
 type LoadRequest struct{}
 
 // Spec implements node.Message.
-func (*LoadRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 40, MaxBytes: 8} }
+func (*LoadRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 40, MaxBytes: 8} }
 
 // Code implements wire.Coder.
 func (*LoadRequest) Code(*wire.Codec) {}
@@ -22,7 +19,7 @@ type LoadReport struct {
 }
 
 // Spec implements node.Message.
-func (*LoadReport) Spec() node.MessageSpec { return node.MessageSpec{Type: 41, MaxBytes: 16} }
+func (*LoadReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 41, MaxBytes: 16} }
 
 // Code implements wire.Coder.
 func (m *LoadReport) Code(c *wire.Codec) {

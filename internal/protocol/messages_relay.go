@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -27,7 +26,7 @@ type RelayOffer struct {
 }
 
 // Spec implements node.Message.
-func (*RelayOffer) Spec() node.MessageSpec { return node.MessageSpec{Type: 130, MaxBytes: 512} }
+func (*RelayOffer) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 130, MaxBytes: 512} }
 
 // Code implements wire.Coder.
 func (m *RelayOffer) Code(c *wire.Codec) { wire.List(c, &m.WorkerKeys, MaxRelayWorkers) }
@@ -54,8 +53,8 @@ type RelayRequest struct {
 
 // Spec implements node.Message. The bulk lane to a worker carries jobs, which must not queue behind
 // chunks, and the control lane is otherwise idle.
-func (*RelayRequest) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 131, MaxBytes: maxRelayedPushBytes + MaxRelayRecipients*(MaxRelayAddressBytes+64)}
+func (*RelayRequest) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 131, MaxBytes: maxRelayedPushBytes + MaxRelayRecipients*(MaxRelayAddressBytes+64)}
 }
 
 // Code implements wire.Coder.
@@ -71,8 +70,8 @@ type RelayAcknowledgement struct {
 }
 
 // Spec implements node.Message.
-func (*RelayAcknowledgement) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 132, MaxBytes: 32}
+func (*RelayAcknowledgement) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 132, MaxBytes: 32}
 }
 
 // Code implements wire.Coder.
@@ -91,8 +90,8 @@ type RelayedPush struct {
 }
 
 // Spec implements node.Message.
-func (*RelayedPush) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 133, Bulk: true, MaxBytes: maxRelayedPushBytes}
+func (*RelayedPush) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 133, Bulk: true, MaxBytes: maxRelayedPushBytes}
 }
 
 // Code implements wire.Coder.

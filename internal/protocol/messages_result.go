@@ -4,7 +4,6 @@ import (
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -16,7 +15,7 @@ type SignedResult struct {
 }
 
 // Spec implements node.Message.
-func (*SignedResult) Spec() node.MessageSpec { return node.MessageSpec{Type: 16, MaxBytes: 128 << 10} }
+func (*SignedResult) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 16, MaxBytes: 128 << 10} }
 
 // Code implements wire.Coder.
 func (m *SignedResult) Code(c *wire.Codec) {
@@ -33,7 +32,7 @@ type DrawShare struct {
 }
 
 // Spec implements node.Message.
-func (*DrawShare) Spec() node.MessageSpec { return node.MessageSpec{Type: 17, MaxBytes: 192} }
+func (*DrawShare) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 17, MaxBytes: 192} }
 
 // Code implements wire.Coder.
 func (m *DrawShare) Code(c *wire.Codec) {
@@ -55,7 +54,7 @@ type DrawNotice struct {
 }
 
 // Spec implements node.Message.
-func (*DrawNotice) Spec() node.MessageSpec { return node.MessageSpec{Type: 18, MaxBytes: 2 << 10} }
+func (*DrawNotice) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 18, MaxBytes: 2 << 10} }
 
 // Code implements wire.Coder.
 func (m *DrawNotice) Code(c *wire.Codec) {
@@ -78,8 +77,8 @@ type ChunkPush struct {
 }
 
 // Spec implements node.Message.
-func (*ChunkPush) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 21, Bulk: true, MaxBytes: MaxChunkDataBytes + 4<<10}
+func (*ChunkPush) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 21, Bulk: true, MaxBytes: MaxChunkDataBytes + 4<<10}
 }
 
 // Code implements wire.Coder.
@@ -98,7 +97,7 @@ type VerifyRequest struct {
 }
 
 // Spec implements node.Message.
-func (*VerifyRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 22, MaxBytes: 4 << 10} }
+func (*VerifyRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 22, MaxBytes: 4 << 10} }
 
 // Code implements wire.Coder.
 func (m *VerifyRequest) Code(c *wire.Codec) {
@@ -127,7 +126,7 @@ type ChunkRequest struct {
 }
 
 // Spec implements node.Message.
-func (*ChunkRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 23, MaxBytes: 64} }
+func (*ChunkRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 23, MaxBytes: 64} }
 
 // Code implements wire.Coder.
 func (m *ChunkRequest) Code(c *wire.Codec) {
@@ -144,8 +143,8 @@ type ChunkReply struct {
 }
 
 // Spec implements node.Message.
-func (*ChunkReply) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 24, Bulk: true, MaxBytes: MaxChunkDataBytes + 64}
+func (*ChunkReply) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 24, Bulk: true, MaxBytes: MaxChunkDataBytes + 64}
 }
 
 // Code implements wire.Coder.
@@ -168,7 +167,7 @@ type Approval struct {
 }
 
 // Spec implements node.Message.
-func (*Approval) Spec() node.MessageSpec { return node.MessageSpec{Type: 25, MaxBytes: 256} }
+func (*Approval) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 25, MaxBytes: 256} }
 
 // Code implements wire.Coder.
 func (m *Approval) Code(c *wire.Codec) {
@@ -196,8 +195,8 @@ type Challenge struct {
 }
 
 // Spec implements node.Message.
-func (*Challenge) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 26, Bulk: true, MaxBytes: MaxChunkDataBytes + 4<<10}
+func (*Challenge) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 26, Bulk: true, MaxBytes: MaxChunkDataBytes + 4<<10}
 }
 
 // Code implements wire.Coder.
@@ -215,7 +214,7 @@ type WorkReveal struct {
 }
 
 // Spec implements node.Message.
-func (*WorkReveal) Spec() node.MessageSpec { return node.MessageSpec{Type: 27, MaxBytes: 20 << 10} }
+func (*WorkReveal) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 27, MaxBytes: 20 << 10} }
 
 // Code implements wire.Coder.
 func (m *WorkReveal) Code(c *wire.Codec) {

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -21,7 +20,7 @@ type VerifierReport struct {
 }
 
 // Spec implements node.Message.
-func (*VerifierReport) Spec() node.MessageSpec { return node.MessageSpec{Type: 19, MaxBytes: 32} }
+func (*VerifierReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 19, MaxBytes: 32} }
 
 // Code implements wire.Coder.
 func (m *VerifierReport) Code(c *wire.Codec) {
@@ -43,7 +42,7 @@ type SupplyPromise struct {
 }
 
 // Spec implements node.Message.
-func (*SupplyPromise) Spec() node.MessageSpec { return node.MessageSpec{Type: 20, MaxBytes: 48} }
+func (*SupplyPromise) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 20, MaxBytes: 48} }
 
 // Code implements wire.Coder.
 func (m *SupplyPromise) Code(c *wire.Codec) {
@@ -75,7 +74,7 @@ type SilentVerifiers struct {
 }
 
 // Spec implements node.Message.
-func (*SilentVerifiers) Spec() node.MessageSpec { return node.MessageSpec{Type: 28, MaxBytes: 1 << 10} }
+func (*SilentVerifiers) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 28, MaxBytes: 1 << 10} }
 
 // Code implements wire.Coder.
 func (m *SilentVerifiers) Code(c *wire.Codec) { m.Verifiers.Code(c) }

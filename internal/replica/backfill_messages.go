@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/remint/remint/internal/heights"
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -26,8 +25,8 @@ type Holdings struct {
 }
 
 // Spec implements node.Message.
-func (*Holdings) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 156, MaxBytes: 8 + 20*maxHeldRanges}
+func (*Holdings) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 156, MaxBytes: 8 + 20*maxHeldRanges}
 }
 
 // Code implements wire.Coder.
@@ -45,7 +44,7 @@ type BlocksRequest struct {
 }
 
 // Spec implements node.Message.
-func (*BlocksRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 157, MaxBytes: 32} }
+func (*BlocksRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 157, MaxBytes: 32} }
 
 // Code implements wire.Coder.
 func (m *BlocksRequest) Code(c *wire.Codec) {
@@ -62,8 +61,8 @@ type BlocksFragment struct {
 }
 
 // Spec implements node.Message.
-func (*BlocksFragment) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 158, Bulk: true, MaxBytes: fragmentBytes + 32}
+func (*BlocksFragment) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 158, Bulk: true, MaxBytes: fragmentBytes + 32}
 }
 
 // Code implements wire.Coder.

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -37,7 +36,7 @@ type StreamRequest struct {
 }
 
 // Spec implements node.Message.
-func (*StreamRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 144, MaxBytes: 8} }
+func (*StreamRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 144, MaxBytes: 8} }
 
 // Code implements wire.Coder.
 func (m *StreamRequest) Code(c *wire.Codec) { c.Bool(&m.Cancel) }
@@ -50,7 +49,7 @@ type PartRequest struct {
 }
 
 // Spec implements node.Message.
-func (*PartRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 145, MaxBytes: 64} }
+func (*PartRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 145, MaxBytes: 64} }
 
 // Code implements wire.Coder.
 func (m *PartRequest) Code(c *wire.Codec) {
@@ -67,7 +66,7 @@ type PartRefusal struct {
 }
 
 // Spec implements node.Message.
-func (*PartRefusal) Spec() node.MessageSpec { return node.MessageSpec{Type: 146, MaxBytes: 80} }
+func (*PartRefusal) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 146, MaxBytes: 80} }
 
 // Code implements wire.Coder.
 func (m *PartRefusal) Code(c *wire.Codec) {
@@ -86,8 +85,8 @@ type BlockPart struct {
 }
 
 // Spec implements node.Message.
-func (*BlockPart) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 147, Bulk: true, MaxBytes: maxPartBytes}
+func (*BlockPart) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 147, Bulk: true, MaxBytes: maxPartBytes}
 }
 
 // Code implements wire.Coder.
@@ -105,7 +104,7 @@ type PageRequest struct {
 }
 
 // Spec implements node.Message.
-func (*PageRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 148, MaxBytes: 64} }
+func (*PageRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 148, MaxBytes: 64} }
 
 // Code implements wire.Coder.
 func (m *PageRequest) Code(c *wire.Codec) {
@@ -123,8 +122,8 @@ type StatePage struct {
 }
 
 // Spec implements node.Message.
-func (*StatePage) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 149, Bulk: true, MaxBytes: maxPageProofBytes + 16<<10}
+func (*StatePage) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 149, Bulk: true, MaxBytes: maxPageProofBytes + 16<<10}
 }
 
 // Code implements wire.Coder.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 func TestThreadsShareCoresAtTheCurrentSpeed(t *testing.T) {
@@ -25,7 +25,7 @@ func TestThreadsShareCoresAtTheCurrentSpeed(t *testing.T) {
 
 func TestOnlyBulkMessagesQueueBehindBulkMessages(t *testing.T) {
 	machine := NewWorld(1, Options{}).NewMachine(4, &Costs{MachineBitsPerSecond: 8e6, ConnectionBitsPerSecond: 8e9})
-	bulk := &packet{spec: node.MessageSpec{Bulk: true}, byteCount: 10_000}
+	bulk := &packet{spec: wire.MessageSpec{Bulk: true}, byteCount: 10_000}
 	var delays []time.Duration
 	for _, sent := range []*packet{bulk, bulk, {byteCount: 1000}} {
 		delays = append(delays, machine.reserveEgress(sent).Round(time.Millisecond))

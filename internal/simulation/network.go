@@ -78,7 +78,7 @@ func (w *World) getBaseDelay(from, to peer.ID) time.Duration {
 // packet is an encoded message, shared by its recipients.
 type packet struct {
 	sender  *Node
-	spec    node.MessageSpec
+	spec    wire.MessageSpec
 	payload []byte
 	// byteCount is the size for which machines are charged.
 	byteCount int

@@ -17,7 +17,7 @@ import (
 type note struct{ Data []byte }
 
 func (n *note) Code(c *wire.Codec)   { c.Bytes(&n.Data, 4) }
-func (*note) Spec() node.MessageSpec { return node.MessageSpec{Type: 1, MaxBytes: 8} }
+func (*note) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 1, MaxBytes: 8} }
 
 var ids = peer.ListIDs(peer.Consensus, 8)
 

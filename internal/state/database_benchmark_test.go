@@ -12,6 +12,7 @@ import (
 
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/storage/pebblestore"
 )
 
 var (
@@ -70,7 +71,7 @@ func drawAgedBlock(random *rand.Rand, blockIndex uint64, isResale bool) (step St
 func BenchmarkAgedState(b *testing.B) {
 	for _, workload := range []string{"drop", "resale"} {
 		b.Run(workload, func(b *testing.B) {
-			pages, err := storage.Open(b.TempDir(), storage.Pages, slog.Default(), nil)
+			pages, err := pebblestore.Open(b.TempDir(), storage.Pages, slog.Default(), nil)
 			require.NoError(b, err)
 			defer pages.Close()
 			database := importDatabase(b, pages, emitAgedSections, *cacheMebibytes<<20)

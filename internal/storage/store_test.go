@@ -13,10 +13,11 @@ import (
 
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/storage/pebblestore"
 )
 
-func openPebble(t testing.TB, directory string, profile storage.Profile) *storage.Pebble {
-	store, err := storage.Open(directory, profile, slog.Default(), nil)
+func openPebble(t testing.TB, directory string, profile storage.Profile) *pebblestore.Pebble {
+	store, err := pebblestore.Open(directory, profile, slog.Default(), nil)
 	require.NoError(t, err)
 	return store
 }
@@ -81,7 +82,7 @@ func TestPebbleMatchesMemoryAcrossReopening(t *testing.T) {
 				sorted.Set(storage.MakeKey(1, index), []byte{byte(random.Uint32())})
 			}
 			require.NoError(t, errors.Join(store.Ingest(&sorted), memory.Ingest(&sorted), store.Sync(), store.Close()))
-			if _, _, err := store.Get([]byte{1}); !errors.Is(err, storage.ErrClosed) {
+			if _, _, err := store.Get([]byte{1}); !errors.Is(err, pebblestore.ErrClosed) {
 				t.Fatalf("Get after Close returned %v, expected ErrClosed", err)
 			}
 		}
@@ -91,7 +92,7 @@ func TestPebbleMatchesMemoryAcrossReopening(t *testing.T) {
 func TestOpenRejectsOtherFormat(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "format-2"), 0o700))
-	if _, err := storage.Open(directory, storage.Small, slog.Default(), nil); !errors.Is(err, storage.ErrUnsupportedFormat) {
+	if _, err := pebblestore.Open(directory, storage.Small, slog.Default(), nil); !errors.Is(err, pebblestore.ErrUnsupportedFormat) {
 		t.Fatalf("Open returned %v, expected ErrUnsupportedFormat", err)
 	}
 }

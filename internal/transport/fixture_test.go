@@ -22,19 +22,19 @@ import (
 const testTimeout = 30 * time.Second
 
 var (
-	controlSpec = node.MessageSpec{Type: 1, MaxBytes: kibibyte}
-	bulkSpec    = node.MessageSpec{Type: 2, Bulk: true, MaxBytes: 64 * mebibyte}
+	controlSpec = wire.MessageSpec{Type: 1, MaxBytes: kibibyte}
+	bulkSpec    = wire.MessageSpec{Type: 2, Bulk: true, MaxBytes: 64 * mebibyte}
 	// executorSpec is accepted from executors only.
-	executorSpec = node.MessageSpec{Type: 3, MaxBytes: kibibyte}
+	executorSpec = wire.MessageSpec{Type: 3, MaxBytes: kibibyte}
 )
 
 type testMessage struct {
-	spec node.MessageSpec
+	spec wire.MessageSpec
 	data []byte
 }
 
 func (m *testMessage) Code(c *wire.Codec)     { c.Bytes(&m.data, m.spec.MaxBytes-10) }
-func (m *testMessage) Spec() node.MessageSpec { return m.spec }
+func (m *testMessage) Spec() wire.MessageSpec { return m.spec }
 
 type delivery struct {
 	sender  peer.ID
@@ -102,7 +102,7 @@ func startNode(t testing.TB, config Config) *testNode {
 	config.Receive = func(sender peer.ID, message node.Message, release func()) {
 		n.inbox <- delivery{sender, message.(*testMessage).data, release}
 	}
-	for spec, senders := range map[node.MessageSpec][]peer.Role{
+	for spec, senders := range map[wire.MessageSpec][]peer.Role{
 		controlSpec: {peer.Consensus, peer.Gateway}, bulkSpec: {peer.Consensus, peer.Gateway}, executorSpec: {peer.Executor},
 	} {
 		config.Router.Register(node.Route{Spec: spec, Senders: senders, New: func() node.Message { return &testMessage{spec: spec} }})
@@ -123,7 +123,7 @@ func startNode(t testing.TB, config Config) *testNode {
 	return n
 }
 
-func (n *testNode) sendText(spec node.MessageSpec, text string, to peer.ID) {
+func (n *testNode) sendText(spec wire.MessageSpec, text string, to peer.ID) {
 	n.Send(&testMessage{spec, []byte(text)}, to)
 }
 

@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 
 var laneNames = [laneCount]string{"control", "bulk"}
 
-func getLane(spec node.MessageSpec) lane {
+func getLane(spec wire.MessageSpec) lane {
 	if spec.Bulk {
 		return bulkLane
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (
@@ -46,7 +47,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) countMessages(direction string, messageType node.MessageType, count, frameBytes int) {
+func (m *metrics) countMessages(direction string, messageType wire.MessageType, count, frameBytes int) {
 	label := strconv.Itoa(int(messageType))
 	m.messages.WithLabelValues(direction, label).Add(float64(count))
 	m.bytes.WithLabelValues(direction, label).Add(float64(count * frameBytes))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (
@@ -56,7 +57,7 @@ func (l *link) waitForRate(ctx context.Context, cost int) error {
 }
 
 func (l *link) readMessage(ctx context.Context, c *connection, header frameHeader) error {
-	route, err := l.transport.config.Router.Admit(l.remote.ID.Role, node.MessageType(header.tag), header.size)
+	route, err := l.transport.config.Router.Admit(l.remote.ID.Role, wire.MessageType(header.tag), header.size)
 	if err != nil {
 		return l.skipPayload(ctx, c, header.size, err)
 	}
@@ -143,7 +144,7 @@ func (t *Transport) sendToSelf(frame []byte) {
 // receiveFromSelf copies the payload, because the handler owns it and other recipients share frame.
 func (t *Transport) receiveFromSelf(frame []byte, release func()) {
 	header := decodeHeader(frame)
-	route, err := t.config.Router.Admit(t.config.Self.Role, node.MessageType(header.tag), header.size)
+	route, err := t.config.Router.Admit(t.config.Self.Role, wire.MessageType(header.tag), header.size)
 	if err != nil {
 		release()
 		t.metrics.countRefusal(err)

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/wire"
 )
 
 var firstID, secondID = peer.ID{Role: peer.Consensus}, peer.ID{Role: peer.Consensus, Index: 1}
@@ -63,9 +63,9 @@ func TestSimultaneousDialsLoseNothingAndLeaveOneConnection(t *testing.T) {
 func TestRefusedFramesAreSkipped(t *testing.T) {
 	t.Parallel()
 	first, second := startPair(t)
-	first.sendText(node.MessageSpec{Type: 99, MaxBytes: 100}, "unknown", secondID)
+	first.sendText(wire.MessageSpec{Type: 99, MaxBytes: 100}, "unknown", secondID)
 	first.sendText(executorSpec, "forbidden", secondID)
-	first.Send(&testMessage{node.MessageSpec{Type: controlSpec.Type, MaxBytes: 2 * mebibyte}, make([]byte, mebibyte)}, secondID)
+	first.Send(&testMessage{wire.MessageSpec{Type: controlSpec.Type, MaxBytes: 2 * mebibyte}, make([]byte, mebibyte)}, secondID)
 	first.Send(&testMessage{controlSpec, make([]byte, controlSpec.MaxBytes-5)}, secondID)
 	first.sendText(controlSpec, "valid", secondID)
 	second.expectText(t, "valid")
@@ -108,7 +108,7 @@ func TestGatewayGetsRepliesOnBothLanesUnderOwnIndex(t *testing.T) {
 	config.AllowAnonymous = true
 	server := startNode(t, config)
 	var seen []peer.ID
-	for index, specs := range [][2]node.MessageSpec{{controlSpec, bulkSpec}, {bulkSpec, controlSpec}} {
+	for index, specs := range [][2]wire.MessageSpec{{controlSpec, bulkSpec}, {bulkSpec, controlSpec}} {
 		gateway := startNode(t, makeGatewayConfig(config.Peers, index))
 		gateway.sendText(specs[0], "request", firstID)
 		id := server.expectText(t, "request")

@@ -30,7 +30,7 @@ type Notice struct {
 }
 
 // Spec implements node.Message.
-func (*Notice) Spec() node.MessageSpec { return node.MessageSpec{Type: 99, MaxBytes: 1 << 10} }
+func (*Notice) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 99, MaxBytes: 1 << 10} }
 
 // Code implements wire.Coder.
 func (m *Notice) Code(c *wire.Codec) { m.Report.Code(c) }

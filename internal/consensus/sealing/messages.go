@@ -2,7 +2,6 @@ package sealing
 
 import (
 	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -17,8 +16,8 @@ type approvedNotice struct {
 }
 
 // Spec implements node.Message. The notice is on the critical path and usually about 6 KB.
-func (*approvedNotice) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 96, MaxBytes: 512 << 10}
+func (*approvedNotice) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 96, MaxBytes: 512 << 10}
 }
 
 // Code implements wire.Coder.
@@ -33,7 +32,7 @@ type sealVote struct {
 }
 
 // Spec implements node.Message.
-func (*sealVote) Spec() node.MessageSpec { return node.MessageSpec{Type: 97, MaxBytes: 192} }
+func (*sealVote) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 97, MaxBytes: 192} }
 
 // Code implements wire.Coder.
 func (m *sealVote) Code(c *wire.Codec) {
@@ -51,7 +50,7 @@ type sealNotice struct {
 }
 
 // Spec implements node.Message.
-func (*sealNotice) Spec() node.MessageSpec { return node.MessageSpec{Type: 102, MaxBytes: 128} }
+func (*sealNotice) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 102, MaxBytes: 128} }
 
 // Code implements wire.Coder.
 func (m *sealNotice) Code(c *wire.Codec) {
@@ -69,7 +68,7 @@ type sealStatus struct {
 }
 
 // Spec implements node.Message.
-func (*sealStatus) Spec() node.MessageSpec { return node.MessageSpec{Type: 101, MaxBytes: 32} }
+func (*sealStatus) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 101, MaxBytes: 32} }
 
 // Code implements wire.Coder.
 func (m *sealStatus) Code(c *wire.Codec) {
@@ -95,7 +94,7 @@ type decisionVotes struct {
 }
 
 // Spec implements node.Message.
-func (*decisionVotes) Spec() node.MessageSpec { return node.MessageSpec{Type: 98, MaxBytes: 20 << 10} }
+func (*decisionVotes) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 98, MaxBytes: 20 << 10} }
 
 // Code implements wire.Coder.
 func (m *decisionVotes) Code(c *wire.Codec) { wire.List(c, &m.Votes, maxMessageVotes) }
@@ -122,8 +121,8 @@ type tagEvidence struct {
 }
 
 // Spec implements node.Message.
-func (*tagEvidence) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 100, Bulk: true, MaxBytes: 512 << 10}
+func (*tagEvidence) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 100, Bulk: true, MaxBytes: 512 << 10}
 }
 
 // Code implements wire.Coder.

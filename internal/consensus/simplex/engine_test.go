@@ -221,8 +221,8 @@ func FuzzMessages(fuzzer *testing.F) {
 	fuzzer.Fuzz(func(t *testing.T, messageType uint8, data []byte) {
 		f := newFixture(t)
 		route, err := f.subject.Env().(interface {
-			Admit(peer.Role, node.MessageType, int) (*node.Route, error)
-		}).Admit(peer.Consensus, node.MessageType(messageType), len(data))
+			Admit(peer.Role, wire.MessageType, int) (*node.Route, error)
+		}).Admit(peer.Consensus, wire.MessageType(messageType), len(data))
 		if err != nil {
 			return
 		}

@@ -2,7 +2,6 @@ package simplex
 
 import (
 	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -92,8 +91,8 @@ type Proposal struct {
 }
 
 // Spec implements node.Message.
-func (*Proposal) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 64, Bulk: true, MaxBytes: 2 << 20}
+func (*Proposal) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 64, Bulk: true, MaxBytes: 2 << 20}
 }
 
 // Code implements wire.Coder.
@@ -120,7 +119,7 @@ func (m *Votes) getHint(index int) bls.Hint {
 }
 
 // Spec implements node.Message.
-func (*Votes) Spec() node.MessageSpec { return node.MessageSpec{Type: 65, MaxBytes: 6 << 10} }
+func (*Votes) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 65, MaxBytes: 6 << 10} }
 
 // Code implements wire.Coder.
 func (m *Votes) Code(c *wire.Codec) {
@@ -132,26 +131,26 @@ func (m *Votes) Code(c *wire.Codec) {
 // certificateRequest asks for the latest finalization and the certificates from FromView.
 type certificateRequest struct{ FromView uint64 }
 
-func (*certificateRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 66, MaxBytes: 16} }
+func (*certificateRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 66, MaxBytes: 16} }
 func (m *certificateRequest) Code(c *wire.Codec)   { wire.Uint(c, &m.FromView) }
 
 type certificateReply struct{ Certificates []Certificate }
 
-func (*certificateReply) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 67, MaxBytes: 48 << 10}
+func (*certificateReply) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 67, MaxBytes: 48 << 10}
 }
 func (m *certificateReply) Code(c *wire.Codec) { wire.List(c, &m.Certificates, maxMessageCertificates) }
 
 // fetchRequest asks for a block that is not finalized, or was finalized recently.
 type fetchRequest struct{ BlockID protocol.Hash }
 
-func (*fetchRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 68, MaxBytes: 32} }
+func (*fetchRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 68, MaxBytes: 32} }
 func (m *fetchRequest) Code(c *wire.Codec)   { m.BlockID.Code(c) }
 
 type fetchReply struct{ Block protocol.Block }
 
-func (*fetchReply) Spec() node.MessageSpec {
-	return node.MessageSpec{Type: 69, Bulk: true, MaxBytes: 2 << 20}
+func (*fetchReply) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 69, Bulk: true, MaxBytes: 2 << 20}
 }
 func (m *fetchReply) Code(c *wire.Codec) { m.Block.Code(c) }
 
@@ -162,7 +161,7 @@ type rejoinRequest struct {
 	LaunchSignature *bls.Signature
 }
 
-func (*rejoinRequest) Spec() node.MessageSpec { return node.MessageSpec{Type: 70, MaxBytes: 128} }
+func (*rejoinRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 70, MaxBytes: 128} }
 
 func (m *rejoinRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
@@ -179,7 +178,7 @@ type rejoinReply struct {
 	Votes []Vote
 }
 
-func (*rejoinReply) Spec() node.MessageSpec { return node.MessageSpec{Type: 71, MaxBytes: 2 << 10} }
+func (*rejoinReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 71, MaxBytes: 2 << 10} }
 
 func (m *rejoinReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)

@@ -22,6 +22,7 @@ import (
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/storage/pebblestore"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -305,7 +306,7 @@ func TestUnstoredHeightsAreBounded(t *testing.T) {
 // and 2 random keys.
 func BenchmarkStoreHeights(b *testing.B) {
 	const chunkCount, chunkSize = 10, protocol.MaxBatchTransactions
-	store, err := storage.Open(b.TempDir(), storage.Index, slog.New(slog.DiscardHandler), nil)
+	store, err := pebblestore.Open(b.TempDir(), storage.Index, slog.New(slog.DiscardHandler), nil)
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
+	"github.com/remint/remint/internal/wire"
 )
 
 // diskScenario is a run without Byzantine members, whose methods fail the test.
@@ -75,7 +76,7 @@ func (s diskScenario) waitUntilReady(members ...*member) {
 	s.t.Logf("%s and %d others are ready after %s", members[0].ID(), len(members)-1, s.world.Now().Sub(startedAt))
 }
 
-func (s diskScenario) dropMessages(messageType node.MessageType) (stop func()) {
+func (s diskScenario) dropMessages(messageType wire.MessageType) (stop func()) {
 	return s.addFilter(func(_ peer.ID, message node.Message) bool { return message.Spec().Type == messageType })
 }
 

@@ -13,8 +13,8 @@ import (
 
 // The types of messages that package sealing does not export.
 const (
-	approvedNoticeType node.MessageType = 96
-	sealVoteType       node.MessageType = 97
+	approvedNoticeType wire.MessageType = 96
+	sealVoteType       wire.MessageType = 97
 )
 
 // signingSlot is a question to which an honest node signs at most one answer.

@@ -1,4 +1,4 @@
-package storage
+package pebblestore
 
 import (
 	"bytes"
@@ -15,19 +15,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/remint/remint/internal/require"
+	"github.com/remint/remint/internal/storage"
 )
 
-// The workload is that of a collector. Batch i stores value i under a key of up to keyJitter heights
+// The workload is that of a collector. storage.Batch i stores value i under a key of up to keyJitter heights
 // less, and each pruneInterval-th batch deletes the keys more than valueLifetime below it.
 const keyJitter, pruneInterval, valueLifetime = 64, 100, 600
 
 var (
-	batchCountKey = MakeKey(0)
+	batchCountKey = storage.MakeKey(0)
 	seedCount     = flag.Uint64("seed-count", 2, "number of seeds of TestSyncedBatchesSurvivePowerLoss")
 )
 
 func makeValueKey(index uint64) []byte {
-	return MakeKey(1, index+keyJitter-index*37%keyJitter, index)
+	return storage.MakeKey(1, index+keyJitter-index*37%keyJitter, index)
 }
 
 // makeValue returns 8 B to 32 KiB, so that some values stay in tables and others go to blob files.
@@ -36,15 +37,15 @@ func makeValue(index uint64) []byte {
 }
 
 func makePruneKey(index uint64) []byte {
-	return MakeKey(1, max(index-index%pruneInterval, valueLifetime)-valueLifetime)
+	return storage.MakeKey(1, max(index-index%pruneInterval, valueLifetime)-valueLifetime)
 }
 
-func makeWorkloadBatch(index uint64) *Batch {
-	var batch Batch
+func makeWorkloadBatch(index uint64) *storage.Batch {
+	var batch storage.Batch
 	batch.Set(makeValueKey(index), makeValue(index))
 	batch.Set(batchCountKey, binary.BigEndian.AppendUint64(nil, index+1))
 	if index%pruneInterval == 0 {
-		batch.DeleteRange(MakeKey(1), makePruneKey(index))
+		batch.DeleteRange(storage.MakeKey(1), makePruneKey(index))
 	}
 	return &batch
 }
@@ -65,7 +66,7 @@ func checkWorkloadPrefix(t *testing.T, store *Pebble, syncedCount uint64) (batch
 			expected[string(key)] = index
 		}
 	}
-	require.NoError(t, store.Scan(MakeKey(1), nil, func(key, value []byte) bool {
+	require.NoError(t, store.Scan(storage.MakeKey(1), nil, func(key, value []byte) bool {
 		if index, isExpected := expected[string(key)]; !isExpected || !bytes.Equal(value, makeValue(index)) {
 			t.Fatalf("key %x has %d unexpected bytes after %d batches", key, len(value), batchCount)
 		}
@@ -86,7 +87,7 @@ type disk struct {
 
 // runUntilPowerLoss checks the store on initial and continues its workload. It returns what a power loss
 // leaves at a random file operation: in Open, a log rotation, a flush or a compaction.
-func runUntilPowerLoss(t *testing.T, initial disk, profile Profile, random *rand.Rand) disk {
+func runUntilPowerLoss(t *testing.T, initial disk, profile storage.Profile, random *rand.Rand) disk {
 	crash := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: rand.New(rand.NewPCG(random.Uint64(), 0))}
 	var syncedCount atomic.Uint64
 	var remainingOperations atomic.Int64
@@ -116,11 +117,11 @@ func runUntilPowerLoss(t *testing.T, initial disk, profile Profile, random *rand
 	return <-crashed
 }
 
-// The change from Small to Spool, which raises Pebble's format version, is a collector's upgrade.
+// The change from storage.Small to storage.Spool, which raises Pebble's format version, is a collector's upgrade.
 func TestSyncedBatchesSurvivePowerLoss(t *testing.T) {
 	for seed := range *seedCount {
 		random, current := rand.New(rand.NewPCG(seed, 0)), disk{files: vfs.NewCrashableMem()}
-		for _, profile := range []Profile{Small, Small, Spool, Spool, Spool, Spool, Small, Bulk, Spool} {
+		for _, profile := range []storage.Profile{storage.Small, storage.Small, storage.Spool, storage.Spool, storage.Spool, storage.Spool, storage.Small, storage.Bulk, storage.Spool} {
 			current = runUntilPowerLoss(t, current, profile, random)
 		}
 	}
@@ -130,7 +131,7 @@ func TestSyncedBatchesSurvivePowerLoss(t *testing.T) {
 func TestStoreOpensAfterPowerLossDuringMarkerMove(t *testing.T) {
 	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(0, 0))
 	var clones []*vfs.MemFS
-	for index, profile := range []Profile{Small, Spool} {
+	for index, profile := range []storage.Profile{storage.Small, storage.Spool} {
 		store, err := openOnFS(vfs.WithLogging(files, func(format string, arguments ...any) {
 			if index > 0 && strings.Contains(fmt.Sprintf(format, arguments...), markerPrefix) {
 				for range 8 {
@@ -145,7 +146,7 @@ func TestStoreOpensAfterPowerLossDuringMarkerMove(t *testing.T) {
 		t.Fatalf("no operation on a file with prefix %q, expected a marker move", markerPrefix)
 	}
 	for _, clone := range clones {
-		store, err := openOnFS(clone, "batches", Spool, slog.Default(), nil)
+		store, err := openOnFS(clone, "batches", storage.Spool, slog.Default(), nil)
 		require.NoError(t, err)
 		checkWorkloadPrefix(t, store, 1)
 		require.NoError(t, store.Close())

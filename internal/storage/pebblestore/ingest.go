@@ -1,4 +1,4 @@
-package storage
+package pebblestore
 
 import (
 	"context"
@@ -8,13 +8,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/remint/remint/internal/storage"
 )
 
 // ingestFileName is the table that Ingest is writing. The next call overwrites one that a crash has left.
 const ingestFileName = "ingest.tmp"
 
-// Ingest implements Store. Calls must not be concurrent.
-func (p *Pebble) Ingest(batch *Batch) error {
+// Ingest implements storage.Store. Calls must not be concurrent.
+func (p *Pebble) Ingest(batch *storage.Batch) error {
 	if !p.open.TryRLock() {
 		return ErrClosed
 	}
@@ -33,7 +35,7 @@ func (p *Pebble) Ingest(batch *Batch) error {
 	return nil
 }
 
-func (p *Pebble) writeTable(path string, batch *Batch) error {
+func (p *Pebble) writeTable(path string, batch *storage.Batch) error {
 	// Create unlinks an existing file, which may be a hard link to a table of the store.
 	file, err := p.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -1,4 +1,5 @@
-package storage
+// Package pebblestore implements storage.Store on disk. Only the code that opens a store links Pebble.
+package pebblestore
 
 import (
 	"bytes"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/remint/remint/internal/storage"
 )
 
 // formatName is the subdirectory that holds the data. Its name is the format version, so the
@@ -24,7 +27,7 @@ var ErrUnsupportedFormat = errors.New("unsupported store format")
 // ErrClosed is returned by calls after Close, which an API server may make during shutdown.
 var ErrClosed = errors.New("store is closed")
 
-// Pebble is the durable Store.
+// Pebble is the durable storage.Store.
 type Pebble struct {
 	db       *pebble.DB
 	options  *pebble.Options
@@ -37,7 +40,7 @@ type Pebble struct {
 // also during Open and in a background flush or compaction. It runs on any goroutine, with the store's
 // locks held, and should end the process: Pebble cannot continue or close after a failed write. If it
 // is nil or returns, a failed read returns its error and other failures panic.
-func Open(directory string, profile Profile, logger *slog.Logger, onFailure func(error)) (*Pebble, error) {
+func Open(directory string, profile storage.Profile, logger *slog.Logger, onFailure func(error)) (*Pebble, error) {
 	if err := checkFormat(directory); err != nil {
 		return nil, err
 	}
@@ -45,7 +48,7 @@ func Open(directory string, profile Profile, logger *slog.Logger, onFailure func
 }
 
 // openOnFS opens the store on files, or on Pebble's default file system if files is nil.
-func openOnFS(files vfs.FS, directory string, profile Profile, logger *slog.Logger, onFailure func(error)) (*Pebble, error) {
+func openOnFS(files vfs.FS, directory string, profile storage.Profile, logger *slog.Logger, onFailure func(error)) (*Pebble, error) {
 	options := makeOptions(profile)
 	reporter := &failureReporter{directory: directory, logger: logger, onFailure: onFailure}
 	options.FS, options.Logger, options.EventListener = files, reporter, reporter.newEventListener()
@@ -77,7 +80,7 @@ func (p *Pebble) Close() error {
 	return p.db.Close()
 }
 
-// Get implements Store.
+// Get implements storage.Store.
 func (p *Pebble) Get(key []byte) ([]byte, bool, error) {
 	if !p.open.TryRLock() {
 		return nil, false, ErrClosed
@@ -93,12 +96,12 @@ func (p *Pebble) Get(key []byte) ([]byte, bool, error) {
 	return value, true, p.reporter.reportError(closer.Close())
 }
 
-// Scan implements Store.
+// Scan implements storage.Store.
 func (p *Pebble) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	return p.scanRange(start, end, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
 }
 
-// ScanReverse implements Store.
+// ScanReverse implements storage.Store.
 func (p *Pebble) ScanReverse(start, end []byte, visit func(key, value []byte) bool) error {
 	return p.scanRange(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
 }
@@ -124,8 +127,8 @@ func (p *Pebble) scanRange(start, end []byte, seek, advance func(*pebble.Iterato
 	return p.reporter.reportError(errors.Join(err, iterator.Close()))
 }
 
-// Apply implements Store.
-func (p *Pebble) Apply(batch *Batch) error {
+// Apply implements storage.Store.
+func (p *Pebble) Apply(batch *storage.Batch) error {
 	if !p.open.TryRLock() {
 		return ErrClosed
 	}
@@ -144,13 +147,13 @@ func (p *Pebble) Apply(batch *Batch) error {
 	return p.reporter.reportError(errors.Join(encoded.Commit(pebble.NoSync), encoded.Close()))
 }
 
-func addOperation(batch *pebble.Batch, operation Operation) error {
+func addOperation(batch *pebble.Batch, operation storage.Operation) error {
 	switch {
-	case operation.Kind == Set:
+	case operation.Kind == storage.Set:
 		return batch.Set(operation.Key, operation.Value, nil)
-	case operation.Kind == Append:
+	case operation.Kind == storage.Append:
 		return batch.Merge(operation.Key, operation.Value, nil) // Pebble's default merger concatenates.
-	case operation.Kind == Delete:
+	case operation.Kind == storage.Delete:
 		return batch.Delete(operation.Key, nil)
 	case bytes.Compare(operation.Key, operation.Value) < 0:
 		return batch.DeleteRange(operation.Key, operation.Value, nil)
@@ -158,7 +161,7 @@ func addOperation(batch *pebble.Batch, operation Operation) error {
 	return nil
 }
 
-// Sync implements Store. The log is sequential, so syncing an empty record syncs all earlier ones.
+// Sync implements storage.Store. The log is sequential, so syncing an empty record syncs all earlier ones.
 func (p *Pebble) Sync() error {
 	if !p.open.TryRLock() {
 		return ErrClosed

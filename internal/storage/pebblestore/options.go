@@ -1,4 +1,4 @@
-package storage
+package pebblestore
 
 import (
 	"time"
@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/remint/remint/internal/resources"
+	"github.com/remint/remint/internal/storage"
 )
 
 const mebibyte = 1 << 20
@@ -14,7 +15,7 @@ const mebibyte = 1 << 20
 // makeOptions returns the Pebble configuration of profile. Pebble charges memtables to the block
 // cache, so CacheSize is about the whole memory budget. It preallocates each log at the memtable's
 // size, so MemTableSize also sets the minimum disk use.
-func makeOptions(profile Profile) *pebble.Options {
+func makeOptions(profile storage.Profile) *pebble.Options {
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// A write stall blocks the event loop, so bursts may exceed Pebble's default limits.
@@ -27,10 +28,10 @@ func makeOptions(profile Profile) *pebble.Options {
 	options.Experimental.FileCacheShards = 2
 	compression := pebble.DBCompressionNone
 	switch profile {
-	case Small:
+	case storage.Small:
 		options.MemTableSize, options.CacheSize = mebibyte, 4*mebibyte
 		options.MaxManifestFileSize = mebibyte
-	case Bulk:
+	case storage.Bulk:
 		options.MemTableSize, options.CacheSize = 16*mebibyte, 64*mebibyte
 		options.TargetFileSizes[0] = 16 * mebibyte
 		options.LBaseMaxBytes = 512 * mebibyte
@@ -38,7 +39,7 @@ func makeOptions(profile Profile) *pebble.Options {
 		// A deleted range frees its files only after a flush, which an idle store would never make.
 		options.FlushDelayDeleteRange = 10 * time.Second
 		separateLargeValues(options)
-	case Spool:
+	case storage.Spool:
 		// Replacing a full memtable blocks Apply for two syncs. A larger one delays the reuse of logs,
 		// until which each sync also extends a file.
 		options.MemTableSize, options.CacheSize = 4*mebibyte, 8*mebibyte
@@ -48,7 +49,7 @@ func makeOptions(profile Profile) *pebble.Options {
 		options.Levels[0].BlockSize = 32 << 10
 		options.FlushDelayDeleteRange = time.Minute
 		separateLargeValues(options)
-	case Pages:
+	case storage.Pages:
 		options.MemTableSize, options.CacheSize = 32*mebibyte, 384*mebibyte
 		options.TargetFileSizes = [...]int64{16 * mebibyte, 16 * mebibyte, 16 * mebibyte, 32 * mebibyte, 32 * mebibyte, 64 * mebibyte, 64 * mebibyte}
 		options.LBaseMaxBytes = 1024 * mebibyte
@@ -59,7 +60,7 @@ func makeOptions(profile Profile) *pebble.Options {
 		options.FlushDelayDeleteRange = 10 * time.Second
 		// A read then costs one block only in the levels that have a part of the value.
 		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	case Index:
+	case storage.Index:
 		options.MemTableSize, options.CacheSize = 32*mebibyte, 256*mebibyte
 		options.TargetFileSizes[0] = 8 * mebibyte
 		options.LBaseMaxBytes = 256 * mebibyte

@@ -1,4 +1,4 @@
-package storage
+package pebblestore
 
 import (
 	"bytes"
@@ -16,10 +16,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/remint/remint/internal/require"
+	"github.com/remint/remint/internal/storage"
 )
 
 func writeValue(store *Pebble, value []byte) error {
-	var batch Batch
+	var batch storage.Batch
 	batch.Set([]byte("key"), value)
 	return errors.Join(store.Apply(&batch), store.Sync())
 }
@@ -72,7 +73,7 @@ func TestFailedWritesAreReported(t *testing.T) {
 			}))
 			err := waitForFailure(t, func(onFailure func(error)) {
 				openStore := func() *Pebble {
-					store, err := openOnFS(files, "chain", Small, slog.Default(), onFailure)
+					store, err := openOnFS(files, "chain", storage.Small, slog.Default(), onFailure)
 					if err != nil || writeValue(store, []byte("value")) != nil {
 						t.Errorf("cannot open and write the store; open error: %v", err)
 					}
@@ -90,7 +91,7 @@ func TestFailedWritesAreReported(t *testing.T) {
 
 func TestCorruptionIsReportedByEveryRead(t *testing.T) {
 	visitAll := func(_, _ []byte) bool { return true }
-	for pattern, profile := range map[string]Profile{"*.sst": Small, "*.blob": Bulk} {
+	for pattern, profile := range map[string]storage.Profile{"*.sst": storage.Small, "*.blob": storage.Bulk} {
 		for name, read := range map[string]func(*Pebble){
 			"Get":         func(store *Pebble) { _, _, _ = store.Get([]byte("key")) },
 			"Scan":        func(store *Pebble) { _ = store.Scan(nil, nil, visitAll) },

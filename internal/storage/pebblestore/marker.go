@@ -1,4 +1,4 @@
-package storage
+package pebblestore
 
 import (
 	"errors"

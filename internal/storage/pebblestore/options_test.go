@@ -1,4 +1,4 @@
-package storage
+package pebblestore
 
 import (
 	"bytes"
@@ -8,20 +8,21 @@ import (
 	"testing"
 
 	"github.com/remint/remint/internal/require"
+	"github.com/remint/remint/internal/storage"
 )
 
 // The workload is that of a collector: the keys of concurrent authors overlap, and the oldest expire.
 func TestSpoolWritesEachValueToOneTable(t *testing.T) {
 	const valueCount, valuesPerHeight, lifetime = 4000, 12, 200
-	store, err := Open(t.TempDir(), Spool, slog.Default(), nil)
+	store, err := Open(t.TempDir(), storage.Spool, slog.Default(), nil)
 	require.NoError(t, err)
 	random, value := rand.New(rand.NewPCG(1, 0)), make([]byte, 18_000)
 	for index := range uint64(valueCount) {
-		var batch Batch
+		var batch storage.Batch
 		height := index / valuesPerHeight
-		batch.Set(MakeKey(1, height+lifetime-random.Uint64N(8), random.Uint64()), value)
+		batch.Set(storage.MakeKey(1, height+lifetime-random.Uint64N(8), random.Uint64()), value)
 		if index%(20*valuesPerHeight) == 0 {
-			batch.DeleteRange(MakeKey(1), MakeKey(1, height))
+			batch.DeleteRange(storage.MakeKey(1), storage.MakeKey(1, height))
 		}
 		require.NoError(t, store.Apply(&batch))
 	}
@@ -40,16 +41,16 @@ func TestSpoolWritesEachValueToOneTable(t *testing.T) {
 
 func TestSpoolOpensStoreOfSmallProfile(t *testing.T) {
 	directory, value := t.TempDir(), bytes.Repeat([]byte{7}, 18_000)
-	for index, profile := range []Profile{Small, Spool, Spool} {
+	for index, profile := range []storage.Profile{storage.Small, storage.Spool, storage.Spool} {
 		store, err := Open(directory, profile, slog.Default(), nil)
 		require.NoError(t, err)
 		for earlier := range uint64(index) {
-			if actual, _, err := store.Get(MakeKey(1, earlier)); err != nil || !bytes.Equal(actual, value) {
+			if actual, _, err := store.Get(storage.MakeKey(1, earlier)); err != nil || !bytes.Equal(actual, value) {
 				t.Errorf("Get of value %d returned %d bytes and %v, expected the stored value", earlier, len(actual), err)
 			}
 		}
-		var batch Batch
-		batch.Set(MakeKey(1, uint64(index)), value)
+		var batch storage.Batch
+		batch.Set(storage.MakeKey(1, uint64(index)), value)
 		require.NoError(t, errors.Join(store.Apply(&batch), store.db.Flush(), store.Close()))
 	}
 }
