@@ -8,8 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -24,7 +23,7 @@ type Event struct {
 	// Sale is the gateway's unproven claim about a successful BuyItem, and otherwise nil.
 	Sale *Sale
 
-	location events.Location
+	location protocol.Location
 }
 
 // Sale is the seller and the price of a BuyItem.
@@ -59,7 +58,7 @@ func (c *Client) GetTransaction(ctx context.Context, transactionID Hash) (Event,
 // VerifyTransaction checks, without network access, that proof is the receipt of the signed
 // transaction. Otherwise it returns ErrInvalidProof. The receipt may show a skipped copy.
 func (c *Client) VerifyTransaction(transaction, proof []byte) (Event, error) {
-	parsed := protocol.ParseTransaction(c.genesis.ChainID, transaction)
+	parsed, operation := market.DescribeTransaction(c.genesis.ChainID, transaction)
 	if parsed.Code != protocol.CodeNone {
 		return Event{}, newProofError("transaction %s: %s", parsed.ID, parsed.Code)
 	}
@@ -68,7 +67,7 @@ func (c *Client) VerifyTransaction(transaction, proof []byte) (Event, error) {
 		return Event{}, err
 	}
 	return Event{
-		Cursor: receipt.location.FormatCursor(), Account: parsed.Account, Nonce: parsed.Nonce, Operation: parsed.Operation,
+		Cursor: receipt.location.FormatCursor(), Account: parsed.Account, Nonce: parsed.Nonce, Operation: operation,
 		Transaction: newTransaction(transaction, &parsed), Receipt: receipt, location: receipt.location,
 	}, nil
 }
@@ -78,13 +77,13 @@ func (c *Client) verifyEvent(message *remintv1.Event, filter EventFilter) (Event
 	if err != nil {
 		return event, err
 	}
-	claim := events.Event{
-		Transaction: protocol.Transaction{Account: event.Account, Operation: event.Operation},
-		Outcome:     protocol.Outcome{Reason: event.Receipt.reason, Allocated: event.Receipt.Allocated},
+	claim := market.Event{
+		Account: event.Account, Operation: event.Operation,
+		Outcome: protocol.Outcome{Reason: event.Receipt.reason, Allocated: event.Receipt.Allocated},
 	}
-	if event.Operation.Kind == protocol.BuyItem && event.Receipt.Status == StatusOK {
+	if event.Operation.Kind == market.BuyItem && event.Receipt.Status == StatusOK {
 		event.Sale = &Sale{Seller: message.Sale.GetSeller(), Price: message.Sale.GetPrice()}
-		claim.Sold = contract.Item{Owner: event.Sale.Seller}
+		claim.Sold = market.Item{Owner: event.Sale.Seller}
 	}
 	if event.Receipt.Status == StatusSkipped || !claim.MatchesFilter(filter.Account, filter.Drop) {
 		return Event{}, newProofError("transaction %s was skipped or does not match the filter", event.Transaction.id)
@@ -115,9 +114,9 @@ func (c *Client) StreamEvents(ctx context.Context, cursor string, filter EventFi
 		if err != nil {
 			return err
 		}
-		cursor = events.MakeEndLocation(answer.Height).FormatCursor()
+		cursor = protocol.MakeEndLocation(answer.Height).FormatCursor()
 	}
-	location, err := events.ParseCursor(cursor)
+	location, err := protocol.ParseCursor(cursor)
 	if err != nil {
 		return err
 	}
@@ -130,7 +129,7 @@ func (c *Client) StreamEvents(ctx context.Context, cursor string, filter EventFi
 type eventStream struct {
 	failover
 	filter EventFilter
-	last   events.Location
+	last   protocol.Location
 	visit  func(Event) error
 }
 

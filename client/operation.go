@@ -3,24 +3,24 @@ package client
 import (
 	"math"
 
-	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/market"
 )
 
 // Operation is the action of a transaction. The functions below construct each kind.
-type Operation = protocol.Operation
+type Operation = market.Operation
 
 // Transfer moves amount to the account to.
 func Transfer(to, amount uint64) Operation {
-	return Operation{Kind: protocol.Transfer, To: to, Amount: amount}
+	return Operation{Kind: market.Transfer, To: to, Amount: amount}
 }
 
 // CreateAccount creates an account with key. Receipt.Allocated is its ID.
 func CreateAccount(key PublicKey) Operation {
-	return Operation{Kind: protocol.CreateAccount, PublicKey: key}
+	return Operation{Kind: market.CreateAccount, PublicKey: key}
 }
 
 // RotateKey replaces the key of the signing account.
-func RotateKey(key PublicKey) Operation { return Operation{Kind: protocol.RotateKey, PublicKey: key} }
+func RotateKey(key PublicKey) Operation { return Operation{Kind: market.RotateKey, PublicKey: key} }
 
 // DropTerms are the fixed properties of a drop.
 type DropTerms struct {
@@ -38,7 +38,7 @@ type DropTerms struct {
 // CreateDrop creates a drop under the unused ID drop.
 func CreateDrop(drop uint64, terms DropTerms) Operation {
 	return Operation{
-		Kind: protocol.CreateDrop, Drop: drop, Supply: terms.Supply, Price: terms.Price, Limit: terms.Limit,
+		Kind: market.CreateDrop, Drop: drop, Supply: terms.Supply, Price: terms.Price, Limit: terms.Limit,
 		RoyaltyBps: terms.RoyaltyBps, StartTimeMs: terms.StartTimeMs, Metadata: []byte(terms.Metadata),
 	}
 }
@@ -50,32 +50,32 @@ const AnyPrice uint64 = math.MaxUint64
 // BuyDrop mints the next item of drop, unless its price exceeds maxPrice. Receipt.Allocated is its serial.
 func BuyDrop(drop, maxPrice uint64) Operation {
 	if maxPrice == AnyPrice {
-		return Operation{Kind: protocol.BuyDrop, Drop: drop}
+		return Operation{Kind: market.BuyDrop, Drop: drop}
 	}
-	return Operation{Kind: protocol.BuyDrop, Drop: drop, HasMaxPrice: true, MaxPrice: maxPrice}
+	return Operation{Kind: market.BuyDrop, Drop: drop, HasMaxPrice: true, MaxPrice: maxPrice}
 }
 
 // BuyDropFrom is a BuyDrop that fails with unknown_drop unless the account creator has created drop.
 func BuyDropFrom(creator, drop, maxPrice uint64) Operation {
-	return Operation{Kind: protocol.BuyDrop, Drop: drop, HasMaxPrice: true, MaxPrice: maxPrice, HasCreator: true, Creator: creator}
+	return Operation{Kind: market.BuyDrop, Drop: drop, HasMaxPrice: true, MaxPrice: maxPrice, HasCreator: true, Creator: creator}
 }
 
 // ListItem offers an item for price, or changes its price.
 func ListItem(drop, serial, price uint64) Operation {
-	return Operation{Kind: protocol.ListItem, Drop: drop, Serial: serial, Price: price}
+	return Operation{Kind: market.ListItem, Drop: drop, Serial: serial, Price: price}
 }
 
 // CancelListing withdraws the offer of an item.
 func CancelListing(drop, serial uint64) Operation {
-	return Operation{Kind: protocol.CancelListing, Drop: drop, Serial: serial}
+	return Operation{Kind: market.CancelListing, Drop: drop, Serial: serial}
 }
 
 // BuyItem buys a listed item, unless its price exceeds maxPrice.
 func BuyItem(drop, serial, maxPrice uint64) Operation {
-	return Operation{Kind: protocol.BuyItem, Drop: drop, Serial: serial, MaxPrice: maxPrice}
+	return Operation{Kind: market.BuyItem, Drop: drop, Serial: serial, MaxPrice: maxPrice}
 }
 
 // TransferItem gives an item to the account to.
 func TransferItem(drop, serial, to uint64) Operation {
-	return Operation{Kind: protocol.TransferItem, Drop: drop, Serial: serial, To: to}
+	return Operation{Kind: market.TransferItem, Drop: drop, Serial: serial, To: to}
 }

@@ -6,6 +6,7 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/state"
 )
 
@@ -126,9 +127,9 @@ func (q Query) makeMessage() *remintv1.Query {
 func (q Query) makeKeys() []state.Key {
 	switch q.kind {
 	case queryItem:
-		return []state.Key{contract.MakeItemKey(q.id, q.subID)}
+		return []state.Key{market.MakeItemKey(q.id, q.subID)}
 	case queryDrop:
-		return []state.Key{contract.MakeDropKey(q.id), contract.MakeMintedKey(q.id)}
+		return []state.Key{market.MakeDropKey(q.id), market.MakeMintedKey(q.id)}
 	case queryNonce:
 		return contract.AppendNonceKeys(nil, q.id, q.subID)
 	}
@@ -149,13 +150,13 @@ func (q Query) decodeValues(values [][]byte, answer *Answer) error {
 		answer.Account = &Account{Balance: account.Balance, PublicKey: account.PublicKey}
 		return err
 	case q.kind == queryItem:
-		item, err := contract.DecodeItem(values[0])
+		item, err := market.DecodeItem(values[0])
 		if answer.Item = (&Item{Owner: item.Owner}); item.Listed {
 			answer.Item.Price = &item.Price
 		}
 		return err
 	}
-	drop, dropErr := contract.DecodeDrop(values[0])
+	drop, dropErr := market.DecodeDrop(values[0])
 	minted, mintedErr := contract.DecodeCounter(values[1])
 	answer.Drop = &Drop{Creator: drop.Creator, Minted: minted, DropTerms: DropTerms{
 		Supply: drop.Supply, Price: drop.Price, Limit: drop.Limit, RoyaltyBps: drop.RoyaltyBps,

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -39,7 +39,7 @@ type Receipt struct {
 	Proof []byte
 
 	reason   protocol.Code
-	location events.Location
+	location protocol.Location
 }
 
 // VerifyReceipt checks, without network access, that proof shows an outcome of the transaction
@@ -60,9 +60,9 @@ func (c *Client) VerifyReceipt(transactionID Hash, proof []byte) (*Receipt, erro
 	}
 	reason, header := receipt.Outcome.Reason, &receipt.Seal.Header
 	return &Receipt{
-		TransactionID: transactionID, Status: reason.Status(), Code: reason.String(), Allocated: receipt.Outcome.Allocated,
+		TransactionID: transactionID, Status: reason.Status(), Code: market.GetCodeName(reason), Allocated: receipt.Outcome.Allocated,
 		Height: header.Height, Time: time.UnixMilli(int64(header.TimeMs)), Proof: proof, reason: reason,
-		location: events.Location{Height: header.Height, ChunkIndex: receipt.Chunk.Path.Index, Index: receipt.Path.Index},
+		location: protocol.Location{Height: header.Height, ChunkIndex: receipt.Chunk.Path.Index, Index: receipt.Path.Index},
 	}, nil
 }
 

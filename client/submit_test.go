@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -115,7 +116,7 @@ func FuzzVerifyReceipt(f *testing.F) {
 
 func TestSubmitFailsOverAndExecutesOnce(t *testing.T) {
 	for name, faults := range map[string]ledgertest.Faults{
-		"forged receipt": {AlterReceipt: func(r *protocol.Receipt) { r.Outcome.Reason = protocol.CodeSoldOut }},
+		"forged receipt": {AlterReceipt: func(r *protocol.Receipt) { r.Outcome.Reason = market.CodeSoldOut }},
 		"lost answer":    {DropsAnswers: true},
 		"overloaded":     {RefusalCode: client.RefusalOverloaded},
 		"false refusal":  {RefusalCode: "bad_signature"},

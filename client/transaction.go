@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -74,11 +75,12 @@ func (t *Transaction) Bytes() []byte { return t.raw }
 // ParseTransaction returns the transaction that data encodes, without checking its signature. It
 // retains data.
 func (c *Client) ParseTransaction(data []byte) (*Transaction, error) {
-	parsed := protocol.ParseTransaction(c.genesis.ChainID, data)
+	var parsed contract.DeclaredTransaction
+	parsed.ParseRaw(market.Application{}, c.genesis.ChainID, data)
 	if parsed.Code != protocol.CodeNone {
 		return nil, fmt.Errorf("parse transaction %s of %d bytes: %s", parsed.ID, len(data), parsed.Code)
 	}
-	return newTransaction(data, &parsed), nil
+	return newTransaction(data, &parsed.CheckedTransaction), nil
 }
 
 func newTransaction(raw protocol.RawTransaction, fields *protocol.CheckedTransaction) *Transaction {
@@ -106,16 +108,16 @@ func (c *Client) SignWithNonce(account uint64, key *PrivateKey, operation Operat
 }
 
 func (c *Client) signOperation(account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time, mayNonceExpire bool) (*Transaction, error) {
-	if operation.Kind < protocol.Transfer || operation.Kind > protocol.TransferItem {
+	if !operation.Kind.IsDefined() {
 		return nil, fmt.Errorf("operation has unknown Kind=%d", operation.Kind)
 	}
-	if len(operation.Metadata) > protocol.MaxMetadataBytes {
-		return nil, fmt.Errorf("metadata has %d bytes, expected at most %d", len(operation.Metadata), protocol.MaxMetadataBytes)
+	if len(operation.Metadata) > market.MaxMetadataBytes {
+		return nil, fmt.Errorf("metadata has %d bytes, expected at most %d", len(operation.Metadata), market.MaxMetadataBytes)
 	}
 	unsigned := protocol.Transaction{
-		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, ExpiryMs: uint64(max(expiry.UnixMilli(), 0)), Operation: operation,
+		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, ExpiryMs: uint64(max(expiry.UnixMilli(), 0)), Payload: operation.Encode(),
 	}
-	unsigned.HasExpiringNonce = mayNonceExpire && max(c.config.RulesVersion, c.getKnownRules(), unsigned.GetRequiredRules()) >= protocol.Rules2
+	unsigned.HasExpiringNonce = mayNonceExpire && max(c.config.RulesVersion, c.getKnownRules(), operation.GetRequiredRules()) >= protocol.Rules2
 	raw := unsigned.Sign(key)
 	return newTransaction(raw, &protocol.CheckedTransaction{Transaction: unsigned, ID: raw.ComputeID()}), nil
 }

@@ -8,7 +8,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/nodedir"
 )
 
@@ -26,7 +26,7 @@ func TestAgedLedgerSurvivesCrashesWithSmallCache(t *testing.T) {
 	}
 	n.startNodes(replicas...)
 	n.waitUntilReady(replicas...)
-	aging, err := contract.PlanAging(accountCount, entryCount)
+	aging, err := market.PlanAging(accountCount, entryCount)
 	requireNoError(t, err)
 	n.startTrace(func(ctx context.Context, trace io.Writer) {
 		writeTimedTrace(ctx, trace, 300, func(index int) []traceLine {

@@ -7,9 +7,9 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
-	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 )
@@ -36,7 +36,7 @@ type application struct {
 func newApplication(spec *networkSpec, publish func(*blockReport)) (*application, error) {
 	genesis := protocol.Genesis{DevelopmentSeed: accountSeed, AccountCount: spec.AccountCount, Parameters: protocol.GetDefaultParameters()}
 	genesis.Parameters.Work = spec.Work
-	trie, err := contract.BuildGenesisState(genesisfile.DeriveAccounts(&genesis), true)
+	trie, err := market.BuildGenesisState(genesisfile.DeriveAccounts(&genesis), true)
 	return &application{committee: &protocol.Committee{Genesis: genesis, ChainID: chainID}, trie: trie, publish: publish}, err
 }
 
@@ -66,7 +66,7 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFina
 		batch := protocol.NewBatch(0, block.Header.Height, group)
 		batches, block.Payload.Batches = append(batches, batch), append(block.Payload.Batches, batch.Header)
 	}
-	output := execution.ExecuteBlock(a.committee, a.trie, &protocol.ResultHeader{StateRoot: a.trie.Root()}, block, nil, batches)
+	output := execution.ExecuteBlock(market.Application{}, a.committee, a.trie, &protocol.ResultHeader{StateRoot: a.trie.Root()}, block, nil, batches)
 
 	root := a.trie.Root()
 	response := &abci.ResponseFinalizeBlock{AppHash: root[:]}

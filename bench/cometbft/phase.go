@@ -60,7 +60,7 @@ func newPhase(submissions []load.Submission, firstNonce uint64, nonces map[uint6
 	expiryMs := uint64(time.Now().Add(transactionLifetime).UnixMilli())
 	parallel.ForEach(len(submissions), func(index int) {
 		s := &submissions[index]
-		transaction := protocol.Transaction{ChainID: chainID, Account: s.Account, Nonce: assigned[index], ExpiryMs: expiryMs, Operation: s.Operation}
+		transaction := protocol.Transaction{ChainID: chainID, Account: s.Account, Nonce: assigned[index], ExpiryMs: expiryMs, Payload: s.Operation.Encode()}
 		raw := transaction.Sign(devkeys.DeriveAccountKey(accountSeed, s.Account))
 		ids[index], p.frames[index] = raw.ComputeID(), append(binary.BigEndian.AppendUint16(nil, uint16(len(raw))), raw...)
 	})

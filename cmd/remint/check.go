@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/history"
+	"github.com/remint/remint/internal/market"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -54,7 +54,7 @@ func readModelGenesis(path string) (history.Genesis, error) {
 	if !genesis.Development {
 		return history.Genesis{}, fmt.Errorf("%s has development=false, but the model starts from the development state", path)
 	}
-	aging, err := contract.PlanAging(genesis.AccountCount, genesis.AgedEntryCount)
+	aging, err := market.PlanAging(genesis.AccountCount, genesis.AgedEntryCount)
 	return history.Genesis{
 		AccountCount: genesis.AccountCount, RulesVersion: uint64(genesis.Parameters.RulesVersion), Fee: genesis.Parameters.Fee, TimeMs: genesis.TimeMs,
 		Aging: aging,

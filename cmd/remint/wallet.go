@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/market"
 )
 
 func newWalletCommand() *cobra.Command {
@@ -25,7 +25,7 @@ func newWalletCommand() *cobra.Command {
 		newWalletListCommand("listings DROP", "List a drop's offers by price", (*client.Client).ListListings, formatItemRow),
 		newWalletListCommand("history ACCOUNT", "List an account's transactions, newest first", (*client.Client).ListTransactions, formatEvent),
 	)
-	for kind := protocol.Transfer; kind <= protocol.TransferItem; kind++ {
+	for _, kind := range market.ListOperationKinds() {
 		command.AddCommand(newWalletSendCommand(kind))
 	}
 	return command

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/protocol"
 )
 
 // newWalletListCommand returns a command that prints the rows of list for the ID in its argument.
@@ -99,7 +98,7 @@ func formatItemRow(row client.ItemRow, isJSON bool) string {
 
 func formatEvent(event client.Event, isJSON bool) string {
 	receipt, operation := event.Receipt, &event.Operation
-	allocatedName := map[protocol.OperationKind]string{protocol.BuyDrop: "serial", protocol.CreateAccount: "new_account"}[operation.Kind]
+	allocatedName := operation.Kind.GetAllocatedName()
 	hasAllocated := allocatedName != "" && receipt.Status == client.StatusOK
 	if isJSON {
 		text := fmt.Appendf(nil, `{"id":"%s","status":%q,"code":%q,"height":%d,"time_ms":%d,"cursor":%q,"account":%d,"nonce":%d,`,
@@ -111,7 +110,10 @@ func formatEvent(event client.Event, isJSON bool) string {
 	}
 	text := fmt.Sprintf("%s: %s account=%d", strings.TrimSpace(string(receipt.Status)+" "+receipt.Code), operation.Kind, event.Account)
 	operation.VisitFields(func(name string, value *uint64) { text += fmt.Sprintf(" %s=%d", name, *value) })
-	if operation.Kind == protocol.CreateAccount || operation.Kind == protocol.RotateKey {
+	if operation.IsUnknown() {
+		text += fmt.Sprintf(" payload=%x", operation.Payload)
+	}
+	if operation.HasPublicKey() {
 		text += fmt.Sprintf(" public_key=%s", operation.PublicKey)
 	}
 	if len(operation.Metadata) > 0 {

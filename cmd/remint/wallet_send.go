@@ -12,20 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
-
-var operationSummaries = map[protocol.OperationKind]string{
-	protocol.Transfer:      "Pay another account",
-	protocol.CreateAccount: "Create an account for a new key, at the signer's expense",
-	protocol.RotateKey:     "Replace the signer's key",
-	protocol.CreateDrop:    "Create a drop",
-	protocol.BuyDrop:       "Mint the next item of a drop",
-	protocol.ListItem:      "Offer an item for sale, or change its price",
-	protocol.CancelListing: "Withdraw the offer of an item",
-	protocol.BuyItem:       "Buy a listed item",
-	protocol.TransferItem:  "Give an item to another account",
-}
 
 var operationFields = map[string]struct {
 	usage      string
@@ -45,28 +34,28 @@ var operationFields = map[string]struct {
 
 // codeAdvice says what to do after each failure, skip or refusal.
 var codeAdvice = map[protocol.Code]string{
-	protocol.CodeWrongChain:        "check that --genesis and --gateway belong to the same network",
-	protocol.CodeExpired:           "send it again",
-	protocol.CodeUnknownAccount:    "check --account, or create the account with `remint wallet create-account`",
-	protocol.CodeWrongKey:          "use the account's current key file, which rotate-key may have replaced",
-	protocol.CodeCannotPayFee:      "fund the account with `remint wallet transfer`",
-	protocol.CodeUnknownRecipient:  "check --to with `remint get account ID`",
-	protocol.CodeInsufficientFunds: "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`",
-	protocol.CodeInvalidArgument:   "use a --supply of at least 1 and a --royalty-bps of at most 10000",
-	protocol.CodeDropExists:        "choose another --drop",
-	protocol.CodeUnknownDrop:       "check --drop and --creator with `remint get drop ID`",
-	protocol.CodeNotStarted:        "wait for the start time that `remint get drop ID` shows",
-	protocol.CodeSoldOut:           "look for a resale with `remint wallet listings DROP`",
-	protocol.CodeOverLimit:         "this account has reached the drop's limit; look for a resale with `remint wallet listings DROP`",
-	protocol.CodeUnknownItem:       "check --drop and --serial with `remint get item DROP SERIAL`",
-	protocol.CodeNotOwner:          "see the account's items with `remint wallet items ACCOUNT`",
-	protocol.CodeNotListed:         "see the current offers with `remint wallet listings DROP`",
-	protocol.CodeOverMaxPrice:      "see the price with `remint get drop ID` or `remint get item DROP SERIAL`, and raise --max-price if you accept it",
+	protocol.CodeWrongChain:      "check that --genesis and --gateway belong to the same network",
+	protocol.CodeExpired:         "send it again",
+	protocol.CodeUnknownAccount:  "check --account, or create the account with `remint wallet create-account`",
+	protocol.CodeWrongKey:        "use the account's current key file, which rotate-key may have replaced",
+	protocol.CodeCannotPayFee:    "fund the account with `remint wallet transfer`",
+	market.CodeUnknownRecipient:  "check --to with `remint get account ID`",
+	market.CodeInsufficientFunds: "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`",
+	market.CodeInvalidArgument:   "use a --supply of at least 1 and a --royalty-bps of at most 10000",
+	market.CodeDropExists:        "choose another --drop",
+	market.CodeUnknownDrop:       "check --drop and --creator with `remint get drop ID`",
+	market.CodeNotStarted:        "wait for the start time that `remint get drop ID` shows",
+	market.CodeSoldOut:           "look for a resale with `remint wallet listings DROP`",
+	market.CodeOverLimit:         "this account has reached the drop's limit; look for a resale with `remint wallet listings DROP`",
+	market.CodeUnknownItem:       "check --drop and --serial with `remint get item DROP SERIAL`",
+	market.CodeNotOwner:          "see the account's items with `remint wallet items ACCOUNT`",
+	market.CodeNotListed:         "see the current offers with `remint wallet listings DROP`",
+	market.CodeOverMaxPrice:      "see the price with `remint get drop ID` or `remint get item DROP SERIAL`, and raise --max-price if you accept it",
 }
 
 func getAdvice(codeName string) string {
 	for code, advice := range codeAdvice {
-		if code.String() == codeName {
+		if market.GetCodeName(code) == codeName {
 			return advice
 		}
 	}
@@ -84,9 +73,9 @@ type walletSend struct {
 	isSignOnly                                   bool
 }
 
-func newWalletSendCommand(kind protocol.OperationKind) *cobra.Command {
-	command := &cobra.Command{Use: strings.ReplaceAll(kind.String(), "_", "-"), Short: operationSummaries[kind], Args: cobra.NoArgs}
-	send, flags := &walletSend{operation: client.Operation{Kind: kind, HasMaxPrice: kind == protocol.BuyDrop}, signer: addSignerFlags(command)}, command.Flags()
+func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
+	command := &cobra.Command{Use: strings.ReplaceAll(kind.String(), "_", "-"), Short: kind.GetSummary(), Args: cobra.NoArgs}
+	send, flags := &walletSend{operation: client.Operation{Kind: kind, HasMaxPrice: kind == market.BuyDrop}, signer: addSignerFlags(command)}, command.Flags()
 	addReceiptFlag(command, &send.receiptPath)
 	flags.BoolVar(&send.isSignOnly, "sign-only", false, "print the signed transaction in base64, and do not send it (its expiry follows this machine's clock)")
 	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
@@ -97,14 +86,14 @@ func newWalletSendCommand(kind protocol.OperationKind) *cobra.Command {
 		}
 	})
 	switch kind {
-	case protocol.CreateAccount, protocol.RotateKey:
+	case market.CreateAccount, market.RotateKey:
 		flags.StringVar(&send.newKeyPath, "new-key", "", "the new key's `FILE`, which is created if missing and then records the account")
 		flags.StringVar(&send.publicKey, "public-key", "", "the new public key in `HEX`, if its key file is elsewhere")
 		command.MarkFlagsOneRequired("new-key", "public-key")
 		command.MarkFlagsMutuallyExclusive("new-key", "public-key")
-	case protocol.CreateDrop:
+	case market.CreateDrop:
 		flags.StringVar(&send.metadata, "metadata", "", "the drop's description, at most 512 bytes of `TEXT`")
-	case protocol.BuyDrop:
+	case market.BuyDrop:
 		flags.Uint64Var(&send.operation.Creator, "creator", 0, "the account that must have created the drop (default: any)")
 	}
 	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, _ []string) error {
@@ -151,7 +140,7 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	}
 	err = session.printLine(formatEvent(event, session.isJSON))
 	if newKey != nil && receipt.Status == client.StatusOK {
-		if newKey.Account = &account; s.operation.Kind == protocol.CreateAccount {
+		if newKey.Account = &account; s.operation.Kind == market.CreateAccount {
 			newKey.Account = &receipt.Allocated
 		}
 		err = errors.Join(err, newKey.writeFile(s.newKeyPath))
@@ -172,7 +161,7 @@ func (s *walletSend) adaptToRules(ctx context.Context, ledger *client.Client) er
 		return nil
 	}
 	rules, err := ledger.GetRulesVersion(ctx)
-	if err == nil && rules == protocol.Rules1 && s.operation.Kind == protocol.BuyDrop {
+	if err == nil && rules == protocol.Rules1 && s.operation.Kind == market.BuyDrop {
 		s.operation, err = checkPurchaseLocally(ctx, ledger, s.operation)
 	}
 	return err
@@ -195,7 +184,7 @@ func (s *walletSend) completeOperation() (newKey *walletKey, err error) {
 		if newKey, err = openUnusedWalletKey(s.newKeyPath); err == nil {
 			s.operation.PublicKey = newKey.PublicKey
 		}
-	case kind == protocol.CreateAccount || kind == protocol.RotateKey:
+	case kind == market.CreateAccount || kind == market.RotateKey:
 		if err = s.operation.PublicKey.UnmarshalText([]byte(s.publicKey)); err != nil {
 			err = fmt.Errorf("--public-key: %w: use the output of `remint wallet new-key`", err)
 		} else if !s.operation.PublicKey.IsSecure() {

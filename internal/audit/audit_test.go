@@ -9,6 +9,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -104,7 +105,7 @@ func TestWrongSealedResultIsNamed(t *testing.T) {
 		},
 		"chunk 0: .OutcomesRoot": func(output *execution.Output) {
 			effects := &output.Executed.Effects[0]
-			effects.Outcomes[0].Reason = protocol.CodeSoldOut
+			effects.Outcomes[0].Reason = market.CodeSoldOut
 			var leaves []protocol.Hash
 			for index, raw := range protocol.ListTransactions(effects.Batches) {
 				leaves = append(leaves, protocol.HashOutcome(raw.ComputeID(), effects.Outcomes[index]))
@@ -188,7 +189,7 @@ func TestForgedEvidenceIsRejectedOutsideTheSample(t *testing.T) {
 		"executor quorum": func(block, _ *protocol.SealedBlock) {
 			block.Record.Approved.Executors = block.Record.Approved.Executors[:1]
 		},
-		"outcome": func(block, _ *protocol.SealedBlock) { block.Effects[0].Outcomes[0].Reason = protocol.CodeSoldOut },
+		"outcome": func(block, _ *protocol.SealedBlock) { block.Effects[0].Outcomes[0].Reason = market.CodeSoldOut },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -62,25 +63,26 @@ func formatBlock(genesis *protocol.Committee, parameters *protocol.Parameters, b
 	}
 	for _, effects := range block.Effects {
 		for index, raw := range protocol.ListTransactions(effects.Batches) {
-			transaction, code := protocol.ParseTransaction(genesis.ChainID, raw), effects.Outcomes[index].Reason
+			transaction, operation := market.DescribeTransaction(genesis.ChainID, raw)
+			code := effects.Outcomes[index].Reason
 			if code == protocol.CodeMalformed { // It may be well formed under later rules.
-				transaction.Transaction = protocol.Transaction{}
+				transaction.Transaction, operation = protocol.Transaction{}, market.Operation{}
 			}
-			lines = appendTransaction(append(lines, prefix...), &transaction, code)
+			lines = appendTransaction(append(lines, prefix...), &transaction, &operation, code)
 		}
 	}
 	return lines
 }
 
-func appendTransaction(line []byte, transaction *protocol.CheckedTransaction, code protocol.Code) []byte {
+func appendTransaction(line []byte, transaction *protocol.CheckedTransaction, operation *market.Operation, code protocol.Code) []byte {
 	line = hex.AppendEncode(append(line, `,"id":"`...), transaction.ID[:])
 	line = strconv.AppendUint(append(line, `","account":`...), transaction.Account, 10)
 	line = strconv.AppendUint(append(line, `,"nonce":`...), transaction.Nonce, 10)
 	if transaction.HasExpiringNonce {
 		line = strconv.AppendUint(append(line, `,"nonce_expiry_ms":`...), transaction.ExpiryMs, 10)
 	}
-	line = transaction.Operation.AppendJSONFields(append(line, ','))
+	line = operation.AppendJSONFields(append(line, ','))
 	line = append(append(line, `,"status":"`...), code.Status()...)
-	line = append(append(line, `","code":"`...), code.String()...)
+	line = append(append(line, `","code":"`...), market.GetCodeName(code)...)
 	return append(line, "\"}\n"...)
 }

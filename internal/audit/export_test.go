@@ -10,6 +10,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/history"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -62,7 +63,7 @@ func TestExportStopsBeforeAForgedBlock(t *testing.T) {
 	l := newLedger(t)
 	l.sealTransfers(nil)
 	l.sealTransfers(nil)
-	l.blocks[1].Effects[0].Outcomes[0].Reason = protocol.CodeSoldOut
+	l.blocks[1].Effects[0].Outcomes[0].Reason = market.CodeSoldOut
 	var output strings.Builder
 	err := Export(t.Context(), l.openClient(t), 1, nil, &output)
 	if lineCount := strings.Count(output.String(), "\n"); !errors.Is(err, client.ErrInvalidProof) || lineCount != heightTransactionCount {

@@ -14,10 +14,10 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica/chaintest"
 	"github.com/remint/remint/internal/simulation"
@@ -48,7 +48,7 @@ func newLedger(t *testing.T) *ledger {
 	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{}), func(genesis *protocol.Genesis) {
 		genesis.Development, genesis.DevelopmentSeed, genesis.AccountCount = true, protocol.Hash{7}, accountCount
 		genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = 10, batchSize
-		if l.trie, err = contract.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true); err != nil {
+		if l.trie, err = market.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true); err != nil {
 			t.Fatal(err)
 		}
 		genesis.StateRoot = l.trie.Root()
@@ -65,7 +65,7 @@ func (l *ledger) signTransfer() protocol.RawTransaction {
 	l.nonce++
 	transaction := protocol.Transaction{
 		ChainID: committee.ChainID, Account: l.nonce % accountCount, Nonce: l.nonce, ExpiryMs: committee.TimeMs + 60_000,
-		Operation: protocol.Operation{Kind: protocol.Transfer, To: l.nonce * 3 % accountCount, Amount: l.nonce + l.nonce%4/3<<40},
+		Payload: market.Operation{Kind: market.Transfer, To: l.nonce * 3 % accountCount, Amount: l.nonce + l.nonce%4/3<<40}.Encode(),
 	}
 	return transaction.Sign(devkeys.DeriveAccountKey(committee.DevelopmentSeed, transaction.Account))
 }
@@ -85,7 +85,7 @@ func (l *ledger) sealBatches(batches []protocol.Batch, forge func(*execution.Out
 		headers = append(headers, batch.Header)
 	}
 	parent, block := l.chain.GetSeal().Header, l.chain.FinalizeBlock(headers)
-	output := execution.ExecuteBlock(l.chain.Committee, l.trie, &parent, block, nil, batches)
+	output := execution.ExecuteBlock(market.Application{}, l.chain.Committee, l.trie, &parent, block, nil, batches)
 	if forge != nil {
 		forge(output)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
@@ -32,7 +33,7 @@ func advanceState(committee *protocol.Committee, database *state.Database, heigh
 	database.Prefetch(replica.ListWrittenKeys(height.block.Effects))
 	database.Write(func(trie *state.Trie) {
 		if height.isSampled {
-			height.chunkData = execution.BuildChunkData(committee, trie, &height.parent, height.block)
+			height.chunkData = execution.BuildChunkData(market.Application{}, committee, trie, &height.parent, height.block)
 		} else {
 			err = replica.ApplyWrites(trie, height.block)
 		}
@@ -47,7 +48,7 @@ func checkChunkData(committee *protocol.Committee, block *client.SealedBlock, ch
 		// DataHash is compared last, because any other wrong field says more about the cause.
 		chunk, claimedHash := result.Chunks[index], result.Chunks[index].DataHash
 		chunk.DataHash = protocol.HashChunkData(chunkData[index])
-		_, err := execution.VerifyChunk(committee, &result.Header, &chunk, chunkData[index])
+		_, err := execution.VerifyChunk(market.Application{}, committee, &result.Header, &chunk, chunkData[index])
 		if err == nil && claimedHash != chunk.DataHash {
 			err = fmt.Errorf("DataHash=%s, expected %s", claimedHash, chunk.DataHash)
 		}
@@ -92,7 +93,7 @@ func (p *proofChecker) checkChunk(ctx context.Context, committee *protocol.Commi
 		return err
 	}
 	result := &block.Record.Approved.Result
-	if _, err := execution.VerifyChunk(committee, &result.Header, &result.Chunks[index], data); err != nil {
+	if _, err := execution.VerifyChunk(market.Application{}, committee, &result.Header, &result.Chunks[index], data); err != nil {
 		return newMismatchError(block, fmt.Errorf("chunk %d: %w", index, err))
 	}
 	return nil

@@ -8,13 +8,14 @@ import (
 
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
 // sealBlock executes and seals the finalized block, which may be below the tip.
 func (l *ledger) sealBlock(block *protocol.Block, voided bitmap.Bitmap, batches ...protocol.Batch) {
 	parent := l.chain.GetSeal().Header
-	executed := execution.ExecuteBlock(l.chain.Committee, l.trie, &parent, block, voided, batches).Executed
+	executed := execution.ExecuteBlock(market.Application{}, l.chain.Committee, l.trie, &parent, block, voided, batches).Executed
 	l.chain.SealResult(executed.Result)
 	l.blocks = append(l.blocks, &protocol.SealedBlock{Record: l.chain.GetRecord(block.Header.Height), Block: *block, Effects: executed.Effects})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/credit"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -33,7 +34,7 @@ func (f *fixture) exhaustCredit(author int) (batches []protocol.Batch) {
 
 // settleBatch gives every transaction of batch code, and returns the first code that the author is sent.
 func (f *fixture) settleBatch(batch protocol.Batch, code protocol.Code) (reported protocol.Code) {
-	reported = protocol.CodeOverMaxPrice
+	reported = market.CodeOverMaxPrice
 	f.world.AddObserver(func(_, to peer.ID, message node.Message) {
 		if outcomes, isOutcomes := message.(*protocol.BatchOutcomes); isOutcomes && to.Index == batch.Header.Author {
 			reported = outcomes.Codes[0]
@@ -57,7 +58,7 @@ func TestOnlyFeesRestoreTheCreditOfAnAuthor(t *testing.T) {
 	for index, test := range []struct {
 		code          protocol.Code
 		expectedCount int
-	}{{protocol.CodeExpired, 0}, {protocol.CodeNonceUsed, 0}, {protocol.CodeCongested, 1}, {protocol.CodeSoldOut, credit.AuthorReward}} {
+	}{{protocol.CodeExpired, 0}, {protocol.CodeNonceUsed, 0}, {protocol.CodeCongested, 1}, {market.CodeSoldOut, credit.AuthorReward}} {
 		reported := f.settleBatch(batches[index], test.code)
 		if count := len(f.exhaustCredit(0)); count != test.expectedCount || reported != test.code {
 			t.Errorf("code %s was reported as %s and paid for %d batches, expected %d", test.code, reported, count, test.expectedCount)

@@ -24,6 +24,7 @@ import (
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -103,7 +104,7 @@ func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremon
 		}
 	}
 	slices.SortFunc(roster.Registrations, func(a, b Registration) int { return bytes.Compare(a.NodeKey[:], b.NodeKey[:]) })
-	root, err := state.ComputeRoot(contract.MakeGenesis(accounts, false).EmitSections)
+	root, err := state.ComputeRoot(market.MakeGenesis(accounts, false).EmitSections)
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +186,7 @@ func (c *Ceremony) ReadAccounts() ([]contract.Account, error) {
 
 // CheckAccounts checks that accounts, read from path, are those of the roster.
 func (c *Ceremony) CheckAccounts(path string, accounts []contract.Account) error {
-	root, err := state.ComputeRoot(contract.MakeGenesis(accounts, false).EmitSections)
+	root, err := state.ComputeRoot(market.MakeGenesis(accounts, false).EmitSections)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -51,7 +52,7 @@ func (c *Collector) makeUnpaidTransactions(key *eddsa.PrivateKey) []protocol.Raw
 	for index := range transactions {
 		transaction := protocol.Transaction{
 			ChainID: c.committee.ChainID, Account: random.Uint64N(c.committee.AccountCount + 1), Nonce: random.Uint64(),
-			ExpiryMs: math.MaxUint64, Operation: protocol.Operation{Kind: protocol.Transfer},
+			ExpiryMs: math.MaxUint64, Payload: market.Operation{Kind: market.Transfer}.Encode(),
 		}
 		transactions[index] = transaction.Sign(key)
 	}

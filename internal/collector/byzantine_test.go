@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -17,7 +18,7 @@ func TestByzantineAuthors(t *testing.T) {
 		f := newFixture(t)
 		f.nodes[authorID].Crash()
 		f.world.AddNode(authorID, func(env node.Env) error {
-			return StartByzantine(env, Config{Committee: f.committee, Identity: f.identities[authorID]}, behavior)
+			return StartByzantine(env, Config{Application: market.Application{}, Committee: f.committee, Identity: f.identities[authorID]}, behavior)
 		})
 		var actual effects
 		f.world.AddObserver(func(_, to peer.ID, message node.Message) {
@@ -42,7 +43,7 @@ func TestForgingAssembler(t *testing.T) {
 	f := newFixture(t)
 	f.nodes[authorID].Crash()
 	f.world.AddNode(authorID, func(env node.Env) error {
-		return StartByzantine(env, Config{Committee: f.committee, Identity: f.identities[authorID]}, "forge")
+		return StartByzantine(env, Config{Application: market.Application{}, Committee: f.committee, Identity: f.identities[authorID]}, "forge")
 	})
 	forgedCount := 0
 	// The filter keeps the notices from the scripted consensus nodes, which reject a forgery.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/availability"
 	"github.com/remint/remint/internal/bitmap"
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/follower"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -25,12 +26,15 @@ const (
 
 // Config configures a Collector.
 type Config struct {
-	Committee *protocol.Committee
-	Identity  protocol.Identity
+	Application contract.Declarer
+	Committee   *protocol.Committee
+	Identity    protocol.Identity
 }
 
 // Collector is a running collector.
 type Collector struct {
+	application contract.Declarer
+
 	env       node.Env
 	committee *protocol.Committee
 	chain     *follower.Follower
@@ -79,7 +83,7 @@ type metrics struct {
 // Start starts a collector.
 func Start(env node.Env, config Config) (*Collector, error) {
 	c := &Collector{
-		env: env, committee: config.Committee, newBatch: protocol.NewBatch, cancelPacing: func() {},
+		env: env, application: config.Application, committee: config.Committee, newBatch: protocol.NewBatch, cancelPacing: func() {},
 		credits:        newGatewayCredits(config.Committee),
 		copies:         newCopyIndex(),
 		settlements:    map[protocol.Hash]*settlement{},

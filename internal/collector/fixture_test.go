@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -76,7 +77,7 @@ func newFixture(t *testing.T) *fixture {
 		}, peer.Collector)
 	}
 	f.nodes[authorID] = world.AddNode(authorID, func(env node.Env) (err error) {
-		f.collector, err = Start(env, Config{Committee: committee, Identity: identities[authorID]})
+		f.collector, err = Start(env, Config{Application: market.Application{}, Committee: committee, Identity: identities[authorID]})
 		return err
 	})
 	f.finalizeBlock(protocol.Standing{})
@@ -147,7 +148,7 @@ func (f *fixture) makeTransactions(count int) (transactions []protocol.RawTransa
 	key := devkeys.DeriveAccountKey(protocol.Hash{}, 0)
 	for range count {
 		f.nonce++
-		transaction := protocol.Transaction{ChainID: f.committee.ChainID, Nonce: f.nonce, Operation: protocol.Operation{Kind: protocol.Transfer}}
+		transaction := protocol.Transaction{ChainID: f.committee.ChainID, Nonce: f.nonce, Payload: market.Operation{Kind: market.Transfer}.Encode()}
 		transactions = append(transactions, transaction.Sign(key))
 	}
 	return transactions

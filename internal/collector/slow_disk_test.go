@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/storage"
@@ -23,7 +24,7 @@ func TestVotesBeforeTheAuthorsSyncAreCounted(t *testing.T) {
 	f := newFixture(t)
 	f.nodes[authorID].Crash()
 	f.world.AddNode(authorID, func(env node.Env) (err error) {
-		f.collector, err = Start(slowDiskEnv{env}, Config{Committee: f.committee, Identity: f.identities[authorID]})
+		f.collector, err = Start(slowDiskEnv{env}, Config{Application: market.Application{}, Committee: f.committee, Identity: f.identities[authorID]})
 		return err
 	})
 	f.setFault(silent, peer.Collector, 4, 5, 6)

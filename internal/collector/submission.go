@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/credit"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/parallel"
@@ -93,7 +94,7 @@ func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protoc
 	parts := slices.Collect(slices.Chunk(transactions, checkPartSize))
 	validParts := make([][]protocol.RawTransaction, len(parts))
 	parallel.ForEach(len(parts), func(partIndex int) {
-		for index, checked := range protocol.CheckTransactions(c.committee.ChainID, parts[partIndex]) {
+		for index, checked := range contract.CheckTransactions(c.application, c.committee.ChainID, parts[partIndex]) {
 			if checked.Code == protocol.CodeNone {
 				validParts[partIndex] = append(validParts[partIndex], parts[partIndex][index])
 			}

@@ -24,14 +24,16 @@ import (
 	"github.com/remint/remint/internal/consensus/ordering"
 	"github.com/remint/remint/internal/consensus/sealing"
 	"github.com/remint/remint/internal/consensus/simplex"
+	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 )
 
 // Config configures a consensus node.
 type Config struct {
-	Committee *protocol.Committee
-	Identity  protocol.Identity
+	Application execution.Application
+	Committee   *protocol.Committee
+	Identity    protocol.Identity
 	// IntactNodeCount, if not 0, lets the node resume after more than f nodes lost their disks, by relying
 	// on this many that kept theirs. It is off by default, because it tolerates only IntactNodeCount-f-1
 	// Byzantine nodes. Set it only for the procedure in docs/operations.md; see journal/lost-disks.md.
@@ -76,7 +78,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	}
 	n.feed = newFeed(env, n.GetStatus)
 	n.sealer, err = sealing.New(env, sealing.Config{
-		Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
+		Application: config.Application, Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
 		IntactNodeCount: config.IntactNodeCount, LowestHeight: n.chain.GetLowestHeight(), RetainedHeights: n.retainedHeights,
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/consensus/simplex"
 	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -103,7 +104,7 @@ func reportNoSeal(env node.Env) error {
 }
 
 func (n *network) startNode(env node.Env) (err error) {
-	index, config := env.Self().Index, Config{Committee: n.committee, Identity: n.identities[env.Self()]}
+	index, config := env.Self().Index, Config{Application: market.Application{}, Committee: n.committee, Identity: n.identities[env.Self()]}
 	if index < n.options.faultyCount {
 		return n.options.startFaulty(undetectedFailureEnv{env}, config)
 	}

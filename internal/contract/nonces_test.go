@@ -14,7 +14,7 @@ import (
 const lifetimeMs = 300_000
 
 // nonceStore holds the nonces of account 0.
-type nonceStore values
+type nonceStore map[state.Key][]byte
 
 func (s nonceStore) getValue(key state.Key) []byte { return s[key] }
 
@@ -80,31 +80,6 @@ func TestPermanentNonceIsAlwaysInItsWord(t *testing.T) {
 	store.useNonce(t, &p.Transaction{Nonce: 1000, ExpiryMs: 1 << 50, HasExpiringNonce: true}, 1<<50)
 	if word := store[contract.MakeNonceKey(0, 2)]; !contract.IsNonceUsed(word, 2) {
 		t.Errorf("word=%x, expected the bit of nonce 2", word)
-	}
-}
-
-func TestFormatsShareNoncesAcrossActivation(t *testing.T) {
-	ledger := newLedger(t)
-	for _, step := range []struct {
-		rules      p.RulesVersion
-		nonce      uint64
-		isExpiring bool
-		expected   p.Code
-	}{
-		{p.Rules1, 1, false, p.CodeNone},
-		{p.Rules1, 1000, true, p.CodeMalformed},
-		{p.Rules2, 1, false, p.CodeNonceUsed},
-		{p.Rules2, 1, true, p.CodeNonceUsed},
-		{p.Rules2, 1000, true, p.CodeNone},
-		{p.Rules2, 1000, true, p.CodeNonceUsed},
-		{p.Rules2, 1001, false, p.CodeNone},
-		{p.Rules2, 1000, false, p.CodeNonceUsed},
-	} {
-		transaction := makeTransaction(buyer, p.Operation{Kind: p.Transfer})
-		ledger.Parameters.RulesVersion, transaction.Nonce, transaction.HasExpiringNonce = step.rules, step.nonce, step.isExpiring
-		if outcome, _ := ledger.ExecuteTransaction(transaction); outcome.Reason != step.expected {
-			t.Errorf("step %+v has code=%q", step, outcome.Reason)
-		}
 	}
 }
 

@@ -36,19 +36,29 @@ type Host interface {
 	Add(key state.Key, amount, limit uint64) bool
 	// Credit raises the counter of key by funds that Subtract has removed, which cannot overflow.
 	Credit(key state.Key, amount uint64)
-	// Allocate increments counter, unless it has reached limit, and stores record at the
+	// Allocate increments counter, unless it has reached limit, and stores record at the application's
 	// MakeAllocatedKey of its previous value. That index goes to the outcome, not to the contract.
 	Allocate(counter state.Key, limit uint64, record []byte) bool
 	// SetPublicKey replaces the public key of the account at key and keeps its balance.
 	SetPublicKey(key state.Key, publicKey eddsa.PublicKey)
 }
 
+// Runner is the part of an application that changes the state.
+type Runner interface {
+	// RunOperation executes the well-formed payload of transaction through host, with at most MaxHostCalls
+	// calls. It returns protocol.CodeNone, or a code from protocol.FirstFailureCode to LastFailureCode.
+	RunOperation(host Host, transaction *protocol.Transaction, rules protocol.RulesVersion) protocol.Code
+}
+
+// MaxHostCalls bounds the calls of one run. It is part of the worker protocol.
+const MaxHostCalls = 16
+
 // Run executes the operation of an admitted transaction and returns CodeNone or a failure code.
 // digest is the result of work iterations of SHA-256, which stand for a virtual machine, from a
 // seed that covers the transaction ID and everything that the operation observed.
-func Run(host Host, transaction *protocol.CheckedTransaction, rules protocol.RulesVersion, work uint64) (code protocol.Code, digest protocol.Hash) {
+func Run(application Runner, host Host, transaction *protocol.CheckedTransaction, rules protocol.RulesVersion, work uint64) (code protocol.Code, digest protocol.Hash) {
 	observer := &observingHost{Host: host, seed: append(make([]byte, 0, 96), transaction.ID[:]...)}
-	code = applyOperation(observer, rules, transaction.Account, &transaction.Operation)
+	code = application.RunOperation(observer, &transaction.Transaction, rules)
 	digest = sha256.Sum256(observer.seed)
 	for range work {
 		digest = sha256.Sum256(digest[:])

@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/peer"
@@ -63,7 +63,7 @@ func Generate(directory string, spec Spec) error {
 	if spec.AccountCount < 1 || spec.AccountCount > maxAccountCount {
 		return fmt.Errorf("accounts=%d, expected 1 to %d", spec.AccountCount, maxAccountCount)
 	}
-	if _, err := contract.PlanAging(spec.AccountCount, spec.AgedEntryCount); err != nil {
+	if _, err := market.PlanAging(spec.AccountCount, spec.AgedEntryCount); err != nil {
 		return err
 	}
 	genesis, nodes, err := planNetwork(directory, spec)

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -85,7 +86,7 @@ func BenchmarkEngine(b *testing.B) {
 func benchmarkEngine(b *testing.B, w workload, size int) {
 	g := newBenchmarkTraffic(b, 100)
 	env := &threadEnv{registry: prometheus.NewRegistry(), completions: make(chan func(), 1024)}
-	engine := execution.NewEngine(env, execution.Config{Committee: g.committee, State: &lockedState{trie: benchmarkTrie}})
+	engine := execution.NewEngine(env, execution.Config{Application: market.Application{}, Committee: g.committee, State: &lockedState{trie: benchmarkTrie}})
 	parent := protocol.ResultHeader{StateRoot: benchmarkTrie.Root()}
 	var blocks []testBlock
 	var latencies []time.Duration

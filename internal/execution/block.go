@@ -21,21 +21,22 @@ type Output struct {
 
 // blockInput is the input of a result. batches are the block's batches that are not voided.
 type blockInput struct {
-	committee *protocol.Committee
-	parent    protocol.ResultHeader
-	block     *protocol.Block
-	voided    bitmap.Bitmap
-	batches   []protocol.Batch
+	application Application
+	committee   *protocol.Committee
+	parent      protocol.ResultHeader
+	block       *protocol.Block
+	voided      bitmap.Bitmap
+	batches     []protocol.Batch
 }
 
 // ExecuteBlock executes block on local cores and applies it to trie, which must be the state of
 // parent. batches are the batches of block that are not voided, in order, already checked against
 // their headers, none of them empty. The output aliases block, voided and batches. Tests and the
 // CometBFT baseline use it; executors use an Engine.
-func ExecuteBlock(committee *protocol.Committee, trie *state.Trie, parent *protocol.ResultHeader, block *protocol.Block,
+func ExecuteBlock(application Application, committee *protocol.Committee, trie *state.Trie, parent *protocol.ResultHeader, block *protocol.Block,
 	voided bitmap.Bitmap, batches []protocol.Batch,
 ) *Output {
-	input := &blockInput{committee, *parent, block, voided, batches}
+	input := &blockInput{application, committee, *parent, block, voided, batches}
 	return input.executeTransition(input.startTransition(input.parseChunks(true), trie), trie, runtime.GOMAXPROCS(0))
 }
 
@@ -60,13 +61,13 @@ func (b *blockInput) parseChunks(checkSignatures bool) []*chunkExecution {
 	chunks := make([]*chunkExecution, len(chunkHeaders))
 	parallel.ForEach(len(chunks), func(index int) {
 		start, end := offsets[index], offsets[index+1]
-		chunks[index] = newChunkExecution(b.committee.ChainID, b.batches[start:end:end], checkSignatures)
+		chunks[index] = newChunkExecution(b.application, b.committee.ChainID, b.batches[start:end:end], checkSignatures)
 	})
 	return chunks
 }
 
 func (b *blockInput) startTransition(chunks []*chunkExecution, trie *state.Trie) *transition {
-	return newTransition(&b.committee.Parameters, b.block.Header.Height, b.block.Header.TimeMs, chunks, trie.GetMany)
+	return newTransition(b.application, &b.committee.Parameters, b.block.Header.Height, b.block.Header.TimeMs, chunks, trie.GetMany)
 }
 
 // applySummaries writes the chunks to trie and assembles the output.

@@ -22,9 +22,9 @@ type chunkExecution struct {
 }
 
 // newChunkExecution parses the transactions of batches. With checkSignatures it also verifies them.
-func newChunkExecution(chainID protocol.ChainID, batches []protocol.Batch, checkSignatures bool) *chunkExecution {
+func newChunkExecution(application Application, chainID protocol.ChainID, batches []protocol.Batch, checkSignatures bool) *chunkExecution {
 	chunk := new(chunkExecution)
-	if chunk.reset(chainID, batches); checkSignatures {
+	if chunk.reset(application, chainID, batches); checkSignatures {
 		check := newSignatureCheck(chunk.candidates)
 		check.verifySignatures()
 		check.updateCandidates()
@@ -33,19 +33,19 @@ func newChunkExecution(chainID protocol.ChainID, batches []protocol.Batch, check
 }
 
 // reset makes e the unexecuted chunk of batches, with unchecked candidates. It reuses the memory of e.
-func (e *chunkExecution) reset(chainID protocol.ChainID, batches []protocol.Batch) {
-	e.parseCandidates(chainID, protocol.ListTransactions(batches))
+func (e *chunkExecution) reset(application Application, chainID protocol.ChainID, batches []protocol.Batch) {
+	e.parseCandidates(application, chainID, protocol.ListTransactions(batches))
 	count := len(e.candidates)
 	e.batches, e.outcomes, e.digests, e.accesses = batches, slices.Grow(e.outcomes[:0], count), slices.Grow(e.digests[:0], count), nil
 }
 
 // parseCandidates replaces the candidates, in their memory, with the unchecked transactions.
-func (e *chunkExecution) parseCandidates(chainID protocol.ChainID, transactions []protocol.RawTransaction) {
+func (e *chunkExecution) parseCandidates(application Application, chainID protocol.ChainID, transactions []protocol.RawTransaction) {
 	clear(e.candidates)
 	e.candidates = slices.Grow(e.candidates[:0], len(transactions))[:len(transactions)]
 	for index, raw := range transactions {
 		c := &e.candidates[index]
-		protocol.ParseTransactionInto(&c.CheckedTransaction, chainID, raw)
+		c.ParseRaw(application, chainID, raw)
 		c.raw, c.isChecked = raw, c.Code == protocol.CodeMalformed
 	}
 }

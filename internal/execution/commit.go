@@ -41,7 +41,7 @@ func (t *transition) commitPrefix() bool {
 func (t *transition) admitTransaction(at position) protocol.Code {
 	c, fee := at.candidate, t.parameters.Fee
 	getValue := func(key state.Key) []byte { return t.access(t.getAdmissionSlot(c, key)).value }
-	if code := contract.CheckAdmission(getValue, &c.CheckedTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
+	if code := contract.CheckAdmission(getValue, &c.DeclaredTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
 		return code
 	}
 	balance := contract.GetCounter(c.inputs[0].value) - fee
@@ -71,8 +71,10 @@ func (t *transition) applyValidRun(at position) (*contractRun, protocol.Outcome)
 		if run.code != protocol.CodeNone {
 			t.revertValues(mark)
 			// A run that failed before it accessed the key must not add the key to the proof.
-			if c.writable != nil && len(run.calls) > 0 && run.calls[0].key == c.writable.key {
-				t.access(c.writable).unchangedCount++
+			for written := range c.selectInputs(contract.AccessWrite) {
+				if run.hasAccessed(&written.key) {
+					t.access(written).unchangedCount++
+				}
 			}
 		}
 		return run, protocol.Outcome{Reason: run.code, Allocated: allocated}
@@ -102,7 +104,7 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 			target.unchangedCount++
 		case call.kind == callAllocate && run.code == protocol.CodeNone:
 			allocated = contract.GetCounter(target.value)
-			record := t.access(t.getCandidateSlot(at.candidate, contract.MakeAllocatedKey(call.key, allocated)))
+			record := t.access(t.getCandidateSlot(at.candidate, t.application.MakeAllocatedKey(call.key, allocated)))
 			// The record's key depends on every earlier allocation.
 			record.value, record.depth = call.value, keyDepth{chunk: at.chunk, record: target.depth.counter}
 		}

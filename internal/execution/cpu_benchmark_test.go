@@ -12,6 +12,7 @@ import (
 
 	"github.com/remint/remint/internal/cputime"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -54,9 +55,9 @@ func BenchmarkExecutorCPU(b *testing.B) {
 	const blockSize, batchSize = 3000, 100
 	g, worker := newBenchmarkTraffic(b, 0), peer.ID{Role: peer.Worker}
 	env := &workerEnv{threadEnv: threadEnv{registry: prometheus.NewRegistry(), completions: make(chan func(), 1024)}}
-	engine := execution.NewEngine(env, execution.Config{Committee: g.committee, State: &lockedState{trie: benchmarkTrie}, Workers: []peer.ID{worker}})
+	engine := execution.NewEngine(env, execution.Config{Application: market.Application{}, Committee: g.committee, State: &lockedState{trie: benchmarkTrie}, Workers: []peer.ID{worker}})
 	runnerEnv := &threadEnv{completions: make(chan func(), 1024)}
-	runner := execution.NewRunner(runnerEnv, g.committee, execution.CountCores())
+	runner := execution.NewRunner(runnerEnv, market.Application{}, g.committee, execution.CountCores())
 	runUntilIdle := func(meter *cpuMeter, start func()) {
 		meter.measureCall(func() { start(); env.runUntilIdle() })
 		for len(env.encodedJobs) > 0 {

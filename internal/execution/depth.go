@@ -3,7 +3,6 @@ package execution
 import (
 	"math"
 
-	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -38,7 +37,7 @@ func (t *transition) measureDependencies(at position, balance uint64) (depth dep
 		}
 	}
 	account := c.inputs[0].depth.getInChunk(at.chunk)
-	if depth.sender = account.record; balance < account.credited || balance-account.credited < contract.GetMaxPayment(&c.Operation) {
+	if depth.sender = account.record; balance < account.credited || balance-account.credited < c.MaxPayment {
 		depth.sender = max(depth.sender, account.counter)
 	}
 	depth.all = max(depth.all, depth.sender)

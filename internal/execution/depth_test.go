@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/contract/contracttest"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
 )
 
@@ -26,14 +27,14 @@ func newChainBuilder(t reporter, parameters p.Parameters, accountCount int) *cha
 }
 
 // addTransaction repeats a congested transaction until it executes, so that a chain continues in the next chunk.
-func (b *chainBuilder) addTransaction(sender uint64, operation p.Operation) (outcome p.Outcome) {
-	transaction := p.Transaction{ChainID: b.committee.ChainID, Account: sender, Nonce: uint64(len(b.transactions)), ExpiryMs: 2 * startTimeMs, Operation: operation}
+func (b *chainBuilder) addTransaction(sender uint64, operation market.Operation) (outcome p.Outcome) {
+	transaction := p.Transaction{ChainID: b.committee.ChainID, Account: sender, Nonce: uint64(len(b.transactions)), ExpiryMs: 2 * startTimeMs, Payload: operation.Encode()}
 	raw := transaction.Sign(keys[0])
 	for outcome.Reason = p.CodeCongested; outcome.Reason == p.CodeCongested; b.transactions = append(b.transactions, raw) {
 		if len(b.transactions)%p.MaxBatchTransactions == 0 {
 			b.ledger.StartChunk()
 		}
-		outcome, _ = b.ledger.ExecuteTransaction(&p.CheckedTransaction{Transaction: transaction})
+		outcome, _ = b.ledger.ExecuteTransaction(contract.DeclareTransaction(market.Application{}, p.CheckedTransaction{Transaction: transaction}))
 	}
 	return outcome
 }
@@ -56,26 +57,26 @@ func (b *chainBuilder) buildBlock(addLink chainLink, chunkCount int) testBlock {
 
 var dependencyChains = map[string]chainLink{
 	"transfers": func(b *chainBuilder, _, holder uint64) uint64 {
-		b.addTransaction(holder, p.Operation{Kind: p.Transfer, To: holder + 1, Amount: b.getFunds(holder)})
+		b.addTransaction(holder, market.Operation{Kind: market.Transfer, To: holder + 1, Amount: b.getFunds(holder)})
 		return holder + 1
 	},
 	"new accounts": func(b *chainBuilder, _, holder uint64) uint64 {
-		next := b.addTransaction(holder, p.Operation{Kind: p.CreateAccount, PublicKey: keys[0].Public()}).Allocated
-		b.addTransaction(holder, p.Operation{Kind: p.Transfer, To: next, Amount: b.getFunds(holder)})
+		next := b.addTransaction(holder, market.Operation{Kind: market.CreateAccount, PublicKey: keys[0].Public()}).Allocated
+		b.addTransaction(holder, market.Operation{Kind: market.Transfer, To: next, Amount: b.getFunds(holder)})
 		return next
 	},
 	"new drops": func(b *chainBuilder, index, holder uint64) uint64 {
-		b.addTransaction(holder+1, p.Operation{Kind: p.CreateDrop, Drop: index + 1, Supply: 1, Price: b.getFunds(holder)})
-		b.addTransaction(holder, p.Operation{Kind: p.BuyDrop, Drop: index + 1})
+		b.addTransaction(holder+1, market.Operation{Kind: market.CreateDrop, Drop: index + 1, Supply: 1, Price: b.getFunds(holder)})
+		b.addTransaction(holder, market.Operation{Kind: market.BuyDrop, Drop: index + 1})
 		return holder + 1
 	},
 	"repriced items": func(b *chainBuilder, _, holder uint64) uint64 {
-		b.addTransaction(holder+1, p.Operation{Kind: p.ListItem, Serial: holder + 1})
-		b.addTransaction(holder+1, p.Operation{Kind: p.Transfer, To: holder, Amount: b.getFunds(holder + 1)})
-		b.addTransaction(holder, p.Operation{Kind: p.Transfer, To: holder + 1, Amount: b.getFunds(holder) - 1})
-		b.addTransaction(holder+1, p.Operation{Kind: p.ListItem, Serial: holder + 1, Price: b.getFunds(holder + 2)})
-		b.addTransaction(holder+2, p.Operation{Kind: p.BuyItem, Serial: holder + 1, MaxPrice: b.getFunds(holder + 2)})
-		b.addTransaction(holder+1, p.Operation{Kind: p.Transfer, To: holder + 2, Amount: b.getFunds(holder + 1)})
+		b.addTransaction(holder+1, market.Operation{Kind: market.ListItem, Serial: holder + 1})
+		b.addTransaction(holder+1, market.Operation{Kind: market.Transfer, To: holder, Amount: b.getFunds(holder + 1)})
+		b.addTransaction(holder, market.Operation{Kind: market.Transfer, To: holder + 1, Amount: b.getFunds(holder) - 1})
+		b.addTransaction(holder+1, market.Operation{Kind: market.ListItem, Serial: holder + 1, Price: b.getFunds(holder + 2)})
+		b.addTransaction(holder+2, market.Operation{Kind: market.BuyItem, Serial: holder + 1, MaxPrice: b.getFunds(holder + 2)})
+		b.addTransaction(holder+1, market.Operation{Kind: market.Transfer, To: holder + 2, Amount: b.getFunds(holder + 1)})
 		return holder + 2
 	},
 }
@@ -83,8 +84,8 @@ var dependencyChains = map[string]chainLink{
 // In failureChains, each buyer succeeds only because the previous one, who bids first, has spent its funds.
 var failureChains = map[string]chainLink{
 	"last items of drops": func(b *chainBuilder, index, holder uint64) uint64 {
-		purchase := p.Operation{Kind: p.BuyDrop, Drop: index + 1}
-		b.addTransaction(2*index+1, p.Operation{Kind: p.CreateDrop, Drop: purchase.Drop, Supply: 1, Price: b.balance * 2 / 3})
+		purchase := market.Operation{Kind: market.BuyDrop, Drop: index + 1}
+		b.addTransaction(2*index+1, market.Operation{Kind: market.CreateDrop, Drop: purchase.Drop, Supply: 1, Price: b.balance * 2 / 3})
 		if index > 0 {
 			b.addTransaction(holder, purchase)
 		}
@@ -93,8 +94,8 @@ var failureChains = map[string]chainLink{
 	},
 	"listings": func(b *chainBuilder, index, holder uint64) uint64 {
 		seller, buyer := 2*index+1, 2*index+2
-		purchase := p.Operation{Kind: p.BuyItem, Serial: seller, MaxPrice: b.balance * 2 / 3}
-		b.addTransaction(seller, p.Operation{Kind: p.ListItem, Serial: seller, Price: purchase.MaxPrice})
+		purchase := market.Operation{Kind: market.BuyItem, Serial: seller, MaxPrice: b.balance * 2 / 3}
+		b.addTransaction(seller, market.Operation{Kind: market.ListItem, Serial: seller, Price: purchase.MaxPrice})
 		if index > 0 {
 			b.addTransaction(holder, purchase)
 		}
@@ -129,14 +130,14 @@ func TestIndependentTrafficIsNeverCongested(t *testing.T) {
 	parameters := p.GetDefaultParameters()
 	parameters.Work = 1
 	b := newChainBuilder(t, parameters, 2000)
-	b.addTransaction(creator, p.Operation{Kind: p.CreateDrop, Drop: 1, Supply: 100, Price: 10, Limit: 1})
+	b.addTransaction(creator, market.Operation{Kind: market.CreateDrop, Drop: 1, Supply: 100, Price: 10, Limit: 1})
 	next := b.buildBlock(func(b *chainBuilder, index, _ uint64) uint64 {
-		player := b.addTransaction(sponsor, p.Operation{Kind: p.CreateAccount, PublicKey: keys[0].Public()}).Allocated
-		b.addTransaction(sponsor, p.Operation{Kind: p.Transfer, To: player, Amount: 11})
-		b.addTransaction(player, p.Operation{Kind: p.BuyDrop, Drop: 1, HasMaxPrice: true, MaxPrice: 10})
-		b.addTransaction(index+2, p.Operation{Kind: p.BuyDrop, Drop: 1})
+		player := b.addTransaction(sponsor, market.Operation{Kind: market.CreateAccount, PublicKey: keys[0].Public()}).Allocated
+		b.addTransaction(sponsor, market.Operation{Kind: market.Transfer, To: player, Amount: 11})
+		b.addTransaction(player, market.Operation{Kind: market.BuyDrop, Drop: 1, HasMaxPrice: true, MaxPrice: 10})
+		b.addTransaction(index+2, market.Operation{Kind: market.BuyDrop, Drop: 1})
 		// The creator has a credit of the highest depth, but does not need it.
-		b.addTransaction(creator, p.Operation{Kind: p.Transfer, To: sponsor, Amount: 13})
+		b.addTransaction(creator, market.Operation{Kind: market.Transfer, To: sponsor, Amount: 13})
 		return 0
 	}, 4)
 	output := newCluster(t, b.scenario, 1, 0).executeBlock(t, next)
@@ -159,7 +160,7 @@ func BenchmarkDependencyChains(b *testing.B) {
 				for b.Loop() {
 					b.StopTimer()
 					trie, env := buildGenesis(b, builder.accountCount, builder.balance), &threadEnv{registry: prometheus.NewRegistry(), completions: make(chan func(), 1024)}
-					engine := execution.NewEngine(env, execution.Config{Committee: builder.committee, State: &lockedState{trie: trie}})
+					engine := execution.NewEngine(env, execution.Config{Application: market.Application{}, Committee: builder.committee, State: &lockedState{trie: trie}})
 					for index := range next.batches {
 						engine.Speculate(&next.batches[index])
 					}

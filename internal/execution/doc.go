@@ -1,5 +1,5 @@
 // Package execution is the state transition function, shared by executors, verifiers and audits,
-// and the parallel engine around it.
+// and the parallel engine around it. It knows no operation: an Application declares and runs each payload.
 //
 // # Runs and validation
 //
@@ -31,7 +31,7 @@
 //
 // A transaction depends on the earlier ones of its chunk that created or replaced one of its inputs.
 // It also depends on those that paid its sender, unless the sender's other funds cover the fee and
-// contract.GetMaxPayment. Its depth is 1 more than the highest of theirs, and it is congested if
+// its declared MaxPayment. Its depth is 1 more than the highest of theirs, and it is congested if
 // that exceeds CongestionLimit. Under protocol.Rules1, only the writes to a single key count.
 //
 // # Workers

@@ -25,9 +25,10 @@ type State interface {
 
 // Config configures an Engine.
 type Config struct {
-	Committee *protocol.Committee
-	State     State
-	Workers   []peer.ID
+	Application Application
+	Committee   *protocol.Committee
+	State       State
+	Workers     []peer.ID
 	// CoreCount is the number of local cores for runs. 0 selects all, less 3 if there are Workers.
 	CoreCount int
 }
@@ -94,7 +95,7 @@ func (e *Engine) Execute(parent protocol.ResultHeader, block *protocol.Block, vo
 		panic(fmt.Sprintf("execute block %d: block %d is still executing", block.Header.Height, e.current.block.Header.Height))
 	}
 	e.current = &blockExecution{
-		blockInput: blockInput{e.config.Committee, parent, block, voided, batches},
+		blockInput: blockInput{e.config.Application, e.config.Committee, parent, block, voided, batches},
 		engine:     e, done: done, startTime: e.env.Now(),
 	}
 	e.current.start()

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -32,11 +33,11 @@ func newCluster(t reporter, s *scenario, seed uint64, workerCount int) *cluster 
 	c := &cluster{world: simulation.NewWorld(seed, simulation.Options{})}
 	trie := buildGenesis(t, s.accountCount, s.balance)
 	c.parent.StateRoot = trie.Root()
-	config := execution.Config{Committee: s.committee, State: &lockedState{trie: trie}, CoreCount: 1}
+	config := execution.Config{Application: market.Application{}, Committee: s.committee, State: &lockedState{trie: trie}, CoreCount: 1}
 	for index := range workerCount {
 		id := peer.ID{Role: peer.Worker, Index: index}
 		config.Workers, c.workers = append(config.Workers, id), append(c.workers, c.world.AddNode(id, func(env node.Env) error {
-			_, err := worker.Start(env, worker.Config{Committee: s.committee, CoreCount: 2})
+			_, err := worker.Start(env, worker.Config{Application: market.Application{}, Committee: s.committee, CoreCount: 2})
 			return err
 		}))
 	}
@@ -91,7 +92,7 @@ func TestExecuteBlockEqualsSequentialExecution(t *testing.T) {
 			}
 		})
 	}
-	for code := range protocol.CodeOverMaxPrice + 1 {
+	for code := range market.CodeOverMaxPrice + 1 {
 		if !seenCodes[code] {
 			t.Errorf("no scenario produced code %q", code)
 		}
@@ -183,7 +184,7 @@ func FuzzWorkerMessages(f *testing.F) {
 			return
 		}
 		world, isDone := simulation.NewWorld(1, simulation.Options{}), false
-		execution.NewRunner(world.AddNode(peer.ID{Role: peer.Worker}, nil).Env(), s.committee, 2).Submit(&job, func(*execution.JobResult) { isDone = true })
+		execution.NewRunner(world.AddNode(peer.ID{Role: peer.Worker}, nil).Env(), market.Application{}, s.committee, 2).Submit(&job, func(*execution.JobResult) { isDone = true })
 		if !world.RunUntil(func() bool { return isDone }, time.Minute) {
 			t.Fatalf("Job %x was not answered", data)
 		}
@@ -236,7 +237,7 @@ func TestDependencyChainIsBounded(t *testing.T) {
 	for nonce := range uint64(512) {
 		transaction := protocol.Transaction{
 			ChainID: s.committee.ChainID, Account: nonce % 2, Nonce: nonce, ExpiryMs: 2 * startTimeMs,
-			Operation: protocol.Operation{Kind: protocol.TransferItem, To: 1 - nonce%2},
+			Payload: market.Operation{Kind: market.TransferItem, To: 1 - nonce%2}.Encode(),
 		}
 		transactions = append(transactions, transaction.Sign(keys[0]))
 	}
@@ -254,13 +255,13 @@ func TestDependencyChainIsBounded(t *testing.T) {
 func TestNonceIsUsedAtMostOnce(t *testing.T) {
 	s := newTransferChunk(t).scenario
 	first := s.blocks[0].batches[0].Transactions[0]
-	failing := protocol.Transaction{ChainID: s.committee.ChainID, Account: 10, Nonce: math.MaxUint64, ExpiryMs: 2 * startTimeMs, Operation: protocol.Operation{Kind: protocol.BuyDrop}}
+	failing := protocol.Transaction{ChainID: s.committee.ChainID, Account: 10, Nonce: math.MaxUint64, ExpiryMs: 2 * startTimeMs, Payload: market.Operation{Kind: market.BuyDrop}.Encode()}
 	transactions := []protocol.RawTransaction{first, first, failing.Sign(keys[0])}
-	failing.Operation.Drop++
+	failing.Payload = market.Operation{Kind: market.BuyDrop, Drop: 1}.Encode()
 	transactions = append(transactions, failing.Sign(keys[0]))
 	s.blocks = []testBlock{makeBlock(1, 4, transactions), makeBlock(2, 4, transactions)}
 	used := protocol.Outcome{Reason: protocol.CodeNonceUsed}
-	expected := [][]protocol.Outcome{{{}, used, {Reason: protocol.CodeSoldOut}, used}, {used, used, used, used}}
+	expected := [][]protocol.Outcome{{{}, used, {Reason: market.CodeSoldOut}, used}, {used, used, used, used}}
 	for index, output := range s.executeBlocks(t) {
 		if outcomes := output.Executed.Effects[0].Outcomes; !slices.Equal(outcomes, expected[index]) {
 			t.Errorf("height=%d: outcomes=%v, expected %v", index+1, outcomes, expected[index])

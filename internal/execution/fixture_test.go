@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/contract/contracttest"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
@@ -38,7 +39,7 @@ func newCommittee(parameters protocol.Parameters) *protocol.Committee {
 }
 
 func buildGenesis(t reporter, accountCount int, balance uint64) *state.Trie {
-	trie, err := contract.BuildGenesisState(slices.Repeat([]contract.Account{{PublicKey: keys[0].Public(), Balance: balance}}, accountCount), true)
+	trie, err := market.BuildGenesisState(slices.Repeat([]contract.Account{{PublicKey: keys[0].Public(), Balance: balance}}, accountCount), true)
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
@@ -121,20 +122,21 @@ func (s *scenario) generateTransaction(random *rand.Rand, history []protocol.Raw
 	drawAmount := func() uint64 { return random.Uint64N(s.balance) >> random.IntN(6) }
 	transaction := protocol.Transaction{
 		ChainID: s.committee.ChainID, Account: drawAccount(), Nonce: random.Uint64N(600), ExpiryMs: startTimeMs + 60_000,
-		Operation: protocol.Operation{
-			Kind: protocol.OperationKind(1 + random.IntN(9)), To: drawAccount(), Amount: drawAmount(), Drop: random.Uint64N(3),
-			Serial: random.Uint64N(2), Price: drawAmount(), MaxPrice: drawAmount(), Supply: random.Uint64N(8), Limit: random.Uint64N(3),
-			RoyaltyBps: random.Uint64N(11_000), StartTimeMs: startTimeMs + random.Uint64N(300), PublicKey: keys[random.IntN(8)/7].Public(),
-			HasMaxPrice: len(history)%3 == 0, HasCreator: len(history)%9 == 0,
-		},
+	}
+	operation := market.Operation{
+		Kind: market.OperationKind(1 + random.IntN(9)), To: drawAccount(), Amount: drawAmount(), Drop: random.Uint64N(3),
+		Serial: random.Uint64N(2), Price: drawAmount(), MaxPrice: drawAmount(), Supply: random.Uint64N(8), Limit: random.Uint64N(3),
+		RoyaltyBps: random.Uint64N(11_000), StartTimeMs: startTimeMs + random.Uint64N(300), PublicKey: keys[random.IntN(8)/7].Public(),
+		HasMaxPrice: len(history)%3 == 0, HasCreator: len(history)%9 == 0,
 	}
 	// Half of the nonces are scattered over words, so that buckets overflow.
 	if transaction.HasExpiringNonce = len(history)%4 > 0 && (s.committee.Parameters.RulesVersion > protocol.Rules1 || len(history)%16 == 1); transaction.Nonce%2 == 0 {
 		transaction.Nonce *= 64
 	}
-	if operation := &transaction.Operation; operation.Kind >= protocol.ListItem && random.IntN(3) > 0 {
+	if operation.Kind >= market.ListItem && random.IntN(3) > 0 {
 		operation.Drop, transaction.Account = 0, random.Uint64N(2)
 	}
+	transaction.Payload = operation.Encode()
 	key := keys[random.IntN(8)/7]
 	switch random.IntN(40) {
 	case 0:
@@ -164,7 +166,7 @@ type reference struct {
 
 func (s *scenario) newReference(t reporter) *reference {
 	trie := buildGenesis(t, s.accountCount, s.balance)
-	return &reference{s.committee, contracttest.NewLedger(trie, s.committee.Parameters), trie}
+	return &reference{s.committee, contracttest.NewLedger(market.Application{}, trie, s.committee.Parameters), trie}
 }
 
 // checkOutput executes next and compares the outcomes, work digest and end root of each chunk.
@@ -176,7 +178,7 @@ func (r *reference) checkOutput(t reporter, next testBlock, output *execution.Ou
 		r.ledger.StartChunk()
 		var outcomes []protocol.Outcome
 		var digests []protocol.Hash
-		for _, transaction := range protocol.CheckTransactions(r.committee.ChainID, protocol.ListTransactions(batches[:len(headers)])) {
+		for _, transaction := range contract.CheckTransactions(market.Application{}, r.committee.ChainID, protocol.ListTransactions(batches[:len(headers)])) {
 			outcome, digest := r.ledger.ExecuteTransaction(&transaction)
 			if outcomes = append(outcomes, outcome); outcome.Reason.Status() != protocol.StatusSkipped {
 				digests = append(digests, digest)
@@ -202,7 +204,7 @@ func (s *scenario) executeBlocks(t reporter) (outputs []*execution.Output) {
 	trie := buildGenesis(t, s.accountCount, s.balance)
 	parent := &protocol.ResultHeader{StateRoot: trie.Root()}
 	for _, next := range s.blocks {
-		output := execution.ExecuteBlock(s.committee, trie, parent, next.block, nil, next.batches)
+		output := execution.ExecuteBlock(market.Application{}, s.committee, trie, parent, next.block, nil, next.batches)
 		outputs, parent = append(outputs, output), &output.Executed.Result.Header
 	}
 	return outputs

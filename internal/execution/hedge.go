@@ -40,7 +40,7 @@ func (t *transition) planHedge(positionIndex int) (inputs inputValues, found boo
 	if c.Code != protocol.CodeNone || c.hedgeCount == maxHedgeCount {
 		return inputs, false
 	}
-	declared := contract.AppendInputs(nil, &c.Transaction)
+	declared := c.GetInputs()
 	var searchFrom func(index int) bool
 	searchFrom = func(index int) bool {
 		if index == len(declared) {
@@ -65,11 +65,11 @@ func (t *transition) listPossibleValues(positionIndex, index int, access contrac
 	input := t.positions[positionIndex].candidate.inputs[index]
 	values := [][]byte{input.value, input.old.Value}
 	for _, earlier := range t.positions[max(t.committedCount, positionIndex-t.parameters.ChunkTransactions):positionIndex] {
-		if earlier.candidate.writable != input {
+		if !slices.Contains(earlier.candidate.inputs[:], input) {
 			continue
 		}
 		for _, run := range earlier.candidate.runs {
-			if write := run.findWrite(); write != nil && len(values) < maxHedgeCount {
+			if write := run.findWrite(&input.key); write != nil && len(values) < maxHedgeCount {
 				values = append(values, write.value)
 			}
 		}

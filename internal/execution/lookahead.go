@@ -48,12 +48,14 @@ type request struct {
 	inputs    inputValues
 }
 
-// countBlocked returns how many transactions of the latest plan wait for the key that r may write.
-func (r *request) countBlocked() int {
-	if !r.needsRun || r.candidate.writable == nil {
-		return 0
+// countBlocked returns how many transactions of the latest plan wait for the keys that r may write.
+func (r *request) countBlocked() (count int) {
+	if r.needsRun {
+		for written := range r.candidate.selectInputs(contract.AccessWrite) {
+			count += written.conflict.blockedCount
+		}
 	}
-	return r.candidate.writable.conflict.blockedCount
+	return count
 }
 
 // planRequests executes up to horizon uncommitted transactions tentatively, and returns the
@@ -129,7 +131,7 @@ func (t *transition) forecastTransaction(at position, strategy strategy) forecas
 		return forecastSettled
 	}
 	result := forecastSettled
-	if !t.waitForWriters(c.readable, strategy) && !t.waitForWriters(c.writable, strategy) {
+	if !t.waitForWriters(c, contract.AccessRead, strategy) && !t.waitForWriters(c, contract.AccessWrite, strategy) {
 		if run, _ := t.applyValidRun(at); run != nil && run.lacksFunds() {
 			return forecastRefused
 		} else if run != nil {
@@ -137,23 +139,21 @@ func (t *transition) forecastTransaction(at position, strategy strategy) forecas
 		}
 		result = forecastUnresolved
 	}
-	if c.writable != nil {
-		t.getConflict(c.writable).writerCount++
+	for written := range c.selectInputs(contract.AccessWrite) {
+		t.getConflict(written).writerCount++
 	}
 	return result
 }
 
-// waitForWriters reports whether a transaction that observes target, which may be nil, is blocked.
-func (t *transition) waitForWriters(target *slot, strategy strategy) bool {
-	if target == nil {
-		return false
+// waitForWriters reports whether one of the inputs of c with access blocks it.
+func (t *transition) waitForWriters(c *candidate, access contract.Access, strategy strategy) bool {
+	for target := range c.selectInputs(access) {
+		if current := t.getConflict(target); current.writerCount > 0 && current.writerCount >= strategy.getWriterLimit(int(target.unchangedCount)) {
+			current.blockedCount++
+			return true
+		}
 	}
-	current := t.getConflict(target)
-	if current.writerCount == 0 || current.writerCount < strategy.getWriterLimit(int(target.unchangedCount)) {
-		return false
-	}
-	current.blockedCount++
-	return true
+	return false
 }
 
 func (t *transition) getConflict(target *slot) *conflict {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/parallel"
 	p "github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
@@ -31,7 +32,7 @@ func (l transferLoad) makeBlock(committee *p.Committee, height uint64) testBlock
 		sender := uint64(random.IntN(l.senderCount))
 		transactions[index] = p.Transaction{
 			ChainID: committee.ChainID, Account: sender, Nonce: firstNonce + counts[sender], ExpiryMs: timeMs + 300_000, HasExpiringNonce: l.hasExpiringNonces,
-			Operation: p.Operation{Kind: p.Transfer, To: uint64(random.IntN(l.accountCount)), Amount: 1},
+			Payload: market.Operation{Kind: market.Transfer, To: uint64(random.IntN(l.accountCount)), Amount: 1}.Encode(),
 		}
 		counts[sender]++
 	}
@@ -63,7 +64,7 @@ func TestTransfersStopGrowingTheState(t *testing.T) {
 		output := c.executeBlock(t, next)
 		reference.checkOutput(t, next, output)
 		for index, chunk := range output.Executed.Result.Chunks {
-			if _, err := execution.VerifyChunk(s.committee, &output.Executed.Result.Header, &chunk, output.ChunkData[index]); err != nil {
+			if _, err := execution.VerifyChunk(market.Application{}, s.committee, &output.Executed.Result.Header, &chunk, output.ChunkData[index]); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -91,7 +92,7 @@ func BenchmarkNonceState(b *testing.B) {
 					trie := buildGenesis(b, s.accountCount, s.balance)
 					for height := uint64(1); height <= 10; height++ {
 						next := load.makeBlock(s.committee, height)
-						output := execution.ExecuteBlock(s.committee, trie, &p.ResultHeader{StateRoot: trie.Root()}, next.block, nil, next.batches)
+						output := execution.ExecuteBlock(market.Application{}, s.committee, trie, &p.ResultHeader{StateRoot: trie.Root()}, next.block, nil, next.batches)
 						if height == 1 || height == 10 {
 							reportSizes(b, trie, output, load.transferCount)
 						}

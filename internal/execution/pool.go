@@ -77,7 +77,7 @@ func newPool(env node.Env, config Config, metrics *metrics) *pool {
 	}
 	p := &pool{
 		env: env, committee: config.Committee, parameters: &config.Committee.Parameters, metrics: metrics,
-		runner: NewRunner(env, config.Committee, coreCount),
+		runner: NewRunner(env, config.Application, config.Committee, coreCount),
 		local:  target{coreCount: coreCount, slowdown: 1},
 		// A random start keeps results that were meant for a previous process from matching a job.
 		nextJobID: env.Random().Uint64() >> 1,

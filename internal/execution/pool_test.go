@@ -133,7 +133,7 @@ func TestEvidenceNeedsWorkerOfItsEpoch(t *testing.T) {
 	}
 	// A worker that restarted after its report must refuse the job, and not call the evidence invalid.
 	var result *JobResult
-	NewRunner(nil, &protocol.Committee{}, 1).Submit(&Job{epoch: 1, tasks: []task{{evidence: approved}}}, func(actual *JobResult) { result = actual })
+	NewRunner(nil, nil, &protocol.Committee{}, 1).Submit(&Job{epoch: 1, tasks: []task{{evidence: approved}}}, func(actual *JobResult) { result = actual })
 	if result == nil || len(result.results) != 0 {
 		t.Errorf("result=%+v, expected a refusal", result)
 	}

@@ -23,6 +23,16 @@ func (p *prediction) isBlocked() bool {
 	return p.runningCount >= eagerStrategy.getWriterLimit(p.unchangedCount)
 }
 
+// recordWrite makes write, a call of writer's run, the prediction, unless it is nil.
+func (p *prediction) recordWrite(writer *speculation, write *hostCall) {
+	if write == nil {
+		return
+	}
+	if p.value, p.writer = write.value, writer; write.kind == callWrite {
+		p.unchangedCount = 0
+	}
+}
+
 // dependency is an input of a speculation.
 type dependency struct {
 	contract.Input
@@ -88,19 +98,15 @@ func (s *speculator) queueOrWait(next *speculation) {
 
 // updatePredictions replaces the assumptions about current with its result.
 func (s *speculator) updatePredictions(current *speculation) {
-	var write *hostCall
-	if run := current.result.run; run != nil && run.code == protocol.CodeNone {
-		write = run.findWrite()
-	} else {
+	run := current.result.run
+	isSuccess := run != nil && run.code == protocol.CodeNone
+	if !isSuccess {
 		current.withdrawIncrements()
 	}
 	for index := range current.dependencies {
 		if d := &current.dependencies[index]; d.isRunning {
-			p := d.prediction
-			if p.unchangedCount++; write != nil {
-				if p.value, p.writer = write.value, current; write.kind == callWrite {
-					p.unchangedCount = 0
-				}
+			if d.prediction.unchangedCount++; isSuccess {
+				d.prediction.recordWrite(current, run.findWrite(&d.Key))
 			}
 			s.releaseWaiters(d)
 		}

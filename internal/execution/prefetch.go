@@ -18,28 +18,31 @@ func prefetchChunks(config *Config, chunks []*chunkExecution) {
 
 func prefetchCandidates(config *Config, candidates []candidate) {
 	keys := make([]state.Key, 0, maxDeclaredSlots*len(candidates))
-	var buffer [contract.MaxInputs]contract.Input
 	// sources holds the inputs whose values name further keys. Most transactions share theirs.
-	var sources []state.Key
+	var sources []contract.Input
 	for index := range candidates {
 		c := &candidates[index]
 		if c.Code != protocol.CodeNone {
 			continue
 		}
 		keys = contract.AppendAdmissionKeys(keys, &c.Transaction)
-		for _, input := range contract.AppendInputs(buffer[:0], &c.Transaction)[1:] {
+		for _, input := range c.GetInputs()[1:] {
 			if input.Access == contract.AccessDeferred || input.Access == contract.AccessIncrement {
 				keys = append(keys, input.Key)
-			} else if !slices.Contains(sources, input.Key) {
-				sources = append(sources, input.Key)
+			} else if !slices.Contains(sources, input) {
+				keys, sources = append(keys, input.Key), append(sources, input)
 			}
 		}
 	}
-	config.State.Prefetch(append(keys, sources...))
+	config.State.Prefetch(keys)
 	keys = keys[:0]
 	config.State.Read(func(trie *state.Trie) {
-		for _, key := range sources {
-			keys = contract.AppendReferencedKeys(keys, key, trie.Get(key).Value)
+		for _, source := range sources {
+			if value := trie.Get(source.Key).Value; source.Access == contract.AccessAllocate {
+				keys = append(keys, config.Application.MakeAllocatedKey(source.Key, contract.GetCounter(value)))
+			} else {
+				keys = config.Application.AppendReferencedKeys(keys, source.Key, value)
+			}
 		}
 	})
 	config.State.Prefetch(keys)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
@@ -28,20 +29,20 @@ func TestSpeculationLoadsEveryPageThatTheBlockNeeds(t *testing.T) {
 	require.NoError(t, err)
 	committee := newCommittee(protocol.Parameters{RulesVersion: protocol.LatestRules, Fee: 1, ChunkTransactions: 2, CongestionLimit: 4})
 	c := &cluster{world: simulation.NewWorld(1, simulation.Options{}), parent: protocol.ResultHeader{StateRoot: root}}
-	c.engine = execution.NewEngine(c.world.AddNode(peer.ID{Role: peer.Executor}, nil).Env(), execution.Config{Committee: committee, State: pagedState{database}})
-	for blockIndex, operations := range [][]protocol.Operation{{
-		{Kind: protocol.ListItem, Serial: 1000, Price: 10},
-		{Kind: protocol.CreateDrop, Drop: 7, Supply: 9, Price: 3},
-		{Kind: protocol.TransferItem, Serial: 3000, To: 17_000},
-		{Kind: protocol.Transfer, To: 18_000, Amount: 1},
+	c.engine = execution.NewEngine(c.world.AddNode(peer.ID{Role: peer.Executor}, nil).Env(), execution.Config{Application: market.Application{}, Committee: committee, State: pagedState{database}})
+	for blockIndex, operations := range [][]market.Operation{{
+		{Kind: market.ListItem, Serial: 1000, Price: 10},
+		{Kind: market.CreateDrop, Drop: 7, Supply: 9, Price: 3},
+		{Kind: market.TransferItem, Serial: 3000, To: 17_000},
+		{Kind: market.Transfer, To: 18_000, Amount: 1},
 	}, {
-		{Kind: protocol.BuyItem, Serial: 1000, MaxPrice: 10},
-		{Kind: protocol.BuyDrop, Drop: 7, MaxPrice: 3, HasMaxPrice: true},
-		{Kind: protocol.CreateAccount, PublicKey: keys[1].Public()},
+		{Kind: market.BuyItem, Serial: 1000, MaxPrice: 10},
+		{Kind: market.BuyDrop, Drop: 7, MaxPrice: 3, HasMaxPrice: true},
+		{Kind: market.CreateAccount, PublicKey: keys[1].Public()},
 	}} {
 		var transactions []protocol.RawTransaction
 		for index, operation := range operations {
-			transaction := protocol.Transaction{ChainID: committee.ChainID, Account: uint64(1000 * (1 + index + 5*blockIndex)), ExpiryMs: startTimeMs + 1000, Operation: operation}
+			transaction := protocol.Transaction{ChainID: committee.ChainID, Account: uint64(1000 * (1 + index + 5*blockIndex)), ExpiryMs: startTimeMs + 1000, Payload: operation.Encode()}
 			transactions = append(transactions, transaction.Sign(keys[0]))
 		}
 		block := makeBlock(uint64(blockIndex+1), 2, transactions)

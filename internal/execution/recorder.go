@@ -10,12 +10,11 @@ import (
 
 // recorder is the contract.Host of a run. It answers from a private copy of the inputs.
 type recorder struct {
-	inputs      []contract.Input
-	inputBuffer [contract.MaxInputs]contract.Input
-	values      inputValues
-	timeMs      uint64
-	arena       arena
-	calls       []hostCall
+	inputs []contract.Input
+	values inputValues
+	timeMs uint64
+	arena  arena
+	calls  []hostCall
 }
 
 // findValue returns the value of key, or nil if key is not an input.

@@ -10,9 +10,6 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// maxRunCalls bounds the host calls of a decoded run.
-const maxRunCalls = 16
-
 // callKind is a method of contract.Host. The numbers are part of the worker protocol.
 type callKind uint8
 
@@ -98,7 +95,7 @@ type contractRun struct {
 
 // Code implements wire.Coder.
 func (r *contractRun) Code(c *wire.Codec) {
-	wire.List(c, &r.calls, maxRunCalls)
+	wire.List(c, &r.calls, contract.MaxHostCalls)
 	wire.Uint(c, &r.code)
 	r.digest.Code(c)
 }
@@ -109,17 +106,26 @@ func (r *contractRun) lacksFunds() bool {
 	return last >= 0 && r.calls[last].kind == callSubtract && !r.calls[last].answer
 }
 
-// findWrite returns the run's call of Write or Amend, or nil.
-func (r *contractRun) findWrite() *hostCall {
-	for index := range r.calls {
-		if call := &r.calls[index]; call.kind == callWrite || call.kind == callAmend {
+// findWrite returns the run's last call of Write or Amend for key, or nil.
+func (r *contractRun) findWrite(key *state.Key) *hostCall {
+	for index := len(r.calls) - 1; index >= 0; index-- {
+		if call := &r.calls[index]; (call.kind == callWrite || call.kind == callAmend) && call.key.Equal(key) {
 			return call
 		}
 	}
 	return nil
 }
 
-// inputValues holds the value of each contract.AppendInputs key, after the fee.
+func (r *contractRun) hasAccessed(key *state.Key) bool {
+	for index := range r.calls {
+		if call := &r.calls[index]; call.kind != callHasTimeReached && call.key.Equal(key) {
+			return true
+		}
+	}
+	return false
+}
+
+// inputValues holds the value of each declared input, after the fee.
 type inputValues [contract.MaxInputs][]byte
 
 // runEnvironment is what a run takes from its block and epoch. Each Job carries one, so that a run
@@ -143,10 +149,9 @@ func (e *runEnvironment) Code(c *wire.Codec) {
 }
 
 // runContract runs transaction, with the full work, on inputs.
-func runContract(transaction *protocol.CheckedTransaction, inputs *inputValues, environment runEnvironment) *contractRun {
-	host := &recorder{values: *inputs, timeMs: environment.timeMs, calls: make([]hostCall, 0, 7)}
-	host.inputs = contract.AppendInputs(host.inputBuffer[:0], &transaction.Transaction)
-	code, digest := contract.Run(host, transaction, environment.rules, environment.work)
+func runContract(application Application, transaction *contract.DeclaredTransaction, inputs *inputValues, environment runEnvironment) *contractRun {
+	host := &recorder{inputs: transaction.GetInputs(), values: *inputs, timeMs: environment.timeMs, calls: make([]hostCall, 0, 7)}
+	code, digest := contract.Run(application, host, &transaction.CheckedTransaction, environment.rules, environment.work)
 	meter.Count(meter.ContractRun, 1)
 	return &contractRun{calls: host.calls, code: code, digest: digest}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -22,6 +23,7 @@ var (
 
 // Runner executes jobs on the cores of one machine. Its methods run on the event loop.
 type Runner struct {
+	application          Application
 	env                  node.Env
 	committee            *protocol.Committee
 	coreCount, busyCount int
@@ -35,11 +37,12 @@ type Runner struct {
 // runningJob is a job in a Runner. Its signatures are checked as one batch, and then its tasks run
 // in slices on any free cores. Each slice writes only its own elements of result.
 type runningJob struct {
-	job       *Job
-	committee *protocol.Committee
-	result    *JobResult
-	done      func(*JobResult)
-	rank      int
+	application Application
+	job         *Job
+	committee   *protocol.Committee
+	result      *JobResult
+	done        func(*JobResult)
+	rank        int
 
 	needsCheck, isChecking      bool
 	startedCount, finishedCount int
@@ -49,8 +52,8 @@ type runningJob struct {
 func CountCores() int { return cmp.Or(modelCoreCount, min(runtime.GOMAXPROCS(0), runtime.NumCPU())) }
 
 // NewRunner returns a runner that occupies at most coreCount cores.
-func NewRunner(env node.Env, committee *protocol.Committee, coreCount int) *Runner {
-	return &Runner{env: env, committee: committee, coreCount: coreCount}
+func NewRunner(env node.Env, application Application, committee *protocol.Committee, coreCount int) *Runner {
+	return &Runner{env: env, application: application, committee: committee, coreCount: coreCount}
 }
 
 // CountJobs returns the number of unfinished jobs, which the caller of Submit bounds.
@@ -71,7 +74,7 @@ func (r *Runner) Submit(job *Job, done func(*JobResult)) {
 	r.submittedCount++
 	running := &runningJob{
 		job: job, committee: r.committee.FindByEpoch(job.epoch), result: result, done: done, rank: r.submittedCount + rankOffsets[job.priority],
-		needsCheck: slices.ContainsFunc(job.tasks, func(t task) bool { return t.needsCheck }),
+		application: r.application, needsCheck: slices.ContainsFunc(job.tasks, func(t task) bool { return t.needsCheck }),
 	}
 	index := len(r.queue)
 	for index > 0 && r.queue[index-1].rank > running.rank {
@@ -130,7 +133,7 @@ func (r *runningJob) checkSignatures() {
 			transactions = append(transactions, tasks[index].raw)
 		}
 	}
-	checked := protocol.CheckTransactions(r.committee.ChainID, transactions)
+	checked := contract.CheckTransactions(r.application, r.committee.ChainID, transactions)
 	for index := range tasks {
 		if tasks[index].needsCheck {
 			results[index].code, checked = checked[0].Code, checked[1:]
@@ -140,6 +143,7 @@ func (r *runningJob) checkSignatures() {
 
 func (r *runningJob) runTasks(start, end int) {
 	tasks, results := r.job.tasks[start:end], r.result.results[start:end]
+	var transaction contract.DeclaredTransaction
 	for index := range tasks {
 		if evidence := tasks[index].evidence; evidence != nil && r.committee.VerifyApprovedResult(evidence) != nil {
 			results[index].code = protocol.CodeBadSignature
@@ -147,9 +151,9 @@ func (r *runningJob) runTasks(start, end int) {
 		if !tasks[index].needsRun || results[index].code != protocol.CodeNone {
 			continue
 		}
-		transaction := protocol.ParseTransaction(r.committee.ChainID, tasks[index].raw)
+		transaction.ParseRaw(r.application, r.committee.ChainID, tasks[index].raw)
 		if results[index].code = transaction.Code; transaction.Code == protocol.CodeNone {
-			results[index].run = runContract(&transaction, &tasks[index].inputs, r.job.environment)
+			results[index].run = runContract(r.application, &transaction, &tasks[index].inputs, r.job.environment)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -31,7 +32,7 @@ func TestVerifierFindsBadSignatureInEachBatch(t *testing.T) {
 				}
 			}
 			result := &output.Executed.Result
-			if digest, err := execution.VerifyChunk(s.committee, &result.Header, &result.Chunks[0], output.ChunkData[0]); err != nil || digest != output.WorkDigests[0] {
+			if digest, err := execution.VerifyChunk(market.Application{}, s.committee, &result.Header, &result.Chunks[0], output.ChunkData[0]); err != nil || digest != output.WorkDigests[0] {
 				t.Errorf("digest=%s and error=%v, expected %s", digest, err, output.WorkDigests[0])
 			}
 		})

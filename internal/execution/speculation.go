@@ -117,10 +117,10 @@ var reusableTransitions = sync.Pool{New: func() any { return &transition{chunks:
 func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) (speculations []*speculation) {
 	t := reusableTransitions.Get().(*transition)
 	defer reusableTransitions.Put(t)
-	t.chunks[0].parseCandidates(config.Committee.ChainID, batch.Transactions)
+	t.chunks[0].parseCandidates(config.Application, config.Committee.ChainID, batch.Transactions)
 	prefetchChunks(config, t.chunks)
 	config.State.Read(func(trie *state.Trie) {
-		t.reset(&config.Committee.Parameters, 0, timeMs, t.chunks, trie.GetMany)
+		t.reset(config.Application, &config.Committee.Parameters, 0, timeMs, t.chunks, trie.GetMany)
 		speculations = t.makeSpeculations()
 	})
 	return speculations
@@ -140,8 +140,7 @@ func (t *transition) makeSpeculations() []*speculation {
 		}
 		if t.admitTransaction(at) == protocol.CodeNone {
 			next.task.needsRun, next.task.inputs = true, c.getInputs()
-			var buffer [contract.MaxInputs]contract.Input
-			for index, input := range contract.AppendInputs(buffer[:0], &c.Transaction) {
+			for index, input := range c.GetInputs() {
 				next.dependencies[index].Input = input
 			}
 		}

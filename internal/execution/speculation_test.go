@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -19,7 +20,7 @@ func TestFaultyAuthorsLeaveSpeculationCapacity(t *testing.T) {
 		for index := range transactions {
 			nonce++
 			transactions[index] = wire.Encode(&protocol.Transaction{
-				ChainID: s.committee.ChainID, Account: 1 << 40, Nonce: nonce, ExpiryMs: 2 * startTimeMs, Operation: protocol.Operation{Kind: protocol.Transfer},
+				ChainID: s.committee.ChainID, Account: 1 << 40, Nonce: nonce, ExpiryMs: 2 * startTimeMs, Payload: market.Operation{Kind: market.Transfer}.Encode(),
 			})
 		}
 		shedCount := getMetric(t, c.executor.Metrics(), "remint_execution_shed_transactions_total")

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/remint/remint/internal/contract"
@@ -18,7 +19,7 @@ const (
 
 // candidate is a distinct transaction of a block. All of its copies share it.
 type candidate struct {
-	protocol.CheckedTransaction
+	contract.DeclaredTransaction
 	raw protocol.RawTransaction
 	// copyCount is 0 in every copy but the first, which stands for all of them.
 	copyCount int
@@ -28,10 +29,9 @@ type candidate struct {
 	// speculation, if not nil, saves the speculator a lookup of ID.
 	speculation *speculation
 
-	// inputs has a slot for each contract.AppendInputs key. readable, writable and allocator are
-	// the inputs with that contract.Access, or nil.
-	inputs                        [contract.MaxInputs]*slot
-	readable, writable, allocator *slot
+	// inputs has a slot for each declared input. allocator is the one with contract.AccessAllocate, or nil.
+	inputs    [contract.MaxInputs]*slot
+	allocator *slot
 	// nonceBucket is that of level 0, or nil under protocol.Rules1.
 	nonceWord, nonceBucket *slot
 	// allocated, if not nil, is the slot that the transaction allocates if the allocationRank earlier
@@ -57,6 +57,7 @@ type position struct {
 // passes the results to acceptResult. It is not safe for concurrent use.
 type transition struct {
 	workingSet
+	application    Application
 	parameters     *protocol.Parameters
 	height, timeMs uint64
 	chunks         []*chunkExecution
@@ -72,15 +73,15 @@ type transition struct {
 
 // newTransition returns the transition of chunks. source must stay valid for all later calls, or be
 // replaced by an equal one.
-func newTransition(parameters *protocol.Parameters, height, timeMs uint64, chunks []*chunkExecution, source leafSource) *transition {
+func newTransition(application Application, parameters *protocol.Parameters, height, timeMs uint64, chunks []*chunkExecution, source leafSource) *transition {
 	t := new(transition)
-	t.reset(parameters, height, timeMs, chunks, source)
+	t.reset(application, parameters, height, timeMs, chunks, source)
 	return t
 }
 
 // reset makes t equal to the result of newTransition. It reuses the memory of the slots and the
 // maps, but not that of values, which may still be referenced.
-func (t *transition) reset(parameters *protocol.Parameters, height, timeMs uint64, chunks []*chunkExecution, source leafSource) {
+func (t *transition) reset(application Application, parameters *protocol.Parameters, height, timeMs uint64, chunks []*chunkExecution, source leafSource) {
 	count := 0
 	for _, chunk := range chunks {
 		count += len(chunk.candidates)
@@ -89,8 +90,8 @@ func (t *transition) reset(parameters *protocol.Parameters, height, timeMs uint6
 		t.candidates = make(map[protocol.Hash]*candidate, count)
 	}
 	*t = transition{
-		workingSet: workingSet{source: source, table: t.table, loader: t.loader, journal: t.journal[:0], accessed: t.accessed[:0]},
-		parameters: parameters, height: height, timeMs: timeMs, chunks: chunks,
+		workingSet:  workingSet{source: source, table: t.table, loader: t.loader, journal: t.journal[:0], accessed: t.accessed[:0]},
+		application: application, parameters: parameters, height: height, timeMs: timeMs, chunks: chunks,
 		positions: slices.Grow(t.positions[:0], count), candidates: t.candidates,
 	}
 	t.table.reset(maxDeclaredSlots * count)
@@ -129,7 +130,6 @@ func (t *transition) addCandidate(c *candidate) *candidate {
 func (t *transition) loadInputs(chunk *chunkExecution) {
 	loader := &chunk.loader
 	loader.reset()
-	var buffer [contract.MaxInputs]contract.Input
 	for index := range chunk.candidates {
 		c := &chunk.candidates[index]
 		if c.Code != protocol.CodeNone {
@@ -139,8 +139,10 @@ func (t *transition) loadInputs(chunk *chunkExecution) {
 		if t.parameters.RulesVersion >= protocol.Rules2 {
 			c.nonceBucket = loader.declareSlot(&t.table, contract.MakeNonceBucketKey(c.Account, c.Nonce, 0))
 		}
-		for inputIndex, input := range contract.AppendInputs(buffer[:0], &c.Transaction) {
-			c.setInput(inputIndex, input.Access, loader.declareSlot(&t.table, input.Key))
+		for inputIndex, input := range c.GetInputs() {
+			if c.inputs[inputIndex] = loader.declareSlot(&t.table, input.Key); input.Access == contract.AccessAllocate {
+				c.allocator = c.inputs[inputIndex]
+			}
 		}
 		if len(loader.unloaded) >= loadGroupSize {
 			loader.loadSlots(t.source)
@@ -155,21 +157,21 @@ func (t *transition) loadAllocations(chunk *chunkExecution) {
 	for index := range chunk.candidates {
 		if c := &chunk.candidates[index]; c.allocator != nil && c.copyCount > 0 {
 			allocatedIndex := contract.GetCounter(c.allocator.value) + uint64(c.allocationRank)
-			c.allocated = chunk.loader.declareSlot(&t.table, contract.MakeAllocatedKey(c.allocator.key, allocatedIndex))
+			c.allocated = chunk.loader.declareSlot(&t.table, t.application.MakeAllocatedKey(c.allocator.key, allocatedIndex))
 		}
 	}
 	chunk.loader.loadSlots(t.source)
 }
 
-func (c *candidate) setInput(index int, access contract.Access, input *slot) {
-	c.inputs[index] = input
-	switch access {
-	case contract.AccessRead:
-		c.readable = input
-	case contract.AccessWrite:
-		c.writable = input
-	case contract.AccessAllocate:
-		c.allocator = input
+// selectInputs yields the slots of the inputs that c declared with access.
+func (c *candidate) selectInputs(access contract.Access) iter.Seq[*slot] {
+	return func(yield func(*slot) bool) {
+		declared := c.GetInputs()
+		for index := range declared {
+			if declared[index].Access == access && !yield(c.inputs[index]) {
+				return
+			}
+		}
 	}
 }
 

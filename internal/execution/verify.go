@@ -30,11 +30,11 @@ var (
 // VerifyChunk executes data, the encoded protocol.ChunkData of chunk, at header's height and time,
 // and checks every field of chunk. The caller checks that chunk belongs to header. The error wraps
 // ErrWrongData or ErrWrongChunk, and is the same on every machine.
-func VerifyChunk(committee *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (workDigest protocol.Hash, err error) {
+func VerifyChunk(application Application, committee *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (workDigest protocol.Hash, err error) {
 	if protocol.HashChunkData(data) != chunk.DataHash {
 		return protocol.Hash{}, ErrWrongData
 	}
-	summary, err := executeChunkData(committee, header, chunk, data)
+	summary, err := executeChunkData(application, committee, header, chunk, data)
 	if err == nil {
 		err = compareChunks(chunk, &summary.chunk)
 	}
@@ -45,7 +45,7 @@ func VerifyChunk(committee *protocol.Committee, header *protocol.ResultHeader, c
 }
 
 // executeChunkData returns the summary of data, with its EndRoot.
-func executeChunkData(committee *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (*chunkSummary, error) {
+func executeChunkData(application Application, committee *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (*chunkSummary, error) {
 	decoded, err := decodeChunkData(committee, chunk, data)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 	t := reusableTransitions.Get().(*transition)
 	defer reusableTransitions.Put(t)
 	execution := t.chunks[0]
-	execution.reset(committee.ChainID, decoded.Batches)
+	execution.reset(application, committee.ChainID, decoded.Batches)
 	driver := newLocalDriver(min(runtime.GOMAXPROCS(0), maxVerifyThreads))
 	var checking sync.WaitGroup
 	defer checking.Wait()
@@ -67,7 +67,7 @@ func executeChunkData(committee *protocol.Committee, header *protocol.ResultHead
 	defer partial.Release()
 	// A key that the proof lacks reads as absent, because a prefetch or a guess may name a key that
 	// the chunk never accesses. ApplyStep rejects the chunk below if it did access one.
-	t.reset(&committee.Parameters, header.Height, header.TimeMs, t.chunks, partial.GetMany)
+	t.reset(application, &committee.Parameters, header.Height, header.TimeMs, t.chunks, partial.GetMany)
 	driver.commitTransition(t)
 	summary := execution.summarize(header.Height)
 	proof, endRoot, err := partial.ApplyStep(summary.step)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/cputime"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -18,13 +19,13 @@ func BenchmarkVerifyChunk(b *testing.B) {
 		b.Run(fmt.Sprintf("work=%d", work), func(b *testing.B) {
 			g := newBenchmarkTraffic(b, work)
 			next := g.generateBlock(workloads[2], 1, protocol.MaxBatchTransactions, benchmarkBatchSize)
-			output := execution.ExecuteBlock(g.committee, benchmarkTrie, &protocol.ResultHeader{}, next.block, nil, next.batches)
+			output := execution.ExecuteBlock(market.Application{}, g.committee, benchmarkTrie, &protocol.ResultHeader{}, next.block, nil, next.batches)
 			result := &output.Executed.Result
 			var wallTimes, cpuTimes []time.Duration
 			b.ReportAllocs()
 			for b.Loop() {
 				startedAt, startCPUTime := time.Now(), cputime.GetTotal()
-				if _, err := execution.VerifyChunk(g.committee, &result.Header, &result.Chunks[0], output.ChunkData[0]); err != nil {
+				if _, err := execution.VerifyChunk(market.Application{}, g.committee, &result.Header, &result.Chunks[0], output.ChunkData[0]); err != nil {
 					b.Fatal(err)
 				}
 				wallTimes, cpuTimes = append(wallTimes, time.Since(startedAt)), append(cpuTimes, cputime.GetTotal()-startCPUTime)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -21,7 +22,7 @@ func TestVerifyChunkAcceptsOnlyHonestFields(t *testing.T) {
 			header := &output.Executed.Result.Header
 			for index, chunk := range output.Executed.Result.Chunks {
 				data := output.ChunkData[index]
-				if digest, err := execution.VerifyChunk(s.committee, header, &chunk, data); err != nil || digest != output.WorkDigests[index] {
+				if digest, err := execution.VerifyChunk(market.Application{}, s.committee, header, &chunk, data); err != nil || digest != output.WorkDigests[index] {
 					t.Fatalf("height=%d chunk=%d: digest=%s error=%v, expected %s", header.Height, index, digest, err, output.WorkDigests[index])
 				}
 				fields := []*protocol.Hash{&chunk.DataHash, &chunk.BatchesHash, &chunk.StartRoot, &chunk.EndRoot, &chunk.OutcomesRoot, &chunk.WritesRoot, &chunk.WorkHash}
@@ -29,7 +30,7 @@ func TestVerifyChunkAcceptsOnlyHonestFields(t *testing.T) {
 				if fields[fieldIndex][0] ^= 1; fieldIndex == 0 {
 					expected = execution.ErrWrongData
 				}
-				if _, err := execution.VerifyChunk(s.committee, header, &chunk, data); !errors.Is(err, expected) {
+				if _, err := execution.VerifyChunk(market.Application{}, s.committee, header, &chunk, data); !errors.Is(err, expected) {
 					t.Fatalf("height=%d chunk=%d fieldIndex=%d: error=%v, expected %v", header.Height, index, fieldIndex, err, expected)
 				}
 			}
@@ -46,7 +47,7 @@ type transferChunk struct {
 func newTransferChunk(t reporter) *transferChunk {
 	s := scenario{committee: newCommittee(protocol.Parameters{Work: 2, Fee: 1, ChunkTransactions: 8, CongestionLimit: 4}), accountCount: 64, balance: 100}
 	transaction := protocol.Transaction{
-		ChainID: s.committee.ChainID, Account: 10, ExpiryMs: 2 * startTimeMs, Operation: protocol.Operation{Kind: protocol.Transfer, To: 40, Amount: 5},
+		ChainID: s.committee.ChainID, Account: 10, ExpiryMs: 2 * startTimeMs, Payload: market.Operation{Kind: market.Transfer, To: 40, Amount: 5}.Encode(),
 	}
 	s.blocks = []testBlock{makeBlock(1, 1, []protocol.RawTransaction{transaction.Sign(keys[0])})}
 	return &transferChunk{s, s.executeBlocks(t)[0]}
@@ -56,7 +57,7 @@ func newTransferChunk(t reporter) *transferChunk {
 func (c *transferChunk) verifyData(data []byte) error {
 	chunk := c.output.Executed.Result.Chunks[0]
 	chunk.DataHash = protocol.HashChunkData(data)
-	_, err := execution.VerifyChunk(c.committee, &c.output.Executed.Result.Header, &chunk, data)
+	_, err := execution.VerifyChunk(market.Application{}, c.committee, &c.output.Executed.Result.Header, &chunk, data)
 	return err
 }
 
@@ -99,7 +100,7 @@ func TestBuildChunkDataRepeatsTheExecutedData(t *testing.T) {
 		for _, output := range s.executeBlocks(t) {
 			sealed := &protocol.SealedBlock{Block: output.Executed.Block, Effects: output.Executed.Effects}
 			sealed.Record.Approved.Result = output.Executed.Result
-			actual := execution.BuildChunkData(s.committee, trie, parent, sealed)
+			actual := execution.BuildChunkData(market.Application{}, s.committee, trie, parent, sealed)
 			if parent = &output.Executed.Result.Header; !slices.EqualFunc(actual, output.ChunkData, slices.Equal) || trie.Root() != parent.StateRoot {
 				t.Fatalf("seed=%d height=%d: the chunk data or the root differs from that of ExecuteBlock", seed, parent.Height)
 			}

@@ -9,8 +9,8 @@ import (
 // protocol.ChunkData of each chunk. It skips the contract's work and takes the validity of signatures
 // from the sealed outcomes, so trie is correct only if VerifyChunk then accepts every chunk. The caller
 // has checked that the chunks cover the block and match their effects.
-func BuildChunkData(committee *protocol.Committee, trie *state.Trie, parent *protocol.ResultHeader, sealed *protocol.SealedBlock) [][]byte {
-	input := &blockInput{committee: committee, parent: *parent, block: &sealed.Block, voided: sealed.Record.Approved.Result.Header.Voided}
+func BuildChunkData(application Application, committee *protocol.Committee, trie *state.Trie, parent *protocol.ResultHeader, sealed *protocol.SealedBlock) [][]byte {
+	input := &blockInput{application: application, committee: committee, parent: *parent, block: &sealed.Block, voided: sealed.Record.Approved.Result.Header.Voided}
 	for index := range sealed.Effects {
 		input.batches = append(input.batches, sealed.Effects[index].Batches...)
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -35,15 +36,15 @@ func (g *traffic) scatterAccount(rank uint64) uint64 {
 
 func (g *traffic) drawAccount() uint64 { return g.scatterAccount(g.zipf.Uint64()) }
 
-func (g *traffic) makeTransfer(sender uint64) (uint64, protocol.Operation) {
-	return sender, protocol.Operation{Kind: protocol.Transfer, To: g.random.Uint64N(g.accountCount), Amount: 1}
+func (g *traffic) makeTransfer(sender uint64) (uint64, market.Operation) {
+	return sender, market.Operation{Kind: market.Transfer, To: g.random.Uint64N(g.accountCount), Amount: 1}
 }
 
 // makeDropTraffic creates a drop every period transactions. 85% of the others buy from the latest one.
-func (g *traffic) makeDropTraffic(period, supply, limit uint64) (uint64, protocol.Operation) {
-	operation := protocol.Operation{Kind: protocol.BuyDrop, Drop: g.offset + 1 + g.index/period, Supply: supply, Price: 10, Limit: limit}
+func (g *traffic) makeDropTraffic(period, supply, limit uint64) (uint64, market.Operation) {
+	operation := market.Operation{Kind: market.BuyDrop, Drop: g.offset + 1 + g.index/period, Supply: supply, Price: 10, Limit: limit}
 	if g.index%period == 0 {
-		operation.Kind = protocol.CreateDrop
+		operation.Kind = market.CreateDrop
 	} else if g.random.IntN(100) >= 85 {
 		return g.makeTransfer(g.drawAccount())
 	}
@@ -51,50 +52,50 @@ func (g *traffic) makeDropTraffic(period, supply, limit uint64) (uint64, protoco
 }
 
 // makeMarketTraffic lists an item and then has buyerCount buyers, lag listings later.
-func (g *traffic) makeMarketTraffic(buyerCount, lag uint64) (uint64, protocol.Operation) {
+func (g *traffic) makeMarketTraffic(buyerCount, lag uint64) (uint64, market.Operation) {
 	listing := g.index/(buyerCount+1) + lag
 	if g.index%(buyerCount+1) == 0 {
-		return g.scatterAccount(listing), protocol.Operation{Kind: protocol.ListItem, Serial: g.scatterAccount(listing), Price: 10}
+		return g.scatterAccount(listing), market.Operation{Kind: market.ListItem, Serial: g.scatterAccount(listing), Price: 10}
 	}
-	return g.drawAccount(), protocol.Operation{Kind: protocol.BuyItem, Serial: g.scatterAccount(listing - lag), MaxPrice: 10}
+	return g.drawAccount(), market.Operation{Kind: market.BuyItem, Serial: g.scatterAccount(listing - lag), MaxPrice: 10}
 }
 
 // makeRepricingTraffic has owners list their genesis items, half of them one of 4 hot items. One
 // transaction in 8 offers less than the price.
-func (g *traffic) makeRepricingTraffic() (uint64, protocol.Operation) {
+func (g *traffic) makeRepricingTraffic() (uint64, market.Operation) {
 	owner := g.drawAccount()
 	if g.random.IntN(2) == 0 {
 		owner = g.scatterAccount(g.random.Uint64N(4))
 	}
 	if g.random.IntN(8) == 0 {
-		return g.drawAccount(), protocol.Operation{Kind: protocol.BuyItem, Serial: owner}
+		return g.drawAccount(), market.Operation{Kind: market.BuyItem, Serial: owner}
 	}
-	return owner, protocol.Operation{Kind: protocol.ListItem, Serial: owner, Price: 1 + g.random.Uint64N(100)}
+	return owner, market.Operation{Kind: market.ListItem, Serial: owner, Price: 1 + g.random.Uint64N(100)}
 }
 
 type workload struct {
 	name          string
-	makeOperation func(*traffic) (sender uint64, operation protocol.Operation)
+	makeOperation func(*traffic) (sender uint64, operation market.Operation)
 }
 
 var workloads = []workload{
-	{"uniform", func(g *traffic) (uint64, protocol.Operation) { return g.makeTransfer(g.random.Uint64N(g.accountCount)) }},
-	{"hot-sender", func(g *traffic) (uint64, protocol.Operation) { return g.makeTransfer(g.scatterAccount(0)) }},
-	{"drop", func(g *traffic) (uint64, protocol.Operation) {
+	{"uniform", func(g *traffic) (uint64, market.Operation) { return g.makeTransfer(g.random.Uint64N(g.accountCount)) }},
+	{"hot-sender", func(g *traffic) (uint64, market.Operation) { return g.makeTransfer(g.scatterAccount(0)) }},
+	{"drop", func(g *traffic) (uint64, market.Operation) {
 		return g.makeDropTraffic(math.MaxUint64, math.MaxUint64, 0)
 	}},
-	{"drop-limit", func(g *traffic) (uint64, protocol.Operation) {
+	{"drop-limit", func(g *traffic) (uint64, market.Operation) {
 		return g.makeDropTraffic(math.MaxUint64, math.MaxUint64, 2)
 	}},
-	{"sell-out", func(g *traffic) (uint64, protocol.Operation) {
+	{"sell-out", func(g *traffic) (uint64, market.Operation) {
 		return g.makeDropTraffic(math.MaxUint64, 2*g.blockSize, 0)
 	}},
-	{"moving-drops", func(g *traffic) (uint64, protocol.Operation) {
+	{"moving-drops", func(g *traffic) (uint64, market.Operation) {
 		return g.makeDropTraffic(5*g.blockSize/2, g.blockSize, 0)
 	}},
-	{"market", func(g *traffic) (uint64, protocol.Operation) { return g.makeMarketTraffic(1, 500) }},
+	{"market", func(g *traffic) (uint64, market.Operation) { return g.makeMarketTraffic(1, 500) }},
 	{"repricing", (*traffic).makeRepricingTraffic},
-	{"contended-listing", func(g *traffic) (uint64, protocol.Operation) { return g.makeMarketTraffic(1000, 1) }},
+	{"contended-listing", func(g *traffic) (uint64, market.Operation) { return g.makeMarketTraffic(1000, 1) }},
 }
 
 func (g *traffic) generateBlock(w workload, height uint64, transactionCount, batchSize int) testBlock {
@@ -103,7 +104,7 @@ func (g *traffic) generateBlock(w workload, height uint64, transactionCount, bat
 	for index := range transactions {
 		sender, operation := w.makeOperation(g)
 		transactions[index] = protocol.Transaction{
-			ChainID: g.committee.ChainID, Account: sender, Nonce: g.offset<<16 + g.nonces[sender], ExpiryMs: 2 * startTimeMs, Operation: operation,
+			ChainID: g.committee.ChainID, Account: sender, Nonce: g.offset<<16 + g.nonces[sender], ExpiryMs: 2 * startTimeMs, Payload: operation.Encode(),
 			HasExpiringNonce: g.committee.Parameters.RulesVersion >= protocol.Rules2,
 		}
 		g.nonces[sender]++

@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -203,7 +204,7 @@ func (f forgingEngine) forgeLastChunk(executed *protocol.ExecutedBlock) bool {
 }
 
 func forgeOutcome(chunk *protocol.Chunk, effects *protocol.ChunkEffects) {
-	forged := protocol.Outcome{Reason: protocol.CodeSoldOut}
+	forged := protocol.Outcome{Reason: market.CodeSoldOut}
 	if effects.Outcomes[0].Reason != protocol.CodeNone {
 		forged.Reason = protocol.CodeNone
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -35,7 +36,7 @@ func TestForgersColludeAreDetectableAndRecover(t *testing.T) {
 				n.verifier.Env().Send(&protocol.ChunkRequest{Height: 1, ResultID: forged.Header.ComputeID(), ChunkIndex: 1}, n.nodes[0].ID())
 				n.runFor(50 * time.Millisecond)
 				data := listSent[*protocol.ChunkReply](n, 0, n.verifier.ID())[0].Data
-				if _, err := execution.VerifyChunk(n.committee, &forged.Header, &forged.Chunks[1], data); !errors.Is(err, execution.ErrWrongChunk) {
+				if _, err := execution.VerifyChunk(market.Application{}, n.committee, &forged.Header, &forged.Chunks[1], data); !errors.Is(err, execution.ErrWrongChunk) {
 					t.Fatalf("VerifyChunk returned %v, expected ErrWrongChunk", err)
 				}
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -28,7 +29,7 @@ func TestWorkerChecksSealEvidence(t *testing.T) {
 				return err
 			})
 			workerNode := n.world.AddNode(workerID, func(env node.Env) error {
-				_, err := worker.Start(env, worker.Config{Committee: n.committee, CoreCount: 1})
+				_, err := worker.Start(env, worker.Config{Application: market.Application{}, Committee: n.committee, CoreCount: 1})
 				return err
 			})
 			n.runFor(2 * time.Second)

@@ -21,10 +21,11 @@ const distantLag = 64
 
 // Config configures an executor.
 type Config struct {
-	Committee *protocol.Committee
-	Identity  protocol.Identity
-	State     replica.StateConfig
-	History   replica.HistoryConfig
+	Application execution.Application
+	Committee   *protocol.Committee
+	Identity    protocol.Identity
+	State       replica.StateConfig
+	History     replica.HistoryConfig
 	// Workers are the stateless nodes that share this executor's computation.
 	Workers []peer.ID
 	// WorkerKeys holds the node key of each of Workers. If it is empty, they forward no chunks.
@@ -88,7 +89,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	if e.signer, err = newSigner(env, &config, &e.results); err != nil {
 		return nil, err
 	}
-	e.engine = execution.NewEngine(env, execution.Config{Committee: config.Committee, State: e.primary.State(), Workers: config.Workers})
+	e.engine = execution.NewEngine(env, execution.Config{Application: config.Application, Committee: config.Committee, State: e.primary.State(), Workers: config.Workers})
 	e.holder, err = availability.NewHolder(env, availability.Config{
 		Committee: config.Committee, Identity: config.Identity, Chain: durableChain{e.primary}, OnBatch: e.handleBatch,
 	})

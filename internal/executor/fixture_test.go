@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -27,7 +28,7 @@ func emitGenesis(emit func(state.Section) bool) error {
 	for _, key := range devkeys.DeriveAccountKeys(accountSeed, accountCount) {
 		accounts = append(accounts, contract.Account{PublicKey: key, Balance: devkeys.AccountBalance})
 	}
-	return contract.MakeGenesis(accounts, true).EmitSections(emit)
+	return market.MakeGenesis(accounts, true).EmitSections(emit)
 }
 
 // sentMessage is a message that an executor sent.
@@ -76,7 +77,7 @@ func newNetwork(t *testing.T, starts ...func(node.Env, Config) error) *network {
 		}
 	})
 	for index, id := range n.committee.ListIDs(peer.Executor) {
-		config := Config{Committee: n.committee, Identity: n.chain.Identities[id], State: replica.StateConfig{Genesis: emitGenesis}}
+		config := Config{Application: market.Application{}, Committee: n.committee, Identity: n.chain.Identities[id], State: replica.StateConfig{Genesis: emitGenesis}}
 		n.nodes = append(n.nodes, n.world.AddNode(id, func(env node.Env) (err error) {
 			if index < len(starts) {
 				return starts[index](env, config)
@@ -131,7 +132,7 @@ func (n *network) offerBatchWithExpiry(expiryMs uint64, holderIndexes ...int) pr
 		n.nonce++
 		transaction := protocol.Transaction{
 			ChainID: n.committee.ChainID, Account: n.nonce % accountCount, Nonce: n.nonce, ExpiryMs: expiryMs,
-			Operation: protocol.Operation{Kind: protocol.Transfer, To: n.nonce * 3 % accountCount, Amount: n.nonce},
+			Payload: market.Operation{Kind: market.Transfer, To: n.nonce * 3 % accountCount, Amount: n.nonce}.Encode(),
 		}
 		transactions = append(transactions, transaction.Sign(devkeys.DeriveAccountKey(accountSeed, transaction.Account)))
 	}
@@ -169,7 +170,7 @@ func (n *network) executeNext(voided bitmap.Bitmap) *execution.Output {
 			batches = append(batches, n.batches[header])
 		}
 	}
-	return execution.ExecuteBlock(n.committee, n.trie, &parent, block, voided, batches)
+	return execution.ExecuteBlock(market.Application{}, n.committee, n.trie, &parent, block, voided, batches)
 }
 
 // sealNext seals the correct result of the lowest unsealed block and returns its ID.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -51,13 +52,13 @@ func newRelayNetwork(t *testing.T, thresholdBytes int) *relayNetwork {
 	}
 	for _, id := range workerIDs {
 		n.workers = append(n.workers, n.world.AddNode(id, func(env node.Env) error {
-			_, err := worker.Start(env, worker.Config{Committee: n.committee, CoreCount: 1})
+			_, err := worker.Start(env, worker.Config{Application: market.Application{}, Committee: n.committee, CoreCount: 1})
 			return err
 		}))
 	}
 	for _, id := range n.committee.ListIDs(peer.Verifier) {
 		n.world.AddNode(id, func(env node.Env) error {
-			_, err := verifier.Start(env, verifier.Config{Committee: n.committee, Identity: n.chain.Identities[id]})
+			_, err := verifier.Start(env, verifier.Config{Application: market.Application{}, Committee: n.committee, Identity: n.chain.Identities[id]})
 			return err
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -49,7 +50,7 @@ func (n *supplyNetwork) requireSuppliers(ranks map[int]int) {
 		pushers := map[int]bool{}
 		for executor := range n.nodes {
 			for _, push := range listSent[*protocol.ChunkPush](n.network, executor, peer.ID{Role: peer.Verifier, Index: verifier}) {
-				_, err := execution.VerifyChunk(n.committee, &push.Ticket.Header, &push.Ticket.Proof.Chunk, push.Data)
+				_, err := execution.VerifyChunk(market.Application{}, n.committee, &push.Ticket.Header, &push.Ticket.Proof.Chunk, push.Data)
 				require.NoError(n, err)
 				pushers[executor] = true
 			}

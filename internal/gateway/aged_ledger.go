@@ -3,8 +3,8 @@ package gateway
 import (
 	"slices"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/state"
 )
 
@@ -12,7 +12,7 @@ import (
 // items over years, while a new gateway would have to index them all before it is ready.
 type agedLedger struct {
 	index.Ledger
-	aging contract.Aging
+	aging market.Aging
 }
 
 func (l agedLedger) ListEntries(start state.Key, limit int) ([]state.Entry, error) {

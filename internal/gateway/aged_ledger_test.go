@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 )
@@ -18,7 +18,7 @@ type dropLedger struct {
 
 func (l dropLedger) ListEntries(start state.Key, limit int) (entries []state.Entry, err error) {
 	for _, drop := range l.drops {
-		if key := contract.MakeDropKey(drop); len(entries) < limit && state.CompareKeys(key, start) >= 0 {
+		if key := market.MakeDropKey(drop); len(entries) < limit && state.CompareKeys(key, start) >= 0 {
 			entries = append(entries, state.Entry{Key: key, Leaf: state.Leaf{Height: drop}})
 		}
 	}
@@ -27,7 +27,7 @@ func (l dropLedger) ListEntries(start state.Key, limit int) (entries []state.Ent
 
 func TestOnlyAnAgedLedgerHidesOldDrops(t *testing.T) {
 	for entryCount, expected := range map[uint64][]uint64{0: {1, 1 << 31, 1<<31 + 1}, 150_000: {1, 1<<31 + 2, 1 << 40}} {
-		aging, err := contract.PlanAging(10, entryCount)
+		aging, err := market.PlanAging(10, entryCount)
 		require.NoError(t, err)
 		entries, err := agedLedger{dropLedger{drops: []uint64{1, 1 << 31, 1<<31 + 1, 1<<31 + 2, 1 << 40, 1 << 41}}, aging}.ListEntries(state.Key{}, 3)
 		if err != nil || !slices.EqualFunc(entries, expected, func(entry state.Entry, drop uint64) bool { return entry.Leaf.Height == drop }) {

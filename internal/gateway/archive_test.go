@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/objectstore"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
@@ -59,10 +59,10 @@ func TestGatewayAnswersFromTheArchive(t *testing.T) {
 	require.NoError(t, err)
 	n.requireReceipt(receipt, transactions[1], protocol.CodeNone)
 
-	key := contract.MakeItemKey(0, 2)
+	key := market.MakeItemKey(0, 2)
 	_, values, err := g.ReadValues([]state.Key{key}, &receipt.Height)
 	require.NoError(t, err)
-	if value, err := n.verifyValue(values[0].Proof, key, receipt.Height); err != nil || !bytes.Equal(value, contract.Item{Owner: 2}.Encode()) {
+	if value, err := n.verifyValue(values[0].Proof, key, receipt.Height); err != nil || !bytes.Equal(value, market.Item{Owner: 2}.Encode()) {
 		t.Errorf("the past value is %x with error %v, expected an item of account 2", value, err)
 	}
 
@@ -82,7 +82,7 @@ func TestGatewayAnswersFromTheArchive(t *testing.T) {
 	if history := collectPages(t, ctx, ledger.ListTransactions, 2); len(history) != len(transactions)-2 {
 		t.Errorf("account 2 has %d transactions, expected %d", len(history), len(transactions)-2)
 	}
-	if all := collectEvents(t, ctx, ledger, "0", client.EventFilter{}, len(transactions)); all[0].Operation.Kind != protocol.CreateDrop {
+	if all := collectEvents(t, ctx, ledger, "0", client.EventFilter{}, len(transactions)); all[0].Operation.Kind != market.CreateDrop {
 		t.Errorf("the first event is %s, expected create_drop", all[0].Operation.Kind)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
@@ -51,7 +52,7 @@ func forgeUpdate(update *Update, turn uint64) {
 		return
 	}
 	if update.Outcome = (protocol.Outcome{}); receipt.Outcome.Reason == protocol.CodeNone {
-		update.Outcome.Reason = protocol.CodeSoldOut
+		update.Outcome.Reason = market.CodeSoldOut
 	}
 	switch turn % 4 {
 	case 0: // The receipt is genuine, and only the fields beside it are false.

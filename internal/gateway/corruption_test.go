@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
@@ -117,7 +118,7 @@ func TestCorruptRecordIsNotServedAsAPastValue(t *testing.T) {
 }
 
 func TestUndecodableStateValueStopsTheNode(t *testing.T) {
-	n, env := newNetwork(t, keyedAccountCount, state.Entry{Key: contract.MakeItemKey(9, 0), Leaf: state.Leaf{Value: []byte{1}}}), &corruptingEnv{}
+	n, env := newNetwork(t, keyedAccountCount, state.Entry{Key: market.MakeItemKey(9, 0), Leaf: state.Leaf{Value: []byte{1}}}), &corruptingEnv{}
 	g := n.addGateway(env.startGateway)
 	n.world.RunFor(time.Second)
 	ctx, server := n.startServer(g)

@@ -7,7 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/protocol"
 )
 
 const (
@@ -44,11 +44,11 @@ func parseCursor(cursor string, numbers ...*uint64) (err error) {
 }
 
 // parseLocation returns the location of an event cursor. An empty one is the end of defaultHeight.
-func parseLocation(cursor string, defaultHeight uint64) (events.Location, error) {
+func parseLocation(cursor string, defaultHeight uint64) (protocol.Location, error) {
 	if cursor == "" {
-		return events.MakeEndLocation(defaultHeight), nil
+		return protocol.MakeEndLocation(defaultHeight), nil
 	}
-	location, err := events.ParseCursor(cursor)
+	location, err := protocol.ParseCursor(cursor)
 	if err != nil {
 		return location, connect.NewError(connect.CodeInvalidArgument, err)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -26,7 +27,7 @@ const accountQuery = `{"queries": [{"account": 1}]}`
 
 // obtainEarlyReceipt has account repeat operation until a receipt precedes the commit of its block.
 // The simulated work delays decide which of the two is first.
-func (n *network) obtainEarlyReceipt(g *testGateway, account uint64, operation protocol.Operation) (receipt gateway.Update, transactionCount uint64) {
+func (n *network) obtainEarlyReceipt(g *testGateway, account uint64, operation market.Operation) (receipt gateway.Update, transactionCount uint64) {
 	const maxTransactionCount = 16
 	for ; g.GetStatus().Seal.Header.Height >= receipt.Height; transactionCount++ {
 		if transactionCount == maxTransactionCount {
@@ -53,7 +54,7 @@ func TestReadAfterAnEarlyReceiptWaitsForTheCommit(t *testing.T) {
 		const amount = 9
 		n := newNetwork(t, keyedAccountCount)
 		g := n.addGateway(gateway.Start)
-		receipt, transferCount := n.obtainEarlyReceipt(g, 1, protocol.Operation{Kind: protocol.Transfer, Amount: amount})
+		receipt, transferCount := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: amount})
 		readRecorder := startRequest(g, remintv1connect.LedgerServiceReadProcedure, accountQuery)
 		// A new process of the wallet knows no height, so it sends no min_height.
 		latestRecorder := startRequest(g, remintv1connect.LedgerServiceProveLatestProcedure, accountQuery)
@@ -79,7 +80,7 @@ func TestReadFailsWhileTheCommitOfAnEarlyReceiptIsOverdue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t, keyedAccountCount)
 		g := n.addGateway(gateway.Start)
-		receipt, _ := n.obtainEarlyReceipt(g, 1, protocol.Operation{Kind: protocol.Transfer, Amount: 1})
+		receipt, _ := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: 1})
 		for _, test := range []struct {
 			procedure, body string
 			expectedStatus  int
@@ -108,10 +109,10 @@ func TestDependentTransactionIsNotRefusedFromAStateBelowItsReceipt(t *testing.T)
 	// The simulated work delays decide whether the screening or the commit is first.
 	for account := range uint64(16) {
 		key := devkeys.DeriveAccountKey(protocol.Hash{}, account)
-		receipt, _ := n.obtainEarlyReceipt(g, account, protocol.Operation{Kind: protocol.CreateAccount, PublicKey: key.Public()})
+		receipt, _ := n.obtainEarlyReceipt(g, account, market.Operation{Kind: market.CreateAccount, PublicKey: key.Public()})
 		g.SpendCredits("client")
 		dependent := protocol.Transaction{
-			ChainID: n.committee.ChainID, Account: receipt.Outcome.Allocated, Operation: protocol.Operation{Kind: protocol.Transfer},
+			ChainID: n.committee.ChainID, Account: receipt.Outcome.Allocated, Payload: market.Operation{Kind: market.Transfer}.Encode(),
 			ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()),
 		}
 		switch refusal := n.submitAndWait(g, dependent.Sign(key))[0].Refusal; refusal {
@@ -132,7 +133,7 @@ func TestRestartedGatewayIsNotReadyBelowItsReceipt(t *testing.T) {
 		return from == lagging && to.Role != peer.Gateway || to == lagging && from.Role != peer.Gateway
 	}
 	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return !isCutOff(from, to) })
-	receipt, _ := n.obtainEarlyReceipt(g, 1, protocol.Operation{Kind: protocol.Transfer, Amount: 1})
+	receipt, _ := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: 1})
 
 	// The only source of the new process has a recent tip, but lacks the block of the receipt.
 	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {

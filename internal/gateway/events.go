@@ -5,7 +5,7 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/cache"
-	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -14,15 +14,15 @@ const chunkGenerationSize = 256
 
 // eventChunk is a decoded chunk, which the streams that follow the seal share. It is immutable.
 type eventChunk struct {
-	location events.Location
+	location protocol.Location
 	timeMs   uint64
-	events   []events.Event
+	events   []market.Event
 	// getProver hashes the chunk on first use.
 	getProver func() (*sealedChunk, error)
 }
 
 // loadEvents returns the chunk of location.
-func (s *service) loadEvents(location events.Location) (*eventChunk, error) {
+func (s *service) loadEvents(location protocol.Location) (*eventChunk, error) {
 	location.Index = 0
 	return cache.LoadValue(s.chunks, location, func() (*eventChunk, error) {
 		record, effects, err := s.gateway.replica.GetChunk(location.Height, location.ChunkIndex)
@@ -30,7 +30,7 @@ func (s *service) loadEvents(location events.Location) (*eventChunk, error) {
 			return nil, err
 		}
 		return &eventChunk{
-			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events.Append(nil, effects),
+			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: market.AppendEvents(nil, effects),
 			getProver: sync.OnceValues(func() (*sealedChunk, error) {
 				chunk := newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
 				return chunk, s.gateway.checkStoredChunk(chunk, location)
@@ -39,12 +39,12 @@ func (s *service) loadEvents(location events.Location) (*eventChunk, error) {
 	})
 }
 
-func (c *eventChunk) getLocation(event *events.Event) events.Location {
-	return events.Location{Height: c.location.Height, ChunkIndex: c.location.ChunkIndex, Index: event.Index}
+func (c *eventChunk) getLocation(event *market.Event) protocol.Location {
+	return protocol.Location{Height: c.location.Height, ChunkIndex: c.location.ChunkIndex, Index: event.Index}
 }
 
 // listEvents appends to messages the events of the chunk of location that isSelected accepts.
-func (s *service) listEvents(messages []*remintv1.Event, location events.Location, withReceipts bool, isSelected func(events.Location, *events.Event) bool) ([]*remintv1.Event, error) {
+func (s *service) listEvents(messages []*remintv1.Event, location protocol.Location, withReceipts bool, isSelected func(protocol.Location, *market.Event) bool) ([]*remintv1.Event, error) {
 	chunk, err := s.loadEvents(location)
 	if err != nil {
 		return nil, err
@@ -69,7 +69,7 @@ func (s *service) listEvents(messages []*remintv1.Event, location events.Locatio
 	return messages, nil
 }
 
-func (c *eventChunk) convertEvent(event *events.Event, update *Update) *remintv1.Event {
+func (c *eventChunk) convertEvent(event *market.Event, update *Update) *remintv1.Event {
 	id := event.Raw.ComputeID()
 	message := &remintv1.Event{
 		Cursor: c.getLocation(event).FormatCursor(), TransactionId: id[:], Transaction: event.Raw, Account: event.Account,
@@ -81,7 +81,7 @@ func (c *eventChunk) convertEvent(event *events.Event, update *Update) *remintv1
 	return message
 }
 
-func convertOperation(operation protocol.Operation) *remintv1.Operation {
+func convertOperation(operation market.Operation) *remintv1.Operation {
 	message := &remintv1.Operation{Op: operation.Kind.String(), Metadata: operation.Metadata}
 	fields := map[string]**uint64{
 		"to": &message.To, "amount": &message.Amount, "drop": &message.Drop, "serial": &message.Serial, "price": &message.Price,
@@ -89,7 +89,7 @@ func convertOperation(operation protocol.Operation) *remintv1.Operation {
 		"start_time_ms": &message.StartTimeMs, "creator": &message.Creator,
 	}
 	operation.VisitFields(func(name string, value *uint64) { *fields[name] = value })
-	if operation.Kind == protocol.CreateAccount || operation.Kind == protocol.RotateKey {
+	if operation.HasPublicKey() {
 		message.PublicKey = operation.PublicKey[:]
 	}
 	return message

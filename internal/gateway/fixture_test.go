@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -53,7 +54,7 @@ func newNetwork(t testing.TB, accountCount int, lastEntries ...state.Entry) *net
 	for index, key := range devkeys.DeriveAccountKeys(protocol.Hash{}, keyedAccountCount) {
 		accounts[index] = contract.Account{PublicKey: key, Balance: devkeys.AccountBalance}
 	}
-	n.stateConfig.Genesis = contract.MakeGenesis(accounts, true).EmitSections
+	n.stateConfig.Genesis = market.MakeGenesis(accounts, true).EmitSections
 	trie, err := state.BuildTrie(n.stateConfig.Genesis)
 	require.NoError(t, err)
 	if len(lastEntries) > 0 {
@@ -81,7 +82,7 @@ func (n *network) addGateway(start func(node.Env, gateway.Config) (*gateway.Gate
 	n.Helper()
 	g := &testGateway{posted: make(chan func(), 1024)}
 	g.node = n.world.AddNode(peer.ID{Role: peer.Gateway, Index: n.nextIndex}, func(env node.Env) (err error) {
-		g.Gateway, err = start(postingEnv{env, g.posted}, gateway.Config{Committee: n.committee, State: n.stateConfig})
+		g.Gateway, err = start(postingEnv{env, g.posted}, gateway.Config{Application: market.Application{}, Committee: n.committee, State: n.stateConfig})
 		return err
 	})
 	n.nextIndex++
@@ -96,16 +97,16 @@ func (n *network) waitUntil(description string, condition func() bool) {
 	}
 }
 
-func (n *network) signTransaction(account, nonce uint64, operation protocol.Operation) protocol.RawTransaction {
+func (n *network) signTransaction(account, nonce uint64, operation market.Operation) protocol.RawTransaction {
 	transaction := protocol.Transaction{
-		ChainID: n.committee.ChainID, Account: account, Nonce: nonce, Operation: operation, ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()),
+		ChainID: n.committee.ChainID, Account: account, Nonce: nonce, Payload: operation.Encode(), ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()),
 	}
 	return transaction.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, account))
 }
 
 // signTransfer moves amount from account to account 0.
 func (n *network) signTransfer(account, nonce, amount uint64) protocol.RawTransaction {
-	return n.signTransaction(account, nonce, protocol.Operation{Kind: protocol.Transfer, Amount: amount})
+	return n.signTransaction(account, nonce, market.Operation{Kind: market.Transfer, Amount: amount})
 }
 
 // startSubmission returns the updates by index, which fill up as they arrive.

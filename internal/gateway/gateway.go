@@ -10,8 +10,9 @@ import (
 	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/gateway/admission"
-	"github.com/remint/remint/internal/gateway/index"
 	"github.com/remint/remint/internal/gateway/routing"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
@@ -23,8 +24,9 @@ const readinessInterval = 200 * time.Millisecond
 
 // Config configures a gateway.
 type Config struct {
-	Committee *protocol.Committee
-	State     replica.StateConfig
+	Application contract.Declarer
+	Committee   *protocol.Committee
+	State       replica.StateConfig
 	// ClientBudget bounds the requests of each Handler. The zero value selects the largest default budget.
 	ClientBudget resources.ClientBudget
 	// ProcessEnv, which outlives the epoch, is required for EnterEpoch.
@@ -35,6 +37,8 @@ type Config struct {
 // Gateway is the state machine of a gateway. Its methods may be called only from the loop, unless
 // documented otherwise.
 type Gateway struct {
+	application contract.Declarer
+
 	env node.Env
 	// committee is that of epoch 0, and latest that of the current epoch.
 	committee *protocol.Committee
@@ -73,7 +77,7 @@ type Gateway struct {
 func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	env := cmp.Or(config.ProcessEnv, epochEnv)
 	g := &Gateway{
-		env: env, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(), clientBudget: config.ClientBudget,
+		env: env, application: config.Application, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(), clientBudget: config.ClientBudget,
 		router:  routing.NewRouter(epochEnv, config.Committee),
 		limiter: admission.NewLimiter(admission.MakeConfig(&config.Committee.Parameters), env.Random()),
 		monitor: admission.NewMonitor(epochEnv, config.Committee),
@@ -94,7 +98,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start replica: %w", err)
 	}
-	aging, err := contract.PlanAging(g.committee.AccountCount, g.committee.AgedEntryCount)
+	aging, err := market.PlanAging(g.committee.AccountCount, g.committee.AgedEntryCount)
 	if err != nil {
 		return nil, err
 	}

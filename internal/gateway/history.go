@@ -4,8 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/remint/remint/internal/events"
-	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
@@ -23,12 +22,12 @@ type proofFinder struct {
 	// isLocal makes a lookup return index.ErrRemote instead of reading the external archive.
 	isLocal bool
 	view    *index.View
-	chunks  map[events.Location]*sealedChunk
+	chunks  map[protocol.Location]*sealedChunk
 }
 
 func (f *proofFinder) openView() (err error) {
 	if f.view == nil {
-		f.chunks = map[events.Location]*sealedChunk{}
+		f.chunks = map[protocol.Location]*sealedChunk{}
 		if f.view, err = f.gateway.index.OpenView(f.height); err == nil {
 			f.view.IsLocal = f.isLocal
 		}
@@ -36,7 +35,7 @@ func (f *proofFinder) openView() (err error) {
 	return err
 }
 
-func (f *proofFinder) loadChunk(location events.Location) (*sealedChunk, error) {
+func (f *proofFinder) loadChunk(location protocol.Location) (*sealedChunk, error) {
 	location.Index = 0
 	if chunk := f.chunks[location]; chunk != nil {
 		return chunk, nil
@@ -69,11 +68,11 @@ func (f *proofFinder) findReceipt(id protocol.Hash, baseHeight uint64) (Update, 
 }
 
 // findTransaction is findReceipt, but returns the location and its checked chunk.
-func (f *proofFinder) findTransaction(id protocol.Hash, baseHeight uint64) (chunk *sealedChunk, location events.Location, err error) {
+func (f *proofFinder) findTransaction(id protocol.Hash, baseHeight uint64) (chunk *sealedChunk, location protocol.Location, err error) {
 	if err := f.openView(); err != nil {
 		return nil, location, err
 	}
-	found, err := f.view.FindTransaction(id, baseHeight, func(candidate events.Location) (_ bool, err error) {
+	found, err := f.view.FindTransaction(id, baseHeight, func(candidate protocol.Location) (_ bool, err error) {
 		location = candidate
 		chunk, err = f.loadChunk(location)
 		return err == nil && location.Index < len(chunk.checked.TransactionIDs) &&
@@ -129,9 +128,9 @@ func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, 
 	}
 	var chunk *sealedChunk
 	var writeIndex int
-	found, err := f.view.FindNextWrite(key, height, func(location events.Location) (found bool, err error) {
+	found, err := f.view.FindNextWrite(key, height, func(location protocol.Location) (found bool, err error) {
 		if chunk, err = f.loadChunk(location); err == nil {
-			writeIndex, found = events.SearchWrites(chunk.effects.Writes, key)
+			writeIndex, found = protocol.SearchWrites(chunk.effects.Writes, key)
 		}
 		// A later chunk of the same height also has the key, but not its value at height.
 		return found && chunk.effects.Writes[writeIndex].Old.Height <= height, err
@@ -154,7 +153,7 @@ func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, 
 
 // checkStoredChunk sets chunk.checked. It stops the node if the archived effects at location differ from
 // their sealed hashes. It is safe for concurrent use.
-func (g *Gateway) checkStoredChunk(chunk *sealedChunk, location events.Location) (err error) {
+func (g *Gateway) checkStoredChunk(chunk *sealedChunk, location protocol.Location) (err error) {
 	if chunk.checked, err = chunk.proof.Chunk.CheckEffects(chunk.effects); err != nil {
 		err = fmt.Errorf("store archive: corrupt record of chunk %d at height %d: %w", location.ChunkIndex, location.Height, err)
 		g.env.Fail(err)

@@ -10,8 +10,8 @@ import (
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/cache"
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/gateway/explorer"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/resources"
 )
 
@@ -30,7 +30,7 @@ type service struct {
 	quotas
 	slots workSlots
 	// The values of these caches load on first use.
-	chunks      *cache.Generational[events.Location, func() (*eventChunk, error)]
+	chunks      *cache.Generational[protocol.Location, func() (*eventChunk, error)]
 	chunkCounts *cache.Generational[uint64, func() (int, error)]
 	pipeline    pipelineMonitor
 }
@@ -42,7 +42,7 @@ func (g *Gateway) Handler() http.Handler {
 		gateway:     g,
 		quotas:      newQuotas(cmp.Or(g.clientBudget, resources.DivideMemory(resources.MaxDefaultClientBytes))),
 		slots:       newWorkSlots(),
-		chunks:      cache.NewGenerational[events.Location, func() (*eventChunk, error)](chunkGenerationSize),
+		chunks:      cache.NewGenerational[protocol.Location, func() (*eventChunk, error)](chunkGenerationSize),
 		chunkCounts: cache.NewGenerational[uint64, func() (int, error)](chunkGenerationSize),
 	}
 	// Proofs are hashes, which compression would spend CPU on without shrinking.

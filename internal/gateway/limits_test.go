@@ -9,6 +9,7 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/wire"
@@ -49,7 +50,7 @@ func TestUnpaidFloodSkipsScreeningAndSparesPayingTransactions(t *testing.T) {
 	g, executed, paying := n.addGateway(gateway.Start), n.signTransfer(1, 0, 1), n.signTransfer(2, 0, 1)
 	n.submitAndWait(g, executed)
 	// Only the prefilter reports this transaction as expired: the screening reports its signature.
-	unsigned := wire.Encode(&protocol.Transaction{ChainID: n.committee.ChainID, Operation: protocol.Operation{Kind: protocol.Transfer}, Signature: [64]byte{63: 0xff}})
+	unsigned := wire.Encode(&protocol.Transaction{ChainID: n.committee.ChainID, Payload: market.Operation{Kind: market.Transfer}.Encode(), Signature: [64]byte{63: 0xff}})
 	n.exhaustBudget(g, "127.0.0.1", []byte{1})
 	n.exhaustBudget(g, "127.0.0.1", []byte{1})
 	ctx, api := n.serveAPI(g)
@@ -73,7 +74,7 @@ func TestUnpaidFloodSkipsScreeningAndSparesPayingTransactions(t *testing.T) {
 }
 
 func (n *network) signUnfunded(nonce uint64) protocol.RawTransaction {
-	return n.signTransaction(1<<40, nonce, protocol.Operation{Kind: protocol.Transfer})
+	return n.signTransaction(1<<40, nonce, market.Operation{Kind: market.Transfer})
 }
 
 func TestEachPaidFeeOrdersOneUnfundedTransaction(t *testing.T) {

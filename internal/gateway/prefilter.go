@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -15,9 +16,9 @@ func (s *service) prefilter(ctx context.Context, client string, transactions []p
 	g := s.gateway
 	verdicts, finder := make([]verdict, len(transactions)), &proofFinder{gateway: g}
 	err = s.runWork(ctx, client, stateWork, func() error {
-		parsed := make([]protocol.CheckedTransaction, len(transactions))
+		parsed := make([]contract.DeclaredTransaction, len(transactions))
 		for index, raw := range transactions {
-			parsed[index] = protocol.ParseTransaction(g.committee.ChainID, raw)
+			parsed[index].ParseRaw(g.application, g.committee.ChainID, raw)
 		}
 		finder.height = g.checkAgainstState(parsed, verdicts)
 		return nil

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -134,7 +133,7 @@ func (g *Gateway) FindReceipt(id protocol.Hash) (Update, error) {
 }
 
 // findTransaction locates an executed transaction, with the errors of FindReceipt.
-func (g *Gateway) findTransaction(id protocol.Hash) (*sealedChunk, events.Location, error) {
+func (g *Gateway) findTransaction(id protocol.Hash) (*sealedChunk, protocol.Location, error) {
 	isReady := g.isReady.Load()
 	finder := proofFinder{gateway: g, height: g.getSealedHeight()}
 	chunk, location, err := finder.findTransaction(id, 0)

@@ -65,7 +65,7 @@ func (g *Gateway) startScreening() {
 
 // screenTransactions fills verdicts. It runs off the loop.
 func (g *Gateway) screenTransactions(transactions []protocol.RawTransaction, verdicts []verdict) {
-	finder := proofFinder{gateway: g, height: g.checkAgainstState(protocol.CheckTransactions(g.committee.ChainID, transactions), verdicts)}
+	finder := proofFinder{gateway: g, height: g.checkAgainstState(contract.CheckTransactions(g.application, g.committee.ChainID, transactions), verdicts)}
 	for index := range verdicts {
 		if v := &verdicts[index]; v.isNonceUsed {
 			v.answer = finder.findFirstAnswer(v.id)
@@ -75,7 +75,7 @@ func (g *Gateway) screenTransactions(transactions []protocol.RawTransaction, ver
 
 // checkAgainstState fills verdicts from the sealed state, and sets their answers only if a snapshot
 // makes it unreadable. It returns the height of that state, and is safe for concurrent use.
-func (g *Gateway) checkAgainstState(checked []protocol.CheckedTransaction, verdicts []verdict) (height uint64) {
+func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verdicts []verdict) (height uint64) {
 	keys := make([]state.Key, 0, contract.AdmissionKeyCount*len(checked))
 	for index := range checked {
 		if checked[index].Code == protocol.CodeNone {

@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/credit"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -34,11 +35,11 @@ func TestSkipsThroughAGatewayAreBounded(t *testing.T) {
 			transaction.ExpiryMs = sealedTimeMs
 		},
 		"emptied balance": func(transaction *protocol.Transaction, _, _ uint64) {
-			transaction.Operation.Amount = devkeys.AccountBalance - 1
+			transaction.Payload = market.Operation{Kind: market.Transfer, Amount: devkeys.AccountBalance - 1}.Encode()
 		},
 		"rotated key": func(transaction *protocol.Transaction, index, _ uint64) {
 			if index == 0 {
-				transaction.Operation = protocol.Operation{Kind: protocol.RotateKey, PublicKey: otherKey}
+				transaction.Payload = market.Operation{Kind: market.RotateKey, PublicKey: otherKey}.Encode()
 			}
 		},
 	} {
@@ -50,7 +51,7 @@ func TestSkipsThroughAGatewayAreBounded(t *testing.T) {
 				for index := range uint64(requestSize) {
 					transaction := protocol.Transaction{
 						ChainID: n.committee.ChainID, Account: account, Nonce: index, ExpiryMs: math.MaxUint64,
-						Operation: protocol.Operation{Kind: protocol.Transfer, Amount: index},
+						Payload: market.Operation{Kind: market.Transfer, Amount: index}.Encode(),
 					}
 					alter(&transaction, index, g.GetStatus().Seal.Header.TimeMs)
 					transactions[index] = transaction.Sign(key)

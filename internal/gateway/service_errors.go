@@ -7,7 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/segments"
 )

@@ -10,8 +10,9 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/cache"
-	"github.com/remint/remint/internal/events"
-	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
+	"github.com/remint/remint/internal/protocol"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 func (s *service) ListTransactions(ctx context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
 	message := request.Msg
-	newest, cursorErr := parseLocation(message.Page.GetCursor(), events.MaxHeight)
+	newest, cursorErr := parseLocation(message.Page.GetCursor(), protocol.MaxLocationHeight)
 	limit, limitErr := getPageLimit(message.Page)
 	if err := cmp.Or(cursorErr, limitErr); err != nil {
 		return nil, err
@@ -30,14 +31,14 @@ func (s *service) ListTransactions(ctx context.Context, request *connect.Request
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
 		response := &remintv1.ListTransactionsResponse{IndexedHeight: lists.Height}
 		locations, err := lists.ListHistory(message.Account, newest, limit+1)
-		locations, response.NextCursor = splitPage(locations, limit, events.Location.FormatCursor)
+		locations, response.NextCursor = splitPage(locations, limit, protocol.Location.FormatCursor)
 		// The page ends above the heights that could not be searched, and the next page reports them.
 		if err != nil && len(locations) > 0 {
-			response.NextCursor, err = events.UnpackLocation(locations[len(locations)-1].Pack()-1).FormatCursor(), nil
+			response.NextCursor, err = protocol.UnpackLocation(locations[len(locations)-1].Pack()-1).FormatCursor(), nil
 		}
 		for _, expected := range locations {
 			if err == nil {
-				response.Events, err = s.listEvents(response.Events, expected, message.WithReceipts, func(location events.Location, event *events.Event) bool {
+				response.Events, err = s.listEvents(response.Events, expected, message.WithReceipts, func(location protocol.Location, event *market.Event) bool {
 					return location == expected && event.MatchesFilter(&message.Account, nil)
 				})
 			}
@@ -56,7 +57,7 @@ func (s *service) GetTransaction(ctx context.Context, request *connect.Request[r
 		if err != nil {
 			return nil, err
 		}
-		messages, err := s.listEvents(nil, expected, true, func(location events.Location, _ *events.Event) bool { return location == expected })
+		messages, err := s.listEvents(nil, expected, true, func(location protocol.Location, _ *market.Event) bool { return location == expected })
 		if err != nil {
 			return nil, err
 		}
@@ -104,31 +105,31 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 }
 
 // getNextChunk returns the first chunk that may hold an event after cursor.
-func getNextChunk(cursor events.Location) events.Location {
+func getNextChunk(cursor protocol.Location) protocol.Location {
 	switch {
-	case cursor.Index < events.MaxIndex:
+	case cursor.Index < protocol.MaxLocationIndex:
 		return cursor
-	case cursor.ChunkIndex < events.MaxIndex:
-		return events.Location{Height: cursor.Height, ChunkIndex: cursor.ChunkIndex + 1}
+	case cursor.ChunkIndex < protocol.MaxLocationIndex:
+		return protocol.Location{Height: cursor.Height, ChunkIndex: cursor.ChunkIndex + 1}
 	}
-	return events.Location{Height: cursor.Height + 1}
+	return protocol.Location{Height: cursor.Height + 1}
 }
 
 // readEvents returns the events after cursor that request selects, from one sealed height, and the
 // cursor up to which it has read.
-func (s *service) readEvents(request *remintv1.StreamEventsRequest, cursor events.Location) (messages []*remintv1.Event, _ events.Location, err error) {
+func (s *service) readEvents(request *remintv1.StreamEventsRequest, cursor protocol.Location) (messages []*remintv1.Event, _ protocol.Location, err error) {
 	next := getNextChunk(cursor)
 	chunkCount, err := s.countChunks(next.Height)
-	isSelected := func(location events.Location, event *events.Event) bool {
+	isSelected := func(location protocol.Location, event *market.Event) bool {
 		return cursor.IsBefore(location) && event.MatchesFilter(request.Account, request.Drop)
 	}
 	for firstIndex := next.ChunkIndex; err == nil && next.ChunkIndex < chunkCount; next.ChunkIndex++ {
 		if len(messages) >= maxResponseEvents || next.ChunkIndex-firstIndex == maxResponseChunks {
-			return messages, events.Location{Height: next.Height, ChunkIndex: next.ChunkIndex - 1, Index: events.MaxIndex}, nil
+			return messages, protocol.Location{Height: next.Height, ChunkIndex: next.ChunkIndex - 1, Index: protocol.MaxLocationIndex}, nil
 		}
 		messages, err = s.listEvents(messages, next, request.WithReceipts, isSelected)
 	}
-	return messages, events.MakeEndLocation(next.Height), err
+	return messages, protocol.MakeEndLocation(next.Height), err
 }
 
 // countChunks returns the number of chunks of a sealed height.

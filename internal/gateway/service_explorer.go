@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/events"
-	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -75,7 +75,7 @@ func (s *service) GetHeight(ctx context.Context, request *connect.Request[remint
 }
 
 func (s *service) ListChunkEvents(ctx context.Context, request *connect.Request[remintv1.ListChunkEventsRequest]) (*connect.Response[remintv1.ListChunkEventsResponse], error) {
-	location := events.Location{Height: request.Msg.Height, ChunkIndex: int(request.Msg.ChunkIndex)}
+	location := protocol.Location{Height: request.Msg.Height, ChunkIndex: int(request.Msg.ChunkIndex)}
 	return answerFromArchive(ctx, s, request, location.Height, func() (*remintv1.ListChunkEventsResponse, error) {
 		head, err := s.gateway.getSealedHead(location.Height)
 		if err != nil {
@@ -84,7 +84,7 @@ func (s *service) ListChunkEvents(ctx context.Context, request *connect.Request[
 		if chunkCount := len(head.Record.Approved.Result.Chunks); location.ChunkIndex >= chunkCount {
 			return nil, fmt.Errorf("%w: chunk_index=%d, but height %d has %d chunks", ErrNotFound, location.ChunkIndex, location.Height, chunkCount)
 		}
-		messages, err := s.listEvents(nil, location, false, func(events.Location, *events.Event) bool { return true })
+		messages, err := s.listEvents(nil, location, false, func(protocol.Location, *market.Event) bool { return true })
 		return &remintv1.ListChunkEventsResponse{Events: messages}, err
 	})
 }

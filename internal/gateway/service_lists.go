@@ -9,9 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/events"
-	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/state"
 )
 
@@ -56,7 +55,7 @@ func answerList[T any](ctx context.Context, s *service, request connect.AnyReque
 
 func (s *service) ListItems(ctx context.Context, request *connect.Request[remintv1.ListItemsRequest]) (*connect.Response[remintv1.ListItemsResponse], error) {
 	account := request.Msg.Account
-	var first events.ItemID
+	var first market.ItemID
 	limit, err := parsePage(request.Msg.Page, &first.Drop, &first.Serial)
 	if err != nil {
 		return nil, err
@@ -70,8 +69,8 @@ func (s *service) ListItems(ctx context.Context, request *connect.Request[remint
 			return nil, err
 		}
 		response := &remintv1.ListItemsResponse{IndexedHeight: lists.Height}
-		owned, response.NextCursor = splitPage(owned, limit, func(item events.ItemID) string { return formatCursor(item.Drop, item.Serial) })
-		response.Height, response.Items, err = s.gateway.readItemRows(owned, request.Msg.WithProofs, func(_ int, item contract.Item) bool { return item.Owner == account })
+		owned, response.NextCursor = splitPage(owned, limit, func(item market.ItemID) string { return formatCursor(item.Drop, item.Serial) })
+		response.Height, response.Items, err = s.gateway.readItemRows(owned, request.Msg.WithProofs, func(_ int, item market.Item) bool { return item.Owner == account })
 		return response, err
 	})
 }
@@ -89,11 +88,11 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 		}
 		response := &remintv1.ListListingsResponse{IndexedHeight: lists.Height}
 		listings, response.NextCursor = splitPage(listings, limit, func(listing index.Listing) string { return formatCursor(listing.Price, listing.Serial) })
-		items := make([]events.ItemID, len(listings))
+		items := make([]market.ItemID, len(listings))
 		for offset, listing := range listings {
-			items[offset] = events.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
+			items[offset] = market.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
 		}
-		response.Height, response.Items, err = s.gateway.readItemRows(items, request.Msg.WithProofs, func(offset int, item contract.Item) bool {
+		response.Height, response.Items, err = s.gateway.readItemRows(items, request.Msg.WithProofs, func(offset int, item market.Item) bool {
 			return item.Listed && item.Price == listings[offset].Price
 		})
 		return response, err
@@ -114,22 +113,22 @@ func (s *service) ListDrops(ctx context.Context, request *connect.Request[remint
 	})
 }
 
-func makeItemKeys(items []events.ItemID) []state.Key {
+func makeItemKeys(items []market.ItemID) []state.Key {
 	keys := make([]state.Key, len(items))
 	for offset, item := range items {
-		keys[offset] = contract.MakeItemKey(item.Drop, item.Serial)
+		keys[offset] = market.MakeItemKey(item.Drop, item.Serial)
 	}
 	return keys
 }
 
 // removeGenesisItem removes from items the one that a development genesis gives account, unless account
 // owns it in the sealed state.
-func (g *Gateway) removeGenesisItem(account uint64, items []events.ItemID) ([]events.ItemID, error) {
-	offset := slices.Index(items, events.ItemID{Serial: account})
+func (g *Gateway) removeGenesisItem(account uint64, items []market.ItemID) ([]market.ItemID, error) {
+	offset := slices.Index(items, market.ItemID{Serial: account})
 	if offset < 0 {
 		return items, nil
 	}
-	_, rows, err := g.readItemRows(items[offset:offset+1], false, func(_ int, item contract.Item) bool { return item.Owner == account })
+	_, rows, err := g.readItemRows(items[offset:offset+1], false, func(_ int, item market.Item) bool { return item.Owner == account })
 	if len(rows) == 0 {
 		items = slices.Delete(items, offset, offset+1)
 	}
@@ -138,11 +137,11 @@ func (g *Gateway) removeGenesisItem(account uint64, items []events.ItemID) ([]ev
 
 // readItemRows returns the items that isCurrent accepts at the latest sealed height, which it also
 // returns. A lagging index can therefore omit a row, but cannot return an outdated one.
-func (g *Gateway) readItemRows(items []events.ItemID, withProofs bool, isCurrent func(offset int, item contract.Item) bool) (height uint64, rows []*remintv1.ItemRow, err error) {
+func (g *Gateway) readItemRows(items []market.ItemID, withProofs bool, isCurrent func(offset int, item market.Item) bool) (height uint64, rows []*remintv1.ItemRow, err error) {
 	keys := makeItemKeys(items)
 	height, values, err := g.ReadValues(keys, nil)
 	for offset, value := range values {
-		item, decodeErr := contract.DecodeItem(value.Value)
+		item, decodeErr := market.DecodeItem(value.Value)
 		if decodeErr != nil && len(value.Value) > 0 {
 			return 0, nil, g.reportInvalidRecord(keys[offset], decodeErr)
 		}

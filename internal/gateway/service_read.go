@@ -8,6 +8,7 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
 )
@@ -87,9 +88,9 @@ func appendKeys(keys []state.Key, query *remintv1.Query) []state.Key {
 	case *remintv1.Query_Account:
 		return append(keys, contract.MakeAccountKey(target.Account))
 	case *remintv1.Query_Item:
-		return append(keys, contract.MakeItemKey(target.Item.GetDrop(), target.Item.GetSerial()))
+		return append(keys, market.MakeItemKey(target.Item.GetDrop(), target.Item.GetSerial()))
 	case *remintv1.Query_Drop:
-		return append(keys, contract.MakeDropKey(target.Drop), contract.MakeMintedKey(target.Drop))
+		return append(keys, market.MakeDropKey(target.Drop), market.MakeMintedKey(target.Drop))
 	case *remintv1.Query_Nonce:
 		if target.Nonce.GetIncludeExpiring() {
 			return contract.AppendNonceKeys(keys, target.Nonce.GetAccount(), target.Nonce.GetNonce())
@@ -123,7 +124,7 @@ func makeAnswer(query *remintv1.Query, values []ProvenValue) (*remintv1.Answer, 
 		answer.Value = &remintv1.Answer_Account{Account: &remintv1.Account{Balance: account.Balance, PublicKey: account.PublicKey[:]}}
 		return answer, err
 	case *remintv1.Query_Item:
-		item, err := contract.DecodeItem(value)
+		item, err := market.DecodeItem(value)
 		converted := &remintv1.Item{Owner: item.Owner}
 		if item.Listed {
 			converted.Price = &item.Price
@@ -131,7 +132,7 @@ func makeAnswer(query *remintv1.Query, values []ProvenValue) (*remintv1.Answer, 
 		answer.Value = &remintv1.Answer_Item{Item: converted}
 		return answer, err
 	default:
-		drop, dropErr := contract.DecodeDrop(value)
+		drop, dropErr := market.DecodeDrop(value)
 		minted, mintedErr := contract.DecodeCounter(values[1].Value)
 		answer.Value = &remintv1.Answer_Drop{Drop: &remintv1.Drop{
 			Creator: drop.Creator, Supply: drop.Supply, Minted: minted, Price: drop.Price, Limit: drop.Limit,

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -129,7 +130,7 @@ func convertUpdates(updates []Update) *remintv1.SubmitResponse {
 
 func convertOutcome(update *Update) *remintv1.SealedOutcome {
 	return &remintv1.SealedOutcome{
-		Receipt: update.Receipt, Status: string(update.Outcome.Reason.Status()), Code: update.Outcome.Reason.String(),
+		Receipt: update.Receipt, Status: string(update.Outcome.Reason.Status()), Code: market.GetCodeName(update.Outcome.Reason),
 		Height: update.Height, Allocated: update.Outcome.Allocated,
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
 )
@@ -24,7 +25,7 @@ import (
 func (n *network) runMarket(g *testGateway) (transactions []protocol.RawTransaction) {
 	type action struct {
 		account   uint64
-		operation protocol.Operation
+		operation market.Operation
 	}
 	for _, step := range [][]action{
 		{{1, client.CreateDrop(7, client.DropTerms{Supply: 5, Price: 10})}},
@@ -150,7 +151,7 @@ func TestEventsResumeFromEveryCursor(t *testing.T) {
 			t.Errorf("event %s follows cursor %s, expected %s", next.Cursor, all[index].Cursor, all[index+1].Cursor)
 		}
 	}
-	if event := collectEvents(t, ctx, ledger, "0", client.EventFilter{Drop: new(uint64(0))}, 1)[0]; event.Operation.Kind != protocol.TransferItem {
+	if event := collectEvents(t, ctx, ledger, "0", client.EventFilter{Drop: new(uint64(0))}, 1)[0]; event.Operation.Kind != market.TransferItem {
 		t.Errorf("the first event of drop 0 is %s, expected transfer_item", event.Operation.Kind)
 	}
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -22,7 +23,7 @@ func TestResubmissionReturnsFirstReceipt(t *testing.T) {
 	valid, failing := n.signTransfer(1, 0, 5), n.signTransfer(2, 0, devkeys.AccountBalance)
 	first := n.submitAndWait(g, valid, failing, valid)
 	n.requireReceipt(first[0], valid, protocol.CodeNone)
-	n.requireReceipt(first[1], failing, protocol.CodeInsufficientFunds)
+	n.requireReceipt(first[1], failing, market.CodeInsufficientFunds)
 	n.requireReceipt(first[2], valid, protocol.CodeNone)
 
 	requireSameReceipts := func(g *testGateway) {
@@ -73,9 +74,9 @@ func TestUnexecutableTransactionsAreRefused(t *testing.T) {
 	n.submitAndWait(g, n.signTransfer(1, 0, 1))
 	forged := n.signTransfer(1, 1, 1)
 	forged[len(forged)-40] ^= 1
-	key, operation := devkeys.DeriveAccountKey(protocol.Hash{}, 1), protocol.Operation{Kind: protocol.Transfer}
-	expired := protocol.Transaction{ChainID: n.committee.ChainID, Account: 1, Nonce: 1, ExpiryMs: 1, Operation: operation}
-	foreign := protocol.Transaction{Account: 1, Nonce: 1, ExpiryMs: 1 << 60, Operation: operation}
+	key, operation := devkeys.DeriveAccountKey(protocol.Hash{}, 1), market.Operation{Kind: market.Transfer}
+	expired := protocol.Transaction{ChainID: n.committee.ChainID, Account: 1, Nonce: 1, ExpiryMs: 1, Payload: operation.Encode()}
+	foreign := protocol.Transaction{Account: 1, Nonce: 1, ExpiryMs: 1 << 60, Payload: operation.Encode()}
 	unknown := n.signTransfer(keyedAccountCount, 0, 1)
 
 	updates := n.submitAndWait(g, nil, make([]byte, 1<<20), forged, foreign.Sign(key), expired.Sign(key), n.signTransfer(1, 0, 2), unknown)
@@ -93,7 +94,7 @@ func TestCongestedTransactionsAreRetried(t *testing.T) {
 	g := n.addGateway(gateway.Start)
 	var transactions []protocol.RawTransaction
 	for nonce := range uint64(3 * n.committee.Parameters.CongestionLimit) {
-		transactions = append(transactions, n.signTransaction(1, nonce, protocol.Operation{Kind: protocol.TransferItem, Serial: 1, To: 1}))
+		transactions = append(transactions, n.signTransaction(1, nonce, market.Operation{Kind: market.TransferItem, Serial: 1, To: 1}))
 	}
 	heights := map[uint64]bool{}
 	for index, update := range n.submitAndWait(g, transactions...) {

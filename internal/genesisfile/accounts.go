@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -26,7 +27,7 @@ const (
 )
 
 // makeDerivingReader returns the reader of the accounts of a development genesis.
-func makeDerivingReader(genesis *protocol.Genesis) contract.AccountReader {
+func makeDerivingReader(genesis *protocol.Genesis) market.AccountReader {
 	return func(first uint64, accounts []contract.Account) error {
 		for index := range accounts {
 			key := devkeys.DeriveAccountKey(genesis.DevelopmentSeed, first+uint64(index))
@@ -48,7 +49,7 @@ func DeriveAccounts(genesis *protocol.Genesis) []contract.Account {
 
 // WriteAccounts writes the accounts file at path.
 func WriteAccounts(path string, accounts []contract.Account) error {
-	return streamAccounts(path, uint64(len(accounts)), contract.MakeGenesis(accounts, false).ReadAccounts)
+	return streamAccounts(path, uint64(len(accounts)), market.MakeGenesis(accounts, false).ReadAccounts)
 }
 
 // WriteDerivedAccounts is WriteAccounts of DeriveAccounts, in bounded memory.
@@ -56,7 +57,7 @@ func WriteDerivedAccounts(path string, genesis *protocol.Genesis) error {
 	return streamAccounts(path, genesis.AccountCount, makeDerivingReader(genesis))
 }
 
-func streamAccounts(path string, accountCount uint64, read contract.AccountReader) error {
+func streamAccounts(path string, accountCount uint64, read market.AccountReader) error {
 	emitGroups := func(_ context.Context, emit func(uint64) bool) error {
 		for first := uint64(0); first < accountCount && emit(first); {
 			first += groupAccounts
@@ -94,7 +95,7 @@ func ReadAccounts(path string) ([]contract.Account, error) {
 }
 
 // openAccounts checks the header and the length of the accounts file at path.
-func openAccounts(path string) (accountCount uint64, read contract.AccountReader, err error) {
+func openAccounts(path string) (accountCount uint64, read market.AccountReader, err error) {
 	information, err := os.Stat(path)
 	if err != nil {
 		return 0, nil, fmt.Errorf("read accounts: %w", err)

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
@@ -41,7 +41,7 @@ var ErrNoAccountsFile = errors.New("no path is set")
 // used. With an empty path, it derives the accounts of a development network.
 func MakeSource(path string, genesis *protocol.Genesis) state.Source {
 	return func(emit func(state.Section) bool) (err error) {
-		content := contract.Genesis{AccountCount: genesis.AccountCount, ReadAccounts: makeDerivingReader(genesis), IsDevelopment: genesis.Development}
+		content := market.Genesis{AccountCount: genesis.AccountCount, ReadAccounts: makeDerivingReader(genesis), IsDevelopment: genesis.Development}
 		if path != "" {
 			content.AccountCount, content.ReadAccounts, err = openAccounts(path)
 		} else if !genesis.Development {
@@ -50,7 +50,7 @@ func MakeSource(path string, genesis *protocol.Genesis) state.Source {
 		if err != nil {
 			return err
 		}
-		if content.Aging, err = contract.PlanAging(genesis.AccountCount, genesis.AgedEntryCount); err != nil {
+		if content.Aging, err = market.PlanAging(genesis.AccountCount, genesis.AgedEntryCount); err != nil {
 			return err
 		}
 		return content.EmitSections(emit)

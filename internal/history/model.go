@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/market"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 type Genesis struct {
 	AccountCount, RulesVersion, Fee, TimeMs uint64
 	// Aging lists the old items of an aged ledger. It is data, and has none of the contract's rules.
-	Aging contract.Aging
+	Aging market.Aging
 }
 
 type (

@@ -14,6 +14,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -204,9 +205,9 @@ func (g *gateway) ProveLatest(_ context.Context, request *connect.Request[remint
 func listKeys(query *remintv1.Query) []state.Key {
 	switch target := query.GetTarget().(type) {
 	case *remintv1.Query_Item:
-		return []state.Key{contract.MakeItemKey(target.Item.Drop, target.Item.Serial)}
+		return []state.Key{market.MakeItemKey(target.Item.Drop, target.Item.Serial)}
 	case *remintv1.Query_Drop:
-		return []state.Key{contract.MakeDropKey(target.Drop), contract.MakeMintedKey(target.Drop)}
+		return []state.Key{market.MakeDropKey(target.Drop), market.MakeMintedKey(target.Drop)}
 	case *remintv1.Query_Nonce:
 		return contract.AppendNonceKeys(nil, target.Nonce.Account, target.Nonce.Nonce)
 	}

@@ -9,10 +9,9 @@ import (
 	"time"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica/chaintest"
 	"github.com/remint/remint/internal/simulation"
@@ -51,7 +50,7 @@ func NewWithClockOffset(offset time.Duration) *Ledger {
 	var err error
 	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{}), func(genesis *protocol.Genesis) {
 		genesis.AccountCount, genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = AccountCount, 1, protocol.MaxBatchTransactions
-		l.trie, err = contract.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true)
+		l.trie, err = market.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true)
 		panicOnError(err)
 		genesis.StateRoot = l.trie.Root()
 	})
@@ -59,7 +58,7 @@ func NewWithClockOffset(offset time.Duration) *Ledger {
 	l.GenesisFile, err = json.Marshal(&l.chain.Committee.Genesis)
 	panicOnError(err)
 	l.getGenesisState = sync.OnceValue(func() *state.Trie {
-		trie, err := contract.BuildGenesisState(genesisfile.DeriveAccounts(&l.chain.Committee.Genesis), true)
+		trie, err := market.BuildGenesisState(genesisfile.DeriveAccounts(&l.chain.Committee.Genesis), true)
 		panicOnError(err)
 		return trie
 	})
@@ -100,7 +99,7 @@ func (l *Ledger) Seal(transactions ...protocol.RawTransaction) (receipts [][]byt
 		block.Payload.Batches = append(block.Payload.Batches, batches[len(batches)-1].Header)
 	}
 	block.Header.PayloadHash = block.Payload.ComputeHash()
-	executed := execution.ExecuteBlock(l.chain.Committee, l.trie, &parent, &block, nil, batches).Executed
+	executed := execution.ExecuteBlock(market.Application{}, l.chain.Committee, l.trie, &parent, &block, nil, batches).Executed
 	result := &executed.Result
 	l.seal = protocol.Seal{Header: result.Header, Signature: l.chain.SignByThreshold(l.chain.Committee.MakeSealStatement(result.Header.ComputeID()))}
 	record := protocol.SealRecord{Approved: protocol.ApprovedResult{Result: *result}, Signature: l.seal.Signature}
@@ -116,7 +115,7 @@ func (l *Ledger) Seal(transactions ...protocol.RawTransaction) (receipts [][]byt
 			if l.copyCounts[id]++; outcome.Reason.Status() != protocol.StatusSkipped {
 				l.executed[id] = receipt
 				l.events = append(l.events, &remintv1.Event{
-					Cursor: events.Location{Height: block.Header.Height, ChunkIndex: chunkIndex, Index: index}.FormatCursor(), TransactionId: id[:],
+					Cursor: protocol.Location{Height: block.Header.Height, ChunkIndex: chunkIndex, Index: index}.FormatCursor(), TransactionId: id[:],
 					Transaction: transactions[len(receipts)-1], Outcome: &remintv1.SealedOutcome{Receipt: receipt, Height: block.Header.Height},
 				})
 			}

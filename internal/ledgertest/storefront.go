@@ -10,8 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -38,8 +37,8 @@ func (g *gateway) ListItems(_ context.Context, request *connect.Request[remintv1
 	seal, trie := g.getState()
 	response := &remintv1.ListItemsResponse{Height: seal.Header.Height, IndexedHeight: seal.Header.Height}
 	for serial := range uint64(AccountCount) {
-		key := contract.MakeItemKey(0, serial)
-		if item, err := contract.DecodeItem(trie.Get(key).Value); err == nil && item.Owner == request.Msg.Account {
+		key := market.MakeItemKey(0, serial)
+		if item, err := market.DecodeItem(trie.Get(key).Value); err == nil && item.Owner == request.Msg.Account {
 			proof := protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})}
 			response.Items = append(response.Items, &remintv1.ItemRow{Serial: serial, Proof: wire.Encode(&proof)})
 		}
@@ -74,15 +73,15 @@ func (g *gateway) GetTransaction(_ context.Context, request *connect.Request[rem
 }
 
 func (g *gateway) StreamEvents(_ context.Context, request *connect.Request[remintv1.StreamEventsRequest], stream *connect.ServerStream[remintv1.StreamEventsResponse]) error {
-	cursor, err := events.ParseCursor(request.Msg.Cursor)
+	cursor, err := protocol.ParseCursor(request.Msg.Cursor)
 	for ; err == nil; time.Sleep(keepAliveInterval) {
 		response := &remintv1.StreamEventsResponse{Progress: g.getProgress()}
 		for _, event := range g.listEvents(request.Msg.Account) {
-			if location, _ := events.ParseCursor(event.Cursor); cursor.IsBefore(location) {
+			if location, _ := protocol.ParseCursor(event.Cursor); cursor.IsBefore(location) {
 				response.Events, cursor = append(response.Events, event), location
 			}
 		}
-		if end := events.MakeEndLocation(response.Progress.Height); cursor.IsBefore(end) {
+		if end := protocol.MakeEndLocation(response.Progress.Height); cursor.IsBefore(end) {
 			cursor = end
 		}
 		if response.Cursor = cursor.FormatCursor(); g.faults.OmitsProgress {

@@ -26,7 +26,7 @@ type generator struct {
 	firstDrop, firstAccount uint64
 	random                  *rand.Rand
 	players, hotKeys        *rand.Zipf
-	market                  market
+	market                  marketState
 	// maxDropPrice is client.AnyPrice under rules version 1.
 	maxDropPrice uint64
 	// index and dueTime are those of the current transaction, in the schedule of all shards.

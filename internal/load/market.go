@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/market"
 )
 
 const (
@@ -13,14 +13,14 @@ const (
 	itemPrice       = 20
 )
 
-// market tracks the expected state of the genesis items in circulation, so that most trades succeed.
+// marketState tracks the expected state of the genesis items in circulation, so that most trades succeed.
 // An item enters only when no other is ready, so rate times dependencyDelay bounds the queue.
-type market struct {
+type marketState struct {
 	// queue is sorted by readyTime.
 	queue      []marketItem
 	addedCount uint64
 	// aging has the old items of an aged ledger. Each leaves the circulation when it is no longer listed.
-	aging contract.Aging
+	aging market.Aging
 }
 
 type marketItem struct {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/devkeys"
-	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/market"
 )
 
 // The statuses of a request without a verified answer.
@@ -51,9 +51,9 @@ func signEvent(ledger *client.Client, e *event, sendTime time.Time) (*client.Tra
 	key := devkeys.DeriveAccountKey(genesis.DevelopmentSeed, keyIndex)
 	if operation := &e.operation; !e.hasPublicKey {
 		switch operation.Kind {
-		case protocol.CreateAccount:
+		case market.CreateAccount:
 			operation.PublicKey = devkeys.DeriveAccountKey(genesis.DevelopmentSeed, createdKeyIndex).Public()
-		case protocol.RotateKey:
+		case market.RotateKey:
 			operation.PublicKey = key.Public()
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -73,7 +73,7 @@ func prepareSchedule(ctx context.Context, config *Config) (schedule, error) {
 		config.Seed = uint64(cmp.Or(config.StartTime, time.Now()).UnixNano())
 	}
 	g := newGenerator(config, genesis.AccountCount)
-	if g.market.aging, err = contract.PlanAging(genesis.AccountCount, genesis.AgedEntryCount); err != nil {
+	if g.market.aging, err = market.PlanAging(genesis.AccountCount, genesis.AgedEntryCount); err != nil {
 		return nil, err
 	}
 	if rules == protocol.Rules1 {

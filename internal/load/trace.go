@@ -13,7 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/remint/remint/internal/fileio"
-	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/market"
 )
 
 const (
@@ -122,11 +122,11 @@ func (p *lineParser) parseDueTime() time.Duration {
 func (p *lineParser) parseTransaction(name string, parsed *event) {
 	operation := &parsed.operation
 	var err error
-	if operation.Kind, err = protocol.ParseOperationKind(name); err != nil {
+	if operation.Kind, err = market.ParseOperationKind(name); err != nil {
 		p.err = cmp.Or(p.err, fmt.Errorf(`field "op": %w, or %s, %s or %s`, err, getAccount, getItem, getDrop))
 	}
 	p.parseInteger("account", &parsed.account)
-	if operation.Kind == protocol.BuyDrop {
+	if operation.Kind == market.BuyDrop {
 		operation.HasCreator = p.hasField("creator")
 		operation.HasMaxPrice = operation.HasCreator || p.hasField("max_price")
 	}
@@ -140,8 +140,8 @@ func (p *lineParser) parseTransaction(name string, parsed *event) {
 		p.reject("public_key", "64 hexadecimal digits")
 	}
 	if p.hasField("metadata") {
-		if operation.Metadata = []byte(p.parseString("metadata")); len(operation.Metadata) > protocol.MaxMetadataBytes {
-			p.reject("metadata", fmt.Sprintf("at most %d bytes", protocol.MaxMetadataBytes))
+		if operation.Metadata = []byte(p.parseString("metadata")); len(operation.Metadata) > market.MaxMetadataBytes {
+			p.reject("metadata", fmt.Sprintf("at most %d bytes", market.MaxMetadataBytes))
 		}
 	}
 	if p.hasField("copies") {

@@ -4,8 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/market"
 )
 
 func generateSchedule(config Config) (*generator, []event) {
@@ -42,14 +41,14 @@ func TestShardsShareOneSteppedSchedule(t *testing.T) {
 
 func TestAgedLedgerListsEachOldItemOnce(t *testing.T) {
 	g := newGenerator(&Config{Workload: "market", Seed: 1, Rate: 1000, Duration: 20 * time.Second}, 1000)
-	g.market.aging, _ = contract.PlanAging(1000, 1_000_000)
+	g.market.aging, _ = market.PlanAging(1000, 1_000_000)
 	owners, listedDrops := map[[2]uint64]uint64{}, map[uint64]bool{}
 	for index := range g.market.aging.ItemCount {
 		drop, serial, owner := g.market.aging.GetItem(index)
 		owners[[2]uint64{drop, serial}] = owner
 	}
 	for e := range g.generateEvents {
-		if item := [2]uint64{e.operation.Drop, e.operation.Serial}; e.operation.Kind == protocol.ListItem {
+		if item := [2]uint64{e.operation.Drop, e.operation.Serial}; e.operation.Kind == market.ListItem {
 			if owner, isUnused := owners[item]; !isUnused || owner != e.account {
 				t.Fatalf("account %d lists item %v, expected an unused old item of its own", e.account, item)
 			}
@@ -70,7 +69,7 @@ func TestContestedListingsPrecedeTheirBuyers(t *testing.T) {
 	}
 	for _, e := range events {
 		serial := e.operation.Serial
-		if e.operation.Kind == protocol.ListItem {
+		if e.operation.Kind == market.ListItem {
 			listingTimes[serial] = e.dueTime
 		} else if listingTime, isListed := listingTimes[serial]; !isListed || e.dueTime-listingTime < dependencyDelay {
 			t.Fatalf("item %d is bought at %s, expected a listing %s earlier", serial, e.dueTime, dependencyDelay)

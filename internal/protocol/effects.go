@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -145,4 +147,11 @@ func (s *SealedBlock) Code(c *wire.Codec) {
 	s.Record.Code(c)
 	s.Block.Code(c)
 	wire.List(c, &s.Effects, MaxBlockBatches)
+}
+
+// SearchWrites returns the index of the write of key among the writes of one chunk.
+func SearchWrites(writes []Write, key state.Key) (index int, found bool) {
+	return slices.BinarySearchFunc(writes, key, func(write Write, key state.Key) int {
+		return state.CompareKeys(write.Key, key)
+	})
 }

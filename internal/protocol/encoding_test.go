@@ -67,8 +67,6 @@ func restrictValue(random *rand.Rand, pointer any) {
 		for range random.IntN(3) {
 			value.Set(random.IntN(MaxBlockBatches))
 		}
-	case *Code:
-		*value %= CodeOverMaxPrice + 1
 	case *DecisionKind:
 		*value %= EndEpoch + 1
 	case *Decision:
@@ -85,16 +83,6 @@ func restrictValue(random *rand.Rand, pointer any) {
 		if value.NextWrite != nil {
 			value.StateProof = nil
 		}
-	case *Operation:
-		restricted := Operation{Kind: value.Kind%TransferItem + 1}
-		restricted.VisitFields(func(_ string, field *uint64) { *field = random.Uint64() })
-		switch restricted.Kind {
-		case CreateAccount, RotateKey:
-			restricted.PublicKey = value.PublicKey
-		case CreateDrop:
-			restricted.Metadata = value.Metadata
-		}
-		*value = restricted
 	}
 }
 
@@ -125,6 +113,10 @@ func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
 			}
 			if message, isMessage := expected.(node.Message); isMessage && len(data) > message.Spec().MaxBytes {
 				t.Fatalf("seed=%d: %T has %d bytes, above MaxBytes=%d", seed, message, len(data), message.Spec().MaxBytes)
+			}
+			if _, isEnvelope := expected.(*Transaction); isEnvelope {
+				// Its payload has no length prefix, so the application rejects a truncated or extended one.
+				continue
 			}
 			if wire.Decode(data[:len(data)-1], allocateValue(typeIndex)) == nil || wire.Decode(append(data, 0), allocateValue(typeIndex)) == nil {
 				t.Fatalf("seed=%d: %T decodes from a truncated or extended encoding", seed, expected)

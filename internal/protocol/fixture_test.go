@@ -6,6 +6,7 @@ import (
 
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -56,10 +57,10 @@ func signByVotes(role peer.Role, statement []byte, indexes ...int) (quorum proto
 	return quorum
 }
 
-func makeTransaction(kind protocol.OperationKind) protocol.Transaction {
-	transaction := protocol.Transaction{ChainID: committee.ChainID, Account: 300, Nonce: 7, ExpiryMs: 1 << 40, Operation: protocol.Operation{Kind: kind}}
-	transaction.Operation.VisitFields(func(name string, value *uint64) { *value = uint64(len(name)) << 6 })
-	return transaction
+func makeTransaction(kind market.OperationKind) protocol.Transaction {
+	operation := market.Operation{Kind: kind}
+	operation.VisitFields(func(name string, value *uint64) { *value = uint64(len(name)) << 6 })
+	return protocol.Transaction{ChainID: committee.ChainID, Account: 300, Nonce: 7, ExpiryMs: 1 << 40, Payload: operation.Encode()}
 }
 
 func makeCertificate(header protocol.BatchHeader, collectors, executors []int) *protocol.Certificate {
@@ -105,7 +106,7 @@ func makeSample() *sample {
 		var transactions []protocol.RawTransaction
 		var leaves []protocol.Hash
 		for index := range 3 {
-			transaction, outcome := makeTransaction(protocol.OperationKind(1+3*chunkIndex+index)), protocol.Outcome{Reason: protocol.Code(index)}
+			transaction, outcome := makeTransaction(market.OperationKind(1+3*chunkIndex+index)), protocol.Outcome{Reason: protocol.Code(index)}
 			transactions, effects.Outcomes = append(transactions, transaction.Sign(accountKey)), append(effects.Outcomes, outcome)
 			leaves = append(leaves, protocol.HashOutcome(transactions[index].ComputeID(), outcome))
 		}

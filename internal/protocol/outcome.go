@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"fmt"
+
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/wire"
 )
@@ -8,8 +10,7 @@ import (
 // Code is the reason why a transaction was skipped or failed. The numbers are part of the format.
 type Code uint8
 
-// CodeNone is success. The codes up to CodeCongested skip a transaction, in order of precedence,
-// and the rest are failures.
+// CodeNone is success. The codes up to CodeCongested skip a transaction, in order of precedence.
 const (
 	CodeNone Code = iota
 	CodeMalformed
@@ -21,27 +22,29 @@ const (
 	CodeNonceUsed
 	CodeCannotPayFee
 	CodeCongested
-	CodeUnknownRecipient
-	CodeInsufficientFunds
-	CodeInvalidArgument
-	CodeDropExists
-	CodeUnknownDrop
-	CodeNotStarted
-	CodeSoldOut
-	CodeOverLimit
-	CodeUnknownItem
-	CodeNotOwner
-	CodeNotListed
-	CodeOverMaxPrice
+)
+
+// The application defines the failure codes. The codes above them are reserved for further skips, so that
+// an older client still derives the right Status.
+const (
+	FirstFailureCode Code = 10
+	LastFailureCode  Code = 99
 )
 
 var codeNames = []string{
 	"", "malformed", "bad_signature", "wrong_chain", "expired", "unknown_account", "wrong_key", "nonce_used",
-	"cannot_pay_fee", "congested", "unknown_recipient", "insufficient_funds", "invalid_argument", "drop_exists",
-	"unknown_drop", "not_started", "sold_out", "over_limit", "unknown_item", "not_owner", "not_listed", "over_max_price",
+	"cannot_pay_fee", "congested",
 }
 
+// String returns the name of a skip code, and "unknown(N)" for a code that this package does not define.
 func (c Code) String() string { return getName(codeNames, c) }
+
+func getName[T ~uint8](names []string, value T) string {
+	if int(value) >= len(names) {
+		return fmt.Sprintf("unknown(%d)", uint8(value))
+	}
+	return names[value]
+}
 
 // Status is the class of an outcome.
 type Status string
@@ -59,7 +62,7 @@ func (c Code) Status() Status {
 	switch {
 	case c == CodeNone:
 		return StatusOK
-	case c <= CodeCongested:
+	case c < FirstFailureCode || c > LastFailureCode:
 		return StatusSkipped
 	}
 	return StatusFailed
@@ -68,16 +71,13 @@ func (c Code) Status() Status {
 // Outcome is what became of one ordered transaction.
 type Outcome struct {
 	Reason Code
-	// Allocated is the serial of a successful BuyDrop or the account of a CreateAccount, else 0.
+	// Allocated is the index of the record that a successful operation allocated, else 0.
 	Allocated uint64
 }
 
 // Code implements wire.Coder.
 func (o *Outcome) Code(c *wire.Codec) {
 	wire.Uint(c, &o.Reason)
-	if o.Reason > CodeOverMaxPrice {
-		c.Reject("unknown outcome code %d", uint8(o.Reason))
-	}
 	wire.Uint(c, &o.Allocated)
 }
 

@@ -3,7 +3,6 @@ package protocol_test
 import (
 	"bytes"
 	"encoding/json"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -123,26 +122,6 @@ func TestValueProofsCoverTheirHeightsAndKey(t *testing.T) {
 			t.Errorf("key %x at height %d: value %q and error %v, expected %q and isValid=%t", test.key, test.height, value, err, test.expected, test.isValid)
 		}
 	}
-}
-
-// A transaction has one code, whether its signature is verified alone or in a batch (I12).
-func FuzzCheckTransactions(f *testing.F) {
-	var genuine []RawTransaction
-	for kind := Transfer; kind <= TransferItem; kind++ {
-		transaction := makeTransaction(kind)
-		genuine = append(genuine, transaction.Sign(accountKey))
-		f.Add([]byte(genuine[kind-1]))
-	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		alone := CheckTransactions(committee.ChainID, []RawTransaction{data})[0]
-		batched := CheckTransactions(committee.ChainID, []RawTransaction{genuine[0], data, genuine[1]})
-		if !reflect.DeepEqual(alone, batched[1]) || batched[0].Code != CodeNone || batched[2].Code != CodeNone {
-			t.Fatalf("code %q alone, and %q, %q, %q between two valid transactions", alone.Code, batched[0].Code, batched[1].Code, batched[2].Code)
-		}
-		if fields := alone.Operation.AppendJSONFields([]byte("{")); alone.Code != CodeMalformed && !json.Valid(append(fields, '}')) {
-			t.Fatalf("invalid JSON %s", fields)
-		}
-	})
 }
 
 func FuzzParseGenesis(f *testing.F) {

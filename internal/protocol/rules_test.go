@@ -18,22 +18,6 @@ func checkCertificate(certificate *Certificate) error {
 	return cmp.Or(committee.CheckHolders(certificate, &Standing{}), committee.VerifyCertificateSignatures(certificate))
 }
 
-func TestTransactionCodes(t *testing.T) {
-	transaction := makeTransaction(Transfer)
-	valid := transaction.Sign(accountKey)
-	transaction.Nonce++
-	forged := wire.Encode(&transaction)
-	transaction.ChainID[0]++
-	forgedForOtherChain := wire.Encode(&transaction)
-	transactions := []RawTransaction{valid, nil, append(slices.Clone(valid), 0), forged, forgedForOtherChain, transaction.Sign(accountKey)}
-	expected := []Code{CodeNone, CodeMalformed, CodeMalformed, CodeBadSignature, CodeBadSignature, CodeWrongChain}
-	for index, checked := range CheckTransactions(committee.ChainID, transactions) {
-		if checked.Code != expected[index] {
-			t.Errorf("transaction %d has code %q, expected %q", index, checked.Code, expected[index])
-		}
-	}
-}
-
 func TestCertificateRules(t *testing.T) {
 	header, majority, quorum := makeSample().Block.Payload.Batches[0], []int{0, 1, 2, 6}, []int{0, 1, 2, 3, 9}
 	replaceSigners := func(collectors, executors []int) func(*Certificate) {

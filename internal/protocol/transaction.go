@@ -8,14 +8,15 @@ import (
 // expiringNonceFormat replaces Version in the encoding of a transaction with HasExpiringNonce.
 const expiringNonceFormat = 2
 
-// Transaction is one signed operation. It is expired in a block whose time exceeds ExpiryMs.
+// Transaction is the signed envelope of one operation. It is expired in a block whose time exceeds ExpiryMs.
 type Transaction struct {
 	ChainID   ChainID
 	Account   uint64
 	PublicKey eddsa.PublicKey
 	Nonce     uint64
 	ExpiryMs  uint64
-	Operation Operation
+	// Payload is the operation, which only the application decodes. It extends to the signature.
+	Payload   []byte
 	Signature eddsa.Signature
 	// HasExpiringNonce lets the state drop its record of Nonce some time after ExpiryMs.
 	HasExpiringNonce bool
@@ -37,14 +38,14 @@ func (t *Transaction) Code(c *wire.Codec) {
 	t.PublicKey.Code(c)
 	wire.Uint(c, &t.Nonce)
 	wire.Uint(c, &t.ExpiryMs)
-	t.Operation.Code(c)
+	c.Remainder(&t.Payload, len(t.Signature))
 	t.Signature.Code(c)
 }
 
-// GetRequiredRules returns the first version that knows the encoding of t. Under earlier rules t
+// GetEnvelopeRules returns the first version that knows the format of t. Under earlier rules t
 // is malformed.
-func (t *Transaction) GetRequiredRules() RulesVersion {
-	if t.HasExpiringNonce || t.Operation.isBoundedBuyDrop() {
+func (t *Transaction) GetEnvelopeRules() RulesVersion {
+	if t.HasExpiringNonce {
 		return Rules2
 	}
 	return Rules1
@@ -88,40 +89,43 @@ type CheckedTransaction struct {
 	Code Code
 }
 
-// ParseTransaction decodes raw and checks its chain ID, but not its signature.
-func ParseTransaction(chainID ChainID, raw RawTransaction) (checked CheckedTransaction) {
-	ParseTransactionInto(&checked, chainID, raw)
-	return checked
+// DecodeEnvelope decodes r, which the result aliases.
+func (r RawTransaction) DecodeEnvelope() (t Transaction, err error) {
+	c := wire.MakeDecoder(r)
+	t.Code(&c)
+	return t, c.FinishDecoding()
 }
 
-// ParseTransactionInto stores the result of ParseTransaction in checked, which saves a heap copy.
-func ParseTransactionInto(checked *CheckedTransaction, chainID ChainID, raw RawTransaction) {
-	*checked = CheckedTransaction{ID: raw.ComputeID()}
-	if wire.Decode(raw, &checked.Transaction) != nil {
-		checked.Transaction, checked.Code = Transaction{}, CodeMalformed
-	} else if checked.ChainID != chainID {
+// ParseTransaction decodes the envelope of raw and checks its chain ID, but not its signature.
+func ParseTransaction(chainID ChainID, raw RawTransaction) CheckedTransaction {
+	t, err := raw.DecodeEnvelope()
+	return t.checkEnvelope(chainID, raw, err == nil)
+}
+
+// ParseLaterTransaction is ParseTransaction for the formats above expiringNonceFormat, which no rules of
+// this binary accept. So that older clients can describe them, they must all begin with the format, the
+// chain ID, the account, the nonce and the expiry. The rest becomes Payload.
+func ParseLaterTransaction(chainID ChainID, raw RawTransaction) CheckedTransaction {
+	var t Transaction
+	var format uint8
+	c := wire.MakeDecoder(raw)
+	wire.Uint(&c, &format)
+	c.Fixed(t.ChainID[:])
+	wire.Uint(&c, &t.Account)
+	wire.Uint(&c, &t.Nonce)
+	wire.Uint(&c, &t.ExpiryMs)
+	c.Remainder(&t.Payload, 0)
+	// With a permanent nonce, an unused one would prove that the transaction never executed.
+	t.HasExpiringNonce = true
+	return t.checkEnvelope(chainID, raw, c.FinishDecoding() == nil && format > expiringNonceFormat)
+}
+
+func (t *Transaction) checkEnvelope(chainID ChainID, raw RawTransaction, isWellFormed bool) CheckedTransaction {
+	checked := CheckedTransaction{ID: raw.ComputeID()}
+	if !isWellFormed {
+		checked.Code = CodeMalformed
+	} else if checked.Transaction = *t; t.ChainID != chainID {
 		checked.Code = CodeWrongChain
 	}
-}
-
-// CheckTransactions parses transactions and verifies their signatures as one batch.
-func CheckTransactions(chainID ChainID, transactions []RawTransaction) []CheckedTransaction {
-	results := make([]CheckedTransaction, len(transactions))
-	parsed := make([]*CheckedTransaction, 0, len(transactions))
-	batch := eddsa.NewBatch(len(transactions))
-	for index, raw := range transactions {
-		result := &results[index]
-		if ParseTransactionInto(result, chainID, raw); result.Code != CodeMalformed {
-			result.AddSignature(batch, raw)
-			parsed = append(parsed, result)
-		}
-	}
-	if allValid, valid := batch.Verify(); !allValid {
-		for index, result := range parsed {
-			if !valid[index] {
-				result.Code = CodeBadSignature
-			}
-		}
-	}
-	return results
+	return checked
 }

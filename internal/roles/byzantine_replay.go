@@ -9,6 +9,7 @@ import (
 
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -65,7 +66,7 @@ func (r *requestRecorder) recordRequests() {
 func (r *requestRecorder) makeUnpaidRequest() *protocol.SubmitRequest {
 	transaction := protocol.Transaction{
 		ChainID: r.committee.ChainID, Account: math.MaxUint64, Nonce: r.env.Random().Uint64(), ExpiryMs: math.MaxUint64,
-		Operation: protocol.Operation{Kind: protocol.Transfer},
+		Payload: market.Operation{Kind: market.Transfer}.Encode(),
 	}
 	signed := []protocol.RawTransaction{transaction.Sign(eddsa.NewPrivateKey([32]byte{1}))}
 	return &protocol.SubmitRequest{Transactions: slices.Repeat(signed, r.committee.Parameters.ChunkTransactions)}

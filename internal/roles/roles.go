@@ -8,8 +8,10 @@ import (
 	"github.com/remint/remint/internal/collector"
 	"github.com/remint/remint/internal/consensus"
 	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/executor"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -18,6 +20,9 @@ import (
 	"github.com/remint/remint/internal/verifier"
 	"github.com/remint/remint/internal/worker"
 )
+
+// application is the one that every role runs.
+var application execution.Application = market.Application{}
 
 // Config is the union of the roles' configurations.
 type Config struct {
@@ -51,29 +56,29 @@ type Running struct {
 }
 
 func (c Config) forCollector() collector.Config {
-	return collector.Config{Committee: c.Committee, Identity: c.Identity}
+	return collector.Config{Application: application, Committee: c.Committee, Identity: c.Identity}
 }
 
 func (c Config) forConsensus() consensus.Config {
 	return consensus.Config{
-		Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition, IntactNodeCount: c.IntactNodeCount,
+		Application: application, Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition, IntactNodeCount: c.IntactNodeCount,
 		RetainedHeights: c.History.RetainedHeights,
 	}
 }
 
 func (c Config) forExecutor() executor.Config {
 	return executor.Config{
-		Committee: c.Committee, Identity: c.Identity, State: c.State, Workers: c.Workers, WorkerKeys: c.WorkerKeys,
+		Application: application, Committee: c.Committee, Identity: c.Identity, State: c.State, Workers: c.Workers, WorkerKeys: c.WorkerKeys,
 		Memory: c.memory, History: c.History,
 	}
 }
 
 func (c Config) forVerifier() verifier.Config {
-	return verifier.Config{Committee: c.Committee, Identity: c.Identity}
+	return verifier.Config{Application: application, Committee: c.Committee, Identity: c.Identity}
 }
 
 func (c Config) forGateway() gateway.Config {
-	return gateway.Config{Committee: c.Committee, ClientBudget: c.ClientBudget, ProcessEnv: c.processEnv, History: c.History, State: c.State}
+	return gateway.Config{Application: application, Committee: c.Committee, ClientBudget: c.ClientBudget, ProcessEnv: c.processEnv, History: c.History, State: c.State}
 }
 
 // Start constructs the role of env.Self().
@@ -90,7 +95,7 @@ func Start(env node.Env, config Config) (Running, error) {
 	case peer.Gateway:
 		return describeRole(gateway.Start(env, config.forGateway()))
 	case peer.Worker:
-		return describeRole(worker.Start(env, worker.Config{Committee: config.Committee}))
+		return describeRole(worker.Start(env, worker.Config{Application: application, Committee: config.Committee}))
 	default:
 		return Running{}, fmt.Errorf("unknown role %s", role)
 	}

@@ -6,10 +6,10 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica/chaintest"
@@ -28,7 +28,7 @@ const (
 
 type request struct {
 	account, nonce uint64
-	operation      protocol.Operation
+	operation      market.Operation
 }
 
 // chain executes and seals blocks deterministically.
@@ -51,7 +51,7 @@ func newChain(t *testing.T) *chain {
 		genesis.TimeMs, genesis.AccountCount = genesisTimeMs, 8
 		genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = 1, 3
 		genesis.Collectors[1].Address, genesis.Collectors[1].Site = "127.0.0.1:9002", "zürich"
-		c.trie, err = contract.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true)
+		c.trie, err = market.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true)
 		require.NoError(t, err)
 		genesis.StateRoot = c.trie.Root()
 	})
@@ -61,7 +61,7 @@ func newChain(t *testing.T) *chain {
 }
 
 func (c *chain) signRequest(r request) (protocol.RawTransaction, transactionVector) {
-	transaction := protocol.Transaction{ChainID: c.committee.ChainID, Account: r.account, Nonce: r.nonce, ExpiryMs: expiryMs + c.delayMs, Operation: r.operation}
+	transaction := protocol.Transaction{ChainID: c.committee.ChainID, Account: r.account, Nonce: r.nonce, ExpiryMs: expiryMs + c.delayMs, Payload: r.operation.Encode()}
 	transaction.HasExpiringNonce = r.nonce >= firstExpiringNonce && r.nonce < 2*firstExpiringNonce
 	raw := transaction.Sign(devkeys.DeriveAccountKey(c.committee.DevelopmentSeed, r.account))
 	vector := transactionVector{
@@ -69,7 +69,7 @@ func (c *chain) signRequest(r request) (protocol.RawTransaction, transactionVect
 		Metadata: string(r.operation.Metadata), Bytes: hex.EncodeToString(raw), ID: raw.ComputeID(), HasExpiringNonce: transaction.HasExpiringNonce,
 	}
 	r.operation.VisitFields(func(name string, value *uint64) { vector.Integers[name] = strconv.FormatUint(*value, 10) })
-	if kind := r.operation.Kind; kind == protocol.CreateAccount || kind == protocol.RotateKey {
+	if kind := r.operation.Kind; kind == market.CreateAccount || kind == market.RotateKey {
 		vector.PublicKey = hex.EncodeToString(r.operation.PublicKey[:])
 	}
 	return raw, vector
@@ -87,7 +87,7 @@ func (c *chain) sealBlock(t *testing.T, requests []request) (vectors []transacti
 		vectors, batches = append(vectors, vector), append(batches, batch)
 		block.Payload.Batches = append(block.Payload.Batches, batch.Header)
 	}
-	executed := execution.ExecuteBlock(c.committee, c.trie, &c.seals[height-1].Header, &block, nil, batches).Executed
+	executed := execution.ExecuteBlock(market.Application{}, c.committee, c.trie, &c.seals[height-1].Header, &block, nil, batches).Executed
 	result := &executed.Result
 	seal := protocol.Seal{Header: result.Header, Signature: c.signer.SignByThreshold(c.committee.MakeSealStatement(result.Header.ComputeID()))}
 	writes, remaining := map[state.Key]protocol.ValueProof{}, vectors
@@ -100,7 +100,7 @@ func (c *chain) sealBlock(t *testing.T, requests []request) (vectors []transacti
 			v := &remaining[index]
 			receipt := protocol.Receipt{Seal: seal, Chunk: chunkProof, TransactionID: v.ID, Outcome: outcome, Path: checked.OutcomeTree.Prove(index)}
 			v.Receipt, v.Height = hex.EncodeToString(wire.Encode(&receipt)), height
-			v.Status, v.Code, v.Allocated = outcome.Reason.Status(), outcome.Reason.String(), outcome.Allocated
+			v.Status, v.Code, v.Allocated = outcome.Reason.Status(), market.GetCodeName(outcome.Reason), outcome.Allocated
 		}
 		remaining = remaining[len(effects.Outcomes):]
 		writeTree := merkle.NewTree(protocol.HashWrites(effects.Writes))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
@@ -62,33 +63,33 @@ type readVector struct {
 
 func listBlocks(c *chain) [][]request {
 	key := devkeys.DeriveAccountKey(c.committee.DevelopmentSeed, 9).Public()
-	purchase := protocol.Operation{Kind: protocol.BuyDrop, Drop: 7}
+	purchase := market.Operation{Kind: market.BuyDrop, Drop: 7}
 	blocks := [][]request{
 		{
-			{1, 0, protocol.Operation{
-				Kind: protocol.CreateDrop, Drop: 7, Supply: 2, Price: 300, Limit: 1, RoyaltyBps: 500, StartTimeMs: 9, Metadata: []byte("<b>é🎴</b>"),
+			{1, 0, market.Operation{
+				Kind: market.CreateDrop, Drop: 7, Supply: 2, Price: 300, Limit: 1, RoyaltyBps: 500, StartTimeMs: 9, Metadata: []byte("<b>é🎴</b>"),
 			}},
-			{2, 300, protocol.Operation{Kind: protocol.Transfer, To: 3, Amount: 128}},
-			{3, math.MaxUint64, protocol.Operation{Kind: protocol.CreateAccount, PublicKey: key}},
+			{2, 300, market.Operation{Kind: market.Transfer, To: 3, Amount: 128}},
+			{3, math.MaxUint64, market.Operation{Kind: market.CreateAccount, PublicKey: key}},
 		},
 		{
 			{2, 1, purchase}, {3, 1, purchase}, {4, 1, purchase}, {2, 1, purchase},
-			{2, 2, protocol.Operation{Kind: protocol.ListItem, Drop: 7, Price: 1000}},
-			{5, 1, protocol.Operation{Kind: protocol.Transfer, To: 1, Amount: math.MaxUint64}},
-			{6, 1, protocol.Operation{Kind: protocol.RotateKey, PublicKey: key}},
+			{2, 2, market.Operation{Kind: market.ListItem, Drop: 7, Price: 1000}},
+			{5, 1, market.Operation{Kind: market.Transfer, To: 1, Amount: math.MaxUint64}},
+			{6, 1, market.Operation{Kind: market.RotateKey, PublicKey: key}},
 		},
 		{
-			{4, 2, protocol.Operation{Kind: protocol.BuyItem, Drop: 7, MaxPrice: 1001}},
-			{3, 2, protocol.Operation{Kind: protocol.TransferItem, Drop: 7, Serial: 1, To: 8}},
-			{5, 2, protocol.Operation{Kind: protocol.CancelListing, Serial: 5}},
-			{5, 3, protocol.Operation{Kind: protocol.BuyDrop, Drop: 7, HasMaxPrice: true, MaxPrice: 299}},
-			{5, 4, protocol.Operation{Kind: protocol.BuyDrop, Drop: 7, HasMaxPrice: true, MaxPrice: 300, HasCreator: true}},
-			{5, 5, protocol.Operation{Kind: protocol.RotateKey}},
+			{4, 2, market.Operation{Kind: market.BuyItem, Drop: 7, MaxPrice: 1001}},
+			{3, 2, market.Operation{Kind: market.TransferItem, Drop: 7, Serial: 1, To: 8}},
+			{5, 2, market.Operation{Kind: market.CancelListing, Serial: 5}},
+			{5, 3, market.Operation{Kind: market.BuyDrop, Drop: 7, HasMaxPrice: true, MaxPrice: 299}},
+			{5, 4, market.Operation{Kind: market.BuyDrop, Drop: 7, HasMaxPrice: true, MaxPrice: 300, HasCreator: true}},
+			{5, 5, market.Operation{Kind: market.RotateKey}},
 		},
 	}
 	// The last of these words overflows the first bucket.
 	for index := range uint64(17) {
-		blocks[2] = append(blocks[2], request{2, firstExpiringNonce + 257*index, protocol.Operation{Kind: protocol.Transfer}})
+		blocks[2] = append(blocks[2], request{2, firstExpiringNonce + 257*index, market.Operation{Kind: market.Transfer}})
 	}
 	return blocks
 }
@@ -117,8 +118,8 @@ func (v *vectorFile) addReads(c *chain, query string, ids []uint64, keys ...stat
 func generateVectors(t *testing.T) *vectorFile {
 	c := newChain(t)
 	v := &vectorFile{Genesis: &c.committee.Genesis, GenesisHash: c.committee.GenesisHash}
-	for code := range protocol.CodeOverMaxPrice + 1 {
-		v.OutcomeCodes = append(v.OutcomeCodes, code.String())
+	for code := range market.CodeOverMaxPrice + 1 {
+		v.OutcomeCodes = append(v.OutcomeCodes, market.GetCodeName(code))
 	}
 	for _, requests := range listBlocks(c) {
 		v.Transactions = append(v.Transactions, c.sealBlock(t, requests)...)
@@ -130,16 +131,16 @@ func generateVectors(t *testing.T) *vectorFile {
 		v.addReads(c, "account", []uint64{account}, contract.MakeAccountKey(account))
 	}
 	for _, serial := range []uint64{0, 2} {
-		v.addReads(c, "item", []uint64{7, serial}, contract.MakeItemKey(7, serial))
+		v.addReads(c, "item", []uint64{7, serial}, market.MakeItemKey(7, serial))
 	}
 	for _, drop := range []uint64{0, 7, 8} {
-		v.addReads(c, "drop", []uint64{drop}, contract.MakeDropKey(drop), contract.MakeMintedKey(drop))
+		v.addReads(c, "drop", []uint64{drop}, market.MakeDropKey(drop), market.MakeMintedKey(drop))
 	}
 	for _, nonce := range []uint64{300, 301, firstExpiringNonce + 1, firstExpiringNonce + 257*16} {
 		v.addReads(c, "nonce", []uint64{2, nonce}, contract.AppendNonceKeys(nil, 2, nonce)...)
 	}
 	c.delayMs = 2 * contract.NonceRetentionMs
-	c.sealBlock(t, []request{{2, 2*firstExpiringNonce - 1, protocol.Operation{Kind: protocol.Transfer}}})
+	c.sealBlock(t, []request{{2, 2*firstExpiringNonce - 1, market.Operation{Kind: market.Transfer}}})
 	var later vectorFile
 	c.writes = nil
 	later.addReads(c, "account", []uint64{2}, contract.MakeAccountKey(2))

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -89,8 +90,8 @@ func startWithVerdict(env node.Env, config Config, verdict error, report func())
 		return err
 	}
 	verifyChunk := v.verifyChunk
-	v.verifyChunk = func(committee *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (protocol.Hash, error) {
-		workDigest, err := verifyChunk(committee, header, chunk, data)
+	v.verifyChunk = func(application execution.Application, committee *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (protocol.Hash, error) {
+		workDigest, err := verifyChunk(application, committee, header, chunk, data)
 		if (err == nil) != (verdict == nil) {
 			report()
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -28,7 +29,7 @@ func TestByzantineAnswersToWrongChunk(t *testing.T) {
 			}
 		})
 		f.world.AddNode(id, func(env node.Env) error {
-			return StartByzantine(env, Config{Committee: f.committee, Identity: f.identities[id]}, behavior)
+			return StartByzantine(env, Config{Application: market.Application{}, Committee: f.committee, Identity: f.identities[id]}, behavior)
 		})
 		f.executors[0].Env().Send(f.drawResult(1, protocol.Chunk{}, []byte("malformed")), id)
 		if f.runFor(100 * time.Millisecond); actual != expected {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -71,7 +73,7 @@ func newFixture(t *testing.T, verifierCount int, options simulation.Options) *fi
 		}
 	})
 	f.verifierNode = f.world.AddNode(verifierID, func(env node.Env) (err error) {
-		if f.verifier, err = Start(env, Config{Committee: committee, Identity: identities[verifierID]}); err == nil {
+		if f.verifier, err = Start(env, Config{Application: market.Application{}, Committee: committee, Identity: identities[verifierID]}); err == nil {
 			f.verifier.verifyChunk = f.verifyChunk
 		}
 		return err
@@ -81,7 +83,7 @@ func newFixture(t *testing.T, verifierCount int, options simulation.Options) *fi
 }
 
 // verifyChunk accepts a chunk unless it has a WorkHash. Its work digest is the DataHash.
-func (f *fixture) verifyChunk(_ *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (protocol.Hash, error) {
+func (f *fixture) verifyChunk(_ execution.Application, _ *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (protocol.Hash, error) {
 	if protocol.HashChunkData(data) != chunk.DataHash {
 		f.Errorf("height %d: verifying data without the committed DataHash", header.Height)
 	}

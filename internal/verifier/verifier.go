@@ -27,8 +27,9 @@ const (
 
 // Config configures a Verifier.
 type Config struct {
-	Committee *protocol.Committee
-	Identity  protocol.Identity
+	Application execution.Application
+	Committee   *protocol.Committee
+	Identity    protocol.Identity
 }
 
 // Verifier is a running verifier.
@@ -36,7 +37,7 @@ type Verifier struct {
 	env    node.Env
 	config Config
 	// verifyChunk is execution.VerifyChunk, except in tests and Byzantine verifiers.
-	verifyChunk func(*protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
+	verifyChunk func(execution.Application, *protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
 
 	choice   *supplierChoice
 	load     loadMeter
@@ -192,7 +193,7 @@ func (v *Verifier) runTask(t *task) {
 // computeAnswer runs off the loop.
 func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, data []byte) node.Message {
 	committee, self := v.config.Committee, v.env.Self().Index
-	workDigest, err := v.verifyChunk(committee, &ticket.Header, &ticket.Proof.Chunk, data)
+	workDigest, err := v.verifyChunk(v.config.Application, committee, &ticket.Header, &ticket.Proof.Chunk, data)
 	v.chunks.Inc()
 	if decoded := new(protocol.ChunkData); wire.Decode(data, decoded) == nil {
 		v.transactions.Add(float64(len(protocol.ListTransactions(decoded.Batches))))

@@ -40,11 +40,29 @@ type Codec struct {
 	err      error
 }
 
+// MakeEncoder returns a Codec that appends to buffer. Unlike Append and Decode, it and MakeDecoder let
+// the value stay on the stack.
+func MakeEncoder(buffer []byte) Codec { return Codec{buffer: buffer} }
+
+// GetOutput returns the buffer of an encoder.
+func (c *Codec) GetOutput() []byte { return c.buffer }
+
+// MakeDecoder returns a Codec that decodes data. The caller ends with FinishDecoding.
+func MakeDecoder(data []byte) Codec { return Codec{buffer: data, decoding: true} }
+
+// FinishDecoding returns the first error of a decoder. Trailing bytes are one.
+func (c *Codec) FinishDecoding() error {
+	if len(c.buffer) > 0 {
+		c.Reject("%d trailing bytes", len(c.buffer))
+	}
+	return c.err
+}
+
 // Append appends the encoding of value to buffer.
 func Append(buffer []byte, value Coder) []byte {
-	c := Codec{buffer: buffer}
+	c := MakeEncoder(buffer)
 	value.Code(&c)
-	return c.buffer
+	return c.GetOutput()
 }
 
 // Encode returns the encoding of value.
@@ -52,12 +70,9 @@ func Encode(value Coder) []byte { return Append(make([]byte, 0, 256), value) }
 
 // Decode fills the zero value from all of data. Decoded byte strings alias data.
 func Decode(data []byte, value Coder) error {
-	c := Codec{buffer: data, decoding: true}
+	c := MakeDecoder(data)
 	value.Code(&c)
-	if len(c.buffer) > 0 {
-		c.Reject("%d trailing bytes", len(c.buffer))
-	}
-	return c.err
+	return c.FinishDecoding()
 }
 
 // Func adapts a function to Coder.
@@ -164,6 +179,15 @@ func (c *Codec) Bytes(value *[]byte, maxLength int) {
 	if !c.decoding {
 		c.buffer = append(c.buffer, *value...)
 	} else if length > 0 {
+		*value = c.takeBytes(length)
+	}
+}
+
+// Remainder codes, without a length prefix, all but the last suffixLength bytes. An empty string decodes to nil.
+func (c *Codec) Remainder(value *[]byte, suffixLength int) {
+	if !c.decoding {
+		c.buffer = append(c.buffer, *value...)
+	} else if length := len(c.buffer) - suffixLength; length > 0 {
 		*value = c.takeBytes(length)
 	}
 }

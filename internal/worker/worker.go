@@ -25,7 +25,8 @@ import (
 
 // Config configures a Worker.
 type Config struct {
-	Committee *protocol.Committee
+	Application execution.Application
+	Committee   *protocol.Committee
 	// CoreCount is the number of cores for jobs. 0 selects all.
 	CoreCount int
 }
@@ -46,7 +47,7 @@ func Start(env node.Env, config Config) (*Worker, error) {
 	}
 	w := &Worker{
 		env:    env,
-		runner: execution.NewRunner(env, config.Committee, cmp.Or(config.CoreCount, execution.CountCores())),
+		runner: execution.NewRunner(env, config.Application, config.Committee, cmp.Or(config.CoreCount, execution.CountCores())),
 		jobs:   node.NewCounter(env, "remint_worker_jobs_total", "Jobs answered, probes included."),
 		drops:  node.NewCounter(env, "remint_worker_dropped_jobs_total", "Jobs dropped because the queue was full."),
 		epoch:  node.NewGauge(env, "remint_epoch", "The latest epoch that this node knows."),

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/execution"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -23,7 +24,7 @@ func countResults(t *testing.T, role peer.Role, jobCount int) (resultCount int) 
 	}
 	world := simulation.NewWorld(1, simulation.Options{Network: simulation.Network{Delay: time.Millisecond}})
 	world.AddNode(workerID, func(env node.Env) error {
-		_, err := Start(env, Config{Committee: &protocol.Committee{}, CoreCount: 2})
+		_, err := Start(env, Config{Application: market.Application{}, Committee: &protocol.Committee{}, CoreCount: 2})
 		return err
 	})
 	sender := world.AddNode(peer.ID{Role: role}, nil).Env()

@@ -43,7 +43,7 @@ type queuedChallenge struct {
 type challengeQueue struct {
 	sealer *Sealer
 	// verifyChunk is execution.VerifyChunk, except in tests.
-	verifyChunk func(*protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
+	verifyChunk func(execution.Application, *protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
 
 	queue                        []queuedChallenge
 	queuedBytes                  int
@@ -132,7 +132,7 @@ func (q *challengeQueue) judgeChallenge(entry queuedChallenge, known verdict) ve
 		return known
 	}
 	q.sealer.metrics.executedChallenges.Inc()
-	if _, err := q.verifyChunk(committee, &ticket.Header, &ticket.Proof.Chunk, challenge.Data); err != nil {
+	if _, err := q.verifyChunk(q.sealer.config.Application, committee, &ticket.Header, &ticket.Proof.Chunk, challenge.Data); err != nil {
 		return verdictWrong
 	}
 	return verdictCorrect

@@ -36,7 +36,7 @@ func computeWorkDigest(data []byte) protocol.Hash {
 	return protocol.HashBytes(protocol.DomainWorkTag, data)
 }
 
-func verifyScriptedChunk(_ *protocol.Committee, _ *protocol.ResultHeader, _ *protocol.Chunk, data []byte) (protocol.Hash, error) {
+func verifyScriptedChunk(_ execution.Application, _ *protocol.Committee, _ *protocol.ResultHeader, _ *protocol.Chunk, data []byte) (protocol.Hash, error) {
 	if data[0] != 0 {
 		return protocol.Hash{}, execution.ErrWrongChunk
 	}

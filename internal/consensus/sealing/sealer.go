@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/consensus/aggregation"
 	"github.com/remint/remint/internal/consensus/demotion"
 	"github.com/remint/remint/internal/consensus/safety"
+	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -31,8 +32,9 @@ type Chain interface {
 
 // Config holds the dependencies of a Sealer. The callbacks run on the event loop and may be nil.
 type Config struct {
-	Committee *protocol.Committee
-	Identity  protocol.Identity
+	Application execution.Application
+	Committee   *protocol.Committee
+	Identity    protocol.Identity
 	// Chain must be readable when New is called.
 	Chain Chain
 	// LowestHeight is the height below which Chain has no block. RetainedHeights is the number of sealed

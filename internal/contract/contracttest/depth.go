@@ -39,8 +39,8 @@ func (l *Ledger) summarizeEffects(kind effectKind, key state.Key) (count, depth 
 }
 
 // measureDepth returns the depth of transaction, and the part of it that is due to the sender's account.
-func (l *Ledger) measureDepth(transaction *protocol.Transaction) (depth, senderDepth int) {
-	for index, input := range contract.AppendInputs(nil, transaction) {
+func (l *Ledger) measureDepth(transaction *contract.DeclaredTransaction) (depth, senderDepth int) {
+	for index, input := range transaction.GetInputs() {
 		writeCount, writeDepth, _ := l.summarizeEffects(effectWrite, input.Key)
 		if l.Parameters.RulesVersion < protocol.Rules2 {
 			depth = max(depth, writeCount+1)
@@ -51,7 +51,7 @@ func (l *Ledger) measureDepth(transaction *protocol.Transaction) (depth, senderD
 			continue
 		}
 		_, creditDepth, required := l.summarizeEffects(effectCredit, input.Key)
-		for _, amount := range []uint64{l.Parameters.Fee, contract.GetMaxPayment(&transaction.Operation)} {
+		for _, amount := range []uint64{l.Parameters.Fee, transaction.MaxPayment} {
 			required.Add(required, new(big.Int).SetUint64(amount))
 		}
 		if !required.IsUint64() || required.Uint64() > contract.GetCounter(l.Values[input.Key]) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
 )
@@ -19,13 +20,14 @@ type Ledger struct {
 	Parameters protocol.Parameters
 	TimeMs     uint64
 	// Changes holds the Values that the current chunk has stored.
-	Changes map[state.Key][]byte
-	effects []effect
+	Changes     map[state.Key][]byte
+	effects     []effect
+	application execution.Application
 }
 
 // NewLedger returns a ledger with a copy of the values of trie.
-func NewLedger(trie *state.Trie, parameters protocol.Parameters) *Ledger {
-	l := &Ledger{Values: map[state.Key][]byte{}, Changes: map[state.Key][]byte{}, Parameters: parameters}
+func NewLedger(application execution.Application, trie *state.Trie, parameters protocol.Parameters) *Ledger {
+	l := &Ledger{application: application, Values: map[state.Key][]byte{}, Changes: map[state.Key][]byte{}, Parameters: parameters}
 	trie.Scan(state.Key{}, func(entry state.Entry) bool {
 		l.Values[entry.Key] = slices.Clone(entry.Leaf.Value)
 		return true
@@ -45,19 +47,19 @@ func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
 }
 
 // ExecuteTransaction applies transaction. The digest is zero if the transaction is skipped.
-func (l *Ledger) ExecuteTransaction(transaction *protocol.CheckedTransaction) (protocol.Outcome, protocol.Hash) {
+func (l *Ledger) ExecuteTransaction(transaction *contract.DeclaredTransaction) (protocol.Outcome, protocol.Hash) {
 	h := &host{ledger: l, sender: contract.MakeAccountKey(transaction.Account), changes: map[state.Key][]byte{}}
 	if code := contract.CheckAdmission(h.Read, transaction, l.TimeMs, &l.Parameters); code != protocol.CodeNone {
 		return protocol.Outcome{Reason: code}, protocol.Hash{}
 	}
-	if h.depth, h.senderDepth = l.measureDepth(&transaction.Transaction); h.depth > l.Parameters.CongestionLimit {
+	if h.depth, h.senderDepth = l.measureDepth(transaction); h.depth > l.Parameters.CongestionLimit {
 		return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
 	}
 	contract.UseNonce(h.Read, func(key state.Key, value []byte) { h.changes[key] = value }, nil, &transaction.Transaction, l.TimeMs)
 	h.Subtract(contract.MakeAccountKey(transaction.Account), l.Parameters.Fee)
 	h.Credit(contract.MakeFeePoolKey(), l.Parameters.Fee)
 	l.applyChanges(h.changes)
-	code, digest := contract.Run(h, transaction, l.Parameters.RulesVersion, l.Parameters.Work)
+	code, digest := contract.Run(l.application, h, &transaction.CheckedTransaction, l.Parameters.RulesVersion, l.Parameters.Work)
 	if code != protocol.CodeNone {
 		return protocol.Outcome{Reason: code}, digest
 	}
@@ -137,7 +139,7 @@ func (h *host) Allocate(counter state.Key, limit uint64, record []byte) bool {
 	if h.allocated = h.getCounter(counter); !h.Add(counter, 1, limit) {
 		return false
 	}
-	key := contract.MakeAllocatedKey(counter, h.allocated)
+	key := h.ledger.application.MakeAllocatedKey(counter, h.allocated)
 	_, earlierDepth, _ := h.ledger.summarizeEffects(effectAllocation, counter)
 	h.changes[key] = record
 	h.effects = append(h.effects,

@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -43,7 +44,7 @@ type generator struct {
 
 func startGenerator(n *network, copyCount int) *generator {
 	g := &generator{network: n, copyCount: copyCount, keys: make([]*eddsa.PrivateKey, accountCount), nonces: make([]uint64, accountCount)}
-	g.sendOperation(protocol.Operation{Kind: protocol.CreateDrop, Drop: dropID, Supply: math.MaxUint32, Price: 1})
+	g.sendOperation(market.Operation{Kind: market.CreateDrop, Drop: dropID, Supply: math.MaxUint32, Price: 1})
 	return g
 }
 
@@ -54,23 +55,23 @@ func (g *generator) scheduleLoad(rate int, duration time.Duration) {
 	}
 	interval := scale * time.Second / time.Duration(rate)
 	g.world.After(interval, func() {
-		operation := protocol.Operation{Kind: protocol.BuyDrop, Drop: dropID, MaxPrice: 1}
+		operation := market.Operation{Kind: market.BuyDrop, Drop: dropID, MaxPrice: 1}
 		if random := g.world.Random(); random.IntN(100) >= 85 {
-			operation = protocol.Operation{Kind: protocol.Transfer, To: random.Uint64N(accountCount), Amount: 1}
+			operation = market.Operation{Kind: market.Transfer, To: random.Uint64N(accountCount), Amount: 1}
 		}
 		g.sendOperation(operation)
 		g.scheduleLoad(rate, duration-interval)
 	})
 }
 
-func (g *generator) sendOperation(operation protocol.Operation) {
+func (g *generator) sendOperation(operation market.Operation) {
 	account := g.world.Random().Uint64N(accountCount)
 	if g.keys[account] == nil {
 		g.keys[account] = devkeys.DeriveAccountKey(g.committee.DevelopmentSeed, account)
 	}
 	g.nonces[account]++
 	transaction := protocol.Transaction{
-		ChainID: g.committee.ChainID, Account: account, Nonce: g.nonces[account], Operation: operation,
+		ChainID: g.committee.ChainID, Account: account, Nonce: g.nonces[account], Payload: operation.Encode(),
 		ExpiryMs: uint64(g.world.Now().Add(5 * time.Minute).UnixMilli()),
 	}
 	r := &request{raw: transaction.Sign(g.keys[account]), sentAt: g.world.Now(), wait: infiniteWait}

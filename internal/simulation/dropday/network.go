@@ -9,6 +9,7 @@ import (
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -140,7 +141,7 @@ func (n *network) completeGenesis(genesis *protocol.Genesis) (config roles.Confi
 	for _, key := range devkeys.DeriveAccountKeys(genesis.DevelopmentSeed, accountCount) {
 		accounts = append(accounts, contract.Account{PublicKey: key, Balance: devkeys.AccountBalance})
 	}
-	config.State.Genesis, config.State.CacheBytes = contract.MakeGenesis(accounts, true).EmitSections, 512<<20
+	config.State.Genesis, config.State.CacheBytes = market.MakeGenesis(accounts, true).EmitSections, 512<<20
 	trie, err := state.BuildTrie(config.State.Genesis)
 	if err != nil {
 		return config, err
@@ -162,7 +163,7 @@ func (m *member) startRole(env node.Env, config roles.Config, behavior string) (
 	case behavior != "":
 		running, err = roles.StartByzantine(env, config, behavior)
 	case env.Self().Role == peer.Worker:
-		_, err = worker.Start(env, worker.Config{Committee: config.Committee, CoreCount: coreCount})
+		_, err = worker.Start(env, worker.Config{Application: market.Application{}, Committee: config.Committee, CoreCount: coreCount})
 	default:
 		running, err = roles.Start(env, config)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/gateway"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -62,7 +63,7 @@ func (c *client) submitNew() {
 			c.lastNonce = nonceKey{c.random.Uint64N(accountCount), c.lastNonce.nonce + 1}
 		}
 		transaction := protocol.Transaction{
-			ChainID: c.committee.ChainID, Account: c.lastNonce.account, Nonce: c.lastNonce.nonce, ExpiryMs: math.MaxUint64, Operation: c.drawOperation(),
+			ChainID: c.committee.ChainID, Account: c.lastNonce.account, Nonce: c.lastNonce.nonce, ExpiryMs: math.MaxUint64, Payload: c.drawOperation().Encode(),
 			HasExpiringNonce: c.lastNonce.account > 0 || index%2 == 0,
 		}
 		group[index] = &submission{raw: transaction.Sign(c.keys[transaction.Account]), nonce: c.lastNonce}
@@ -72,10 +73,10 @@ func (c *client) submitNew() {
 	c.readValue()
 }
 
-func (c *client) drawOperation() protocol.Operation {
-	return protocol.Operation{
-		Kind: pickOne(c.random, protocol.Transfer, protocol.CreateAccount, protocol.CreateDrop, protocol.BuyDrop, protocol.BuyDrop,
-			protocol.ListItem, protocol.CancelListing, protocol.BuyItem, protocol.TransferItem),
+func (c *client) drawOperation() market.Operation {
+	return market.Operation{
+		Kind: pickOne(c.random, market.Transfer, market.CreateAccount, market.CreateDrop, market.BuyDrop, market.BuyDrop,
+			market.ListItem, market.CancelListing, market.BuyItem, market.TransferItem),
 		To: c.random.Uint64N(accountCount + 1), Amount: pickOne[uint64](c.random, 7, 2*accountBalance),
 		Drop: c.random.Uint64N(2), Serial: c.random.Uint64N(3), Price: 10, MaxPrice: 10, Supply: 8, Limit: 2, RoyaltyBps: 1000,
 		HasMaxPrice: c.lastNonce.nonce%2 == 0, PublicKey: c.keys[0].Public(),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -35,15 +36,15 @@ func makeDeepResales(key eddsa.PublicKey) (transactions []protocol.Transaction, 
 	random := rand.New(rand.NewPCG(1, 1))
 	for range protocol.MaxBatchTransactions {
 		buyer, seller, creator, nonce := random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64()|0xff
-		operation := protocol.Operation{Kind: protocol.BuyItem, Drop: random.Uint64(), Serial: random.Uint64(), MaxPrice: math.MaxUint64}
+		operation := market.Operation{Kind: market.BuyItem, Drop: random.Uint64(), Serial: random.Uint64(), MaxPrice: math.MaxUint64}
 		for _, account := range []uint64{buyer, seller, creator} {
 			entries = appendAtFullDepth(entries, contract.MakeAccountKey(account), contract.Account{PublicKey: key, Balance: accountBalance}.Encode())
 		}
-		drop := contract.Drop{Creator: creator, Supply: math.MaxUint64, RoyaltyBps: 1000, Metadata: make([]byte, protocol.MaxMetadataBytes)}
+		drop := market.Drop{Creator: creator, Supply: math.MaxUint64, RoyaltyBps: 1000, Metadata: make([]byte, market.MaxMetadataBytes)}
 		entries = appendAtFullDepth(entries, contract.MakeNonceKey(buyer, nonce), contract.AppendUsedNonce(nil, nil, nonce-1))
-		entries = appendAtFullDepth(entries, contract.MakeDropKey(operation.Drop), drop.Encode())
-		entries = appendAtFullDepth(entries, contract.MakeItemKey(operation.Drop, operation.Serial), contract.Item{Owner: seller, Listed: true, Price: 100}.Encode())
-		transactions = append(transactions, protocol.Transaction{Account: buyer, Nonce: nonce, ExpiryMs: math.MaxUint64, Operation: operation})
+		entries = appendAtFullDepth(entries, market.MakeDropKey(operation.Drop), drop.Encode())
+		entries = appendAtFullDepth(entries, market.MakeItemKey(operation.Drop, operation.Serial), market.Item{Owner: seller, Listed: true, Price: 100}.Encode())
+		transactions = append(transactions, protocol.Transaction{Account: buyer, Nonce: nonce, ExpiryMs: math.MaxUint64, Payload: operation.Encode()})
 	}
 	slices.SortFunc(entries, func(a, b state.Entry) int { return state.CompareKeys(a.Key, b.Key) })
 	return transactions, slices.CompactFunc(entries, func(a, b state.Entry) bool { return a.Key == b.Key })

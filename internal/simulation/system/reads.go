@@ -7,7 +7,8 @@ import (
 
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/gateway"
-	"github.com/remint/remint/internal/gateway/index"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/state"
@@ -17,7 +18,7 @@ import (
 // readValue reads a key at a random sealed height from a gateway, if that one is honest (I13).
 func (c *client) readValue() {
 	source, height := pickOne(c.random, c.gateways...), c.random.Uint64N(c.checker.getSealedHeight()+1)
-	key := pickOne(c.random, contract.MakeFeePoolKey(), contract.MakeAccountKey(c.lastNonce.account), contract.MakeItemKey(1, 0))
+	key := pickOne(c.random, contract.MakeFeePoolKey(), contract.MakeAccountKey(c.lastNonce.account), market.MakeItemKey(1, 0))
 	if source.behavior != "" {
 		return
 	}

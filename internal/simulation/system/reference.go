@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/contract/contracttest"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/state"
@@ -31,7 +33,7 @@ type reference struct {
 }
 
 func newReference(committee *protocol.Committee, trie *state.Trie) *reference {
-	return &reference{committee: committee, trie: trie, ledger: contracttest.NewLedger(trie, committee.Parameters), executions: map[nonceKey]execution{}}
+	return &reference{committee: committee, trie: trie, ledger: contracttest.NewLedger(market.Application{}, trie, committee.Parameters), executions: map[nonceKey]execution{}}
 }
 
 // checkResult executes block and compares every field of result but the chunks' DataHash.
@@ -64,7 +66,7 @@ func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []pr
 	r.ledger.TimeMs = header.TimeMs
 	r.ledger.StartChunk()
 	var outcomeLeaves, digests []protocol.Hash
-	for _, transaction := range protocol.CheckTransactions(r.committee.ChainID, transactions) {
+	for _, transaction := range contract.CheckTransactions(market.Application{}, r.committee.ChainID, transactions) {
 		outcome, digest := r.ledger.ExecuteTransaction(&transaction)
 		outcomeLeaves = append(outcomeLeaves, protocol.HashOutcome(transaction.ID, outcome))
 		if outcome.Reason.Status() == protocol.StatusSkipped {

@@ -18,7 +18,7 @@ import (
 	"github.com/remint/remint/internal/storage"
 )
 
-// The workload is that of a collector. storage.Batch i stores value i under a key of up to keyJitter heights
+// The workload is that of a collector. Batch i stores value i under a key of up to keyJitter heights
 // less, and each pruneInterval-th batch deletes the keys more than valueLifetime below it.
 const keyJitter, pruneInterval, valueLifetime = 64, 100, 600
 

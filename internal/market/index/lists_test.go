@@ -7,9 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
@@ -18,7 +17,7 @@ import (
 const ownerCount, itemCount = 5, 3 * buildPageEntries
 
 func makeRandomItem(random *rand.Rand) []byte {
-	item := contract.Item{Owner: random.Uint64N(ownerCount), Listed: random.IntN(2) == 0}
+	item := market.Item{Owner: random.Uint64N(ownerCount), Listed: random.IntN(2) == 0}
 	if item.Listed {
 		item.Price = random.Uint64N(3)
 	}
@@ -28,7 +27,7 @@ func makeRandomItem(random *rand.Rand) []byte {
 func (f *fixture) createItems(random *rand.Rand) {
 	f.ledger.entries = map[state.Key][]byte{}
 	for serial := range uint64(itemCount) {
-		f.ledger.entries[contract.MakeItemKey(1, serial)] = makeRandomItem(random)
+		f.ledger.entries[market.MakeItemKey(1, serial)] = makeRandomItem(random)
 	}
 }
 
@@ -36,7 +35,7 @@ func (f *fixture) createItems(random *rand.Rand) {
 func (f *fixture) tradeItems(random *rand.Rand) {
 	effects := &f.ledger.appendBlock(f.T).Block.Effects[0]
 	for _, serial := range random.Perm(itemCount)[:2000] {
-		key, value := contract.MakeItemKey(1, uint64(serial)), makeRandomItem(random)
+		key, value := market.MakeItemKey(1, uint64(serial)), makeRandomItem(random)
 		effects.Writes = append(effects.Writes, protocol.Write{Key: key, Old: state.Leaf{Value: f.ledger.entries[key]}, Value: value})
 		f.ledger.entries[key] = value
 	}
@@ -44,11 +43,11 @@ func (f *fixture) tradeItems(random *rand.Rand) {
 
 func (f *fixture) checkLists() {
 	f.Helper()
-	items, listings := map[uint64][]events.ItemID{}, []Listing(nil)
+	items, listings := map[uint64][]market.ItemID{}, []Listing(nil)
 	for serial := range uint64(itemCount) {
-		item, err := contract.DecodeItem(f.ledger.entries[contract.MakeItemKey(1, serial)])
+		item, err := market.DecodeItem(f.ledger.entries[market.MakeItemKey(1, serial)])
 		require.NoError(f, err)
-		if items[item.Owner] = append(items[item.Owner], events.ItemID{Drop: 1, Serial: serial}); item.Listed {
+		if items[item.Owner] = append(items[item.Owner], market.ItemID{Drop: 1, Serial: serial}); item.Listed {
 			listings = append(listings, Listing{item.Price, serial})
 		}
 	}
@@ -57,7 +56,7 @@ func (f *fixture) checkLists() {
 		f.Fatalf("%d listings and error %v, expected the %d of the state", len(actual), err, len(listings))
 	}
 	for owner, expected := range items {
-		if actual, err := f.index.OpenLists().ListItems(owner, events.ItemID{Drop: 1}, itemCount); err != nil || !slices.Equal(actual, expected) {
+		if actual, err := f.index.OpenLists().ListItems(owner, market.ItemID{Drop: 1}, itemCount); err != nil || !slices.Equal(actual, expected) {
 			f.Fatalf("account %d has %d items and error %v, expected the %d of the state", owner, len(actual), err, len(expected))
 		}
 	}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/storage"
 )
 
@@ -68,7 +68,7 @@ type postingLog struct {
 }
 
 // addPosting requires mutex, unless s has no readers.
-func (s *segment) addPosting(table postingTable, key []byte, location events.Location) {
+func (s *segment) addPosting(table postingTable, key []byte, location protocol.Location) {
 	if s.logs[table] == nil {
 		s.logs[table] = &postingLog{}
 	}
@@ -123,7 +123,7 @@ func (s *segment) addRows(batch *storage.Batch, lastHeight uint64) {
 
 // scanPostings visits the locations of query in store and in s, and some of other heights, until visit
 // returns false.
-func (s *segment) scanPostings(store storage.Store, query postingQuery, visit func(events.Location) bool) error {
+func (s *segment) scanPostings(store storage.Store, query postingQuery, visit func(protocol.Location) bool) error {
 	bucket, fingerprint := hashKey(s.seed, query.key)
 	shouldContinue := true
 	visitBucket := func(_, postings []byte) bool {
@@ -133,7 +133,7 @@ func (s *segment) scanPostings(store storage.Store, query postingQuery, visit fu
 		}
 		for ; shouldContinue && offset >= 0 && offset+postingBytes <= len(postings); offset += step {
 			if binary.LittleEndian.Uint32(postings[offset:]) == fingerprint {
-				shouldContinue = visit(events.UnpackLocation(binary.BigEndian.Uint64(postings[offset+fingerprintBytes:])))
+				shouldContinue = visit(protocol.UnpackLocation(binary.BigEndian.Uint64(postings[offset+fingerprintBytes:])))
 			}
 		}
 		return shouldContinue

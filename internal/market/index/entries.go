@@ -3,7 +3,7 @@ package index
 import (
 	"encoding/binary"
 
-	"github.com/remint/remint/internal/events"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/storage"
@@ -13,20 +13,20 @@ func makeAccountKey(account uint64) []byte { return binary.BigEndian.AppendUint6
 
 // postingWriter derives the postings of sealed blocks.
 type postingWriter struct {
-	addPosting func(table postingTable, key []byte, location events.Location)
-	events     []events.Event
+	addPosting func(table postingTable, key []byte, location protocol.Location)
+	events     []market.Event
 	accountKey [8]byte
 }
 
 func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
 	effects := &sealed.Block.Effects[chunkIndex]
-	location := events.Location{Height: sealed.Block.Block.Header.Height, ChunkIndex: chunkIndex}
+	location := protocol.Location{Height: sealed.Block.Block.Header.Height, ChunkIndex: chunkIndex}
 	for offset := range effects.Writes {
 		if write := &effects.Writes[offset]; write.Old.Height != location.Height {
 			w.addPosting(writePostings, write.Key[:], location)
 		}
 	}
-	w.events = events.Append(w.events[:0], effects)
+	w.events = market.AppendEvents(w.events[:0], effects)
 	for offset := range w.events {
 		event := &w.events[offset]
 		location.Index = event.Index
@@ -38,7 +38,7 @@ func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
 	}
 }
 
-func (w *postingWriter) addHistory(account uint64, location events.Location) {
+func (w *postingWriter) addHistory(account uint64, location protocol.Location) {
 	w.addPosting(historyPostings, binary.BigEndian.AppendUint64(w.accountKey[:0], account), location)
 }
 

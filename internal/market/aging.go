@@ -1,9 +1,10 @@
-package contract
+package market
 
 import (
 	"fmt"
 	"math/bits"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/state"
 )
 
@@ -56,7 +57,7 @@ func scatterIndex(index, count uint64) uint64 {
 
 func (a Aging) countDrops() uint64 { return (a.ItemCount + oldDropSupply - 1) / oldDropSupply }
 
-var onePurchase = EncodeCounter(1)
+var onePurchase = contract.EncodeCounter(1)
 
 func (a Aging) addCounters(add addFunc, account uint64) {
 	for index := range a.counterCount {

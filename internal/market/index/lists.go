@@ -5,8 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/storage"
 )
 
@@ -44,17 +45,17 @@ func makeEndKey(table byte, number uint64) []byte {
 	return append(storage.MakeKey(table, number, math.MaxUint64, math.MaxUint64), 0)
 }
 
-func compareItems(a, b events.ItemID) int {
+func compareItems(a, b market.ItemID) int {
 	return cmp.Or(cmp.Compare(a.Drop, b.Drop), cmp.Compare(a.Serial, b.Serial))
 }
 
 // ListItems returns, in order, the first limit items from first on that account owns, and the item that
 // a development genesis gives it. The caller checks each in the state.
-func (l Lists) ListItems(account uint64, first events.ItemID, limit int) ([]events.ItemID, error) {
-	items, err := listRows(l, storage.MakeKey(ownerTable, account, first.Drop, first.Serial), makeEndKey(ownerTable, account), limit, func(key []byte) events.ItemID {
-		return events.ItemID{Drop: getKeyNumber(key, 1), Serial: getKeyNumber(key, 2)}
+func (l Lists) ListItems(account uint64, first market.ItemID, limit int) ([]market.ItemID, error) {
+	items, err := listRows(l, storage.MakeKey(ownerTable, account, first.Drop, first.Serial), makeEndKey(ownerTable, account), limit, func(key []byte) market.ItemID {
+		return market.ItemID{Drop: getKeyNumber(key, 1), Serial: getKeyNumber(key, 2)}
 	})
-	genesisItem := events.ItemID{Serial: account}
+	genesisItem := market.ItemID{Serial: account}
 	if offset, _ := slices.BinarySearchFunc(items, genesisItem, compareItems); offset < limit && compareItems(genesisItem, first) >= 0 {
 		items = slices.Insert(items, offset, genesisItem)
 	}
@@ -76,9 +77,9 @@ func (l Lists) ListDrops(first uint64, limit int) ([]uint64, error) {
 // ListHistory returns, newest first, at most limit locations up to newest that may involve account.
 // The caller checks each with Event.MatchesFilter. With an error, it returns those above the heights
 // that it could not search.
-func (l Lists) ListHistory(account uint64, newest events.Location, limit int) (locations []events.Location, err error) {
+func (l Lists) ListHistory(account uint64, newest protocol.Location, limit int) (locations []protocol.Location, err error) {
 	query := postingQuery{table: historyPostings, key: makeAccountKey(account), heights: heights.Range{First: 1, Last: min(newest.Height, l.Height)}, isNewestFirst: true}
-	_, err = l.findPosting(query, func(location events.Location) (bool, error) {
+	_, err = l.findPosting(query, func(location protocol.Location) (bool, error) {
 		if !newest.IsBefore(location) {
 			locations = append(locations, location)
 		}

@@ -1,20 +1,21 @@
-package contract_test
+package market_test
 
 import (
 	"testing"
 
 	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 )
 
 func TestAgedGenesisHasRequestedEntriesAndScatteredOwners(t *testing.T) {
 	const accountCount = 1000
-	_, err := contract.PlanAging(accountCount, 2002)
+	_, err := market.PlanAging(accountCount, 2002)
 	require.ErrorContains(t, err, "entries=2002, expected 2003")
 	for _, entryCount := range []int{2003, 5000, 850_000} {
-		genesis := contract.MakeGenesis(make([]contract.Account, accountCount), true)
-		genesis.Aging, err = contract.PlanAging(accountCount, uint64(entryCount))
+		genesis := market.MakeGenesis(make([]contract.Account, accountCount), true)
+		genesis.Aging, err = market.PlanAging(accountCount, uint64(entryCount))
 		require.NoError(t, err)
 		trie, err := state.BuildTrie(genesis.EmitSections)
 		require.NoError(t, err)
@@ -24,7 +25,7 @@ func TestAgedGenesisHasRequestedEntriesAndScatteredOwners(t *testing.T) {
 		owners := map[uint64]bool{}
 		for index := range genesis.Aging.ItemCount {
 			drop, serial, owner := genesis.Aging.GetItem(index)
-			if item, err := contract.DecodeItem(trie.Get(contract.MakeItemKey(drop, serial)).Value); err != nil || item.Owner != owner {
+			if item, err := market.DecodeItem(trie.Get(market.MakeItemKey(drop, serial)).Value); err != nil || item.Owner != owner {
 				t.Fatalf("item %d has Owner=%d and error=%v, expected %d", index, item.Owner, err, owner)
 			}
 			owners[owner] = true

@@ -1,4 +1,4 @@
-package contract_test
+package market_test
 
 import (
 	"slices"
@@ -6,11 +6,13 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
 )
 
-func executeUnderRules(t *testing.T, rules p.RulesVersion, transaction *p.CheckedTransaction) p.Code {
+func executeUnderRules(t *testing.T, rules p.RulesVersion, transaction *contract.DeclaredTransaction) p.Code {
 	ledger := newLedger(t)
 	ledger.Parameters.RulesVersion = rules
 	outcome, _ := ledger.ExecuteTransaction(transaction)
@@ -19,7 +21,7 @@ func executeUnderRules(t *testing.T, rules p.RulesVersion, transaction *p.Checke
 
 func TestLaterEncodingIsMalformedBeforeAnyOtherCode(t *testing.T) {
 	for _, code := range []p.Code{p.CodeNone, p.CodeBadSignature, p.CodeWrongChain} {
-		transaction := makeTransaction(buyer, p.Operation{Kind: p.BuyDrop, Drop: openDrop, HasMaxPrice: true, MaxPrice: 99, HasCreator: true, Creator: creator})
+		transaction := makeTransaction(buyer, market.Operation{Kind: market.BuyDrop, Drop: openDrop, HasMaxPrice: true, MaxPrice: 99, HasCreator: true, Creator: creator})
 		transaction.Code = code
 		if first, second := executeUnderRules(t, p.Rules1, transaction), executeUnderRules(t, p.Rules2, transaction); first != p.CodeMalformed || second != code {
 			t.Errorf("codes %q and %q under rules 1 and 2, expected malformed and %q", first, second, code)
@@ -47,12 +49,37 @@ func TestKeyForWhichAnybodyCanSignIsRejectedFromRules2(t *testing.T) {
 		if !eddsa.Verify(key, []byte("any message"), eddsa.Signature{1}) {
 			t.Fatalf("key %s rejects the constant signature, expected a key of small order", key)
 		}
-		for _, kind := range []p.OperationKind{p.CreateAccount, p.RotateKey} {
-			operation := p.Operation{Kind: kind, PublicKey: key}
-			checkExecution(t, buyer, operation, p.Outcome{Reason: p.CodeInvalidArgument}, nil)
+		for _, kind := range []market.OperationKind{market.CreateAccount, market.RotateKey} {
+			operation := market.Operation{Kind: kind, PublicKey: key}
+			checkExecution(t, buyer, operation, p.Outcome{Reason: market.CodeInvalidArgument}, nil)
 			if code := executeUnderRules(t, p.Rules1, makeTransaction(buyer, operation)); code != p.CodeNone {
 				t.Errorf("%s with key %s has code=%q under rules 1, expected none", kind, key, code)
 			}
+		}
+	}
+}
+
+func TestFormatsShareNoncesAcrossActivation(t *testing.T) {
+	ledger := newLedger(t)
+	for _, step := range []struct {
+		rules      p.RulesVersion
+		nonce      uint64
+		isExpiring bool
+		expected   p.Code
+	}{
+		{p.Rules1, 1, false, p.CodeNone},
+		{p.Rules1, 1000, true, p.CodeMalformed},
+		{p.Rules2, 1, false, p.CodeNonceUsed},
+		{p.Rules2, 1, true, p.CodeNonceUsed},
+		{p.Rules2, 1000, true, p.CodeNone},
+		{p.Rules2, 1000, true, p.CodeNonceUsed},
+		{p.Rules2, 1001, false, p.CodeNone},
+		{p.Rules2, 1000, false, p.CodeNonceUsed},
+	} {
+		transaction := makeTransaction(buyer, market.Operation{Kind: market.Transfer})
+		ledger.Parameters.RulesVersion, transaction.Nonce, transaction.HasExpiringNonce = step.rules, step.nonce, step.isExpiring
+		if outcome, _ := ledger.ExecuteTransaction(contract.DeclareTransaction(market.Application{}, transaction.CheckedTransaction)); outcome.Reason != step.expected {
+			t.Errorf("step %+v has code=%q", step, outcome.Reason)
 		}
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
@@ -140,17 +140,17 @@ func (f *fixture) checkView(viewHeight uint64) {
 		f.Fatal(err)
 	}
 	for height := uint64(1); height <= viewHeight+2; height++ {
-		var location events.Location
-		acceptLocation := func(candidate events.Location) (bool, error) {
+		var location protocol.Location
+		acceptLocation := func(candidate protocol.Location) (bool, error) {
 			location = candidate
 			return true, nil
 		}
 		found, err := view.FindTransaction(makeTransaction(height).ComputeID(), 0, acceptLocation)
-		if expected := (events.Location{Height: height, ChunkIndex: 1}); err != nil || found != (height <= viewHeight) || found && location != expected {
+		if expected := (protocol.Location{Height: height, ChunkIndex: 1}); err != nil || found != (height <= viewHeight) || found && location != expected {
 			f.Fatalf("view %d: transaction %d has location %+v, found=%t, error %v", viewHeight, height, location, found, err)
 		}
 		found, err = view.FindNextWrite(hotKey, height-1, acceptLocation)
-		if expected := (events.Location{Height: height + height%2}); err != nil || found != (expected.Height <= viewHeight) || found && location != expected {
+		if expected := (protocol.Location{Height: height + height%2}); err != nil || found != (expected.Height <= viewHeight) || found && location != expected {
 			f.Fatalf("view %d: the write above height %d has location %+v, found=%t, error %v", viewHeight, height-1, location, found, err)
 		}
 	}
@@ -202,7 +202,7 @@ func TestLookupsSpanSegmentsAndRestarts(t *testing.T) {
 	lists := f.index.OpenLists()
 	f.storeSegment()
 	// The undecodable transactions of testLedger count for account 0.
-	locations, err := lists.ListHistory(0, events.MakeEndLocation(events.MaxHeight), 1<<20)
+	locations, err := lists.ListHistory(0, protocol.MakeEndLocation(protocol.MaxLocationHeight), 1<<20)
 	if err != nil || uint64(len(locations)) != lists.Height || locations[0].Height != lists.Height {
 		t.Fatalf("%d locations after the segment was stored, expected %d; error: %v", len(locations), lists.Height, err)
 	}
@@ -231,13 +231,13 @@ func TestSkippedHeightsAreUnknownUntilBackfilled(t *testing.T) {
 			t.Fatal(err)
 		}
 		for height, expected := range map[uint64]error{30: replica.ErrNotRetained, 66: nil, 99: replica.ErrNotRetained} {
-			isMatch := func(location events.Location) (bool, error) { return location.Height == height, nil }
+			isMatch := func(location protocol.Location) (bool, error) { return location.Height == height, nil }
 			if found, err := view.FindTransaction(makeTransaction(height).ComputeID(), 0, isMatch); !errors.Is(err, expected) || found != (expected == nil) {
 				t.Errorf("transaction %d has found=%t and error %v, expected error %v", height, found, err, expected)
 			}
 		}
 		for height, expected := range map[uint64]error{4: replica.ErrNotRetained, 63: replica.ErrNotRetained, 64: nil} {
-			isMatch := func(location events.Location) (bool, error) { return location.Height == height+2-height%2, nil }
+			isMatch := func(location protocol.Location) (bool, error) { return location.Height == height+2-height%2, nil }
 			if found, err := view.FindNextWrite(hotKey, height, isMatch); !errors.Is(err, expected) || found != (expected == nil) {
 				t.Errorf("the write above height %d has found=%t and error %v, expected error %v", height, found, err, expected)
 			}
@@ -277,15 +277,15 @@ func TestPartialFlushDoesNotHideAWrite(t *testing.T) {
 func TestLookupContinuesAfterAFalseMatch(t *testing.T) {
 	f := newFixture(t)
 	f.sealBlocks(6)
-	id, expected := makeTransaction(2).ComputeID(), events.Location{Height: 2, ChunkIndex: 1}
+	id, expected := makeTransaction(2).ComputeID(), protocol.Location{Height: 2, ChunkIndex: 1}
 	f.flushIndex()
-	f.index.segment.addPosting(transactionPostings, id[:], events.Location{Height: 5})
+	f.index.segment.addPosting(transactionPostings, id[:], protocol.Location{Height: 5})
 	view, err := f.index.OpenView(6)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var candidates []events.Location
-	found, err := view.FindTransaction(id, 0, func(location events.Location) (bool, error) {
+	var candidates []protocol.Location
+	found, err := view.FindTransaction(id, 0, func(location protocol.Location) (bool, error) {
 		candidates = append(candidates, location)
 		return location == expected, nil
 	})
@@ -321,10 +321,10 @@ func BenchmarkStoreHeights(b *testing.B) {
 			for index := range ids {
 				_, _ = random.Read(ids[index][:])
 				account := random.Uint64() % 6_000_000
-				batch.Transactions[index] = wire.Encode(&protocol.Transaction{Account: account, Operation: protocol.Operation{Kind: protocol.BuyDrop}})
+				batch.Transactions[index] = wire.Encode(&protocol.Transaction{Account: account, Payload: market.Operation{Kind: market.BuyDrop}.Encode()})
 				serial++
 				writes = append(writes, protocol.Write{Key: contract.MakeAccountKey(account)}, protocol.Write{Key: contract.MakeNonceKey(account, 0)},
-					protocol.Write{Key: contract.MakeItemKey(0, serial), Value: contract.Item{Owner: account}.Encode()})
+					protocol.Write{Key: market.MakeItemKey(0, serial), Value: market.Item{Owner: account}.Encode()})
 			}
 			sealed.Checked = append(sealed.Checked, protocol.CheckedEffects{TransactionIDs: ids})
 			sealed.Block.Effects = append(sealed.Block.Effects,

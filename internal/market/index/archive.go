@@ -9,7 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/parallel"
@@ -30,14 +29,14 @@ const (
 )
 
 // packLocation returns a location within the segment of span as a number that is small for a low chunk index.
-func packLocation(span heights.Range, location events.Location) uint64 {
+func packLocation(span heights.Range, location protocol.Location) uint64 {
 	return (uint64(location.ChunkIndex)*span.CountHeights()+location.Height-span.First)*chunkPositionCount + uint64(location.Index)
 }
 
-func unpackLocation(span heights.Range, value uint64) events.Location {
+func unpackLocation(span heights.Range, value uint64) protocol.Location {
 	chunk := value / chunkPositionCount
-	return events.Location{
-		Height: span.First + chunk%span.CountHeights(), ChunkIndex: int(min(chunk/span.CountHeights(), events.MaxIndex)), Index: int(value % chunkPositionCount),
+	return protocol.Location{
+		Height: span.First + chunk%span.CountHeights(), ChunkIndex: int(min(chunk/span.CountHeights(), protocol.MaxLocationIndex)), Index: int(value % chunkPositionCount),
 	}
 }
 
@@ -55,7 +54,7 @@ func (x *Index) getDigest(id segments.IndexID) (*segments.Digest, error) {
 }
 
 // searchArchive visits the locations of query in the external archive, until visit returns false.
-func (x *Index) searchArchive(query postingQuery, isVerified bool, visit func(events.Location) bool) error {
+func (x *Index) searchArchive(query postingQuery, isVerified bool, visit func(protocol.Location) bool) error {
 	archive := x.ledger.GetExternalArchive()
 	search := segments.Query{Hash: segments.HashKey(byte(query.table), query.key), Heights: query.heights, IsNewestFirst: query.isNewestFirst}
 	if isVerified {
@@ -68,7 +67,7 @@ func (x *Index) searchArchive(query postingQuery, isVerified bool, visit func(ev
 		if slices.Sort(values); query.isNewestFirst {
 			slices.Reverse(values)
 		}
-		return !slices.ContainsFunc(values, func(packed uint64) bool { return !visit(events.UnpackLocation(packed)) })
+		return !slices.ContainsFunc(values, func(packed uint64) bool { return !visit(protocol.UnpackLocation(packed)) })
 	})
 }
 
@@ -170,7 +169,7 @@ func (a *archiveIndexer) storeObject(id segments.IndexID, rows *storage.Batch) (
 	}
 	var entries []segments.Entry
 	span := a.archive.GetHeights(id.Number)
-	writer := postingWriter{addPosting: func(table postingTable, key []byte, location events.Location) {
+	writer := postingWriter{addPosting: func(table postingTable, key []byte, location protocol.Location) {
 		entries = append(entries, segments.Entry{Hash: segments.HashKey(byte(table), key), Value: packLocation(span, location)})
 	}}
 	// The signatures of the blocks take most of the time. Half of the cores remain for clients.

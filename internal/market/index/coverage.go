@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 )
 
@@ -16,7 +16,7 @@ var ErrRemote = errors.New("the answer is in the external archive")
 
 // Matcher reports whether the ledger holds the sought entry at location. The postings may name
 // locations of other keys, and a lookup ends at the first location that its Matcher accepts.
-type Matcher func(location events.Location) (bool, error)
+type Matcher func(location protocol.Location) (bool, error)
 
 // postingQuery selects the postings of one key. Those of another key match with probability 2^-46
 // each, so the caller checks every location.
@@ -103,7 +103,7 @@ func (c coverage) findPosting(query postingQuery, isMatch Matcher) (found bool, 
 // searchSource is findPosting for heights of one source. It returns an error if it may have omitted a location.
 func (c coverage) searchSource(source postingSource, query postingQuery, isMatch Matcher) (found bool, err error) {
 	var matchErr, gapErr error
-	visit := func(location events.Location) bool {
+	visit := func(location protocol.Location) bool {
 		if query.heights.First <= location.Height && location.Height <= query.heights.Last {
 			found, matchErr = isMatch(location)
 		}

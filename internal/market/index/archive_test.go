@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/objectstore"
 	"github.com/remint/remint/internal/protocol"
@@ -50,8 +49,8 @@ func TestPostingsMoveToTheArchive(t *testing.T) {
 	f.ledger.remote = nil
 	f.flushIndex()
 	f.checkView(maxSegmentHeights + 10)
-	locations, err := f.index.OpenLists().ListHistory(0, events.MakeEndLocation(events.MaxHeight), 1<<20)
-	isDescending := slices.IsSortedFunc(locations, func(a, b events.Location) int { return int(b.Height) - int(a.Height) })
+	locations, err := f.index.OpenLists().ListHistory(0, protocol.MakeEndLocation(protocol.MaxLocationHeight), 1<<20)
+	isDescending := slices.IsSortedFunc(locations, func(a, b protocol.Location) int { return int(b.Height) - int(a.Height) })
 	if err != nil || len(locations) != maxSegmentHeights+10 || !isDescending {
 		t.Errorf("%d locations and error %v, expected one per height in descending order", len(locations), err)
 	}
@@ -65,12 +64,12 @@ func TestUnverifiedIndexProvesPresenceButNotAbsence(t *testing.T) {
 	view, err := f.index.OpenView(maxSegmentHeights + 10)
 	require.NoError(t, err)
 	for height, expected := range map[uint64]error{7: nil, 2 * maxSegmentHeights: replica.ErrNotRetained} {
-		isMatch := func(location events.Location) (bool, error) { return location.Height == height, nil }
+		isMatch := func(location protocol.Location) (bool, error) { return location.Height == height, nil }
 		if found, err := view.FindTransaction(makeTransaction(height).ComputeID(), 0, isMatch); !errors.Is(err, expected) || found != (expected == nil) {
 			t.Errorf("transaction %d has found=%t and error %v, expected error %v", height, found, err, expected)
 		}
 	}
-	if locations, err := f.index.OpenLists().ListHistory(0, events.MakeEndLocation(events.MaxHeight), 50); len(locations) != 10 || !errors.Is(err, replica.ErrNotRetained) {
+	if locations, err := f.index.OpenLists().ListHistory(0, protocol.MakeEndLocation(protocol.MaxLocationHeight), 50); len(locations) != 10 || !errors.Is(err, replica.ErrNotRetained) {
 		t.Errorf("%d locations and error %v, expected the 10 local ones and ErrNotRetained", len(locations), err)
 	}
 }
@@ -100,8 +99,8 @@ func TestPinnedStoresOpen(t *testing.T) {
 		f.world.RunFor(time.Second)
 		view, err := f.index.OpenView(2)
 		require.NoError(t, err)
-		found, err := view.FindTransaction(makeTransaction(2).ComputeID(), 0, func(location events.Location) (bool, error) {
-			return location == events.Location{Height: 2, ChunkIndex: 1}, nil
+		found, err := view.FindTransaction(makeTransaction(2).ComputeID(), 0, func(location protocol.Location) (bool, error) {
+			return location == protocol.Location{Height: 2, ChunkIndex: 1}, nil
 		})
 		drops, dropsErr := f.index.OpenLists().ListDrops(0, 10)
 		if require.NoError(t, errors.Join(err, dropsErr)); !found || f.countRows(segmentTable) != 1 || !slices.Equal(drops, testCase.expectedDrops) {
@@ -111,7 +110,7 @@ func TestPinnedStoresOpen(t *testing.T) {
 }
 
 func TestPinnedLocation(t *testing.T) {
-	span, location := heights.Range{First: 1025, Last: 2048}, events.Location{Height: 1030, ChunkIndex: 3, Index: 7}
+	span, location := heights.Range{First: 1025, Last: 2048}, protocol.Location{Height: 1030, ChunkIndex: 3, Index: 7}
 	if value := packLocation(span, location); value != 393863 || unpackLocation(span, value) != location {
 		t.Errorf("value=%d unpacks to %+v, expected 393863 and %+v", value, unpackLocation(span, value), location)
 	}

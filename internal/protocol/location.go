@@ -1,23 +1,21 @@
-package events
+package protocol
 
 import (
 	"fmt"
 	"strconv"
 	"strings"
-
-	"github.com/remint/remint/internal/protocol"
 )
 
-// A packed Location has indexBits for each index and the rest for the height.
+// A packed Location has locationIndexBits for each index and the rest for the height.
 const (
-	indexBits = 12
-	// MaxIndex exceeds every chunk index and every index in a chunk.
-	MaxIndex = 1<<indexBits - 1
-	// MaxHeight is the highest height of a Location.
-	MaxHeight = 1<<(64-2*indexBits) - 1
+	locationIndexBits = 12
+	// MaxLocationIndex exceeds every chunk index and every index in a chunk.
+	MaxLocationIndex = 1<<locationIndexBits - 1
+	// MaxLocationHeight is the highest height of a Location.
+	MaxLocationHeight = 1<<(64-2*locationIndexBits) - 1
 
-	// This fails to compile if a limit of the protocol outgrows indexBits.
-	_ uint = MaxIndex - max(protocol.MaxBlockBatches, protocol.MaxBatchTransactions)
+	// This fails to compile if a limit of the protocol outgrows locationIndexBits.
+	_ uint = MaxLocationIndex - max(MaxBlockBatches, MaxBatchTransactions)
 )
 
 // Location is the position of a transaction. Index is 0 for a write.
@@ -27,19 +25,21 @@ type Location struct {
 }
 
 // MakeEndLocation returns the location that follows every transaction of height.
-func MakeEndLocation(height uint64) Location { return Location{height, MaxIndex, MaxIndex} }
+func MakeEndLocation(height uint64) Location {
+	return Location{height, MaxLocationIndex, MaxLocationIndex}
+}
 
 // IsBefore reports whether l precedes other in ledger order.
 func (l Location) IsBefore(other Location) bool { return l.Pack() < other.Pack() }
 
 // Pack returns l as a number that ascends in ledger order.
 func (l Location) Pack() uint64 {
-	return l.Height<<(2*indexBits) | uint64(l.ChunkIndex)<<indexBits | uint64(l.Index)
+	return l.Height<<(2*locationIndexBits) | uint64(l.ChunkIndex)<<locationIndexBits | uint64(l.Index)
 }
 
 // UnpackLocation is the inverse of Pack.
 func UnpackLocation(packed uint64) Location {
-	return Location{packed >> (2 * indexBits), int(packed >> indexBits & MaxIndex), int(packed & MaxIndex)}
+	return Location{packed >> (2 * locationIndexBits), int(packed >> locationIndexBits & MaxLocationIndex), int(packed & MaxLocationIndex)}
 }
 
 // FormatCursor returns "HEIGHT" for the end of a height, and otherwise "HEIGHT.CHUNK.INDEX".
@@ -52,7 +52,7 @@ func (l Location) FormatCursor() string {
 
 // ParseCursor is the inverse of FormatCursor.
 func ParseCursor(cursor string) (Location, error) {
-	numbers, parts := [...]uint64{MaxHeight, MaxIndex, MaxIndex}, strings.SplitN(cursor, ".", 3)
+	numbers, parts := [...]uint64{MaxLocationHeight, MaxLocationIndex, MaxLocationIndex}, strings.SplitN(cursor, ".", 3)
 	for index, part := range parts {
 		number, err := strconv.ParseUint(part, 10, 64)
 		if err != nil || number > numbers[index] || len(parts) == 2 {

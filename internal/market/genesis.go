@@ -1,4 +1,4 @@
-package contract
+package market
 
 import (
 	"errors"
@@ -6,11 +6,12 @@ import (
 	"math/bits"
 	"sync"
 
+	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/state"
 )
 
 // AccountReader fills accounts with the consecutive genesis accounts from first. Calls may be concurrent.
-type AccountReader func(first uint64, accounts []Account) error
+type AccountReader func(first uint64, accounts []contract.Account) error
 
 // Genesis describes the state at height 0. The balances must sum to less than 2^64: funds are conserved,
 // so no credit can then overflow.
@@ -23,15 +24,15 @@ type Genesis struct {
 }
 
 // MakeGenesis returns the genesis in which account a is accounts[a].
-func MakeGenesis(accounts []Account, development bool) Genesis {
-	return Genesis{AccountCount: uint64(len(accounts)), IsDevelopment: development, ReadAccounts: func(first uint64, result []Account) error {
+func MakeGenesis(accounts []contract.Account, development bool) Genesis {
+	return Genesis{AccountCount: uint64(len(accounts)), IsDevelopment: development, ReadAccounts: func(first uint64, result []contract.Account) error {
 		copy(result, accounts[first:])
 		return nil
 	}}
 }
 
 // BuildGenesisState returns the state of MakeGenesis in memory.
-func BuildGenesisState(accounts []Account, development bool) (*state.Trie, error) {
+func BuildGenesisState(accounts []contract.Account, development bool) (*state.Trie, error) {
 	return state.BuildTrie(MakeGenesis(accounts, development).EmitSections)
 }
 
@@ -59,7 +60,7 @@ func (e *sectionEmitter) emitDrop(id uint64, drop Drop, getOwner func(serial uin
 	e.emitRanges(drop.Supply, func(add addFunc, start, end uint64) error {
 		if start == 0 {
 			add(MakeDropKey(id), drop.Encode())
-			add(MakeMintedKey(id), EncodeCounter(drop.Supply))
+			add(MakeMintedKey(id), contract.EncodeCounter(drop.Supply))
 		}
 		for serial, buffer := start, make([]byte, 0, listedItemBytes); serial < end; serial++ {
 			add(MakeItemKey(id, serial), Item{Owner: getOwner(serial)}.appendTo(buffer))
@@ -75,15 +76,15 @@ func (g Genesis) EmitSections(emit func(state.Section) bool) error {
 	}
 	emitter, supply := sectionEmitter{emit: emit}, new(totalSupply)
 	emitter.emitRanges(g.AccountCount, func(add addFunc, start, end uint64) error {
-		accounts := make([]Account, end-start)
+		accounts := make([]contract.Account, end-start)
 		if err := g.ReadAccounts(start, accounts); err != nil {
 			return err
 		}
 		if start == 0 {
-			add(MakeAccountCountKey(), EncodeCounter(g.AccountCount))
+			add(MakeAccountCountKey(), contract.EncodeCounter(g.AccountCount))
 		}
-		for id, buffer := start, make([]byte, 0, accountBytes); id < end; id++ {
-			add(MakeAccountKey(id), accounts[id-start].appendTo(buffer))
+		for id, buffer := start, make([]byte, 0, contract.AccountBytes); id < end; id++ {
+			add(contract.MakeAccountKey(id), accounts[id-start].AppendTo(buffer))
 			g.Aging.addCounters(add, id)
 		}
 		return supply.addBalances(start, accounts)
@@ -101,7 +102,7 @@ type totalSupply struct {
 	total uint64
 }
 
-func (s *totalSupply) addBalances(first uint64, accounts []Account) error {
+func (s *totalSupply) addBalances(first uint64, accounts []contract.Account) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, account := range accounts {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/remint/remint/internal/events"
 	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
@@ -67,7 +66,7 @@ func (v *View) FindTransaction(id protocol.Hash, baseHeight uint64, isMatch Matc
 			outcomes := sealed.Block.Effects[chunkIndex].Outcomes
 			for index := range checked.TransactionIDs {
 				if checked.TransactionIDs[index] == id && outcomes[index].Reason.Status() != protocol.StatusSkipped {
-					return isMatch(events.Location{Height: sealed.Block.Block.Header.Height, ChunkIndex: chunkIndex, Index: index})
+					return isMatch(protocol.Location{Height: sealed.Block.Block.Header.Height, ChunkIndex: chunkIndex, Index: index})
 				}
 			}
 		}
@@ -85,12 +84,12 @@ func (v *View) FindNextWrite(key state.Key, height uint64, isMatch Matcher) (fou
 		return found, err
 	}
 	for _, sealed := range v.recent {
-		location := events.Location{Height: sealed.Block.Block.Header.Height}
+		location := protocol.Location{Height: sealed.Block.Block.Header.Height}
 		if location.Height <= height {
 			continue
 		}
 		for location.ChunkIndex = range sealed.Block.Effects {
-			if _, found := events.SearchWrites(sealed.Block.Effects[location.ChunkIndex].Writes, key); found {
+			if _, found := protocol.SearchWrites(sealed.Block.Effects[location.ChunkIndex].Writes, key); found {
 				return isMatch(location)
 			}
 		}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/state"
@@ -33,7 +33,7 @@ func (b *listBuild) checkComplete() error {
 	if b.isComplete {
 		return nil
 	}
-	drop, serial, _ := contract.ParseItemKey(b.nextKey)
+	drop, serial, _ := market.ParseItemKey(b.nextKey)
 	return fmt.Errorf("%w: it is building the lists from the state, and is at drop %d, serial %d", ErrLagging, drop, serial)
 }
 
@@ -50,7 +50,7 @@ func (x *Index) buildLists(build listBuild) (listBuild, error) {
 	}
 	start := build.nextKey
 	if start == (state.Key{}) {
-		start = contract.MakeDropKey(0)
+		start = market.MakeDropKey(0)
 	}
 	entries, err := x.ledger.ListEntries(start, buildPageEntries+1)
 	if errors.Is(err, replica.ErrIncomplete) {
@@ -80,18 +80,18 @@ func addListChanges(rows *storage.Batch, block *protocol.SealedBlock) {
 
 // addListChange replaces the rows of the state entry with key and oldValue by those of value.
 func addListChange(rows *storage.Batch, key state.Key, oldValue, value []byte) {
-	drop, serial, isItem := contract.ParseItemKey(key)
-	if len(oldValue) == 0 && key == contract.MakeDropKey(drop) {
+	drop, serial, isItem := market.ParseItemKey(key)
+	if len(oldValue) == 0 && key == market.MakeDropKey(drop) {
 		rows.Set(storage.MakeKey(dropTable, drop), nil)
 	}
 	if !isItem {
 		return
 	}
 	// Sealed records are valid, and a new item has the zero Item as its old one.
-	var oldItem contract.Item
-	newItem, _ := contract.DecodeItem(value)
+	var oldItem market.Item
+	newItem, _ := market.DecodeItem(value)
 	if len(oldValue) > 0 {
-		if oldItem, _ = contract.DecodeItem(oldValue); oldItem.Owner != newItem.Owner {
+		if oldItem, _ = market.DecodeItem(oldValue); oldItem.Owner != newItem.Owner {
 			rows.Delete(storage.MakeKey(ownerTable, oldItem.Owner, drop, serial))
 		}
 	}

@@ -1,0 +1,64 @@
+package market
+
+import (
+	"math"
+
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/protocol"
+)
+
+var transferDefinition = definition{
+	name: "transfer", summary: "Pay another account",
+	layouts: []layout{{prefix: []byte{1}, fields: []string{"to", "amount"}}},
+	declare: func(d *contract.Declaration, _ uint64, o Operation) {
+		d.AddInput(contract.MakeAccountKey(o.To), contract.AccessDeferred)
+		d.MaxPayment = o.Amount
+	},
+	run: func(c runContext, o Operation) protocol.Code {
+		switch {
+		case !c.hasAccount(o.To):
+			return CodeUnknownRecipient
+		case !c.chargeSender(o.Amount):
+			return CodeInsufficientFunds
+		}
+		c.payAccount(o.To, o.Amount)
+		return protocol.CodeNone
+	},
+	getCounterparty: getRecipient,
+}
+
+func getRecipient(e *Event) uint64 { return e.Operation.To }
+
+var createAccountDefinition = definition{
+	name: "create_account", summary: "Create an account for a new key, at the signer's expense",
+	layouts:       []layout{{prefix: []byte{2}, fields: []string{publicKeyField}}},
+	allocatedName: "new_account",
+	declare: func(d *contract.Declaration, _ uint64, _ Operation) {
+		d.AddInput(MakeAccountCountKey(), contract.AccessAllocate)
+	},
+	run: func(c runContext, o Operation) protocol.Code {
+		if !isKeyAllowed(o.PublicKey, c.rules) {
+			return CodeInvalidArgument
+		}
+		c.Allocate(MakeAccountCountKey(), math.MaxUint64, contract.Account{PublicKey: o.PublicKey}.Encode())
+		return protocol.CodeNone
+	},
+	getCounterparty: func(e *Event) uint64 { return e.Outcome.Allocated },
+}
+
+var rotateKeyDefinition = definition{
+	name: "rotate_key", summary: "Replace the signer's key",
+	layouts: []layout{{prefix: []byte{3}, fields: []string{publicKeyField}}},
+	run: func(c runContext, o Operation) protocol.Code {
+		if !isKeyAllowed(o.PublicKey, c.rules) {
+			return CodeInvalidArgument
+		}
+		c.SetPublicKey(contract.MakeAccountKey(c.sender), o.PublicKey)
+		return protocol.CodeNone
+	},
+}
+
+func isKeyAllowed(key eddsa.PublicKey, rules protocol.RulesVersion) bool {
+	return rules < protocol.Rules2 || !key.HasSmallOrder()
+}

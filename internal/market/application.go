@@ -1,0 +1,77 @@
+package market
+
+import (
+	"encoding/binary"
+
+	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/state"
+)
+
+// Application implements execution.Application. This package does not import that one, so that clients
+// do not link the engine.
+type Application struct{}
+
+// DeclareOperation implements contract.Declarer.
+func (Application) DeclareOperation(transaction *protocol.Transaction, declaration *contract.Declaration) bool {
+	var operation Operation
+	layout := operation.decodePayload(transaction.Payload)
+	if layout == nil {
+		return false
+	}
+	declaration.RequiredRules = max(declaration.RequiredRules, layout.rules)
+	if declare := operation.Kind.getDefinition().declare; declare != nil {
+		declare(declaration, transaction.Account, operation)
+	}
+	return true
+}
+
+// RunOperation implements contract.Runner.
+func (Application) RunOperation(host contract.Host, transaction *protocol.Transaction, rules protocol.RulesVersion) protocol.Code {
+	operation := DecodeOperation(transaction.Payload)
+	return operation.Kind.getDefinition().run(runContext{host, rules, transaction.Account}, operation)
+}
+
+// MakeAllocatedKey implements execution.Application. counter is MakeAccountCountKey or a MakeMintedKey.
+func (Application) MakeAllocatedKey(counter state.Key, index uint64) state.Key {
+	if counter == MakeAccountCountKey() {
+		return contract.MakeAccountKey(index)
+	}
+	return MakeItemKey(binary.BigEndian.Uint64(counter[1:]), index)
+}
+
+// AppendReferencedKeys implements execution.Application.
+func (Application) AppendReferencedKeys(keys []state.Key, key state.Key, value []byte) []state.Key {
+	if dropID, _, isItem := ParseItemKey(key); isItem {
+		if item, err := DecodeItem(value); err == nil {
+			return append(keys, contract.MakeAccountKey(item.Owner))
+		}
+	} else if key == MakeDropKey(dropID) {
+		if drop, err := DecodeDrop(value); err == nil {
+			return append(keys, contract.MakeAccountKey(drop.Creator))
+		}
+	}
+	return keys
+}
+
+// runContext is the environment of one run.
+type runContext struct {
+	contract.Host
+	rules  protocol.RulesVersion
+	sender uint64
+}
+
+func (c runContext) hasAccount(account uint64) bool {
+	return c.Exists(contract.MakeAccountKey(account))
+}
+
+func (c runContext) chargeSender(amount uint64) bool {
+	return c.Subtract(contract.MakeAccountKey(c.sender), amount)
+}
+
+// payAccount omits a payment of 0, which would only enlarge the chunk's proof.
+func (c runContext) payAccount(account, amount uint64) {
+	if amount > 0 {
+		c.Credit(contract.MakeAccountKey(account), amount)
+	}
+}

@@ -1,0 +1,17 @@
+// Package market is the marketplace, the one execution.Application of the ledger: its operations,
+// failure codes, records, genesis and events.
+//
+// Each operation is one definition value, in a file named after its subject, and has one entry in
+// definitions. Its encoding, JSON form, wallet flags, inputs, run and events all follow from that.
+//
+// # State
+//
+// These keys extend the table of package contract.
+//
+//	table  id       field  sub-id  value
+//	0      0        1      0       number of accounts: counter
+//	1      account  2      drop    purchases from a drop that has a limit: counter
+//	2      drop     0      0       Drop, in the wire encoding
+//	2      drop     1      0       number of minted items: counter
+//	2      drop     2      serial  owner (8 bytes), then the price (8 bytes) if listed
+package market
