@@ -5,10 +5,12 @@ package dropday
 import (
 	"time"
 
+	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -69,7 +71,10 @@ func computeWork(role peer.Role, counts meter.Counts, contractCost time.Duration
 
 // countBytes scales the messages that consist of transactions or their effects.
 func countBytes(message node.Message, byteCount int) int {
-	if _, isRelayed := message.(*protocol.RelayRequest); isRelayed || message.Spec().Bulk {
+	switch message.(type) {
+	case *protocol.SubmitRequest, *protocol.BatchOffer, *protocol.BatchReply, *execution.Job, *execution.JobResult,
+		*protocol.ChunkPush, *protocol.ChunkReply, *protocol.RelayRequest, *protocol.RelayedPush, *protocol.Challenge,
+		*replica.BlockPart, *replica.BlocksFragment, *replica.StatePage:
 		return scale * byteCount
 	}
 	return byteCount
