@@ -9,9 +9,10 @@
 //	VotedBlock     from consensus nodes      a block to execute and sign before its finalization
 //	SignedResult   to every consensus node   after each block; repeated until the seal
 //	DrawShare      from consensus nodes      combined into the draw; may precede the own result
-//	DrawNotice     to the first aggregators  and to every consensus node with each repeat
+//	DrawNotice     to candidate aggregators  with the plan; and to every consensus node with each repeat
 //	VerifierReport from verifiers            their load and preferred supplier; see package scheduling
 //	SupplyPromise  between executors         for each result that precedes its draw
+//	SilentVerifiers to every consensus node  those that stopped reporting
 //	ChunkPush      to supplied verifiers     right after the draw
 //	RelayRequest   to workers                at a high rate, a ChunkPush to forward; see RelayOffer
 //	ChunkRequest   from verifiers, gateways  unsealed or recently sealed chunks; see ChunkReply

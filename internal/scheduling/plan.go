@@ -18,8 +18,10 @@ const (
 	// A verifier whose queue makes its delay long is skipped at a share of the heights, which reaches all of
 	// them backlogRangeMs later. A single threshold would oscillate, because reports take effect late.
 	backlogRangeMs = 400
-	// Slow verifiers are skipped only while at most 1/maxSkippedDivisor of all are. That adds about as many
-	// checks as the demotion of a third, so reports of a false delay cost no more than silence.
+	// A slow verifier without a queue is asked at one height in trialDivisor, so that it measures its speed again.
+	trialDivisor = 16
+	// Slow verifiers are skipped only while at most 1/maxSkippedDivisor of all are, and fewer after demotions.
+	// That adds about as many checks as the demotion of a third, so a false delay costs no more than silence.
 	maxSkippedDivisor = 7
 )
 
@@ -35,7 +37,7 @@ func (v View) MakePlan(header *protocol.ResultHeader, checkCount int) (plan prot
 	}
 	chunksEach := (checkCount + capacity.ReportingCount - 1) / capacity.ReportingCount
 	plan.DelayMs = uint16(min(capacity.QueueMs+chunksEach*capacity.ChunkMs, math.MaxUint16))
-	maxSlowCount := max(activeCount/maxSkippedDivisor, 1) - (activeCount - capacity.ReportingCount)
+	maxSlowCount := max((len(v)-2*header.Demoted.Count())/maxSkippedDivisor*activeCount/len(v), 1) - (activeCount - capacity.ReportingCount)
 	for _, limit := range spareLimits {
 		if capacity.BusyPercent < limit && maxSlowCount >= 0 {
 			plan.SpareCount++
@@ -58,7 +60,14 @@ func (v View) MakePlan(header *protocol.ResultHeader, checkCount int) (plan prot
 // skips evenly over consecutive values of sequence.
 func (c Capacity) isSlow(report *protocol.VerifierReport, sequence uint64) bool {
 	maxChunkMs, toleranceMs := slowFactor*c.ChunkMs+slowMarginMs, int(sequence*0x9e3779b97f4a7c15>>32*backlogRangeMs>>32)
-	return int(report.ChunkMs) > maxChunkMs || report.GetDelayMs() > maxChunkMs+slowFactor*c.QueueMs+toleranceMs
+	if report.QueueMs > 0 && report.GetDelayMs() > maxChunkMs+slowFactor*c.QueueMs+toleranceMs {
+		return true
+	}
+	// Skips relieve a machine, so a verifier that is mostly skipped must be faster to return.
+	if 2*int(report.BusyPercent) < c.BusyPercent {
+		maxChunkMs /= 2
+	}
+	return int(report.ChunkMs) > maxChunkMs && toleranceMs >= backlogRangeMs/trialDivisor
 }
 
 // ListPlanned returns the verifiers that plan asks for a chunk: those of the shortest stage that they

@@ -21,13 +21,14 @@ func TestPlanFollowsTheReports(t *testing.T) {
 		view                     View
 		skippedCount, spareCount int
 	}{
-		"no view":          {nil, 0, 2},
-		"unequal machines": {makeView(idle, 100, &protocol.VerifierReport{ChunkMs: 55}), 0, 2},
-		"a slow tenth":     {makeView(idle, 55, &protocol.VerifierReport{ChunkMs: 100}), 55, 2},
-		"a silent quarter": {makeView(idle, 136, nil), 136, 0},
-		"general backlog":  {makeView(protocol.VerifierReport{ChunkMs: 40, QueueMs: 900, BusyPercent: 100}, 0, nil), 0, 0},
-		"false slowness":   {makeView(idle, 181, &protocol.VerifierReport{ChunkMs: 60_000, QueueMs: 60_000, BusyPercent: 255}), 78, 2},
-		"false speed":      {makeView(idle, 181, &protocol.VerifierReport{}), 0, 2},
+		"no view":            {nil, 0, 2},
+		"unequal machines":   {makeView(idle, 100, &protocol.VerifierReport{ChunkMs: 55, BusyPercent: 70}), 0, 2},
+		"slow although idle": {makeView(idle, 55, &protocol.VerifierReport{ChunkMs: 55}), 51, 2},
+		"a slow tenth":       {makeView(idle, 55, &protocol.VerifierReport{ChunkMs: 100, QueueMs: 100, BusyPercent: 100}), 55, 2},
+		"a silent quarter":   {makeView(idle, 136, nil), 136, 0},
+		"general backlog":    {makeView(protocol.VerifierReport{ChunkMs: 40, QueueMs: 900, BusyPercent: 100}, 0, nil), 0, 0},
+		"false slowness":     {makeView(idle, 181, &protocol.VerifierReport{ChunkMs: 60_000, QueueMs: 60_000, BusyPercent: 255}), 78, 2},
+		"false speed":        {makeView(idle, 181, &protocol.VerifierReport{}), 0, 2},
 	} {
 		if plan := c.view.MakePlan(&protocol.ResultHeader{}, 442); plan.Skipped.Count() != c.skippedCount || int(plan.SpareCount) != c.spareCount {
 			t.Errorf("%s: %d skipped and %d spare verifiers, expected %d and %d", name, plan.Skipped.Count(), plan.SpareCount, c.skippedCount, c.spareCount)

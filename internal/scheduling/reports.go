@@ -78,8 +78,10 @@ func (t *ReportTable) ListLongSilent() bitmap.Bitmap {
 	if !t.IsUsable() {
 		return nil
 	}
-	if silent := t.listSilent(t.silenceLimit); silent.Count() > max(len(t.histories)/maxSkippedDivisor, 1) {
-		return silent // Skipping so many overloads the others.
+	if t.listSilent(t.silenceLimit).Count() > max(len(t.histories)/maxSkippedDivisor, 1) {
+		// Skipping so many overloads the others. The last reports of those that failed together are spread
+		// over an interval, and a second demotion for the rest would take half a second.
+		return t.listSilent(t.silenceLimit - t.interval*3/4)
 	}
 	return t.listSilent(2 * t.silenceLimit)
 }

@@ -4,12 +4,10 @@
 // # Messages
 //
 // A verifier sends every executor a VerifierReport. Its supplier (see package scheduling) sends a
-// ChunkPush for each chunk whose first sample holds the verifier. A consensus node's VerifyRequest
-// names any other chunk, whose data the verifier pulls with ChunkRequest, and is acknowledged at once,
-// so that a busy verifier is not replaced. The answer, an Approval or
-// a Challenge, goes to the first aggregators of the height and to every requester. Each push
-// carries the supplier's latest seal, which removes the waiting chunks of sealed heights. A chunk
-// named in a VerifyRelease has passed without this verifier, and yields to all others.
+// ChunkPush for each chunk whose plan holds the verifier. A consensus node's VerifyRequest names any
+// other chunk, whose data the verifier pulls with ChunkRequest. The answer, an Approval or a Challenge,
+// goes to the first aggregators of the height and to every requester. Each push carries the supplier's
+// latest seal, which removes the waiting chunks of sealed heights.
 //
 // A busy supplier names its workers in a RelayOffer. The verifier then admits their connections,
 // treats each RelayedPush as the supplier's own push, and acknowledges it to the supplier.
@@ -18,8 +16,8 @@
 //
 // Any executor may withhold or corrupt data. The verifier uses only data with the committed
 // DataHash, never answers without it, and prefers its next supplier after a missing or
-// invalid push. Faulty senders can replay valid tickets, so pushes and requests take turns, as do the
-// senders of each.
+// invalid push. Faulty senders can add any valid ticket, so the tasks that only they can add get a
+// bounded share of the turns, and senders alternate.
 //
 // # Persisted state
 //

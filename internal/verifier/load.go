@@ -9,18 +9,13 @@ import (
 	"github.com/remint/remint/internal/scheduling"
 )
 
-const (
-	// sampleWeight is the weight of one verification in the moving average of their time.
-	sampleWeight = 0.33
-	minDecayRate = 0.025
-)
+// sampleWeight is the weight of one verification in the moving average of their time.
+const sampleWeight = 1.0 / 3
 
 // loadMeter measures how fast and how busy the verifier is.
 type loadMeter struct {
 	// window is the time constant of busyShare.
-	window time.Duration
-	// decayRate is per window. It differs between verifiers, so that those of one slow machine are not all tried again at once.
-	decayRate float64
+	window    time.Duration
 	updatedAt time.Time
 	busyShare float64
 	chunkTime time.Duration
@@ -29,18 +24,14 @@ type loadMeter struct {
 }
 
 func newLoadMeter(env node.Env, committee *protocol.Committee) loadMeter {
-	return loadMeter{window: 2 * scheduling.GetReportInterval(committee), decayRate: minDecayRate * (1 + 3*env.Random().Float64())}
+	return loadMeter{window: 2 * scheduling.GetReportInterval(committee)}
 }
 
-// advanceClock accounts for the time until now. chunkTime decays while the verifier is idle, so that
-// one which was passed over for being slow is tried again.
 func (m *loadMeter) advanceClock(now time.Time) {
 	retained := math.Exp(-max(now.Sub(m.updatedAt), 0).Seconds() / m.window.Seconds())
 	m.updatedAt, m.busyShare = now, m.busyShare*retained
 	if len(m.startTimes) > 0 {
 		m.busyShare += 1 - retained
-	} else {
-		m.chunkTime = time.Duration(float64(m.chunkTime) * math.Pow(retained, m.decayRate))
 	}
 }
 

@@ -177,8 +177,8 @@ func TestReportShowsSpeedAndQueue(t *testing.T) {
 	if f.runFor(time.Second); f.report.ChunkMs < 50 || f.report.QueueMs < 5*f.report.ChunkMs || f.report.BusyPercent < 60 {
 		t.Errorf("report=%+v, expected a slow, busy verifier with a queue", f.report)
 	}
-	if f.runFor(3 * time.Minute); f.report.GetDelayMs() > 10 || f.report.BusyPercent > 0 {
-		t.Errorf("report=%+v, expected an idle verifier that is tried again", f.report)
+	if f.runFor(10 * time.Second); f.report.QueueMs > 0 || f.report.BusyPercent > 0 {
+		t.Errorf("report=%+v, expected an idle verifier", f.report)
 	}
 }
 

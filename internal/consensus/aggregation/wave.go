@@ -15,7 +15,7 @@ type wave struct {
 	startedAt                      time.Time
 	size, answerCount, repeatCount int
 	// isPrompt means that half answered within a report interval.
-	isPrompt, isOverdue bool
+	isPrompt, isReminded, isOverdue bool
 	// cancelTimer is nil until the wave has a deadline.
 	cancelTimer func()
 }
@@ -30,9 +30,8 @@ func (a *aggregation) countAnswer(w *wave) {
 		if w == a.firstWave {
 			a.env.After(max(elapsed, minTimeoutIntervals*a.interval), a.scoreVerifiers)
 		}
-		if w.isPrompt = elapsed < a.interval; w.isPrompt {
-			a.env.After(max(elapsed, a.interval*3/4-elapsed), func() { a.replaceStragglers(w) })
-		}
+		w.isPrompt = elapsed < a.interval
+		a.env.After(max(min(elapsed, a.interval), a.interval*3/4-elapsed), func() { a.replaceStragglers(w) })
 	case (w.size + 3) / 4:
 		a.setDeadline(w, 7*elapsed)
 	}

@@ -14,10 +14,9 @@ const (
 	minAnswerRate = 2.0 / 3
 	// deviationMargin is the number of standard deviations by which the requested approvals should suffice.
 	deviationMargin = 1.5
+	// maxStragglerRequests covers one or two chunks. Replacing more stragglers causes the backlogs that make them.
+	maxStragglerRequests = 20
 )
-
-// stragglerBudgets holds the largest wave that replaces stragglers, by the SpareCount of the plan.
-var stragglerBudgets = [scheduling.MaxSpareCount + 1]int{64, 128, 192}
 
 // listMissing returns the verifiers that were asked for the chunk and have not approved it.
 func (c *chunkApprovals) listMissing() (missing bitmap.Bitmap) {
@@ -49,13 +48,19 @@ func (a *aggregation) sendRequests(request *protocol.VerifyRequest, verifiers bi
 	a.env.Send(request, recipients...)
 }
 
-// replaceStragglers is called soon after half of w answered promptly. It widens only within the idle capacity,
+// replaceStragglers is called soon after half of w answered. It widens only if that is cheap,
 // because the missing verifiers may just be busy, and then replacements add to an overload.
 func (a *aggregation) replaceStragglers(w *wave) {
-	if w == a.wave && a.isActive() {
-		a.repeatRequests(w == a.firstWave)
-		a.widenChunks(stragglerBudgets[min(a.intake.mergePlans().SpareCount, scheduling.MaxSpareCount)])
+	if w != a.wave || w.isOverdue || !a.isActive() {
+		return
 	}
+	if w.isPrompt && !w.isReminded {
+		w.isReminded = true
+		a.repeatRequests(w == a.firstWave)
+	}
+	a.widenChunks(maxStragglerRequests)
+	// Further answers can make the replacement cheap.
+	a.env.After(a.interval/scheduling.ReportsPerInterval, func() { a.replaceStragglers(w) })
 }
 
 func (a *aggregation) replaceOverdue() {
@@ -79,11 +84,10 @@ func (a *aggregation) widenChunks(maxWaveSize int) {
 	for chunkIndex := range a.chunks {
 		if !a.chunks[chunkIndex].hasPassed {
 			replacements[chunkIndex] = a.chooseReplacements(chunkIndex, skipped, answerRate)
-			waveSize += replacements[chunkIndex].Count()
 		}
-	}
-	if waveSize > maxWaveSize {
-		return
+		if waveSize += replacements[chunkIndex].Count(); waveSize > maxWaveSize {
+			return
+		}
 	}
 	for chunkIndex := range a.chunks {
 		chunk := &a.chunks[chunkIndex]

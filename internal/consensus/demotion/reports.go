@@ -108,7 +108,7 @@ func (t *Tracker) BroadcastReport() {
 		return
 	}
 	silent := t.listSilent()
-	if silent.Equal(t.reported) && age < t.repeatInterval {
+	if silent.Equal(t.reported) && t.reportedAt.After(t.changedAt) && age < t.repeatInterval {
 		return
 	}
 	disagreeing := slices.DeleteFunc(t.listRecentReports(), func(report protocol.SilenceReport) bool { return report.Silent.Equal(t.standing.Demoted) })

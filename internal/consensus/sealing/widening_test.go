@@ -95,7 +95,7 @@ func TestTimeOfReplacementFollowsTheEvidence(t *testing.T) {
 		chunkCount, silentPercent int
 		minDelayMs, maxDelayMs    time.Duration
 	}{
-		"a few stragglers":           {100, 4, 15, 300, 450},
+		"a few stragglers":           {100, 1, 15, 300, 450},
 		"too many to replace early":  {100, 8, 33, 900, 1300},
 		"majority of a small sample": {50, 1, 66, 600, 1600},
 		"outage":                     {50, 1, 85, 3000, 5500},
