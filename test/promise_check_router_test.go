@@ -28,7 +28,7 @@ var prepareRouter = sync.OnceValue(func() error {
 	for _, kind := range []string{"net", "mnt"} {
 		own, _ := os.Readlink("/proc/self/ns/" + kind)
 		if parent, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/%s", os.Getppid(), kind)); err != nil || own == "" || own == parent {
-			return fmt.Errorf("the test has no private %s namespace (error=%v): run test/promise_check.sh", kind, err)
+			return fmt.Errorf("the test has no private %s namespace: run test/promise_check.sh", kind)
 		}
 	}
 	// ip keeps the named namespaces in /run.
