@@ -1,9 +1,9 @@
 // Package index locates executed transactions and state writes in sealed blocks, and lists items,
 // listings and drops.
 //
-// The store "index" is derived data and is never synced. Postings collect in memory until their
-// segment is full. It is then stored atomically with its heights, and a start continues from the
-// blocks above it. Repeating the changes to the ordered tables is harmless.
+// The store "index" is derived data. Postings collect in memory until their segment is full. It is then
+// stored atomically with its heights and synced, and a start continues from the blocks above it.
+// Repeating the changes to the ordered tables is harmless.
 //
 //	'm'                        the marker: format version, hash seed and stored height
 //	's' table bucket height    the postings of one bucket in the segment that ends at height
@@ -251,5 +251,6 @@ func (x *Index) storeFullSegment(current *segment, height uint64) (*segment, err
 	next := &segment{seed: current.seed, baseHeight: height}
 	current.addRows(&batch, height)
 	addMarker(&batch, next)
-	return next, x.store.Apply(&batch)
+	// A crash that lost several segments would make the next start build the lists from the whole state.
+	return next, errors.Join(x.store.Apply(&batch), x.store.Sync())
 }
