@@ -5,6 +5,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"syscall"
@@ -88,6 +89,25 @@ func (s *scenario) leaveResponsesUnread() {
 	}
 }
 
+// moveNodeTwice changes the port of the node with name in two epochs, and then proposes its first move again.
+func (s *scenario) moveNodeTwice(name string) {
+	var registrations [][]byte
+	for _, port := range []string{":9100", ":9200"} {
+		s.beginChange()
+		runCommand(s.T, "membership", "register", "--dir", s.getPath("nodes", name), "--address", s.getNodeAddress(name)+port)
+		registrations = append(registrations, readFile(s.T, s.getPath("nodes", name, "registration.json")))
+		s.publishRegistration(name)
+		s.proposeChange()
+		s.runOperatorStep("approve", s.listNodes("consensus")...)
+		s.waitForEpoch(s.listNodes(storingRoles...)...)
+		s.restartNodes(func(string) { s.updateConfigs(map[string]any{"listen": port}, name) }, name)
+	}
+	s.beginChange()
+	requireNoError(s.T, os.WriteFile(s.getPath("nodes", name, "registration.json"), registrations[0], 0o600))
+	s.publishRegistration(name)
+	s.requireRefusedProposal("epoch")
+}
+
 // Each of these faults once lost data, halted the ledger or starved honest traffic.
 func TestPromiseDropSealsThroughFaults(t *testing.T) {
 	runScenario(t, func(s *scenario) {
@@ -98,6 +118,7 @@ func TestPromiseDropSealsThroughFaults(t *testing.T) {
 		s.startUnderLoad()
 
 		s.requireDropSeals("activate rules version 2", s.activateRules2)
+		s.requireDropSeals("a consensus node moves", func() { s.moveNodeTwice("consensus-1") })
 		s.requireDropSeals("delete one sealing store", func() {
 			s.restartNodes(func(name string) { s.deleteData(name, "sealing") }, "consensus-2")
 		})
