@@ -29,7 +29,7 @@ var buildScaledBinary = sync.OnceValues(func() (string, error) {
 		value      int64
 	}{
 		{"../internal/contract/nonces.go", "NonceRetentionMs", scaledNonceRetention.Milliseconds()},
-		{"../internal/gateway/index/index.go", "maxSegmentHeights", scaledIndexSegmentHeights},
+		{"../internal/market/index/index.go", "maxSegmentHeights", scaledIndexSegmentHeights},
 	} {
 		sourcePath, pathErr := filepath.Abs(constant.path)
 		source, err := os.ReadFile(sourcePath)
