@@ -67,6 +67,10 @@ type Config struct {
 	// ConfirmationTimeout is how long a submission is retried after one gateway's permanent refusal
 	// while all other gateways are unreachable or unready. The default is 10 s.
 	ConfirmationTimeout time.Duration
+	// OverloadTimeout is how long after its start a submission is retried while gateways refuse it as
+	// overloaded. The default is 30 s, and a negative value returns the first confirmed refusal. The refusal
+	// is also returned if the context's deadline leaves no time for another attempt.
+	OverloadTimeout time.Duration
 	// RulesVersion is a version that the network is known to have activated. The default is that of the
 	// genesis file, or the result of GetRulesVersion once it has been called.
 	RulesVersion RulesVersion
@@ -108,6 +112,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, 1100*time.Millisecond)
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, 2*time.Second)
 	config.ConfirmationTimeout = cmp.Or(config.ConfirmationTimeout, 10*time.Second)
+	config.OverloadTimeout = cmp.Or(config.OverloadTimeout, 30*time.Second)
 	c := &Client{genesis: genesis, config: config, heights: heightLog{maxLag: config.HedgeDelay}, nonces: newNonceSource()}
 	c.seals = cache.NewGenerational[sealKey, func() error](sealGenerationSize)
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)

@@ -41,7 +41,8 @@ const (
 
 // RefusalError is the unproven answer of two overloaded gateways, or of all reachable ones, that
 // they did not order a transaction. If only one of several gateways is reachable, its permanent
-// refusal is returned after Config.ConfirmationTimeout. A Client with MaxPendingCalls also returns it.
+// refusal is returned after Config.ConfirmationTimeout, and RefusalOverloaded is returned after
+// Config.OverloadTimeout. A Client with MaxPendingCalls also returns it.
 type RefusalError struct {
 	// Code is RefusalOverloaded, RefusalRateLimited or the name of a skip code.
 	Code string

@@ -15,10 +15,10 @@ func startGateway(t testing.TB, ledger *ledgertest.Ledger, faults ledgertest.Fau
 	return server.URL
 }
 
-// openClient returns a client that asks the first of gateways first.
+// openClient returns a client that asks the first of gateways first, and does not retry overload.
 func openClient(t testing.TB, ledger *ledgertest.Ledger, gateways ...string) *client.Client {
 	t.Helper()
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1})
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, OverloadTimeout: -1})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,6 +14,10 @@ import (
 // all temporary or all permanent.
 const conclusiveRefusalCount = 2
 
+// minAttemptTime covers a retry delay and the wait in overload. A later retry would turn a refusal, which says
+// that nothing was ordered, into a timeout, which says nothing.
+const minAttemptTime = 3 * time.Second
+
 // Submit sends transaction and waits for its verified outcome.
 //
 // A Receipt with StatusSkipped means that a copy was skipped and that the transaction had not
@@ -51,7 +55,10 @@ func (c *Client) SubmitOperation(ctx context.Context, account uint64, key *Priva
 func (c *Client) SubmitAsync(ctx context.Context, transaction *Transaction, copyCount int, callback func(*Receipt, error)) {
 	s := &submission{
 		call:        call[*Receipt]{client: c, ctx: ctx, callback: callback},
-		transaction: transaction, startHeight: c.SealedHeight(),
+		transaction: transaction, startHeight: c.SealedHeight(), overloadDeadline: time.Now().Add(c.config.OverloadTimeout),
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && deadline.Add(-minAttemptTime).Before(s.overloadDeadline) {
+		s.overloadDeadline = deadline.Add(-minAttemptTime)
 	}
 	s.enqueue = func(g *gateway) {
 		s.openCopyCount++
@@ -66,6 +73,8 @@ type submission struct {
 	transaction *Transaction
 	// startHeight is the client's sealed height at the call.
 	startHeight uint64
+	// overloadDeadline is the time until which RefusalOverloaded is retried.
+	overloadDeadline time.Time
 	// isExecuted is set with the first receipt of an execution.
 	isExecuted atomic.Bool
 
@@ -219,6 +228,7 @@ func (s *submission) findConclusiveRefusal() *RefusalError {
 		if isUnanimous && (isConfirmed || time.Now().After(s.confirmationDeadline)) {
 			return s.permanentRefusal
 		}
+	case s.temporaryRefusal != nil && s.temporaryRefusal.Code == RefusalOverloaded && time.Now().Before(s.overloadDeadline):
 	case s.overloaded.count() >= conclusiveRefusalCount || (s.overloaded|s.unreachable).count() == gatewayCount:
 		return s.temporaryRefusal
 	}

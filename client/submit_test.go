@@ -208,6 +208,34 @@ func TestSubmitReportsRefusal(t *testing.T) {
 	}
 }
 
+func TestOverloadIsRetriedWithinTheDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		refusedRequestCount      int64
+		overloadTimeout, timeout time.Duration
+	}{
+		"overload ends":    {2, 0, time.Minute},
+		"overload timeout": {0, 100 * time.Millisecond, time.Hour},
+		"context deadline": {0, time.Hour, 3500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ledger := ledgertest.New()
+			url := startGateway(t, ledger, ledgertest.Faults{RefusalCode: client.RefusalOverloaded, RefusedRequestCount: test.refusedRequestCount})
+			c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{url}, OverloadTimeout: test.overloadTimeout})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
+			defer cancel()
+			_, err = c.Submit(ctx, signOperation(t, c, 1, client.Transfer(2, 1)))
+			if isRefusalExpected := test.refusedRequestCount == 0; errors.As(err, new(*client.RefusalError)) != isRefusalExpected || !isRefusalExpected && err != nil {
+				t.Errorf("Submit = %v, but isRefusalExpected=%t", err, isRefusalExpected)
+			}
+		})
+	}
+}
+
 func TestUnconfirmedPermanentRefusalIsRetried(t *testing.T) {
 	for _, code := range []string{client.RefusalOverloaded, client.RefusalRateLimited, "unavailable"} {
 		for _, lyingIndex := range []int{0, 1} {

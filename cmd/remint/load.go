@@ -22,12 +22,12 @@ const loadGCPercent = 400
 
 // loadOptions holds the flags of the load command.
 type loadOptions struct {
-	connection                         *connection
-	config                             load.Config
-	tracePath, historyPath, reportPath string
-	startUnixTime                      int64
-	isPlayerMode, isHTTP1              bool
-	output                             summaryFormat
+	connection                             *connection
+	config                                 load.Config
+	tracePath, historyPath, reportPath     string
+	startUnixTime                          int64
+	isPlayerMode, isHTTP1, retriesOverload bool
+	output                                 summaryFormat
 }
 
 func newLoadCommand() *cobra.Command {
@@ -50,6 +50,7 @@ func newLoadCommand() *cobra.Command {
 	flags.IntVar(&config.CopyCount, "copies", 1, "submissions of each transaction of the workload")
 	flags.BoolVar(&options.isPlayerMode, "players", false, "send each transaction on a new connection, in one request without retries")
 	flags.BoolVar(&options.isHTTP1, "http1", false, "make --players use HTTP/1.1 instead of HTTP/2 over TLS")
+	flags.BoolVar(&options.retriesOverload, "retry-overloaded", false, "retry overloaded refusals within --timeout, instead of counting them")
 	flags.Uint64Var(&config.Seed, "seed", 0, "selects the workload's drops and hot keys (default: from the start time)")
 	flags.Var(&config.Shard, "shard", "send every N-th event, from index I, to share one schedule among N machines")
 	flags.Int64Var(&options.startUnixTime, "start-at", 0, "the `UNIX_TIME` in seconds at which the schedule starts (default: now)")
@@ -59,6 +60,7 @@ func newLoadCommand() *cobra.Command {
 	flags.BoolVar(&options.output.hasTimeline, "timeline", false, "also print every second")
 	flags.BoolVar(&options.output.isJSON, "json", false, "print the summary as one line of JSON")
 	command.MarkFlagsOneRequired("trace", "workload")
+	command.MarkFlagsMutuallyExclusive("players", "retry-overloaded")
 	for _, name := range []string{"workload", "rate", "read-rate", "duration", "warmup-rate", "copies", "seed"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
 	}
@@ -99,6 +101,9 @@ func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
 		return err
 	}
 	o.connection.config.RandomNonces = o.isPlayerMode
+	if o.connection.config.OverloadTimeout = -1; o.retriesOverload {
+		o.connection.config.OverloadTimeout = config.Timeout
+	}
 	if config.Client, err = o.connection.openClient(); err != nil {
 		return err
 	}

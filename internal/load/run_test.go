@@ -21,7 +21,7 @@ func runLoad(ctx context.Context, t *testing.T, ledger *ledgertest.Ledger, fault
 	server := ledger.StartGateway(faults)
 	defer server.Close()
 	var err error
-	if config.Client, err = client.New(ledger.GenesisFile, client.Config{Gateways: []string{server.URL}, SilenceTimeout: time.Minute, HedgeDelay: time.Minute}); err != nil {
+	if config.Client, err = client.New(ledger.GenesisFile, client.Config{Gateways: []string{server.URL}, SilenceTimeout: time.Minute, HedgeDelay: time.Minute, OverloadTimeout: -1}); err != nil {
 		t.Fatal(err)
 	}
 	defer config.Client.Close()
