@@ -12,15 +12,14 @@ const (
 	// two block intervals.
 	allowedQueueTime               = time.Second
 	minAllowedWait, maxAllowedWait = 1400 * time.Millisecond, 5 * time.Second
-	maxLatency                     = maxAllowedWait - allowedQueueTime
+	// In overload, the wait is held waitMargin below the allowed one.
+	waitMargin = 450 * time.Millisecond
 	// maxBurstTime is the time for which any load is only deferred.
-	maxBurstTime = 600 * time.Millisecond
-	// latencyDecay, in seconds per second, is the rate at which a backlog drains with 10% of spare capacity.
-	latencyDecay = 0.1
-	// Saturation cancels saturationWeight times as much unsaturated time, so successive stalls add up.
-	saturationWeight = 2
-	// Sealing is impaired while its rate is at most stalledShare of the peak.
-	stalledShare = 0.75
+	maxBurstTime = 500 * time.Millisecond
+	// The pipeline is underused while it seals at most underusedShare of its peak rate, and its queue time
+	// has been below idleQueueTime for rateMemory. The median verifier reports more while slower ones limit sealing.
+	underusedShare = 0.75
+	idleQueueTime  = 50 * time.Millisecond
 	// peakMemory is the time constant with which the peak seal rate decays.
 	peakMemory = 10 * time.Second
 	// The limit includes baseTime of the whole network's seals and a part of one batch, so that it can grow
@@ -39,16 +38,16 @@ type Signal struct {
 
 // controller derives the state of the pipeline and the gateway's limit from signals and seals.
 type controller struct {
-	config                 Config
-	updatedAt, saturatedAt time.Time
+	config                           Config
+	updatedAt, saturatedAt, queuedAt time.Time
 	// capacity and networkCapacity are seal rates under backpressure, and sealRate is that at all times.
 	capacity, networkCapacity, sealRate rateMeter
 	peakSealRate                        float64
-	// latency is the decaying maximum of the time for which transactions have waited without saturation.
-	latency, unsaturatedTime time.Duration
+	latency                             latencyMeter
 
-	queueTime    time.Duration
-	isOverloaded bool
+	queueTime time.Duration
+	// hasExcess is set while requests add to a backlog that exceeds the allowed wait at the known capacity.
+	hasExcess, isOverloaded bool
 	// deferralLimit is the number in flight from which requests wait at the gateway, where they can still be refused.
 	deferralLimit int
 	// hasRequest and hasRefused cover the time since the last update.
@@ -70,6 +69,9 @@ func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog
 	if c.updatedAt, c.queueTime = now, signal.QueueTime; c.isSaturated() {
 		c.saturatedAt = now
 	}
+	if c.queueTime >= idleQueueTime {
+		c.queuedAt = now
+	}
 	c.updateRates(elapsed, c.isSaturated() || c.isOverloaded || deferredCount > 0, inFlight.count)
 	c.updateLatency(elapsed, age)
 	c.updateOverload(now, signal, inFlight.count+deferredCount, age, deferredAge)
@@ -77,7 +79,7 @@ func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog
 	switch {
 	case c.isOverloaded || !c.isSaturated() && deferredCount == 0 || now.Sub(c.saturatedAt).Abs() >= c.getAllowedWait():
 		c.deferralLimit = math.MaxInt
-	case !c.isSaturated():
+	case !c.isSaturated() && age < c.getTargetWait():
 		// Reports are delayed, so releasing everything would overshoot by the whole deferred queue.
 		growth := 1 + elapsed.Seconds()/c.getTargetWait().Seconds()
 		c.deferralLimit = max(c.deferralLimit, int(growth*float64(inFlight.count))+1)
@@ -89,40 +91,40 @@ func (c *controller) updateRates(elapsed time.Duration, hasBackpressure bool, in
 	if (c.sealRate.pendingCount > 0 || inFlightCount == 0) && (c.isSaturated() || !c.isOverloaded) {
 		c.peakSealRate *= computeDecay(elapsed, peakMemory)
 	}
-	c.capacity.endInterval(elapsed, hasBackpressure)
-	c.networkCapacity.endInterval(elapsed, hasBackpressure)
-	c.sealRate.endInterval(elapsed, true)
+	c.capacity.endInterval(elapsed, rateMemory, hasBackpressure)
+	c.networkCapacity.endInterval(elapsed, rateMemory, hasBackpressure)
+	c.sealRate.endInterval(elapsed, rateMemory, true)
 	c.peakSealRate = max(c.peakSealRate, c.sealRate.getRate())
 }
 
 func (c *controller) updateLatency(elapsed, age time.Duration) {
-	if c.isSaturated() {
-		c.unsaturatedTime = max(c.unsaturatedTime-saturationWeight*elapsed, 0)
+	if queueAge := age - (c.getMinAllowedWait() - allowedQueueTime); c.isOverloaded {
+		isUnderused := c.updatedAt.Sub(c.queuedAt).Abs() >= rateMemory && c.sealRate.getRate() <= underusedShare*c.peakSealRate
+		c.latency.endOverloadedInterval(elapsed, queueAge, isUnderused)
 	} else {
-		c.unsaturatedTime = min(c.unsaturatedTime+elapsed, age, maxLatency)
+		c.latency.endInterval(elapsed, queueAge)
 	}
-	sample := c.unsaturatedTime
-	// A wait that grows at the peak seal rate is a queue at a stage that does not report it.
-	if c.sealRate.getRate() > stalledShare*c.peakSealRate {
-		sample = min(sample, max(c.latency, c.getMinAllowedWait()-allowedQueueTime))
-	}
-	c.latency = max(c.latency-time.Duration(latencyDecay*float64(elapsed)), sample)
 }
 
 func (c *controller) updateOverload(now time.Time, signal Signal, waitingCount int, age, deferredAge time.Duration) {
 	allowedWait := c.getAllowedWait()
 	// A stall adds to the age, and afterwards as much to the queue time.
-	expectedWait := age + max(signal.QueueTime-(allowedWait-c.getMinAllowedWait()), 0)
-	isLate := expectedWait >= allowedWait || c.isSaturated() && deferredAge >= allowedWait/2
+	extraLatency := allowedWait - c.getMinAllowedWait()
+	expectedWait := age + max(signal.QueueTime, deferredAge, extraLatency) - extraLatency
+	isLate := expectedWait >= allowedWait || c.isSaturated() && deferredAge >= maxBurstTime+extraLatency
+	if c.latency.isStalled() {
+		isLate = max(age, signal.QueueTime) >= maxAllowedWait
+	}
 	// Refusing the rest of a burst that has ended would shorten no other wait.
-	isExceeded := c.hasRequest && age >= maxBurstTime && isLate && waitingCount > c.countSealable(allowedWait) ||
-		max(signal.NetworkBacklog, uint64(waitingCount)) >= uint64(c.config.Window)
-	// A refusal without a recent queue or a long wait only shows that the limit is below the capacity.
-	if isExceeded || c.isOverloaded && c.hasRefused && (now.Sub(c.saturatedAt).Abs() < 2*rateMemory || age >= c.latency+releaseTime/2) {
+	c.hasExcess = c.hasRequest && waitingCount > c.countSealable(allowedWait)
+	isExceeded := c.hasExcess && age >= maxBurstTime && isLate || max(signal.NetworkBacklog, uint64(waitingCount)) >= uint64(c.config.Window)
+	// A refusal without a queue or a long wait only shows that the limit is below the capacity.
+	hasQueue := c.isSaturated() || age >= allowedWait-allowedQueueTime+saturatedQueueTime/2
+	if isExceeded || c.isOverloaded && c.hasRefused && hasQueue {
 		c.isOverloaded, c.confirmedAt = true, now
 	}
 	c.hasRequest, c.hasRefused = false, false
-	c.isOverloaded = c.isOverloaded && now.Sub(c.confirmedAt).Abs() < c.getTargetWait()
+	c.isOverloaded = c.isOverloaded && now.Sub(c.confirmedAt).Abs() < rateMemory
 }
 
 func (c *controller) getMinAllowedWait() time.Duration {
@@ -130,11 +132,11 @@ func (c *controller) getMinAllowedWait() time.Duration {
 }
 
 func (c *controller) getAllowedWait() time.Duration {
-	return max(c.latency+allowedQueueTime, c.getMinAllowedWait())
+	return max(min(c.getMinAllowedWait()+c.latency.getExtraLatency(), maxAllowedWait), c.getMinAllowedWait())
 }
 
 // getTargetWait returns the wait in a steady overload.
-func (c *controller) getTargetWait() time.Duration { return c.getAllowedWait() - releaseTime }
+func (c *controller) getTargetWait() time.Duration { return c.getAllowedWait() - waitMargin }
 
 // countSealable returns the most transactions that the gateway can expect to get sealed within wait.
 func (c *controller) countSealable(wait time.Duration) int {

@@ -1,13 +1,17 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// releaseTime is the time constant with which free slots become credit.
-const releaseTime = 500 * time.Millisecond
-
-// maxReleaseTime bounds the free slots that count, as a time at the capacity. Admission thus exceeds the capacity by
-// a fifth at most, and a burst of seals does not become the next burst of work.
-const maxReleaseTime = releaseTime * 6 / 5
+const (
+	// releaseTime is the time constant with which free slots become credit. It exceeds the wait, so that a
+	// gap between seals does not become a gap in admission, and one wait later the next gap between seals.
+	releaseTime = 1500 * time.Millisecond
+	// At most 1/burstDivisor of the free slots can be used at once.
+	burstDivisor = 4
+)
 
 // credit is a token bucket that releases free slots gradually. Its rate follows the free slots and
 // not the offered load, so admission grows for as long as the wait is below the target.
@@ -19,7 +23,7 @@ type credit struct {
 // refill returns the number of the freeCount slots that may be used now.
 func (c *credit) refill(now time.Time, freeCount int) int {
 	free := float64(max(freeCount, 0))
-	c.count = min(c.count+free*now.Sub(c.updatedAt).Abs().Seconds()/releaseTime.Seconds(), free)
+	c.count = min(c.count+free*now.Sub(c.updatedAt).Abs().Seconds()/releaseTime.Seconds(), math.Ceil(free/burstDivisor))
 	c.updatedAt = now
 	return int(c.count)
 }

@@ -4,11 +4,11 @@
 // verifiers. With the gateway's own backlog, it separates three cases:
 //
 //	step      no queue, so nothing is limited. A brief queue defers submissions, and refuses none.
-//	stall     the backlog ages without a queue. That age counts as latency, and raises the allowed wait.
+//	stall     the network seals less than it has sustained. The allowed wait rises until that backlog has drained.
 //	overload  the age plus the queue time exceeds the allowed wait, and so does the time to seal the backlog.
 //
 // The seal rate while there is a queue is the gateway's part of the capacity. The limit is that rate
-// times the allowed wait, which by Little's law bounds the wait at any capacity, for any number of
+// times the target wait, which by Little's law bounds the wait at any capacity, for any number of
 // gateways and whichever stage is the bottleneck. Under that limit, clients get max-min fair shares.
 //
 // Reports alone never cause a refusal, and without any the limit applies from maxAllowedWait.

@@ -3,7 +3,6 @@ package admission
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -86,10 +85,6 @@ func (l *Limiter) ApplySignal(now time.Time, signal Signal) {
 		deferredAge = now.Sub(l.deferred[0].arrivedAt)
 	}
 	l.applySignal(now, signal, &l.inFlight, l.deferredCount, deferredAge)
-	if l.isOverloaded {
-		// All are decided now, and the free slots go to those that have waited least.
-		slices.Reverse(l.deferred)
-	}
 	l.decideRequests(now)
 }
 
@@ -100,24 +95,35 @@ func (l *Limiter) NeedsQueueTime() bool {
 
 func (l *Limiter) decideRequests(now time.Time) {
 	for len(l.deferred) > 0 && (l.inFlight.count < l.deferralLimit || l.inFlight.count+l.deferredCount > l.config.Window) {
-		next := l.deferred[0]
-		l.deferred[0], l.deferred, l.deferredCount = request{}, l.deferred[1:], l.deferredCount-next.count
+		next := l.takeDeferred()
 		next.decide(l.issueTicket(now, &next))
 	}
+}
+
+// takeDeferred removes the oldest request, or the newest if some will probably be refused. The time
+// that the detection of an overload takes then adds to no admitted transaction's wait.
+func (l *Limiter) takeDeferred() (next request) {
+	if lastIndex := len(l.deferred) - 1; l.hasExcess || l.isOverloaded {
+		next, l.deferred[lastIndex], l.deferred = l.deferred[lastIndex], request{}, l.deferred[:lastIndex]
+	} else {
+		next, l.deferred[0], l.deferred = l.deferred[0], request{}, l.deferred[1:]
+	}
+	l.deferredCount -= next.count
+	return next
 }
 
 func (l *Limiter) issueTicket(now time.Time, r *request) Ticket {
 	share, own := l.computeShare(r.client), l.clients[r.client]
 	if own == nil {
 		// With a whole share at once, clients that each send one transaction would bypass the credit.
-		own = &clientState{credit: credit{count: float64(share / 2), updatedAt: now}}
+		own = &clientState{credit: credit{count: float64(share / burstDivisor), updatedAt: now}}
 	}
 	ticket := Ticket{client: r.client, Count: max(min(r.count, l.countUsableSlots(now, own, share)), 0)}
 	if ticket.Count < r.count {
 		l.hasRefused, ticket.FirstIndex = true, l.random.IntN(r.count)
 	}
 	if ticket.Count > 0 {
-		l.inFlight.addArrival(r.arrivedAt, ticket.Count)
+		l.inFlight.addArrival(now, ticket.Count)
 		own.inFlightCount += ticket.Count
 		l.clients[r.client] = own
 		l.credit.spend(ticket.Count)
@@ -145,8 +151,7 @@ func (l *Limiter) computeShare(client string) int {
 func (l *Limiter) countUsableSlots(now time.Time, own *clientState, share int) int {
 	commonCount, ownCount := l.GetLimit()-l.inFlight.count, share-own.inFlightCount
 	if l.isOverloaded {
-		maxFreeCount := l.computeLimit(maxReleaseTime)
-		commonCount, ownCount = l.credit.refill(now, min(commonCount, maxFreeCount)), own.credit.refill(now, min(ownCount, 1+maxFreeCount*share/l.GetLimit()))
+		commonCount, ownCount = l.credit.refill(now, commonCount), own.credit.refill(now, ownCount)
 	}
 	return min(max(commonCount, ownCount), l.config.Window-l.inFlight.count)
 }
@@ -154,6 +159,7 @@ func (l *Limiter) countUsableSlots(now time.Time, own *clientState, share int) i
 // RecordSeal notes a sealed block of transactionCount transactions from all gateways.
 func (l *Limiter) RecordSeal(transactionCount int) {
 	l.networkCapacity.pendingCount += transactionCount
+	l.latency.sustainedRate.pendingCount += transactionCount
 }
 
 // Complete releases one transaction of ticket that was sealed.
@@ -182,7 +188,7 @@ func (l *Limiter) GetLimit() int {
 	if !l.isOverloaded {
 		return maxLimit
 	}
-	return min(l.computeLimit(l.getAllowedWait()), maxLimit)
+	return min(l.computeLimit(l.getTargetWait()+releaseTime), maxLimit)
 }
 
 // CountInFlight returns the number of admitted transactions that are not released.

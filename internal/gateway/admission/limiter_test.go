@@ -88,6 +88,35 @@ func TestFailoverDuringStallIsAdmitted(t *testing.T) {
 	requireNoRefusal(t, m.runStall(2*time.Second, 8000, 17_000)+m.runLoad(10*time.Second, 8000, 17_000).refusedCount)
 }
 
+// Lost machines stop sealing while the others have queues, and leave little spare capacity. The clients of
+// one gateway move to the rest.
+func TestBacklogOfOutageDrainsWithoutRefusal(t *testing.T) {
+	for _, stall := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, time.Second, 1600 * time.Millisecond, 2500 * time.Millisecond} {
+		for _, capacity := range []int{25_500, 30_000} {
+			m := newModel(4, 40_000)
+			m.runLoad(30*time.Second, 25_000)
+			m.usedCount, m.alterReport = 3, func(queueTime time.Duration) time.Duration { return queueTime + 500*time.Millisecond }
+			refusedCount := m.runStall(stall, 25_000)
+			m.capacity = 15_000
+			refusedCount += m.runLoad(2*time.Second, 25_000).refusedCount
+			m.capacity, m.alterReport = capacity, nil
+			requireNoRefusal(t, refusedCount+m.runLoad(30*time.Second, 25_000).refusedCount, stall, capacity)
+		}
+	}
+}
+
+func TestLastingLossOfCapacityIsOverload(t *testing.T) {
+	m := newModel(3, 12_000)
+	m.runLoad(20*time.Second, 10_000)
+	m.capacity = 4000
+	if wait := m.runLoad(30*time.Second, 10_000).getWait(100); wait > 2*maxAllowedWait {
+		t.Errorf("maximum wait=%s after the loss, expected at most %s", wait, 2*maxAllowedWait)
+	}
+	if steady := m.runLoad(10*time.Second, 10_000); steady.sealedCount < 38_000 || steady.getWait(100) > maxOverloadWait {
+		t.Errorf("sealedCount=%d, maximum wait=%s, expected 95%% of capacity within %s", steady.sealedCount, steady.getWait(100), maxOverloadWait)
+	}
+}
+
 func TestLostTransactionChangesNothing(t *testing.T) {
 	m := newModel(1, 30_000)
 	m.limiters[0].Admit(m.now, "lost", 1, func(Ticket) {})
@@ -101,7 +130,7 @@ func TestLostTransactionChangesNothing(t *testing.T) {
 func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 	const seconds = 30
 	for _, test := range []struct{ gatewayCount, capacity int }{{1, 300}, {3, 300}, {1, 11_000}, {6, 30_000}, {16, 11_000}} {
-		for _, percent := range []int{110, 150, 200, 400, 1000} {
+		for _, percent := range []int{110, 150, 200, 300, 400, 1000} {
 			t.Run(fmt.Sprintf("%+v percent=%d", test, percent), func(t *testing.T) {
 				m := newModel(test.gatewayCount, test.capacity)
 				m.runLoad(5*time.Second, test.capacity/8)
@@ -109,7 +138,7 @@ func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 				sealedPercent := 100 * result.sealedCount / (seconds * test.capacity)
 				t.Logf("sealedPercent=%d p50=%s p99=%s max=%s firstRefusal=%s", sealedPercent, result.getWait(50), result.getWait(99), result.getWait(100), result.firstRefusal)
 				if sealedPercent < 95 || result.getWait(99) > maxOverloadWait ||
-					percent >= 200 && result.firstRefusal > maxOverloadWait || percent == 1000 && result.firstRefusal > time.Second {
+					percent == 200 && result.firstRefusal > time.Second+SignalInterval || percent > 200 && result.firstRefusal > time.Second {
 					t.Errorf("expected 95%% sealed, a p99 of at most %s and an early refusal", maxOverloadWait)
 				}
 				m.runLoad(3*time.Second, test.capacity/2)

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// rateMemory is the time constant of a rateMeter.
+	// rateMemory is the time constant of the current seal rates.
 	rateMemory = 2 * time.Second
 	// minMeasuredTime keeps a single seal from giving an arbitrarily high rate.
 	minMeasuredTime = 100 * time.Millisecond
@@ -24,8 +24,8 @@ func computeDecay(elapsed, memory time.Duration) float64 {
 	return math.Exp(-elapsed.Seconds() / memory.Seconds())
 }
 
-func (m *rateMeter) endInterval(elapsed time.Duration, isMeasured bool) {
-	decay := computeDecay(elapsed, rateMemory)
+func (m *rateMeter) endInterval(elapsed, memory time.Duration, isMeasured bool) {
+	decay := computeDecay(elapsed, memory)
 	if m.count, m.seconds = m.count*decay, m.seconds*decay; isMeasured {
 		m.count, m.seconds = m.count+float64(m.pendingCount), m.seconds+elapsed.Seconds()
 	}

@@ -23,6 +23,8 @@ const (
 	// The network is idle for idleDuration, and then has warmupShare of the rate for warmupDuration.
 	idleDuration, warmupDuration = 4 * time.Second, 3 * time.Second
 	warmupShare                  = 0.12
+	// maxWarmupRate keeps the warm-up of an overload below the capacity.
+	maxWarmupRate = 6000
 	// drainSeconds is how long answers are awaited after the load.
 	drainSeconds = 10
 )
@@ -70,7 +72,7 @@ func Run(config Config) (*Report, error) {
 	}
 	world.RunFor(idleDuration)
 	g := startGenerator(n, config.CopyCount)
-	g.scheduleLoad(int(warmupShare*float64(config.Rate)), warmupDuration)
+	g.scheduleLoad(min(int(warmupShare*float64(config.Rate)), maxWarmupRate), warmupDuration)
 	world.RunFor(warmupDuration)
 	g.requests = nil
 	g.scheduleLoad(config.Rate, config.Duration)

@@ -1,0 +1,59 @@
+package admission
+
+import "time"
+
+const (
+	// sustainedMemory is the time constant of the seal rate against which a deficit counts.
+	sustainedMemory = 10 * time.Second
+	// A deficit of minStallTime is a stall. Gaps between the seals of a saturated network are shorter.
+	minStallTime = 800 * time.Millisecond
+	// Waits keep growing for up to recoveryTime after a stall, while its backlog passes through the stages.
+	recoveryTime = 2 * time.Second
+	// latencyDecay is in seconds per second.
+	latencyDecay = 0.2
+	maxLatency   = maxAllowedWait - allowedQueueTime
+)
+
+// latencyMeter measures the part of the wait that the load did not cause. More load never lowers the
+// network's seal rate, and a fault does, whether or not it also fills queues. The network's rate, unlike
+// the gateway's, is unchanged when clients fail over.
+type latencyMeter struct {
+	sustainedRate rateMeter
+	// deficit is the time by which sealing is behind sustainedRate.
+	deficit time.Duration
+	// remainingStallTime is positive until recoveryTime after a stall.
+	remainingStallTime time.Duration
+	// stallWait is the wait that the latest stall caused. Outside overload, it falls only with the backlog's age.
+	stallWait time.Duration
+}
+
+// endInterval takes queueAge, the part of the backlog's age above the normal latency.
+func (m *latencyMeter) endInterval(elapsed, queueAge time.Duration) {
+	sealedSeconds := float64(m.sustainedRate.pendingCount) / max(m.sustainedRate.getRate(), 1)
+	m.deficit = max(min(m.deficit+elapsed-time.Duration(sealedSeconds*float64(time.Second)), queueAge), 0)
+	m.sustainedRate.endInterval(elapsed, sustainedMemory, true)
+	if m.remainingStallTime = max(m.remainingStallTime-elapsed, 0); m.deficit >= minStallTime {
+		m.remainingStallTime = recoveryTime
+	}
+	if m.stallWait = max(m.decayStallWait(elapsed), min(m.stallWait, queueAge)); m.isStalled() {
+		m.stallWait = max(m.stallWait, queueAge)
+	}
+}
+
+// endOverloadedInterval is endInterval while admission determines the seal rate, so that a deficit means
+// nothing. isUnderused is set if the pipeline has no queue and seals far less than it did.
+func (m *latencyMeter) endOverloadedInterval(elapsed, queueAge time.Duration, isUnderused bool) {
+	m.sustainedRate.endInterval(elapsed, sustainedMemory, true)
+	if m.deficit, m.remainingStallTime, m.stallWait = 0, 0, m.decayStallWait(elapsed); isUnderused {
+		m.stallWait = max(m.stallWait, queueAge)
+	}
+}
+
+func (m *latencyMeter) decayStallWait(elapsed time.Duration) time.Duration {
+	return max(min(m.stallWait, maxLatency)-time.Duration(latencyDecay*float64(elapsed)), 0)
+}
+
+func (m *latencyMeter) isStalled() bool { return m.remainingStallTime > 0 }
+
+// getExtraLatency returns the time that faults add to the normal latency.
+func (m *latencyMeter) getExtraLatency() time.Duration { return max(m.deficit, m.stallWait) }
