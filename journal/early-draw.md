@@ -68,3 +68,27 @@ recovers the 16 ms that the draw's p99 would lose. The gain was not measured wit
 The simulator now fails if the sent shares and the faulty nodes' keys yield a draw for a block other than
 the one finalized at its height. 3,000 seeds had no violation, and 30,364 heights whose draw could be
 computed before any honest node had reported their finalization.
+
+## Sharing at the first executor signature (rejected)
+
+A node could share the draw as soon as one nearby executor has signed a result, before any vote. That removes a whole wide-area
+delay. In the 900-node model (network A, 25,000 tx/s for 6 s, one seed, on 234c23a), these five lines in `handleSignedResult` took
+p50 / p99 from 400 / 472 ms to 357 / 403 ms, which is more than any other single change that we know:
+
+```go
+if len(c.signatures) == 1 && len(c.result.Chunks) > 0 {
+	s.signDurably(s.makeHeightBatch(state, 9, c.id, &c.id), s.config.Identity.ShareKey, s.committee.MakeDrawStatement(c.id), func(share bls.Signature) {
+		s.env.Send(&protocol.DrawShare{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}, s.executors...)
+	})
+}
+```
+
+It was never committed, because it weakens sampling. Each draw would still escape with probability 2^-30, but a faulty leader with
+colluding executors could see a sample and then abandon the block, which the guarantees exclude. One faulty executor could also
+get a ticket for any data. A budget of such shares that lead to no seal, like the one in [draw-budget.md](draw-budget.md), would
+bound both: about 2 more draws for each unit that it refunds (reasoned). That is a change of a published guarantee, and not a
+matter of tuning. A fast path that makes the block irrevocable after one round keeps the guarantee, but needs 63 of 64 votes, so
+it would not help the p99 (reasoned).
+
+A block interval of 57 ms instead of 50, slightly above one voting round, gave 400 / 450 ms in the same run. That p99 is within the
+spread between seeds, so the default stays.

@@ -57,6 +57,9 @@ type StageReport struct {
 	MeanMs float64 `json:"mean_ms"`
 	P50Ms  float64 `json:"p50_ms"`
 	P99Ms  float64 `json:"p99_ms"`
+	// MaxMs is the upper bound of the longest duration, which MaxNode observed.
+	MaxMs   float64 `json:"max_ms"`
+	MaxNode string  `json:"max_node"`
 
 	sumSeconds float64
 	// cumulativeCounts is keyed by the upper bound of the bucket, in seconds.
@@ -136,12 +139,12 @@ func (r *RoleReport) addNode(before, after *sample) {
 			if r.Stages[name] == nil {
 				r.Stages[name] = &StageReport{cumulativeCounts: map[float64]uint64{}}
 			}
-			r.Stages[name].addHistogram(before.stages[name], histogram)
+			r.Stages[name].addHistogram(after.nodeName, before.stages[name], histogram)
 		}
 	}
 }
 
-func (s *StageReport) addHistogram(before, after *dto.Histogram) {
+func (s *StageReport) addHistogram(nodeName string, before, after *dto.Histogram) {
 	s.Count += after.GetSampleCount() - before.GetSampleCount()
 	s.sumSeconds += after.GetSampleSum() - before.GetSampleSum()
 	for _, bucket := range after.GetBucket() {
@@ -151,6 +154,9 @@ func (s *StageReport) addHistogram(before, after *dto.Histogram) {
 		s.cumulativeCounts[bucket.GetUpperBound()] -= bucket.GetCumulativeCount()
 	}
 	s.MeanMs, s.P50Ms, s.P99Ms = 1000*s.sumSeconds/float64(s.Count), s.computeQuantileMs(0.5), s.computeQuantileMs(0.99)
+	if maxMs := s.computeQuantileMs(1); maxMs > s.MaxMs {
+		s.MaxMs, s.MaxNode = maxMs, nodeName
+	}
 }
 
 // computeQuantileMs returns the largest bound for a quantile that lies beyond all buckets.
@@ -176,11 +182,11 @@ func (r Report) WriteTables(output io.Writer, verbose bool) error {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%.2f\t%.2f\t%.0f\n", role, report.NodeCount, report.DownCount, report.Cores, report.MaxCores, report.MaxMemoryMiB)
 	}
 	r.writeMemoryTimeline(table, roles)
-	fmt.Fprintln(table, "\nrole\tstage\tcount\tmean ms\tp50 ms\tp99 ms")
+	fmt.Fprintln(table, "\nrole\tstage\tcount\tmean ms\tp50 ms\tp99 ms\tmax ms\ton node")
 	for _, role := range roles {
 		for _, name := range slices.Sorted(maps.Keys(r[role].Stages)) {
 			stage := r[role].Stages[name]
-			fmt.Fprintf(table, "%s\t%s\t%d\t%.1f\t%.1f\t%.1f\n", role, name, stage.Count, stage.MeanMs, stage.P50Ms, stage.P99Ms)
+			fmt.Fprintf(table, "%s\t%s\t%d\t%.1f\t%.1f\t%.1f\t%.0f\t%s\n", role, name, stage.Count, stage.MeanMs, stage.P50Ms, stage.P99Ms, stage.MaxMs, stage.MaxNode)
 		}
 	}
 	if verbose {

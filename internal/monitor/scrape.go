@@ -23,6 +23,7 @@ const (
 
 // sample is the metrics of one node at one time. Keys are a name with its label values.
 type sample struct {
+	nodeName         string
 	time             time.Time
 	counters, gauges map[string]float64
 	// stages holds remint_stage_seconds by stage.
@@ -40,7 +41,9 @@ func scrapeNodes(ctx context.Context, nodes []devnet.NodeEntry) []*sample {
 	group.SetLimit(scrapeConcurrency)
 	for index, node := range nodes {
 		group.Go(func() (err error) {
-			samples[index], err = scrapeNode(ctx, node.Monitor+"/metrics")
+			if samples[index], err = scrapeNode(ctx, node.Monitor+"/metrics"); err == nil {
+				samples[index].nodeName = node.Name
+			}
 			return err
 		})
 	}
