@@ -26,12 +26,14 @@ func (c *Client) GetCommittee(ctx context.Context) (*Committee, error) {
 				return nil, err
 			}
 			next, err := current.ApplyEncodedTransition(response.Msg.GetTransition())
-			if err != nil {
+			if errors.Is(err, protocol.ErrUnsupportedRules) {
+				return nil, finalError{err}
+			} else if err != nil {
 				return nil, newProofError("transition into epoch %d: %w", current.Epoch+1, err)
 			}
 			return next, nil
 		})
-		if errors.Is(err, ErrNotFound) && !errors.Is(err, protocol.ErrUnsupportedRules) {
+		if errors.Is(err, ErrNotFound) {
 			return current, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("get epoch %d: %w", current.Epoch+1, err)

@@ -27,6 +27,8 @@ var (
 	// ErrNonceEvicted reports that a transaction expired more than NonceRetention ago, and that the state
 	// no longer shows whether it executed before that. GetReceipt may still find its receipt.
 	ErrNonceEvicted = errors.New("transaction expired too long ago to prove whether it executed")
+	// ErrUnknownRecord reports a proven value whose layout belongs to later rules than this package has.
+	ErrUnknownRecord = errors.New("record of an unknown kind, which needs a newer client")
 
 	errSilent = errors.New("no response within the silence timeout")
 )

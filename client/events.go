@@ -12,7 +12,9 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// Event is an executed transaction. Its Receipt proves every field except Sale.
+// Event is an executed transaction. Its Receipt proves every field except Sale. After the network has
+// activated later rules than this package has, Operation.IsUnknown may be true. That such an event
+// matches a filter is only the gateway's claim.
 type Event struct {
 	// Cursor resumes StreamEvents after this event, on any gateway.
 	Cursor         string

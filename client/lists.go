@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
@@ -28,6 +29,8 @@ type Page[T any] struct {
 	NextCursor string `json:"next_cursor"`
 	// IndexedHeight is the gateway's claim that only rows from later heights are missing.
 	IndexedHeight uint64 `json:"indexed_height"`
+	// UnknownCount is the number of items that Rows omits because of ErrUnknownRecord.
+	UnknownCount int `json:"unknown_count,omitempty"`
 }
 
 // ItemRow is an item and its verified state at the sealed Height.
@@ -121,6 +124,10 @@ func (c *Client) verifyItemPage(ctx context.Context, response itemResponse, isEx
 	var previous *ItemRow
 	for _, message := range response.GetItems() {
 		answer, err := c.verifyValueProofs(QueryItem(message.Drop, message.Serial), response.GetHeight(), [][]byte{message.Proof})
+		if errors.Is(err, ErrUnknownRecord) {
+			page.UnknownCount++
+			continue
+		}
 		if err == nil {
 			err = c.checkAge(ctx, answer.sealedTime)
 		}

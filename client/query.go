@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
@@ -136,8 +137,17 @@ func (q Query) makeKeys() []state.Key {
 	return []state.Key{contract.MakeAccountKey(q.id)}
 }
 
-// decodeValues sets the value of answer from the proven values of makeKeys.
-func (q Query) decodeValues(values [][]byte, answer *Answer) error {
+// decodeValues returns answer with the value of q, from the proven values of makeKeys. With
+// ErrUnknownRecord, its only error, it returns answer unchanged.
+func (q Query) decodeValues(values [][]byte, answer Answer) (Answer, error) {
+	decoded := answer
+	if err := q.setValue(values, &decoded); err != nil {
+		return answer, fmt.Errorf("%w: %w", ErrUnknownRecord, err)
+	}
+	return decoded, nil
+}
+
+func (q Query) setValue(values [][]byte, answer *Answer) error {
 	switch {
 	case q.kind == queryNonce:
 		status := contract.DecodeNonceStatus(values, q.subID)

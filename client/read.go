@@ -101,13 +101,13 @@ func (g *connection) completeReads(height queryHeight, reads []*read) {
 	for index := 0; err == nil && len(reads) > 0; index++ {
 		var answer Answer
 		switch answer, err = source.verifyAnswer(index, reads[0]); {
-		case err == nil:
+		case err == nil || errors.Is(err, ErrUnknownRecord):
 			answer.Trace = ReadTrace{
 				FailureCount: int(reads[0].failureCount.Load()), IsFallback: preferredCount > 0 && g.bit>>preferredCount != 0,
 				RequestTime: receivedTime.Sub(sentTime), VerificationTime: time.Since(receivedTime),
 			}
-			reads[0].finish(answer, nil)
-			reads = reads[1:]
+			reads[0].finish(answer, err)
+			reads, err = reads[1:], nil
 		case errors.Is(err, errBehind):
 			reads[0].handleFailure(g.gateway, g.recordFailure(err))
 			reads, err = reads[1:], nil

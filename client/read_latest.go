@@ -51,8 +51,7 @@ func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
 		values = append(values, leaf.Value)
 	}
 	answer = Answer{Height: p.header.Height, sealedTime: time.UnixMilli(int64(p.header.TimeMs))}
-	err = r.query.decodeValues(values, &answer)
-	return answer, err
+	return r.query.decodeValues(values, answer)
 }
 
 // verifyRecentSeal returns the header of an encoded seal, unless it is older than Config.MaxStaleness.

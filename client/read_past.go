@@ -64,6 +64,5 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 			answer.sealedTime = time.UnixMilli(int64(header.TimeMs))
 		}
 	}
-	err := query.decodeValues(values, &answer)
-	return answer, err
+	return query.decodeValues(values, answer)
 }

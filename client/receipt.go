@@ -28,7 +28,8 @@ const (
 type Receipt struct {
 	TransactionID Hash
 	Status        Status
-	// Code is the reason for a failure or skip, such as "sold_out". It is empty for StatusOK.
+	// Code is the reason for a failure or skip, such as "sold_out". It is empty for StatusOK,
+	// and "unknown(N)" for a code of later rules.
 	Code string
 	// Allocated is the serial of a successful BuyDrop or the account of a CreateAccount.
 	Allocated uint64

@@ -55,9 +55,13 @@ func readModelGenesis(path string) (history.Genesis, error) {
 		return history.Genesis{}, fmt.Errorf("%s has development=false, but the model starts from the development state", path)
 	}
 	aging, err := market.PlanAging(genesis.AccountCount, genesis.AgedEntryCount)
+	var oldDrops []history.OldDrop
+	for id, old := range aging.VisitDrops {
+		oldDrops = append(oldDrops, history.OldDrop{ID: id, Creator: old.Creator, Supply: old.Supply, Price: old.Price, Limit: old.Limit, RoyaltyBps: old.RoyaltyBps})
+	}
 	return history.Genesis{
 		AccountCount: genesis.AccountCount, RulesVersion: uint64(genesis.Parameters.RulesVersion), Fee: genesis.Parameters.Fee, TimeMs: genesis.TimeMs,
-		Aging: aging,
+		OldDrops: oldDrops, FindOldOwner: aging.FindOwner,
 	}, err
 }
 

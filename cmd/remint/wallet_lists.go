@@ -38,6 +38,9 @@ func newWalletListCommand[T any](use, summary string, list func(*client.Client, 
 			}
 		}
 		fmt.Fprintf(session.ErrOrStderr(), "Verified rows: %d. Indexed height: %d.\n", len(page.Rows), page.IndexedHeight)
+		if page.UnknownCount > 0 {
+			fmt.Fprintf(session.ErrOrStderr(), "Rows of an unknown kind: %d. Install a newer remint to see them.\n", page.UnknownCount)
+		}
 		if page.NextCursor != "" {
 			fmt.Fprintf(session.ErrOrStderr(), "For the next page, add --cursor %q\n", page.NextCursor)
 		}

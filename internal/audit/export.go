@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -16,14 +17,17 @@ import (
 // Export writes every ordered transaction of the heights from fromHeight to toHeight, inclusive, as
 // JSON Lines. A nil toHeight selects the latest seal. Each block is verified against its seal
 // first. A malformed transaction has account and nonce 0 and an empty op. A line has rules_version
-// and fee where its epoch differs in them from the genesis.
+// and fee where its epoch differs in them from the genesis, or unknown_rules if this binary lacks its rules.
 func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHeight *uint64, output io.Writer) error {
 	status, err := ledger.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
 	latest, err := ledger.GetCommittee(ctx)
-	if err != nil {
+	unsupported, hasUnknownRules := errors.AsType[*protocol.UnsupportedEpochError](err)
+	if hasUnknownRules {
+		latest = unsupported.Previous
+	} else if err != nil {
 		return err
 	}
 	// Height 0 has no transactions.
@@ -37,7 +41,7 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 	}
 	receive := func(ctx context.Context, emit func(*client.SealedBlock) bool) error {
 		return ledger.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
-			if err := checkEpochIsKnown(latest, block, heights); err != nil {
+			if err := checkEpochIsKnown(latest, block, heights); err != nil && !hasUnknownRules {
 				return err
 			}
 			if len(block.Effects) > 0 && !emit(block) {
@@ -47,6 +51,9 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 		})
 	}
 	format := func(block *client.SealedBlock) ([]byte, error) {
+		if hasUnknownRules && block.Block.Header.Height > unsupported.BaseHeight {
+			return formatBlock(ledger.Genesis(), nil, block), nil
+		}
 		return formatBlock(ledger.Genesis(), &latest.FindByHeight(block.Block.Header.Height).Parameters, block), nil
 	}
 	return parallel.MapOrdered(ctx, receive, format, func(lines []byte) error {
@@ -55,10 +62,12 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 	})
 }
 
-// formatBlock returns the lines of block, which was executed with parameters.
+// formatBlock returns the lines of block, which was executed with parameters. They are nil if unknown.
 func formatBlock(genesis *protocol.Committee, parameters *protocol.Parameters, block *client.SealedBlock) (lines []byte) {
 	prefix := fmt.Appendf(nil, `{"height":%d,"time_ms":%d`, block.Block.Header.Height, block.Block.Header.TimeMs)
-	if parameters.RulesVersion != genesis.Parameters.RulesVersion || parameters.Fee != genesis.Parameters.Fee {
+	if parameters == nil {
+		prefix = append(prefix, `,"unknown_rules":true`...)
+	} else if parameters.RulesVersion != genesis.Parameters.RulesVersion || parameters.Fee != genesis.Parameters.Fee {
 		prefix = fmt.Appendf(prefix, `,"rules_version":%d,"fee":%d`, parameters.RulesVersion, parameters.Fee)
 	}
 	for _, effects := range block.Effects {

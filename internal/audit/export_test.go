@@ -3,15 +3,19 @@ package audit
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/history"
+	"github.com/remint/remint/internal/ledgertest"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
 )
 
 func TestExportMatchesTheModel(t *testing.T) {
@@ -68,5 +72,38 @@ func TestExportStopsBeforeAForgedBlock(t *testing.T) {
 	err := Export(t.Context(), l.openClient(t), 1, nil, &output)
 	if lineCount := strings.Count(output.String(), "\n"); !errors.Is(err, client.ErrInvalidProof) || lineCount != heightTransactionCount {
 		t.Errorf("lineCount=%d and err=%v, expected %d and ErrInvalidProof", lineCount, err, heightTransactionCount)
+	}
+}
+
+func TestExportContinuesUnderLaterRules(t *testing.T) {
+	l := newLedger(t)
+	l.sealTransfers(nil)
+	change := fmt.Appendf(nil, `{"parameters":{"rules_version":%d}}`, protocol.LatestRules+1)
+	end := l.chain.CertifyDecision(protocol.MakeEndDecision(change))
+	parent, last := l.chain.GetSeal().Header, l.chain.MakeBlock(&l.chain.GetTip().Header, nil, end.Decision)
+	last.Payload.Decisions = []protocol.CertifiedDecision{end}
+	last.Header.PayloadHash = last.Payload.ComputeHash()
+	l.chain.AppendBlock(last)
+	l.chain.SealResult(protocol.NewResult(&parent, &last.Header, nil, nil))
+	l.blocks = append(l.blocks, &protocol.SealedBlock{Record: l.chain.GetRecord(2), Block: *last})
+	l.transition = wire.Encode(&protocol.Transition{ChangeData: change, Block: *last, Record: l.chain.GetRecord(2)})
+	l.chain.GetTip().Header.Standing.EndHeight = 0
+	transactions, outcomes := ledgertest.MakeLaterTransactions(l.chain.Committee.ChainID)
+	l.sealBatches([]protocol.Batch{protocol.NewBatch(0, 100, transactions[:batchSize])}, func(output *execution.Output) {
+		ledgertest.ReplaceOutcomes(&output.Executed, outcomes[:batchSize])
+	})
+	var output strings.Builder
+	if err := Export(t.Context(), l.openClient(t), 0, nil, &output); err != nil {
+		t.Fatal(err)
+	}
+	for text, expectedCount := range map[string]int{
+		"\n": heightTransactionCount + batchSize, `"unknown_rules":true`: batchSize,
+		`"account":1,"nonce":0,"op":"unknown","payload":"78ff","status":"ok"`: 1,
+		`"status":"failed","code":"unknown(99)"`:                              1,
+		`"op":"unknown","payload":"ab","status":"ok"`:                         1,
+	} {
+		if count := strings.Count(output.String(), text); count != expectedCount {
+			t.Errorf("%q occurs %d times, expected %d, in:\n%s", text, count, expectedCount, &output)
+		}
 	}
 }

@@ -37,6 +37,8 @@ type ledger struct {
 	chain *chaintest.Chain
 	trie  *state.Trie
 	nonce uint64
+	// transition, if not nil, is the encoded end of epoch 0.
+	transition []byte
 	// blocks and chunkData are indexed by height minus 1. A nil element of chunkData is not served.
 	blocks    []*protocol.SealedBlock
 	chunkData [][][]byte
@@ -138,7 +140,9 @@ func (l *ledger) GetChunkData(_ context.Context, request *connect.Request[remint
 	return connect.NewResponse(&remintv1.GetChunkDataResponse{Data: chunkData[request.Msg.GetChunkIndex()]}), nil
 }
 
-// GetTransition reports that the ledger is in epoch 0.
-func (*ledger) GetTransition(context.Context, *connect.Request[remintv1.GetTransitionRequest]) (*connect.Response[remintv1.GetTransitionResponse], error) {
+func (l *ledger) GetTransition(context.Context, *connect.Request[remintv1.GetTransitionRequest]) (*connect.Response[remintv1.GetTransitionResponse], error) {
+	if l.transition != nil {
+		return connect.NewResponse(&remintv1.GetTransitionResponse{Transition: l.transition}), nil
+	}
 	return nil, connect.NewError(connect.CodeNotFound, nil)
 }

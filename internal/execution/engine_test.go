@@ -2,6 +2,7 @@ package execution_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -33,11 +34,11 @@ func newCluster(t reporter, s *scenario, seed uint64, workerCount int) *cluster 
 	c := &cluster{world: simulation.NewWorld(seed, simulation.Options{})}
 	trie := buildGenesis(t, s.accountCount, s.balance)
 	c.parent.StateRoot = trie.Root()
-	config := execution.Config{Application: market.Application{}, Committee: s.committee, State: &lockedState{trie: trie}, CoreCount: 1}
+	config := execution.Config{Application: s.getApplication(), Committee: s.committee, State: &lockedState{trie: trie}, CoreCount: 1}
 	for index := range workerCount {
 		id := peer.ID{Role: peer.Worker, Index: index}
 		config.Workers, c.workers = append(config.Workers, id), append(c.workers, c.world.AddNode(id, func(env node.Env) error {
-			_, err := worker.Start(env, worker.Config{Application: market.Application{}, Committee: s.committee, CoreCount: 2})
+			_, err := worker.Start(env, worker.Config{Application: cmp.Or(s.workerApplication, s.getApplication()), Committee: s.committee, CoreCount: 2})
 			return err
 		}))
 	}

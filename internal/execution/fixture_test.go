@@ -2,6 +2,7 @@ package execution_test
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -99,6 +100,12 @@ type scenario struct {
 	accountCount int
 	balance      uint64
 	blocks       []testBlock
+	// application, if not nil, replaces the marketplace, and workerApplication replaces that on the workers.
+	application, workerApplication execution.Application
+}
+
+func (s *scenario) getApplication() execution.Application {
+	return cmp.Or[execution.Application](s.application, market.Application{})
 }
 
 func generateScenario(seed uint64) *scenario {
@@ -159,14 +166,14 @@ func (s *scenario) generateTransaction(random *rand.Rand, history []protocol.Raw
 
 // reference executes blocks sequentially, without the code under test.
 type reference struct {
-	committee *protocol.Committee
-	ledger    *contracttest.Ledger
-	trie      *state.Trie
+	*scenario
+	ledger *contracttest.Ledger
+	trie   *state.Trie
 }
 
 func (s *scenario) newReference(t reporter) *reference {
 	trie := buildGenesis(t, s.accountCount, s.balance)
-	return &reference{s.committee, contracttest.NewLedger(market.Application{}, trie, s.committee.Parameters), trie}
+	return &reference{s, contracttest.NewLedger(s.getApplication(), trie, s.committee.Parameters), trie}
 }
 
 // checkOutput executes next and compares the outcomes, work digest and end root of each chunk.
@@ -178,7 +185,7 @@ func (r *reference) checkOutput(t reporter, next testBlock, output *execution.Ou
 		r.ledger.StartChunk()
 		var outcomes []protocol.Outcome
 		var digests []protocol.Hash
-		for _, transaction := range contract.CheckTransactions(market.Application{}, r.committee.ChainID, protocol.ListTransactions(batches[:len(headers)])) {
+		for _, transaction := range contract.CheckTransactions(r.getApplication(), r.committee.ChainID, protocol.ListTransactions(batches[:len(headers)])) {
 			outcome, digest := r.ledger.ExecuteTransaction(&transaction)
 			if outcomes = append(outcomes, outcome); outcome.Reason.Status() != protocol.StatusSkipped {
 				digests = append(digests, digest)
@@ -204,7 +211,7 @@ func (s *scenario) executeBlocks(t reporter) (outputs []*execution.Output) {
 	trie := buildGenesis(t, s.accountCount, s.balance)
 	parent := &protocol.ResultHeader{StateRoot: trie.Root()}
 	for _, next := range s.blocks {
-		output := execution.ExecuteBlock(market.Application{}, s.committee, trie, parent, next.block, nil, next.batches)
+		output := execution.ExecuteBlock(s.getApplication(), s.committee, trie, parent, next.block, nil, next.batches)
 		outputs, parent = append(outputs, output), &output.Executed.Result.Header
 	}
 	return outputs

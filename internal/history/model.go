@@ -4,8 +4,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-
-	"github.com/remint/remint/internal/market"
 )
 
 const (
@@ -17,9 +15,13 @@ const (
 // Genesis is what the model needs to know about a development genesis.
 type Genesis struct {
 	AccountCount, RulesVersion, Fee, TimeMs uint64
-	// Aging lists the old items of an aged ledger. It is data, and has none of the contract's rules.
-	Aging market.Aging
+	// OldDrops and FindOldOwner, which may be nil, describe the sold-out drops and the items of an aged ledger.
+	OldDrops     []OldDrop
+	FindOldOwner func(drop, serial uint64) (owner uint64, isOld bool)
 }
+
+// OldDrop is a drop that is sold out at height 0.
+type OldDrop struct{ ID, Creator, Supply, Price, Limit, RoyaltyBps uint64 }
 
 type (
 	itemKey     struct{ drop, serial uint64 }
@@ -61,8 +63,8 @@ func newModel(genesis Genesis) *model {
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
-	for id, old := range genesis.Aging.VisitDrops {
-		m.drops[id] = &drop{creator: old.Creator, supply: old.Supply, minted: old.Supply, price: old.Price, limit: old.Limit, royaltyBps: old.RoyaltyBps}
+	for _, old := range genesis.OldDrops {
+		m.drops[old.ID] = &drop{creator: old.Creator, supply: old.Supply, minted: old.Supply, price: old.Price, limit: old.Limit, royaltyBps: old.RoyaltyBps}
 	}
 	return m
 }
@@ -83,8 +85,10 @@ func (m *model) findItem(key itemKey) (item, bool) {
 	if found, exists := m.items[key]; exists {
 		return found, true
 	}
-	if owner, isOld := m.genesis.Aging.FindOwner(key.drop, key.serial); isOld {
-		return item{owner: owner}, true
+	if m.genesis.FindOldOwner != nil {
+		if owner, isOld := m.genesis.FindOldOwner(key.drop, key.serial); isOld {
+			return item{owner: owner}, true
+		}
 	}
 	return item{owner: key.serial}, key.drop == 0 && key.serial < m.genesis.AccountCount
 }

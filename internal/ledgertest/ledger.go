@@ -89,6 +89,11 @@ func (l *Ledger) CountCopies() map[protocol.Hash]int {
 
 // Seal seals one height with transactions, and returns the receipt of each of these copies.
 func (l *Ledger) Seal(transactions ...protocol.RawTransaction) (receipts [][]byte) {
+	return l.sealAltered(transactions, func(*protocol.ExecutedBlock) {})
+}
+
+// sealAltered is Seal with a call of alter between execution and sealing.
+func (l *Ledger) sealAltered(transactions []protocol.RawTransaction, alter func(*protocol.ExecutedBlock)) (receipts [][]byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	parent := l.seal.Header
@@ -100,6 +105,7 @@ func (l *Ledger) Seal(transactions ...protocol.RawTransaction) (receipts [][]byt
 	}
 	block.Header.PayloadHash = block.Payload.ComputeHash()
 	executed := execution.ExecuteBlock(market.Application{}, l.chain.Committee, l.trie, &parent, &block, nil, batches).Executed
+	alter(&executed)
 	result := &executed.Result
 	l.seal = protocol.Seal{Header: result.Header, Signature: l.chain.SignByThreshold(l.chain.Committee.MakeSealStatement(result.Header.ComputeID()))}
 	record := protocol.SealRecord{Approved: protocol.ApprovedResult{Result: *result}, Signature: l.seal.Signature}

@@ -22,8 +22,8 @@ func (g *gateway) listEvents(account *uint64) (selected []*remintv1.Event) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, event := range l.events {
-		sender := protocol.ParseTransaction(l.chain.Committee.ChainID, event.Transaction).Account
-		if event.Outcome.Height <= height && (account == nil || *account == sender) {
+		parsed, _ := market.DescribeTransaction(l.chain.Committee.ChainID, event.Transaction)
+		if event.Outcome.Height <= height && (account == nil || *account == parsed.Account) {
 			selected = append(selected, event)
 		}
 	}
@@ -38,7 +38,7 @@ func (g *gateway) ListItems(_ context.Context, request *connect.Request[remintv1
 	response := &remintv1.ListItemsResponse{Height: seal.Header.Height, IndexedHeight: seal.Header.Height}
 	for serial := range uint64(AccountCount) {
 		key := market.MakeItemKey(0, serial)
-		if item, err := market.DecodeItem(trie.Get(key).Value); err == nil && item.Owner == request.Msg.Account {
+		if bytes.HasPrefix(trie.Get(key).Value, market.Item{Owner: request.Msg.Account}.Encode()) {
 			proof := protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})}
 			response.Items = append(response.Items, &remintv1.ItemRow{Serial: serial, Proof: wire.Encode(&proof)})
 		}

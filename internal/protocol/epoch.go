@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -33,7 +34,7 @@ func (p *Payload) HasDecision(decision Decision) bool {
 }
 
 // ApplyTransition verifies transition and returns the committee of the next epoch, which retains it.
-// Only a genuine transition gives ErrUnsupportedRules.
+// Only a genuine transition gives ErrUnsupportedRules, in an UnsupportedEpochError.
 func (c *Committee) ApplyTransition(transition *Transition) (*Committee, error) {
 	last, seal := &transition.Block, transition.Record.GetSeal()
 	if seal.Header.BlockID != last.Header.ComputeID() || !last.Payload.HasDecision(MakeEndDecision(transition.ChangeData)) {
@@ -48,7 +49,9 @@ func (c *Committee) ApplyTransition(transition *Transition) (*Committee, error) 
 		return nil, err
 	}
 	change, err := ParseChange(transition.ChangeData)
-	if err != nil {
+	if errors.Is(err, ErrUnsupportedRules) {
+		return nil, &UnsupportedEpochError{BaseHeight: seal.Header.Height, Previous: c, cause: err}
+	} else if err != nil {
 		return nil, err
 	}
 	next, err := c.applyChange(change, seal.Signature)

@@ -23,6 +23,17 @@ const (
 // ErrUnsupportedRules reports a genesis or an epoch whose rules this binary lacks.
 var ErrUnsupportedRules = errors.New("unsupported rules")
 
+// UnsupportedEpochError is ErrUnsupportedRules for the epoch that follows Previous, above BaseHeight.
+type UnsupportedEpochError struct {
+	BaseHeight uint64
+	Previous   *Committee
+	cause      error
+}
+
+func (e *UnsupportedEpochError) Error() string { return e.cause.Error() }
+
+func (e *UnsupportedEpochError) Unwrap() error { return e.cause }
+
 // IsZero makes JSON omit Rules1, so that binaries which know no other version can read the file.
 func (v RulesVersion) IsZero() bool { return v <= Rules1 }
 

@@ -59,15 +59,18 @@ export function renderTable(headings: string[], rows: Content[][], emptyText: st
 export function renderPagedTable(
   headings: string[],
   emptyText: string,
-  loadPage: (cursor: string) => Promise<{ rows: Content[][]; nextCursor: string | undefined }>,
+  loadPage: (cursor: string) => Promise<{ rows: Content[][]; nextCursor: string | undefined; unknownCount?: number }>,
 ): HTMLElement {
   const container = createElement("div.stack", renderNote("Loading…"));
   const rows: Content[][] = [];
+  let omittedCount = 0;
   const appendPage = async (cursor: string) => {
     try {
-      const { rows: newRows, nextCursor } = await loadPage(cursor);
+      const { rows: newRows, nextCursor, unknownCount = 0 } = await loadPage(cursor);
       rows.push(...newRows);
       container.replaceChildren(renderTable(headings, rows, nextCursor ? "No rows on this page." : emptyText));
+      omittedCount += unknownCount;
+      if (omittedCount > 0) container.append(renderNote(`Rows of an unknown kind: ${omittedCount}.`));
       if (!nextCursor) return;
       const button = createElement("button", "Show more");
       button.addEventListener("click", () => void appendPage(nextCursor), { once: true });

@@ -8,6 +8,11 @@ export class InvalidProofError extends RemintError {
   override name = "InvalidProofError";
 }
 
+/** A proven value whose layout belongs to later rules than this version has. */
+export class UnknownRecordError extends RemintError {
+  override name = "UnknownRecordError";
+}
+
 /** A latest-height answer that is older than maxStalenessMs, or below an already verified height. */
 export class StaleAnswerError extends RemintError {
   override name = "StaleAnswerError";

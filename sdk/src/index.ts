@@ -16,13 +16,14 @@ export {
   RemintError,
   StaleAnswerError,
   TimeoutError,
+  UnknownRecordError,
 } from "./errors.js";
 export type { LedgerEvent } from "./network/events.js";
 export type { CallOptions } from "./network/session.js";
 export { parseGenesis, type Genesis } from "./protocol/genesis.js";
 export { deriveDevelopmentKey, PrivateKey } from "./protocol/key.js";
 export { queryNonce } from "./protocol/nonce.js";
-export { ANY_PRICE, type Operation } from "./protocol/operation.js";
+export { ANY_PRICE, type Operation, type UnknownOperation } from "./protocol/operation.js";
 export {
   queryAccount,
   queryDrop,

@@ -1,10 +1,10 @@
-import { InvalidProofError } from "./errors.js";
+import { InvalidProofError, UnknownRecordError } from "./errors.js";
 import type { ItemRow as ItemRowMessage } from "./generated/remint/v1/storefront_pb.js";
 import { followEvents, parseCursor, verifyEvent, type LedgerEvent } from "./network/events.js";
 import { parseProgress, type Progress } from "./network/freshness.js";
 import type { Gateway } from "./network/gateway.js";
 import type { CallOptions, Session } from "./network/session.js";
-import { queryItem, type Item } from "./protocol/query.js";
+import { deferDecoding, queryItem, type Item } from "./protocol/query.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 
 const MAX_PAGE_LIMIT = 256;
@@ -23,6 +23,8 @@ export interface Page<Row> {
   readonly nextCursor: string | undefined;
   /** The gateway's claim. Rows that appeared above this height may be missing. */
   readonly indexedHeight: bigint;
+  /** The number of items that rows omits because their records are of an unknown kind. */
+  readonly unknownCount: number;
 }
 
 /** An item whose owner and price are proven at height. */
@@ -50,6 +52,7 @@ interface PageResponse {
   indexedHeight: bigint;
   /** The height of the rows' state, if they have one. */
   height?: bigint;
+  items?: unknown[];
 }
 
 type PageRequest<Row> = (
@@ -149,14 +152,19 @@ export class Storefront {
       this.session.requestWithFailover(deadline, async (gateway, signal) => {
         let progress: Progress | undefined;
         const call = { signal, onHeader: (headers: Headers) => (progress = parseProgress(headers)) };
-        const [{ nextCursor, indexedHeight, height = indexedHeight }, rows] = await request(
+        const [{ nextCursor, indexedHeight, height = indexedHeight, items }, rows] = await request(
           gateway,
           { cursor, limit },
           call,
         );
         await freshness.checkProgress(progress, 0n);
         freshness.checkHeight(height < indexedHeight ? height : indexedHeight, minHeight);
-        return { rows, nextCursor: nextCursor || undefined, indexedHeight };
+        return {
+          rows,
+          nextCursor: nextCursor || undefined,
+          indexedHeight,
+          unknownCount: (items ?? rows).length - rows.length,
+        };
       }),
     );
   }
@@ -168,11 +176,15 @@ export class Storefront {
   ): Promise<ItemRow[]> {
     const rows = [];
     for (const { drop, serial, proof } of items) {
-      const answer = this.session.verifier.verifyAnswer(queryItem(drop, serial), height, [proof]);
+      const answer = this.session.verifier.verifyAnswer(deferDecoding(queryItem(drop, serial)), height, [proof]);
       await this.session.freshness.checkLatest(answer, 0n);
-      if (!answer.value)
-        throw new InvalidProofError(`item ${serial} of drop ${drop} does not exist at height ${height}`);
-      rows.push({ drop, serial, height, ...answer.value });
+      try {
+        const item = answer.value();
+        if (!item) throw new InvalidProofError(`item ${serial} of drop ${drop} does not exist at height ${height}`);
+        rows.push({ drop, serial, height, ...item });
+      } catch (error) {
+        if (!(error instanceof UnknownRecordError)) throw error;
+      }
     }
     checkOrder(rows.map(getSortKey));
     return rows;

@@ -6,9 +6,10 @@ import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { after, describe, test } from "node:test";
+import { after, describe, test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 import * as sdk from "../src/index.js";
+import { openReceipt } from "../src/protocol/receipt.js";
 import { runCommand, TIMEOUT_MS } from "./devnet.js";
 
 interface Scenario {
@@ -25,6 +26,7 @@ interface Network {
   marker_id: string;
   marker_height: number;
   marker_receipt: string;
+  later_skip_receipt: string;
 }
 
 /** Each call reports whether its answer reflects the marker transaction. The SDK has no stream of blocks. */
@@ -77,17 +79,55 @@ async function checkCall(name: keyof typeof CALLS, scenario: Scenario, network: 
   else assert.ok(await result, "the answer does not reflect the marker transaction");
 }
 
+async function startNetwork(context: TestContext, scenario: object): Promise<Network> {
+  const server = spawn(join(directory, "serve"), [JSON.stringify(scenario)], {
+    stdio: ["pipe", "pipe", "inherit"],
+  });
+  context.after(() => server.stdin.end());
+  const [line] = (await once(createInterface(server.stdout), "line")) as [string];
+  return JSON.parse(line) as Network;
+}
+
 await describe("scenarios", { concurrency: 4 }, () => {
   for (const scenario of scenarios) {
     test(scenario.name, { concurrency: true }, async (context) => {
-      const server = spawn(join(directory, "serve"), [JSON.stringify(scenario)], {
-        stdio: ["pipe", "pipe", "inherit"],
-      });
-      context.after(() => server.stdin.end());
-      const [line] = (await once(createInterface(server.stdout), "line")) as [string];
-      const network = JSON.parse(line) as Network;
+      const network = await startNetwork(context, scenario);
       const names = (Object.keys(network.urls) as (keyof Network["urls"])[]).filter((name) => name !== "blocks");
       await Promise.all(names.map((name) => context.test(name, () => checkCall(name, scenario, network))));
     });
   }
+});
+
+await test("operations, codes and records of later rules are reported as unknown", async (context) => {
+  const { genesis, urls, later_skip_receipt } = await startNetwork(context, {
+    gateways: ["honest"],
+    calls: ["read"],
+    has_later_rules: true,
+  });
+  const client = new sdk.Client({ genesis, gateways: urls.read, timeoutMs: TIMEOUT_MS, silenceTimeoutMs: TIMEOUT_MS });
+  const formatEvent = ({ transaction: { account, nonce, operation }, receipt }: sdk.LedgerEvent) =>
+    `${account} ${nonce} ${operation.op === "unknown" ? operation.payload : operation.op} ${receipt.status} ${receipt.code}`;
+  const expected = [
+    "1 0 transfer_item ok ",
+    "1 0 78ff ok ",
+    "1 1 transfer failed unknown(99)",
+    "1 2 ab ok ",
+    "1 4 transfer ok ",
+  ];
+  const streamed = [];
+  for await (const event of client.storefront.streamEvents({
+    cursor: "0",
+    account: 1,
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  })) {
+    if (streamed.push(formatEvent(event)) === expected.length) break;
+  }
+  assert.deepEqual(streamed, expected);
+  assert.deepEqual((await client.storefront.listTransactions(1)).rows.map(formatEvent).reverse(), expected);
+  const skipProof = Buffer.from(later_skip_receipt, "base64");
+  const skip = client.verifier.verifyReceipt(openReceipt(skipProof).transactionId, skipProof);
+  assert.deepEqual([skip.status, skip.code], ["skipped", "unknown(200)"]);
+  await assert.rejects(client.getItem(0, 1), sdk.UnknownRecordError);
+  const { rows, unknownCount } = await client.storefront.listItems(2);
+  assert.deepEqual([rows.map((row) => row.serial), unknownCount], [[2n], 1]);
 });

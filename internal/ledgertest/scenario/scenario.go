@@ -49,6 +49,8 @@ type Scenario struct {
 	MaxStalenessMs int64 `json:"max_staleness_ms"`
 	// HoldsReceipt makes the client verify the marker's receipt before the call.
 	HoldsReceipt bool `json:"holds_receipt"`
+	// HasLaterRules adds the block of ledgertest.Ledger.SealLaterRules after the marker.
+	HasLaterRules bool `json:"has_later_rules"`
 	// Calls defaults to all calls. Each has its own client and servers.
 	Calls []string `json:"calls"`
 	// ExpectsNoAnswer is set if each call must neither answer nor report that the marker does not exist.
@@ -69,6 +71,8 @@ type Network struct {
 	MarkerID      client.Hash         `json:"marker_id"`
 	MarkerHeight  uint64              `json:"marker_height"`
 	MarkerReceipt []byte              `json:"marker_receipt"`
+	// LaterSkipReceipt has an unknown skip code. It is nil without HasLaterRules.
+	LaterSkipReceipt []byte `json:"later_skip_receipt"`
 }
 
 // StartNetwork serves s on loopback ports until ctx ends.
@@ -88,6 +92,9 @@ func (s *Scenario) StartNetwork(ctx context.Context) (*Network, error) {
 	network := &Network{
 		Genesis: string(ledger.GenesisFile), URLs: map[string][]string{},
 		MarkerID: marker.ID(), MarkerHeight: oldHeightCount + 2, MarkerReceipt: ledger.Seal(marker.Bytes())[0],
+	}
+	if s.HasLaterRules {
+		network.LaterSkipReceipt = ledger.SealLaterRules()[3]
 	}
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(sealInterval) {

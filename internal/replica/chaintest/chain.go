@@ -186,6 +186,11 @@ func (c *Chain) SealResult(result protocol.Result) {
 	}
 }
 
+// CertifyDecision returns decision with the signatures of all consensus nodes.
+func (c *Chain) CertifyDecision(decision protocol.Decision) protocol.CertifiedDecision {
+	return protocol.CertifiedDecision{Decision: decision, Quorum: c.signByAll(peer.Consensus, c.Committee.ConsensusKeys, c.Committee.MakeDecisionStatement(decision))}
+}
+
 func (c *Chain) signByAll(role peer.Role, keys []*bls.PublicKey, statement []byte) protocol.QuorumSignature {
 	var shares []bls.Share
 	for _, id := range c.Committee.ListIDs(role) {

@@ -55,9 +55,14 @@ export async function renderAccountPage(
     },
   );
   const items = renderPagedTable(["Drop", "Serial", "Listed for"], "No items.", async (cursor) => {
-    const { rows, nextCursor } = await client.storefront.listItems(account, { ...options, cursor, limit: PAGE_LIMIT });
+    const { rows, nextCursor, unknownCount } = await client.storefront.listItems(account, {
+      ...options,
+      cursor,
+      limit: PAGE_LIMIT,
+    });
     return {
       nextCursor,
+      unknownCount,
       rows: rows.map(({ drop, serial, price }) => [
         renderIdLink("drop", drop),
         String(serial),

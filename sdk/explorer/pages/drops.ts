@@ -60,13 +60,14 @@ export async function renderDropPage(
   );
   if (height !== undefined || !answer.value) return page;
   const listings = renderPagedTable(["Price", "Serial", "Seller"], "No item is listed.", async (cursor) => {
-    const { rows, nextCursor } = await client.storefront.listListings(BigInt(id), {
+    const { rows, nextCursor, unknownCount } = await client.storefront.listListings(BigInt(id), {
       ...options,
       cursor,
       limit: PAGE_LIMIT,
     });
     return {
       nextCursor,
+      unknownCount,
       rows: rows.map(({ price, serial, owner }) => [
         formatInteger(price ?? 0n),
         String(serial),

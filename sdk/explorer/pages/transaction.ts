@@ -36,7 +36,7 @@ export async function renderTransactionPage(
     Height: renderIdLink("height", receipt.height),
     Time: formatTime(receipt.seal.timeMs),
     Nonce: String(transaction.nonce),
-    "Signed with": createElement("code", transaction.publicKey),
+    "Signed with": createElement("code", transaction.publicKey || "Unknown"),
   });
   const position = `Merkle paths lead from outcome ${receipt.transactionIndex} of chunk ${receipt.chunkIndex} to the chunks root.`;
   const proof = renderProof(

@@ -1,7 +1,8 @@
 import { InvalidProofError, StaleAnswerError } from "../errors.js";
 import type { Event as EventMessage } from "../generated/remint/v1/storefront_pb.js";
+import { DEFINITIONS, type Operation, type UnknownOperation } from "../protocol/operation.js";
 import type { Receipt } from "../protocol/receipt.js";
-import { decodeTransaction, type Transaction } from "../protocol/transaction.js";
+import { describeTransaction, type Transaction } from "../protocol/transaction.js";
 import type { Verifier } from "../verifier.js";
 import { ARCHIVE_TIMEOUT_FACTOR } from "./gateway.js";
 import type { Session } from "./session.js";
@@ -11,7 +12,7 @@ import { computeRetryDelay, waitForDelay } from "./timing.js";
 export interface LedgerEvent {
   /** The position "HEIGHT.CHUNK.INDEX", after which streamEvents can resume on any gateway. */
   readonly cursor: string;
-  readonly transaction: Transaction;
+  readonly transaction: Transaction<Operation<bigint> | UnknownOperation>;
   readonly receipt: Receipt;
   /** The gateway's claim about a successful buy_item. */
   readonly sale: { seller: bigint; price: bigint } | undefined;
@@ -25,16 +26,22 @@ export interface EventFilter {
 /** Reports whether event may match filter. The seller of an item is taken from the gateway's claim. */
 function matchesFilter({ transaction, receipt, sale }: LedgerEvent, { account, drop }: EventFilter): boolean {
   const { operation } = transaction;
+  if (operation.op === "unknown") return true;
   if (drop !== undefined && !("drop" in operation && operation.drop === drop)) return false;
   if (account === undefined || transaction.account === account) return true;
   if (receipt.status !== "ok") return false;
-  if (operation.op === "create_account") return receipt.allocated === account;
-  return "to" in operation ? operation.to === account : operation.op === "buy_item" && sale?.seller === account;
+  const { counterparty } = DEFINITIONS[operation.op];
+  const accounts = {
+    to: "to" in operation ? operation.to : undefined,
+    allocated: receipt.allocated,
+    seller: sale?.seller,
+  };
+  return counterparty !== undefined && accounts[counterparty] === account;
 }
 
 /** Derives an event from the signed bytes and the receipt in message, and checks it against filter. */
 export function verifyEvent(verifier: Verifier, message: EventMessage | undefined, filter?: EventFilter): LedgerEvent {
-  const transaction = decodeTransaction(message?.transaction ?? new Uint8Array());
+  const transaction = describeTransaction(message?.transaction ?? new Uint8Array());
   const receipt = verifier.verifyReceipt(transaction.id, message?.outcome?.receipt ?? new Uint8Array());
   const sale = message?.sale && { seller: message.sale.seller, price: message.sale.price };
   const event = {

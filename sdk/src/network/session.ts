@@ -1,7 +1,7 @@
 import type { Transport } from "@connectrpc/connect";
 import { InvalidProofError, NotFoundError, StaleAnswerError, TimeoutError } from "../errors.js";
 import type { Genesis } from "../protocol/genesis.js";
-import type { Query } from "../protocol/query.js";
+import { deferDecoding, type Query } from "../protocol/query.js";
 import { Verifier, type Answer } from "../verifier.js";
 import { BehindError, Freshness } from "./freshness.js";
 import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isRejection } from "./gateway.js";
@@ -183,13 +183,14 @@ export class Session {
   }
 
   /** Reads query at height, or at a recent height no lower than any verified before the call. */
-  readValue<T>(deadline: Deadline, query: Query<T>, height?: bigint): Promise<Answer<T>> {
+  async readValue<T>(deadline: Deadline, query: Query<T>, height?: bigint): Promise<Answer<T>> {
     const minHeight = this.verifier.sealedHeight;
-    return this.requestWithFailover(deadline, async (gateway, signal) => {
+    const verified = await this.requestWithFailover(deadline, async (gateway, signal) => {
       const response = await gateway.reads.addEntry({ query, height }, signal);
-      const answer = this.verifier.verifyAnswer(query, response.height, response.proofs);
+      const answer = this.verifier.verifyAnswer(deferDecoding(query), response.height, response.proofs);
       if (height === undefined) await this.freshness.checkLatest(answer, minHeight);
       return answer;
     });
+    return { ...verified, value: verified.value() };
   }
 }

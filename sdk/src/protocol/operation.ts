@@ -1,6 +1,7 @@
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { InvalidProofError } from "../errors.js";
 import { PUBLIC_KEY_BYTES } from "./key.js";
-import { convertUint64, decodeHex, encodeBytes, encodeVarint, type Reader, type Uint64 } from "./wire.js";
+import { convertUint64, decodeHex, encodeBytes, encodeVarint, Reader, type Uint64 } from "./wire.js";
 
 const MAX_METADATA_BYTES = 512;
 
@@ -22,24 +23,69 @@ export type Operation<N = Uint64> =
   | { op: "buy_item"; drop: N; serial: N; maxPrice: N }
   | { op: "transfer_item"; drop: N; serial: N; to: N };
 
-/** The fields of each operation in encoding order. The number of an operation is its index plus 1. */
-const LAYOUTS: { op: Operation["op"]; fields: string[] }[] = [
-  { op: "transfer", fields: ["to", "amount"] },
-  { op: "create_account", fields: ["publicKey"] },
-  { op: "rotate_key", fields: ["publicKey"] },
-  { op: "create_drop", fields: ["drop", "supply", "price", "limit", "royaltyBps", "startTimeMs", "metadata"] },
-  { op: "buy_drop", fields: ["drop", "maxPrice", "creator"] },
-  { op: "list_item", fields: ["drop", "serial", "price"] },
-  { op: "cancel_listing", fields: ["drop", "serial"] },
-  { op: "buy_item", fields: ["drop", "serial", "maxPrice"] },
-  { op: "transfer_item", fields: ["drop", "serial", "to"] },
-];
+/** An operation that this version cannot decode, because later rules define it. payload is hexadecimal. */
+export interface UnknownOperation {
+  op: "unknown";
+  payload: string;
+}
 
-/** The two numbers of buy_drop. The first encodes only drop. In the second, a boolean says whether creator follows. */
-const UNBOUNDED_BUY_DROP = 5;
-const BOUNDED_BUY_DROP = 10;
+type Values = Record<string, unknown>;
 
-const DEFAULTS: Record<string, unknown> = { limit: 0, royaltyBps: 0, startTimeMs: 0, metadata: "" };
+/** One encoding of an operation: prefix, which starts with its number, then fields. */
+interface Layout {
+  prefix: number[];
+  fields: string[];
+  /** The first rules version that accepts the layout, by default 1. */
+  rules?: number;
+  selects?: (values: Values) => boolean;
+}
+
+interface Definition {
+  /** An operation has the last layout that selects it, or else the first. */
+  layouts: [Layout, ...Layout[]];
+  /** The values of the fields that a caller omits. */
+  defaults?: Values;
+  /** The decoded values of the fields that a layout omits. */
+  implied?: Values;
+  /** The other account whose history has the event of a success. */
+  counterparty?: "to" | "allocated" | "seller";
+}
+
+export const DEFINITIONS: Record<Operation["op"], Definition> = {
+  transfer: { layouts: [{ prefix: [1], fields: ["to", "amount"] }], counterparty: "to" },
+  create_account: { layouts: [{ prefix: [2], fields: ["publicKey"] }], counterparty: "allocated" },
+  rotate_key: { layouts: [{ prefix: [3], fields: ["publicKey"] }] },
+  create_drop: {
+    layouts: [{ prefix: [4], fields: ["drop", "supply", "price", "limit", "royaltyBps", "startTimeMs", "metadata"] }],
+    defaults: { limit: 0, royaltyBps: 0, startTimeMs: 0, metadata: "" },
+  },
+  buy_drop: {
+    layouts: [
+      { prefix: [5], fields: ["drop"] },
+      {
+        prefix: [10, 0],
+        fields: ["drop", "maxPrice"],
+        rules: 2,
+        selects: ({ maxPrice }) => convertUint64("maxPrice", maxPrice) !== ANY_PRICE,
+      },
+      {
+        prefix: [10, 1],
+        fields: ["drop", "maxPrice", "creator"],
+        rules: 2,
+        selects: ({ creator }) => creator !== undefined,
+      },
+    ],
+    implied: { maxPrice: ANY_PRICE },
+  },
+  list_item: { layouts: [{ prefix: [6], fields: ["drop", "serial", "price"] }] },
+  cancel_listing: { layouts: [{ prefix: [7], fields: ["drop", "serial"] }] },
+  buy_item: { layouts: [{ prefix: [8], fields: ["drop", "serial", "maxPrice"] }], counterparty: "seller" },
+  transfer_item: { layouts: [{ prefix: [9], fields: ["drop", "serial", "to"] }], counterparty: "to" },
+};
+
+const LAYOUTS = Object.entries(DEFINITIONS).flatMap(([op, { layouts, implied }]) =>
+  layouts.map((layout) => ({ ...layout, op, implied })),
+);
 
 function encodeField(name: string, value: unknown): Uint8Array {
   if (name === "publicKey") return decodeHex(name, value, PUBLIC_KEY_BYTES);
@@ -52,43 +98,29 @@ function encodeField(name: string, value: unknown): Uint8Array {
   return encodeBytes(bytes);
 }
 
+/** Throws on an unknown field, so that a misspelt optional field does not silently take its default. */
+function selectLayout({ op, ...values }: Operation): Layout {
+  const names = Object.keys(DEFINITIONS);
+  if (!names.includes(op)) throw new RangeError(`op=${op}, expected one of ${names.join(", ")}`);
+  const { layouts } = DEFINITIONS[op];
+  const fields = [...new Set(layouts.flatMap((layout) => layout.fields))];
+  const unknownField = Object.keys(values).find((name) => !fields.includes(name));
+  if (unknownField) throw new RangeError(`${op} has no field ${unknownField}, expected ${fields.join(", ")}`);
+  return layouts.reduce((selected, layout) => (layout.selects?.(values) ? layout : selected));
+}
+
 /** Returns the first rules version that accepts operation. */
 export function getRequiredRules(operation: Operation): number {
-  if (operation.op !== "buy_drop") return 1;
-  return convertUint64("maxPrice", operation.maxPrice) === ANY_PRICE && operation.creator === undefined ? 1 : 2;
+  return selectLayout(operation).rules ?? 1;
 }
 
-function encodePurchase(purchase: Operation & { op: "buy_drop" }): Uint8Array {
-  const { drop, maxPrice, creator } = purchase;
-  const hasCreator = creator !== undefined;
-  if (getRequiredRules(purchase) === 1)
-    return concatBytes(Uint8Array.of(UNBOUNDED_BUY_DROP), encodeField("drop", drop));
-  return concatBytes(
-    Uint8Array.of(BOUNDED_BUY_DROP, Number(hasCreator)),
-    encodeField("drop", drop),
-    encodeField("maxPrice", maxPrice),
-    ...(hasCreator ? [encodeField("creator", creator)] : []),
-  );
-}
-
-function readBoundedPurchase(reader: Reader): Operation<bigint> {
-  const hasCreator = reader.readNumber(1) === 1;
-  const purchase = { op: "buy_drop", drop: reader.readVarint(), maxPrice: reader.readVarint() } as const;
-  return hasCreator ? { ...purchase, creator: reader.readVarint() } : purchase;
-}
-
-/** Throws on an unknown field, so that a misspelt optional field does not silently take its default. */
 export function encodeOperation(operation: Operation): Uint8Array {
-  const { op, ...fields } = operation;
-  const values: Record<string, unknown> = fields;
-  const layout = LAYOUTS.find((candidate) => candidate.op === op);
-  if (!layout) throw new RangeError(`op=${op}, expected one of ${LAYOUTS.map((candidate) => candidate.op).join(", ")}`);
-  const unknownField = Object.keys(values).find((name) => !layout.fields.includes(name));
-  if (unknownField) throw new RangeError(`${op} has no field ${unknownField}, expected ${layout.fields.join(", ")}`);
-  if (operation.op === "buy_drop") return encodePurchase(operation);
+  const { prefix, fields } = selectLayout(operation);
+  const values: Values = operation;
+  const { defaults } = DEFINITIONS[operation.op];
   return concatBytes(
-    Uint8Array.of(LAYOUTS.indexOf(layout) + 1),
-    ...layout.fields.map((name) => encodeField(name, values[name] ?? DEFAULTS[name])),
+    Uint8Array.from(prefix),
+    ...fields.map((name) => encodeField(name, values[name] ?? defaults?.[name])),
   );
 }
 
@@ -97,15 +129,25 @@ export function readMetadata(reader: Reader): string {
   return new TextDecoder("utf-8", { ignoreBOM: true }).decode(reader.readBytes(MAX_METADATA_BYTES));
 }
 
-export function readOperation(reader: Reader): Operation<bigint> {
-  const number = reader.readByte();
-  if (number === UNBOUNDED_BUY_DROP) return { op: "buy_drop", drop: reader.readVarint(), maxPrice: ANY_PRICE };
-  if (number === BOUNDED_BUY_DROP) return readBoundedPurchase(reader);
-  const layout = LAYOUTS[number - 1] ?? reader.rejectInput(`unknown operation ${number}`);
-  const operation: Record<string, unknown> = { op: layout.op };
-  for (const name of layout.fields) {
-    if (name === "publicKey") operation[name] = bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES));
-    else operation[name] = name === "metadata" ? readMetadata(reader) : reader.readVarint();
+function readField(reader: Reader, name: string): string | bigint {
+  if (name === "publicKey") return bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES));
+  return name === "metadata" ? readMetadata(reader) : reader.readVarint();
+}
+
+/** Returns an UnknownOperation if no layout describes payload. */
+export function decodeOperation(payload: Uint8Array): Operation<bigint> | UnknownOperation {
+  const layout = LAYOUTS.find(({ prefix }) => prefix.every((byte, index) => payload[index] === byte));
+  try {
+    return Reader.decodeAll("operation", payload, (reader) => {
+      const { op, implied, prefix, fields } = layout ?? reader.rejectInput("unknown prefix");
+      const operation: Values = { op };
+      reader.readFixed(prefix.length);
+      for (const name of fields) operation[name] = readField(reader, name);
+      for (const [name, value] of Object.entries(implied ?? {})) operation[name] ??= value;
+      return operation as Operation<bigint>;
+    });
+  } catch (error) {
+    if (!(error instanceof InvalidProofError)) throw error;
+    return { op: "unknown", payload: bytesToHex(payload) };
   }
-  return operation as Operation<bigint>;
 }

@@ -1,6 +1,7 @@
 // The state keys and records of the marketplace contract.
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import { UnknownRecordError } from "../errors.js";
 import type { QuerySchema } from "../generated/remint/v1/ledger_pb.js";
 import { PUBLIC_KEY_BYTES } from "./key.js";
 import { readMetadata } from "./operation.js";
@@ -48,7 +49,22 @@ export function makeKey(table: number, id: bigint, field: number, subId = 0n): U
 }
 
 function decodeRecord<T>(format: string, value: Uint8Array, read: (reader: Reader) => T): T | null {
-  return value.length === 0 ? null : Reader.decodeAll(format, value, read);
+  try {
+    return value.length === 0 ? null : Reader.decodeAll(format, value, read);
+  } catch (cause) {
+    throw new UnknownRecordError(`the ${format} is a record of an unknown kind, which needs a newer client`, { cause });
+  }
+}
+
+/** Returns query with a value that decodes when it is called, so that an UnknownRecordError is no gateway's failure. */
+export function deferDecoding<T>(query: Query<T>): Query<() => T> {
+  return {
+    ...query,
+    decodeValues:
+      (...values) =>
+      () =>
+        query.decodeValues(...values),
+  };
 }
 
 export function queryAccount(account: Uint64): Query<Account | null> {

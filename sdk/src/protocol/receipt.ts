@@ -29,7 +29,11 @@ export const OUTCOME_CODES = [
   "over_max_price",
 ] as const;
 
-export type OutcomeCode = (typeof OUTCOME_CODES)[number];
+/** The codes above it are reserved for further skips. */
+const LAST_FAILURE_CODE = 99;
+
+/** A code of later rules is "unknown(N)". */
+export type OutcomeCode = (typeof OUTCOME_CODES)[number] | `unknown(${number})`;
 
 /** The outcome of one ordered copy of a transaction. */
 export interface Receipt {
@@ -57,13 +61,18 @@ export function openReceipt(proof: Uint8Array): Receipt {
     const chunk = verifyChunk(reader, seal);
     const [{ id, number, allocated }, leaf] = reader.captureBytes(() => ({
       id: reader.readHash(),
-      number: reader.readByte(),
+      number: reader.readNumber(0xff),
       allocated: reader.readVarint(),
     }));
     return {
       transactionId: bytesToHex(id),
-      status: number === 0 ? "ok" : number <= OUTCOME_CODES.indexOf("congested") ? "skipped" : "failed",
-      code: OUTCOME_CODES[number] ?? reader.rejectInput(`unknown outcome code ${number}`),
+      status:
+        number === 0
+          ? "ok"
+          : number <= OUTCOME_CODES.indexOf("congested") || number > LAST_FAILURE_CODE
+            ? "skipped"
+            : "failed",
+      code: OUTCOME_CODES[number] ?? `unknown(${number})`,
       allocated,
       height: seal.height,
       chunkIndex: chunk.index,

@@ -4,27 +4,28 @@ import { InvalidProofError } from "../errors.js";
 import { CHAIN_ID_BYTES, type Genesis } from "./genesis.js";
 import { hashInDomain, makeStatement } from "./hash.js";
 import { PUBLIC_KEY_BYTES, type PrivateKey } from "./key.js";
-import { encodeOperation, readOperation, type Operation } from "./operation.js";
+import { decodeOperation, encodeOperation, type Operation, type UnknownOperation } from "./operation.js";
 import { convertUint64, encodeVarint, FORMAT_VERSION, Reader, type Uint64 } from "./wire.js";
 
 const SIGNATURE_BYTES = 64;
 const EXPIRING_NONCE_FORMAT = 2;
 
 /** A signed operation. It executes at most once, and not while the ledger records another use of its nonce. */
-export interface Transaction {
+export interface Transaction<O = Operation<bigint>> {
   /** The hash of bytes, in hexadecimal. It covers the signature. */
   readonly id: string;
   /** The encoding to store, which parseTransaction accepts. */
   readonly bytes: Uint8Array;
   readonly chainId: string;
   readonly account: bigint;
+  /** It is empty if the whole transaction has a later format than this version knows. */
   readonly publicKey: string;
   readonly nonce: bigint;
   /** Whether the ledger may drop its record of nonce an hour after expiryMs. */
   readonly hasExpiringNonce: boolean;
   /** The latest block time at which the transaction executes, in Unix milliseconds. */
   readonly expiryMs: bigint;
-  readonly operation: Operation<bigint>;
+  readonly operation: O;
 }
 
 export interface UnsignedTransaction {
@@ -36,26 +37,35 @@ export interface UnsignedTransaction {
   operation: Operation;
 }
 
-/** Decodes bytes without checking the signature. */
-export function decodeTransaction(bytes: Uint8Array): Transaction {
+/** Decodes bytes, which may follow later rules, without checking the signature. */
+export function describeTransaction(bytes: Uint8Array): Transaction<Operation<bigint> | UnknownOperation> {
   return Reader.decodeAll("transaction", bytes, (reader) => {
-    const format = reader.readByte();
-    if (format !== FORMAT_VERSION && format !== EXPIRING_NONCE_FORMAT)
-      reader.rejectInput(`version ${format}, expected ${FORMAT_VERSION} or ${EXPIRING_NONCE_FORMAT}`);
-    const transaction = {
+    const format = reader.readNumber(0xff);
+    if (format < FORMAT_VERSION) reader.rejectInput(`version ${format}, expected at least ${FORMAT_VERSION}`);
+    // Every later format begins with the chain ID, the account, the nonce and the expiry.
+    const isLater = format > EXPIRING_NONCE_FORMAT;
+    const envelope = {
       id: bytesToHex(hashInDomain("transactionId", bytes)),
       bytes,
       chainId: bytesToHex(reader.readFixed(CHAIN_ID_BYTES)),
       account: reader.readVarint(),
-      publicKey: bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES)),
+      publicKey: isLater ? "" : bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES)),
       nonce: reader.readVarint(),
-      hasExpiringNonce: format === EXPIRING_NONCE_FORMAT,
+      hasExpiringNonce: format >= EXPIRING_NONCE_FORMAT,
       expiryMs: reader.readVarint(),
-      operation: readOperation(reader),
     };
+    if (isLater) return { ...envelope, operation: { op: "unknown", payload: bytesToHex(reader.readRemainder()) } };
+    const operation = decodeOperation(reader.readRemainder(SIGNATURE_BYTES));
     reader.readFixed(SIGNATURE_BYTES);
-    return transaction;
+    return { ...envelope, operation };
   });
+}
+
+function decodeTransaction(bytes: Uint8Array): Transaction {
+  const { operation, ...envelope } = describeTransaction(bytes);
+  if (operation.op === "unknown")
+    throw new InvalidProofError(`malformed transaction ${envelope.id}: unknown operation or format`);
+  return { ...envelope, operation };
 }
 
 /** Decodes bytes and checks the signature by the rules of ZIP 215, or throws InvalidProofError. */

@@ -84,6 +84,11 @@ export class Reader {
     return this.data.subarray(this.offset, (this.offset += byteCount));
   }
 
+  /** Reads all but the last suffixLength bytes. */
+  readRemainder(suffixLength = 0): Uint8Array {
+    return this.readFixed(Math.max(this.data.length - this.offset - suffixLength, 0));
+  }
+
   readHash(): Uint8Array {
     return this.readFixed(HASH_BYTES);
   }
