@@ -1,5 +1,69 @@
 # Promise checks
 
+## The committed driver
+
+Both earlier drivers were lost, so this one is in the repository: `test/promise_check.sh`. Its author wrote none of the code under
+test, except the two fixes below. [Guarantees](../docs/guarantees.md#the-promise-check) maps the promises to its nine scenarios.
+
+| Need | Choice | Rejected, by reasoning only |
+|---|---|---|
+| Partitions | A namespace per node, and `blackhole` rules in a router | A TCP proxy acknowledges data, so it cannot cut one direction or cause retransmissions. |
+| Power loss | All data on one ext4 image, shut down without a flush of its journal. A cut discarded up to 2.8 MB. | Truncating logs cannot tell synced bytes from unsynced ones, and loses no directory entry. |
+| The record | Every client writes a history for `remint check` | A second model of the marketplace |
+| Constants of an hour or thousands of heights | A build overlay of two constants | Settings that only tests use |
+
+### Results
+
+The machine had 32 cores and a load average of 30 to 280. "Receipts" includes resubmissions.
+
+| Commit | Run | Receipts | Refusals | Reads | Result |
+|---|---|---|---|---|---|
+| adf2575 | The 5 scenarios with a large state, seed 1 | 163,792 | 3,543 | 130,825 | 3 failed, by the two defects below |
+| 5411b98 | All, seed 2, 147 s | 121,134 | 1,436 | 79,219 | `PowerLoss` failed, by the second defect |
+| 66934c7 | 5 scenarios, seeds 3 to 5 | 161,476 | 3,292 | 147,562 | Passed |
+| 0611126 | `Upgrade` from the unchanged 198a0f1, with its own checkpoint on every replica, 393 s | 353,599 | 0 | 76,719 | Passed |
+| 00863e8 with the second fix | All, seed 1, on 8 shared cores, 380 s | 224,364 | 10,479 | 164,918 | Passed |
+| d384436 | All, seed 2, 236 s | 201,095 | 5,835 | 141,891 | Passed |
+
+Two further runs failed by errors of the driver: an invalid cache size, unrecorded setup transactions, and scenarios that deleted each
+other's routing rules.
+
+No run had a lost receipt, a wrong read, a second execution, an executed refusal, a gap in the events or a halt. The released load tool
+and SDK worked through the upgrade and the activation. The eight scripts that reproduce faults of 198a0f1 all passed at 6a08dcf.
+
+`drop` ran at 200 tx/s for 10 s around each of 11 steps. In the run at 00863e8, ten sealed 2,000 of 2,000. With all verifiers paused
+and two of four consensus disks emptied, 1,095 sealed and 905 were refused. The continuous load was refused only in that step. Filling five
+disks took longer than its drop, so only the continuous load covered the rest.
+
+### Defects
+
+| Defect | Fix | Test |
+|---|---|---|
+| While gateways caught up after a restart, the Go client's lists ended with `ErrNotFound` after three answers of `unavailable`. Receipt lookups did the same, in 0.1 s. Stale rounds also used up the retries of a failed connection. | That answer counts as stale, and is retried for `MaxStaleness`. | `client.TestLookupWaitsForGatewayThatCatchesUp` |
+| The gateway's index was never synced. Repeated power losses lost three stored segments, so all gateways skipped those heights, failed past reads and account histories for a moment, and rebuilt their lists from the whole state. With the real segment length it needs 12,288 heights that never reach the disk, so it is rare. | One sync per segment. | `index.TestCrashKeepsFullSegmentsAndCompleteLists` |
+
+The second was first blamed only on the scenario, which kept 24 heights against an index segment of 4,096. That was one cause. It appeared
+again once the constants had their real ratios. With 24 heights, a rebuilt gateway also had to repeat its snapshot, because the executors
+had pruned its next height meanwhile. The manual now states that limit. A snapshot of a billion entries against the least retention of
+10,000 heights was not tried.
+
+Two behaviours remain, from reading. A Go lookup returns `ErrNotFound` when no gateway accepts a connection in three rounds, which proves
+nothing, so the driver repeats it. Behind a balancer without a health check, one `failed_precondition` of a gateway that still backfills ends
+a call. The driver would report that, but saw it only with a planted bug.
+
+### Does the driver detect violations?
+
+| Planted bug | Detected by |
+|---|---|
+| A store's `Sync` does not sync | `PowerLoss`: the sealed height fell below the clients' verified one |
+| No backfill, and ready without it | `EmptyDisks`: past reads and resubmissions failed |
+| An evicted nonce is reported as expired | `ExpiringNonces` |
+| The released SDK in place of the current one | `Partitions`: timeouts with a fast clock |
+
+Not covered: a wrong clock in the Go client, which has no setting for it, or on nodes; random packet loss; S3; replaced members; the
+renewal of draws by voids; more than 4 consensus nodes; and rates above 1,300 tx/s. The unread responses are 1,200, too few to test the
+gateway's bound on memory.
+
 ## After the changes for speed
 
 A driver, written separately from the code, ran 12 scenarios on real processes and checked the clients' records against 17
