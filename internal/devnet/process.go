@@ -9,7 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -114,7 +114,7 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 		command := exec.Command(options.Executable, arguments...)
 		if isOversubscribed {
 			// Of duplicate variables the last applies, so the user's setting takes precedence.
-			command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(oversubscribedMaxProcs[entry.Role])}, os.Environ()...)
+			command.Env = slices.Concat(oversubscribedEnvironments[entry.Role], os.Environ())
 		}
 		started, err := startProcess(entry, command)
 		if err != nil {

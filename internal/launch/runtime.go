@@ -19,21 +19,27 @@ type runtimeBudget struct {
 	memoryLimit         int64
 	// maxGarbageBytes lowers gcPercent as the live heap grows, to bound the garbage between collections.
 	maxGarbageBytes uint64
+	// reservedGarbageBytes raises gcPercent while the live heap is small, and is resident from the start. A
+	// virtual machine can take 5 ms to back each new megabyte, which a step in the load must not wait for.
+	reservedGarbageBytes uint64
 }
 
 // minGCPercent keeps collections rare however large the state cache is, which a memory limit would not.
 const minGCPercent = 10
+
+// minLiveBytes is the heap size by which the runtime multiplies GOGC if the live heap is smaller.
+const minLiveBytes = 4 << 20
 
 // Light roles have small heaps, so they trade memory for fewer collections, up to a soft limit.
 // They also use few threads, because hundreds of them may share a machine. Executors and gateways
 // hold the state cache, which the garbage collector need not scan, so their garbage need not grow with it.
 var runtimeBudgets = [peer.RoleCount]runtimeBudget{
 	peer.Collector: {maxProcs: 2, gcPercent: 200, memoryLimit: 90 << 20},
-	peer.Consensus: {maxProcs: 4, gcPercent: 200, memoryLimit: 200 << 20},
-	peer.Verifier:  {maxProcs: 8, gcPercent: 300, memoryLimit: 90 << 20},
+	peer.Consensus: {maxProcs: 4, gcPercent: 100, memoryLimit: 200 << 20, reservedGarbageBytes: 32 << 20},
+	peer.Verifier:  {maxProcs: 8, gcPercent: 100, memoryLimit: 90 << 20, reservedGarbageBytes: 32 << 20},
 	peer.Executor:  {gcPercent: 100, maxGarbageBytes: 1 << 30},
 	peer.Gateway:   {gcPercent: 100, maxGarbageBytes: 1 << 30},
-	peer.Worker:    {gcPercent: 800, memoryLimit: 512 << 20},
+	peer.Worker:    {gcPercent: 200, memoryLimit: 512 << 20, reservedGarbageBytes: 96 << 20},
 }
 
 // configureRuntime applies the budget of role, except where the environment sets a value.
@@ -44,9 +50,8 @@ func configureRuntime(role peer.Role) {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(budget.gcPercent)
-		if budget.maxGarbageBytes != 0 {
-			budget.adjustGCPercent(budget.gcPercent)
-		}
+		touchHeap(budget.reservedGarbageBytes)
+		budget.adjustGCPercent(budget.gcPercent)
 	}
 	if budget.memoryLimit != 0 && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budget.memoryLimit)
@@ -69,7 +74,20 @@ func selectCacheBytes(config *nodedir.Config, options *Options) (int64, error) {
 
 // computeGCPercent returns the GOGC value for a live heap of liveBytes.
 func (b runtimeBudget) computeGCPercent(liveBytes uint64) int {
-	return max(minGCPercent, int(min(100*b.maxGarbageBytes/max(liveBytes, 1), uint64(b.gcPercent))))
+	liveBytes, percent := max(liveBytes, minLiveBytes), uint64(b.gcPercent)
+	if b.maxGarbageBytes != 0 {
+		percent = min(percent, 100*b.maxGarbageBytes/liveBytes)
+	}
+	return int(max(percent, 100*b.reservedGarbageBytes/liveBytes, minGCPercent))
+}
+
+// touchHeap makes byteCount bytes of free heap resident. The runtime keeps them while its heap goal covers them.
+func touchHeap(byteCount uint64) {
+	pages := make([]byte, byteCount)
+	for offset := 0; offset < len(pages); offset += os.Getpagesize() {
+		pages[offset] = 1
+	}
+	runtime.GC()
 }
 
 // adjustGCPercent replaces currentPercent, now and after every collection.

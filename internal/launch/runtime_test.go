@@ -13,3 +13,11 @@ func TestGCPercentBoundsGarbage(t *testing.T) {
 		}
 	}
 }
+
+func TestGCPercentKeepsTheReservedHeapInUse(t *testing.T) {
+	for liveBytes, expected := range map[uint64]int{0: 800, 8 << 20: 400, 64 << 20: 100} {
+		if actual := runtimeBudgets[peer.Verifier].computeGCPercent(liveBytes); actual != expected {
+			t.Errorf("computeGCPercent(%d)=%d, expected %d", liveBytes, actual, expected)
+		}
+	}
+}
