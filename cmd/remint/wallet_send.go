@@ -85,15 +85,15 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 			requireFlags(command, flagName)
 		}
 	})
-	switch kind {
-	case market.CreateAccount, market.RotateKey:
+	switch {
+	case send.operation.HasPublicKey():
 		flags.StringVar(&send.newKeyPath, "new-key", "", "the new key's `FILE`, which is created if missing and then records the account")
 		flags.StringVar(&send.publicKey, "public-key", "", "the new public key in `HEX`, if its key file is elsewhere")
 		command.MarkFlagsOneRequired("new-key", "public-key")
 		command.MarkFlagsMutuallyExclusive("new-key", "public-key")
-	case market.CreateDrop:
+	case kind == market.CreateDrop:
 		flags.StringVar(&send.metadata, "metadata", "", "the drop's description, at most 512 bytes of `TEXT`")
-	case market.BuyDrop:
+	case kind == market.BuyDrop:
 		flags.Uint64Var(&send.operation.Creator, "creator", 0, "the account that must have created the drop (default: any)")
 	}
 	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, _ []string) error {
@@ -179,12 +179,12 @@ func printSignedTransaction(session *walletSession, transaction *client.Transact
 // completeOperation sets the fields that are not integers, and returns the key of --new-key or nil.
 func (s *walletSend) completeOperation() (newKey *walletKey, err error) {
 	s.operation.Metadata = []byte(s.metadata)
-	switch kind := s.operation.Kind; {
+	switch {
 	case s.newKeyPath != "":
 		if newKey, err = openUnusedWalletKey(s.newKeyPath); err == nil {
 			s.operation.PublicKey = newKey.PublicKey
 		}
-	case kind == market.CreateAccount || kind == market.RotateKey:
+	case s.operation.HasPublicKey():
 		if err = s.operation.PublicKey.UnmarshalText([]byte(s.publicKey)); err != nil {
 			err = fmt.Errorf("--public-key: %w: use the output of `remint wallet new-key`", err)
 		} else if !s.operation.PublicKey.IsSecure() {
