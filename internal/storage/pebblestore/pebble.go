@@ -52,12 +52,15 @@ func openOnFS(files vfs.FS, directory string, profile storage.Profile, logger *s
 	options := makeOptions(profile)
 	reporter := &failureReporter{directory: directory, logger: logger, onFailure: onFailure}
 	options.FS, options.Logger, options.EventListener = files, reporter, reporter.newEventListener()
+	gate := newCompactionGate()
+	options.Experimental.CompactionScheduler = gate
 	options.EnsureDefaults()
 	options.FS = reportingFS{markerSyncFS{options.FS}, reporter}
 	db, err := pebble.Open(filepath.Join(directory, formatName), options)
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
+	gate.enableCompactions()
 	return &Pebble{db: db, options: options, reporter: reporter}, nil
 }
 
