@@ -8,15 +8,7 @@ set -euo pipefail
 remint=$1 rate=$2 duration_seconds=$3 saturating_rate=$4
 shift 4
 
-directory=$(mktemp -d)
-network=$directory/network
-"$remint" devnet --dir "$network" "$@" >"$directory/output" &
-devnet_pid=$!
-trap 'kill $(jobs -p); wait; rm -rf "$directory"' EXIT
-until grep -q ^ready "$directory/output"; do
-  kill -0 $devnet_pid
-  sleep 0.2
-done
+source "$(dirname "$0")/start-devnet.sh"
 node=$network/nodes/executor-1
 monitor=http://$(sed -n 's/.*"monitor_listen": "\([^"]*\)".*/\1/p' "$node/config.json")
 echo "ready after $SECONDS s, with a state of $(du -sm "$node/data/checkpoint" | cut -f1) MiB"

@@ -7,14 +7,7 @@ set -euo pipefail
 remint=$1 rate=$2 duration_seconds=$3
 shift 3
 
-directory=$(mktemp -d)
-"$remint" devnet --dir "$directory/network" "$@" >"$directory/output" &
-devnet_pid=$!
-trap 'kill $devnet_pid; wait; rm -rf "$directory"' EXIT
-until grep -q ^ready "$directory/output"; do
-  kill -0 $devnet_pid
-  sleep 0.2
-done
+source "$(dirname "$0")/start-devnet.sh"
 echo "ready after $SECONDS s"
 
 (sleep 7 && "$remint" stats --dir "$directory/network" --interval $((duration_seconds - 4))s | sed '/^$/,$d') &

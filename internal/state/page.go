@@ -18,8 +18,9 @@ const (
 const (
 	weightUnitBytes = 16
 	referenceWeight = 3
-	// maxPageWeight fits 64 items of a drop, 32 accounts or 42 references. See journal/state-on-disk.md.
-	maxPageWeight = 128
+	// maxPageWeight fits 64 items of a drop, 32 accounts or 32 references, which can grow by half before
+	// the page splits. The weights are part of the stored format. See journal/state-on-disk.md.
+	maxPageWeight = 191
 )
 
 // pageID names a page by its top branch: the bit, and the prefix that all keys under it share.

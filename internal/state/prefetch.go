@@ -57,7 +57,10 @@ func (d *Database) findMissingPages(keys []Key) (missing []Key, requests []pageR
 	for group := range slices.Chunk(keys, interleavedKeyCount) {
 		nodes := d.nodes.findLeaves(d.trie.root.node, group, false)
 		for index := range group {
-			if d.markPath(&group[index]); d.nodes.isStub(nodes[index]) {
+			if index == 0 || nodes[index] != nodes[index-1] {
+				d.markPath(&group[index])
+			}
+			if d.nodes.isStub(nodes[index]) {
 				missing, stubNodes = append(missing, group[index]), append(stubNodes, nodes[index])
 			}
 		}

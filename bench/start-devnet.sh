@@ -1,0 +1,10 @@
+# Sourced by the benchmarks on one machine. Starts `$remint devnet "$@"` in $network, a new directory, and
+# waits until it is ready. All background jobs end with the script, which then deletes the directory.
+directory=$(mktemp -d)
+network=$directory/network
+"$remint" devnet --dir "$network" "$@" >"$directory/output" &
+trap 'kill $(jobs -p); wait; rm -rf "$directory"' EXIT
+until grep -q ^ready "$directory/output"; do
+  kill -0 $!
+  sleep 0.2
+done
