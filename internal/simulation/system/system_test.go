@@ -12,11 +12,12 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount   = flag.Uint64("seed-count", 1, "number of seeds of TestSeeds")
-	stopPattern = flag.String("stop-at", "", "TestSeeds stops after the first violation that matches this regular expression")
-	printsTimes = flag.Bool("times", false, "print each seed with its first seal, seal gap, backlog and recovery times in milliseconds")
-	logsNodes   = flag.Bool("log", false, "print the faults, the messages and the logs of all nodes")
+	firstSeed         = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
+	seedCount         = flag.Uint64("seed-count", 1, "number of seeds of TestSeeds")
+	stopPattern       = flag.String("stop-at", "", "TestSeeds stops after the first violation that matches this regular expression")
+	printsTimes       = flag.Bool("times", false, "print each seed with its first seal, seal gap, backlog and recovery times in milliseconds")
+	printsTraceHashes = flag.Bool("trace-hashes", false, "print each seed with its trace hash, which a refactoring must not change")
+	logsNodes         = flag.Bool("log", false, "print the faults, the messages and the logs of all nodes")
 )
 
 func TestMain(m *testing.M) {
@@ -53,6 +54,9 @@ func TestSeeds(t *testing.T) {
 			}
 		}
 		printTimes(seed, report)
+		if *printsTraceHashes {
+			fmt.Printf("trace %d %016x\n", seed, report.TraceHash)
+		}
 		counts["seed"]++
 		for name, count := range report.Counts {
 			counts[name] += count
