@@ -32,52 +32,58 @@ func (r *rejoinRecord) mayHaveForgotten(kind Kind, view uint64) bool {
 }
 
 // getIntactCount returns the number of other nodes whose history stands in for a lost disk.
-func (e *Engine) getIntactCount() int {
-	quorum := e.Committee.GetQuorum()
-	return min(cmp.Or(e.IntactNodeCount, quorum), quorum, len(e.others))
+func (n *localNode) getIntactCount() int {
+	quorum := n.Committee.GetQuorum()
+	return min(cmp.Or(n.IntactNodeCount, quorum), quorum, len(n.others))
 }
 
 // mustAbstain reports whether ballot conflicts with a vote that the node may have forgotten. A
 // forgotten Finalize vote is harmless once so many nodes voted Nullify that it can join no quorum.
-func (e *Engine) mustAbstain(ballot Ballot) bool {
-	if !e.record.mayHaveForgotten(getConflictingKind(ballot.Kind), ballot.View) {
+func (j *rejoiner) mustAbstain(ballot Ballot) bool {
+	if !j.record.mayHaveForgotten(getConflictingKind(ballot.Kind), ballot.View) {
 		return false
 	}
-	r := e.rounds[ballot.View]
-	return e.IntactNodeCount == 0 || ballot.Kind != Nullify || r == nil || r.voters[Nullify].Count() < e.getIntactCount()
+	r := j.views.rounds[ballot.View]
+	return j.IntactNodeCount == 0 || ballot.Kind != Nullify || r == nil || r.voters[Nullify].Count() < j.getIntactCount()
+}
+
+// checkVoting returns nil if the rejoin is finished and no vote after tipView is forgotten, or else the reason.
+func (j *rejoiner) checkVoting(tipView uint64) error {
+	switch {
+	case j.step == awaitingEpochCheck && j.mayBeNewNetwork():
+		return errors.New("rejoining with an empty or old disk: waiting for all but f executors to confirm that the epoch has no seal")
+	case j.step != rejoinFinished && j.record == nil:
+		return fmt.Errorf("rejoining with an empty or old disk: %d consensus nodes with an intact disk have answered, expected %d",
+			j.informed.Count(), j.getIntactCount())
+	case j.step != rejoinFinished:
+		return fmt.Errorf("rejoining: %d other consensus nodes with an intact disk have answered, expected at least %d",
+			j.informed.Count(), j.Committee.GetQuorum()-1)
+	case j.record.mayHaveForgotten(Nullify, tipView):
+		return fmt.Errorf("abstaining from ordering through view %d after an empty or old disk: the finalized view is %d",
+			j.record.floor.View+forgottenViews[Nullify], tipView)
+	}
+	return nil
 }
 
 // CheckVoting returns nil if the node has caught up and abstains from no vote, or else the reason.
 func (e *Engine) CheckVoting() error {
 	tip := e.Chain.GetTip()
-	switch {
-	case e.rejoin != nil && e.rejoin.isCheckingEpoch && e.mayBeNewNetwork():
-		return errors.New("rejoining with an empty or old disk: waiting for all but f executors to confirm that the epoch has no seal")
-	case e.rejoin != nil && e.record == nil:
-		return fmt.Errorf("rejoining with an empty or old disk: %d consensus nodes with an intact disk have answered, expected %d",
-			e.rejoin.informed.Count(), e.getIntactCount())
-	case e.rejoin != nil:
-		return fmt.Errorf("rejoining: %d other consensus nodes with an intact disk have answered, expected at least %d",
-			e.rejoin.informed.Count(), e.Committee.GetQuorum()-1)
-	case e.record.mayHaveForgotten(Nullify, tip.View):
-		return fmt.Errorf("abstaining from ordering through view %d after an empty or old disk: the finalized view is %d",
-			e.record.floor.View+forgottenViews[Nullify], tip.View)
-	case !e.ready:
-		return fmt.Errorf("waiting for finalized blocks: at height %d and view %d, expected view %d", tip.Height, tip.View, e.readyView)
+	if err := e.rejoin.checkVoting(tip.View); err != nil || e.phase == phaseReady {
+		return err
 	}
-	return nil
+	return fmt.Errorf("waiting for finalized blocks: at height %d and view %d, expected view %d", tip.Height, tip.View, e.readyView)
 }
 
 // reportReady calls OnReady once the tip has reached readyView. Whatever was finalized before the
 // node lost its disk has a view of at most floor.View+1, and so is not above the first such block.
 func (e *Engine) reportReady() {
 	tip := e.Chain.GetTip()
-	if e.ready || tip.View < e.readyView {
+	if e.phase == phaseReady || tip.View < e.readyView {
 		return
 	}
-	e.ready = true
+	e.phase = phaseReady
 	var abstainThroughHeight uint64
-	if floor := e.record.floor; floor != nil {
+	if floor := e.rejoin.record.floor; floor != nil {
 		firstHeight := max(e.Committee.MakeFirstBlock().Header.Height, e.Chain.GetLowestHeight())
 		abstainThroughHeight = firstHeight + uint64(sort.Search(int(tip.Height-firstHeight), func(offset int) bool {
 			block, err := e.Chain.GetBlock(firstHeight + uint64(offset))
@@ -88,6 +94,6 @@ func (e *Engine) reportReady() {
 			return block.Header.View >= floor.View+forgottenViews[Finalize]
 		}))
 	}
-	e.env.Logger().Info("consensus is ready", "view", e.view, "height", tip.Height, "abstain_through_height", abstainThroughHeight)
+	e.env.Logger().Info("consensus is ready", "view", e.views.current, "height", tip.Height, "abstain_through_height", abstainThroughHeight)
 	e.OnReady(abstainThroughHeight)
 }

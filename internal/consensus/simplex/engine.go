@@ -1,14 +1,8 @@
 package simplex
 
 import (
-	"maps"
-	"slices"
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
-	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/consensus/chain"
 	"github.com/remint/remint/internal/node"
@@ -29,12 +23,12 @@ const (
 // Application builds and checks the content of blocks. ancestors holds the blocks from the child of
 // the finalized tip to the parent, and is empty if the parent is the tip. All of them are valid.
 type Application interface {
-	// BuildBlock returns a block with its Payload, Standing and totals set, the evidence for its
+	// BuildBlock returns a block with its Payload, Standing and totals set, the certificates of its
 	// batches, and whether the block is worth proposing before the idle interval ends.
-	BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, evidence []protocol.Certificate, hasWork bool)
+	BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, batchCertificates []protocol.Certificate, hasWork bool)
 	// VerifyBlock checks what BuildBlock sets, and calls done on the loop, in a later event. If
 	// block is valid apart from certificates that may still arrive, it calls onWaiting first, and perhaps never done.
-	VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, evidence []protocol.Certificate, onWaiting func(), done func(error))
+	VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate, onWaiting func(), done func(error))
 }
 
 // Config configures an Engine.
@@ -63,140 +57,125 @@ type Config struct {
 	OnReady func(abstainThroughHeight uint64)
 }
 
-// Engine is one node of the protocol.
-type Engine struct {
+// phase is the lifecycle of an Engine. It only increases.
+type phase uint8
+
+const (
+	// phaseRejoining counts the votes of others, but casts none and forms no certificate.
+	phaseRejoining phase = iota
+	// phaseCatchingUp lasts until the tip reaches readyView.
+	phaseCatchingUp
+	phaseReady
+)
+
+// localNode is the immutable context of the engine and of each component.
+type localNode struct {
 	env node.Env
 	Config
 	self int
 	// others lists the nodes of other sites first, because messages to them are on the critical path.
 	others []peer.ID
-	peers  []peerState
+}
 
-	// view is the lowest view above notarized that has no nullification. It is 0 before the rejoin.
-	view uint64
-	// finalized is the highest known finalization, which may be ahead of Chain. It closes all views
-	// up to its own. notarized is the highest notarization, or finalized if that is not lower.
-	finalized, notarized *Certificate
-	// previousNotarizedView is the view of the certificate that notarized replaced.
-	previousNotarizedView uint64
-	// rounds holds views above finalized, and blocks holds blocks above the tip of Chain.
-	rounds       map[uint64]*round
-	blocks       map[protocol.Hash]*pendingBlock
-	tipArrivedAt time.Time
-	// lastBusyID is the ID of the latest tip that had batches.
-	lastBusyID protocol.Hash
+func newLocalNode(env node.Env, config Config) *localNode {
+	n := &localNode{env: env, Config: config, self: env.Self().Index}
+	var near []peer.ID
+	for _, id := range config.Committee.ListIDs(peer.Consensus) {
+		if members := config.Committee.Consensus; members[id.Index].Site != members[n.self].Site {
+			n.others = append(n.others, id)
+		} else if id.Index != n.self {
+			near = append(near, id)
+		}
+	}
+	n.others = append(n.others, near...)
+	return n
+}
 
-	// rejoin is nil once the node may vote. record is nil while the disk is empty or old.
-	rejoin *rejoinState
-	record *rejoinRecord
+// Engine is one node of the protocol. It holds the rules for proposing, voting and changing views.
+// No component references it: Start lists the dependencies and callbacks of each.
+type Engine struct {
+	*localNode
+	phase phase
 	// readyView is the view that the tip must reach before OnReady.
 	readyView uint64
-	ready     bool
 
-	// unsigned holds the ballots that were cast but not yet given to the signer.
-	unsigned []Ballot
-	signing  bool
-	// outgoing holds a synced Finalize vote until holdTimer expires or another vote joins it.
-	outgoing  Votes
-	holdTimer timer
+	views      *viewTable
+	blocks     *blockStore
+	peers      *peerTable
+	rejoin     *rejoiner
+	voter      *voter
+	fetcher    *fetcher
+	reputation *leaderReputation
+	schedule   *LeaderSchedule
+	pacemaker  *pacemaker
+
 	// awaitingWork is true while the node, as a leader, delays a block that has no work.
-	awaitingWork bool
-
-	schedule                               *LeaderSchedule
-	pacemaker                              pacemaker
-	viewTimer, proposalTimer, skewTimer    timer
-	certificateRetry, blockRetry, runRetry retrier
-	// missingBlock is the ID of the block being fetched, or zero.
-	missingBlock protocol.Hash
-	metrics      metrics
-}
-
-// peerState is what a node knows about another.
-type peerState struct {
-	// view is the highest view that the peer claimed to be in.
-	view        uint64
-	latestVotes [kindCount]Vote
-	// nextStoredView is the lowest view of a vote that replaces the peer's stored one.
-	nextStoredView uint64
-	// launchSignature is the synced, unverified signature of the peer on launchBallot, or nil.
-	launchSignature *bls.Signature
-	// failureCount counts the peer's views that failed since its last success as a leader.
-	failureCount    int
-	skipThroughView uint64
-	// sentInvalidVote makes the node ignore the peer's votes, since each costs several pairings.
-	sentInvalidVote bool
-	// lowestHeight is the height below which the peer claimed to have no block.
-	lowestHeight uint64
-	// Only requested replies are verified.
-	certificatesRequested, runRequested bool
-	verifyingRejoin                     bool
-	requestLimiter                      *rate.Limiter
-}
-
-// round is the state of one view.
-type round struct {
-	// voters holds the nodes whose vote of each kind was counted, at most one each.
-	voters       [kindCount]bitmap.Bitmap
-	tallies      []*tally
-	certificates [kindCount]*Certificate
-	// cast holds this node's ballots, and synced those of its votes that may be sent.
-	cast    [kindCount]*Ballot
-	synced  [kindCount]*Vote
-	votedAt time.Time
-	// prepared holds signatures for the proposals, whose ballots need not be cast.
-	prepared []hintedVote
-	// proposals holds at most two of the leader's proposals, which have different parents.
-	proposals []*candidate
-	// failed is true once the leader misbehaved or timed out.
-	failed bool
+	awaitingWork                        bool
+	viewTimer, proposalTimer, skewTimer timer
+	metrics                             metrics
 }
 
 type metrics struct {
 	views, nullifiedViews, timeouts prometheus.Counter
-	height                          prometheus.Gauge
-	finalization                    node.StageTimer
 }
 
 // Start loads the persisted state and begins the rejoin. It calls no callback before it returns.
 func Start(env node.Env, config Config) (*Engine, error) {
-	genesis := &Certificate{Ballot: Ballot{Kind: Finalize, BlockID: config.Committee.MakeFirstBlock().Header.ComputeID()}}
+	local, views := newLocalNode(env, config), newViewTable(config.Committee)
+	blocks, peers := newBlockStore(local, views), newPeerTable(local, views)
+	schedule, pacemaker := NewLeaderSchedule(config.Committee), newPacemaker(config.Committee)
+	nodeCount := len(config.Committee.Consensus)
 	e := &Engine{
-		env: env, Config: config, self: env.Self().Index, finalized: genesis, notarized: genesis,
-		rounds: map[uint64]*round{}, blocks: map[protocol.Hash]*pendingBlock{},
-		schedule: NewLeaderSchedule(config.Committee), pacemaker: newPacemaker(config.Committee),
+		localNode: local, views: views, blocks: blocks, peers: peers, schedule: schedule, pacemaker: pacemaker,
+		reputation: &leaderReputation{
+			localNode: local, views: views, peers: peers, schedule: schedule, pacemaker: pacemaker, penalties: make([]leaderPenalty, nodeCount),
+		},
 		metrics: metrics{
 			views:          node.NewCounter(env, "remint_consensus_views_total", "Views that this node has left."),
 			nullifiedViews: node.NewCounter(env, "remint_consensus_nullified_views_total", "Views with a nullification."),
 			timeouts:       node.NewCounter(env, "remint_consensus_view_timeouts_total", "Views whose timeout expired."),
-			height:         node.NewGauge(env, "remint_consensus_finalized_height", "Height of the latest finalized block."),
-			finalization:   node.NewStageTimer(env, "proposal_to_finalization"),
 		},
 	}
-	var near []peer.ID
-	for _, id := range config.Committee.ListIDs(peer.Consensus) {
-		e.peers = append(e.peers, peerState{requestLimiter: rate.NewLimiter(requestsPerSecond, requestsPerSecond)})
-		if members := config.Committee.Consensus; members[id.Index].Site != members[e.self].Site {
-			e.others = append(e.others, id)
-		} else if id.Index != e.self {
-			near = append(near, id)
-		}
+	e.rejoin = &rejoiner{localNode: local, views: views, peers: peers, onFinished: e.startVoting, isVerifying: make([]bool, nodeCount)}
+	e.voter = &voter{localNode: local, views: views, blocks: blocks, rejoin: e.rejoin, pacemaker: pacemaker, onVote: e.countVote}
+	e.fetcher = &fetcher{
+		localNode: local, views: views, blocks: blocks, peers: peers, schedule: schedule, pacemaker: pacemaker,
+		onCertificate: e.addCertificate, onChange: e.advance, sources: make([]fetchSource, nodeCount),
 	}
-	e.others = append(e.others, near...)
 	if err := e.loadState(); err != nil {
 		return nil, err
 	}
 	node.Handle(env, e.handleProposal, peer.Consensus)
 	node.Handle(env, e.handleVotes, peer.Consensus)
-	node.Handle(env, e.handleCertificateRequest, peer.Consensus)
-	node.Handle(env, e.handleCertificateReply, peer.Consensus)
-	node.Handle(env, e.handleFetchRequest, peer.Consensus)
-	node.Handle(env, e.handleFetchReply, peer.Consensus)
-	node.Handle(env, e.handleFinalizedBlocks, peer.Consensus)
-	node.Handle(env, e.handleRejoinRequest, peer.Consensus)
-	node.Handle(env, e.handleRejoinReply, peer.Consensus)
+	node.Handle(env, e.fetcher.handleCertificateRequest, peer.Consensus)
+	node.Handle(env, e.fetcher.handleCertificateReply, peer.Consensus)
+	node.Handle(env, e.fetcher.handleFetchRequest, peer.Consensus)
+	node.Handle(env, e.fetcher.handleFetchReply, peer.Consensus)
+	node.Handle(env, e.fetcher.handleFinalizedBlocks, peer.Consensus)
+	node.Handle(env, e.rejoin.handleRequest, peer.Consensus)
+	node.Handle(env, e.rejoin.handleReply, peer.Consensus)
 	env.Connect(e.others...)
-	e.startRejoin()
+	e.rejoin.startRejoin()
 	return e, nil
+}
+
+// startVoting ends phaseRejoining with the highest finalization and certificate that the rejoin found.
+func (e *Engine) startVoting(finalized, highest *Certificate) {
+	e.phase = phaseCatchingUp
+	e.addCertificate(finalized)
+	e.addCertificate(highest)
+	if e.readyView = e.views.finalized.View; e.rejoin.record.floor != nil {
+		e.readyView = max(e.readyView, e.rejoin.record.floor.View+forgottenViews[Finalize])
+	}
+	for _, view := range e.views.listViews() {
+		for _, t := range e.views.rounds[view].tallies {
+			e.aggregateVotes(t)
+		}
+	}
+	// A crash may have come between the notarization and the vote.
+	e.voter.castVote(Ballot{Kind: Finalize, View: e.views.notarized.View, BlockID: e.views.notarized.BlockID})
+	e.advance()
+	e.voter.resendVotes()
 }
 
 // NotifyWork tells the engine that Application.BuildBlock may now report work.
@@ -209,44 +188,19 @@ func (e *Engine) NotifyWork() {
 
 // advance takes every step that the current state allows. Each event that may enable one calls it.
 func (e *Engine) advance() {
-	if e.rejoin != nil {
+	if e.phase == phaseRejoining {
 		return
 	}
-	e.commitBlocks()
+	e.blocks.commitBlocks()
 	e.enterView()
 	e.verifyProposals()
 	e.voteForProposal()
 	e.acceptNextProposal()
-	e.signVotes()
+	e.voter.signVotes()
 	e.proposeBlock()
-	e.requestMissingCertificates()
-	e.requestMissingBlocks()
+	e.fetcher.requestMissingCertificates()
+	e.fetcher.requestMissingBlocks()
 	e.reportReady()
 }
 
-// getRound returns the round of view, which must be above the finalized one, creating it if needed.
-func (e *Engine) getRound(view uint64) *round {
-	r := e.rounds[view]
-	if r == nil {
-		r = &round{}
-		e.rounds[view] = r
-	}
-	return r
-}
-
-// listViews returns the views that have a round, in ascending order.
-func (e *Engine) listViews() []uint64 { return slices.Sorted(maps.Keys(e.rounds)) }
-
-// isInWindow reports whether view is open and at most window views ahead.
-func (e *Engine) isInWindow(view, window uint64) bool {
-	return view > e.finalized.View && view <= max(e.view, e.notarized.View+1)+window
-}
-
-func (e *Engine) getCertificate(kind Kind, view uint64) *Certificate {
-	if r := e.rounds[view]; r != nil {
-		return r.certificates[kind]
-	}
-	return nil
-}
-
-func (e *Engine) getFaultBound() int { return e.Committee.GetFaultBound(peer.Consensus) }
+func (n *localNode) getFaultBound() int { return n.Committee.GetFaultBound(peer.Consensus) }

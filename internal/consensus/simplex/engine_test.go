@@ -131,7 +131,7 @@ func TestChildOfInvalidBlockIsNotVerified(t *testing.T) {
 func TestNullifyVotesDoNotPenalizeLeader(t *testing.T) {
 	f := newFixture(t)
 	f.sendQuorum(Ballot{Kind: Nullify, View: 1})
-	if count := f.engine.peers[f.engine.schedule.GetLeader(1)].failureCount; count != 0 || !f.hasSent(Nullify, 1) {
+	if count := f.engine.reputation.penalties[f.engine.schedule.GetLeader(1)].failureCount; count != 0 || !f.hasSent(Nullify, 1) {
 		t.Fatalf("failureCount=%d and sentVotes=%v, expected 0 and Nullify in view 1", count, f.sentVotes)
 	}
 }
@@ -159,8 +159,8 @@ func TestNoFinalizeAfterNullifyAndRestart(t *testing.T) {
 	f.subject.Restart()
 	f.RunFor(50 * time.Millisecond)
 	f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}})
-	if f.engine.view != 2 || !f.hasSent(Nullify, 1) || f.hasSent(Finalize, 1) {
-		t.Fatalf("view=%d and sentVotes=%v, expected view 2 and only Nullify in view 1", f.engine.view, f.sentVotes)
+	if f.engine.views.current != 2 || !f.hasSent(Nullify, 1) || f.hasSent(Finalize, 1) {
+		t.Fatalf("view=%d and sentVotes=%v, expected view 2 and only Nullify in view 1", f.engine.views.current, f.sentVotes)
 	}
 }
 
@@ -171,8 +171,8 @@ func TestRejoinRecordSurvivesPowerLossBeforeFirstVote(t *testing.T) {
 		f.subject.RestartWithEmptyDisk()
 		f.RunFor(50 * time.Millisecond)
 		f.subject.Restart()
-		if f.engine.record == nil || len(f.sentVotes) > 0 {
-			t.Fatalf("record=%v and sentVotes=%v after crash %d, expected a record and no votes", f.engine.record, f.sentVotes, crashIndex)
+		if f.engine.rejoin.record == nil || len(f.sentVotes) > 0 {
+			t.Fatalf("record=%v and sentVotes=%v after crash %d, expected a record and no votes", f.engine.rejoin.record, f.sentVotes, crashIndex)
 		}
 	}
 }
@@ -199,8 +199,8 @@ func TestLostFinalizeVoteExcludesNullify(t *testing.T) {
 				f.subject.Restart()
 				f.RunFor(5 * time.Second)
 			}
-			if f.engine.view != 2 || f.hasSent(Nullify, 2) {
-				t.Fatalf("view=%d and sentVotes=%v, expected view 2 without Nullify", f.engine.view, f.sentVotes)
+			if f.engine.views.current != 2 || f.hasSent(Nullify, 2) {
+				t.Fatalf("view=%d and sentVotes=%v, expected view 2 without Nullify", f.engine.views.current, f.sentVotes)
 			}
 		})
 	}

@@ -42,53 +42,79 @@ func (r *retrier) clear() {
 	r.stop()
 }
 
+// fetcher requests the certificates and blocks that the node lacks, and serves those of others.
+type fetcher struct {
+	*localNode
+	views     *viewTable
+	blocks    *blockStore
+	peers     *peerTable
+	schedule  *LeaderSchedule
+	pacemaker *pacemaker
+	// onCertificate is called with each verified certificate of a reply, and onChange after the reply.
+	onCertificate func(*Certificate)
+	onChange      func()
+
+	// sources is indexed by node.
+	sources                                []fetchSource
+	certificateRetry, blockRetry, runRetry retrier
+	// missingBlock is the ID of the block being fetched, or zero.
+	missingBlock protocol.Hash
+}
+
+type fetchSource struct {
+	// lowestHeight is the height below which the peer claimed to have no block.
+	lowestHeight uint64
+	// Only requested replies are verified.
+	certificatesRequested, runRequested bool
+}
+
 // choosePeers returns count random peers, preferring those that are connected and pass isPreferred.
-func (e *Engine) choosePeers(count int, isPreferred func(index int) bool) []peer.ID {
+func (f *fetcher) choosePeers(count int, isPreferred func(index int) bool) []peer.ID {
 	var byRank [3][]peer.ID
-	for _, offset := range e.env.Random().Perm(len(e.others)) {
-		id, rank := e.others[offset], 2
-		if e.env.GetLink(id).Up {
+	for _, offset := range f.env.Random().Perm(len(f.others)) {
+		id, rank := f.others[offset], 2
+		if f.env.GetLink(id).Up {
 			if rank = 1; isPreferred(id.Index) {
 				rank = 0
 			}
 		}
 		byRank[rank] = append(byRank[rank], id)
 	}
-	return slices.Concat(byRank[:]...)[:min(count, len(e.others))]
+	return slices.Concat(byRank[:]...)[:min(count, len(f.others))]
 }
 
 // requestMissingCertificates asks for certificates if a peer is in a later view, or the current
 // proposal lacks its justification, for longer than a voting round.
-func (e *Engine) requestMissingCertificates() {
-	fromView := e.findMissingView()
+func (f *fetcher) requestMissingCertificates() {
+	fromView := f.findMissingView()
 	if fromView == 0 {
-		e.certificateRetry.clear()
+		f.certificateRetry.clear()
 		return
 	}
-	latency := e.pacemaker.latency
-	e.certificateRetry.update(e.env, [2]uint64{e.view, fromView}, latency, 3*latency, func() {
-		recipients := e.choosePeers(hedgeCount, func(index int) bool {
-			return e.peers[index].view > e.view || fromView < e.view && index == e.schedule.GetLeader(e.view)
+	latency := f.pacemaker.latency
+	f.certificateRetry.update(f.env, [2]uint64{f.views.current, fromView}, latency, 3*latency, func() {
+		recipients := f.choosePeers(hedgeCount, func(index int) bool {
+			return f.peers.states[index].view > f.views.current || fromView < f.views.current && index == f.schedule.GetLeader(f.views.current)
 		})
 		for _, id := range recipients {
-			e.peers[id.Index].certificatesRequested = true
+			f.sources[id.Index].certificatesRequested = true
 		}
-		e.env.Send(&certificateRequest{FromView: fromView}, recipients...)
+		f.env.Send(&certificateRequest{FromView: fromView}, recipients...)
 	})
 }
 
 // findMissingView returns the first view whose certificate the node needs from others, or 0.
-func (e *Engine) findMissingView() uint64 {
-	if r := e.getRound(e.view); r.cast[Notarize] == nil {
+func (f *fetcher) findMissingView() uint64 {
+	if r := f.views.getRound(f.views.current); r.cast[Notarize] == nil {
 		for _, c := range slices.Backward(r.proposals) {
-			if _, view := e.checkJustification(c); view > 0 {
+			if _, view := f.views.checkJustification(c); view > 0 {
 				return view
 			}
 		}
 	}
-	for index := range e.peers {
-		if e.peers[index].view > e.view {
-			return e.view
+	for index := range f.peers.states {
+		if f.peers.states[index].view > f.views.current {
+			return f.views.current
 		}
 	}
 	return 0
@@ -96,8 +122,8 @@ func (e *Engine) findMissingView() uint64 {
 
 // handleCertificateRequest answers with the highest notarization and finalization first, so that
 // each reply lets a node that is behind advance.
-func (e *Engine) handleCertificateRequest(sender peer.ID, request *certificateRequest) {
-	if !e.allowRequest(sender) {
+func (f *fetcher) handleCertificateRequest(sender peer.ID, request *certificateRequest) {
+	if !f.peers.allowRequest(sender) {
 		return
 	}
 	reply := &certificateReply{}
@@ -106,148 +132,144 @@ func (e *Engine) handleCertificateRequest(sender peer.ID, request *certificateRe
 			reply.Certificates = append(reply.Certificates, *certificate)
 		}
 	}
-	add(e.finalized)
-	if e.notarized != e.finalized {
-		add(e.notarized)
+	add(f.views.finalized)
+	if f.views.notarized != f.views.finalized {
+		add(f.views.notarized)
 	}
-	for _, view := range e.listViews() {
-		for _, certificate := range e.rounds[view].certificates {
-			if view >= request.FromView && certificate != e.notarized {
+	for _, view := range f.views.listViews() {
+		for _, certificate := range f.views.rounds[view].certificates {
+			if view >= request.FromView && certificate != f.views.notarized {
 				add(certificate)
 			}
 		}
 	}
-	e.env.Send(reply, sender)
+	f.env.Send(reply, sender)
 }
 
-func (e *Engine) allowRequest(sender peer.ID) bool {
-	return e.peers[sender.Index].requestLimiter.AllowN(e.env.Now(), 1)
-}
-
-func (e *Engine) handleCertificateReply(sender peer.ID, reply *certificateReply) {
-	if !e.peers[sender.Index].certificatesRequested {
+func (f *fetcher) handleCertificateReply(sender peer.ID, reply *certificateReply) {
+	if !f.sources[sender.Index].certificatesRequested {
 		return
 	}
-	e.peers[sender.Index].certificatesRequested = false
-	certificates := slices.DeleteFunc(reply.Certificates, func(c Certificate) bool { return !e.isNew(c.Ballot) })
+	f.sources[sender.Index].certificatesRequested = false
+	certificates := slices.DeleteFunc(reply.Certificates, func(c Certificate) bool { return !f.views.isNew(c.Ballot) })
 	validCount := 0
-	e.env.Go(func() {
-		for validCount < len(certificates) && certificates[validCount].verify(e.Committee) {
+	f.env.Go(func() {
+		for validCount < len(certificates) && certificates[validCount].verify(f.Committee) {
 			validCount++
 		}
 	}, func() {
 		for _, certificate := range certificates[:validCount] {
-			e.addCertificate(&certificate)
+			f.onCertificate(&certificate)
 		}
-		e.advance()
+		f.onChange()
 	})
 }
 
 // requestMissingBlocks asks for the highest missing block by its ID, and for the finalized run that
 // follows the tip, since only the latter is practical when the node is far behind.
-func (e *Engine) requestMissingBlocks() {
-	if e.missingBlock = e.findMissingBlock(); e.missingBlock == (protocol.Hash{}) {
-		e.blockRetry.clear()
-		e.runRetry.clear()
+func (f *fetcher) requestMissingBlocks() {
+	if f.missingBlock = f.findMissingBlock(); f.missingBlock == (protocol.Hash{}) {
+		f.blockRetry.clear()
+		f.runRetry.clear()
 		return
 	}
-	chooseBlockSources, chooseRunSources := e.newSourceChooser(), e.newSourceChooser()
-	e.blockRetry.update(e.env, e.missingBlock, 0, 3*e.pacemaker.latency, func() {
-		e.env.Send(&fetchRequest{BlockID: e.missingBlock}, chooseBlockSources(hedgeCount)...)
+	chooseBlockSources, chooseRunSources := f.newSourceChooser(), f.newSourceChooser()
+	f.blockRetry.update(f.env, f.missingBlock, 0, 3*f.pacemaker.latency, func() {
+		f.env.Send(&fetchRequest{BlockID: f.missingBlock}, chooseBlockSources(hedgeCount)...)
 	})
-	fromHeight := e.getRunHeight()
-	e.runRetry.update(e.env, fromHeight, 0, e.pacemaker.getBaseTimeout(), func() {
+	fromHeight := f.getRunHeight()
+	f.runRetry.update(f.env, fromHeight, 0, f.pacemaker.getBaseTimeout(), func() {
 		for _, id := range chooseRunSources(1) {
-			e.peers[id.Index].runRequested = true
-			e.env.Send(&protocol.BlockRequest{FromHeight: fromHeight}, id)
+			f.sources[id.Index].runRequested = true
+			f.env.Send(&protocol.BlockRequest{FromHeight: fromHeight}, id)
 		}
 	})
 }
 
 // getRunHeight returns the height of the next block to fetch. It skips the blocks that f+1 peers, and so
 // an honest one, have deleted. Those are too old to affect any vote.
-func (e *Engine) getRunHeight() uint64 {
-	claims := make([]uint64, len(e.peers))
-	for index := range e.peers {
-		claims[index] = e.peers[index].lowestHeight
+func (f *fetcher) getRunHeight() uint64 {
+	claims := make([]uint64, len(f.sources))
+	for index := range f.sources {
+		claims[index] = f.sources[index].lowestHeight
 	}
 	slices.Sort(claims)
-	return max(e.Chain.GetTip().Height+1, claims[len(claims)-max(1, min(e.getFaultBound()+1, e.getIntactCount()))])
+	return max(f.Chain.GetTip().Height+1, claims[len(claims)-max(1, min(f.getFaultBound()+1, f.getIntactCount()))])
 }
 
 // newSourceChooser returns choosePeers for the repeats of one request. It prefers the signers of the
 // highest notarization only on every other call, because they may have lost their disks.
-func (e *Engine) newSourceChooser() func(count int) []peer.ID {
+func (f *fetcher) newSourceChooser() func(count int) []peer.ID {
 	prefersSigners := false
 	return func(count int) []peer.ID {
 		prefersSigners = !prefersSigners
-		return e.choosePeers(count, func(index int) bool { return !prefersSigners || e.notarized.Quorum.Signers.Has(index) })
+		return f.choosePeers(count, func(index int) bool { return !prefersSigners || f.views.notarized.Quorum.Signers.Has(index) })
 	}
 }
 
 // findMissingBlock returns the ID of a notarized block that the node needs, or zero.
-func (e *Engine) findMissingBlock() protocol.Hash {
-	heads := []protocol.Hash{e.finalized.BlockID, e.notarized.BlockID}
-	for _, c := range e.getRound(e.view).proposals {
-		if justified, _ := e.checkJustification(c); justified {
+func (f *fetcher) findMissingBlock() protocol.Hash {
+	heads := []protocol.Hash{f.views.finalized.BlockID, f.views.notarized.BlockID}
+	for _, c := range f.views.getRound(f.views.current).proposals {
+		if justified, _ := f.views.checkJustification(c); justified {
 			heads = append(heads, c.Header.Parent)
 		}
 	}
 	for _, head := range heads {
-		if _, missing, _ := e.listBranch(head); missing != (protocol.Hash{}) {
+		if _, missing, _ := f.blocks.listBranch(head); missing != (protocol.Hash{}) {
 			return missing
 		}
 	}
 	return protocol.Hash{}
 }
 
-func (e *Engine) handleFetchRequest(sender peer.ID, request *fetchRequest) {
-	if !e.allowRequest(sender) {
+func (f *fetcher) handleFetchRequest(sender peer.ID, request *fetchRequest) {
+	if !f.peers.allowRequest(sender) {
 		return
 	}
-	if pending := e.blocks[request.BlockID]; pending != nil {
-		e.env.Send(&fetchReply{Block: *pending.Block}, sender)
-	} else if block := e.Chain.FindRecentBlock(request.BlockID); block != nil {
-		e.env.Send(&fetchReply{Block: *block}, sender)
+	if pending := f.blocks.pending[request.BlockID]; pending != nil {
+		f.env.Send(&fetchReply{Block: *pending.Block}, sender)
+	} else if block := f.Chain.FindRecentBlock(request.BlockID); block != nil {
+		f.env.Send(&fetchReply{Block: *block}, sender)
 	}
 }
 
-func (e *Engine) handleFetchReply(_ peer.ID, reply *fetchReply) {
-	if id := reply.Block.Header.ComputeID(); id == e.missingBlock && reply.Block.CheckPayloadHash() == nil {
-		e.addBlock(id, &reply.Block)
-		e.advance()
+func (f *fetcher) handleFetchReply(_ peer.ID, reply *fetchReply) {
+	if id := reply.Block.Header.ComputeID(); id == f.missingBlock && reply.Block.CheckPayloadHash() == nil {
+		f.blocks.addBlock(id, &reply.Block)
+		f.onChange()
 	}
 }
 
-func (e *Engine) handleFinalizedBlocks(sender peer.ID, run *protocol.FinalizedBlocks) {
-	if !e.peers[sender.Index].runRequested {
+func (f *fetcher) handleFinalizedBlocks(sender peer.ID, run *protocol.FinalizedBlocks) {
+	if !f.sources[sender.Index].runRequested {
 		return
 	}
-	e.peers[sender.Index].runRequested = false
-	if len(run.Blocks) == 0 || run.Blocks[len(run.Blocks)-1].Header.Height <= e.Chain.GetTip().Height {
+	f.sources[sender.Index].runRequested = false
+	if len(run.Blocks) == 0 || run.Blocks[len(run.Blocks)-1].Header.Height <= f.Chain.GetTip().Height {
 		return
 	}
-	if height := run.Blocks[0].Header.Height; height > e.getRunHeight() {
-		if state := &e.peers[sender.Index]; height > state.lowestHeight {
+	if height := run.Blocks[0].Header.Height; height > f.getRunHeight() {
+		if state := &f.sources[sender.Index]; height > state.lowestHeight {
 			state.lowestHeight = height
-			e.runRetry.clear()
-			e.advance()
+			f.runRetry.clear()
+			f.onChange()
 		}
 		return
 	}
 	var finalization *Certificate
-	e.env.Go(func() { finalization = verifyRun(e.Committee, run) }, func() {
+	f.env.Go(func() { finalization = verifyRun(f.Committee, run) }, func() {
 		var blocks []*protocol.Block
-		nextHeight := e.getRunHeight()
+		nextHeight := f.getRunHeight()
 		for _, block := range run.Blocks {
 			if block.Header.Height >= nextHeight {
 				blocks = append(blocks, &block)
 			}
 		}
 		if finalization != nil && len(blocks) > 0 && blocks[0].Header.Height == nextHeight {
-			e.addCertificate(finalization)
-			e.appendBlocks(blocks, finalization.Quorum)
-			e.advance()
+			f.onCertificate(finalization)
+			f.blocks.appendBlocks(blocks, finalization.Quorum)
+			f.onChange()
 		}
 	})
 }

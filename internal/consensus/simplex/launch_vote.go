@@ -23,30 +23,30 @@ func (r *launchRecord) Code(c *wire.Codec) {
 }
 
 // signLaunchBallot returns nil if the node has no rejoin record.
-func (e *Engine) signLaunchBallot() *bls.Signature {
-	if e.record == nil {
+func (j *rejoiner) signLaunchBallot() *bls.Signature {
+	if j.record == nil {
 		return nil
 	}
-	signature := e.VoteKey.Sign(launchBallot.MakeStatement(e.Committee))
+	signature := j.VoteKey.Sign(launchBallot.MakeStatement(j.Committee))
 	return &signature
 }
 
 // persistLaunchVote calls durable once a launch vote of voter is synced, or at once if signature is
 // nil. Only voter relies on signature, and verifies it when a rejoin reply returns it.
-func (e *Engine) persistLaunchVote(voter int, signature *bls.Signature, durable func()) {
-	if signature == nil || e.peers[voter].launchSignature != nil {
+func (p *peerTable) persistLaunchVote(voter int, signature *bls.Signature, durable func()) {
+	if signature == nil || p.states[voter].launchSignature != nil {
 		durable()
 		return
 	}
 	record := &launchRecord{voter, *signature}
 	var batch storage.Batch
 	batch.Set(storage.MakeKey(launchTable, uint64(voter)), chain.EncodeRecord(record))
-	e.env.Persist(e.Store, &batch, func() {
-		e.indexLaunchRecord(record)
+	p.env.Persist(p.Store, &batch, func() {
+		p.indexLaunchRecord(record)
 		durable()
 	})
 }
 
-func (e *Engine) indexLaunchRecord(record *launchRecord) {
-	e.peers[record.voter].launchSignature = &record.signature
+func (p *peerTable) indexLaunchRecord(record *launchRecord) {
+	p.states[record.voter].launchSignature = &record.signature
 }

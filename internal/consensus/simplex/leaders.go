@@ -54,30 +54,46 @@ func (s *LeaderSchedule) shuffleLeaders(cycle uint64) []int {
 	return leaders
 }
 
+// leaderReputation selects the leaders whose views are nullified without a timeout.
+type leaderReputation struct {
+	*localNode
+	views     *viewTable
+	peers     *peerTable
+	schedule  *LeaderSchedule
+	pacemaker *pacemaker
+	// penalties is indexed by node.
+	penalties []leaderPenalty
+}
+
+type leaderPenalty struct {
+	// failureCount counts the node's views that failed since its last success as a leader.
+	failureCount    int
+	skipThroughView uint64
+}
+
 // isLagging reports whether a peer is too far behind to lead in time, be it slow, dead or catching up: it
 // has voted for neither of the last two notarized blocks, or has not passed the last one within a timeout.
-func (e *Engine) isLagging(state *peerState) bool {
-	return state.latestVotes[Notarize].View < e.previousNotarizedView || e.pacemaker.isStalled && state.view <= e.notarized.View
+func (l *leaderReputation) isLagging(state *peerState) bool {
+	return state.latestVotes[Notarize].View < l.views.previousNotarizedView || l.pacemaker.isStalled && state.view <= l.views.notarized.View
 }
 
 // listSkippedLeaders returns at most f nodes: the lagging ones, then the penalized ones with the
 // most failures. It returns none if more than f lag, since the fault may then be local.
-func (e *Engine) listSkippedLeaders() bitmap.Bitmap {
+func (l *leaderReputation) listSkippedLeaders() bitmap.Bitmap {
 	var skipped bitmap.Bitmap
 	var penalized []int
-	for _, id := range e.others {
-		state := &e.peers[id.Index]
-		if e.isLagging(state) || !e.env.GetLink(id).Up {
+	for _, id := range l.others {
+		if l.isLagging(&l.peers.states[id.Index]) || !l.env.GetLink(id).Up {
 			skipped.Set(id.Index)
-		} else if state.skipThroughView >= e.view {
+		} else if l.penalties[id.Index].skipThroughView >= l.views.current {
 			penalized = append(penalized, id.Index)
 		}
 	}
-	spareCount := e.getFaultBound() - skipped.Count()
+	spareCount := l.getFaultBound() - skipped.Count()
 	if spareCount < 0 {
 		return nil
 	}
-	slices.SortStableFunc(penalized, func(a, b int) int { return cmp.Compare(e.peers[b].failureCount, e.peers[a].failureCount) })
+	slices.SortStableFunc(penalized, func(a, b int) int { return cmp.Compare(l.penalties[b].failureCount, l.penalties[a].failureCount) })
 	for _, index := range penalized[:min(spareCount, len(penalized))] {
 		skipped.Set(index)
 	}
@@ -85,18 +101,15 @@ func (e *Engine) listSkippedLeaders() bitmap.Bitmap {
 }
 
 // penalizeLeader makes a leader that votes, but fails its views, cost few timeouts.
-func (e *Engine) penalizeLeader(view uint64) {
-	state := &e.peers[e.schedule.GetLeader(view)]
+func (l *leaderReputation) penalizeLeader(view uint64) {
+	state := &l.penalties[l.schedule.GetLeader(view)]
 	state.failureCount = min(state.failureCount+1, maxFailureCount)
-	state.skipThroughView = view + uint64(len(e.peers))<<(2*state.failureCount)
+	state.skipThroughView = view + uint64(len(l.penalties))<<(2*state.failureCount)
 }
 
-// recordSuccess ends the backoff when view is finalized, and clears the penalty of a leader that
-// did not fail.
-func (e *Engine) recordSuccess(view uint64) {
-	e.pacemaker.timeoutCount = 0
-	if r := e.rounds[view]; r != nil && !r.failed {
-		state := &e.peers[e.schedule.GetLeader(view)]
-		state.failureCount, state.skipThroughView = 0, 0
+// recordSuccess clears the penalty of the leader of a finalized view, unless it failed.
+func (l *leaderReputation) recordSuccess(view uint64) {
+	if r := l.views.rounds[view]; r != nil && !r.failed {
+		l.penalties[l.schedule.GetLeader(view)] = leaderPenalty{}
 	}
 }

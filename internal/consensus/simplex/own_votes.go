@@ -11,18 +11,36 @@ import (
 // maxFinalizeHold is how long a Finalize vote may wait to share a message with the next vote.
 const maxFinalizeHold = 12 * time.Millisecond
 
+// voter casts, signs, syncs and sends the votes of this node, in that order.
+type voter struct {
+	*localNode
+	views     *viewTable
+	blocks    *blockStore
+	rejoin    *rejoiner
+	pacemaker *pacemaker
+	// onVote is called with each synced vote in an open view.
+	onVote func(voter int, vote Vote, hint bls.Hint)
+
+	// unsigned holds the ballots that were cast but not yet given to the signer.
+	unsigned []Ballot
+	signing  bool
+	// outgoing holds a synced Finalize vote until holdTimer expires or another vote joins it.
+	outgoing  Votes
+	holdTimer timer
+}
+
 // castVote is the only function that decides to vote. It refuses a ballot that conflicts
 // with one that the node has cast, or may have cast before it lost its disk.
-func (e *Engine) castVote(ballot Ballot) {
-	if ballot.View <= e.finalized.View || e.mustAbstain(ballot) {
+func (v *voter) castVote(ballot Ballot) {
+	if ballot.View <= v.views.finalized.View || v.rejoin.mustAbstain(ballot) {
 		return
 	}
-	r := e.getRound(ballot.View)
+	r := v.views.getRound(ballot.View)
 	if r.cast[ballot.Kind] != nil || r.cast[getConflictingKind(ballot.Kind)] != nil {
 		return
 	}
 	r.cast[ballot.Kind] = &ballot
-	e.unsigned = append(e.unsigned, ballot)
+	v.unsigned = append(v.unsigned, ballot)
 }
 
 // getConflictingKind returns the kind of vote that excludes a later one of kind in the same view.
@@ -37,24 +55,24 @@ type hintedVote struct {
 }
 
 // signBallot runs off the loop.
-func (e *Engine) signBallot(ballot Ballot) hintedVote {
-	signature := e.VoteKey.Sign(ballot.MakeStatement(e.Committee))
+func (v *voter) signBallot(ballot Ballot) hintedVote {
+	signature := v.VoteKey.Sign(ballot.MakeStatement(v.Committee))
 	return hintedVote{Vote{ballot, signature}, signature.ComputeHint()}
 }
 
 // prepareVotes signs the Notarize and Finalize ballots of c while the node waits for other votes. A
 // prepared vote stays in memory unless castVote casts its ballot.
-func (e *Engine) prepareVotes(c *candidate) {
-	r, notarize := e.getRound(c.Header.View), Ballot{Kind: Notarize, View: c.Header.View, BlockID: c.id}
+func (v *voter) prepareVotes(c *pendingProposal) {
+	r, notarize := v.views.getRound(c.Header.View), Ballot{Kind: Notarize, View: c.Header.View, BlockID: c.id}
 	finalize := Ballot{Kind: Finalize, View: notarize.View, BlockID: c.id}
 	var votes []hintedVote
-	e.env.Go(func() { votes = []hintedVote{e.signBallot(notarize), e.signBallot(finalize)} }, func() { r.prepared = append(r.prepared, votes...) })
+	v.env.Go(func() { votes = []hintedVote{v.signBallot(notarize), v.signBallot(finalize)} }, func() { r.prepared = append(r.prepared, votes...) })
 }
 
 // listPreparedVotes returns the prepared votes for the longest prefix of ballots.
-func (e *Engine) listPreparedVotes(ballots []Ballot) (votes []hintedVote) {
+func (v *voter) listPreparedVotes(ballots []Ballot) (votes []hintedVote) {
 	for _, ballot := range ballots {
-		r := e.rounds[ballot.View]
+		r := v.views.rounds[ballot.View]
 		if r == nil {
 			break
 		}
@@ -68,89 +86,89 @@ func (e *Engine) listPreparedVotes(ballots []Ballot) (votes []hintedVote) {
 }
 
 // signVotes signs, syncs and sends the cast ballots, as one message. It leaves room for a held vote.
-func (e *Engine) signVotes() {
-	if e.signing || len(e.unsigned) == 0 {
+func (v *voter) signVotes() {
+	if v.signing || len(v.unsigned) == 0 {
 		return
 	}
-	ballots := e.unsigned[:min(len(e.unsigned), maxMessageVotes-1)]
-	e.unsigned = e.unsigned[len(ballots):]
-	votes := e.listPreparedVotes(ballots)
+	ballots := v.unsigned[:min(len(v.unsigned), maxMessageVotes-1)]
+	v.unsigned = v.unsigned[len(ballots):]
+	votes := v.listPreparedVotes(ballots)
 	if len(votes) == len(ballots) {
-		e.persistVotes(votes)
+		v.persistVotes(votes)
 		return
 	}
-	e.signing = true
-	e.env.Go(func() {
+	v.signing = true
+	v.env.Go(func() {
 		for _, ballot := range ballots[len(votes):] {
-			votes = append(votes, e.signBallot(ballot))
+			votes = append(votes, v.signBallot(ballot))
 		}
 	}, func() {
-		e.signing = false
-		e.persistVotes(votes)
-		e.signVotes()
+		v.signing = false
+		v.persistVotes(votes)
+		v.signVotes()
 	})
 }
 
 // persistVotes sends votes after a sync, which also covers the certificates and blocks that
 // justify them. A vote in a closed view needs no record, because the finalization is stored.
-func (e *Engine) persistVotes(votes []hintedVote) {
+func (v *voter) persistVotes(votes []hintedVote) {
 	var batch storage.Batch
 	for index := range votes {
-		if vote := &votes[index].Vote; vote.View > e.finalized.View {
+		if vote := &votes[index].Vote; vote.View > v.views.finalized.View {
 			putBallotRecord(&batch, voteTable, vote.Ballot, vote)
 		}
 	}
-	e.env.Persist(e.Store, &batch, func() {
-		e.sendVotes(votes)
+	v.env.Persist(v.Store, &batch, func() {
+		v.sendVotes(votes)
 		for _, vote := range votes {
-			e.addOwnVote(vote.Vote)
-			if pending := e.blocks[vote.BlockID]; vote.Kind == Finalize && pending != nil && e.OnFinalizeVote != nil {
-				e.OnFinalizeVote(pending.Block)
+			v.addOwnVote(vote.Vote)
+			if pending := v.blocks.pending[vote.BlockID]; vote.Kind == Finalize && pending != nil && v.OnFinalizeVote != nil {
+				v.OnFinalizeVote(pending.Block)
 			}
 		}
-		e.signVotes()
+		v.signVotes()
 	})
 }
 
 // sendVotes sends synced votes. It holds a single Finalize vote for the next Notarize vote if that is
 // about to follow, which halves the messages. Draws do not wait for the finalization.
-func (e *Engine) sendVotes(votes []hintedVote) {
+func (v *voter) sendVotes(votes []hintedVote) {
 	for _, vote := range votes {
-		e.outgoing.Votes, e.outgoing.Hints = append(e.outgoing.Votes, vote.Vote), append(e.outgoing.Hints, vote.hint)
+		v.outgoing.Votes, v.outgoing.Hints = append(v.outgoing.Votes, vote.Vote), append(v.outgoing.Hints, vote.hint)
 	}
-	pending := e.blocks[votes[0].BlockID]
-	if len(e.outgoing.Votes) == 1 && votes[0].Kind == Finalize && pending != nil &&
-		e.env.Now().Sub(pending.arrivedAt)+maxFinalizeHold >= e.pacemaker.blockInterval {
-		e.holdTimer.set(e.env, maxFinalizeHold, e.flushVotes)
+	pending := v.blocks.pending[votes[0].BlockID]
+	if len(v.outgoing.Votes) == 1 && votes[0].Kind == Finalize && pending != nil &&
+		v.env.Now().Sub(pending.arrivedAt)+maxFinalizeHold >= v.pacemaker.blockInterval {
+		v.holdTimer.set(v.env, maxFinalizeHold, v.flushVotes)
 		return
 	}
-	e.flushVotes()
+	v.flushVotes()
 }
 
-func (e *Engine) flushVotes() {
-	e.holdTimer.stop()
-	message := e.outgoing
-	message.View, e.outgoing = e.view, Votes{}
-	e.env.Send(&message, e.others...)
+func (v *voter) flushVotes() {
+	v.holdTimer.stop()
+	message := v.outgoing
+	message.View, v.outgoing = v.views.current, Votes{}
+	v.env.Send(&message, v.others...)
 }
 
-func (e *Engine) addOwnVote(vote Vote) {
-	if vote.View > e.finalized.View {
-		r := e.getRound(vote.View)
+func (v *voter) addOwnVote(vote Vote) {
+	if vote.View > v.views.finalized.View {
+		r := v.views.getRound(vote.View)
 		r.cast[vote.Kind], r.synced[vote.Kind] = &vote.Ballot, &vote
-		e.countVote(e.self, vote, bls.Hint{})
+		v.onVote(v.self, vote, bls.Hint{})
 	}
 }
 
 // resendVotes repeats the votes that other nodes may still need. It never signs.
-func (e *Engine) resendVotes() {
-	message := &Votes{View: e.view}
-	for _, view := range e.listViews() {
-		for _, vote := range e.rounds[view].synced {
-			if vote != nil && (view == e.notarized.View || view >= e.view) && len(message.Votes) < maxMessageVotes {
+func (v *voter) resendVotes() {
+	message := &Votes{View: v.views.current}
+	for _, view := range v.views.listViews() {
+		for _, vote := range v.views.rounds[view].synced {
+			if vote != nil && (view == v.views.notarized.View || view >= v.views.current) && len(message.Votes) < maxMessageVotes {
 				message.Votes = append(message.Votes, *vote)
 			}
 		}
 	}
-	e.env.Send(message, e.others...)
+	v.env.Send(message, v.others...)
 }

@@ -35,9 +35,9 @@ type pacemaker struct {
 	isStalled bool
 }
 
-func newPacemaker(committee *protocol.Committee) pacemaker {
+func newPacemaker(committee *protocol.Committee) *pacemaker {
 	interval := time.Duration(committee.Parameters.BlockIntervalMs) * time.Millisecond
-	return pacemaker{blockInterval: interval, idleInterval: max(idleBlockIntervals*interval, minIdleInterval), latency: 4 * minLatency}
+	return &pacemaker{blockInterval: interval, idleInterval: max(idleBlockIntervals*interval, minIdleInterval), latency: 4 * minLatency}
 }
 
 func (p *pacemaker) getBaseTimeout() time.Duration { return p.idleInterval + latencyFactor*p.latency }
@@ -65,28 +65,25 @@ func (p *pacemaker) recordNotarization(r *round, now time.Time) {
 
 // enterView moves to the lowest view above the highest notarization that has no nullification.
 func (e *Engine) enterView() {
-	view := max(e.view, e.notarized.View+1)
-	for e.getCertificate(Nullify, view) != nil {
-		view++
-	}
-	if view == e.view {
+	view := e.views.skipNullified(max(e.views.current, e.views.notarized.View+1))
+	if view == e.views.current {
 		return
 	}
-	if e.view > 0 {
-		e.metrics.views.Add(float64(view - e.view))
+	if e.views.current > 0 {
+		e.metrics.views.Add(float64(view - e.views.current))
 	}
-	e.view = view
+	e.views.current = view
 	e.skipLeaders()
 	e.viewTimer.set(e.env, e.pacemaker.getTimeout()-e.pacemaker.idleInterval, e.checkLeader)
 }
 
 // skipLeaders votes Nullify in each view of the lookahead that is not expected to succeed in time.
 func (e *Engine) skipLeaders() {
-	skipped := e.listSkippedLeaders()
-	for ahead := e.view; ahead <= e.view+nullifyLookahead; ahead++ {
+	skipped := e.reputation.listSkippedLeaders()
+	for ahead := e.views.current; ahead <= e.views.current+nullifyLookahead; ahead++ {
 		// If more than f nodes cannot vote Notarize, their Nullify votes end the view without a timeout.
-		if skipped.Has(e.schedule.GetLeader(ahead)) || e.record.mayHaveForgotten(Notarize, ahead) {
-			e.castVote(Ballot{Kind: Nullify, View: ahead})
+		if skipped.Has(e.schedule.GetLeader(ahead)) || e.rejoin.record.mayHaveForgotten(Notarize, ahead) {
+			e.voter.castVote(Ballot{Kind: Nullify, View: ahead})
 		}
 		e.nullifyIfFailing(ahead)
 	}
@@ -95,11 +92,11 @@ func (e *Engine) skipLeaders() {
 // checkLeader grants more time only to a leader that has proposed, or has voted since the
 // highest notarization. Any other has probably crashed, which its link shows only a second later.
 func (e *Engine) checkLeader() {
-	switch leader := e.schedule.GetLeader(e.view); {
-	case len(e.getRound(e.view).proposals) > 0:
+	switch leader := e.schedule.GetLeader(e.views.current); {
+	case len(e.views.getRound(e.views.current).proposals) > 0:
 		e.viewTimer.set(e.env, e.pacemaker.idleInterval, e.handleTimeout)
-	case leader == e.self || e.peers[leader].view > e.notarized.View || e.notarized.View == 0:
-		e.viewTimer.set(e.env, e.getMaxProposalDelay(e.notarized.BlockID), e.handleTimeout)
+	case leader == e.self || e.peers.states[leader].view > e.views.notarized.View || e.views.notarized.View == 0:
+		e.viewTimer.set(e.env, e.getMaxProposalDelay(e.views.notarized.BlockID), e.handleTimeout)
 	default:
 		e.handleTimeout()
 	}
@@ -108,7 +105,7 @@ func (e *Engine) checkLeader() {
 // getMaxProposalDelay returns how long a leader without work waits after the block with parentID. After a
 // block with batches the network is busy, and an empty pool says only that this leader lacks certificates.
 func (e *Engine) getMaxProposalDelay(parentID protocol.Hash) time.Duration {
-	if e.lastBusyID == parentID || e.blocks[parentID] != nil && len(e.blocks[parentID].Payload.Batches) > 0 {
+	if e.blocks.hasBatches(parentID) {
 		return e.pacemaker.blockInterval
 	}
 	return e.pacemaker.idleInterval
@@ -116,31 +113,31 @@ func (e *Engine) getMaxProposalDelay(parentID protocol.Hash) time.Duration {
 
 func (e *Engine) handleTimeout() {
 	e.metrics.timeouts.Inc()
-	e.env.Logger().Debug("view timed out", "view", e.view, "leader", e.schedule.GetLeader(e.view))
+	e.env.Logger().Debug("view timed out", "view", e.views.current, "leader", e.schedule.GetLeader(e.views.current))
 	e.pacemaker.isStalled = true
 	e.pacemaker.timeoutCount++
-	if e.getRound(e.view).cast[Nullify] != nil {
-		e.resendVotes()
+	if e.views.getRound(e.views.current).cast[Nullify] != nil {
+		e.voter.resendVotes()
 	} else {
-		e.failView(e.view)
+		e.failView(e.views.current)
 		e.skipLeaders()
-		e.signVotes()
+		e.voter.signVotes()
 	}
 	e.scheduleResend()
 }
 
 func (e *Engine) scheduleResend() {
 	e.viewTimer.set(e.env, resendInterval, func() {
-		e.resendVotes()
+		e.voter.resendVotes()
 		e.scheduleResend()
 	})
 }
 
 // failView blames the leader of an open view, and votes Nullify as soon as that is allowed.
 func (e *Engine) failView(view uint64) {
-	if r := e.getRound(view); !r.failed {
+	if r := e.views.getRound(view); !r.failed {
 		r.failed = true
-		e.penalizeLeader(view)
+		e.reputation.penalizeLeader(view)
 	}
 	e.nullifyIfFailing(view)
 }
@@ -149,13 +146,13 @@ func (e *Engine) failView(view uint64) {
 // honest node has voted Nullify, or the Notarize votes are split. Nullify votes never penalize the
 // leader: f faulty votes and one honest node's penalty would then renew that penalty forever.
 func (e *Engine) nullifyIfFailing(view uint64) {
-	r := e.rounds[view]
-	if r == nil || e.rejoin != nil || view < e.view || view > e.view+nullifyLookahead || r.cast[Nullify] != nil {
+	r := e.views.rounds[view]
+	if r == nil || e.phase == phaseRejoining || view < e.views.current || view > e.views.current+nullifyLookahead || r.cast[Nullify] != nil {
 		return
 	}
 	switch {
 	case r.failed || r.voters[Nullify].Count() > e.getFaultBound():
-		e.castVote(Ballot{Kind: Nullify, View: view})
+		e.voter.castVote(Ballot{Kind: Nullify, View: view})
 	case r.countDissenters() > e.getFaultBound():
 		e.failView(view)
 	}

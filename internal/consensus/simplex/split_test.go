@@ -42,7 +42,7 @@ func TestSplitCertificatesInTwoViews(t *testing.T) {
 			proposal.Block.Header.View = 5
 			f.sendProposal(proposal)
 			if !f.RunUntil(func() bool { return f.hasSent(Notarize, 5) }, time.Minute) {
-				t.Fatalf("view=%d, expected a Notarize vote in view 5", f.engine.view)
+				t.Fatalf("view=%d, expected a Notarize vote in view 5", f.engine.views.current)
 			}
 			blockID := proposal.Block.Header.ComputeID()
 			if f.sendQuorum(Ballot{Kind: Finalize, View: 5, BlockID: blockID}); f.engine.Chain.GetTipID() != blockID {

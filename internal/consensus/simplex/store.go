@@ -29,12 +29,12 @@ func putBallotRecord(batch *storage.Batch, table byte, ballot Ballot, value wire
 }
 
 // applyBatch writes batch without a sync. It is durable before any later vote is sent.
-func (e *Engine) applyBatch(batch *storage.Batch) {
+func (n *localNode) applyBatch(batch *storage.Batch) {
 	if len(batch.Operations) == 0 {
 		return
 	}
-	if err := e.Store.Apply(batch); err != nil {
-		e.env.Fail(fmt.Errorf("write %d consensus records: %w", len(batch.Operations), err))
+	if err := n.Store.Apply(batch); err != nil {
+		n.env.Fail(fmt.Errorf("write %d consensus records: %w", len(batch.Operations), err))
 	}
 }
 
@@ -47,14 +47,13 @@ func CarryOver(store storage.Store, batch *storage.Batch) error {
 // loadState restores the engine's records. The node's own votes count again, because a quorum that
 // restarts together has no others.
 func (e *Engine) loadState() error {
-	e.rejoin = &rejoinState{}
 	return cmp.Or(
-		scanTable(e.Store, rejoinTable, func(record *rejoinRecord) { e.record = record }),
-		scanTable(e.Store, launchTable, e.indexLaunchRecord),
-		scanTable(e.Store, peerVoteTable, e.indexPeerVote),
-		scanTable(e.Store, certificateTable, e.indexCertificate),
-		scanTable(e.Store, voteTable, func(vote *Vote) { e.addOwnVote(*vote) }),
-		scanTable(e.Store, blockTable, func(block *protocol.Block) { e.addBlock(block.Header.ComputeID(), block).stored = true }),
+		scanTable(e.Store, rejoinTable, func(record *rejoinRecord) { e.rejoin.record = record }),
+		scanTable(e.Store, launchTable, e.peers.indexLaunchRecord),
+		scanTable(e.Store, peerVoteTable, e.peers.indexPeerVote),
+		scanTable(e.Store, certificateTable, e.views.indexCertificate),
+		scanTable(e.Store, voteTable, func(vote *Vote) { e.voter.addOwnVote(*vote) }),
+		scanTable(e.Store, blockTable, func(block *protocol.Block) { e.blocks.addBlock(block.Header.ComputeID(), block).stored = true }),
 	)
 }
 

@@ -17,28 +17,28 @@ type tally struct {
 }
 
 func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
-	state := &e.peers[sender.Index]
+	state := &e.peers.states[sender.Index]
 	if state.sentInvalidVote {
 		return
 	}
 	state.view = max(state.view, message.View)
 	for index, vote := range message.Votes {
-		e.rememberVote(sender.Index, vote)
-		if e.isInWindow(vote.View, voteWindow) {
+		e.peers.rememberVote(sender.Index, vote)
+		if e.views.isInWindow(vote.View, voteWindow) {
 			e.countVote(sender.Index, vote, message.getHint(index))
 		}
 	}
-	if e.rejoin == nil {
-		e.signVotes()
-		if message.View > e.view {
-			e.requestMissingCertificates()
+	if e.phase != phaseRejoining {
+		e.voter.signVotes()
+		if message.View > e.views.current {
+			e.fetcher.requestMissingCertificates()
 		}
 	}
 }
 
 // countVote adds the first vote of each kind that voter sends in a view.
 func (e *Engine) countVote(voter int, vote Vote, hint bls.Hint) {
-	r := e.getRound(vote.View)
+	r := e.views.getRound(vote.View)
 	if r.certificates[vote.Kind] != nil || r.voters[vote.Kind].Has(voter) {
 		return
 	}
@@ -48,7 +48,7 @@ func (e *Engine) countVote(voter int, vote Vote, hint bls.Hint) {
 		index, r.tallies = len(r.tallies), append(r.tallies, &tally{ballot: vote.Ballot})
 	}
 	r.tallies[index].AddShare(bls.Share{Index: voter, Signature: vote.Signature, Hint: hint})
-	if e.rejoin == nil {
+	if e.phase != phaseRejoining {
 		e.aggregateVotes(r.tallies[index])
 		e.nullifyIfFailing(vote.View)
 	}
@@ -56,7 +56,7 @@ func (e *Engine) countVote(voter int, vote Vote, hint bls.Hint) {
 
 // aggregateVotes turns a quorum of votes into a certificate, normally with one pairing.
 func (e *Engine) aggregateVotes(t *tally) {
-	if t.aggregating || t.Count() < e.Committee.GetQuorum() || !e.isNew(t.ballot) {
+	if t.aggregating || t.Count() < e.Committee.GetQuorum() || !e.views.isNew(t.ballot) {
 		return
 	}
 	t.aggregating = true
@@ -70,7 +70,7 @@ func (e *Engine) aggregateVotes(t *tally) {
 		t.Reject(invalid)
 		node.BlamePeers(e.env, peer.Consensus, invalid, "invalid vote")
 		for _, index := range invalid {
-			e.peers[index].sentInvalidVote = true
+			e.peers.states[index].sentInvalidVote = true
 		}
 		if certificate.Quorum.Signers.Count() < e.Committee.GetQuorum() {
 			e.aggregateVotes(t)
@@ -81,62 +81,27 @@ func (e *Engine) aggregateVotes(t *tally) {
 	})
 }
 
-// isNew reports whether a certificate for ballot would add to what the node knows.
-func (e *Engine) isNew(ballot Ballot) bool {
-	return ballot.View > e.finalized.View && e.getCertificate(ballot.Kind, ballot.View) == nil
-}
-
 // addCertificate stores a verified certificate and casts the vote that it calls for.
 func (e *Engine) addCertificate(certificate *Certificate) {
-	if !e.isNew(certificate.Ballot) {
+	if !e.views.isNew(certificate.Ballot) {
 		return
 	}
 	var batch storage.Batch
 	putBallotRecord(&batch, certificateTable, certificate.Ballot, certificate)
 	switch certificate.Kind {
 	case Notarize:
-		e.pacemaker.recordNotarization(e.getRound(certificate.View), e.env.Now())
-		e.castVote(Ballot{Kind: Finalize, View: certificate.View, BlockID: certificate.BlockID})
+		e.pacemaker.recordNotarization(e.views.getRound(certificate.View), e.env.Now())
+		e.voter.castVote(Ballot{Kind: Finalize, View: certificate.View, BlockID: certificate.BlockID})
 	case Nullify:
 		e.metrics.nullifiedViews.Inc()
 	default:
-		e.recordSuccess(certificate.View)
-		e.closeViews(&batch, certificate.View)
+		e.pacemaker.timeoutCount = 0
+		e.reputation.recordSuccess(certificate.View)
+		e.views.closeViews(&batch, certificate.View)
 	}
-	e.indexCertificate(certificate)
+	if certificate.Kind != Nullify && certificate.View > e.views.notarized.View {
+		e.pacemaker.isStalled = false
+	}
+	e.views.indexCertificate(certificate)
 	e.applyBatch(&batch)
-}
-
-func (e *Engine) indexCertificate(certificate *Certificate) {
-	if certificate.Kind == Finalize {
-		e.finalized = certificate
-	} else {
-		e.getRound(certificate.View).certificates[certificate.Kind] = certificate
-	}
-	if certificate.Kind != Nullify && certificate.View >= e.notarized.View {
-		if certificate.View > e.notarized.View {
-			e.previousNotarizedView, e.pacemaker.isStalled = e.notarized.View, false
-		}
-		e.notarized = certificate
-	}
-}
-
-// closeViews drops the rounds up to lastView and adds the deletion of their records to batch.
-func (e *Engine) closeViews(batch *storage.Batch, lastView uint64) {
-	batch.Delete(makeBallotKey(certificateTable, e.finalized.Ballot))
-	for _, view := range e.listViews() {
-		if view > lastView {
-			break
-		}
-		r := e.rounds[view]
-		for kind := range kindCount {
-			if r.cast[kind] != nil {
-				batch.Delete(makeBallotKey(voteTable, *r.cast[kind]))
-			}
-			if r.certificates[kind] != nil {
-				batch.Delete(makeBallotKey(certificateTable, r.certificates[kind].Ballot))
-			}
-		}
-		delete(e.rounds, view)
-	}
 }

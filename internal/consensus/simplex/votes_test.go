@@ -44,7 +44,7 @@ func TestFinalizeVoteWaitsBrieflyForTheNextVote(t *testing.T) {
 		for _, share := range f.signBallot(ballot) {
 			f.peers[share.Index].Send(&Votes{View: 1, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
 		}
-		if !f.RunUntil(func() bool { return len(f.engine.outgoing.Votes) == 1 }, time.Second) {
+		if !f.RunUntil(func() bool { return len(f.engine.voter.outgoing.Votes) == 1 }, time.Second) {
 			t.Fatalf("%s: no vote was held", test.name)
 		}
 		if test.hasNextView {

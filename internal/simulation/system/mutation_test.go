@@ -28,8 +28,8 @@ var mutations = []mutation{
 	},
 	{
 		name: "skipped sync", file: "consensus/simplex/own_votes.go",
-		original:    "e.env.Persist(e.Store, &batch, func() {",
-		replacement: "e.applyBatch(&batch)\n\te.env.After(0, func() {",
+		original:    "v.env.Persist(v.Store, &batch, func() {",
+		replacement: "v.applyBatch(&batch)\n\tv.env.After(0, func() {",
 		expected:    "conflicting signatures: |fork: ",
 	},
 	{
