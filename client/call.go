@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/remint/remint/internal/backoff"
 )
 
 // After a call has tried every gateway, it waits before the next round, with exponential backoff.
@@ -18,7 +20,7 @@ const (
 )
 
 func computeRetryDelay(roundCount int) time.Duration {
-	return min(minRetryDelay<<min(roundCount, 16), maxRetryDelay)
+	return backoff.ComputeDelay(minRetryDelay, roundCount, maxRetryDelay)
 }
 
 // call is the state that submissions and reads share: one callback, and attempts on gateways until

@@ -12,6 +12,8 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
+
+	"github.com/remint/remint/internal/backoff"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 	// backoff is much longer.
 	failureBackoff     = 250 * time.Millisecond
 	misbehaviorBackoff = 10 * time.Second
-	maxBackoffShift    = 4
+	maxBackoffFactor   = 16
 	// failureMemory is the time without failures after which backoff and timeout start over.
 	failureMemory = time.Minute
 )
@@ -107,14 +109,14 @@ func (g *gateway) avoid(isMisbehavior, isSilent bool) {
 	if now.Sub(g.probeTime) > failureMemory {
 		g.failureCount, g.silenceCount = 0, 0
 	}
-	backoff := failureBackoff
+	delay := failureBackoff
 	if isMisbehavior {
-		backoff = misbehaviorBackoff
+		delay = misbehaviorBackoff
 	}
-	backoff <<= min(g.failureCount, maxBackoffShift)
+	delay = backoff.ComputeDelay(delay, g.failureCount, maxBackoffFactor*delay)
 	if g.isAvoided.Swap(true) {
 		if isMisbehavior {
-			g.probeTime = now.Add(backoff)
+			g.probeTime = now.Add(delay)
 		}
 		return
 	}
@@ -122,7 +124,7 @@ func (g *gateway) avoid(isMisbehavior, isSilent bool) {
 	if isSilent {
 		g.silenceCount++
 	}
-	g.probeTime = now.Add(backoff)
+	g.probeTime = now.Add(delay)
 	go g.probeUntilReady()
 }
 
@@ -151,7 +153,7 @@ func (g *gateway) getSilenceTimeout() time.Duration {
 	if time.Since(g.probeTime) > failureMemory && !g.isAvoided.Load() {
 		return g.client.config.SilenceTimeout
 	}
-	return g.client.config.SilenceTimeout * time.Duration(min(1<<min(g.silenceCount, maxBackoffShift), maxSilenceFactor))
+	return backoff.ComputeDelay(g.client.config.SilenceTimeout, g.silenceCount, maxSilenceFactor*g.client.config.SilenceTimeout)
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/backoff"
 	"github.com/remint/remint/internal/peer"
 )
 
@@ -160,5 +161,5 @@ func (w *remoteWorker) measureDelay(job *remoteJob, now time.Time) {
 func (p *pool) probeWorker(worker *remoteWorker, interval time.Duration) {
 	p.nextJobID++
 	p.env.Send(&Job{id: p.nextJobID, environment: makeRunEnvironment(p.parameters, 0)}, worker.id)
-	worker.cancelProbe = p.env.After(interval, func() { p.probeWorker(worker, min(2*interval, maxProbeInterval)) })
+	worker.cancelProbe = p.env.After(interval, func() { p.probeWorker(worker, backoff.ComputeDelay(interval, 1, maxProbeInterval)) })
 }

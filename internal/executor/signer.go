@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/remint/remint/internal/backoff"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -90,7 +91,7 @@ func (s *signer) sendResult(r *result) {
 		s.env.Send(r.makeDrawNotice(), s.consensus...)
 	}
 	r.sentAt = s.env.Now()
-	r.repeatAt = r.sentAt.Add(min(max(3*s.sealDelay, minRepeatDelay)<<min(r.sendCount, 3), maxRepeatDelay))
+	r.repeatAt = r.sentAt.Add(backoff.ComputeDelay(max(3*s.sealDelay, minRepeatDelay), r.sendCount, maxRepeatDelay))
 	r.sendCount++
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/remint/remint/internal/backoff"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -112,6 +113,6 @@ func (s *stream[T]) sendRequest(attempt int) {
 	f := s.follower
 	f.requests.Inc()
 	f.env.Send(request, f.selectRequestPeer(attempt))
-	timeout := min(minRequestTimeout<<min(attempt, 8), maxRequestTimeout)
+	timeout := backoff.ComputeDelay(minRequestTimeout, attempt, maxRequestTimeout)
 	s.cancelRetry = f.env.After(timeout, func() { s.sendRequest(attempt + 1) })
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/backoff"
 	"github.com/remint/remint/internal/gateway/admission"
 	"github.com/remint/remint/internal/gateway/routing"
 	"github.com/remint/remint/internal/protocol"
@@ -201,7 +202,7 @@ func (g *Gateway) retryCongested(p *pendingTransaction) {
 	}
 	p.attempt.Finish()
 	p.isBackingOff = true
-	p.congestionBackoff = min(max(2*p.congestionBackoff, minCongestionBackoff), maxCongestionBackoff)
+	p.congestionBackoff = backoff.DoubleDelay(p.congestionBackoff, minCongestionBackoff, maxCongestionBackoff)
 	g.env.After(g.drawDelay(p.congestionBackoff), func() {
 		p.isBackingOff = false
 		if g.pending[p.id] == p && g.retainIfAwaited(p) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/remint/remint/internal/backoff"
 	"github.com/remint/remint/internal/peer"
 )
 
@@ -45,7 +46,7 @@ func (w *window) requestPart(s *slot, height uint64, partIndex int) bool {
 		return false
 	}
 	roundTrip := w.env.GetLink(target.id).RoundTrip
-	timeout := min((baseRequestTimeout+roundTrip+target.estimateWait(roundTrip))<<min(part.timeoutCount, 6), maxRequestTimeout)
+	timeout := backoff.ComputeDelay(baseRequestTimeout+roundTrip+target.estimateWait(roundTrip), part.timeoutCount, maxRequestTimeout)
 	target.requestCount++
 	part.source = target
 	part.asked.Set(target.id.Index)

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/remint/remint/internal/backoff"
 )
 
 // link is one lane to one peer: a send queue and inbound limits, which outlive connections. Methods
@@ -156,7 +158,7 @@ func (l *link) continueDialing() bool {
 	defer l.remote.mutex.Unlock()
 	l.expireFrames(time.Now())
 	if l.dialing = l.needsConnection(); l.dialing {
-		l.backoff = min(max(2*l.backoff, minDialBackoff), maxDialBackoff)
+		l.backoff = backoff.DoubleDelay(l.backoff, minDialBackoff, maxDialBackoff)
 	}
 	return l.dialing
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/backoff"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -37,11 +38,6 @@ type recovery struct {
 	verifying bool
 }
 
-// computeBackoff returns base doubled retryCount times, and capped at limit unless base exceeds it.
-func computeBackoff(base time.Duration, retryCount int, limit time.Duration) time.Duration {
-	return max(base, min(base<<min(retryCount, 10), limit))
-}
-
 func (s *Sealer) restartStallTimers() {
 	r := &s.recovery
 	r.probeAt = s.env.Now().Add(probeInterval)
@@ -63,7 +59,7 @@ func (s *Sealer) retryStalledHeights() {
 	}
 	heightCount := uint64(1)
 	if r.probeAt = now.Add(probeInterval); !now.Before(r.retryAt) {
-		heightCount, r.retryAt = retriedHeights, now.Add(computeBackoff(probeInterval, r.retryCount, maxRetryDelay))
+		heightCount, r.retryAt = retriedHeights, now.Add(backoff.ComputeDelay(probeInterval, r.retryCount, maxRetryDelay))
 		r.retryCount++
 	}
 	s.env.Send(s.makeSealStatus(), s.peers...)

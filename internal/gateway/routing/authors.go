@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/backoff"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -20,9 +21,9 @@ const (
 	// probes, or has refused for maxRefusalDuration without getting a batch ordered.
 	maxMissedProbes    = 2
 	maxRefusalDuration = 3 * time.Second
-	// A cluster is excluded for minPenalty, doubled for each earlier failure up to maxPenaltyShift.
-	minPenalty      = time.Second
-	maxPenaltyShift = 6
+	// A cluster is excluded for minPenalty, doubled for each earlier failure up to maxPenalty.
+	minPenalty = time.Second
+	maxPenalty = 64 * time.Second
 	// Each failure ranks an author as if its round trip were failureCost longer, until it is dropped after
 	// failureMemory. Those of the rest of its cluster add failureCost at most, less than a distant region does.
 	failureCost   = 50 * time.Millisecond
@@ -185,7 +186,7 @@ func (p *authorPool) replaceAuthor(a *author) {
 // penalize excludes the cluster of a for a time, because the fault may be the cluster's.
 func (p *authorPool) penalize(a *author) {
 	now := p.env.Now()
-	a.cluster.penaltyUntil = now.Add(minPenalty << min(a.cluster.countFailures(), maxPenaltyShift))
+	a.cluster.penaltyUntil = now.Add(backoff.ComputeDelay(minPenalty, a.cluster.countFailures(), maxPenalty))
 	a.failureCount++
 	a.lastFailedAt, a.missedProbeCount = now, 0
 	p.selectMember(a.cluster)
