@@ -77,6 +77,7 @@ func (e *Executor) handleBlock(block *protocol.Block) {
 		pending := &pendingBlock{block: block, id: block.Header.ComputeID(), finalizedAt: e.env.Now(), cancelTimer: func() {}}
 		e.blocks.addBlock(pending)
 		e.resolveEarlyBlock(pending)
+		e.primary.RecordFinalized(block.Header.Height, pending.id)
 		e.confirmResult(block.Header.Height)
 	}
 	e.advancePipeline()
@@ -135,6 +136,7 @@ func (e *Executor) challengeMissing(pending *pendingBlock) {
 	pending.cancelTimer = e.env.After(missingBatchDelay, func() { e.challengeMissing(pending) })
 	if height <= e.primary.GetNetworkHeight() {
 		e.primary.SkipExecution(height)
+		e.advancePipeline()
 		return
 	}
 	for _, index := range missing[:min(len(missing), maxChallenges)] {
@@ -178,7 +180,9 @@ func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol
 			e.primary.FinishExecution(nil)
 		default:
 			e.env.Fail(fmt.Errorf("execute block %d: the state root is not the parent's, %s", block.Header.Height, parent.StateRoot))
+			return
 		}
+		e.advancePipeline()
 	})
 	if next := e.blocks.blocks[block.Header.Height+1]; next != nil {
 		for _, batch := range next.batches {
@@ -209,23 +213,18 @@ func (e *Executor) finishExecution(r *result) {
 	e.metrics.executedHeight.Set(float64(r.getHeight()))
 	e.drawer.combineShares(r)
 	e.chunks.answerWaiting(r.getHeight())
-	// An abandoned result must be known as such before FinishExecution lets the next block start.
 	e.confirmResult(r.getHeight())
 	e.primary.FinishExecution(&r.output.Executed)
 }
 
 // confirmResult acts once height is both executed and finalized, in either order: it pushes the
-// result to gateways, or rolls it back if it is of another block.
+// result to gateways, unless it is of another block.
 func (e *Executor) confirmResult(height uint64) {
 	r, pending := e.results.getResult(height), e.blocks.blocks[height]
-	if r == nil || pending == nil {
+	if r == nil || pending == nil || r.output.Executed.Result.Header.BlockID != pending.id {
 		return
 	}
 	executed := &r.output.Executed
-	if executed.Result.Header.BlockID != pending.id {
-		e.primary.AbandonResults(height)
-		return
-	}
 	e.primary.PushBlock(executed)
 	e.holder.SettleBlock(height, executed.Effects)
 	r.finalizedAt, r.readyAt = pending.finalizedAt, e.env.Now()

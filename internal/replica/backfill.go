@@ -125,7 +125,7 @@ func (b *backfill) startFetch() {
 	switch height := c.ledger.getHeight(); {
 	case b.isBusy:
 	case height < b.restoreHeight:
-		if !c.isCommitting && height >= c.window.restoredHeight {
+		if c.update == noUpdate && height >= c.window.restoredHeight {
 			b.requestBlocks(b.selectNextRange)
 		}
 	case len(c.listMissingHeights()) > 0 && c.ledger.state.isComplete() && c.GetNetworkHeight() <= height+maxReadyLag:

@@ -10,6 +10,19 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
+// ledgerUpdate is the asynchronous change of the ledger that is in progress. There is at most one.
+type ledgerUpdate uint8
+
+const (
+	noUpdate ledgerUpdate = iota
+	// committingExecuted seals the node's own results. It is the only update that does not write the
+	// trie, and so the only one that may overlap an execution.
+	committingExecuted
+	committingPulled
+	rollingBack
+	syncingSnapshot
+)
+
 // core is the part that Replica and Primary share.
 type core struct {
 	env      node.Env
@@ -30,8 +43,7 @@ type core struct {
 	committedAt time.Time
 	// nextRecordHeight is the height of the next seal record from the follower.
 	nextRecordHeight uint64
-	// isCommitting is true during a commit, a rollback or a snapshot sync.
-	isCommitting bool
+	update           ledgerUpdate
 	// advance starts whatever work has become possible.
 	advance func()
 }
@@ -83,13 +95,14 @@ func (c *core) updateSealRange() {
 }
 
 // commitBlocks makes blocks the next sealed heights, calls onCommitted and then delivers them.
-func (c *core) commitBlocks(blocks []*Sealed, isExecuted bool, onCommitted func()) {
-	c.isCommitting = true
+// update is committingExecuted or committingPulled.
+func (c *core) commitBlocks(blocks []*Sealed, update ledgerUpdate, onCommitted func()) {
+	c.update = update
 	startedAt := c.env.Now()
 	for _, sealed := range blocks {
 		c.ledger.commitWaitTimer.Observe(startedAt.Sub(c.window.slots[sealed.Block.Block.Header.Height].recordedAt))
 	}
-	c.ledger.commitBlocks(blocks, isExecuted, func() {
+	c.ledger.commitBlocks(blocks, update == committingExecuted, func() {
 		c.committedAt = c.env.Now()
 		c.ledger.commitTimer.Observe(c.committedAt.Sub(startedAt))
 		c.window.advanceBase(c.ledger.getHeight())
@@ -101,7 +114,7 @@ func (c *core) commitBlocks(blocks []*Sealed, isExecuted bool, onCommitted func(
 				c.config.OnSealed(sealed)
 			}
 		}
-		c.isCommitting = false
+		c.update = noUpdate
 		c.nextRecordHeight = max(c.nextRecordHeight, c.ledger.getHeight()+1)
 		c.updateSealRange()
 		c.advance()

@@ -178,6 +178,7 @@ func (n *network) executeNext(e *testExecutor, env node.Env) {
 	}, func() {
 		primary.PushBlock(executed)
 		primary.FinishExecution(executed)
+		n.executeNext(e, env)
 	})
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -30,9 +31,11 @@ const (
 // PrimaryConfig configures a Primary. All of its own callbacks are required.
 type PrimaryConfig struct {
 	Config
-	// OnChange is called when the chain has moved or BeginExecution may succeed.
+	// OnChange is called when the chain has moved or BeginExecution may succeed. No exported method
+	// of Primary calls it, so the caller continues by itself after FinishExecution, RecordFinalized and SkipExecution.
 	OnChange func()
-	// OnRollback is called when the results above height are discarded.
+	// OnRollback is called when the results above height are discarded. Neither it nor OnConflict
+	// may call the Primary.
 	OnRollback func(height uint64)
 	// OnConflict is called before a rollback, if another result than own was sealed.
 	OnConflict func(own, sealed *protocol.ResultHeader)
@@ -46,20 +49,23 @@ type Primary struct {
 	server    *server
 	// unsealed holds the executor's results above the sealed height, in order.
 	unsealed []*protocol.ExecutedBlock
-	// isExecuting and isRewriting are the two exclusive writers of the trie: an execution, and a
-	// rollback or a commit of pulled blocks.
-	isExecuting, isRewriting bool
-	isCatchingUp             bool
-	// catchUpHeight is the least height that the current catch-up must reach.
-	catchUpHeight uint64
+	// finalizedIDs holds the block IDs of RecordFinalized, by height.
+	finalizedIDs map[uint64]protocol.Hash
+	// isExecuting is true from BeginExecution to FinishExecution.
+	isExecuting bool
+	// catchUp is nil while heights are executed.
+	catchUp *catchUp
 	// fallbackHeight is the height up to which blocks are executed at any lag, after a stalled catch-up.
 	fallbackHeight uint64
-	// cancelCatchUpTimer stops the timeout of the last catch-up.
-	cancelCatchUpTimer func()
-	// abandonedHeight is 0, or the lowest height whose result awaits a rollback for AbandonResults.
-	abandonedHeight uint64
 
 	catchUpCounter, rollbackCounter prometheus.Counter
+}
+
+// catchUp is a period in which heights are taken from sealed write sets.
+type catchUp struct {
+	// targetHeight is the least height that it must reach.
+	targetHeight uint64
+	cancelTimer  func()
 }
 
 // OpenPrimary restores the sealed state from disk and starts to follow the chain. It calls no
@@ -67,6 +73,7 @@ type Primary struct {
 func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 	p := &Primary{
 		callbacks:       config,
+		finalizedIDs:    map[uint64]protocol.Hash{},
 		catchUpCounter:  node.NewCounter(env, "remint_replica_catch_ups_total", "Times that the executor switched to sealed write sets."),
 		rollbackCounter: node.NewCounter(env, "remint_replica_rollbacks_total", "Times that unsealed results were discarded."),
 	}
@@ -124,11 +131,11 @@ func (p *Primary) GetLag() uint64 {
 }
 
 // IsCatchingUp reports whether heights are taken from sealed write sets instead of being executed.
-func (p *Primary) IsCatchingUp() bool { return p.isCatchingUp }
+func (p *Primary) IsCatchingUp() bool { return p.catchUp != nil }
 
 // IsReady reports whether the chain is current and the latest result is close to its seal.
 func (p *Primary) IsReady() bool {
-	return p.follower.IsCurrent() && !p.isCatchingUp && p.GetLag() <= maxExecutionLag && p.ledger.state.isComplete()
+	return p.follower.IsCurrent() && !p.IsCatchingUp() && p.GetLag() <= maxExecutionLag && p.ledger.state.isComplete()
 }
 
 // GetVoided returns the voided batches of height, which must exceed the local sealed height. They
@@ -144,7 +151,8 @@ func (p *Primary) GetVoided(height uint64) (voided bitmap.Bitmap, isKnown bool) 
 // BeginExecution reports whether the block after GetHead may be executed now. If so, the caller
 // advances State once and then calls FinishExecution.
 func (p *Primary) BeginExecution() bool {
-	if p.isExecuting || p.isRewriting || p.isCatchingUp || !p.ledger.state.isComplete() || p.countValid() < len(p.unsealed) {
+	isTrieBusy := p.isExecuting || p.update != noUpdate && p.update != committingExecuted
+	if isTrieBusy || p.IsCatchingUp() || !p.ledger.state.isComplete() || p.countValid() < len(p.unsealed) {
 		return false
 	}
 	p.isExecuting = true
@@ -156,25 +164,26 @@ func (p *Primary) FinishExecution(executed *protocol.ExecutedBlock) {
 	if p.isExecuting = false; executed != nil {
 		p.unsealed = append(p.unsealed, executed)
 	}
-	p.advancePrimary()
+	p.startWork()
 }
 
 // PushBlock sends executed, whose block must be finalized, to the gateways that hold a lease.
 func (p *Primary) PushBlock(executed *protocol.ExecutedBlock) { p.server.pushBlock(executed) }
 
-// AbandonResults rolls back the results from height, at which another block was finalized. The
-// result at height must be unsealed or be the execution in progress.
-func (p *Primary) AbandonResults(height uint64) {
-	if p.abandonedHeight == 0 || height < p.abandonedHeight {
-		p.abandonedHeight = height
+// RecordFinalized notes that the block with id was finalized at height. A result of another block at
+// height is rolled back with its descendants, whether FinishExecution records it before or after this call.
+func (p *Primary) RecordFinalized(height uint64, id protocol.Hash) {
+	maps.DeleteFunc(p.finalizedIDs, func(other uint64, _ protocol.Hash) bool { return other <= p.GetSealedHeight() })
+	p.finalizedIDs[height] = id
+	if own := p.getUnsealed(height); own != nil && own.Result.Header.BlockID != id {
+		p.startWork()
 	}
-	p.advancePrimary()
 }
 
 // SkipExecution makes the primary catch up to height, which is sealed, from write sets.
 func (p *Primary) SkipExecution(height uint64) {
 	p.startCatchUp(height)
-	p.advancePrimary()
+	p.startWork()
 }
 
 func (p *Primary) getUnsealed(height uint64) *protocol.ExecutedBlock {
@@ -188,7 +197,7 @@ func (p *Primary) getUnsealed(height uint64) *protocol.ExecutedBlock {
 func (p *Primary) countValid() int {
 	for index, executed := range p.unsealed {
 		header := &executed.Result.Header
-		if header.Height == p.abandonedHeight {
+		if id, isFinalized := p.finalizedIDs[header.Height]; isFinalized && id != header.BlockID {
 			return index
 		}
 		if p.window.getRecord(header.Height) != nil {
@@ -203,6 +212,12 @@ func (p *Primary) countValid() int {
 }
 
 func (p *Primary) advancePrimary() {
+	p.startWork()
+	p.callbacks.OnChange()
+}
+
+// startWork starts or ends a catch-up, and starts the update and the pulls that have become possible.
+func (p *Primary) startWork() {
 	if lag := p.GetLag(); p.isBeforeEpoch() {
 		// The blocks and batches of earlier epochs exist only in archives.
 		p.startCatchUp(p.config.Committee.GetBaseHeight())
@@ -210,17 +225,16 @@ func (p *Primary) advancePrimary() {
 		p.startCatchUp(p.window.restoredHeight)
 	} else if lag > maxExecutionLag && !p.isFallingBack() || !p.ledger.state.isComplete() {
 		p.startCatchUp(0)
-	} else if p.isCatchingUp && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUpHeight {
-		p.isCatchingUp = false
-		p.cancelCatchUpTimer()
+	} else if p.IsCatchingUp() && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUp.targetHeight {
+		p.catchUp.cancelTimer()
+		p.catchUp = nil
 	}
-	if !p.isCommitting {
-		p.startNextChange()
+	if p.update == noUpdate {
+		p.startNextUpdate()
 	}
-	if p.isCatchingUp && len(p.unsealed) == 0 {
+	if p.IsCatchingUp() && len(p.unsealed) == 0 {
 		p.window.pullParts()
 	}
-	p.callbacks.OnChange()
 }
 
 // isFallingBack reports whether sealed heights are executed again after a catch-up without progress. That
@@ -230,11 +244,11 @@ func (p *Primary) isFallingBack() bool {
 }
 
 func (p *Primary) startCatchUp(height uint64) {
-	p.catchUpHeight = max(p.catchUpHeight, height)
-	if p.isCatchingUp {
+	if p.IsCatchingUp() {
+		p.catchUp.targetHeight = max(p.catchUp.targetHeight, height)
 		return
 	}
-	p.isCatchingUp = true
+	p.catchUp = &catchUp{targetHeight: height}
 	p.catchUpCounter.Inc()
 	p.startCatchUpTimer()
 	if lag := p.GetLag(); lag >= loggedLag {
@@ -246,31 +260,30 @@ func (p *Primary) startCatchUp(height uint64) {
 // archive a sealed height, none can serve it, and they must execute it again from its batches.
 func (p *Primary) startCatchUpTimer() {
 	sealedHeight := p.GetSealedHeight()
-	p.cancelCatchUpTimer = p.env.After(catchUpTimeout, func() {
-		if p.isCommitting || p.GetSealedHeight() > sealedHeight {
+	p.catchUp.cancelTimer = p.env.After(catchUpTimeout, func() {
+		if p.update != noUpdate || p.GetSealedHeight() > sealedHeight {
 			p.startCatchUpTimer()
 			return
 		}
-		p.isCatchingUp, p.catchUpHeight, p.fallbackHeight = false, 0, p.GetHead().Height+fallbackHeights
+		p.catchUp, p.fallbackHeight = nil, p.GetHead().Height+fallbackHeights
 		p.advancePrimary()
 	})
 }
 
-// startNextChange starts a rollback, a commit of own results or a commit of pulled blocks.
-func (p *Primary) startNextChange() {
+// startNextUpdate starts a rollback, a commit of own results or a commit of pulled blocks.
+func (p *Primary) startNextUpdate() {
 	validCount := p.countValid()
 	if validCount < len(p.unsealed) && !p.isExecuting {
 		p.rollBack(validCount)
 		return
 	}
 	if blocks := p.listSealedResults(validCount); len(blocks) > 0 {
-		p.commitBlocks(blocks, true, func() { p.unsealed = slices.Delete(p.unsealed, 0, len(blocks)) })
+		p.commitBlocks(blocks, committingExecuted, func() { p.unsealed = slices.Delete(p.unsealed, 0, len(blocks)) })
 		return
 	}
-	if p.isCatchingUp && !p.isExecuting && len(p.unsealed) == 0 && !p.startSnapshot() {
+	if p.IsCatchingUp() && !p.isExecuting && len(p.unsealed) == 0 && !p.startSnapshot() {
 		if blocks := p.window.listComplete(); len(blocks) > 0 {
-			p.isRewriting = true
-			p.commitBlocks(blocks, false, func() { p.isRewriting = false })
+			p.commitBlocks(blocks, committingPulled, nil)
 		}
 	}
 }
@@ -298,7 +311,7 @@ func (p *Primary) rollBack(keptCount int) {
 	p.env.Logger().Info("rolling back unsealed results", "from_height", own.Height, "count", len(p.unsealed)-keptCount)
 	p.rollbackCounter.Inc()
 	p.unsealed = slices.Delete(p.unsealed, keptCount, len(p.unsealed))
-	p.isCommitting, p.isRewriting, p.abandonedHeight = true, true, 0
+	p.update = rollingBack
 	p.callbacks.OnRollback(kept.Height)
 	var err error
 	p.env.Go(func() { err = p.ledger.state.rollBack(kept) }, func() {
@@ -306,7 +319,7 @@ func (p *Primary) rollBack(keptCount int) {
 			p.env.Fail(err)
 			return
 		}
-		p.isCommitting, p.isRewriting = false, false
+		p.update = noUpdate
 		p.advancePrimary()
 	})
 }

@@ -181,7 +181,7 @@ func (r *Replica) deliverAssembled() {
 }
 
 func (r *Replica) commitComplete() {
-	if r.isCommitting || r.retryScheduled || r.startSnapshot() {
+	if r.update != noUpdate || r.retryScheduled || r.startSnapshot() {
 		return
 	}
 	blocks := r.window.listComplete()
@@ -194,7 +194,7 @@ func (r *Replica) commitComplete() {
 			r.commitComplete()
 		})
 	default:
-		r.commitBlocks(blocks, false, nil)
+		r.commitBlocks(blocks, committingPulled, nil)
 	}
 }
 

@@ -52,7 +52,7 @@ func (c *core) startSnapshot() bool {
 	if !c.isSnapshotDue(base.Seal.Header.Height) {
 		return false
 	}
-	c.isCommitting = true
+	c.update = syncingSnapshot
 	previousHeight := c.ledger.getHeight()
 	c.snapshots.startSync(base, func(isInstalled bool) {
 		if !isInstalled {
@@ -63,7 +63,7 @@ func (c *core) startSnapshot() bool {
 		}
 		c.window.advanceBase(c.ledger.getHeight())
 		c.nextRecordHeight = max(c.nextRecordHeight, c.ledger.getHeight()+1)
-		c.isCommitting = false
+		c.update = noUpdate
 		c.updateSealRange()
 		c.advance()
 	})
