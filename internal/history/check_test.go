@@ -176,15 +176,16 @@ func TestReadRecordsKeepsOrderAndNamesInvalidLine(t *testing.T) {
 	}
 }
 
-func FuzzParseCompactMatchesStandardDecoder(f *testing.F) {
+func FuzzParseMatchesStandardDecoder(f *testing.F) {
 	for line := range strings.Lines(validExport + validHistory) {
 		f.Add(strings.TrimSpace(line))
 	}
 	f.Fuzz(func(t *testing.T, line string) {
 		var actual, expected Record
-		if !actual.parseCompact(line) {
+		if actual.parse([]byte(line)) != nil {
 			return
 		}
+		expected.idDigest, expected.outcomeDigest = actual.idDigest, actual.outcomeDigest
 		if err := json.Unmarshal([]byte(line), &expected); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("record=%+v, expected %+v (error=%v)", actual, expected, err)
 		}

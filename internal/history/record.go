@@ -3,8 +3,9 @@ package history
 import (
 	"encoding/json"
 	"hash/maphash"
-	"strconv"
 	"strings"
+
+	fastjson "github.com/goccy/go-json"
 )
 
 const (
@@ -41,11 +42,9 @@ type OptionalInteger struct {
 func (o OptionalInteger) MarshalJSON() ([]byte, error) { return json.Marshal(o.Value) }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (o *OptionalInteger) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, o.markSet()) }
-
-func (o *OptionalInteger) markSet() *uint64 {
+func (o *OptionalInteger) UnmarshalJSON(data []byte) error {
 	o.IsSet = true
-	return &o.Value
+	return fastjson.Unmarshal(data, &o.Value)
 }
 
 // Outcome is the part of a transaction's record on which a history and an export must agree.
@@ -91,140 +90,12 @@ func (o *Operation) IsRead() bool { return strings.HasPrefix(o.Op, "get_") }
 // IsExecuted reports whether the transaction consumed its nonce.
 func (o *Outcome) IsExecuted() bool { return o.Status == statusOK || o.Status == statusFailed }
 
-// parse sets the zero record r from line. The strings of r may share line's memory.
-func (r *Record) parse(line string) error {
-	if !r.parseCompact(line) {
-		*r = Record{}
-		if err := json.Unmarshal([]byte(line), r); err != nil {
-			return err
-		}
+// parse sets the zero record r from line. encoding/json takes eight times as long.
+func (r *Record) parse(line []byte) error {
+	if err := fastjson.Unmarshal(line, r); err != nil {
+		return err
 	}
 	r.idDigest = digest{maphash.String(digestSeeds[0], r.ID), maphash.String(digestSeeds[1], r.ID)}
 	r.outcomeDigest = maphash.Comparable(digestSeeds[0], r.Outcome)
-	return nil
-}
-
-// parseCompact parses a flat object without white space or escapes, and does not allocate. It
-// returns false for any other line.
-func (r *Record) parseCompact(line string) bool {
-	rest, isValid := strings.CutPrefix(line, "{")
-	for isValid {
-		var name, value string
-		if name, rest, isValid = cutString(rest); !isValid || !strings.HasPrefix(rest, ":") {
-			return false
-		}
-		if rest = rest[1:]; strings.HasPrefix(rest, `"`) {
-			value, rest, isValid = cutString(rest)
-			isValid = isValid && r.setString(name, value)
-		} else {
-			end := 0
-			for end < len(rest) && rest[end] != ',' && rest[end] != '}' {
-				end++
-			}
-			isValid, rest = r.setNumber(name, rest[:end]), rest[end:]
-		}
-		if !isValid || rest == "}" {
-			return isValid
-		}
-		rest, isValid = strings.CutPrefix(rest, ",")
-	}
-	return false
-}
-
-// cutString splits text after a leading JSON string of printable ASCII without escapes.
-func cutString(text string) (value, rest string, isValid bool) {
-	if !strings.HasPrefix(text, `"`) {
-		return "", "", false
-	}
-	for index := 1; index < len(text) && text[index] >= ' ' && text[index] <= '~' && text[index] != '\\'; index++ {
-		if text[index] == '"' {
-			return text[1:index], text[index+1:], true
-		}
-	}
-	return "", "", false
-}
-
-func (r *Record) setString(name, value string) bool {
-	switch name {
-	case "id":
-		r.ID = value
-	case "op":
-		r.Op = value
-	case "status":
-		r.Status = value
-	case "code":
-		r.Code = value
-	case "public_key":
-		r.PublicKey = value
-	default:
-		return name == "metadata"
-	}
-	return true
-}
-
-func (r *Record) setNumber(name, text string) bool {
-	whole, fraction, hasFraction := strings.Cut(text, ".")
-	number, err := strconv.ParseUint(whole, 10, 64)
-	if err != nil || (whole[0] == '0' && len(whole) > 1) {
-		return text == "null" && name == "code"
-	}
-	if hasFraction && (fraction == "" || strings.Trim(fraction, "0123456789") != "") {
-		return false
-	}
-	switch name {
-	case "at_ms":
-		r.AtMs, err = strconv.ParseFloat(text, 64)
-	case "completed_ms":
-		r.CompletedMs, err = strconv.ParseFloat(text, 64)
-	case "copies", "index", "expiry_ms":
-	default:
-		field := r.findIntegerField(name)
-		if field == nil || hasFraction {
-			return false
-		}
-		*field = number
-	}
-	return err == nil
-}
-
-func (r *Record) findIntegerField(name string) *uint64 {
-	switch name {
-	case "height":
-		return &r.Height
-	case "time_ms":
-		return &r.TimeMs
-	case "account":
-		return &r.Account
-	case "nonce":
-		return &r.Nonce
-	case "to":
-		return &r.To
-	case "amount":
-		return &r.Amount
-	case "drop":
-		return &r.Drop
-	case "supply":
-		return &r.Supply
-	case "price":
-		return &r.Price
-	case "limit":
-		return &r.Limit
-	case "royalty_bps":
-		return &r.RoyaltyBps
-	case "start_time_ms":
-		return &r.StartTimeMs
-	case "serial":
-		return &r.Serial
-	case "max_price":
-		return r.MaxPrice.markSet()
-	case "creator":
-		return r.Creator.markSet()
-	case "rules_version":
-		return &r.RulesVersion
-	case "nonce_expiry_ms":
-		return &r.NonceExpiryMs
-	case "fee":
-		return &r.Fee
-	}
 	return nil
 }

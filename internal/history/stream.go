@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"strings"
 
 	"github.com/remint/remint/internal/fileio"
 )
@@ -26,7 +25,7 @@ type segment struct {
 }
 
 // ReadRecords calls visit with each line of the file at path, in order, while later lines are
-// parsed in parallel. A record that visit retains keeps up to segmentBytes of text in memory.
+// parsed in parallel.
 func ReadRecords(path string, visit func(record *Record, lineNumber int)) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -61,7 +60,7 @@ func startParsers(reader io.Reader, pending chan<- chan segment, stopped <-chan 
 	for hasText := true; hasText; {
 		result := make(chan segment, 1)
 		if hasText = scanner.Scan(); hasText {
-			text := scanner.Text()
+			text := bytes.Clone(scanner.Bytes())
 			go func() { result <- parseSegment(text) }()
 		} else {
 			result <- segment{err: scanner.Err()}
@@ -86,12 +85,12 @@ func splitWholeLines(data []byte, atEOF bool) (int, []byte, error) {
 	return end, data[:end], nil
 }
 
-func parseSegment(text string) segment {
-	records := make([]Record, 0, strings.Count(text, "\n")+1)
-	for line := range strings.Lines(text) {
+func parseSegment(text []byte) segment {
+	records := make([]Record, 0, bytes.Count(text, []byte("\n"))+1)
+	for line := range bytes.Lines(text) {
 		records = append(records, Record{})
 		last := len(records) - 1
-		if err := records[last].parse(strings.TrimSpace(line)); err != nil {
+		if err := records[last].parse(bytes.TrimSpace(line)); err != nil {
 			return segment{records: records[:last], err: err}
 		}
 	}
