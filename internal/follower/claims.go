@@ -5,13 +5,8 @@ import (
 	"github.com/remint/remint/internal/peer"
 )
 
-const (
-	// maxPendingItems bounds the unverified blocks and records of one sender. One message may
-	// overshoot it.
-	maxPendingItems = 64
-	// banTicks is how long a sender of an invalid message is ignored.
-	banTicks = 30
-)
+// maxPendingItems bounds the unverified blocks and records of one sender. One message may overshoot it.
+const maxPendingItems = 64
 
 // kind distinguishes the two sequences that a follower tracks.
 type kind uint8
@@ -39,22 +34,15 @@ type claim struct {
 	apply func()
 }
 
-// peerState is what a follower keeps about every consensus node.
-type peerState struct {
-	pendingItems int
-	bannedUntil  int
-}
-
-func (f *Follower) isBanned(id peer.ID) bool { return f.tickCount < f.peers[id.Index].bannedUntil }
+func (f *Follower) isBanned(id peer.ID) bool { return f.bans.IsBanned(f.env, id) }
 
 // submitClaim verifies c unless it is redundant. A copy of a claim in progress waits for the
 // outcome, so that a genuine copy costs no pairing and a forged one cannot shadow it.
 func (f *Follower) submitClaim(c *claim) {
-	sender := &f.peers[c.sender.Index]
-	if f.isBanned(c.sender) || sender.pendingItems >= maxPendingItems || !c.isNeeded() {
+	if f.isBanned(c.sender) || f.pendingItems[c.sender.Index] >= maxPendingItems || !c.isNeeded() {
 		return
 	}
-	sender.pendingItems += c.itemCount
+	f.pendingItems[c.sender.Index] += c.itemCount
 	if copies, inProgress := f.waiting[c.key]; inProgress {
 		f.waiting[c.key] = append(copies, c)
 		return
@@ -67,14 +55,14 @@ func (f *Follower) submitClaim(c *claim) {
 func (f *Follower) finishClaim(c *claim, err error) {
 	copies := f.waiting[c.key]
 	delete(f.waiting, c.key)
-	f.peers[c.sender.Index].pendingItems -= c.itemCount
+	f.pendingItems[c.sender.Index] -= c.itemCount
 	if err == nil {
 		c.apply()
 	} else {
 		f.banPeer(c.sender, err)
 	}
 	for _, other := range copies {
-		f.peers[other.sender.Index].pendingItems -= other.itemCount
+		f.pendingItems[other.sender.Index] -= other.itemCount
 		f.submitClaim(other)
 	}
 	// A gap at this height was not requested while the check was in progress.
@@ -85,9 +73,8 @@ func (f *Follower) finishClaim(c *claim, err error) {
 func (f *Follower) banPeer(id peer.ID, err error) {
 	f.invalidMessages.Inc()
 	if !f.isBanned(id) {
-		node.BlamePeer(f.env, id, err)
+		f.bans.BanPeer(f.env, id, node.TemporaryBan, err)
 	}
-	f.peers[id.Index].bannedUntil = f.tickCount + banTicks
 	if index := f.findSource(id); index >= 0 {
 		f.sources[index].status = nil
 		f.replaceSource(index, false)

@@ -171,8 +171,8 @@ func (f *fixture) requireCaughtUp() {
 	if !follower.isStatusOnly() && (f.nextBlock != height+1 || f.nextSeal != height+1) {
 		f.Fatalf("delivered blocks to %d and seals to %d, expected %d", f.nextBlock-1, f.nextSeal-1, height)
 	}
-	if slices.ContainsFunc(follower.peers, func(p peerState) bool { return p.pendingItems < 0 }) {
-		f.Fatalf("negative pendingItems in %+v", follower.peers)
+	if slices.Min(follower.pendingItems) < 0 {
+		f.Fatalf("negative pendingItems in %+v", follower.pendingItems)
 	}
 }
 

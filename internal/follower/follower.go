@@ -57,8 +57,9 @@ type Follower struct {
 	// nextSealTick is the first tick at which a status-only follower verifies another seal.
 	nextSealTick int
 
-	// peers is indexed by consensus node.
-	peers []peerState
+	// pendingItems counts the unverified blocks and records of each consensus node.
+	pendingItems []int
+	bans         node.BanList
 	// waiting has an entry for each check in progress, with the copies that arrived meanwhile.
 	waiting map[claimKey][]*claim
 
@@ -71,7 +72,7 @@ func New(env node.Env, config Config) *Follower {
 		env: env, config: config,
 		tip:             &config.Committee.MakeFirstBlock().Header,
 		seal:            config.Committee.GetBaseSeal(),
-		peers:           make([]peerState, len(config.Committee.Consensus)),
+		pendingItems:    make([]int, len(config.Committee.Consensus)),
 		waiting:         map[claimKey][]*claim{},
 		invalidMessages: node.NewCounter(env, "remint_follower_invalid_messages_total", "Messages that failed verification."),
 		replacements:    node.NewCounter(env, "remint_follower_source_changes_total", "Sources that were replaced."),

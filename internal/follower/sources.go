@@ -49,7 +49,7 @@ func (f *Follower) startSources() {
 		count = feedSourceCount
 		f.env.Connect(f.config.Committee.ListIDs(peer.Consensus)...)
 	}
-	for _, index := range f.env.Random().Perm(len(f.peers))[:min(count, len(f.peers))] {
+	for _, index := range f.env.Random().Perm(len(f.config.Committee.Consensus))[:min(count, len(f.config.Committee.Consensus))] {
 		s := &source{id: peer.ID{Role: peer.Consensus, Index: index}}
 		f.sources = append(f.sources, s)
 		f.sendSubscribe(s)
@@ -155,5 +155,5 @@ func (f *Follower) selectRequestPeer(attempt int) peer.ID {
 			}
 		}
 	}
-	return peer.ID{Role: peer.Consensus, Index: f.env.Random().IntN(len(f.peers))}
+	return peer.ID{Role: peer.Consensus, Index: f.env.Random().IntN(len(f.config.Committee.Consensus))}
 }

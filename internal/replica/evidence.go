@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
@@ -46,9 +45,9 @@ type evidenceChecker struct {
 	checkCount int
 	// nextHeight is the lowest height whose first check has not started.
 	nextHeight uint64
-	// faulty holds the consensus nodes that sent an invalid copy. Their later copies are ignored,
+	// bans holds the consensus nodes that sent an invalid copy. Their later copies are ignored,
 	// because a flood of them would displace every valid one.
-	faulty bitmap.Bitmap
+	bans node.BanList
 }
 
 func newEvidenceChecker(env node.Env, config *Config, w *window) *evidenceChecker {
@@ -78,8 +77,7 @@ func (e *evidenceChecker) checkEvidence(s *slot, unchecked evidenceCopy) {
 			s.evidence = evidenceState{isValid: true}
 		} else {
 			if unchecked.sender != nil {
-				node.BlamePeer(e.env, *unchecked.sender, "invalid seal evidence")
-				e.faulty.Set(unchecked.sender.Index)
+				e.bans.BanPeer(e.env, *unchecked.sender, node.PermanentBan, "invalid seal evidence")
 			}
 			if !s.evidence.hasFailed {
 				s.evidence.hasFailed = true
@@ -120,7 +118,7 @@ func (e *evidenceChecker) requestCopies(s *slot) {
 }
 
 func (e *evidenceChecker) handleRecords(sender peer.ID, message *protocol.SealRecords) {
-	if e.faulty.Has(sender.Index) {
+	if e.bans.IsBanned(e.env, sender) {
 		return
 	}
 	for index := range message.Records {

@@ -3,7 +3,6 @@ package verifier
 import (
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -21,8 +20,6 @@ const (
 	// checkOverheadBytes makes that also a bound on their number.
 	checkOverheadBytes = 16 << 10
 	maxCachedDraws     = 256
-	// banDuration is how long the sender of an invalid message is ignored.
-	banDuration = 30 * time.Second
 )
 
 type chunkKey = protocol.ChunkReference
@@ -49,7 +46,7 @@ type intake struct {
 
 	draws        *cache.FIFO[drawKey, drawCheck]
 	pendingBytes map[peer.ID]int
-	banned       map[peer.ID]bool
+	bans         node.BanList
 
 	invalidMessages prometheus.Counter
 }
@@ -59,13 +56,12 @@ func newIntake(env node.Env, committee *protocol.Committee, onInvalid func(peer.
 		env: env, committee: committee, onInvalid: onInvalid,
 		draws:           cache.NewFIFO[drawKey, drawCheck](maxCachedDraws),
 		pendingBytes:    map[peer.ID]int{},
-		banned:          map[peer.ID]bool{},
 		invalidMessages: node.NewCounter(env, "remint_verifier_invalid_messages_total", "Messages with a wrong ticket or data."),
 	}
 }
 
 func (i *intake) admits(sender peer.ID) bool {
-	return !i.banned[sender] && i.pendingBytes[sender] < maxCheckBytes
+	return !i.bans.IsBanned(i.env, sender) && i.pendingBytes[sender] < maxCheckBytes
 }
 
 // checkRequest calls accept if ticket is valid. isInBase tells whether the base stage of the chunk holds
@@ -157,10 +153,8 @@ func (i *intake) runCheck(sender peer.ID, byteCount int, check func() error, acc
 }
 
 func (i *intake) banSender(sender peer.ID, err error) {
-	if i.invalidMessages.Inc(); !i.banned[sender] {
-		node.BlamePeer(i.env, sender, err)
-		i.banned[sender] = true
-		i.env.After(banDuration, func() { delete(i.banned, sender) })
+	if i.invalidMessages.Inc(); !i.bans.IsBanned(i.env, sender) {
+		i.bans.BanPeer(i.env, sender, node.TemporaryBan, err)
 		i.onInvalid(sender)
 	}
 }

@@ -13,8 +13,6 @@ import (
 const (
 	// verificationBatchSize bounds the certificates whose signatures are verified together.
 	verificationBatchSize = 64
-	// banDuration is how long the notices of a collector are ignored after an invalid signature.
-	banDuration = 30 * time.Second
 )
 
 // notice is a certificate whose signatures are not verified.
@@ -26,32 +24,29 @@ type notice struct {
 	rank int
 }
 
-type senderState struct {
-	pendingCount int
-	bannedUntil  time.Time
-}
-
 // inbox holds notices until they are verified. They count against their sender and not their author,
 // so that a faulty assembler can neither displace an author's certificates nor get the author banned.
 type inbox struct {
 	// queue is sorted by rank, then by arrival, so that a sender's backlog delays only that sender.
-	queue       []notice
-	senders     []senderState
-	isVerifying bool
+	queue []notice
+	// pendingCounts is indexed by sender.
+	pendingCounts []int
+	bans          node.BanList
+	isVerifying   bool
 }
 
 // handleNotice queues a certificate from a member of its author's cluster.
 func (o *Orderer) handleNotice(sender peer.ID, message *protocol.CertificateNotice) {
-	certificate, state, now := &message.Certificate, &o.inbox.senders[sender.Index], o.env.Now()
-	if state.pendingCount >= o.pool.getAuthorQuota() || now.Before(state.bannedUntil) || !o.needsCertificate(certificate) {
+	certificate, pendingCount := &message.Certificate, o.inbox.pendingCounts[sender.Index]
+	if pendingCount >= o.pool.getAuthorQuota() || o.inbox.bans.IsBanned(o.env, sender) || !o.needsCertificate(certificate) {
 		return
 	}
 	cluster := o.Committee.GetCluster(certificate.Header.Author)
 	if !slices.Contains(cluster, sender.Index) || len(certificate.Collectors) > len(cluster) || len(certificate.Executors) > len(o.Committee.Executors) {
 		return
 	}
-	added := notice{certificate: certificate, sender: sender.Index, arrivedAt: now, rank: state.pendingCount}
-	state.pendingCount++
+	added := notice{certificate: certificate, sender: sender.Index, arrivedAt: o.env.Now(), rank: pendingCount}
+	o.inbox.pendingCounts[sender.Index]++
 	index, _ := slices.BinarySearchFunc(o.inbox.queue, added.rank+1, func(n notice, rank int) int { return cmp.Compare(n.rank, rank) })
 	o.inbox.queue = slices.Insert(o.inbox.queue, index, added)
 	o.verifyNotices()
@@ -78,11 +73,10 @@ func (o *Orderer) verifyNotices() {
 	o.env.Go(func() { invalidSenders = findInvalidSenders(o.Committee, group) }, func() {
 		o.inbox.isVerifying = false
 		for _, index := range invalidSenders {
-			node.BlamePeer(o.env, peer.ID{Role: peer.Collector, Index: index}, "invalid certificate")
-			o.inbox.senders[index].bannedUntil = o.env.Now().Add(banDuration)
+			o.inbox.bans.BanPeer(o.env, peer.ID{Role: peer.Collector, Index: index}, node.TemporaryBan, "invalid certificate")
 		}
 		for _, n := range group {
-			o.inbox.senders[n.sender].pendingCount--
+			o.inbox.pendingCounts[n.sender]--
 			if !slices.Contains(invalidSenders, n.sender) && o.needsCertificate(n.certificate) {
 				o.pool.add(n.certificate, n.arrivedAt)
 				o.announcers[n.certificate.Header.Author].recordCertificate(n.certificate.Header, o.env.Now())
@@ -103,8 +97,8 @@ func (o *Orderer) takeNotices() (group []notice) {
 		isCopy := slices.ContainsFunc(group, func(other notice) bool {
 			return other.sender == n.sender && other.certificate.Header == n.certificate.Header
 		})
-		if state := &o.inbox.senders[n.sender]; isCopy || o.env.Now().Before(state.bannedUntil) || !o.needsCertificate(n.certificate) {
-			state.pendingCount--
+		if isCopy || o.inbox.bans.IsBanned(o.env, peer.ID{Role: peer.Collector, Index: n.sender}) || !o.needsCertificate(n.certificate) {
+			o.inbox.pendingCounts[n.sender]--
 		} else {
 			group = append(group, n)
 		}

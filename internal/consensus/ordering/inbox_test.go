@@ -33,7 +33,7 @@ func TestCopiesOfANoticeAreVerifiedOncePerSender(t *testing.T) {
 			o.handleNotice(sender, message)
 		}
 	}
-	if group := o.takeNotices(); len(group) != len(committee.Collectors) || o.inbox.senders[0].pendingCount != 1 {
-		t.Fatalf("%d notices in the group and pendingCount=%d, expected 2 and 1", len(group), o.inbox.senders[0].pendingCount)
+	if group := o.takeNotices(); len(group) != len(committee.Collectors) || o.inbox.pendingCounts[0] != 1 {
+		t.Fatalf("%d notices in the group and pendingCount=%d, expected 2 and 1", len(group), o.inbox.pendingCounts[0])
 	}
 }

@@ -82,7 +82,7 @@ type Orderer struct {
 func New(env node.Env, config Config) (*Orderer, error) {
 	o := &Orderer{
 		env: env, Config: config, ordered: map[uint64]map[protocol.BatchHeader]struct{}{},
-		inbox:            inbox{senders: make([]senderState, len(config.Committee.Collectors))},
+		inbox:            inbox{pendingCounts: make([]int, len(config.Committee.Collectors))},
 		pool:             newPool(len(config.Committee.Collectors)),
 		pacer:            burstPacer{parameters: &config.Committee.Parameters, usages: make([]credit.Balance, len(config.Committee.Collectors))},
 		announcers:       make([]announcer, len(config.Committee.Collectors)),

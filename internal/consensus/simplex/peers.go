@@ -5,6 +5,7 @@ import (
 
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/consensus/chain"
+	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"
@@ -20,6 +21,8 @@ type peerTable struct {
 	views *viewTable
 	// states is indexed by node.
 	states []peerState
+	// bans holds the senders of invalid votes, each of which costs several pairings.
+	bans node.BanList
 }
 
 type peerState struct {
@@ -30,8 +33,6 @@ type peerState struct {
 	nextStoredView uint64
 	// launchSignature is the synced, unverified signature of the peer on launchBallot, or nil.
 	launchSignature *bls.Signature
-	// sentInvalidVote makes the node ignore the peer's votes, since each costs several pairings.
-	sentInvalidVote bool
 	requestLimiter  *rate.Limiter
 }
 

@@ -17,10 +17,10 @@ type tally struct {
 }
 
 func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
-	state := &e.peers.states[sender.Index]
-	if state.sentInvalidVote {
+	if e.peers.bans.IsBanned(e.env, sender) {
 		return
 	}
+	state := &e.peers.states[sender.Index]
 	state.view = max(state.view, message.View)
 	for index, vote := range message.Votes {
 		e.peers.rememberVote(sender.Index, vote)
@@ -68,9 +68,8 @@ func (e *Engine) aggregateVotes(t *tally) {
 	}, func() {
 		t.aggregating = false
 		t.Reject(invalid)
-		node.BlamePeers(e.env, peer.Consensus, invalid, "invalid vote")
 		for _, index := range invalid {
-			e.peers.states[index].sentInvalidVote = true
+			e.peers.bans.BanPeer(e.env, peer.ID{Role: peer.Consensus, Index: index}, node.PermanentBan, "invalid vote")
 		}
 		if certificate.Quorum.Signers.Count() < e.Committee.GetQuorum() {
 			e.aggregateVotes(t)
