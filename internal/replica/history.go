@@ -130,7 +130,7 @@ func (h *historyFetcher) handleRefusal(sender peer.ID, refusal *PartRefusal) {
 	}
 }
 
-// handleSealRequest serves a historyFetcher or a backfill.
+// handleSealRequest serves a historyFetcher.
 func (s *server) handleSealRequest(sender peer.ID, request *protocol.SealRequest) {
 	if !s.pendingReads.hasCapacity(sender) || !s.limiter.AdmitRequest(sender) {
 		return

@@ -103,7 +103,7 @@ type Engine struct {
 	blocks     *blockStore
 	peers      *peerTable
 	rejoin     *rejoiner
-	voter      *voter
+	voter      *localVoter
 	fetcher    *fetcher
 	reputation *leaderReputation
 	schedule   *LeaderSchedule
@@ -137,7 +137,7 @@ func Start(env node.Env, config Config) (*Engine, error) {
 		},
 	}
 	e.rejoin = &rejoiner{localNode: local, views: views, peers: peers, onFinished: e.startVoting, isVerifying: make([]bool, nodeCount)}
-	e.voter = &voter{localNode: local, views: views, blocks: blocks, rejoin: e.rejoin, pacemaker: pacemaker, onVote: e.countVote}
+	e.voter = &localVoter{localNode: local, views: views, blocks: blocks, rejoin: e.rejoin, pacemaker: pacemaker, onVote: e.countVote}
 	e.fetcher = &fetcher{
 		localNode: local, views: views, blocks: blocks, peers: peers, schedule: schedule, pacemaker: pacemaker,
 		onCertificate: e.addCertificate, onChange: e.advance, sources: make([]fetchSource, nodeCount),

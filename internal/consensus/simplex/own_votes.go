@@ -11,8 +11,8 @@ import (
 // maxFinalizeHold is how long a Finalize vote may wait to share a message with the next vote.
 const maxFinalizeHold = 12 * time.Millisecond
 
-// voter casts, signs, syncs and sends the votes of this node, in that order.
-type voter struct {
+// localVoter casts, signs, syncs and sends the votes of this node, in that order.
+type localVoter struct {
 	*localNode
 	views     *viewTable
 	blocks    *blockStore
@@ -31,7 +31,7 @@ type voter struct {
 
 // castVote is the only function that decides to vote. It refuses a ballot that conflicts
 // with one that the node has cast, or may have cast before it lost its disk.
-func (v *voter) castVote(ballot Ballot) {
+func (v *localVoter) castVote(ballot Ballot) {
 	if ballot.View <= v.views.finalized.View || v.rejoin.mustAbstain(ballot) {
 		return
 	}
@@ -55,14 +55,14 @@ type hintedVote struct {
 }
 
 // signBallot runs off the loop.
-func (v *voter) signBallot(ballot Ballot) hintedVote {
+func (v *localVoter) signBallot(ballot Ballot) hintedVote {
 	signature := v.VoteKey.Sign(ballot.MakeStatement(v.Committee))
 	return hintedVote{Vote{ballot, signature}, signature.ComputeHint()}
 }
 
 // prepareVotes signs the Notarize and Finalize ballots of c while the node waits for other votes. A
 // prepared vote stays in memory unless castVote casts its ballot.
-func (v *voter) prepareVotes(c *pendingProposal) {
+func (v *localVoter) prepareVotes(c *pendingProposal) {
 	r, notarize := v.views.getRound(c.Header.View), Ballot{Kind: Notarize, View: c.Header.View, BlockID: c.id}
 	finalize := Ballot{Kind: Finalize, View: notarize.View, BlockID: c.id}
 	var votes []hintedVote
@@ -70,7 +70,7 @@ func (v *voter) prepareVotes(c *pendingProposal) {
 }
 
 // listPreparedVotes returns the prepared votes for the longest prefix of ballots.
-func (v *voter) listPreparedVotes(ballots []Ballot) (votes []hintedVote) {
+func (v *localVoter) listPreparedVotes(ballots []Ballot) (votes []hintedVote) {
 	for _, ballot := range ballots {
 		r := v.views.rounds[ballot.View]
 		if r == nil {
@@ -86,7 +86,7 @@ func (v *voter) listPreparedVotes(ballots []Ballot) (votes []hintedVote) {
 }
 
 // signVotes signs, syncs and sends the cast ballots, as one message. It leaves room for a held vote.
-func (v *voter) signVotes() {
+func (v *localVoter) signVotes() {
 	if v.signing || len(v.unsigned) == 0 {
 		return
 	}
@@ -111,7 +111,7 @@ func (v *voter) signVotes() {
 
 // persistVotes sends votes after a sync, which also covers the certificates and blocks that
 // justify them. A vote in a closed view needs no record, because the finalization is stored.
-func (v *voter) persistVotes(votes []hintedVote) {
+func (v *localVoter) persistVotes(votes []hintedVote) {
 	var batch storage.Batch
 	for index := range votes {
 		if vote := &votes[index].Vote; vote.View > v.views.finalized.View {
@@ -132,7 +132,7 @@ func (v *voter) persistVotes(votes []hintedVote) {
 
 // sendVotes sends synced votes. It holds a single Finalize vote for the next Notarize vote if that is
 // about to follow, which halves the messages. Draws do not wait for the finalization.
-func (v *voter) sendVotes(votes []hintedVote) {
+func (v *localVoter) sendVotes(votes []hintedVote) {
 	for _, vote := range votes {
 		v.outgoing.Votes, v.outgoing.Hints = append(v.outgoing.Votes, vote.Vote), append(v.outgoing.Hints, vote.hint)
 	}
@@ -145,14 +145,14 @@ func (v *voter) sendVotes(votes []hintedVote) {
 	v.flushVotes()
 }
 
-func (v *voter) flushVotes() {
+func (v *localVoter) flushVotes() {
 	v.holdTimer.stop()
 	message := v.outgoing
 	message.View, v.outgoing = v.views.current, Votes{}
 	v.env.Send(&message, v.others...)
 }
 
-func (v *voter) addOwnVote(vote Vote) {
+func (v *localVoter) addOwnVote(vote Vote) {
 	if vote.View > v.views.finalized.View {
 		r := v.views.getRound(vote.View)
 		r.cast[vote.Kind], r.synced[vote.Kind] = &vote.Ballot, &vote
@@ -161,7 +161,7 @@ func (v *voter) addOwnVote(vote Vote) {
 }
 
 // resendVotes repeats the votes that other nodes may still need. It never signs.
-func (v *voter) resendVotes() {
+func (v *localVoter) resendVotes() {
 	message := &Votes{View: v.views.current}
 	for _, view := range v.views.listViews() {
 		for _, vote := range v.views.rounds[view].synced {
