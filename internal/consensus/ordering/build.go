@@ -21,14 +21,15 @@ func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block
 		return block, nil, false
 	}
 	d := o.newDraft(ancestors, &standing)
-	selected, isLimited := o.selectEntries(d)
+	o.detectFailedAnticipation(parent)
+	pooled, imminent := o.listCandidates(d)
+	selected, isLimited := selectEntries(d, pooled)
 	for _, e := range selected {
 		block.Payload.Batches, evidence = append(block.Payload.Batches, e.certificate.Header), append(evidence, *e.certificate)
 	}
-	o.detectFailedAnticipation(parent)
-	for _, header := range o.listImminentBatches() {
-		if placeholder := (protocol.Certificate{Header: header}); !isLimited && d.addBatch(&placeholder) == nil {
-			block.Payload.Batches, evidence = append(block.Payload.Batches, header), append(evidence, placeholder)
+	for _, e := range imminent {
+		if !isLimited && d.addBatch(e.certificate) == nil {
+			block.Payload.Batches, evidence = append(block.Payload.Batches, e.certificate.Header), append(evidence, *e.certificate)
 		}
 	}
 	block.Header = protocol.BlockHeader{Standing: standing, OrderedTransactions: d.orderedTransactions, OrderedBytes: d.orderedBytes}
@@ -49,18 +50,34 @@ func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader) protocol.Pa
 	return payload
 }
 
-// selectEntries fills d in the pool's fair order and returns the entries oldest first. It stops at
-// the first entry that does not fit, so that small batches cannot starve large ones.
-func (o *Orderer) selectEntries(d *draft) (selected []*entry, isLimited bool) {
-	signatureCount := 0
-	orderable := slices.DeleteFunc(slices.Clone(o.pool.queue), func(e *entry) bool {
+// listCandidates returns the entries of the pool, and placeholders for the imminent batches, that d may order
+// and that the pacer does not defer.
+func (o *Orderer) listCandidates(d *draft) (pooled, imminent []*entry) {
+	candidates := slices.Clone(o.pool.queue)
+	for _, header := range o.listImminentBatches() {
+		candidates = append(candidates, &entry{certificate: &protocol.Certificate{Header: header}})
+	}
+	candidates = slices.DeleteFunc(candidates, func(e *entry) bool {
 		return d.isDuplicate(e.certificate.Header) || !d.allowsExpiry(e.certificate.Header.ExpiryHeight)
 	})
-	deferred := o.pacer.findDeferred(d.parent.Height+1, orderable)
-	for _, e := range orderable {
-		if deferred[e] {
-			continue
+	deferred := o.pacer.findDeferred(d.parent.Height+1, candidates)
+	for _, e := range candidates {
+		switch {
+		case deferred[e]:
+		case isPlaceholder(e.certificate):
+			imminent = append(imminent, e)
+		default:
+			pooled = append(pooled, e)
 		}
+	}
+	return pooled, imminent
+}
+
+// selectEntries fills d in the pool's fair order and returns the entries oldest first. It stops at
+// the first entry that does not fit, so that small batches cannot starve large ones.
+func selectEntries(d *draft, pooled []*entry) (selected []*entry, isLimited bool) {
+	signatureCount := 0
+	for _, e := range pooled {
 		err := d.addBatch(e.certificate)
 		if err == nil {
 			selected = append(selected, e)
