@@ -18,7 +18,7 @@ copies, commit `198a0f1` ordered 66,850 transactions per second, and had a media
 
 **Home routing** (commits `ea998f8` and `3468d77`, kept). A hash of the account selects one of 6 collectors, the same on every gateway. That
 *home* drops copies before the signature check, and answers with the batch of the original. Gateways use homes only for 5 s after a fifth of
-the sealed transactions were copies. The ledger then shows no copies, so the homes report them in their replies, which sustains the mode.
+the sealed transactions were copies. The ledger then shows no copies, so the homes report their share in their replies, which sustains the mode.
 With a copy in each region, one is near the home, so there is no wide-area hop. A retry after a failure goes to a near collector, which never
 drops it. A faulty home therefore costs one failover.
 
@@ -49,6 +49,16 @@ machine. The designs alternated, three runs each. Cores and bytes are medians. T
   what ordered copies cost. The verifiers' cores and the bytes show it.
 - The emulation puts all gateways in one region. That is the worst case for homes: half of them were distant from every copy.
 
+The `full` profile (900 nodes and 4 gateways on the same machine, `--work 0`) at 3,000 tx/s with three copies for 20 s, in three alternating pairs.
+The later commit has other changes too.
+
+| Commit | Refused, of 60,000 | p50, ms | p99, ms | Sent MB/s |
+|---|---|---|---|---|
+| `198a0f1` | 33,492, 20,040, 14,639 | Infinite, 8,757, 6,103 | Infinite | 285, 379, 348 |
+| `00863e8` | 0, 0, 0 | 1,758, 736, 676 | 2,744, 1,130, 977 | 105, 96, 97 |
+
+In the first pair the host was busy, and gateways refused 5% of the copies, but no transaction in all of its copies.
+
 ## The model of 900 nodes
 
 The [model](drop-day-model.md) at 25,000 tx/s has gateways in all three regions. One run of 6 s each, as p99 and CPU per transaction:
@@ -73,6 +83,8 @@ nothing, and cost executors 3% with or without copies.
 - **A refusal by the home sent the copies elsewhere.** A gateway that lacked credit at a home used other authors. Its copies lost there and
   earned nothing, so the state lasted: one model run ordered 15% more throughout. It now retries at the home twice, by when another
   gateway has paid for the transaction. The same run then ordered no copy.
+- **Homes first told each gateway only how many of its own transactions were copies.** A gateway that was always ahead saw none, and left
+  the mode every 5 s. A test found that after the measurements above, and homes now report their overall share.
 - **The gateway's preferred member of a cluster cannot be the home** (reasoned). It depends on distance and on old failures, so gateways
   would disagree for minutes. Homes are the first members, and only a recent fault excludes one.
 - **A home cannot drop a copy of an executed transaction** (reasoned). The gateway may have missed the seal, and would wait for a batch

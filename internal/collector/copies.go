@@ -6,12 +6,17 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
+// shareSampleCount is the number of transactions over which the share of copies is averaged.
+const shareSampleCount = 256
+
 // copyIndex finds the request that brought a transaction first. It covers the requests with IsHome, from their
 // arrival until their batch is executed or presumed lost.
 type copyIndex struct {
 	seed maphash.Seed
 	// originals is keyed by the hash of a transaction under seed. A collision costs a gateway one retry.
 	originals map[uint64]*submission
+	// copyShare is a moving average over the calls of linkCopy.
+	copyShare float64
 }
 
 func newCopyIndex() *copyIndex {
@@ -21,7 +26,7 @@ func newCopyIndex() *copyIndex {
 // linkCopy reports whether transaction is a copy. The reply of s then names the batch of the original too.
 func (x *copyIndex) linkCopy(s *submission, transaction protocol.RawTransaction) bool {
 	original := x.originals[maphash.Bytes(x.seed, transaction)]
-	switch {
+	switch x.copyShare -= x.copyShare / shareSampleCount; {
 	case original == nil:
 		return false
 	case original.batchedCount > 0:
@@ -30,7 +35,7 @@ func (x *copyIndex) linkCopy(s *submission, transaction protocol.RawTransaction)
 		original.dependents = append(original.dependents, s)
 		s.awaitedCount++
 	}
-	s.reply.CopyCount++
+	x.copyShare += 1.0 / shareSampleCount
 	return true
 }
 

@@ -60,7 +60,8 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 		c.refuseRequest(gateway, request.RequestID, overloadRetryDelay)
 		return
 	}
-	c.metrics.copies.Add(float64(s.reply.CopyCount))
+	s.reply.CopyPercent = int(100 * c.copies.copyShare)
+	c.metrics.copies.Add(float64(acceptedCount - len(s.transactions)))
 	c.pendingBytes.add(s.party, s.byteCount)
 	if len(s.transactions) == 0 {
 		c.resolveSubmission(s)

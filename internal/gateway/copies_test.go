@@ -11,7 +11,7 @@ import (
 // The rounds last longer than one period of home routing, which the homes' reports must therefore sustain.
 func TestCopiesAreOrderedOnceAfterTheFirstSealedOnes(t *testing.T) {
 	const roundCount, roundSize = 5, 256
-	n := newNetwork(t, keyedAccountCount)
+	n := newNetworkWithWindow(t, keyedAccountCount, protocol.GetDefaultParameters().WindowTransactions)
 	first, second := n.addGateway(gateway.Start), n.addGateway(gateway.Start)
 	for round := range uint64(roundCount) {
 		n.world.RunFor(1500 * time.Millisecond)
@@ -20,6 +20,8 @@ func TestCopiesAreOrderedOnceAfterTheFirstSealedOnes(t *testing.T) {
 			transactions[index] = n.signTransfer(index%keyedAccountCount, round*roundSize+index, 1)
 		}
 		updates, _ := n.startSubmission(second, transactions...)
+		// One gateway is always ahead, so none of its own transactions is a copy.
+		n.world.RunFor(5 * time.Millisecond)
 		n.submitAndWait(first, transactions...)
 		n.waitUntil("all copies have an update", func() bool { return len(updates) == roundSize })
 		n.requireReceipt(updates[roundSize-1], transactions[roundSize-1], protocol.CodeNone)

@@ -48,6 +48,10 @@ func (e postingEnv) Post(callback func()) { e.posted <- callback }
 
 // newNetwork appends lastEntries to the genesis state.
 func newNetwork(t testing.TB, accountCount int, lastEntries ...state.Entry) *network {
+	return newNetworkWithWindow(t, accountCount, 2000, lastEntries...)
+}
+
+func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uint64, lastEntries ...state.Entry) *network {
 	n := &network{TB: t, world: simulation.NewWorld(1, simulation.Options{})}
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 2, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 4})
 	accounts := make([]contract.Account, accountCount)
@@ -63,7 +67,7 @@ func newNetwork(t testing.TB, accountCount int, lastEntries ...state.Entry) *net
 	}
 	genesis.TimeMs, genesis.StateRoot, genesis.AccountCount = uint64(n.world.Now().UnixMilli()), trie.Root(), uint64(accountCount)
 	// Each block costs pairings, so a long interval keeps the tests quick.
-	genesis.Parameters.Work, genesis.Parameters.BlockIntervalMs, genesis.Parameters.WindowTransactions = 1, 200, 2000
+	genesis.Parameters.Work, genesis.Parameters.BlockIntervalMs, genesis.Parameters.WindowTransactions = 1, 200, windowTransactions
 	n.committee, err = protocol.NewCommittee(genesis)
 	require.NoError(t, err)
 	for _, role := range []peer.Role{peer.Consensus, peer.Executor, peer.Verifier, peer.Collector} {

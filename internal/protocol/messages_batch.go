@@ -40,8 +40,8 @@ type SubmitReply struct {
 	RetryDelayMs uint64
 	// ExcessCount is the number of transactions at the end of an accepted request that were left out.
 	ExcessCount int
-	// CopyCount is the number of accepted transactions that another request had brought.
-	CopyCount int
+	// CopyPercent is the share of copies among the recent transactions of all requests with IsHome.
+	CopyPercent int
 }
 
 // Spec implements node.Message.
@@ -54,7 +54,7 @@ func (m *SubmitReply) Code(c *wire.Codec) {
 	c.Bool(&m.Refused)
 	wire.Uint(c, &m.RetryDelayMs)
 	wire.Uint(c, &m.ExcessCount)
-	wire.Uint(c, &m.CopyCount)
+	wire.Uint(c, &m.CopyPercent)
 }
 
 // MaxAssemblers bounds the copies of an AvailabilityVote that an author can request.

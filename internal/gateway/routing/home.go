@@ -12,36 +12,25 @@ import (
 const (
 	// maxHomeCount homes close about targetBatchRate batches per second together.
 	maxHomeCount = 6
-	// Home routing applies for homeDuration after a sample of at least minCopySample transactions in which one in
-	// copyShareDivisor was a copy. It costs most other transactions a wide-area delay (journal/copies.md).
-	homeDuration     = 5 * time.Second
-	copyShareDivisor = 5
-	minCopySample    = 256
+	// Home routing applies for homeDuration after at least minCopyPercent of a sample of minCopySample transactions
+	// were copies. It costs most other transactions a wide-area delay (journal/copies.md).
+	homeDuration   = 5 * time.Second
+	minCopyPercent = 20
+	minCopySample  = 256
 	// maxHomeRetries retry delays cover the time in which the copies from other regions arrive.
 	maxHomeRetries = 2
 )
 
-// copyMeter finds the samples of a stream of transactions that have many copies.
-type copyMeter struct{ copyCount, totalCount int }
-
-// addCounts reports whether the counts complete such a sample.
-func (m *copyMeter) addCounts(copyCount, totalCount int) (hasManyCopies bool) {
-	m.copyCount += copyCount
-	if m.totalCount += totalCount; m.totalCount >= minCopySample {
-		hasManyCopies, *m = m.copyCount*copyShareDivisor >= m.totalCount, copyMeter{}
-	}
-	return hasManyCopies
-}
-
-// homeMode decides when transactions go to their homes. Sealed copies, which all gateways see alike, start
-// it. It then leaves none, so the copies that homes report sustain it.
+// homeMode decides when transactions go to their homes. Sealed copies start it. It then leaves none, so the
+// share that homes report sustains it. All gateways see both alike.
 type homeMode struct {
-	sealed, reported copyMeter
-	lastCopiesAt     time.Time
+	// The counts of the current sample of sealed transactions.
+	copyCount, totalCount int
+	lastCopiesAt          time.Time
 }
 
-func (m *homeMode) recordCopies(meter *copyMeter, copyCount, totalCount int, now time.Time) {
-	if meter.addCounts(min(copyCount, totalCount), totalCount) {
+func (m *homeMode) recordShare(copyPercent int, now time.Time) {
+	if copyPercent >= minCopyPercent {
 		m.lastCopiesAt = now
 	}
 }
@@ -50,15 +39,18 @@ func (m *homeMode) isActive(now time.Time) bool { return now.Sub(m.lastCopiesAt)
 
 // RecordOutcomes notes the share of copies in a sealed block.
 func (r *Router) RecordOutcomes(effects []protocol.ChunkEffects) {
-	copyCount, totalCount := 0, 0
+	m := &r.home
 	for index := range effects {
 		for _, outcome := range effects[index].Outcomes {
-			if totalCount++; outcome.Reason == protocol.CodeNonceUsed {
-				copyCount++
+			if m.totalCount++; outcome.Reason == protocol.CodeNonceUsed {
+				m.copyCount++
 			}
 		}
 	}
-	r.home.recordCopies(&r.home.sealed, copyCount, totalCount, r.env.Now())
+	if m.totalCount >= minCopySample {
+		m.recordShare(100*m.copyCount/m.totalCount, r.env.Now())
+		m.copyCount, m.totalCount = 0, 0
+	}
 }
 
 // getHomeIndex spreads consecutive accounts evenly, by Fibonacci hashing.

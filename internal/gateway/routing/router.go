@@ -225,7 +225,9 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 		r.pool.recordExcessDelay(a, now.Sub(q.sentAt)-2*r.replyStage.median)
 		r.recordPass(&r.replyStage, q, now)
 		q.hasReply, q.fingerprints, q.overtakenAt = true, reply.Fingerprints, time.Time{}
-		r.home.recordCopies(&r.home.reported, reply.CopyCount, len(q.transactions), now)
+		if q.isHome {
+			r.home.recordShare(reply.CopyPercent, now)
+		}
 		r.replyTimer.Observe(now.Sub(q.arrivedAt))
 		r.matchBatch(q)
 	}

@@ -14,7 +14,7 @@ import (
 
 func TestHomeRoutingAnswersEveryCopyThroughRandomFaults(t *testing.T) {
 	const faultDuration, groupInterval = 4 * time.Second, 100 * time.Millisecond
-	droppedCount := 0
+	copyPercent := 0
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount, 4); seed++ {
 		_, err := runScenario(seed, getLog(), func(r *run) error {
 			if r.isCollusion {
@@ -22,7 +22,7 @@ func TestHomeRoutingAnswersEveryCopyThroughRandomFaults(t *testing.T) {
 			}
 			r.world.AddObserver(func(_, _ peer.ID, message node.Message) {
 				if reply, isReply := message.(*protocol.SubmitReply); isReply {
-					droppedCount += reply.CopyCount
+					copyPercent = max(copyPercent, reply.CopyPercent)
 				}
 			})
 			r.client = startClient(r, 0)
@@ -38,7 +38,7 @@ func TestHomeRoutingAnswersEveryCopyThroughRandomFaults(t *testing.T) {
 		}, func(r *run) { r.windowTransactions, r.chunkTransactions = 10_000, 32 })
 		require.NoError(t, err)
 	}
-	if t.Logf("droppedCount=%d", droppedCount); droppedCount == 0 {
+	if copyPercent == 0 {
 		t.Error("no home dropped a copy")
 	}
 }
