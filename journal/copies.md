@@ -94,4 +94,6 @@ nothing, and cost executors 3% with or without copies.
 
 - Below a share of a fifth, copies are ordered, which adds up to a quarter to the ordered transactions.
 - While homes are in use, a transaction without copies has a wide-area hop two times in three, and a slow home delays a sixth of the accounts.
+- A gateway needs credit at a home. In a model run in which gateways had no savings at the step, a quarter more were ordered over the first 8 s,
+  with a p99 of 625 ms.
 - Anybody who pays for a fifth of the traffic in skips, or a faulty home, can keep the mode on.

@@ -79,8 +79,7 @@ The runs without faults, with and without copies, had the same waits before and 
 by reasoning: honest authors would get a fifth of it during the burst. The rest of the tail is in the first two seconds, when gateways
 fail over from flooding authors, whose batches executors refuse.
 
-These runs changed the model in two places. Its minimum batch cost was 1, because one simulated transaction stands for 16. And it did not
-multiply the size of proposals and blocks by 16, which turns a block of 512 batches into view timeouts for several seconds. The burst was not tried
-on real machines.
+Earlier runs were much worse through faults of the model, which did not scale the credit limits and multiplied the size of a proposal
+by 16. The burst was not tried on real machines.
 
 [docs/security.md](../docs/security.md#work-that-pays-no-fee) lists what remains.

@@ -100,7 +100,7 @@ func TestSmallBatchesCostTheirMinimum(t *testing.T) {
 		f.sendRequest(0, f.makeTransactions(1))
 		f.runFor(50 * time.Millisecond)
 	}
-	if count, expected := f.exhaustCredit(0), credit.GetAuthorDebtLimit(f.committee)/4-requestCount*credit.MinBatchCost; count != expected {
+	if count, expected := f.exhaustCredit(0), credit.GetAuthorDebtLimit(f.committee)/4-requestCount*credit.GetMinBatchCost(); count != expected {
 		t.Fatalf("credit for %d transactions remains, expected %d", count, expected)
 	}
 }

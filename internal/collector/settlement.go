@@ -28,8 +28,8 @@ func (c *Collector) openSettlement(header protocol.BatchHeader, fingerprint prot
 	for index, s := range submissions {
 		c.unsettled.add(s.gateway.id, s.batchedCount)
 		// The request that started a small batch pays the rest of its cost.
-		if index == 0 && header.TransactionCount < credit.MinBatchCost {
-			c.credits.addCredit(s.gateway, header.TransactionCount-credit.MinBatchCost)
+		if index == 0 && header.TransactionCount < credit.GetMinBatchCost() {
+			c.credits.addCredit(s.gateway, header.TransactionCount-credit.GetMinBatchCost())
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (c *Collector) acceptPrefix(s *submission, transactions []protocol.RawTrans
 	for _, transaction := range transactions[:min(len(transactions), c.committee.Parameters.ChunkTransactions)] {
 		if !s.isHome || !c.copies.linkCopy(s, transaction) {
 			cost := credit.GetTransactionCost(transaction)
-			if max(total+cost, credit.MinBatchCost) > available {
+			if max(total+cost, credit.GetMinBatchCost()) > available {
 				break
 			}
 			if s.transactions, total = append(s.transactions, transaction), total+cost; s.isHome {

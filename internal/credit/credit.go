@@ -23,8 +23,8 @@ const (
 )
 
 const (
-	// MinBatchCost covers the sync and the certificate of a batch.
-	MinBatchCost = 4
+	// minBatchCost covers the sync and the certificate of a batch.
+	minBatchCost = 4
 	bytesPerUnit = 256
 
 	// The numbers of heights in which savings and debt decay by a factor e.
@@ -46,15 +46,18 @@ func GetAuthorDebtLimit(committee *protocol.Committee) int {
 	return int(min(max(share, minAuthorDebtLimit/modelScale), maxAuthorDebtLimit/modelScale))
 }
 
+// GetMinBatchCost returns the least cost of a batch.
+func GetMinBatchCost() int { return max(minBatchCost/int(modelScale), 1) }
+
 // GetTransactionCost returns the cost of transaction.
 func GetTransactionCost(transaction protocol.RawTransaction) int {
 	return max((len(transaction)+bytesPerUnit-1)/bytesPerUnit, 1)
 }
 
-// GetBatchCost returns the cost of the batch with header. It is at most the larger of MinBatchCost and
+// GetBatchCost returns the cost of the batch with header. It is at most the larger of GetMinBatchCost and
 // the total of GetTransactionCost.
 func GetBatchCost(header *protocol.BatchHeader) int {
-	return max(header.TransactionCount, header.ByteCount/bytesPerUnit, MinBatchCost)
+	return max(header.TransactionCount, header.ByteCount/bytesPerUnit, GetMinBatchCost())
 }
 
 // ComputeRefund returns the credit for transactions with the outcome codes: reward for each fee, and 1

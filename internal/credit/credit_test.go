@@ -45,7 +45,7 @@ func TestBatchCostsAtMostItsTransactions(t *testing.T) {
 			transactions[index] = make([]byte, random.IntN(maxBytes+1))
 			total += GetTransactionCost(transactions[index])
 		}
-		if cost := GetBatchCost(new(protocol.NewBatch(0, 0, transactions).Header)); cost > max(total, MinBatchCost) {
+		if cost := GetBatchCost(new(protocol.NewBatch(0, 0, transactions).Header)); cost > max(total, GetMinBatchCost()) {
 			t.Fatalf("GetBatchCost=%d for transactions that cost %d", cost, total)
 		}
 	}
