@@ -71,12 +71,16 @@ otherwise, one run of 13 s each:
 |---|---|---|---|---|---|
 | Fills the block in fair order | A | 8,480 | Infinite | Infinite | 1,011 ms |
 | Fills the block in fair order | H | 3,936 | Infinite | Infinite | 1,348 ms |
-| **Spreads a burst** | A | 0 | 642 ms | 912 ms | 198 ms |
-| **Spreads a burst** | H | 0 | 642 ms | 813 ms | 145 ms |
+| Spreads a burst, 8 common chunks | A | 0 | 642 ms | 912 ms | 198 ms |
+| Spreads a burst, 8 common chunks | H | 0 | 642 ms | 813 ms | 145 ms |
+| **Spreads a burst, 16 common chunks** | A | 0 | 703 ms | 729 ms | 250 ms |
+| **Spreads a burst, 16 common chunks** | H | 0 | 670 ms | 680 ms | 235 ms |
 
-A leader now gives each author 8 times its recent mean per block, and all authors together 8 chunks beyond that, least usage first.
-The runs without faults, with and without copies, had the same waits before and after. A smaller block for everybody was rejected
-by reasoning: honest authors would get a fifth of it during the burst. The rest of the tail is in the first two seconds, when gateways
+A leader now gives each author 8 times its recent mean per block, and all authors together 16 chunks beyond that, least usage first.
+Eight were too few once announced batches were paced too: at the step from 3,000 to 25,000 tx/s a single batch exceeds its author's
+allowance, and the p99 of that second rose from 430 to 632 ms. With 16 it equals that without pacing, in two seeds. The last two rows are from
+a later commit. A smaller block for everybody was rejected
+by reasoning: honest authors would get a fifth of it during the burst. The rest of the tail is in the first seconds, when gateways
 fail over from flooding authors, whose batches executors refuse.
 
 Earlier runs were much worse through faults of the model, which did not scale the credit limits and multiplied the size of a proposal

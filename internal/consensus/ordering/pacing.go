@@ -12,7 +12,7 @@ const (
 	// An author may put 1/usageDivisor of its recent usage into one block, which is 8 times its mean.
 	usageDivisor = 8
 	// commonChunksPerSecond bounds what all authors together add beyond that.
-	commonChunksPerSecond = 160
+	commonChunksPerSecond = 320
 	// Over a wide area, a shorter block interval than minBudgetIntervalMs does not yield more blocks.
 	minBudgetIntervalMs = 50
 	// A batch counts as at least 1/smallBatchDivisor of a chunk, which bounds the certificates of a block.
