@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/scheduling"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 	// rate the executor's machine is not the limit, and the extra hop would only add delay. They
 	// continue for relayHoldTime, because a stall of an overloaded network is followed by a burst.
 	relayInterval       = time.Second
-	relayThresholdBytes = 70_000_000
+	relayThresholdBytes = 200_000_000
 	relayHoldTime       = 10 * time.Second
 	// Unacknowledged chunks are checked every relayTimeout. They are pushed directly if their worker
 	// appears to have failed, and otherwise after maxRelayChecks: a copy would only add to the load.
@@ -234,6 +235,15 @@ func (r *relay) setRoute(verifier peer.ID, workerIndex int, isUsable bool) {
 		r.routes[verifier.Index] |= 1 << workerIndex
 	default:
 		r.routes[verifier.Index] &^= 1 << workerIndex
+	}
+}
+
+// dropSilentRoutes forgets the routes to silent verifiers, which no longer admit the workers if they restart.
+func (r *relay) dropSilentRoutes(view scheduling.View) {
+	for verifier := range min(len(view), len(r.routes)) {
+		if view[verifier] == nil {
+			r.routes[verifier] = 0
+		}
 	}
 }
 

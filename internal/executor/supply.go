@@ -111,13 +111,16 @@ func (s *supplier) pushChunks(r *result) {
 	s.silence.recordDraw()
 	s.skippedGauge.Set(float64(r.draw.plan.Skipped.Count()))
 	s.spareGauge.Set(float64(r.draw.plan.SpareCount))
+	s.relay.dropSilentRoutes(view)
 	supplied := s.listSupplied(r, view)
 	if s.suppliedGauge.Set(float64(supplied.Count())); supplied == nil {
 		return
 	}
-	output, draw, seal := r.output, r.draw, s.primary.Follower().GetLatestSeal()
+	output, draw, seal, timeMs := r.output, r.draw, s.primary.Follower().GetLatestSeal(), uint64(s.env.Now().UnixMilli())
 	s.relay.sendChunks(len(output.ChunkData), supplied, func(chunkIndex int) delivery {
-		d := delivery{push: &protocol.ChunkPush{Ticket: draw.getTickets()[chunkIndex], Data: output.ChunkData[chunkIndex], Seal: seal, Substitutes: draw.substitutes}}
+		d := delivery{push: &protocol.ChunkPush{
+			Ticket: draw.getTickets()[chunkIndex], Data: output.ChunkData[chunkIndex], Seal: seal, Substitutes: draw.substitutes, TimeMs: timeMs,
+		}}
 		for _, verifier := range scheduling.ListPlanned(draw.getAssignment(), chunkIndex, &draw.plan) {
 			if supplied.Has(verifier) {
 				d.recipients = append(d.recipients, peer.ID{Role: peer.Verifier, Index: verifier})

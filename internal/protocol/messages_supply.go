@@ -10,8 +10,7 @@ import (
 type VerifierReport struct {
 	// TimeMs is the verifier's clock. The report applies to blocks from that time on.
 	TimeMs uint64
-	// ChunkMs is the recent time of one verification, and QueueMs that of the chunks that kept waiting
-	// throughout the last report interval.
+	// ChunkMs is the recent time to receive and verify one chunk, and QueueMs the time to verify all waiting ones.
 	ChunkMs, QueueMs uint16
 	// BusyPercent is the recent share of the time with a verification in progress.
 	BusyPercent uint8

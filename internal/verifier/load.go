@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/scheduling"
 )
@@ -18,13 +17,16 @@ type loadMeter struct {
 	window    time.Duration
 	updatedAt time.Time
 	busyShare float64
-	chunkTime time.Duration
+	// intakeTime is the time that a push waits before its task is ready: in queues of the network, and for
+	// a core. On a slow machine it can exceed chunkTime. transits is indexed by executor.
+	chunkTime, intakeTime time.Duration
+	transits              []transitMeter
 	// startTimes holds the start of each verification in progress, oldest first.
 	startTimes []time.Time
 }
 
-func newLoadMeter(env node.Env, committee *protocol.Committee) loadMeter {
-	return loadMeter{window: 2 * scheduling.GetReportInterval(committee)}
+func newLoadMeter(committee *protocol.Committee) loadMeter {
+	return loadMeter{window: 2 * scheduling.GetReportInterval(committee), transits: make([]transitMeter, len(committee.Executors))}
 }
 
 func (m *loadMeter) advanceClock(now time.Time) {
@@ -33,6 +35,12 @@ func (m *loadMeter) advanceClock(now time.Time) {
 	if len(m.startTimes) > 0 {
 		m.busyShare += 1 - retained
 	}
+}
+
+// recordPush bounds its sample, because the executor's clock may be wrong.
+func (m *loadMeter) recordPush(executor int, sentAt, now time.Time) {
+	excess := min(max(m.transits[executor].addSample(now.Sub(sentAt)), 0), m.window)
+	m.intakeTime += time.Duration(sampleWeight * float64(excess-m.intakeTime))
 }
 
 func (m *loadMeter) startVerification(now time.Time) {
@@ -60,7 +68,7 @@ func (m *loadMeter) makeReport(now time.Time, waitingCount int) protocol.Verifie
 	m.advanceClock(now)
 	chunkMs := max(m.chunkTime, m.getElapsed(now)).Milliseconds()
 	return protocol.VerifierReport{
-		ChunkMs: uint16(min(chunkMs, math.MaxUint16)), QueueMs: uint16(min(chunkMs*int64(waitingCount), math.MaxUint16)),
+		ChunkMs: uint16(min(chunkMs+m.intakeTime.Milliseconds(), math.MaxUint16)), QueueMs: uint16(min(chunkMs*int64(waitingCount), math.MaxUint16)),
 		BusyPercent: uint8(100 * m.busyShare),
 	}
 }

@@ -64,7 +64,7 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	}
 	v := &Verifier{
 		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers, queue: newTaskQueue(env),
-		choice: newSupplierChoice(env, config.Committee), load: newLoadMeter(env, config.Committee),
+		choice: newSupplierChoice(env, config.Committee), load: newLoadMeter(config.Committee),
 		chunks:       node.NewCounter(env, "remint_verifier_chunks_total", "Chunks verified."),
 		transactions: node.NewCounter(env, "remint_verifier_transactions_total", "Transactions in the chunks verified."),
 		challenges:   node.NewCounter(env, "remint_verifier_challenges_total", "Chunks found wrong."),
@@ -96,6 +96,7 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 	}
 	v.intake.checkPush(sender, push, func(isInBase bool) {
 		if v.choice.lastPusher = sender.Index; v.answers.get(key) == nil {
+			v.load.recordPush(sender.Index, time.UnixMilli(int64(push.TimeMs)), v.env.Now())
 			t := v.queue.add(key, &push.Ticket, sender)
 			t.isPushed, t.isRegular, t.substitutes = true, isInBase || sender == v.choice.getPreferred(), push.Substitutes
 			t.setData(push.Data, v.env.Now())
