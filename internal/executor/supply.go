@@ -116,10 +116,10 @@ func (s *supplier) pushChunks(r *result) {
 	if s.suppliedGauge.Set(float64(supplied.Count())); supplied == nil {
 		return
 	}
-	output, draw, seal, timeMs := r.output, r.draw, s.primary.Follower().GetLatestSeal(), uint64(s.env.Now().UnixMilli())
+	output, draw, seal := r.output, r.draw, s.primary.Follower().GetLatestSeal()
 	s.relay.sendChunks(len(output.ChunkData), supplied, func(chunkIndex int) delivery {
 		d := delivery{push: &protocol.ChunkPush{
-			Ticket: draw.getTickets()[chunkIndex], Data: output.ChunkData[chunkIndex], Seal: seal, Substitutes: draw.substitutes, TimeMs: timeMs,
+			Ticket: draw.getTickets()[chunkIndex], Data: output.ChunkData[chunkIndex], Seal: seal, Substitutes: draw.substitutes,
 		}}
 		for _, verifier := range scheduling.ListPlanned(draw.getAssignment(), chunkIndex, &draw.plan) {
 			if supplied.Has(verifier) {

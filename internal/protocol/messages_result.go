@@ -74,8 +74,6 @@ type ChunkPush struct {
 	Seal Seal
 	// Substitutes is that of the DrawNotice.
 	Substitutes bitmap.Bitmap
-	// TimeMs is the executor's clock at the draw.
-	TimeMs uint64
 }
 
 // Spec implements node.Message.
@@ -89,7 +87,6 @@ func (m *ChunkPush) Code(c *wire.Codec) {
 	c.Bytes(&m.Data, MaxChunkDataBytes)
 	m.Seal.Code(c)
 	m.Substitutes.Code(c)
-	wire.Uint(c, &m.TimeMs)
 }
 
 // VerifyRequest is an aggregator's request for a verifier's approval that no push has produced.

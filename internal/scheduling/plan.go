@@ -14,7 +14,7 @@ const (
 	// MaxSpareCount is the SpareCount of a plan while the verifiers have idle capacity.
 	MaxSpareCount = 2
 	// A time is long if it exceeds slowFactor times the median by slowMarginMs.
-	slowFactor, slowMarginMs = 2, 20
+	slowFactor, slowMarginMs = 2, 30
 	// A verifier whose queue makes its delay long is skipped at a share of the heights, which reaches all of
 	// them backlogRangeMs later. A single threshold would oscillate, because reports take effect late.
 	backlogRangeMs = 400

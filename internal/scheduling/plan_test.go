@@ -37,7 +37,7 @@ func TestPlanFollowsTheReports(t *testing.T) {
 }
 
 func TestShareOfSkipsGrowsWithTheBacklog(t *testing.T) {
-	for queueMs, expectedPercent := range map[uint16]int{30: 0, 130: 25, 330: 75, 430: 100} {
+	for queueMs, expectedPercent := range map[uint16]int{40: 0, 140: 25, 340: 75, 440: 100} {
 		view, skipCount := makeView(protocol.VerifierReport{ChunkMs: 25}, 1, &protocol.VerifierReport{ChunkMs: 40, QueueMs: queueMs}), 0
 		for height := range uint64(100) {
 			skipCount += view.MakePlan(&protocol.ResultHeader{Height: height}, 442).Skipped.Count()

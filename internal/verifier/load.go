@@ -17,16 +17,14 @@ type loadMeter struct {
 	window    time.Duration
 	updatedAt time.Time
 	busyShare float64
-	// intakeTime is the time that a push waits before its task is ready: in queues of the network, and for
-	// a core. On a slow machine it can exceed chunkTime. transits is indexed by executor.
+	// intakeTime is the time from the arrival of a push until it is checked, mostly spent waiting for a core.
 	chunkTime, intakeTime time.Duration
-	transits              []transitMeter
 	// startTimes holds the start of each verification in progress, oldest first.
 	startTimes []time.Time
 }
 
 func newLoadMeter(committee *protocol.Committee) loadMeter {
-	return loadMeter{window: 2 * scheduling.GetReportInterval(committee), transits: make([]transitMeter, len(committee.Executors))}
+	return loadMeter{window: 2 * scheduling.GetReportInterval(committee)}
 }
 
 func (m *loadMeter) advanceClock(now time.Time) {
@@ -37,10 +35,8 @@ func (m *loadMeter) advanceClock(now time.Time) {
 	}
 }
 
-// recordPush bounds its sample, because the executor's clock may be wrong.
-func (m *loadMeter) recordPush(executor int, sentAt, now time.Time) {
-	excess := min(max(m.transits[executor].addSample(now.Sub(sentAt)), 0), m.window)
-	m.intakeTime += time.Duration(sampleWeight * float64(excess-m.intakeTime))
+func (m *loadMeter) recordIntake(duration time.Duration) {
+	m.intakeTime += time.Duration(sampleWeight * float64(max(duration, 0)-m.intakeTime))
 }
 
 func (m *loadMeter) startVerification(now time.Time) {

@@ -52,8 +52,8 @@ type Verifier struct {
 	// relayingExecutors holds the executors whose workers may push.
 	relayingExecutors bitmap.Bitmap
 
-	chunks, transactions, challenges, pulls prometheus.Counter
-	queueTimer, verifyTimer                 node.StageTimer
+	chunks, transactions, challenges, pulls                    prometheus.Counter
+	pushTimer, intakeTimer, queueTimer, verifyTimer, syncTimer node.StageTimer
 }
 
 // Start starts a verifier.
@@ -69,6 +69,9 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 		transactions: node.NewCounter(env, "remint_verifier_transactions_total", "Transactions in the chunks verified."),
 		challenges:   node.NewCounter(env, "remint_verifier_challenges_total", "Chunks found wrong."),
 		pulls:        node.NewCounter(env, "remint_verifier_chunk_requests_total", "Requests for chunk data."),
+		pushTimer:    node.NewStageTimer(env, "block_to_push"),
+		intakeTimer:  node.NewStageTimer(env, "verifier_intake"),
+		syncTimer:    node.NewStageTimer(env, "verifier_sync"),
 		queueTimer:   node.NewStageTimer(env, "verifier_queue"),
 		verifyTimer:  node.NewStageTimer(env, "verifier_verify"),
 	}
@@ -94,9 +97,12 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 	if t := v.queue.get(key); v.answers.get(key) != nil || t != nil && t.isPushed {
 		return
 	}
+	receivedAt := v.env.Now()
+	v.pushTimer.Observe(receivedAt.Sub(time.UnixMilli(int64(push.Ticket.Header.TimeMs))))
 	v.intake.checkPush(sender, push, func(isInBase bool) {
 		if v.choice.lastPusher = sender.Index; v.answers.get(key) == nil {
-			v.load.recordPush(sender.Index, time.UnixMilli(int64(push.TimeMs)), v.env.Now())
+			v.load.recordIntake(v.env.Now().Sub(receivedAt))
+			v.intakeTimer.Observe(v.env.Now().Sub(receivedAt))
 			t := v.queue.add(key, &push.Ticket, sender)
 			t.isPushed, t.isRegular, t.substitutes = true, isInBase || sender == v.choice.getPreferred(), push.Substitutes
 			t.setData(push.Data, v.env.Now())
@@ -171,14 +177,16 @@ func (v *Verifier) runTask(t *task) {
 		answer = v.computeAnswer(t.key, &t.ticket, t.data)
 	}, func() {
 		t.data = nil
-		v.verifyTimer.Observe(v.env.Now().Sub(startedAt))
-		v.load.finishVerification(v.env.Now())
+		finishedAt := v.env.Now()
+		v.verifyTimer.Observe(finishedAt.Sub(startedAt))
+		v.load.finishVerification(finishedAt)
 		releaseSlot := sync.OnceFunc(func() {
 			v.runningCount--
 			v.scheduleTasks()
 		})
 		cancelTimer := v.env.After(maxSyncWait, releaseSlot)
 		v.answers.add(t.key, answer, func() {
+			v.syncTimer.Observe(v.env.Now().Sub(finishedAt))
 			v.queue.remove(t)
 			v.env.Send(answer, listRecipients(v.config.Committee, t.getHeight(), t.substitutes, t.senders)...)
 			if t.isPushOverdue && !t.isPushed {
