@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/remint/remint/internal/bitmap"
@@ -19,6 +20,8 @@ const (
 	// maxOpenedTallies bounds the tallies that one sender opens at a height, for results that the
 	// executor does not have.
 	maxOpenedTallies = 3
+	// A plan is outdated once later ones skip a further 1/outdatedPlanDivisor of the verifiers.
+	outdatedPlanDivisor = 32
 )
 
 // drawnSample is the draw of a result, with what follows from it. Its functions compute their value
@@ -38,6 +41,20 @@ func newDrawnSample(committee *protocol.Committee, drawn *protocol.Result, signa
 		getAssignment: sync.OnceValue(func() *sampling.Assignment { return committee.AssignVerifiers(&drawn.Header, signature) }),
 		getTickets:    sync.OnceValue(func() []protocol.ChunkTicket { return drawn.MakeTickets(signature) }),
 	}
+}
+
+// listNotified returns the recipients of the DrawNotice of r: its candidate aggregators, and the
+// aggregators of earlier results that still count on several verifiers which r skips.
+func (e *Executor) listNotified(r *result) []peer.ID {
+	committee := e.config.Committee
+	recipients := scheduling.ListCandidateAggregators(committee, r.getHeight())
+	for _, earlier := range e.results.results[:min(len(e.results.results), repeatedResultCount)] {
+		if earlier.draw != nil && earlier.draw.plan.CountNewSkips(r.draw.plan.Skipped) > len(committee.Verifiers)/outdatedPlanDivisor {
+			recipients = append(recipients, scheduling.ListFirstAggregators(committee, earlier.getHeight(), earlier.draw.substitutes)...)
+		}
+	}
+	slices.SortFunc(recipients, func(a, b peer.ID) int { return a.Index - b.Index })
+	return slices.Compact(recipients)
 }
 
 // heightShares holds the shares of one height, which may arrive before the own result.

@@ -12,7 +12,6 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/scheduling"
 )
 
 // distantLag is the lag, in heights, above which new batches and blocks will be sealed before this
@@ -142,7 +141,7 @@ func (e *Executor) handleBatch(batch *protocol.Batch) {
 func (e *Executor) handleDraw(r *result) {
 	e.metrics.drawTimer.Observe(e.env.Now().Sub(r.readyAt))
 	e.supplier.pushChunks(r)
-	e.env.Send(r.makeDrawNotice(), scheduling.ListCandidateAggregators(e.config.Committee, r.getHeight())...)
+	e.env.Send(r.makeDrawNotice(), e.listNotified(r)...)
 }
 
 func (e *Executor) handleSealed(sealed *replica.Sealed) {

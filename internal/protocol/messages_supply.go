@@ -66,6 +66,11 @@ func (p *VerificationPlan) Code(c *wire.Codec) {
 	wire.Uint(c, &p.DelayMs)
 }
 
+// CountNewSkips returns the number of verifiers in skipped that p does not skip.
+func (p *VerificationPlan) CountNewSkips(skipped bitmap.Bitmap) int {
+	return p.Skipped.Union(skipped).Count() - p.Skipped.Count()
+}
+
 // SilentVerifiers tells every consensus node from which verifiers an executor has long had no report.
 // It replaces the executor's previous one, and is repeated unless it is empty.
 type SilentVerifiers struct {
