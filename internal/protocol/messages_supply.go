@@ -56,6 +56,8 @@ type VerificationPlan struct {
 	// SpareCount is the number of asked verifiers that a chunk can do without.
 	SpareCount uint8
 	// DelayMs is the time that the median verifier needs for its queue and its chunks of the result.
+	// Near capacity it is at least half of the longest delay of an asked verifier, so that aggregators wait
+	// for a known backlog instead of adding to it.
 	DelayMs uint16
 }
 

@@ -53,7 +53,19 @@ func (v View) MakePlan(header *protocol.ResultHeader, checkCount int) (plan prot
 	}
 	slices.SortStableFunc(slow, func(a, b int) int { return cmp.Compare(v[b].GetDelayMs(), v[a].GetDelayMs()) })
 	plan.Skipped = plan.Skipped.Union(bitmap.New(slow[:min(len(slow), max(maxSlowCount, 0))]...))
+	if plan.SpareCount < MaxSpareCount {
+		plan.DelayMs = max(plan.DelayMs, uint16(v.findLongestDelayMs(plan.Skipped.Union(header.Demoted))/2))
+	}
 	return plan
+}
+
+func (v View) findLongestDelayMs(excluded bitmap.Bitmap) (delayMs int) {
+	for verifier, report := range v {
+		if !excluded.Has(verifier) {
+			delayMs = max(delayMs, report.GetDelayMs())
+		}
+	}
+	return delayMs
 }
 
 // isSlow reports whether the verifier with report is skipped. Multiples of the golden ratio spread the
