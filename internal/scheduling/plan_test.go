@@ -78,3 +78,13 @@ func TestMinorityOfExecutorsCannotChangeTheMergedPlan(t *testing.T) {
 		t.Fatalf("merged=%+v, expected %+v", merged, *honest)
 	}
 }
+
+func TestDelayCoversAKnownBacklogOnlyNearCapacity(t *testing.T) {
+	backlogged := &protocol.VerifierReport{ChunkMs: 50, QueueMs: 950, BusyPercent: 100}
+	for busyPercent, expectedMs := range map[uint8]uint16{30: 25, 80: 500} {
+		view := makeView(protocol.VerifierReport{ChunkMs: 25, BusyPercent: busyPercent}, 150, backlogged)
+		if plan := view.MakePlan(&protocol.ResultHeader{}, 442); plan.DelayMs != expectedMs {
+			t.Errorf("BusyPercent=%d: DelayMs=%d, expected %d", busyPercent, plan.DelayMs, expectedMs)
+		}
+	}
+}

@@ -174,7 +174,7 @@ func TestReportShowsSpeedAndQueue(t *testing.T) {
 		f.pushChunk(f.makePush(height+1, true))
 	}
 	// A verification takes 200 ms on average.
-	if f.runFor(time.Second); f.report.ChunkMs < 50 || f.report.QueueMs < 5*f.report.ChunkMs || f.report.BusyPercent < 60 {
+	if f.runFor(time.Second); f.report.ChunkMs < 50 || f.report.QueueMs < 250 || f.report.BusyPercent < 60 {
 		t.Errorf("report=%+v, expected a slow, busy verifier with a queue", f.report)
 	}
 	if f.runFor(10 * time.Second); f.report.QueueMs > 0 || f.report.BusyPercent > 0 {

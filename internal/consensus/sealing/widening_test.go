@@ -93,7 +93,7 @@ func TestTimeOfReplacementFollowsTheEvidence(t *testing.T) {
 	for name, c := range map[string]struct {
 		blockIntervalMs           uint64
 		chunkCount, silentPercent int
-		minDelayMs, maxDelayMs    time.Duration
+		minDelayMs, maxDelayMs    int
 	}{
 		"a few stragglers":           {100, 1, 15, 300, 450},
 		"too many to replace early":  {100, 8, 33, 900, 1300},
@@ -109,10 +109,10 @@ func TestTimeOfReplacementFollowsTheEvidence(t *testing.T) {
 				planned := scheduling.ListPlanned(assignment, chunkIndex, &scriptedPlan)
 				n.verifiers.setBehavior(silentVerifier, planned[:len(planned)*c.silentPercent/100]...)
 			}
-			if n.world.RunFor(c.minDelayMs * time.Millisecond); n.sumCounter("widened_chunks") > 0 {
+			if n.world.RunFor(time.Duration(c.minDelayMs) * time.Millisecond); n.sumCounter("widened_chunks") > 0 {
 				t.Errorf("a chunk was widened within %d ms", c.minDelayMs)
 			}
-			if n.world.RunFor((c.maxDelayMs - c.minDelayMs) * time.Millisecond); n.sumCounter("widened_chunks") == 0 {
+			if n.world.RunFor(time.Duration(c.maxDelayMs-c.minDelayMs) * time.Millisecond); n.sumCounter("widened_chunks") == 0 {
 				t.Errorf("no chunk was widened within %d ms", c.maxDelayMs)
 			}
 			n.waitUntilSealed()
