@@ -14,7 +14,7 @@ const (
 	minReportInterval, maxReportInterval = 200 * time.Millisecond, time.Second
 	// ReportsPerInterval bounds the reports of a verifier whose delay keeps changing.
 	ReportsPerInterval = 4
-	retainedReports    = ReportsPerInterval + 2
+	retainedReports    = 3 * ReportsPerInterval
 	// A verifier is skipped after silentIntervals without a report, and demoted after twice as long.
 	silentIntervals = 2.5
 	// startupIntervals is the time in which every running verifier connects to a new executor and reports.
@@ -53,6 +53,9 @@ func NewReportTable(env node.Env, committee *protocol.Committee) *ReportTable {
 
 func (t *ReportTable) handleReport(sender peer.ID, report *protocol.VerifierReport) {
 	history := t.histories[sender.Index]
+	if len(history) > 0 && t.env.Now().Sub(history[len(history)-1].receivedAt) > t.silenceLimit {
+		history = nil // Executors then agree on the first block after the verifier's return.
+	}
 	history = slices.Delete(history, 0, max(len(history)+1-retainedReports, 0))
 	t.histories[sender.Index] = append(history, receivedReport{report, t.env.Now()})
 }
@@ -101,14 +104,14 @@ func (t *ReportTable) GetView(timeMs uint64) View {
 		if silent.Has(verifier) {
 			continue
 		}
-		// A wrong clock or a flood of reports must not hide a verifier that is not silent.
-		if len(history) == retainedReports {
-			view[verifier] = history[0].VerifierReport
-		}
 		for _, report := range history {
-			if report.TimeMs <= timeMs || now.Sub(report.receivedAt) >= t.interval {
+			if report.TimeMs <= timeMs {
 				view[verifier] = report.VerifierReport
 			}
+		}
+		// A wrong clock or a flood of reports must not hide a verifier that is not silent.
+		if view[verifier] == nil && (len(history) == retainedReports || now.Sub(history[0].receivedAt) >= t.interval) {
+			view[verifier] = history[len(history)-1].VerifierReport
 		}
 	}
 	return view

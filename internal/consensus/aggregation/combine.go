@@ -51,11 +51,9 @@ func (a *aggregation) combineApprovals() {
 
 // selectBatch returns the chunks to verify now, or nil.
 func (a *aggregation) selectBatch() (batch []chunkShares) {
-	openCount := 0
+	openCount := a.countOpenChunks()
 	for chunkIndex := range a.chunks {
-		if !a.chunks[chunkIndex].hasPassed {
-			openCount++
-		} else if !a.verified.HasApproval(chunkIndex) {
+		if a.chunks[chunkIndex].hasPassed && !a.verified.HasApproval(chunkIndex) {
 			batch = append(batch, chunkShares{chunkIndex: chunkIndex})
 		}
 	}

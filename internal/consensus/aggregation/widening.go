@@ -54,13 +54,23 @@ func (a *aggregation) replaceStragglers(w *wave) {
 	if w != a.wave || w.isOverdue || !a.isActive() {
 		return
 	}
-	if w.isPrompt && !w.isReminded {
+	// In a backlog, most missing verifiers have their chunks, so reminders wait until few remain.
+	if !w.isReminded && (w.isPrompt || a.countOpenChunks() <= (len(a.chunks)+2)/3) {
 		w.isReminded = true
 		a.repeatRequests(w == a.firstWave)
 	}
 	a.widenChunks(maxStragglerRequests)
 	// Further answers can make the replacement cheap.
 	a.env.After(a.interval/scheduling.ReportsPerInterval, func() { a.replaceStragglers(w) })
+}
+
+func (a *aggregation) countOpenChunks() (count int) {
+	for index := range a.chunks {
+		if !a.chunks[index].hasPassed {
+			count++
+		}
+	}
+	return count
 }
 
 func (a *aggregation) replaceOverdue() {
@@ -78,6 +88,7 @@ func (a *Aggregator) listSkipped() bitmap.Bitmap {
 // widenChunks starts a wave that replaces the missing verifiers of the chunks that have not passed,
 // unless it would exceed maxWaveSize.
 func (a *aggregation) widenChunks(maxWaveSize int) {
+	a.loadPlan()
 	skipped := a.listSkipped()
 	answerRate := a.estimateAnswerRate(skipped)
 	replacements, waveSize := make([]bitmap.Bitmap, len(a.chunks)), 0
