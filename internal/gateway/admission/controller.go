@@ -72,8 +72,9 @@ func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog
 	if c.queueTime >= idleQueueTime {
 		c.queuedAt = now
 	}
-	c.updateRates(elapsed, c.isSaturated() || c.isOverloaded || deferredCount > 0, inFlight.count)
-	c.updateLatency(elapsed, age)
+	hasBackpressure := c.isSaturated() || c.isOverloaded || deferredCount > 0
+	c.updateRates(elapsed, hasBackpressure, inFlight.count)
+	c.updateLatency(elapsed, age, hasBackpressure && c.latency.isSurge(inFlight.count+deferredCount, age))
 	c.updateOverload(now, signal, inFlight.count+deferredCount, age, deferredAge)
 	c.deferralLimit = c.countSealable(c.getTargetWait())
 	switch {
@@ -97,8 +98,8 @@ func (c *controller) updateRates(elapsed time.Duration, hasBackpressure bool, in
 	c.peakSealRate = max(c.peakSealRate, c.sealRate.getRate())
 }
 
-func (c *controller) updateLatency(elapsed, age time.Duration) {
-	if queueAge := age - (c.getMinAllowedWait() - allowedQueueTime); c.isOverloaded {
+func (c *controller) updateLatency(elapsed, age time.Duration, isQueuedSurge bool) {
+	if queueAge := age - (c.getMinAllowedWait() - allowedQueueTime); c.isOverloaded || isQueuedSurge && !c.latency.isStalled() {
 		isUnderused := c.updatedAt.Sub(c.queuedAt).Abs() >= rateMemory && c.sealRate.getRate() <= underusedShare*c.peakSealRate
 		c.latency.endOverloadedInterval(elapsed, queueAge, isUnderused)
 	} else {

@@ -9,6 +9,8 @@ const (
 	minStallTime = 800 * time.Millisecond
 	// Waits keep growing for up to recoveryTime after a stall, while its backlog passes through the stages.
 	recoveryTime = 2 * time.Second
+	// A load above surgeFactor times the sustained rate is a surge.
+	surgeFactor = 2
 	// latencyDecay is in seconds per second.
 	latencyDecay = 0.2
 	maxLatency   = maxAllowedWait - allowedQueueTime
@@ -40,8 +42,8 @@ func (m *latencyMeter) endInterval(elapsed, queueAge time.Duration) {
 	}
 }
 
-// endOverloadedInterval is endInterval while admission determines the seal rate, so that a deficit means
-// nothing. isUnderused is set if the pipeline has no queue and seals far less than it did.
+// endOverloadedInterval is endInterval while the load or admission causes the gaps between seals,
+// so that a deficit means nothing. isUnderused is set if the pipeline has no queue and seals far less than it did.
 func (m *latencyMeter) endOverloadedInterval(elapsed, queueAge time.Duration, isUnderused bool) {
 	m.sustainedRate.endInterval(elapsed, sustainedMemory, true)
 	if m.deficit, m.remainingStallTime, m.stallWait = 0, 0, m.decayStallWait(elapsed); isUnderused {
@@ -51,6 +53,11 @@ func (m *latencyMeter) endOverloadedInterval(elapsed, queueAge time.Duration, is
 
 func (m *latencyMeter) decayStallWait(elapsed time.Duration) time.Duration {
 	return max(min(m.stallWait, maxLatency)-time.Duration(latencyDecay*float64(elapsed)), 0)
+}
+
+// isSurge reports whether waitingCount transactions within age are a surge, whose first blocks take long to seal.
+func (m *latencyMeter) isSurge(waitingCount int, age time.Duration) bool {
+	return float64(waitingCount) > surgeFactor*m.sustainedRate.getRate()*age.Seconds()
 }
 
 func (m *latencyMeter) isStalled() bool { return m.remainingStallTime > 0 }

@@ -150,6 +150,18 @@ func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 	}
 }
 
+// The first blocks of a steep overload are large, and nothing seals until the slowest verifier has finished them.
+func TestSealGapAtOnsetOfOverloadIsNoStall(t *testing.T) {
+	m := newModel(2, 1400)
+	m.runLoad(5*time.Second, 100)
+	m.alterReport = func(time.Duration) time.Duration { return saturatedQueueTime }
+	m.runStall(300*time.Millisecond, 7000)
+	m.alterReport = func(time.Duration) time.Duration { return saturatedQueueTime / 2 }
+	if m.runStall(1300*time.Millisecond, 7000) == 0 {
+		t.Error("no refusal within 1.6 s at 5 times the capacity")
+	}
+}
+
 func TestOverloadWithRareSealsKeepsThroughput(t *testing.T) {
 	const capacity = 11_000
 	for _, blockInterval := range []time.Duration{400 * time.Millisecond, time.Second} {
