@@ -82,4 +82,11 @@
 // in a view through C+1 once m others have. Any quorum includes m-f of those m nodes. If one of these is
 // honest, C still bounds the certificates, and a view that they nullify has no finalization. Such a node
 // never takes the network to be new.
+//
+// # Components
+//
+// Engine holds the rules and calls the components, which never reference it. viewTable holds the open
+// views, blockStore the unfinalized blocks, and peerTable the latest votes of the others. rejoiner
+// determines the forgotten votes, localVoter is the only source of new ones, fetcher obtains missing
+// certificates and blocks, and leaderReputation and pacemaker decide when a view is nullified.
 package simplex
