@@ -18,7 +18,7 @@ client and the transport, which the simulator does not run, and little about the
 It keeps 29 methods: the rules for proposing, counting votes and changing views. Seven components own the rest of the
 state, and reach the engine through four named callbacks. Two enums replace a nil pointer and three flags.
 The split **added** 163 lines, because each component declares its dependencies. What it gains is that the fetcher cannot
-cast a vote, and the rejoiner cannot touch a block. Components that return their writes and sends as values would remove
+reach the voter, nor the rejoiner a block. Components that return their writes and sends as values would remove
 the callbacks too, but would reorder events and so lose the check above (only reasoned).
 
 ## The primary
@@ -44,15 +44,15 @@ CPU time on one core of a shared machine, three runs each (measured).
 
 The guess that no library could match the handwritten parser was wrong. `BenchmarkCheck`, run alternately with
 `GOMAXPROCS=4`, checks 412,000, 463,000 and 423,000 lines/s before, and 459,000, 457,000 and 483,000 after, which is within
-the noise. It allocates 10% more bytes, in three more objects per line. 126 lines are gone, and the fuzz test still
-compares each accepted line with `encoding/json`.
+the noise. It allocates 10% more bytes, in three more objects per line. 126 lines are gone, and the fuzz test now
+compares both records and rejections with `encoding/json`.
 
 | Cache that retains 262,144 keys | ns per miss | Allocations per miss | Live heap |
 |---|---|---|---|
 | **`cache.Generational`** | 310, 302, 268 | 0 | 13 MB |
 | `hashicorp/golang-lru` | 674, 530, 533 | 1 | 29 MB |
 
-Each executor has such a miss on its loop for every transaction, so the cache stays. `cache.FIFO` stays because it is
+Each executor has such a miss for every transaction, so the cache stays. `cache.FIFO` stays because it is
 bounded by cost, which `golang-lru` is not. Ristretto and Otter are, but they evict on other goroutines, which a seed
 could not replay (only reasoned).
 

@@ -180,14 +180,17 @@ func FuzzParseMatchesStandardDecoder(f *testing.F) {
 	for line := range strings.Lines(validExport + validHistory) {
 		f.Add(strings.TrimSpace(line))
 	}
+	for _, value := range []string{"18446744073709551615", "28446744073709551616", "01", "-1", "1.0", "1e2", "null", `"1"`, "1}", "1,", "1}\x00"} {
+		for _, name := range []string{"amount", "AMOUNT", "max_price", "at_ms", "id", "value", "unknown"} {
+			f.Add(fmt.Sprintf("{%q:%s}", name, value))
+		}
+	}
 	f.Fuzz(func(t *testing.T, line string) {
 		var actual, expected Record
-		if actual.parse([]byte(line)) != nil {
-			return
-		}
+		err, expectedErr := actual.parse([]byte(line)), json.Unmarshal([]byte(line), &expected)
 		expected.idDigest, expected.outcomeDigest = actual.idDigest, actual.outcomeDigest
-		if err := json.Unmarshal([]byte(line), &expected); err != nil || !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("record=%+v, expected %+v (error=%v)", actual, expected, err)
+		if (err == nil) != (expectedErr == nil) || err == nil && !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("line %q: record=%+v and error=%v, expected %+v and %v", line, actual, err, expected, expectedErr)
 		}
 	})
 }
