@@ -63,8 +63,8 @@ Tests use `testify/require`.
 Package `backoff` replaces eleven expressions. The two in `simplex` grow by a factor of 1.5 and stay. A backoff library
 brings its own random source and timers, and the remainder is five lines (only reasoned).
 
-`node.BanList` replaces five tables, with two durations. The follower's ban is now exactly 30 s, and not 30 status ticks
-from the last invalid message. The sealer, the drawer and the queue of early blocks still have their own tables. The
+`node.BanList` replaces six tables, with two durations for invalid data. The follower's ban is now exactly 30 s, and not 30 status ticks
+from the last invalid message. The sealer and the drawer still have their own tables. The
 replica's two exclusion times also cover timeouts and refusals, and belong to its choice of a source.
 
 ## The fetchers of seal records

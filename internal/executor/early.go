@@ -35,15 +35,14 @@ type earlyQueue struct {
 	blocks map[uint64]*earlyBlock
 	// executing is the block that the engine is executing, if it started before its finalization.
 	executing *earlyBlock
-	// penaltyEnds is indexed by consensus node.
-	penaltyEnds []time.Time
+	bans      node.BanList
 }
 
 func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock) {
 	block, nextHeight := &message.Block, e.blocks.nextHeight
 	height := block.Header.Height
 	if height < nextHeight || height-nextHeight >= maxEarlyHeights || e.early.blocks[height] != nil ||
-		!e.primary.Follower().IsSource(sender) || e.env.Now().Before(e.early.penaltyEnds[sender.Index]) {
+		!e.primary.Follower().IsSource(sender) || e.early.bans.IsBanned(e.env, sender) {
 		return
 	}
 	if err := block.CheckPayloadHash(); err != nil {
@@ -64,7 +63,7 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 // penalizeSource also drops the waiting blocks of sender, which would keep out those of other sources.
 func (e *Executor) penalizeSource(sender peer.ID) {
 	maps.DeleteFunc(e.early.blocks, func(_ uint64, early *earlyBlock) bool { return early.sender == sender && early.releaseRuns == nil })
-	e.early.penaltyEnds[sender.Index] = e.env.Now().Add(abandonmentPenalty)
+	e.early.bans.BanWithoutBlame(e.env, sender, abandonmentPenalty)
 }
 
 // executeEarly executes the unfinalized block on top of parent, if there is one and all its batches

@@ -2,7 +2,6 @@ package executor
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/remint/remint/internal/availability"
 	"github.com/remint/remint/internal/bitmap"
@@ -101,7 +100,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	e.supplier = newSupplier(env, &config, e.primary)
 	e.drawer = newDrawer(env, config.Committee, e.primary, &e.results, e.handleDraw)
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
-	e.early = earlyQueue{blocks: map[uint64]*earlyBlock{}, penaltyEnds: make([]time.Time, len(config.Committee.Consensus))}
+	e.early = earlyQueue{blocks: map[uint64]*earlyBlock{}}
 	node.Handle(env, e.handleVotedBlock, peer.Consensus)
 	node.Handle(env, func(sender peer.ID, _ *protocol.SealedHeightRequest) {
 		env.Send(&protocol.SealedHeightReply{Height: e.primary.GetSealedHeight()}, sender)
