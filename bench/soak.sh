@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the market workload with reads at 3,000 tx/s on a new `small` network with an external archive, from a new
 # client every minute, and audits it. The state is three times the cache from the start, and nodes retain about
-# 8 minutes of blocks. OUTPUT_DIRECTORY receives samples.tsv, with each node's memory and store sizes every minute,
+# 17 minutes of blocks. OUTPUT_DIRECTORY receives samples.tsv, with each node's memory and store sizes every minute,
 # the raw metrics, load.jsonl, events.log, warnings.log and audit.txt. The network's data is deleted at the end.
 #
 # Usage: soak.sh REMINT_BINARY OUTPUT_DIRECTORY [MINUTES [BASE_PORT]]
@@ -34,7 +34,8 @@ configure_storage() {
 
 start_network() {
   : >devnet.log
-  "$remint" devnet --dir net --profile small --work 20 --entries 3000000 --base-port "$base_port" --pprof >>devnet.log 2>&1 &
+  "$remint" devnet --dir net --profile small --work 20 --entries 3000000 --block-interval-ms 100 \
+    --base-port "$base_port" --pprof >>devnet.log 2>&1 &
   wait_until grep -q ^ready devnet.log
 }
 
@@ -157,6 +158,7 @@ stop_network() {
 }
 
 remint=$(realpath "$1") minute_count=${3:-60} base_port=${4:-30000}
+export GOMAXPROCS=${GOMAXPROCS:-4} # The nodes share one machine.
 duration_seconds=$((60 * minute_count))
 mkdir "$2" && cd "$2" && mkdir pids metrics
 trap stop_network EXIT
