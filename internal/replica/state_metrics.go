@@ -18,6 +18,7 @@ func registerStateMetrics(env node.Env, database *state.Database) {
 	}
 	addGauge("remint_state_entries", "Entries of the state, on disk or in memory.", func() int64 { return get().EntryCount })
 	addGauge("remint_state_cache_bytes", "Memory of the cached state pages.", func() int64 { return get().CachedBytes })
+	addGauge("remint_state_allocated_bytes", "Memory of the cached state pages and of the free slots among them.", func() int64 { return get().AllocatedBytes })
 	addGauge("remint_state_cache_limit_bytes", "Memory above which state pages are evicted.", func() int64 { return get().CacheLimitBytes })
 	addCounter("remint_state_prefetched_keys_total", "Keys whose pages were requested ahead of their use.", func() int64 { return get().PrefetchedKeys })
 	addCounter("remint_state_missed_keys_total", "Prefetched keys that needed a read.", func() int64 { return get().MissedKeys })

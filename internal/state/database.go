@@ -61,6 +61,8 @@ type counters struct {
 // Statistics holds the gauges of a Database and its totals since Open.
 type Statistics struct {
 	EntryCount int64
+	// AllocatedBytes is CachedBytes plus the free slots, which are kept for reuse.
+	AllocatedBytes int64
 	// CachedBytes is the memory of the nodes, and CacheLimitBytes is Options.CacheBytes.
 	CachedBytes, CacheLimitBytes int64
 	// MissedKeys counts those of PrefetchedKeys that needed a read.
@@ -170,7 +172,7 @@ func (d *Database) GetStatistics() Statistics {
 	c := &d.counters
 	return Statistics{
 		EntryCount: d.nodes.leafCount.Load(), CachedBytes: d.nodes.countLiveBytes(), CacheLimitBytes: d.options.CacheBytes,
-		PrefetchedKeys: c.prefetchedKeys.Load(), MissedKeys: c.missedKeys.Load(),
+		AllocatedBytes: d.nodes.countAllocatedBytes(), PrefetchedKeys: c.prefetchedKeys.Load(), MissedKeys: c.missedKeys.Load(),
 		PageReads: c.pageReads.Load(), BlockingReads: c.blockingReads.Load(), ReadBytes: c.readBytes.Load(),
 		MissedBytes: c.missedBytes.Load(), EvictedPages: c.evictedPages.Load(), WrittenBytes: c.writtenBytes.Load(),
 	}

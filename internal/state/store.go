@@ -108,9 +108,14 @@ func newCacheStore(database *Database, cacheBytes int64) *store {
 	return s
 }
 
-// countLiveBytes returns the memory of the nodes that are allocated.
+// countLiveBytes returns the memory of the nodes that are in use.
 func (s *store) countLiveBytes() int64 {
 	return s.branchSlots.countLiveSlots()*branchBytes + s.recordSlots.countLiveSlots()*recordSlotBytes
+}
+
+// countAllocatedBytes returns the memory of the nodes and of the free slots.
+func (s *store) countAllocatedBytes() int64 {
+	return s.branchSlots.usedCount.Load()*branchBytes + s.recordSlots.usedCount.Load()*recordSlotBytes
 }
 
 // reserveNodes must precede the allocation of up to branchCount branches and recordSlotCount slots.
