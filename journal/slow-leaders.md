@@ -39,3 +39,9 @@ By itself, p50 / p99 with 21 faulty leaders of 64:
 
 I first suspected ordering for the stalls of several seconds in the model's outage. With the verifiers below capacity the longest seal
 gap was 510 ms, so those stalls came from overloaded verification.
+
+## An accepted proposal
+
+On 900 nodes without faults, executors abandoned two blocks in 25 s although no view timed out. The likely cause (reasoned from the
+counters) is that one site waited for a late certificate, missed two votes, and had its leaders skipped after they had proposed. A node
+therefore no longer skips a view whose proposal it has accepted. Any received proposal would not do, because a penalized leader could send one early.

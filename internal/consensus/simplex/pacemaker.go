@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -81,8 +82,11 @@ func (e *Engine) enterView() {
 func (e *Engine) skipLeaders() {
 	skipped := e.reputation.listSkippedLeaders()
 	for ahead := e.views.current; ahead <= e.views.current+nullifyLookahead; ahead++ {
+		// An accepted proposal is in time, and nullifying its view would discard its early execution.
+		isSkipped := skipped.Has(e.schedule.GetLeader(ahead)) &&
+			!slices.ContainsFunc(e.views.getRound(ahead).proposals, func(p *pendingProposal) bool { return p.accepted })
 		// If more than f nodes cannot vote Notarize, their Nullify votes end the view without a timeout.
-		if skipped.Has(e.schedule.GetLeader(ahead)) || e.rejoin.record.mayHaveForgotten(Notarize, ahead) {
+		if isSkipped || e.rejoin.record.mayHaveForgotten(Notarize, ahead) {
 			e.voter.castVote(Ballot{Kind: Nullify, View: ahead})
 		}
 		e.nullifyIfFailing(ahead)
