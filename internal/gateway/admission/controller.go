@@ -20,6 +20,9 @@ const (
 	// has been below idleQueueTime for rateMemory. The median verifier reports more while slower ones limit sealing.
 	underusedShare = 0.75
 	idleQueueTime  = 50 * time.Millisecond
+	// A pipeline without a queue is unloaded while its backlog arrived at no more than maxUnloadedRatio times the
+	// seal rate, which lags. Above that, a stage that reports no queue is the bottleneck.
+	maxUnloadedRatio = 1.75
 	// peakMemory is the time constant with which the peak seal rate decays.
 	peakMemory = 10 * time.Second
 	// The limit includes baseTime of the whole network's seals and a part of one batch, so that it can grow
@@ -74,7 +77,7 @@ func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog
 	}
 	hasBackpressure := c.isSaturated() || c.isOverloaded || deferredCount > 0
 	c.updateRates(elapsed, hasBackpressure, inFlight.count)
-	c.updateLatency(elapsed, age, hasBackpressure && c.latency.isSurge(inFlight.count+deferredCount, age))
+	c.updateLatency(elapsed, age, inFlight.count+deferredCount, hasBackpressure)
 	c.updateOverload(now, signal, inFlight.count+deferredCount, age, deferredAge)
 	c.deferralLimit = c.countSealable(c.getTargetWait())
 	switch {
@@ -98,12 +101,13 @@ func (c *controller) updateRates(elapsed time.Duration, hasBackpressure bool, in
 	c.peakSealRate = max(c.peakSealRate, c.sealRate.getRate())
 }
 
-func (c *controller) updateLatency(elapsed, age time.Duration, isQueuedSurge bool) {
-	if queueAge := age - (c.getMinAllowedWait() - allowedQueueTime); c.isOverloaded || isQueuedSurge && !c.latency.isStalled() {
-		isUnderused := c.updatedAt.Sub(c.queuedAt).Abs() >= rateMemory && c.sealRate.getRate() <= underusedShare*c.peakSealRate
-		c.latency.endOverloadedInterval(elapsed, queueAge, isUnderused)
+func (c *controller) updateLatency(elapsed, age time.Duration, waitingCount int, hasBackpressure bool) {
+	queueAge, sealRate := age-(c.getMinAllowedWait()-allowedQueueTime), c.sealRate.getRate()
+	isIdle := c.updatedAt.Sub(c.queuedAt).Abs() >= rateMemory
+	if c.isOverloaded || hasBackpressure && c.latency.isSurge(waitingCount, age) && !c.latency.isStalled() {
+		c.latency.endOverloadedInterval(elapsed, queueAge, isIdle && sealRate <= underusedShare*c.peakSealRate)
 	} else {
-		c.latency.endInterval(elapsed, queueAge)
+		c.latency.endInterval(elapsed, queueAge, isIdle && float64(waitingCount) <= maxUnloadedRatio*sealRate*age.Seconds())
 	}
 }
 

@@ -5,6 +5,8 @@ import "time"
 const (
 	// sustainedMemory is the time constant of the seal rate against which a deficit counts.
 	sustainedMemory = 10 * time.Second
+	// Soon after a step, that rate is still low, and sustainedShare of the peak rate replaces it.
+	sustainedShare = 0.9
 	// A deficit of minStallTime is a stall. Gaps between the seals of a saturated network are shorter.
 	minStallTime = 800 * time.Millisecond
 	// Waits keep growing for up to recoveryTime after a stall, while its backlog passes through the stages.
@@ -20,7 +22,9 @@ const (
 // network's seal rate, and a fault does, whether or not it also fills queues. The network's rate, unlike
 // the gateway's, is unchanged when clients fail over.
 type latencyMeter struct {
-	sustainedRate rateMeter
+	sustainedRate, recentRate rateMeter
+	// peakRate is the decaying maximum of recentRate.
+	peakRate float64
 	// deficit is the time by which sealing is behind sustainedRate.
 	deficit time.Duration
 	// remainingStallTime is positive until recoveryTime after a stall.
@@ -29,15 +33,23 @@ type latencyMeter struct {
 	stallWait time.Duration
 }
 
-// endInterval takes queueAge, the part of the backlog's age above the normal latency.
-func (m *latencyMeter) endInterval(elapsed, queueAge time.Duration) {
-	sealedSeconds := float64(m.sustainedRate.pendingCount) / max(m.sustainedRate.getRate(), 1)
-	m.deficit = max(min(m.deficit+elapsed-time.Duration(sealedSeconds*float64(time.Second)), queueAge), 0)
+func (m *latencyMeter) updateRates(elapsed time.Duration) {
+	m.recentRate.pendingCount = m.sustainedRate.pendingCount
+	m.recentRate.endInterval(elapsed, rateMemory, true)
 	m.sustainedRate.endInterval(elapsed, sustainedMemory, true)
+	m.peakRate = max(m.peakRate*computeDecay(elapsed, sustainedMemory), m.recentRate.getRate())
+}
+
+// endInterval takes queueAge, the part of the backlog's age above the normal latency. All of it
+// is latency if isUnloaded is set.
+func (m *latencyMeter) endInterval(elapsed, queueAge time.Duration, isUnloaded bool) {
+	sealedSeconds := float64(m.sustainedRate.pendingCount) / max(m.sustainedRate.getRate(), sustainedShare*m.peakRate, 1)
+	m.deficit = max(min(m.deficit+elapsed-time.Duration(sealedSeconds*float64(time.Second)), queueAge), 0)
+	m.updateRates(elapsed)
 	if m.remainingStallTime = max(m.remainingStallTime-elapsed, 0); m.deficit >= minStallTime {
 		m.remainingStallTime = recoveryTime
 	}
-	if m.stallWait = max(m.decayStallWait(elapsed), min(m.stallWait, queueAge)); m.isStalled() {
+	if m.stallWait = max(m.decayStallWait(elapsed), min(m.stallWait, queueAge)); isUnloaded || m.isStalled() {
 		m.stallWait = max(m.stallWait, queueAge)
 	}
 }
@@ -45,7 +57,7 @@ func (m *latencyMeter) endInterval(elapsed, queueAge time.Duration) {
 // endOverloadedInterval is endInterval while the load or admission causes the gaps between seals,
 // so that a deficit means nothing. isUnderused is set if the pipeline has no queue and seals far less than it did.
 func (m *latencyMeter) endOverloadedInterval(elapsed, queueAge time.Duration, isUnderused bool) {
-	m.sustainedRate.endInterval(elapsed, sustainedMemory, true)
+	m.updateRates(elapsed)
 	if m.deficit, m.remainingStallTime, m.stallWait = 0, 0, m.decayStallWait(elapsed); isUnderused {
 		m.stallWait = max(m.stallWait, queueAge)
 	}

@@ -105,6 +105,27 @@ func TestBacklogOfOutageDrainsWithoutRefusal(t *testing.T) {
 	}
 }
 
+func TestPartialStallSoonAfterStepIsAbsorbed(t *testing.T) {
+	m := newModel(4, 30_000)
+	m.runLoad(10*time.Second, 3000)
+	m.runLoad(3*time.Second, 25_000)
+	m.capacity = 6000
+	m.alterReport = func(time.Duration) time.Duration { return saturatedQueueTime }
+	refusedCount := m.runLoad(2*time.Second, 25_000).refusedCount
+	m.capacity, m.alterReport = 27_000, nil
+	requireNoRefusal(t, refusedCount+m.runLoad(20*time.Second, 25_000).refusedCount)
+}
+
+func TestLatencyBeforeStepRaisesAllowedWait(t *testing.T) {
+	m := newModel(4, 15_000)
+	m.delay = 1100 * time.Millisecond
+	m.runLoad(10*time.Second, 3000)
+	m.alterReport = func(queueTime time.Duration) time.Duration { return min(queueTime, saturatedQueueTime/2) }
+	refusedCount := m.runLoad(1500*time.Millisecond, 25_000).refusedCount
+	m.capacity = 30_000
+	requireNoRefusal(t, refusedCount+m.runLoad(10*time.Second, 25_000).refusedCount)
+}
+
 func TestLastingLossOfCapacityIsOverload(t *testing.T) {
 	m := newModel(3, 12_000)
 	m.runLoad(20*time.Second, 10_000)
