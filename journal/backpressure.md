@@ -1,5 +1,7 @@
 # Admission by backpressure
 
+The detection of stalls and the release of slots were replaced later: see [overload-or-stall.md](overload-or-stall.md).
+
 ## Problem
 
 The limiter inferred overload from waits that grew for 1.2 s above 2 s, and the router inferred congestion from late requests
