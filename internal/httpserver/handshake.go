@@ -64,10 +64,11 @@ func (l *handshakeListener) runHandshake(accepted net.Conn) {
 	ctx, cancel := context.WithTimeout(l.ctx, headerTimeout)
 	defer cancel()
 	turn := &computeTurn{ctx: ctx, semaphores: l.slots.listSemaphores(peer.ParseAddress(accepted.RemoteAddr().String()))}
-	scheduled := &scheduledConnection{accepted, turn}
+	scheduled := &scheduledConnection{Conn: accepted, turn: turn, coalescer: coalescingWriter{socket: accepted}}
 	encrypted := tls.Server(scheduled, l.config)
 	_ = encrypted.HandshakeContext(ctx) // The next call returns the same error.
 	turn.releaseSlots()
+	scheduled.isHTTP2 = encrypted.ConnectionState().NegotiatedProtocol == "h2"
 	if scheduled.turn = nil; !l.deliverResult(acceptResult{connection: encrypted}) {
 		_ = accepted.Close()
 	}
@@ -130,6 +131,9 @@ func (t *computeTurn) releaseSlots() {
 type scheduledConnection struct {
 	net.Conn
 	turn *computeTurn
+	// isHTTP2 is set after the handshake, and sends the writes through coalescer.
+	isHTTP2   bool
+	coalescer coalescingWriter
 }
 
 // Read implements net.Conn.
@@ -149,8 +153,17 @@ func (c *scheduledConnection) Read(buffer []byte) (int, error) {
 
 // Write implements net.Conn.
 func (c *scheduledConnection) Write(data []byte) (int, error) {
+	if c.isHTTP2 {
+		return c.coalescer.Write(data)
+	}
 	if c.turn != nil {
 		c.turn.releaseSlots()
 	}
 	return c.Conn.Write(data)
+}
+
+// Close implements net.Conn.
+func (c *scheduledConnection) Close() error {
+	c.coalescer.flushBeforeClose()
+	return c.Conn.Close()
 }

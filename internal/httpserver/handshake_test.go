@@ -25,7 +25,7 @@ func TestHandshakesTakeTurnsAmongAddresses(t *testing.T) {
 			client, server := net.Pipe()
 			context.AfterFunc(ctx, func() { _ = client.Close() })
 			go func() {
-				scheduled := &scheduledConnection{server, &computeTurn{ctx: ctx, semaphores: slots.listSemaphores(address)}}
+				scheduled := &scheduledConnection{Conn: server, turn: &computeTurn{ctx: ctx, semaphores: slots.listSemaphores(address)}}
 				for _, err := scheduled.Read(make([]byte, 1)); err == nil; _, err = scheduled.Read(make([]byte, 1)) {
 					computedCount.Add(1)
 					<-finishComputation
