@@ -12,13 +12,17 @@ import (
 	"github.com/remint/remint/internal/peer"
 )
 
-// addressQueueCount is the number of queues into which addresses are hashed.
-const addressQueueCount = 1024
+const (
+	// addressQueueCount is the number of queues into which addresses are hashed.
+	addressQueueCount = 1024
+	// readAheadBytes fits a browser's ClientHello, which package tls reads in two parts.
+	readAheadBytes = 2304
+)
 
 // handshakeListener returns connections whose TLS handshake has ended. net/http reports a failed one.
 //
 // Each handshake has its own goroutine, so that its large stack does not last as long as the connection.
-// Only one per core computes at a time, so that a burst does not fill the run queue ahead of the event loop.
+// Handshakes compute on at most half of the cores, so that a burst leaves the others to the ledger's work.
 type handshakeListener struct {
 	net.Listener
 	ctx     context.Context
@@ -34,7 +38,7 @@ type acceptResult struct {
 
 // startHandshakeListener accepts from inner until ctx ends.
 func startHandshakeListener(ctx context.Context, inner net.Listener, config *tls.Config) *handshakeListener {
-	l := &handshakeListener{Listener: inner, ctx: ctx, config: config, slots: newComputeSlots(runtime.GOMAXPROCS(0)), results: make(chan acceptResult)}
+	l := &handshakeListener{Listener: inner, ctx: ctx, config: config, slots: newComputeSlots((runtime.GOMAXPROCS(0) + 1) / 2), results: make(chan acceptResult)}
 	go l.acceptConnections()
 	return l
 }
@@ -126,29 +130,59 @@ func (t *computeTurn) releaseSlots() {
 	}
 }
 
-// scheduledConnection holds the slots of turn from the end of a Read to the next Read or Write, so never
-// while it waits for the client. turn is nil after the handshake.
+// scheduledConnection holds the slots of turn from the end of a socket read to the next socket read or write,
+// so never while it waits for the client. turn is nil after the handshake.
 type scheduledConnection struct {
 	net.Conn
 	turn *computeTurn
+	// isLastTurn is set in the turn that signs. The rest of the handshake does not queue behind new ones.
+	isLastTurn bool
+	// unread is the part of readAhead that Read has not returned yet.
+	readAhead, unread []byte
 	// isHTTP2 is set after the handshake, and sends the writes through coalescer.
 	isHTTP2   bool
 	coalescer coalescingWriter
 }
 
+type certificateGetter = func(*tls.ClientHelloInfo) (*tls.Certificate, error)
+
+// markLastTurn wraps next, which package tls calls in the turn that signs, to set isLastTurn.
+func markLastTurn(next certificateGetter) certificateGetter {
+	return func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		hello.Conn.(*scheduledConnection).isLastTurn = true
+		return next(hello)
+	}
+}
+
 // Read implements net.Conn.
 func (c *scheduledConnection) Read(buffer []byte) (int, error) {
-	if c.turn == nil {
-		return c.Conn.Read(buffer)
-	}
-	c.turn.releaseSlots()
-	byteCount, err := c.Conn.Read(buffer)
-	if err == nil {
-		if err = c.turn.acquireSlots(); err != nil {
+	if len(c.unread) == 0 {
+		if c.turn == nil {
+			c.readAhead, c.unread = nil, nil
+			return c.Conn.Read(buffer)
+		}
+		if err := c.readHandshakeInput(); err != nil {
 			return 0, err
 		}
 	}
-	return byteCount, err
+	byteCount := copy(buffer, c.unread)
+	c.unread = c.unread[byteCount:]
+	return byteCount, nil
+}
+
+// readHandshakeInput fills unread, and waits for the turn to process it.
+func (c *scheduledConnection) readHandshakeInput() error {
+	if c.turn.releaseSlots(); c.readAhead == nil {
+		c.readAhead = make([]byte, readAheadBytes)
+	}
+	byteCount, err := c.Conn.Read(c.readAhead)
+	if err == nil && !c.isLastTurn {
+		err = c.turn.acquireSlots()
+	}
+	if err == nil {
+		c.unread = c.readAhead[:byteCount]
+	}
+	return err
 }
 
 // Write implements net.Conn.

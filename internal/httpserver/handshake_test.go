@@ -2,11 +2,18 @@ package httpserver
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/netip"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/remint/remint/internal/require"
 )
 
 func TestHandshakesTakeTurnsAmongAddresses(t *testing.T) {
@@ -43,5 +50,36 @@ func TestHandshakesTakeTurnsAmongAddresses(t *testing.T) {
 		if synctest.Wait(); floodCount.Load() != 1 || playerCount.Load() != 1 {
 			t.Errorf("floodCount=%d and playerCount=%d after one turn, expected 1 and 1", floodCount.Load(), playerCount.Load())
 		}
+	})
+}
+
+func TestAHandshakeFinishesWithoutASecondTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		publicKey, privateKey, err := ed25519.GenerateKey(nil)
+		require.NoError(t, err)
+		template := &x509.Certificate{DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(time.Hour)}
+		encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+		require.NoError(t, err)
+		certificate, err := x509.ParseCertificate(encoded)
+		require.NoError(t, err)
+		roots := x509.NewCertPool()
+		roots.AddCert(certificate)
+
+		ctx, cancel := context.WithTimeout(t.Context(), headerTimeout)
+		defer cancel()
+		client, server := net.Pipe()
+		defer server.Close()
+		go func() {
+			_ = tls.Client(client, &tls.Config{RootCAs: roots, ServerName: "localhost"}).HandshakeContext(ctx)
+		}()
+		semaphores := newComputeSlots(1).listSemaphores(netip.Addr{})
+		config := &tls.Config{GetCertificate: markLastTurn(func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			// Another handshake queues for the only slot, and never releases it.
+			go func() { _ = (&computeTurn{ctx: ctx, semaphores: semaphores}).acquireSlots() }()
+			synctest.Wait()
+			return &tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}, nil
+		})}
+		scheduled := &scheduledConnection{Conn: server, turn: &computeTurn{ctx: ctx, semaphores: semaphores}, coalescer: coalescingWriter{socket: server}}
+		require.NoError(t, tls.Server(scheduled, config).HandshakeContext(ctx))
 	})
 }

@@ -77,7 +77,7 @@ func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
 			return err
 		}
 		go source.watchFiles(ctx)
-		server.TLSConfig = &tls.Config{GetCertificate: source.getCertificate, NextProtos: []string{"h2", "http/1.1"}}
+		server.TLSConfig = &tls.Config{GetCertificate: markLastTurn(source.getCertificate), NextProtos: []string{"h2", "http/1.1"}}
 		listener = startHandshakeListener(ctx, listener, server.TLSConfig)
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
