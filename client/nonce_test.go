@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledgertest"
-	"github.com/remint/remint/internal/require"
 )
 
 func TestEvictedNonceIsNeitherReplayedNorReportedAsExpired(t *testing.T) {

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledgertest/scenario"
-	"github.com/remint/remint/internal/require"
 )
 
 // runCall makes the named call, and reports whether its answer reflects the marker transaction.

@@ -10,9 +10,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledgertest"
-	"github.com/remint/remint/internal/require"
 )
 
 // tunnelTarget is the address of the latest CONNECT request to the proxy in HTTPS_PROXY.

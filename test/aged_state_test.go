@@ -8,6 +8,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/nodedir"
 )
@@ -20,14 +22,14 @@ func TestAgedLedgerSurvivesCrashesWithSmallCache(t *testing.T) {
 	n.killNodes(replicas...)
 	for _, name := range replicas {
 		directory, err := nodedir.Load(n.getPath("nodes", name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		directory.Config.StateCacheMebibytes = cacheMebibytes
-		requireNoError(t, directory.Write())
+		require.NoError(t, directory.Write())
 	}
 	n.startNodes(replicas...)
 	n.waitUntilReady(replicas...)
 	aging, err := market.PlanAging(accountCount, entryCount)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.startTrace(func(ctx context.Context, trace io.Writer) {
 		writeTimedTrace(ctx, trace, 300, func(index int) []traceLine {
 			drop, serial, owner := aging.GetItem(uint64(index) * 7919 % aging.ItemCount)
@@ -39,7 +41,7 @@ func TestAgedLedgerSurvivesCrashesWithSmallCache(t *testing.T) {
 	})
 	n.waitForMetric("remint_state_checkpoint_height", 0, "executor-1")
 	n.killNodes(replicas...)
-	requireNoError(t, os.RemoveAll(n.getDataPath("executor-0")))
+	require.NoError(t, os.RemoveAll(n.getDataPath("executor-0")))
 	n.startNodes(replicas...)
 	n.waitUntilReady(replicas...)
 	n.requireSealing()

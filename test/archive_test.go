@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const segmentHeights, retainedHeights = 8, 48
@@ -25,7 +27,7 @@ func (n *network) callAPI(gatewayIndex int, method, request string) string {
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireNoError(n.T, err)
+	require.NoError(n.T, err)
 	return string(body)
 }
 
@@ -89,7 +91,7 @@ func TestArchiveReplacesLocalHistory(t *testing.T) {
 		root := decodeJSON[struct{ GenesisHash []byte }](t, []byte(n.callAPI(1, "LedgerService/GetStatus", "{}")))
 		name := listObjects(t, archive, fmt.Sprintf("%x/v1-%d/blocks", root.GenesisHash, segmentHeights))[(height-1)/segmentHeights]
 		original, err := archive.ReadSuffix(name, 1<<20)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		altered := slices.Clone(original)
 		altered[len(altered)/2] ^= 1
 		for expected, damage := range map[string]func() error{
@@ -99,7 +101,7 @@ func TestArchiveReplacesLocalHistory(t *testing.T) {
 		} {
 			// The restart empties the gateway's caches, and the stopped executors cannot repair the segment.
 			n.killNodes(slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return n.running[name] == nil })...)
-			requireNoError(t, damage())
+			require.NoError(t, damage())
 			n.startNodes("gateway-1")
 			var answer string
 			n.waitUntil("the gateway answers", func() bool {
@@ -118,7 +120,7 @@ func TestArchiveReplacesLocalHistory(t *testing.T) {
 
 func TestClientDoesNotLinkTheArchive(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", "../client").Output()
-	if requireNoError(t, err); bytes.Contains(output, []byte("minio-go")) {
+	if require.NoError(t, err); bytes.Contains(output, []byte("minio-go")) {
 		t.Error("package client depends on minio-go")
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"os"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // snapshotHeight is a height from which a node with an empty disk and prefer_snapshot takes a snapshot.
@@ -20,8 +22,8 @@ func (n *network) updateConfigs(fields map[string]any, names ...string) {
 		config := decodeJSON[map[string]any](n.T, readFile(n.T, path))
 		maps.Copy(config, fields)
 		text, err := json.Marshal(config)
-		requireNoError(n.T, err)
-		requireNoError(n.T, os.WriteFile(path, text, 0o600))
+		require.NoError(n.T, err)
+		require.NoError(n.T, os.WriteFile(path, text, 0o600))
 	}
 }
 
@@ -30,7 +32,7 @@ func (n *network) rebuildNodes(names ...string) {
 	n.Helper()
 	n.killNodes(names...)
 	for _, name := range names {
-		requireNoError(n.T, os.RemoveAll(n.getDataPath(name)))
+		require.NoError(n.T, os.RemoveAll(n.getDataPath(name)))
 	}
 	n.startUntilReadyz(names...)
 }

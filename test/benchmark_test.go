@@ -8,12 +8,14 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestBenchInjectsFaultsAndChecksTheLedger(t *testing.T) {
 	directory, basePort := reserveResources(t, small.slotCount)
 	hostsPath, resultDirectory := filepath.Join(directory, "hosts"), filepath.Join(directory, "results")
-	requireNoError(t, os.WriteFile(hostsPath, []byte("127.0.0.1 collector=4 consensus=4 executor=4 verifier=4 gateway=1"), 0o600))
+	require.NoError(t, os.WriteFile(hostsPath, []byte("127.0.0.1 collector=4 consensus=4 executor=4 verifier=4 gateway=1"), 0o600))
 	runCommand(t, "bench", "--hosts", hostsPath, "--dir", directory, "--results", resultDirectory, "--base-port", strconv.Itoa(basePort),
 		"--cluster-size=4", "--accounts=1000", "--work=10", "--block-interval-ms=200", "--rate=50", "--warmup=1s", "--duration=3s", "slow", "outage")
 	if check := string(readFile(t, filepath.Join(resultDirectory, "check-0.txt"))); !strings.Contains(check, "400 confirmed outcomes and 0 reads: 0 violations") {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/remint/remint/client"
@@ -84,7 +85,7 @@ func TestReplaceNodeOfEachRoleAfterCeremony(t *testing.T) {
 	}
 	ledger := launch.launchNodes(launch.listNodes()...)
 	oldReceipt, err := submitTransfer(t.Context(), ledger, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	transfers := startTransferLoad(t.Context(), ledger)
 
 	c := &changingNetwork{network: launch.network, nextPort: launch.lastPort, networkName: ceremonyNetwork, clientFlags: launch.getClientFlags()}
@@ -120,21 +121,21 @@ func TestReplaceNodeOfEachRoleAfterCeremony(t *testing.T) {
 	// Every block and seal now needs the consensus node that joined.
 	c.killNodes(current[1])
 	c.waitForIncrease("remint_executor_transactions_total", joining[2])
-	requireNoError(t, transfers.stopAndWait())
+	require.NoError(t, transfers.stopAndWait())
 	t.Logf("receipt_count=%d", transfers.receiptCount.Load())
 	_, err = submitTransfer(t.Context(), ledger, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	committee, err := ledger.GetCommittee(ctx)
-	if requireNoError(t, err); committee.Epoch != 1 {
+	if require.NoError(t, err); committee.Epoch != 1 {
 		t.Fatalf("the client's committee has epoch %d, expected 1", committee.Epoch)
 	}
 	_, err = ledger.VerifyReceipt(oldReceipt.TransactionID, oldReceipt.Proof)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = ledger.GetReceipt(ctx, oldReceipt.TransactionID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	launch.runAudit()
 	c.requireNoExit()
 }

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/client"
 )
 
@@ -51,7 +53,7 @@ func (c *ceremonyRun) createNodes(role string, count int, flags ...string) {
 }
 
 func (c *ceremonyRun) writeFile(path string, data []byte) {
-	requireNoError(c.T, os.WriteFile(path, data, 0o600))
+	require.NoError(c.T, os.WriteFile(path, data, 0o600))
 }
 
 func (c *ceremonyRun) runGenesis(step string, flags ...string) string {
@@ -88,10 +90,10 @@ func (c *ceremonyRun) corruptFirstDeal(name string) {
 	payload := decodeJSON[struct{ Payload []byte }](c.T, readFile(c.T, path)).Payload
 	payload[len(payload)-1] ^= 1
 	seed, err := hex.DecodeString(decodeJSON[map[string]any](c.T, readFile(c.T, c.getPath("nodes", name, "keys.json")))["node_seed"].(string))
-	requireNoError(c.T, err)
+	require.NoError(c.T, err)
 	signature := ed25519.Sign(ed25519.NewKeyFromSeed(seed), append([]byte("remint/dkg/v1/message/deal/"+c.id+"/"), payload...))
 	message, err := json.Marshal(map[string]any{"version": 1, "sender": 0, "payload": payload, "signature": hex.EncodeToString(signature)})
-	requireNoError(c.T, err)
+	require.NoError(c.T, err)
 	c.writeFile(path, message)
 }
 
@@ -106,19 +108,19 @@ func (c *ceremonyRun) transferToFirstAccount(ledger *client.Client, expectedBala
 	defer cancel()
 	for account := uint64(1); account < ceremonyAccountCount; account++ {
 		transaction, err := ledger.Sign(account, makeAccountKey(account), client.Transfer(0, 10))
-		requireNoError(c.T, err)
+		require.NoError(c.T, err)
 		_, err = ledger.Submit(ctx, transaction)
-		requireNoError(c.T, err)
+		require.NoError(c.T, err)
 	}
 	answer, err := ledger.Read(ctx, client.QueryAccount(0))
-	if requireNoError(c.T, err); answer.Account.Balance != expectedBalance {
+	if require.NoError(c.T, err); answer.Account.Balance != expectedBalance {
 		c.Fatalf("account 0 has balance %d, expected %d", answer.Account.Balance, expectedBalance)
 	}
 }
 
 // initializeCeremony creates the node directories and the accounts file, and fixes the roster.
 func (c *ceremonyRun) initializeCeremony(consensusCount int) {
-	requireNoError(c.T, os.MkdirAll(c.getPath("shared", "registrations"), 0o700))
+	require.NoError(c.T, os.MkdirAll(c.getPath("shared", "registrations"), 0o700))
 	for role, count := range map[string]int{"collector": 8, "consensus": consensusCount, "executor": 4, "verifier": 7, "gateway": 1} {
 		c.createNodes(role, count)
 	}
@@ -139,7 +141,7 @@ func (c *ceremonyRun) launchNodes(names ...string) *client.Client {
 	c.startNodes(names...)
 	c.waitUntilReady(names...)
 	ledger, err := client.New(readFile(c.T, c.getPath("shared", "genesis.json")), client.Config{Gateways: c.Gateways})
-	requireNoError(c.T, err)
+	require.NoError(c.T, err)
 	c.Cleanup(ledger.Close)
 	return ledger
 }
@@ -188,7 +190,7 @@ func TestLaunchByCeremonyWithAbsentAndLyingDealers(t *testing.T) {
 	c.transferToFirstAccount(ledger, ceremonyBalance+40)
 	c.runAudit()
 
-	requireNoError(t, os.RemoveAll(c.getDataPath(correct[0])))
-	requireNoError(t, os.Rename(c.getDataPath(correct[1]), c.getDataPath(correct[0])))
+	require.NoError(t, os.RemoveAll(c.getDataPath(correct[0])))
+	require.NoError(t, os.Rename(c.getDataPath(correct[1]), c.getDataPath(correct[0])))
 	c.requireRefusal("holds the data of another node", "node", "--dir", c.getPath("nodes", correct[0]))
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/remint/remint/client"
@@ -33,9 +34,9 @@ func (n *network) restartGateway(settings map[string]any, descriptorLimit int) {
 	config := decodeJSON[map[string]any](n.T, readFile(n.T, path))
 	maps.Copy(config, settings)
 	text, err := json.Marshal(config)
-	requireNoError(n.T, err)
-	requireNoError(n.T, os.WriteFile(path, text, 0o600))
-	requireNoError(n.T, os.Remove(n.getLogPath(gatewayName)))
+	require.NoError(n.T, err)
+	require.NoError(n.T, os.WriteFile(path, text, 0o600))
+	require.NoError(n.T, os.Remove(n.getLogPath(gatewayName)))
 	command := newCommand(context.Background(), "node", "--dir", n.getPath("nodes", gatewayName), "--log-json", "--log-level=debug")
 	command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, descriptorLimit)}, command.Args...)
 	n.running[gatewayName] = startProcess(n.T, command, n.getLogPath(gatewayName))
@@ -44,7 +45,7 @@ func (n *network) restartGateway(settings map[string]any, descriptorLimit int) {
 
 func (n *network) openClient(urls ...string) (context.Context, *client.Client) {
 	ledger, err := client.New(readFile(n.T, n.getPath("genesis.json")), client.Config{Gateways: urls})
-	requireNoError(n.T, err)
+	require.NoError(n.T, err)
 	ctx, cancel := context.WithTimeout(n.Context(), waitTimeout)
 	n.Cleanup(func() {
 		cancel()
@@ -62,7 +63,7 @@ func (p *process) readPeakMemoryMiB(t *testing.T) int {
 	var kibibytes int
 	_, text, _ := strings.Cut(string(readFile(t, fmt.Sprintf("/proc/%d/status", p.command.Process.Pid))), "VmHWM:")
 	_, err := fmt.Sscan(text, &kibibytes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return kibibytes >> 10
 }
 
@@ -89,7 +90,7 @@ func (n *network) requestUnreadPages(sourceIndex byte, requestCount int) int64 {
 			return nil
 		})
 	}
-	requireNoError(n.T, group.Wait())
+	require.NoError(n.T, group.Wait())
 	return admittedCount.Load()
 }
 
@@ -107,7 +108,7 @@ func TestClientsCannotExhaustAGateway(t *testing.T) {
 	}
 	for range 2 * descriptorLimit {
 		socket, err := makeDialer(3).DialContext(t.Context(), "tcp", strings.TrimPrefix(n.Gateways[0], "http://"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer socket.Close()
 	}
 	n.waitForMetric("remint_api_refused_connections_total", 0, gatewayName)
@@ -120,7 +121,7 @@ func TestClientsCannotExhaustAGateway(t *testing.T) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	_, err := ledger.ListTransactions(ctx, 0, client.PageRequest{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.requireNoRefusal()
 	// Garbage doubles the live heap.
 	peakMiB := n.running[gatewayName].readPeakMemoryMiB(t)

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // firstNodes holds f nodes of each role of a small network, and one of its two gateways.
@@ -44,7 +46,7 @@ const abstentionHeightCount = 12
 func (n *network) startDevnet(flags ...string) *process {
 	n.Helper()
 	logPath := n.getPath("devnet.log")
-	requireNoError(n.T, os.RemoveAll(logPath))
+	require.NoError(n.T, os.RemoveAll(logPath))
 	devnet := startProcess(n.T, newSupervisorCommand(slices.Concat([]string{"devnet", "--dir", n.directory}, genesisFlags, flags)...), logPath)
 	n.waitUntil("devnet is ready", func() bool {
 		log := readFile(n.T, logPath)
@@ -82,7 +84,7 @@ func TestDevnetResumesAfterEveryNodeIsKilled(t *testing.T) {
 	n.requireSealing()
 	n.checkPromisesAllowingRefusals()
 
-	requireNoError(t, devnet.command.Process.Signal(syscall.SIGINT))
+	require.NoError(t, devnet.command.Process.Signal(syscall.SIGINT))
 	if code := devnet.waitForExit(t); code != 0 {
 		t.Errorf("devnet has exit code %d after SIGINT, expected 0", code)
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -19,7 +20,7 @@ func TestReturnWithEmptyDisk(t *testing.T) {
 	n := startLoadedNetwork(t)
 	n.killNodes(firstNodes...)
 	for _, name := range firstNodes {
-		requireNoError(t, os.RemoveAll(n.getDataPath(name)))
+		require.NoError(t, os.RemoveAll(n.getDataPath(name)))
 	}
 	n.requireSealing()
 	n.startNodes(firstNodes...)
@@ -32,7 +33,7 @@ func TestReturnWithOldDisk(t *testing.T) {
 	n := startLoadedNetwork(t)
 	n.killNodes(firstNodes...)
 	for _, name := range firstNodes {
-		requireNoError(t, os.CopyFS(n.getDataPath(name)+".old", os.DirFS(n.getDataPath(name))))
+		require.NoError(t, os.CopyFS(n.getDataPath(name)+".old", os.DirFS(n.getDataPath(name))))
 	}
 	n.startNodes(firstNodes...)
 	n.waitUntil("consensus-0 votes again", func() bool { return n.countLogLines("consensus is ready", "consensus-0") == 2 })
@@ -40,8 +41,8 @@ func TestReturnWithOldDisk(t *testing.T) {
 
 	n.killNodes(firstNodes...)
 	for _, name := range firstNodes {
-		requireNoError(t, os.RemoveAll(n.getDataPath(name)))
-		requireNoError(t, os.Rename(n.getDataPath(name)+".old", n.getDataPath(name)))
+		require.NoError(t, os.RemoveAll(n.getDataPath(name)))
+		require.NoError(t, os.Rename(n.getDataPath(name)+".old", n.getDataPath(name)))
 	}
 	n.startNodes(firstNodes...)
 	n.requireParticipation()
@@ -69,9 +70,9 @@ func (n *network) damageLogs(names []string, damage func(log []byte) []byte) {
 		}
 		for _, store := range stores {
 			paths, err := filepath.Glob(filepath.Join(store, "*.log"))
-			requireNoError(n.T, err)
+			require.NoError(n.T, err)
 			path := slices.Max(paths)
-			requireNoError(n.T, os.WriteFile(path, damage(readFile(n.T, path)), 0o600))
+			require.NoError(n.T, os.WriteFile(path, damage(readFile(n.T, path)), 0o600))
 		}
 	}
 }
@@ -107,7 +108,7 @@ func TestNodesStopOnWriteErrorAndReturn(t *testing.T) {
 	for _, name := range slices.Backward(firstNodes) {
 		limited := n.running[name]
 		delete(n.running, name)
-		requireNoError(t, unix.Prlimit(limited.command.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+		require.NoError(t, unix.Prlimit(limited.command.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 		n.requireFailure(limited, name, "file too large")
 	}
 	n.startNodes("collector-4", "collector-5")
@@ -127,7 +128,7 @@ func TestLostBatchesAreVoidedAndExecuteOnce(t *testing.T) {
 	})
 	n.killNodes(holders...)
 	for _, name := range holders {
-		requireNoError(t, os.RemoveAll(filepath.Join(n.getDataPath(name), "batches")))
+		require.NoError(t, os.RemoveAll(filepath.Join(n.getDataPath(name), "batches")))
 	}
 	n.startNodes(slices.Concat(verifiers, holders)...)
 	n.requireSealing()

@@ -10,6 +10,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -86,7 +88,7 @@ func (n *network) startLoadCommand(flags ...string) *load {
 	command.Stdout = &l.output
 	var err error
 	l.input, err = command.StdinPipe()
-	requireNoError(n.T, err)
+	require.NoError(n.T, err)
 	l.process = startProcess(n.T, command, l.historyPath+".log")
 	n.loads = append(n.loads, l)
 	return l

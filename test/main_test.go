@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -78,9 +79,9 @@ func reserveResources(t *testing.T, requestedSlots int64) (directory string, bas
 func reserveSlots(t *testing.T, requestedSlots int64) string {
 	t.Helper()
 	t.Parallel()
-	requireNoError(t, buildBinary())
+	require.NoError(t, buildBinary())
 	requestedSlots = min(requestedSlots, slotCount)
-	requireNoError(t, slots.Acquire(t.Context(), requestedSlots))
+	require.NoError(t, slots.Acquire(t.Context(), requestedSlots))
 	startTime := time.Now()
 	directory, err := os.MkdirTemp("", "remint-test-")
 	t.Cleanup(func() {
@@ -88,10 +89,10 @@ func reserveSlots(t *testing.T, requestedSlots int64) string {
 		if t.Logf("ran for %.1f s", time.Since(startTime).Seconds()); t.Failed() {
 			t.Logf("kept %s", directory)
 		} else {
-			requireNoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.RemoveAll(directory))
 		}
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return directory
 }
 
@@ -107,13 +108,6 @@ func lockPortBlock(t *testing.T, firstPort, blockPortCount, portBlockCount int) 
 	}
 	t.Fatalf("all %d blocks of ports from %d are in use", portBlockCount, firstPort)
 	return 0
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // newCommand returns a remint command that cannot outlive ctx or the test process.
@@ -145,7 +139,7 @@ func tryAdaptedCommand(ctx context.Context, adaptCommand func(*exec.Cmd), argume
 func runCommand(t *testing.T, arguments ...string) []byte {
 	t.Helper()
 	output, err := tryCommand(t.Context(), arguments...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return output
 }
 
@@ -160,6 +154,6 @@ func decodeJSON[T any](t *testing.T, text []byte) (value T) {
 func readFile(t *testing.T, path string) []byte {
 	t.Helper()
 	text, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return text
 }

@@ -12,6 +12,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestMalformedInputLeavesNodesRunning(t *testing.T) {
@@ -24,8 +26,8 @@ func TestMalformedInputLeavesNodesRunning(t *testing.T) {
 		config := decodeJSON[struct{ Listen string }](t, readFile(t, n.getPath("nodes", name, "config.json")))
 		for _, input := range inputs {
 			connection, err := net.Dial("tcp", config.Listen)
-			requireNoError(t, err)
-			requireNoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
+			require.NoError(t, err)
+			require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
 			// A reset is as good an answer as an end of file, so only a timeout is an error.
 			_, _ = connection.Write(input)
 			_, err = io.Copy(io.Discard, connection)
@@ -38,7 +40,7 @@ func TestMalformedInputLeavesNodesRunning(t *testing.T) {
 	for _, method := range []string{"Read", "GetReceipt"} {
 		for contentType, body := range map[string][]byte{"application/proto": noise[:1000], "application/json": []byte(`{"queries":[{"account":-1}],"transactionId":"?"}`)} {
 			response, err := monitorClient.Post(n.Gateways[0]+"/remint.v1.LedgerService/"+method, contentType, bytes.NewReader(body))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if _ = response.Body.Close(); response.StatusCode != http.StatusBadRequest {
 				t.Errorf("%s with a malformed %s body has status %d, expected %d", method, contentType, response.StatusCode, http.StatusBadRequest)
 			}

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestDemo(t *testing.T) {
@@ -163,8 +165,8 @@ func TestHistoryCheckRejectsAlteredOutput(t *testing.T) {
 		"stale_read":      {export, history + fmt.Sprintln(`{"at_ms":1e9,"op":"get_drop","drop":9999,"value":null,"height":0}`)},
 	} {
 		exportPath, historyPath := n.getPath("altered-export.jsonl"), n.getPath("altered-history.jsonl")
-		requireNoError(t, os.WriteFile(exportPath, []byte(texts[0]), 0o600))
-		requireNoError(t, os.WriteFile(historyPath, []byte(texts[1]), 0o600))
+		require.NoError(t, os.WriteFile(exportPath, []byte(texts[0]), 0o600))
+		require.NoError(t, os.WriteFile(historyPath, []byte(texts[1]), 0o600))
 		output, err := tryCommand(t.Context(), "check", "--dir", n.directory, "--export", exportPath, historyPath)
 		if err == nil || !bytes.Contains(output, []byte(kind)) {
 			t.Errorf("check printed %s with error=%v, expected a violation of kind %s", output, err, kind)

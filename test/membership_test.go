@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const membershipFirstPort, membershipBlockPortCount, membershipBlockCount = 28000, 200, 5
@@ -47,12 +49,12 @@ func (c *changingNetwork) getSharedPath() string { return c.getPath(fmt.Sprintf(
 
 func (c *changingNetwork) beginChange() {
 	c.epoch++
-	requireNoError(c.T, os.MkdirAll(c.getSharedPath()+"/registrations", 0o700))
+	require.NoError(c.T, os.MkdirAll(c.getSharedPath()+"/registrations", 0o700))
 }
 
 func (c *changingNetwork) publishRegistration(name string) {
 	registration := readFile(c.T, c.getPath("nodes", name, "registration.json"))
-	requireNoError(c.T, os.WriteFile(c.getSharedPath()+"/registrations/"+name+".json", registration, 0o600))
+	require.NoError(c.T, os.WriteFile(c.getSharedPath()+"/registrations/"+name+".json", registration, 0o600))
 }
 
 // createNode makes the keys of a joining node, and returns its name.
@@ -110,7 +112,7 @@ func (c *changingNetwork) waitForEpoch(names ...string) {
 // editConfig replaces the first match of old in the configuration of the node with name.
 func (c *changingNetwork) editConfig(name, old, replacement string) {
 	path := c.getPath("nodes", name, "config.json")
-	requireNoError(c.T, os.WriteFile(path, []byte(strings.Replace(string(readFile(c.T, path)), old, replacement, 1)), 0o600))
+	require.NoError(c.T, os.WriteFile(path, []byte(strings.Replace(string(readFile(c.T, path)), old, replacement, 1)), 0o600))
 }
 
 func (c *changingNetwork) getShareKey(name string) any {
@@ -154,8 +156,8 @@ func TestReplaceNodeOfEachRoleUnderLoad(t *testing.T) {
 
 	// A verifier moves, and two nodes miss the change. One of them also loses its epochs and its data.
 	c.killNodes("verifier-1", "executor-1", "gateway-1")
-	requireNoError(t, os.RemoveAll(c.getDataPath("gateway-1")))
-	requireNoError(t, os.RemoveAll(c.getPath("nodes", "gateway-1", "epochs")))
+	require.NoError(t, os.RemoveAll(c.getDataPath("gateway-1")))
+	require.NoError(t, os.RemoveAll(c.getPath("nodes", "gateway-1", "epochs")))
 	c.beginChange()
 	address := c.takeAddress()
 	runCommand(t, "membership", "register", "--dir", c.getPath("nodes", "verifier-1"), "--address", address)

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // medium is the profile of that name. It tolerates 9 collectors, 5 consensus nodes, 3 executors and
@@ -140,7 +142,7 @@ func TestRestartFromCheckpointsUnderHeavyLoad(t *testing.T) {
 		sealedCount = n.waitForStatus("more drops are sealed", func(status networkStatus) bool { return status.SealedTransactions > sealedCount+2000 }).SealedTransactions
 	}
 	n.killNodes(n.listNodes()...)
-	requireNoError(t, os.RemoveAll(n.getDataPath("executor-0")))
+	require.NoError(t, os.RemoveAll(n.getDataPath("executor-0")))
 	n.startNodes(n.listNodes()...)
 	n.requireSealing()
 	drops.stop()

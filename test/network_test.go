@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // accountCount is small, so that random transactions conflict.
@@ -90,7 +92,7 @@ func startNetwork(t *testing.T, size topology, faults []fault, flags ...string) 
 func (n *network) generateAndStart(size topology, basePort int, faults []fault, flags ...string) {
 	n.Helper()
 	t, directory, hostsPath := n.T, n.directory, n.getPath("hosts")
-	requireNoError(t, os.WriteFile(hostsPath, fmt.Appendf(nil, "127.0.0.1 executor=%d %s", size.executorCount, size.roleCounts), 0o600))
+	require.NoError(t, os.WriteFile(hostsPath, fmt.Appendf(nil, "127.0.0.1 executor=%d %s", size.executorCount, size.roleCounts), 0o600))
 	runCommand(t, slices.Concat([]string{
 		"network", "generate", "--dir", directory, "--hosts", hostsPath,
 		"--base-port", strconv.Itoa(basePort), "--cluster-size", strconv.Itoa(size.clusterSize),
@@ -148,7 +150,7 @@ func (n *network) startNodes(names ...string) {
 func (n *network) runClientCommand(arguments ...string) []byte {
 	n.Helper()
 	output, err := tryAdaptedCommand(n.Context(), func(command *exec.Cmd) { n.adaptCommand("", command) }, arguments)
-	requireNoError(n.T, err)
+	require.NoError(n.T, err)
 	return output
 }
 

@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/client"
 )
 
@@ -40,7 +42,7 @@ http {
 // startNginx returns the URL of a reverse proxy for the first gateway.
 func (n *network) startNginx(port int) string {
 	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
-	requireNoError(n.T, os.WriteFile(n.getPath("nginx.conf"), fmt.Appendf(nil, nginxConfig, address, n.Gateways[0]), 0o600))
+	require.NoError(n.T, os.WriteFile(n.getPath("nginx.conf"), fmt.Appendf(nil, nginxConfig, address, n.Gateways[0]), 0o600))
 	command := exec.Command("nginx", "-p", n.directory, "-c", "nginx.conf")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	startProcess(n.T, command, n.getPath("nginx.log"))
@@ -51,14 +53,14 @@ func (n *network) startNginx(port int) string {
 // isEventStreamAdmitted opens a stream from 127.1.0.sourceIndex that claims to be from 127.1.0.2, and leaves it open.
 func (n *network) isEventStreamAdmitted(url string, sourceIndex byte) bool {
 	request, err := http.NewRequestWithContext(n.Context(), http.MethodPost, url+"/remint.v1.StorefrontService/StreamEvents", strings.NewReader("\x00\x00\x00\x00\x00"))
-	requireNoError(n.T, err)
+	require.NoError(n.T, err)
 	request.Header = http.Header{"Content-Type": {"application/connect+proto"}, "X-Forwarded-For": {"127.1.0.2"}}
 	response, err := (&http.Transport{DialContext: makeDialer(sourceIndex).DialContext}).RoundTrip(request)
-	requireNoError(n.T, err)
+	require.NoError(n.T, err)
 	n.Cleanup(func() { _ = response.Body.Close() })
 	var envelopeFlags [1]byte
 	_, err = io.ReadFull(response.Body, envelopeFlags[:])
-	requireNoError(n.T, err)
+	require.NoError(n.T, err)
 	return envelopeFlags[0] == 0
 }
 
@@ -84,14 +86,14 @@ func TestClientsThroughNginx(t *testing.T) {
 
 	ctx, ledger := n.openClient(url)
 	key, err := ledger.DeriveDevelopmentKey(1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	status, err := ledger.GetStatus(ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	submitTransfer := func() error {
 		_, _, err := ledger.SubmitOperation(ctx, 1, key, client.Transfer(2, 1))
 		return err
 	}
-	requireNoError(t, submitTransfer())
+	require.NoError(t, submitTransfer())
 	// Each event causes the next, so the stream must deliver it while it is open.
 	eventCount := 0
 	if err := ledger.StreamEvents(ctx, fmt.Sprint(status.SealedHeight), client.EventFilter{}, func(client.Event) error {

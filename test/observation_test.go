@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 var monitorClient = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
@@ -82,7 +84,7 @@ func (n *network) sumMetric(metric string, names ...string) (sum float64) {
 		for line := range strings.Lines(page) {
 			if strings.HasPrefix(line, metric+" ") || strings.HasPrefix(line, metric+"{") {
 				value, err := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndexByte(line, ' '):]), 64)
-				requireNoError(n.T, err)
+				require.NoError(n.T, err)
 				sum += value
 			}
 		}

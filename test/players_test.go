@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // isGatewayVerified reports whether a handshake with the gateway succeeds under the CA in directory.
@@ -47,7 +49,7 @@ func TestPlayersOverTLSAndCertificateRenewal(t *testing.T) {
 	renewed := n.getPath("renewed")
 	runCommand(t, slices.Concat([]string{"network", "generate", "--tls", "--dir", renewed, "--hosts", n.getPath("hosts"), "--cluster-size", "4"}, genesisFlags)...)
 	replaceFile := func(name string) {
-		requireNoError(t, os.Rename(filepath.Join(renewed, "nodes", gatewayName, name), n.getPath("nodes", gatewayName, name)))
+		require.NoError(t, os.Rename(filepath.Join(renewed, "nodes", gatewayName, name), n.getPath("nodes", gatewayName, name)))
 	}
 	replaceFile("tls-certificate.pem")
 	n.waitUntil("the gateway reports the mismatched key", func() bool { return n.countLogLines("keeping the previous TLS certificate", gatewayName) > 0 })

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // process is a child that runs in the background until the end of its test, at most.
@@ -23,14 +25,14 @@ type process struct {
 func startProcess(t *testing.T, command *exec.Cmd, logPath string) *process {
 	t.Helper()
 	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = logFile.Close() })
 	// The wrapper makes the output a pipe, which a limit on the child's file sizes does not affect.
 	if command.Stderr = (struct{ io.Writer }{logFile}); command.Stdout == nil {
 		command.Stdout = command.Stderr
 	}
 	command.SysProcAttr.Setpgid = true
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	p := &process{command: command, exited: make(chan struct{})}
 	go func() {
 		_ = command.Wait() // Callers read the result from ProcessState.

@@ -12,6 +12,8 @@ import (
 	"regexp"
 	"sync"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // An archive segment, an index segment and the least retention of a real network have 1,024, 4,096 and 10,000
@@ -55,5 +57,5 @@ var buildScaledBinary = sync.OnceValues(func() (string, error) {
 func (s *scenario) selectScaledBinary() {
 	var err error
 	s.binaryPath, err = buildScaledBinary()
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
 )
@@ -52,9 +53,9 @@ func (s *scenario) newProbe(gateways ...string) *probe {
 	p := &probe{scenario: s, gateways: gateways, genesis: readFile(s.T, s.getPath("genesis.json")), random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), startTime: time.Now()}
 	var err error
 	p.ledger, err = client.New(p.genesis, client.Config{Gateways: gateways})
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 	p.history, err = os.Create(s.getPath(fmt.Sprintf("probe-%d.jsonl", len(s.probes))))
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 	s.probes = append(s.probes, p)
 	var stream sync.WaitGroup
 	stream.Go(func() {
@@ -265,7 +266,7 @@ func (s *scenario) startSDKClient(sdkPath string, clockOffset time.Duration, gat
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	var err error
 	l.input, err = command.StdinPipe()
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 	l.process = startProcess(s.T, command, l.historyPath+".log")
 	s.sdkClients = append(s.sdkClients, l)
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,12 +24,12 @@ const (
 // createVolume puts the data directory of every node on a new ext4 file system, for cutPower.
 func (s *scenario) createVolume() {
 	s.runTool("", "mkfs.ext4", "-q", s.getPath(volumeImageName), "16G")
-	requireNoError(s.T, os.Mkdir(s.getPath(volumeName), 0o700))
+	require.NoError(s.T, os.Mkdir(s.getPath(volumeName), 0o700))
 	s.mountVolume()
 	s.Cleanup(func() { _ = unix.Unmount(s.getPath(volumeName), unix.MNT_DETACH) })
 	for _, name := range s.listNodes() {
-		requireNoError(s.T, os.Mkdir(s.getPath(volumeName, name), 0o700))
-		requireNoError(s.T, os.Symlink(s.getPath(volumeName, name), s.getDataPath(name)))
+		require.NoError(s.T, os.Mkdir(s.getPath(volumeName, name), 0o700))
+		require.NoError(s.T, os.Symlink(s.getPath(volumeName, name), s.getDataPath(name)))
 	}
 	s.syncVolume()
 }
@@ -41,7 +42,7 @@ func (s *scenario) mountVolume() {
 }
 
 func (s *scenario) sumVolumeBytes() (byteCount int64) {
-	requireNoError(s.T, filepath.Walk(s.getPath(volumeName), func(_ string, info fs.FileInfo, err error) error {
+	require.NoError(s.T, filepath.Walk(s.getPath(volumeName), func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
 			byteCount += info.Size()
 		}
@@ -55,13 +56,13 @@ func (s *scenario) cutPower() (lostByteCount int64) {
 	s.killNodes(s.listNodes()...)
 	byteCount := s.sumVolumeBytes()
 	descriptor, err := unix.Open(s.getPath(volumeName), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 	var volume, parent unix.Stat_t
-	requireNoError(s.T, errors.Join(unix.Fstat(descriptor, &volume), unix.Stat(s.directory, &parent)))
+	require.NoError(s.T, errors.Join(unix.Fstat(descriptor, &volume), unix.Stat(s.directory, &parent)))
 	if volume.Dev == parent.Dev || unix.Major(volume.Dev) != loopDeviceMajor {
 		s.Fatalf("%s is on device %#x, expected the scenario's own loop device", s.getPath(volumeName), volume.Dev)
 	}
-	requireNoError(s.T, errors.Join(unix.IoctlSetPointerInt(descriptor, ext4ShutdownRequest, ext4NoLogFlush), unix.Close(descriptor)))
+	require.NoError(s.T, errors.Join(unix.IoctlSetPointerInt(descriptor, ext4ShutdownRequest, ext4NoLogFlush), unix.Close(descriptor)))
 	// A child of another scenario holds a copy of descriptor between its fork and its exec.
 	s.waitUntil("the volume is unmounted", func() bool { return unix.Unmount(s.getPath(volumeName), 0) == nil })
 	s.mountVolume()
@@ -72,8 +73,8 @@ func (s *scenario) cutPower() (lostByteCount int64) {
 func (s *scenario) mountSmallDisks(names ...string) {
 	for _, name := range names {
 		path := s.getDataPath(name)
-		requireNoError(s.T, os.MkdirAll(path, 0o700))
-		requireNoError(s.T, unix.Mount("tmpfs", path, "tmpfs", 0, "size=512m,mode=0700"))
+		require.NoError(s.T, os.MkdirAll(path, 0o700))
+		require.NoError(s.T, unix.Mount("tmpfs", path, "tmpfs", 0, "size=512m,mode=0700"))
 		s.Cleanup(func() { _ = unix.Unmount(path, unix.MNT_DETACH) })
 	}
 }
@@ -82,11 +83,11 @@ func (s *scenario) mountSmallDisks(names ...string) {
 // long on its preallocated logs, so it is also restarted every few seconds.
 func (s *scenario) fillDisk(name string) {
 	var disk unix.Statfs_t
-	if requireNoError(s.T, unix.Statfs(s.getDataPath(name), &disk)); disk.Blocks*uint64(disk.Bsize) > 1<<30 {
+	if require.NoError(s.T, unix.Statfs(s.getDataPath(name), &disk)); disk.Blocks*uint64(disk.Bsize) > 1<<30 {
 		s.Fatalf("%s has a disk of %d blocks, expected one of mountSmallDisks", name, disk.Blocks)
 	}
 	filler, err := os.Create(filepath.Join(s.getDataPath(name), "filler"))
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 	node, startTime, block := s.running[name], time.Now(), make([]byte, 1<<20)
 	delete(s.running, name)
 	s.waitUntil(name+" exits on a full disk", func() bool {
@@ -102,26 +103,26 @@ func (s *scenario) fillDisk(name string) {
 		return node.hasExited()
 	})
 	s.requireFailure(node, name, "no space left on device")
-	requireNoError(s.T, errors.Join(filler.Close(), os.Remove(filler.Name())))
+	require.NoError(s.T, errors.Join(filler.Close(), os.Remove(filler.Name())))
 }
 
 // listDataEntries returns the names in the data directory of the node with name.
 func (s *scenario) listDataEntries(name string) []string {
 	entries, err := fs.Glob(os.DirFS(s.getDataPath(name)), "*")
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 	return entries
 }
 
 func (s *scenario) deleteData(name string, entries ...string) {
 	for _, entry := range entries {
-		requireNoError(s.T, os.RemoveAll(filepath.Join(s.getDataPath(name), entry)))
+		require.NoError(s.T, os.RemoveAll(filepath.Join(s.getDataPath(name), entry)))
 	}
 }
 
 func (s *scenario) emptyDisk(name string) { s.deleteData(name, s.listDataEntries(name)...) }
 
 func (s *scenario) backUpDisk(name string) {
-	requireNoError(s.T, os.CopyFS(s.getPath("backups", name), os.DirFS(s.getDataPath(name))))
+	require.NoError(s.T, os.CopyFS(s.getPath("backups", name), os.DirFS(s.getDataPath(name))))
 }
 
 // damageDisk deletes one store, or restores one store or the whole disk from the copy of backUpDisk.
@@ -136,9 +137,9 @@ func (s *scenario) damageDisk(name string) {
 	}
 	isRestored := kind < 3
 	s.Logf("%s loses data/%s, isRestored=%t", name, store, isRestored)
-	requireNoError(s.T, os.RemoveAll(filepath.Join(s.getDataPath(name), store)))
+	require.NoError(s.T, os.RemoveAll(filepath.Join(s.getDataPath(name), store)))
 	if isRestored {
-		requireNoError(s.T, os.CopyFS(filepath.Join(s.getDataPath(name), store), os.DirFS(s.getPath("backups", name, store))))
+		require.NoError(s.T, os.CopyFS(filepath.Join(s.getDataPath(name), store), os.DirFS(s.getPath("backups", name, store))))
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/client"
 )
 
@@ -52,16 +54,16 @@ func (s *scenario) restartAsByzantine(faults ...fault) {
 func (s *scenario) submitAbusiveTransactions() {
 	const account, roundCount = 77, 1000
 	ledger, err := client.New(readFile(s.T, s.getPath("genesis.json")), client.Config{Gateways: []string{s.startBalancer(abusiveClientHost)}})
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 	defer ledger.Close()
 	key, err := ledger.DeriveDevelopmentKey(account)
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 	ctx, cancel := context.WithTimeout(s.Context(), 8*time.Second)
 	defer cancel()
 	var pending sync.WaitGroup
 	submitOperation := func(sender uint64, operation client.Operation, nonce uint64, lifetime time.Duration) {
 		transaction, err := ledger.SignWithNonce(sender, key, operation, nonce, time.Now().Add(lifetime))
-		requireNoError(s.T, err)
+		require.NoError(s.T, err)
 		s.abusiveIDs[formatID(transaction)] = true
 		pending.Add(1)
 		ledger.SubmitAsync(ctx, transaction, 1, func(*client.Receipt, error) { pending.Done() })
@@ -83,7 +85,7 @@ func (s *scenario) leaveResponsesUnread() {
 	request := fmt.Sprintf("POST /remint.v1.StorefrontService/ListTransactions HTTP/1.1\r\nHost: gateway\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	for index := range connectionCount {
 		connection, err := s.dialGateway(abusiveClientHost, s.Gateways[index%len(s.Gateways)])
-		requireNoError(s.T, err)
+		require.NoError(s.T, err)
 		s.Cleanup(func() { _ = connection.Close() })
 		_, _ = connection.Write([]byte(strings.Repeat(request, requestCount))) // The gateway may close the connection.
 	}
@@ -103,7 +105,7 @@ func (s *scenario) moveNodeTwice(name string) {
 		s.restartNodes(func(string) { s.updateConfigs(map[string]any{"listen": port}, name) }, name)
 	}
 	s.beginChange()
-	requireNoError(s.T, os.WriteFile(s.getPath("nodes", name, "registration.json"), registrations[0], 0o600))
+	require.NoError(s.T, os.WriteFile(s.getPath("nodes", name, "registration.json"), registrations[0], 0o600))
 	s.publishRegistration(name)
 	s.requireRefusedProposal("epoch")
 }

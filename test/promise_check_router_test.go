@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -54,7 +55,7 @@ func (s *scenario) getAddress(hostNumber int) string {
 // getNodeAddress returns the address of the node with name, which is also the name of its namespace.
 func (s *scenario) getNodeAddress(name string) string {
 	monitor, err := url.Parse(s.Nodes[slices.Index(s.listNodes(), name)].Monitor)
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 	return monitor.Hostname()
 }
 
@@ -110,7 +111,7 @@ func (s *scenario) dialGateway(clientHost int, gatewayURL string) (net.Conn, err
 // check, so clients also reach the gateways that lag.
 func (s *scenario) startBalancer(clientHost int) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(s.T, err)
+	require.NoError(s.T, err)
 	s.Cleanup(func() { _ = listener.Close() })
 	var backends []string
 	for index, name := range s.listNodes("gateway") {

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 var (
@@ -40,7 +42,7 @@ type scenario struct {
 
 // runScenario calls run for each seed. run must call generateNetwork.
 func runScenario(t *testing.T, run func(*scenario)) {
-	requireNoError(t, prepareRouter())
+	require.NoError(t, prepareRouter())
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
@@ -78,7 +80,7 @@ func (s *scenario) logUnreadyNodes() {
 func (s *scenario) listReplicas() []string { return s.listNodes("executor", "gateway") }
 
 func (s *scenario) generateNetwork(flags ...string) {
-	requireNoError(s.T, os.WriteFile(s.getPath("hosts"), s.createHosts(scenarioRoleCounts), 0o600))
+	require.NoError(s.T, os.WriteFile(s.getPath("hosts"), s.createHosts(scenarioRoleCounts), 0o600))
 	s.runTool("", slices.Concat([]string{s.binaryPath, "network", "generate", "--dir", s.directory, "--hosts", s.getPath("hosts"), "--cluster-size", "4"}, genesisFlags, flags)...)
 	s.readManifest()
 }

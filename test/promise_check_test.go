@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/client"
 )
 
@@ -34,7 +36,7 @@ func (s *scenario) startScatteredLoad() {
 
 // configureArchive makes the replicas prune into the new directory with path.
 func (s *scenario) configureArchive(path string) {
-	requireNoError(s.T, os.Mkdir(path, 0o700))
+	require.NoError(s.T, os.Mkdir(path, 0o700))
 	s.selectScaledBinary()
 	archive := map[string]any{"directory": path, "segment_heights": segmentHeights}
 	s.updateConfigs(map[string]any{"archive": archive, "retained_heights": scaledRetainedHeights}, s.listReplicas()...)
@@ -230,7 +232,7 @@ func TestPromiseArchive(t *testing.T) {
 // segment back as docs/archive.md says.
 func (s *scenario) damageAndRepairSegment(damage func(path string, content []byte) error) {
 	var paths []string
-	requireNoError(s.T, filepath.WalkDir(s.getPath("segments"), func(path string, entry os.DirEntry, err error) error {
+	require.NoError(s.T, filepath.WalkDir(s.getPath("segments"), func(path string, entry os.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && entry.Name()[0] != '.' && strings.Contains(path, "/blocks/") {
 			paths = append(paths, path)
 		}
@@ -239,14 +241,14 @@ func (s *scenario) damageAndRepairSegment(damage func(path string, content []byt
 	path := paths[s.random.IntN(4)]
 	s.logStep("damage %s", path)
 	original := readFile(s.T, path)
-	requireNoError(s.T, damage(path, slices.Clone(original)))
+	require.NoError(s.T, damage(path, slices.Clone(original)))
 	// The restart empties the gateway's caches.
 	s.killNodes("gateway-1")
 	s.startNodes("gateway-1")
 	height := s.getStatus().SealedHeight
 	s.waitForMetric("remint_replica_sealed_height", float64(height), "gateway-1")
 	s.requireRefusal(filepath.Base(path), "audit", "--dir", s.directory, "--gateway", s.Gateways[1])
-	requireNoError(s.T, os.WriteFile(path, original, 0o600))
+	require.NoError(s.T, os.WriteFile(path, original, 0o600))
 	s.waitForReadiness("", s.listReplicas()...)
 }
 
@@ -262,11 +264,11 @@ func TestPromiseExpiringNonces(t *testing.T) {
 		signTransfers := func(lifetime time.Duration) (transfers []signedTransfer) {
 			// A new client starts a new range of nonces.
 			signer, err := client.New(p.genesis, client.Config{})
-			requireNoError(s.T, err)
+			require.NoError(s.T, err)
 			defer signer.Close()
 			for index := range uint64(senderCount) {
 				transfer, err := signTransfer(signer, firstAccount+index, lifetime)
-				requireNoError(s.T, err)
+				require.NoError(s.T, err)
 				transfers = append(transfers, transfer)
 			}
 			return transfers

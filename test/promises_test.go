@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/node"
 )
 
@@ -76,7 +78,7 @@ func (n *network) checkSafety() checkReport {
 		n.waitForStatus(name+" catches up", func(own networkStatus) bool { return own.SealedHeight >= status.SealedHeight }, "--gateway", url)
 		exportPath := n.getPath(name + ".jsonl")
 		export := runCommand(n.T, "export", "--dir", n.directory, "--gateway", url, "--to", strconv.Itoa(status.SealedHeight))
-		requireNoError(n.T, os.WriteFile(exportPath, export, 0o600))
+		require.NoError(n.T, os.WriteFile(exportPath, export, 0o600))
 		arguments = append(arguments, "--export", exportPath)
 	}
 	for _, l := range n.loads {

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 var (
@@ -67,7 +69,7 @@ func (n *network) injectRandomFault(random *rand.Rand) {
 		n.Logf("restart with empty disks %v", running)
 		n.killNodes(running...)
 		for _, name := range running {
-			requireNoError(n.T, os.RemoveAll(n.getDataPath(name)))
+			require.NoError(n.T, os.RemoveAll(n.getDataPath(name)))
 		}
 		n.startNodes(running...)
 	default:

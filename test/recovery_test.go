@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // waitForReadiness waits until /readyz of each of names fails with reason or, if that is empty, succeeds.
@@ -31,12 +33,12 @@ func TestSealingResumesAfterLostDataOnTwoConsensusNodes(t *testing.T) {
 	})
 	for name, store := range map[string]string{"consensus-0": "sealing", "consensus-1": ""} {
 		n.killNodes(name)
-		requireNoError(t, os.RemoveAll(filepath.Join(n.getDataPath(name), store)))
+		require.NoError(t, os.RemoveAll(filepath.Join(n.getDataPath(name), store)))
 		n.startNodes(name)
 		n.waitForReadiness("abstaining from sealing", name)
 	}
 	n.killNodes("collector-0")
-	requireNoError(t, os.RemoveAll(filepath.Join(n.getDataPath("collector-0"), "batches")))
+	require.NoError(t, os.RemoveAll(filepath.Join(n.getDataPath("collector-0"), "batches")))
 	n.startNodes("collector-0")
 	n.waitForReadiness("the batch store is new or old", "collector-0")
 	if count := n.countLogLines("the store lacks synced writes", n.listNodes()...); count != 2 {
@@ -54,15 +56,15 @@ func TestManualResumesOrderingAfterMoreThanFLostDisks(t *testing.T) {
 	n := startLoadedNetwork(t)
 	lost, backupPath := []string{"consensus-0", "consensus-1"}, n.getPath("backup")
 	n.killNodes(lost[0])
-	requireNoError(t, os.CopyFS(backupPath, os.DirFS(n.getDataPath(lost[0]))))
+	require.NoError(t, os.CopyFS(backupPath, os.DirFS(n.getDataPath(lost[0]))))
 	n.startNodes(lost[0])
 	n.waitForReadiness("", lost[0])
 	n.requireSealing()
 	n.killNodes(lost...)
 	for _, name := range lost {
-		requireNoError(t, os.RemoveAll(n.getDataPath(name)))
+		require.NoError(t, os.RemoveAll(n.getDataPath(name)))
 	}
-	requireNoError(t, os.Rename(backupPath, n.getDataPath(lost[0])))
+	require.NoError(t, os.Rename(backupPath, n.getDataPath(lost[0])))
 	n.startNodes(lost...)
 	const symptom = "empty or old disk"
 	n.waitForReadiness(symptom, lost...)
@@ -73,7 +75,7 @@ func TestManualResumesOrderingAfterMoreThanFLostDisks(t *testing.T) {
 	// Step 2.
 	n.killNodes(lost...)
 	for _, name := range lost {
-		requireNoError(t, os.Rename(n.getDataPath(name), n.getDataPath(name)+".old"))
+		require.NoError(t, os.Rename(n.getDataPath(name), n.getDataPath(name)+".old"))
 	}
 	// Step 3.
 	for _, name := range lost {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/objectstore"
 )
@@ -42,12 +43,12 @@ type archiveServer struct {
 
 func startDirectoryArchive(t *testing.T) archiveServer {
 	directory := filepath.Join(t.TempDir(), "archive")
-	requireNoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.Mkdir(directory, 0o700))
 	return archiveServer{
 		Store: objectstore.Directory(directory), config: map[string]any{"directory": directory},
 		deleteObject: func(name string) error { return os.Remove(filepath.Join(directory, name)) },
-		stop:         func() { requireNoError(t, os.Rename(directory, directory+".unmounted")) },
-		restart:      func() { requireNoError(t, os.Rename(directory+".unmounted", directory)) },
+		stop:         func() { require.NoError(t, os.Rename(directory, directory+".unmounted")) },
+		restart:      func() { require.NoError(t, os.Rename(directory+".unmounted", directory)) },
 	}
 }
 
@@ -55,7 +56,7 @@ func startDirectoryArchive(t *testing.T) archiveServer {
 func startSeaweedArchive(t *testing.T) archiveServer {
 	directory, basePort := t.TempDir(), lockPortBlock(t, firstS3Port, s3PortCount, s3BlockCount)
 	identitiesPath, credentialsPath := filepath.Join(directory, "identities.json"), filepath.Join(directory, "credentials.json")
-	requireNoError(t, errors.Join(
+	require.NoError(t, errors.Join(
 		os.WriteFile(identitiesPath, fmt.Appendf(nil, `{"identities": [{"name": "remint", "actions": ["Admin"], "credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, accessKeyID, secretAccessKey), 0o600),
 		os.WriteFile(credentialsPath, fmt.Appendf(nil, `{"access_key_id": %q, "secret_access_key": %q}`, accessKeyID, secretAccessKey), 0o600)))
 	arguments := []string{
@@ -75,7 +76,7 @@ func startSeaweedArchive(t *testing.T) archiveServer {
 	config := objectstore.BucketConfig{URL: "http://" + address + "/ledger/history", AccessKeyID: accessKeyID, SecretAccessKey: secretAccessKey}
 	bucket, bucketErr := objectstore.NewBucket(t.Context(), config)
 	admin, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKeyID, secretAccessKey, ""), MaxRetries: 1})
-	requireNoError(t, errors.Join(bucketErr, err))
+	require.NoError(t, errors.Join(bucketErr, err))
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
 		if err = admin.MakeBucket(t.Context(), "ledger", minio.MakeBucketOptions{}); err == nil {
 			break
@@ -112,7 +113,7 @@ func writeObject(store objectstore.Store, name string, data []byte, finalErr err
 }
 
 func listObjects(t *testing.T, store objectstore.Store, directory string) (names []string) {
-	requireNoError(t, store.ListObjects(directory, func(name string) { names = append(names, name) }))
+	require.NoError(t, store.ListObjects(directory, func(name string) { names = append(names, name) }))
 	return slices.Sorted(slices.Values(names))
 }
 
@@ -121,7 +122,7 @@ func TestArchiveStoreSemantics(t *testing.T) {
 		// The object takes several parts of an upload.
 		store, data := startArchive(t), make([]byte, 20<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It never returns an error.
-		requireNoError(t, errors.Join(writeObject(store, "a/b/large", data, nil), writeObject(store, "a/short", data[:5], nil), writeObject(store, "ab/empty", nil, nil)))
+		require.NoError(t, errors.Join(writeObject(store, "a/b/large", data, nil), writeObject(store, "a/short", data[:5], nil), writeObject(store, "ab/empty", nil, nil)))
 		for _, cause := range []error{io.ErrNoProgress, io.ErrUnexpectedEOF, io.EOF} {
 			if err := writeObject(store, "a/short", data[1:], cause); !errors.Is(err, cause) {
 				t.Errorf("a failed write gives error %v, expected %v", err, cause)

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // requireFailure requires that p, the process of the node with name, exits with status 1 and that its
@@ -41,7 +43,7 @@ func TestStartOnFullOrCorruptDisk(t *testing.T) {
 	for _, path := range paths {
 		content := readFile(t, path)
 		clear(content[:len(content)/2])
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 	n.startNodes("gateway-0")
 	gateway := n.running["gateway-0"]

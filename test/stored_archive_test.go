@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 var newArchivePath = flag.String("write-archive", "", "make TestStoredArchiveIsAccepted first write its fixture to the new `DIRECTORY`")
@@ -19,15 +21,15 @@ func TestStoredArchiveIsAccepted(t *testing.T) {
 	n := reserveStoredNetwork(t)
 	n.extractFixture("testdata/format-1")
 	directory := n.getPath("archive")
-	if requireNoError(t, os.Mkdir(directory, 0o700)); *newArchivePath == "" {
+	if require.NoError(t, os.Mkdir(directory, 0o700)); *newArchivePath == "" {
 		runTar(t, "--extract", "--no-same-owner", "--file", "testdata/archive-1/segments.tar.gz", "--directory", directory)
 	}
 	paths, err := filepath.Glob(directory + "/*/*/*/*/*")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	stored := map[string]os.FileInfo{}
 	for _, path := range paths {
 		stored[path], err = os.Stat(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 
 	n.updateConfigs(map[string]any{"archive": map[string]any{"directory": directory, "segment_heights": segmentHeights}}, "gateway-0")
@@ -37,7 +39,7 @@ func TestStoredArchiveIsAccepted(t *testing.T) {
 	indexCount := sealedHeight/segmentHeights + sealedHeight/segmentHeights/groupSize*groupSize
 	n.waitForMetric("remint_archive_index_objects_total", float64(indexCount-1), "gateway-0")
 	if *newArchivePath != "" {
-		requireNoError(t, os.Mkdir(*newArchivePath, 0o755))
+		require.NoError(t, os.Mkdir(*newArchivePath, 0o755))
 		runTar(t, "--create", "--gzip", "--owner=0", "--group=0", "--file", filepath.Join(*newArchivePath, "segments.tar.gz"), "--directory", directory, ".")
 		return
 	}

@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 var newFixturePath = flag.String("write-ledger", "", "make TestWriteStoredLedger write a fixture to the new `DIRECTORY`")
@@ -140,7 +142,7 @@ func TestWriteStoredLedger(t *testing.T) {
 	if *newFixturePath == "" {
 		t.Skip("needs -write-ledger")
 	}
-	requireNoError(t, os.Mkdir(*newFixturePath, 0o755))
+	require.NoError(t, os.Mkdir(*newFixturePath, 0o755))
 	c := &changingNetwork{network: reserveStoredNetwork(t)}
 	c.generateAndStart(minimal, storedLockPort+1, nil)
 	c.runStages(operationStages...)
@@ -159,8 +161,8 @@ func TestWriteStoredLedger(t *testing.T) {
 
 	statusText := runCommand(t, "status", "--dir", c.directory, "--json")
 	sealedHeight := decodeJSON[networkStatus](t, statusText).SealedHeight
-	requireNoError(t, os.WriteFile(c.getPath(statusName), statusText, 0o600))
-	requireNoError(t, os.WriteFile(c.getPath(exportName), c.exportUpTo(sealedHeight), 0o600))
+	require.NoError(t, os.WriteFile(c.getPath(statusName), statusText, 0o600))
+	require.NoError(t, os.WriteFile(c.getPath(exportName), c.exportUpTo(sealedHeight), 0o600))
 	c.waitForStatus("every node has had time to sync", func(status networkStatus) bool { return status.SealedHeight > sealedHeight+10 })
 	c.stopNodes()
 	runTar(t, "--create", "--gzip", "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "--exclude=node.log", "--exclude=history-*",

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledgertest"
-	"github.com/remint/remint/internal/require"
 )
 
 func visitFlags(command *cobra.Command, visit func(*cobra.Command, *pflag.Flag)) {

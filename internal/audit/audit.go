@@ -207,7 +207,7 @@ func (a *auditor) streamHeights(ctx context.Context, database *state.Database, e
 
 // checkEpochIsKnown fails if block ends the epoch of latest, and heights continue after it.
 func checkEpochIsKnown(latest *protocol.Committee, block *client.SealedBlock, heights client.BlockRange) error {
-	if header := &block.Block.Header; header.Standing.EndHeight > latest.GetBaseHeight() && header.Height < heights.ToHeight {
+	if header := &block.Block.Header; header.ChainState.EndHeight > latest.GetBaseHeight() && header.Height < heights.ToHeight {
 		return fmt.Errorf("%w: epoch %d ends at height %d, but no gateway serves the next", client.ErrInvalidProof, latest.Epoch, header.Height)
 	}
 	return nil

@@ -87,7 +87,7 @@ func TestExportContinuesUnderLaterRules(t *testing.T) {
 	l.chain.SealResult(protocol.NewResult(&parent, &last.Header, nil, nil))
 	l.blocks = append(l.blocks, &protocol.SealedBlock{Record: l.chain.GetRecord(2), Block: *last})
 	l.transition = wire.Encode(&protocol.Transition{ChangeData: change, Block: *last, Record: l.chain.GetRecord(2)})
-	l.chain.GetTip().Header.Standing.EndHeight = 0
+	l.chain.GetTip().Header.ChainState.EndHeight = 0
 	transactions, outcomes := ledgertest.MakeLaterTransactions(l.chain.Committee.ChainID)
 	l.sealBatches([]protocol.Batch{protocol.NewBatch(0, 100, transactions[:batchSize])}, func(output *execution.Output) {
 		ledgertest.ReplaceOutcomes(&output.Executed, outcomes[:batchSize])

@@ -61,8 +61,8 @@ func TestOnlyTheEndOfAnEpochAdmitsFurtherVoids(t *testing.T) {
 		var checker voidChecker
 		err := errors.Join(
 			checker.addHeight(&protocol.BlockHeader{}, test.voided),
-			checker.addHeight(&protocol.BlockHeader{Standing: protocol.Standing{Voids: []protocol.Void{{Height: 1}}, EndHeight: test.endHeight}}, nil),
-			checker.addHeight(&protocol.BlockHeader{Standing: protocol.Standing{SealedHeight: 2}}, nil),
+			checker.addHeight(&protocol.BlockHeader{ChainState: protocol.ChainState{Voids: []protocol.Void{{Height: 1}}, EndHeight: test.endHeight}}, nil),
+			checker.addHeight(&protocol.BlockHeader{ChainState: protocol.ChainState{SealedHeight: 2}}, nil),
 		)
 		if (err == nil) != test.isValid {
 			t.Errorf("%+v: err=%v", test, err)

@@ -95,7 +95,7 @@ func NewHolder(env node.Env, config Config) (*Holder, error) {
 }
 
 func (h *Holder) getSealedHeight() uint64 {
-	return max(h.config.Chain.GetLatestSeal().Header.Height, h.config.Chain.GetTip().Standing.SealedHeight)
+	return max(h.config.Chain.GetLatestSeal().Header.Height, h.config.Chain.GetTip().ChainState.SealedHeight)
 }
 
 // reserveWork counts the batch with header against the pending bytes of id, until release is called.

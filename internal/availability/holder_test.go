@@ -7,11 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -126,7 +127,7 @@ func corruptBatch(batch protocol.Batch) protocol.Batch {
 
 func TestInvalidOffersGetNoVote(t *testing.T) {
 	f := newFixture(t, collectorID, simulation.Options{})
-	f.tip = protocol.BlockHeader{Height: 20, Standing: protocol.Standing{SealedHeight: 10}}
+	f.tip = protocol.BlockHeader{Height: 20, ChainState: protocol.ChainState{SealedHeight: 10}}
 	truncated := f.makeBatch(0, 50, 2)
 	truncated.Transactions = truncated.Transactions[:1]
 	for name, batch := range map[string]protocol.Batch{
@@ -174,12 +175,12 @@ func TestBatchIsKeptUntilExpiryIsSealed(t *testing.T) {
 	batch, later := f.makeBatch(0, 50, 1), f.makeBatch(0, 51, 1)
 	f.offerBatch(0, batch)
 	f.offerBatch(0, later)
-	f.tip = protocol.BlockHeader{Height: 10_000, Standing: protocol.Standing{SealedHeight: 49}}
+	f.tip = protocol.BlockHeader{Height: 10_000, ChainState: protocol.ChainState{SealedHeight: 49}}
 	f.runFor(time.Hour)
 	if f.nodes[collectorID].Restart(); !f.requestBatch(batch.Header) {
 		t.Fatal("the batch was dropped before its ExpiryHeight was sealed")
 	}
-	f.tip.Standing.SealedHeight = 50
+	f.tip.ChainState.SealedHeight = 50
 	f.runFor(2 * pruneInterval)
 	if f.nodes[collectorID].Restart(); f.requestBatch(batch.Header) || !f.requestBatch(later.Header) {
 		t.Fatal("expected exactly the batch with ExpiryHeight=50 to be deleted")
@@ -202,7 +203,7 @@ func TestQuotaIsPerAuthorAndSurvivesRestart(t *testing.T) {
 	if f.offerBatch(0, excess) || !f.offerBatch(0, first) || !f.offerBatch(1, f.makeBatch(1, 60, 1)) {
 		t.Fatal("expected only the new batch of the full author to be refused")
 	}
-	f.tip.Standing.SealedHeight = 50
+	f.tip.ChainState.SealedHeight = 50
 	if f.runFor(pruneInterval); !f.offerBatch(0, excess) {
 		t.Fatal("pruning freed no quota")
 	}

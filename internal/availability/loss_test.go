@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -46,7 +47,7 @@ func TestHolderWithOldStoreIsReadyOnceTheBacklogIsSealed(t *testing.T) {
 				t.Fatal("the holder did not sign the batch")
 			}
 
-			f.tip.Height, f.tip.Standing.SealedHeight, *feed = 10, 10, scriptedFeed{}
+			f.tip.Height, f.tip.ChainState.SealedHeight, *feed = 10, 10, scriptedFeed{}
 			restartHolder()
 			requireReady(true)
 			machine.RestoreStore("batches", saved)
@@ -58,7 +59,7 @@ func TestHolderWithOldStoreIsReadyOnceTheBacklogIsSealed(t *testing.T) {
 			f.tip.Height++
 			orderBacklog(&f.tip, feed)
 			requireReady(false)
-			f.tip.Standing.SealedHeight = f.tip.Height
+			f.tip.ChainState.SealedHeight = f.tip.Height
 			requireReady(true)
 		})
 	}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/ceremony/dkg"
 	"github.com/remint/remint/internal/contract"
@@ -17,7 +19,6 @@ import (
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 var (

@@ -8,11 +8,12 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 // storedPath holds files that commit 198a0f1 wrote, and is never regenerated. After launch/, the proposal

@@ -67,10 +67,10 @@ func Propose(path string, committee *protocol.Committee, terms ProposalTerms) (*
 	}
 	terms.Version, terms.GenesisHash, terms.Epoch = formatVersion, committee.GenesisHash, committee.Epoch+1
 	terms.ClusterSize = cmp.Or(terms.ClusterSize, len(slices.MinFunc(committee.Clusters, func(a, b []int) int { return len(a) - len(b) })))
-	standing := terms.makeStanding()
+	chainState := terms.makeChainState()
 	for role := range peer.Gateway {
 		for index, member := range committee.GetMembers(role) {
-			if standing.GetConvicted(role).Has(index) && !slices.Contains(terms.Leaving, member.NodeKey) {
+			if chainState.GetConvicted(role).Has(index) && !slices.Contains(terms.Leaving, member.NodeKey) {
 				terms.Leaving = append(terms.Leaving, member.NodeKey)
 			}
 		}
@@ -92,7 +92,7 @@ func Propose(path string, committee *protocol.Committee, terms ProposalTerms) (*
 	return OpenProposal(path)
 }
 
-func (t *ProposalTerms) makeStanding() *protocol.Standing {
+func (t *ProposalTerms) makeChainState() *protocol.ChainState {
 	makeBitmap := func(indexes []uint32) (set bitmap.Bitmap) {
 		for _, index := range indexes {
 			if index < protocol.MaxRoleSize {
@@ -101,7 +101,7 @@ func (t *ProposalTerms) makeStanding() *protocol.Standing {
 		}
 		return set
 	}
-	return &protocol.Standing{ConvictedExecutors: makeBitmap(t.ConvictedExecutors), ConvictedVerifiers: makeBitmap(t.ConvictedVerifiers)}
+	return &protocol.ChainState{ConvictedExecutors: makeBitmap(t.ConvictedExecutors), ConvictedVerifiers: makeBitmap(t.ConvictedVerifiers)}
 }
 
 // makeChange checks that t gives a valid change after every outcome of the resharing. It returns the
@@ -130,7 +130,7 @@ func (t *ProposalTerms) makeChange(committee *protocol.Committee) (change protoc
 	if _, err := encodeChange(&draft); err != nil {
 		return change, nil, err
 	}
-	if err := committee.CheckMembers(&draft, t.makeStanding()); err != nil || !committee.NeedsResharing(&change) {
+	if err := committee.CheckMembers(&draft, t.makeChainState()); err != nil || !committee.NeedsResharing(&change) {
 		return change, nil, err
 	}
 	for _, member := range nextConsensus {
@@ -144,7 +144,7 @@ func (t *ProposalTerms) makeChange(committee *protocol.Committee) (change protoc
 }
 
 func (t *ProposalTerms) checkMoves(committee *protocol.Committee, change *protocol.Change) error {
-	return cmp.Or(checkLocations(committee, t.Registrations), committee.CheckMoves(change, t.makeStanding()))
+	return cmp.Or(checkLocations(committee, t.Registrations), committee.CheckMoves(change, t.makeChainState()))
 }
 
 func encodeChange(change *protocol.Change) ([]byte, error) {

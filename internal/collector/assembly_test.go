@@ -64,7 +64,7 @@ func TestAssemblerSendsOneValidCertificateToItsSite(t *testing.T) {
 	if f.requireIdle(); len(f.certificates) != 1 || f.certificates[0].Header != header || !slices.Equal(recipients, []int{0, siteCount}) {
 		t.Fatalf("%d certificates went to %v, expected the offered batch's to nodes 0 and %d", len(f.certificates), recipients, siteCount)
 	}
-	if err := f.committee.CheckHolders(&f.certificates[0], &protocol.Standing{}); err != nil {
+	if err := f.committee.CheckHolders(&f.certificates[0], &protocol.ChainState{}); err != nil {
 		t.Fatal(err)
 	}
 }

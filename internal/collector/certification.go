@@ -130,7 +130,7 @@ func (c *Collector) scheduleRepeat(state *certification, repeat int) {
 
 // rebuildCertificates rebuilds the certificates that a new conviction has invalidated or made possible.
 func (c *Collector) rebuildCertificates() {
-	convicted := c.chain.GetTip().Standing.ConvictedExecutors
+	convicted := c.chain.GetTip().ChainState.ConvictedExecutors
 	if convicted.Equal(c.convicted) {
 		return
 	}

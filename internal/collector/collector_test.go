@@ -119,11 +119,11 @@ func TestCertificateIsRebuiltAfterConviction(t *testing.T) {
 	id := f.sendRequest(0, f.makeTransactions(1))
 	f.runFor(100 * time.Millisecond)
 	// With 4 convictions the quorum is 2, and only one of the 5 signers remains.
-	var standing protocol.Standing
+	var chainState protocol.ChainState
 	for _, signature := range f.certificates[0].Executors[:4] {
-		standing.ConvictedExecutors.Set(signature.Index)
+		chainState.ConvictedExecutors.Set(signature.Index)
 	}
-	f.finalizeBlock(standing)
+	f.finalizeBlock(chainState)
 	f.runFor(2 * protocol.StatusInterval)
 	f.getCertifiedBatch(id)
 }

@@ -6,13 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -80,7 +81,7 @@ func newFixture(t *testing.T) *fixture {
 		f.collector, err = Start(env, Config{Application: market.Application{}, Committee: committee, Identity: identities[authorID]})
 		return err
 	})
-	f.finalizeBlock(protocol.Standing{})
+	f.finalizeBlock(protocol.ChainState{})
 	f.runFor(100 * time.Millisecond)
 	return f
 }
@@ -118,9 +119,9 @@ func (f *fixture) startConsensus(env node.Env) error {
 	return nil
 }
 
-// finalizeBlock makes every consensus node announce a new tip with standing.
-func (f *fixture) finalizeBlock(standing protocol.Standing) {
-	tip := protocol.BlockHeader{Height: f.status.Tip.Height + 1, TimeMs: uint64(f.world.Now().UnixMilli()), Standing: standing}
+// finalizeBlock makes every consensus node announce a new tip with chainState.
+func (f *fixture) finalizeBlock(chainState protocol.ChainState) {
+	tip := protocol.BlockHeader{Height: f.status.Tip.Height + 1, TimeMs: uint64(f.world.Now().UnixMilli()), ChainState: chainState}
 	var shares []bls.Share
 	for _, id := range f.committee.ListIDs(peer.Consensus) {
 		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].VoteKey.Sign(f.committee.MakeFinalizeStatement(0, tip.ComputeID()))})
@@ -178,7 +179,7 @@ func (f *fixture) getCertifiedBatch(requestID uint64) protocol.Batch {
 	batch := f.batches[f.replies[requestID][0].Fingerprints[0]]
 	for _, certificate := range slices.Backward(f.certificates) {
 		if certificate.Header == batch.Header {
-			if err := f.committee.CheckHolders(&certificate, &f.status.Tip.Standing); err != nil {
+			if err := f.committee.CheckHolders(&certificate, &f.status.Tip.ChainState); err != nil {
 				f.Fatal(err)
 			}
 			return batch

@@ -79,7 +79,7 @@ func (s *submission) getSupportedRefund(quorum int) int {
 // expireSettlements drops the batches that can no longer be executed.
 func (c *Collector) expireSettlements() {
 	for fingerprint, state := range c.settlements {
-		if state.header.ExpiryHeight < c.chain.GetTip().Standing.SealedHeight {
+		if state.header.ExpiryHeight < c.chain.GetTip().ChainState.SealedHeight {
 			c.markSettled(state)
 			delete(c.settlements, fingerprint)
 		}

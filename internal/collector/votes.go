@@ -93,7 +93,7 @@ func (c *Collector) selectVotes(state *tally) []vote {
 }
 
 func (c *Collector) hasEnoughHolders(certificate *protocol.Certificate) bool {
-	return c.committee.CheckHolders(certificate, &c.chain.GetTip().Standing) == nil
+	return c.committee.CheckHolders(certificate, &c.chain.GetTip().ChainState) == nil
 }
 
 // listInvalidSigners runs off the loop.

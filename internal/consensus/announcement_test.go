@@ -33,7 +33,7 @@ func (n *network) recordPlaceholders() map[protocol.BatchHeader]uint64 {
 	views := map[protocol.BatchHeader]uint64{}
 	n.AddObserver(func(_, _ peer.ID, message node.Message) {
 		if proposal, isProposal := message.(*simplex.Proposal); isProposal {
-			for _, certificate := range proposal.Evidence {
+			for _, certificate := range proposal.BatchCertificates {
 				if len(certificate.Executors) == 0 {
 					views[certificate.Header] = proposal.Block.Header.View
 				}

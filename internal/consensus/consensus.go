@@ -110,7 +110,7 @@ func (n *Node) GetStatus() *protocol.ChainStatus {
 func (n *Node) notifyWork() { n.engine.NotifyWork() }
 
 func (n *Node) handleReady(abstainThroughHeight uint64) {
-	n.rejoinSealedHeight = n.chain.GetTip().Standing.SealedHeight
+	n.rejoinSealedHeight = n.chain.GetTip().ChainState.SealedHeight
 	n.sealer.Start(abstainThroughHeight)
 	n.feed.start()
 	if n.membership.config.ListChanges != nil {

@@ -35,7 +35,7 @@ func (m *membership) pollChanges() {
 }
 
 func (m *membership) reviewChange(data []byte) {
-	decision, standing := protocol.MakeEndDecision(data), m.node.chain.GetTip().Standing
+	decision, chainState := protocol.MakeEndDecision(data), m.node.chain.GetTip().ChainState
 	if m.isReviewed[decision] {
 		return
 	}
@@ -44,7 +44,7 @@ func (m *membership) reviewChange(data []byte) {
 	m.env.Go(func() {
 		var change *protocol.Change
 		if change, err = protocol.ParseChange(data); err == nil {
-			err = m.config.Committee.CheckChange(change, &standing)
+			err = m.config.Committee.CheckChange(change, &chainState)
 		}
 	}, func() {
 		if err != nil {
@@ -58,7 +58,7 @@ func (m *membership) reviewChange(data []byte) {
 // submitTransition has no effect on a node whose operator did not approve the change. That node gets
 // the transition from one of the quorum that did.
 func (m *membership) submitTransition() {
-	endHeight, record := m.node.chain.GetTip().Standing.EndHeight, m.node.sealer.GetLatestRecord()
+	endHeight, record := m.node.chain.GetTip().ChainState.EndHeight, m.node.sealer.GetLatestRecord()
 	if endHeight == 0 || record == nil || record.Approved.Result.Header.Height != endHeight {
 		return
 	}

@@ -22,8 +22,8 @@ func (n *Node) CheckReady() error {
 	if age := n.env.Now().Sub(time.UnixMilli(int64(tip.TimeMs))); age > maxReadyTipAge {
 		return fmt.Errorf("the finalized block at height %d is %s old, expected at most %s", tip.Height, age.Round(time.Second), maxReadyTipAge)
 	}
-	if sealedHeight < n.rejoinSealedHeight || sealedHeight+maxReadySealLag < tip.Standing.SealedHeight {
-		return fmt.Errorf("fetching seal records: at height %d of %d", sealedHeight, tip.Standing.SealedHeight)
+	if sealedHeight < n.rejoinSealedHeight || sealedHeight+maxReadySealLag < tip.ChainState.SealedHeight {
+		return fmt.Errorf("fetching seal records: at height %d of %d", sealedHeight, tip.ChainState.SealedHeight)
 	}
 	return n.sealer.CheckVoting()
 }

@@ -11,7 +11,7 @@ const (
 
 // pruneStores deletes the blocks and seal records that are more than retainedHeights below the seal.
 func (n *Node) pruneStores() {
-	sealedHeight := min(n.sealer.GetLatestSeal().Header.Height, n.chain.GetTip().Standing.SealedHeight)
+	sealedHeight := min(n.sealer.GetLatestSeal().Header.Height, n.chain.GetTip().ChainState.SealedHeight)
 	lowestHeight := sealedHeight - min(sealedHeight, n.retainedHeights)
 	if err := n.chain.DeleteBelow(lowestHeight - lowestHeight%(n.retainedHeights/pruneStepCount)); err != nil {
 		n.env.Fail(err)

@@ -19,15 +19,15 @@ const windowBatches = 4
 func limitWindow(parameters *protocol.Parameters) { parameters.WindowTransactions = windowBatches * 64 }
 
 // makeProposal returns a child of parent with consistent totals, whatever the evidence.
-func makeProposal(parent *protocol.BlockHeader, evidence ...protocol.Certificate) *simplex.Proposal {
+func makeProposal(parent *protocol.BlockHeader, batchCertificates ...protocol.Certificate) *simplex.Proposal {
 	block := protocol.Block{Header: *parent}
 	block.Header.Height++
-	for _, certificate := range evidence {
+	for _, certificate := range batchCertificates {
 		block.Payload.Batches = append(block.Payload.Batches, certificate.Header)
 		block.Header.OrderedTransactions += uint64(certificate.Header.TransactionCount)
 		block.Header.OrderedBytes += uint64(certificate.Header.ByteCount)
 	}
-	return &simplex.Proposal{Block: block, Evidence: evidence}
+	return &simplex.Proposal{Block: block, BatchCertificates: batchCertificates}
 }
 
 func TestBlockValidity(t *testing.T) {
@@ -61,23 +61,23 @@ func TestBlockValidity(t *testing.T) {
 		{"duplicate of a finalized batch", "already ordered", makeProposal(parent, finalized)},
 		{"expired", "ExpiryHeight", makeProposal(parent, n.makeCertificate(parent.Height))},
 		{"distant expiry", "ExpiryHeight", makeProposal(parent, n.makeCertificate(parent.Height+2+protocol.MaxBatchLifetime))},
-		{"no evidence", "0 certificates", alter(func(p *simplex.Proposal) { p.Evidence = nil })},
-		{"other evidence", "another batch", alter(func(p *simplex.Proposal) { p.Evidence[0] = fresh })},
-		{"too few holders", "executors signed", alter(func(p *simplex.Proposal) { p.Evidence[0].Executors = p.Evidence[0].Executors[:1] })},
-		{"repeated holder", "ascending", alter(func(p *simplex.Proposal) { p.Evidence[0].Executors[1] = p.Evidence[0].Executors[0] })},
-		{"wrong signature", "signature", alter(func(p *simplex.Proposal) { p.Evidence[0].Executors = fresh.Executors })},
+		{"no certificates", "0 certificates", alter(func(p *simplex.Proposal) { p.BatchCertificates = nil })},
+		{"other certificate", "another batch", alter(func(p *simplex.Proposal) { p.BatchCertificates[0] = fresh })},
+		{"too few holders", "executors signed", alter(func(p *simplex.Proposal) { p.BatchCertificates[0].Executors = p.BatchCertificates[0].Executors[:1] })},
+		{"repeated holder", "ascending", alter(func(p *simplex.Proposal) { p.BatchCertificates[0].Executors[1] = p.BatchCertificates[0].Executors[0] })},
+		{"wrong signature", "signature", alter(func(p *simplex.Proposal) { p.BatchCertificates[0].Executors = fresh.Executors })},
 		{"wrong signature of a pooled batch", "", makeProposal(parent, pooled)},
 		{"placeholder of a pooled batch", "", makeProposal(parent, protocol.Certificate{Header: pooled.Header})},
 		{"placeholder of an uncertified batch", "no result", makeProposal(parent, protocol.Certificate{Header: fresh.Header})},
 		{"placeholder with an invalid header", "Author", makeProposal(parent, protocol.Certificate{Header: protocol.BatchHeader{Author: 1 << 20, ExpiryHeight: 100}})},
 		{"wrong total", "totals", alter(func(p *simplex.Proposal) { p.Block.Header.OrderedBytes-- })},
-		{"sealed height without a seal", "Standing", alter(func(p *simplex.Proposal) { p.Block.Header.Standing.SealedHeight = 1 })},
+		{"sealed height without a seal", "ChainState", alter(func(p *simplex.Proposal) { p.Block.Header.ChainState.SealedHeight = 1 })},
 		{"unsigned seal", "seal signature", alter(func(p *simplex.Proposal) {
-			p.Block.Payload.Seal, p.Block.Header.Standing = &protocol.Seal{Header: protocol.ResultHeader{Height: 1}}, parent.Standing.ApplySeal(1)
+			p.Block.Payload.Seal, p.Block.Header.ChainState = &protocol.Seal{Header: protocol.ResultHeader{Height: 1}}, parent.ChainState.ApplySeal(1)
 		})},
 	} {
 		err := errors.New("no result")
-		n.nodes[0].orderer.VerifyBlock([]*protocol.Block{ancestor}, &test.proposal.Block, test.proposal.Evidence, func() {}, func(result error) { err = result })
+		n.nodes[0].orderer.VerifyBlock([]*protocol.Block{ancestor}, &test.proposal.Block, test.proposal.BatchCertificates, func() {}, func(result error) { err = result })
 		n.RunFor(10 * time.Millisecond)
 		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%s: error=%v, expected %q", test.name, err, test.expectedError)

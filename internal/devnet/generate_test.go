@@ -5,10 +5,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 // makeSpec describes 4 nodes on host a and 18 on host b. No test connects to these addresses.

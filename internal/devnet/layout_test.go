@@ -6,8 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/require"
 )
 
 func readHostsText(t *testing.T, text string) ([]Host, error) {

@@ -7,8 +7,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/require"
 )
 
 func TestOnlyOversubscriptionLimitsThreads(t *testing.T) {

@@ -10,9 +10,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/require"
 )
 
 // prepareNetwork generates a network whose nodes run script. Their monitor answers only on paths.

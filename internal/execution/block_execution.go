@@ -12,10 +12,10 @@ import (
 
 const (
 	// shortHorizon is the lookahead of most passes. A pass looks through the whole block only when
-	// earlier passes and results have earned the credit, so that a dependency chain of n steps does
+	// earlier passes and results have earned the budget, so that a dependency chain of n steps does
 	// not cost n passes over the block.
 	shortHorizon                   = 256
-	creditPerPass, creditPerResult = 128, 16
+	budgetPerPass, budgetPerResult = 128, 16
 	// minCriticalBlockedCount is the number of waiting transactions that makes a run critical.
 	minCriticalBlockedCount = 2
 )
@@ -43,8 +43,8 @@ type blockExecution struct {
 	transition    *transition
 	isPassRunning bool
 	inbox         []delivery
-	// horizonCredit and summaries, which is indexed by chunk, belong to the pass.
-	horizonCredit int
+	// horizonBudget and summaries, which is indexed by chunk, belong to the pass.
+	horizonBudget int
 	summaries     []chunkSummary
 	// retainsRuns is true between Engine.RetainRuns and its release. isApplied is true once done has
 	// returned from a successful execution.
@@ -90,7 +90,7 @@ func (b *blockExecution) start() {
 			b.finish(nil)
 			return
 		}
-		b.transition, b.horizonCredit, b.summaries = t, len(t.positions), make([]chunkSummary, len(t.chunks))
+		b.transition, b.horizonBudget, b.summaries = t, len(t.positions), make([]chunkSummary, len(t.chunks))
 		b.engine.speculator.attachResults(t)
 		b.startPass()
 	})
@@ -147,12 +147,12 @@ func (b *blockExecution) runPass(deliveries []delivery) passResult {
 }
 
 func (b *blockExecution) chooseHorizon(resultCount int) int {
-	b.horizonCredit += creditPerPass + creditPerResult*resultCount
+	b.horizonBudget += budgetPerPass + budgetPerResult*resultCount
 	remainingCount := len(b.transition.positions) - b.transition.committedCount
-	if b.horizonCredit < remainingCount {
+	if b.horizonBudget < remainingCount {
 		return shortHorizon
 	}
-	b.horizonCredit = 0
+	b.horizonBudget = 0
 	return remainingCount
 }
 

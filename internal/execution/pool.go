@@ -18,8 +18,8 @@ const (
 	// maxSpeculativeJobCost is larger, because the executor pays for each message and a worker spreads
 	// a job over its cores. It fits 64 transactions with the default work.
 	maxSpeculativeJobCost = 34 * time.Millisecond
-	// localCoreCredit is the work per local core that finishes within one round trip to a worker.
-	localCoreCredit = 4 * time.Millisecond
+	// localWorkPerCore is the work per local core that finishes within one round trip to a worker.
+	localWorkPerCore = 4 * time.Millisecond
 	// maxUrgentQueueTime is the queue time below which a worker gets another urgent job. It covers a
 	// round trip and the signature check of that job, so that the worker does not idle.
 	maxUrgentQueueTime = 14 * time.Millisecond
@@ -94,7 +94,7 @@ func newPool(env node.Env, config Config, metrics *metrics) *pool {
 
 // getTinyRoundCost returns the core time up to which tasks finish sooner locally than on a worker.
 func (p *pool) getTinyRoundCost() time.Duration {
-	return time.Duration(p.runner.coreCount) * localCoreCredit
+	return time.Duration(p.runner.coreCount) * localWorkPerCore
 }
 
 func (p *pool) newJob(tasks []task, priority priority, timeMs uint64) *pooledJob {
@@ -108,7 +108,7 @@ func (p *pool) submitRound(critical, tasks []task, timeMs uint64) {
 		p.runLocally(p.newJob(critical, priorityCritical, timeMs))
 	}
 	cost := estimateTotalCost(tasks, p.parameters.Work)
-	if len(tasks) > 0 && p.local.estimateDuration(cost, false) <= localCoreCredit && len(tasks) <= maxJobTasks {
+	if len(tasks) > 0 && p.local.estimateDuration(cost, false) <= localWorkPerCore && len(tasks) <= maxJobTasks {
 		p.runLocally(p.newJob(tasks, priorityUrgent, timeMs))
 		return
 	}
@@ -174,10 +174,10 @@ func (p *pool) startQueuedJob(job *pooledJob) bool {
 	return true
 }
 
-// hasLocalSpace allows one job beyond localCoreCredit, which keeps the cores busy during the
+// hasLocalSpace allows one job beyond localWorkPerCore, which keeps the cores busy during the
 // signature check of the next one.
 func (p *pool) hasLocalSpace(isSpeculative bool) bool {
-	return p.local.estimateDuration(-maxJobCost, isSpeculative) < localCoreCredit
+	return p.local.estimateDuration(-maxJobCost, isSpeculative) < localWorkPerCore
 }
 
 // copyAwaitedJob gives idle local cores the remote job for which the current block will wait longest,
@@ -190,7 +190,7 @@ func (p *pool) copyAwaitedJob() {
 	now, maxGain := p.env.Now(), time.Duration(0)
 	for _, worker := range p.workers {
 		for _, job := range worker.jobs {
-			gain := job.expectedAt.Sub(now).Abs() - p.local.estimateDuration(job.cost, false) - localCoreCredit
+			gain := job.expectedAt.Sub(now).Abs() - p.local.estimateDuration(job.cost, false) - localWorkPerCore
 			if gain > maxGain && job.dependsOnWorkers() && p.isAwaited(&job.Job) {
 				chosen, maxGain = job.pooledJob, gain
 			}

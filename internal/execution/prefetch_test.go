@@ -4,11 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"

@@ -125,7 +125,7 @@ func (c durableChain) GetLatestSeal() protocol.Seal { return c.primary.GetDurabl
 
 func (c durableChain) GetTip() *protocol.BlockHeader {
 	tip := *c.primary.Follower().GetTip()
-	tip.Standing.SealedHeight = min(tip.Standing.SealedHeight, c.GetLatestSeal().Header.Height)
+	tip.ChainState.SealedHeight = min(tip.ChainState.SealedHeight, c.GetLatestSeal().Header.Height)
 	return &tip
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
@@ -14,7 +16,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
 	"github.com/remint/remint/internal/replica/chaintest"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
 )

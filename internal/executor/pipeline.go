@@ -198,7 +198,7 @@ func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol
 // epoch waits until its parent is synced in the archive, so that its seal lets consensus nodes and
 // holders erase their blocks, records and batches.
 func (e *Executor) respectsEpochEnd(header *protocol.BlockHeader) bool {
-	endHeight := header.Standing.EndHeight
+	endHeight := header.ChainState.EndHeight
 	return endHeight == 0 || header.Height == endHeight && e.primary.RequestDurability(endHeight-1)
 }
 

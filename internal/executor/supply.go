@@ -50,7 +50,7 @@ func newSupplier(env node.Env, config *Config, primary *replica.Primary) *suppli
 // GetVerifierCapacity summarizes the latest reports of the verifiers.
 func (e *Executor) GetVerifierCapacity() scheduling.Capacity {
 	view := e.supplier.reports.GetView(uint64(e.env.Now().UnixMilli()))
-	return view.ComputeCapacity(e.primary.Follower().GetTip().Standing.Demoted)
+	return view.ComputeCapacity(e.primary.Follower().GetTip().ChainState.Demoted)
 }
 
 func (s *supplier) handlePromise(sender peer.ID, promise *protocol.SupplyPromise) {
@@ -71,7 +71,7 @@ func (s *supplier) promiseChunks(r *result) {
 // convicted one. A promise that is still in flight causes a second push, and never a missing one.
 func (s *supplier) listReady(r *result) bitmap.Bitmap {
 	var ready, connected bitmap.Bitmap
-	convicted := s.primary.Follower().GetTip().Standing.ConvictedExecutors
+	convicted := s.primary.Follower().GetTip().ChainState.ConvictedExecutors
 	for _, id := range s.committee.ListIDs(peer.Executor) {
 		switch {
 		case convicted.Has(id.Index):

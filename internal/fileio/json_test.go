@@ -10,9 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
-
-	"github.com/remint/remint/internal/require"
 )
 
 type nestedSettings struct {

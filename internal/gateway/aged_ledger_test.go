@@ -4,9 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 )
 

@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/objectstore"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/segments"
 	"github.com/remint/remint/internal/state"
 )

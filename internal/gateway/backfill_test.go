@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
@@ -13,7 +14,6 @@ import (
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/require"
 )
 
 // snapshotAge is a ledger age at which a gateway with PrefersSnapshot takes one.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
@@ -15,7 +16,6 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
 )

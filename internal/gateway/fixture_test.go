@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
@@ -12,7 +14,6 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/roles"
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"

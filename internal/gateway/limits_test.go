@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/wire"
 )
 

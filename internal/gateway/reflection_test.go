@@ -6,9 +6,9 @@ import (
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
+	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/gateway"
-	"github.com/remint/remint/internal/require"
 )
 
 func TestReflectionDescribesEveryService(t *testing.T) {

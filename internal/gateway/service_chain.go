@@ -37,9 +37,9 @@ func (s *service) GetStatus(ctx context.Context, _ *connect.Request[remintv1.Get
 		GenesisHash: g.committee.GenesisHash[:], Ready: status.IsReady, Seal: wire.Encode(&status.Seal),
 		OrderedHeight: tip.Height, OrderedTransactions: tip.OrderedTransactions,
 		SealedHeight: sealed.Height, SealedTransactions: sealed.OrderedTransactions,
-		ConvictedExecutors: listMembers(tip.Standing.ConvictedExecutors),
-		ConvictedVerifiers: listMembers(tip.Standing.ConvictedVerifiers),
-		DemotedVerifiers:   listMembers(tip.Standing.Demoted),
+		ConvictedExecutors: listMembers(tip.ChainState.ConvictedExecutors),
+		ConvictedVerifiers: listMembers(tip.ChainState.ConvictedVerifiers),
+		DemotedVerifiers:   listMembers(tip.ChainState.Demoted),
 	}), nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
@@ -20,7 +21,6 @@ import (
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
 )

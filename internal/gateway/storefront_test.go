@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
@@ -17,7 +18,6 @@ import (
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 // runMarket seals a drop in which account 2 buys 5 items and lists 4, and account 3 buys 2 of those.

@@ -8,13 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/gateway"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 func TestResubmissionReturnsFirstReceipt(t *testing.T) {

@@ -7,9 +7,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/storage/pebblestore"
 )

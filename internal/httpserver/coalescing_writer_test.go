@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/remint/remint/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestOnlyTheFirstWritesAreCoalesced(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/remint/remint/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestHandshakesTakeTurnsAmongAddresses(t *testing.T) {

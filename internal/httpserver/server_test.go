@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // closeTimeout is below ReadHeaderTimeout, so that only a limit can close a connection within it.

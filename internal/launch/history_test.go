@@ -4,10 +4,11 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 func TestArchiveSettingsAreChecked(t *testing.T) {

@@ -14,13 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/ledgertest"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/nodedir"
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/roles"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/storage/pebblestore"

@@ -3,9 +3,10 @@ package market_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/require"
 )
 
 type blamingEnv struct {

@@ -6,12 +6,13 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/genesisfile"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 // writeDirectory writes the directory of consensus-0, and also returns the keys of consensus-1.

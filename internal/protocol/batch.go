@@ -99,9 +99,9 @@ func (c *Committee) MakeAvailabilityStatement(fingerprint Hash) []byte {
 // GetCluster returns the collector indexes of the cluster of the collector author.
 func (c *Committee) GetCluster(author int) []int { return c.Clusters[c.Collectors[author].Cluster] }
 
-// CheckHolders checks that certificate has enough signers under standing: a cluster majority, and
+// CheckHolders checks that certificate has enough signers under chainState: a cluster majority, and
 // f+2 executors that are not convicted, one fewer per convicted executor but at least 2.
-func (c *Committee) CheckHolders(certificate *Certificate, standing *Standing) error {
+func (c *Committee) CheckHolders(certificate *Certificate, chainState *ChainState) error {
 	if err := c.CheckBatchHeader(&certificate.Header); err != nil {
 		return err
 	}
@@ -113,12 +113,12 @@ func (c *Committee) CheckHolders(certificate *Certificate, standing *Standing) e
 		}
 	}
 	for _, signature := range certificate.Executors {
-		if !standing.ConvictedExecutors.Has(signature.Index) {
+		if !chainState.ConvictedExecutors.Has(signature.Index) {
 			executorCount++
 		}
 	}
 	collectorQuorum := len(c.GetCluster(author))/2 + 1
-	executorQuorum := min(max(c.GetFaultBound(peer.Executor)+2-standing.ConvictedExecutors.Count(), 2), len(c.Executors))
+	executorQuorum := min(max(c.GetFaultBound(peer.Executor)+2-chainState.ConvictedExecutors.Count(), 2), len(c.Executors))
 	if collectorCount < collectorQuorum || executorCount < executorQuorum {
 		return newInvalidError("certificate: %d collectors and %d executors signed, expected %d and %d",
 			collectorCount, executorCount, collectorQuorum, executorQuorum)

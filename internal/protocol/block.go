@@ -11,8 +11,8 @@ type BlockHeader struct {
 	TimeMs       uint64
 	// OrderedTransactions and OrderedBytes are the totals of all blocks up to this one.
 	OrderedTransactions, OrderedBytes uint64
-	// Standing is the state of the chain after this block.
-	Standing    Standing
+	// ChainState is the state of the chain after this block.
+	ChainState  ChainState
 	PayloadHash Hash
 }
 
@@ -24,7 +24,7 @@ func (h *BlockHeader) Code(c *wire.Codec) {
 	wire.Uint(c, &h.TimeMs)
 	wire.Uint(c, &h.OrderedTransactions)
 	wire.Uint(c, &h.OrderedBytes)
-	h.Standing.Code(c)
+	h.ChainState.Code(c)
 	h.PayloadHash.Code(c)
 }
 
@@ -35,10 +35,10 @@ func (h *BlockHeader) ComputeID() Hash { return HashValue(DomainBlockHeader, h) 
 // and are not stored, because a notarization already shows that honest nodes checked them.
 type Payload struct {
 	Batches []BatchHeader
-	// Seal, if present, raises Standing.SealedHeight.
+	// Seal, if present, raises ChainState.SealedHeight.
 	Seal      *Seal
 	Decisions []CertifiedDecision
-	// SilenceReports is empty, or holds a quorum of reports that replace Standing.Demoted.
+	// SilenceReports is empty, or holds a quorum of reports that replace ChainState.Demoted.
 	SilenceReports []SilenceReport
 }
 

@@ -183,20 +183,20 @@ func AssignClusters(collectors []Member, clusterSize int, beacon bls.Signature) 
 	}
 }
 
-// CheckChange returns nil if a consensus node may approve change while the chain has standing.
-func (c *Committee) CheckChange(change *Change, standing *Standing) error {
-	return cmp.Or(c.CheckMembers(change, standing), c.CheckMoves(change, standing))
+// CheckChange returns nil if a consensus node may approve change while the chain has chainState.
+func (c *Committee) CheckChange(change *Change, chainState *ChainState) error {
+	return cmp.Or(c.CheckMembers(change, chainState), c.CheckMoves(change, chainState))
 }
 
 // CheckMembers is CheckChange without the fault bound on new addresses.
-func (c *Committee) CheckMembers(change *Change, standing *Standing) error {
+func (c *Committee) CheckMembers(change *Change, chainState *ChainState) error {
 	next, err := c.applyChange(change, bls.Signature{})
 	if err != nil {
 		return err
 	}
 	violations := []error{next.checkDistinctMembers()}
 	for role := range peer.Gateway {
-		violations = append(violations, c.checkFaultBound(role, next.GetMembers(role), standing.GetConvicted(role), 0))
+		violations = append(violations, c.checkFaultBound(role, next.GetMembers(role), chainState.GetConvicted(role), 0))
 	}
 	return errors.Join(violations...)
 }

@@ -27,7 +27,7 @@ var decisionNames = []string{"void_batch", "keep_height", "wrong_result", "false
 
 func (k DecisionKind) String() string { return getName(decisionNames, k) }
 
-// Decision is a change to Standing that each signer checked for itself.
+// Decision is a change to ChainState that each signer checked for itself.
 type Decision struct {
 	Kind   DecisionKind
 	Height uint64

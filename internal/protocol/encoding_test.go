@@ -160,9 +160,9 @@ func TestLargestMessagesFitMaxBytes(t *testing.T) {
 	for index := range transactions {
 		transactions[index] = make([]byte, MaxTransactionBytes)
 	}
-	standing := Standing{Demoted: all, ConvictedExecutors: all, ConvictedVerifiers: all}
+	chainState := ChainState{Demoted: all, ConvictedExecutors: all, ConvictedVerifiers: all}
 	for range MaxVoids {
-		standing.Voids = append(standing.Voids, Void{Height: 1 << 63, BatchIndex: MaxBlockBatches - 1})
+		chainState.Voids = append(chainState.Voids, Void{Height: 1 << 63, BatchIndex: MaxBlockBatches - 1})
 	}
 	relayed := RelayedPush{Push: &ChunkPush{Ticket: ticket, Data: data[:MaxRelayedDataBytes], Seal: Seal{Header: header}}}
 	recipients := slices.Repeat([]RelayRecipient{{Index: MaxRoleSize, Address: data[:MaxRelayAddressBytes]}}, MaxRelayRecipients)
@@ -171,7 +171,7 @@ func TestLargestMessagesFitMaxBytes(t *testing.T) {
 		&SubmitRequest{Transactions: transactions}, &BatchOffer{Batch: NewBatch(0, 0, transactions)}, &BatchReply{Batch: NewBatch(0, 0, transactions)},
 		&SignedResult{Result: result}, &VerifyRequest{Ticket: ticket}, &ChunkPush{Ticket: ticket, Data: data, Seal: Seal{Header: header}},
 		&ChunkReply{Data: data}, &Challenge{Ticket: ticket, Data: data}, &WorkReveal{WorkDigests: make([]Hash, MaxBlockBatches)},
-		&ChainStatus{Tip: BlockHeader{Standing: standing}, Finalization: QuorumSignature{Signers: all}, Seal: Seal{Header: header}},
+		&ChainStatus{Tip: BlockHeader{ChainState: chainState}, Finalization: QuorumSignature{Signers: all}, Seal: Seal{Header: header}},
 	} {
 		if size := len(wire.Encode(message)); size > message.Spec().MaxBytes {
 			t.Errorf("%T has %d bytes, above MaxBytes=%d", message, size, message.Spec().MaxBytes)

@@ -87,7 +87,7 @@ func (c *Committee) MakeFirstBlock() *Block {
 	last := &c.Transition.Block.Header
 	renumberConvicted := func(role peer.Role) (convicted bitmap.Bitmap) {
 		for index, member := range c.Previous.GetMembers(role) {
-			if !last.Standing.GetConvicted(role).Has(index) {
+			if !last.ChainState.GetConvicted(role).Has(index) {
 				continue
 			}
 			if nextIndex := findKey(c.GetMembers(role), member.NodeKey); nextIndex >= 0 {
@@ -99,7 +99,7 @@ func (c *Committee) MakeFirstBlock() *Block {
 	return &Block{Header: BlockHeader{
 		Height: last.Height + 1, Parent: last.ComputeID(), TimeMs: last.TimeMs,
 		OrderedTransactions: last.OrderedTransactions, OrderedBytes: last.OrderedBytes, PayloadHash: new(Payload).ComputeHash(),
-		Standing: Standing{
+		ChainState: ChainState{
 			SealedHeight: last.Height, KeptHeight: last.Height,
 			ConvictedExecutors: renumberConvicted(peer.Executor), ConvictedVerifiers: renumberConvicted(peer.Verifier),
 		},

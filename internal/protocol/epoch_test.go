@@ -43,12 +43,12 @@ func makeTransition(t testing.TB, change *Change, convicted ...int) *Transition 
 	decision, parent := MakeEndDecision(changeData), committee.MakeGenesisBlock().Header
 	quorum := signByVotes(peer.Consensus, committee.MakeDecisionStatement(decision), 0, 1, 2)
 	block := Block{Payload: Payload{Decisions: []CertifiedDecision{{Decision: decision, Quorum: quorum}}}}
-	parent.Standing.ConvictedExecutors = bitmap.New(convicted...)
-	standing, err := committee.ComputeStanding(&parent, &block.Payload)
+	parent.ChainState.ConvictedExecutors = bitmap.New(convicted...)
+	chainState, err := committee.ComputeChainState(&parent, &block.Payload)
 	if err != nil {
 		t.Fatal(err)
 	}
-	block.Header = BlockHeader{View: 1, Height: 1, Standing: standing, PayloadHash: block.Payload.ComputeHash()}
+	block.Header = BlockHeader{View: 1, Height: 1, ChainState: chainState, PayloadHash: block.Payload.ComputeHash()}
 	result := NewResult(new(committee.MakeGenesisResult()), &block.Header, nil, nil)
 	seal := chaintest.SignByThreshold(committee, identities, committee.MakeSealStatement(result.Header.ComputeID()))
 	return &Transition{ChangeData: changeData, Block: block, Record: SealRecord{Approved: approveResult(result), Signature: seal}}
@@ -103,7 +103,7 @@ func TestCheckChange(t *testing.T) {
 	} {
 		change := makeChange()
 		test.alter(change)
-		err := committee.CheckChange(change, &Standing{ConvictedExecutors: bitmap.New(test.convicted...)})
+		err := committee.CheckChange(change, &ChainState{ConvictedExecutors: bitmap.New(test.convicted...)})
 		if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error=%v, expected %q", name, err, test.expected)
 		}
@@ -123,7 +123,7 @@ func TestTransitionGivesNextEpoch(t *testing.T) {
 	if next.Epoch != 1 || next.GenesisHash != committee.GenesisHash || next.Executors[0] != candidates.Executors[0] || len(next.Executors) != 9 {
 		t.Errorf("Epoch=%d with executors %v, expected 1, and 9 with the joining one first", next.Epoch, next.Executors)
 	}
-	if first := next.MakeFirstBlock().Header; first.Height != 2 || first.Standing.EndHeight != 0 || !first.Standing.ConvictedExecutors.Equal(bitmap.New(4)) {
+	if first := next.MakeFirstBlock().Header; first.Height != 2 || first.ChainState.EndHeight != 0 || !first.ChainState.ConvictedExecutors.Equal(bitmap.New(4)) {
 		t.Errorf("the first block is %+v, expected height 2 and executor 5 convicted as 4", first)
 	}
 	if next.FindByHeight(1) != committee || next.FindByHeight(2) != next || next.VerifyRecord(&transition.Record) != nil {
@@ -139,7 +139,7 @@ func TestTransitionGivesNextEpoch(t *testing.T) {
 		t.Errorf("stages are %v, expected a last one of the 43 verifiers", stages)
 	}
 	returning := &Change{Version: Version, GenesisHash: next.GenesisHash, Epoch: 2, ClusterSize: 7, Entries: []Entry{{Role: peer.Executor, Member: committee.Executors[1]}}}
-	if err := next.CheckChange(returning, &Standing{}); err == nil {
+	if err := next.CheckChange(returning, &ChainState{}); err == nil {
 		t.Error("a node key that has left can return, expected an error")
 	}
 	if _, err := next.ApplyTransition(transition); err == nil {
@@ -176,7 +176,7 @@ func TestEpochEndsOnce(t *testing.T) {
 		"second end":         &transition.Block.Payload,
 		"seal above the end": {Seal: &Seal{Header: ResultHeader{Height: 2}}},
 	} {
-		if _, err := committee.ComputeStanding(&closing, payload); err == nil {
+		if _, err := committee.ComputeChainState(&closing, payload); err == nil {
 			t.Errorf("%s: no error, expected one", name)
 		}
 	}
@@ -190,7 +190,7 @@ func FuzzCheckChange(f *testing.F) {
 	f.Add([]byte(`{"version":1,"share_keys":[null],"entries":[{"role":"worker"}]}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		change, err := ParseChange(data)
-		if err != nil || committee.CheckChange(change, &Standing{}) != nil {
+		if err != nil || committee.CheckChange(change, &ChainState{}) != nil {
 			return
 		}
 		if _, err := committee.ApplyTransition(makeTransition(t, change)); err != nil {

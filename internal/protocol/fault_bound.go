@@ -10,7 +10,7 @@ import (
 
 // CheckMoves repeats the fault bounds of CheckMembers with the nodes that get a new address. Such a
 // node is unreachable until its operator has moved it, so it counts against f.
-func (c *Committee) CheckMoves(change *Change, standing *Standing) (err error) {
+func (c *Committee) CheckMoves(change *Change, chainState *ChainState) (err error) {
 	for role := range peer.Gateway {
 		members, next, movingCount := c.GetMembers(role), c.ListNextMembers(change, role), 0
 		for _, member := range next {
@@ -18,7 +18,7 @@ func (c *Committee) CheckMoves(change *Change, standing *Standing) (err error) {
 				movingCount++
 			}
 		}
-		err = errors.Join(err, c.checkFaultBound(role, next, standing.GetConvicted(role), movingCount))
+		err = errors.Join(err, c.checkFaultBound(role, next, chainState.GetConvicted(role), movingCount))
 	}
 	return err
 }

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/peer"
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 // makeMoves returns a change that moves the last count nodes of role.
@@ -23,17 +24,17 @@ func makeMoves(role peer.Role, count int) *Change {
 func TestMovesCountAgainstTheFaultBound(t *testing.T) {
 	for role := range peer.Gateway {
 		faultBound := committee.GetFaultBound(role)
-		require.NoError(t, committee.CheckChange(makeMoves(role, faultBound), &Standing{}))
-		require.ErrorContains(t, committee.CheckChange(makeMoves(role, faultBound+1), &Standing{}), fmt.Sprintf("%d move", faultBound+1))
+		require.NoError(t, committee.CheckChange(makeMoves(role, faultBound), &ChainState{}))
+		require.ErrorContains(t, committee.CheckChange(makeMoves(role, faultBound+1), &ChainState{}), fmt.Sprintf("%d move", faultBound+1))
 	}
 	change := makeMoves(peer.Executor, 2)
 	addLeaving(change, peer.Executor, 2)
-	require.ErrorContains(t, committee.CheckChange(change, &Standing{}), "2 executor nodes leave without a conviction and 2 move")
+	require.ErrorContains(t, committee.CheckChange(change, &ChainState{}), "2 executor nodes leave without a conviction and 2 move")
 
 	change = makeMoves(peer.Executor, 1)
 	addLeaving(change, peer.Executor, 6)
 	addJoining(change, peer.Executor, 6)
-	require.ErrorContains(t, committee.CheckChange(change, &Standing{ConvictedExecutors: bitmap.New(0, 1, 2, 3, 4, 5)}), "3 of 10 executor nodes")
+	require.ErrorContains(t, committee.CheckChange(change, &ChainState{ConvictedExecutors: bitmap.New(0, 1, 2, 3, 4, 5)}), "3 of 10 executor nodes")
 }
 
 func TestNewSitesDoNotCountAgainstTheFaultBound(t *testing.T) {
@@ -42,5 +43,5 @@ func TestNewSitesDoNotCountAgainstTheFaultBound(t *testing.T) {
 		member.Site = "renamed"
 		change.Entries = append(change.Entries, Entry{Role: peer.Consensus, Member: member})
 	}
-	require.NoError(t, committee.CheckChange(change, &Standing{}))
+	require.NoError(t, committee.CheckChange(change, &ChainState{}))
 }

@@ -96,7 +96,7 @@ func (r *Result) Code(c *wire.Codec) {
 func NewResult(parent *ResultHeader, block *BlockHeader, voided bitmap.Bitmap, chunks []Chunk) Result {
 	result := Result{Chunks: chunks, Header: ResultHeader{
 		Height: block.Height, Parent: parent.ComputeID(), BlockID: block.ComputeID(), Voided: voided,
-		TimeMs: block.TimeMs, Demoted: block.Standing.Demoted, StateRoot: parent.StateRoot,
+		TimeMs: block.TimeMs, Demoted: block.ChainState.Demoted, StateRoot: parent.StateRoot,
 	}}
 	if len(chunks) > 0 {
 		result.Header.StateRoot = chunks[len(chunks)-1].EndRoot

@@ -15,7 +15,7 @@ import (
 )
 
 func checkCertificate(certificate *Certificate) error {
-	return cmp.Or(committee.CheckHolders(certificate, &Standing{}), committee.VerifyCertificateSignatures(certificate))
+	return cmp.Or(committee.CheckHolders(certificate, &ChainState{}), committee.VerifyCertificateSignatures(certificate))
 }
 
 func TestCertificateRules(t *testing.T) {
@@ -48,7 +48,7 @@ func TestConvictionsLowerExecutorQuorumToTwo(t *testing.T) {
 		{[]int{4, 5, 6, 7, 8}, []int{0, 1}, true},
 		{[]int{4, 5, 6, 7, 8}, []int{0, 4}, false},
 	} {
-		err := committee.CheckHolders(makeCertificate(header, []int{0, 1, 2, 3}, test.signers), &Standing{ConvictedExecutors: bitmap.New(test.convicted...)})
+		err := committee.CheckHolders(makeCertificate(header, []int{0, 1, 2, 3}, test.signers), &ChainState{ConvictedExecutors: bitmap.New(test.convicted...)})
 		if (err == nil) != test.isValid {
 			t.Errorf("%+v: error %v", test, err)
 		}
@@ -129,7 +129,7 @@ func makeReport(signer int, height uint64, silent ...int) SilenceReport {
 }
 
 func TestPayloadRules(t *testing.T) {
-	parent := &BlockHeader{Height: 300, Standing: Standing{SealedHeight: 10, KeptHeight: 10, Voids: []Void{{Height: 11}, {Height: 13}}}}
+	parent := &BlockHeader{Height: 300, ChainState: ChainState{SealedHeight: 10, KeptHeight: 10, Voids: []Void{{Height: 11}, {Height: 13}}}}
 	parentEncoding := wire.Encode(parent)
 	valid := &Payload{
 		Seal: &Seal{Header: ResultHeader{Height: 12}},
@@ -138,18 +138,18 @@ func TestPayloadRules(t *testing.T) {
 		},
 		SilenceReports: []SilenceReport{makeReport(0, 300, 1, 2), makeReport(1, 300-MaxReportAge, 2), makeReport(3, 300)},
 	}
-	expected := Standing{
+	expected := ChainState{
 		SealedHeight: 12, KeptHeight: 13, Voids: []Void{{Height: 13}, {Height: 13, BatchIndex: 1}},
 		Demoted: bitmap.New(2, 9), ConvictedExecutors: bitmap.New(4), ConvictedVerifiers: bitmap.New(9),
 	}
-	if actual, err := committee.ComputeStanding(parent, valid); err != nil || !slices.Equal(wire.Encode(&actual), wire.Encode(&expected)) {
-		t.Fatalf("standing %+v with error %v, expected %+v", actual, err, expected)
+	if actual, err := committee.ComputeChainState(parent, valid); err != nil || !slices.Equal(wire.Encode(&actual), wire.Encode(&expected)) {
+		t.Fatalf("chainState %+v with error %v, expected %+v", actual, err, expected)
 	}
 	addDecision := func(kind DecisionKind, height uint64, index int) func(*Payload) {
 		return func(p *Payload) { p.Decisions = append(p.Decisions, certifyDecision(kind, height, index)) }
 	}
 	checkAlterations(t, valid, func(payload *Payload) error {
-		_, err := committee.ComputeStanding(parent, payload)
+		_, err := committee.ComputeChainState(parent, payload)
 		return cmp.Or(err, committee.VerifyPayloadSignatures(payload))
 	}, map[string]func(*Payload){
 		"old seal":            func(p *Payload) { p.Seal.Header.Height = 10 },
@@ -171,7 +171,7 @@ func TestPayloadRules(t *testing.T) {
 		"altered report":  func(p *Payload) { p.SilenceReports[2].Silent.Set(1) },
 	})
 	if !slices.Equal(wire.Encode(parent), parentEncoding) {
-		t.Fatal("ComputeStanding modified the parent")
+		t.Fatal("ComputeChainState modified the parent")
 	}
 }
 

@@ -8,8 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 func TestGenesisNamesOnlyLaterRules(t *testing.T) {
@@ -47,7 +48,7 @@ func TestChangeReplacesParametersAboveItsHeight(t *testing.T) {
 	} {
 		parameters = next.Parameters
 		alter()
-		if err := next.CheckChange(change, &Standing{}); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := next.CheckChange(change, &ChainState{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error=%v, expected one with %q", err, expected)
 		}
 	}

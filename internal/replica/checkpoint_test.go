@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"
@@ -34,7 +35,7 @@ func TestRestartsAndRollbacksDuringWriteBack(t *testing.T) {
 		n.runBlocks(2)
 		n.finalizeBlock(0, protocol.Decision{Kind: protocol.VoidBatch, Height: voidedHeight, Index: 1})
 		for n.getSealedHeight() <= voidedHeight {
-			n.sealNext(n.chain.GetTip().Header.Standing.GetVoided(n.getSealedHeight() + 1))
+			n.sealNext(n.chain.GetTip().Header.ChainState.GetVoided(n.getSealedHeight() + 1))
 		}
 		n.world.RunFor(time.Duration(200+40*round) * time.Millisecond)
 		e.Restart()

@@ -124,7 +124,7 @@ func (c *core) commitBlocks(blocks []*Sealed, update ledgerUpdate, onCommitted f
 
 // GetNetworkHeight returns the highest height that is known to be sealed.
 func (c *core) GetNetworkHeight() uint64 {
-	return max(c.follower.GetLatestSeal().Header.Height, c.follower.GetTip().Standing.SealedHeight, c.nextRecordHeight-1)
+	return max(c.follower.GetLatestSeal().Header.Height, c.follower.GetTip().ChainState.SealedHeight, c.nextRecordHeight-1)
 }
 
 // Follower returns the follower of the consensus chain. The caller must not set its seal range.

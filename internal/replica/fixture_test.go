@@ -8,13 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica/chaintest"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
 )
@@ -239,7 +240,7 @@ func (n *network) runBlocks(blockCount int) {
 	for index := range blockCount {
 		n.finalizeBlock(map[int]int{0: partChunkCount + 1, 3: 1, 4: 2, 11: 1, 12: 1, 16: 1}[index%20])
 		if n.chain.GetTip().Header.Height > n.getSealedHeight()+4 {
-			n.sealNext(n.chain.GetTip().Header.Standing.GetVoided(n.getSealedHeight() + 1))
+			n.sealNext(n.chain.GetTip().Header.ChainState.GetVoided(n.getSealedHeight() + 1))
 		}
 		n.world.RunFor(blockInterval)
 	}

@@ -8,10 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/wire"

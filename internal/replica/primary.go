@@ -144,8 +144,8 @@ func (p *Primary) GetVoided(height uint64) (voided bitmap.Bitmap, isKnown bool) 
 	if record := p.window.getRecord(height); record != nil {
 		return record.Approved.Result.Header.Voided, true
 	}
-	standing := &p.follower.GetTip().Standing
-	return standing.GetVoided(height), height > standing.SealedHeight
+	chainState := &p.follower.GetTip().ChainState
+	return chainState.GetVoided(height), height > chainState.SealedHeight
 }
 
 // BeginExecution reports whether the block after GetHead may be executed now. If so, the caller

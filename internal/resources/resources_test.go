@@ -3,7 +3,7 @@ package resources
 import (
 	"testing"
 
-	"github.com/remint/remint/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // referencePeerCount is the number of collectors, consensus nodes and executors in the reference network.

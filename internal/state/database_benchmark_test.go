@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
 	"github.com/remint/remint/internal/storage/pebblestore"
 )

@@ -11,7 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/remint/remint/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/storage"
 )
 

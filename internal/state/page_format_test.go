@@ -7,7 +7,8 @@ import (
 	"os"
 	"testing"
 
-	"github.com/remint/remint/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/storage"
 )
 

@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/storage"
 )
 

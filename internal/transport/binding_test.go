@@ -3,8 +3,9 @@ package transport
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/require"
 )
 
 // startUnlistedPair starts a server and a client, of which only the client knows the other, by BindPeer.

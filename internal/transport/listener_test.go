@@ -9,8 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/resources"
 )
 

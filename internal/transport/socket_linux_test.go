@@ -3,9 +3,8 @@ package transport
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/remint/remint/internal/require"
 )
 
 // Without SO_REUSEADDR, a node cannot listen on the connection's local port. The test does not listen

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/execution"
 	"github.com/remint/remint/internal/genesisfile"
@@ -13,7 +15,6 @@ import (
 	"github.com/remint/remint/internal/merkle"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica/chaintest"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
@@ -79,7 +80,7 @@ func (c *chain) signRequest(r request) (protocol.RawTransaction, transactionVect
 func (c *chain) sealBlock(t *testing.T, requests []request) (vectors []transactionVector) {
 	height := uint64(len(c.seals))
 	block := protocol.Block{Header: protocol.BlockHeader{Height: height, TimeMs: genesisTimeMs + 1000*height + c.delayMs}}
-	block.Header.Standing.Demoted.Set(2)
+	block.Header.ChainState.Demoted.Set(2)
 	var batches []protocol.Batch
 	for _, r := range requests {
 		raw, vector := c.signRequest(r)

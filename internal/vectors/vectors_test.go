@@ -9,11 +9,12 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/contract"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/state"
 	"github.com/remint/remint/internal/wire"
 )

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/execution"
@@ -15,7 +17,6 @@ import (
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica/chaintest"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 )
 

@@ -10,11 +10,11 @@ import (
 	"github.com/drand/kyber/share"
 	kyberdkg "github.com/drand/kyber/share/dkg"
 	"github.com/drand/kyber/sign/schnorr"
+	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/bls"
 	"github.com/remint/remint/internal/eddsa"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/wire"
 )
 

@@ -50,7 +50,7 @@ func (t *Tracker) RecordAnswers(answered, missed bitmap.Bitmap, isWidespread boo
 	now := t.env.Now()
 	for verifier := range answered.Union(missed).All() {
 		switch record := &t.verifiers[verifier]; {
-		case t.standing.Demoted.Has(verifier):
+		case t.chainState.Demoted.Has(verifier):
 		case isWidespread && missed.Has(verifier):
 			record.sampledAt, record.missScore = now, max(record.missScore, failingScore)
 		case now.Sub(record.sampledAt).Abs() >= t.repeatInterval:
@@ -65,7 +65,7 @@ func (t *Tracker) RecordAnswers(answered, missed bitmap.Bitmap, isWidespread boo
 func (t *Tracker) RecordAbsences(planned, answered bitmap.Bitmap) {
 	for verifier := range planned.All() {
 		record := &t.verifiers[verifier]
-		if record.absenceCount++; answered.Has(verifier) || t.standing.Demoted.Has(verifier) {
+		if record.absenceCount++; answered.Has(verifier) || t.chainState.Demoted.Has(verifier) {
 			record.absenceCount = 0
 		}
 	}
@@ -86,14 +86,14 @@ func (t *Tracker) listUnheard() bitmap.Bitmap {
 	return scheduling.SelectNamed(claims, len(t.claims)/2+1)
 }
 
-// adoptStanding starts the minimum time of each new demotion. All nodes do so at the same block, so
+// adoptChainState starts the minimum time of each new demotion. All nodes do so at the same block, so
 // they agree on the readmission too. A verifier that still reports omits the shortest time, because
 // nothing else will show its recovery.
-func (t *Tracker) adoptStanding(standing *protocol.Standing) {
+func (t *Tracker) adoptChainState(chainState *protocol.ChainState) {
 	now, listUnheard := t.env.Now(), sync.OnceValue(t.listUnheard)
-	for verifier := range standing.Demoted.All() {
-		if record := &t.verifiers[verifier]; !t.standing.Demoted.Has(verifier) {
-			if now.Sub(record.demotedUntil) > minDemotionTime<<(3*maxRepetitions) || standing.Demoted.Count() <= maxHarmlessCount {
+	for verifier := range chainState.Demoted.All() {
+		if record := &t.verifiers[verifier]; !t.chainState.Demoted.Has(verifier) {
+			if now.Sub(record.demotedUntil) > minDemotionTime<<(3*maxRepetitions) || chainState.Demoted.Count() <= maxHarmlessCount {
 				record.demotionCount = 0
 			}
 			if !listUnheard().Has(verifier) {
@@ -104,7 +104,7 @@ func (t *Tracker) adoptStanding(standing *protocol.Standing) {
 			record.demotionCount++
 		}
 	}
-	t.standing = *standing
+	t.chainState = *chainState
 }
 
 // listSilent returns at most f verifiers: the convicted, then those that fail now, then those whose
@@ -114,15 +114,15 @@ func (t *Tracker) listSilent() bitmap.Bitmap {
 	var failing, held []int
 	for verifier := range t.verifiers {
 		switch record := &t.verifiers[verifier]; {
-		case t.standing.ConvictedVerifiers.Has(verifier):
+		case t.chainState.ConvictedVerifiers.Has(verifier):
 		case unheard.Has(verifier) || record.missScore >= failingScore || record.absenceCount >= maxAbsenceCount:
 			failing = append(failing, verifier)
-		case t.standing.Demoted.Has(verifier) && now.Before(record.demotedUntil):
+		case t.chainState.Demoted.Has(verifier) && now.Before(record.demotedUntil):
 			held = append(held, verifier)
 		}
 	}
 	slices.SortStableFunc(held, func(a, b int) int { return t.verifiers[b].demotedUntil.Compare(t.verifiers[a].demotedUntil) })
 	t.silentGauge.Set(float64(len(failing) + len(held)))
-	silent := slices.Concat(slices.Collect(t.standing.ConvictedVerifiers.All()), failing, held)
+	silent := slices.Concat(slices.Collect(t.chainState.ConvictedVerifiers.All()), failing, held)
 	return bitmap.New(silent[:min(len(silent), t.config.Committee.GetFaultBound(peer.Verifier))]...)
 }

@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/bitmap"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/simulation"
 )
 
@@ -64,13 +65,13 @@ func TestOnlyRepeatedDemotionsOfManyLastLonger(t *testing.T) {
 		for range 2 {
 			for _, seconds := range expectedSeconds {
 				claimSilence(tracker, 10, verifiers...)
-				tracker.adoptStanding(&protocol.Standing{Demoted: bitmap.New(verifiers...)})
+				tracker.adoptChainState(&protocol.ChainState{Demoted: bitmap.New(verifiers...)})
 				claimSilence(tracker, 10)
 				world.RunFor(seconds*time.Second - time.Millisecond)
 				requireSilent(t, tracker, verifiers...)
 				world.RunFor(time.Millisecond)
 				requireSilent(t, tracker)
-				tracker.adoptStanding(&protocol.Standing{})
+				tracker.adoptChainState(&protocol.ChainState{})
 			}
 			world.RunFor(time.Hour)
 		}

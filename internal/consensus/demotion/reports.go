@@ -54,9 +54,9 @@ type Tracker struct {
 	env            node.Env
 	config         Config
 	repeatInterval time.Duration
-	// standing and tipHeight are those of the highest finalized block.
-	standing  protocol.Standing
-	tipHeight uint64
+	// chainState and tipHeight are those of the highest finalized block.
+	chainState protocol.ChainState
+	tipHeight  uint64
 
 	// verifiers, claims and reports are indexed by verifier, executor and consensus node.
 	verifiers []verifierRecord
@@ -76,7 +76,7 @@ func New(env node.Env, config Config, tip *protocol.BlockHeader) *Tracker {
 	committee := config.Committee
 	t := &Tracker{
 		env: env, config: config, repeatInterval: repeatIntervals * scheduling.GetReportInterval(committee),
-		standing: tip.Standing, tipHeight: tip.Height,
+		chainState: tip.ChainState, tipHeight: tip.Height,
 		verifiers: make([]verifierRecord, len(committee.Verifiers)), claims: make([]executorClaim, len(committee.Executors)),
 		reports: make([]receivedReport, len(committee.Consensus)), checkTimes: make([]time.Time, len(committee.Consensus)),
 		silentGauge: node.NewGauge(env, "remint_sealing_silent_verifiers", "Verifiers that this node finds silent."),
@@ -89,7 +89,7 @@ func New(env node.Env, config Config, tip *protocol.BlockHeader) *Tracker {
 // HandleFinalized reports the next finalized block.
 func (t *Tracker) HandleFinalized(block *protocol.Block) {
 	t.tipHeight = block.Header.Height
-	if t.adoptStanding(&block.Header.Standing); len(block.Payload.SilenceReports) > 0 {
+	if t.adoptChainState(&block.Header.ChainState); len(block.Payload.SilenceReports) > 0 {
 		clear(t.reports)
 		t.changedAt = t.env.Now()
 	}
@@ -111,8 +111,8 @@ func (t *Tracker) BroadcastReport() {
 	if silent.Equal(t.reported) && t.reportedAt.After(t.changedAt) && age < t.repeatInterval {
 		return
 	}
-	disagreeing := slices.DeleteFunc(t.listRecentReports(), func(report protocol.SilenceReport) bool { return report.Silent.Equal(t.standing.Demoted) })
-	if !silent.Equal(t.standing.Demoted) || len(disagreeing) > t.config.Committee.GetFaultBound(peer.Consensus) {
+	disagreeing := slices.DeleteFunc(t.listRecentReports(), func(report protocol.SilenceReport) bool { return report.Silent.Equal(t.chainState.Demoted) })
+	if !silent.Equal(t.chainState.Demoted) || len(disagreeing) > t.config.Committee.GetFaultBound(peer.Consensus) {
 		t.reported, t.reportedAt = silent, t.env.Now()
 		t.config.PublishReport(&Notice{Report: protocol.SilenceReport{Height: t.tipHeight, Silent: silent}})
 	}
@@ -143,14 +143,14 @@ func (t *Tracker) listRecentReports() (reports []protocol.SilenceReport) {
 
 // ListReports returns nil, or a quorum of reports that changes Demoted in a child of parent.
 func (t *Tracker) ListReports(parent *protocol.BlockHeader) []protocol.SilenceReport {
-	committee, standing := t.config.Committee, &parent.Standing
-	if t.env.Now().Sub(t.changedAt).Abs() < t.repeatInterval/repeatIntervals || !standing.Demoted.Equal(t.standing.Demoted) {
+	committee, chainState := t.config.Committee, &parent.ChainState
+	if t.env.Now().Sub(t.changedAt).Abs() < t.repeatInterval/repeatIntervals || !chainState.Demoted.Equal(t.chainState.Demoted) {
 		return nil
 	}
 	reports := slices.DeleteFunc(t.listRecentReports(), func(report protocol.SilenceReport) bool {
 		return report.Height > parent.Height || parent.Height-report.Height > protocol.MaxReportAge
 	})
-	if len(reports) < committee.GetQuorum() || committee.ComputeDemoted(reports, standing.ConvictedVerifiers).Equal(standing.Demoted) {
+	if len(reports) < committee.GetQuorum() || committee.ComputeDemoted(reports, chainState.ConvictedVerifiers).Equal(chainState.Demoted) {
 		return nil
 	}
 	return reports

@@ -7,44 +7,44 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// maxEvidenceSignatures keeps a proposal within its message size in a network with large clusters.
-const maxEvidenceSignatures = 16384
+// maxCertificateSignatures keeps a proposal within its message size in a network with large clusters.
+const maxCertificateSignatures = 16384
 
-// BuildBlock returns the payload, Standing and totals of a child of ancestors, with the
+// BuildBlock returns the payload, ChainState and totals of a child of ancestors, with the
 // certificates of its batches. A new seal counts as work only if batches wait for the window.
-func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, evidence []protocol.Certificate, hasWork bool) {
+func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, batchCertificates []protocol.Certificate, hasWork bool) {
 	parent := o.getParent(ancestors)
 	block = &protocol.Block{Payload: o.selectSealingPayload(parent)}
-	standing, err := o.Committee.ComputeStanding(parent, &block.Payload)
+	chainState, err := o.Committee.ComputeChainState(parent, &block.Payload)
 	if err != nil {
 		o.env.Fail(fmt.Errorf("build block %d: %w", parent.Height+1, err))
 		return block, nil, false
 	}
-	d := o.newDraft(ancestors, &standing)
+	d := o.newDraft(ancestors, &chainState)
 	o.detectFailedAnticipation(parent)
 	pooled, imminent := o.listCandidates(d)
 	selected, isLimited := selectEntries(d, pooled)
 	for _, e := range selected {
-		block.Payload.Batches, evidence = append(block.Payload.Batches, e.certificate.Header), append(evidence, *e.certificate)
+		block.Payload.Batches, batchCertificates = append(block.Payload.Batches, e.certificate.Header), append(batchCertificates, *e.certificate)
 	}
 	for _, e := range imminent {
 		if !isLimited && d.addBatch(e.certificate) == nil {
-			block.Payload.Batches, evidence = append(block.Payload.Batches, e.certificate.Header), append(evidence, *e.certificate)
+			block.Payload.Batches, batchCertificates = append(block.Payload.Batches, e.certificate.Header), append(batchCertificates, *e.certificate)
 		}
 	}
-	block.Header = protocol.BlockHeader{Standing: standing, OrderedTransactions: d.orderedTransactions, OrderedBytes: d.orderedBytes}
-	return block, evidence, len(selected) > 0 || len(block.Payload.Decisions) > 0 || isLimited && block.Payload.Seal != nil
+	block.Header = protocol.BlockHeader{ChainState: chainState, OrderedTransactions: d.orderedTransactions, OrderedBytes: d.orderedBytes}
+	return block, batchCertificates, len(selected) > 0 || len(block.Payload.Decisions) > 0 || isLimited && block.Payload.Seal != nil
 }
 
 // selectSealingPayload returns the seal, decisions and silence reports that apply after parent.
 func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader) protocol.Payload {
-	payload, standing := protocol.Payload{SilenceReports: o.Sealer.ListSilenceReports(parent)}, parent.Standing
-	if seal := o.Sealer.GetLatestSeal(); seal.Header.Height > standing.SealedHeight && seal.Header.Height <= parent.Height {
-		payload.Seal, standing = &seal, standing.ApplySeal(seal.Header.Height)
+	payload, chainState := protocol.Payload{SilenceReports: o.Sealer.ListSilenceReports(parent)}, parent.ChainState
+	if seal := o.Sealer.GetLatestSeal(); seal.Header.Height > chainState.SealedHeight && seal.Header.Height <= parent.Height {
+		payload.Seal, chainState = &seal, chainState.ApplySeal(seal.Header.Height)
 	}
 	for _, certified := range o.Sealer.ListDecisions() {
-		if decision := certified.Decision; len(payload.Decisions) < protocol.MaxBlockDecisions && decision.Height <= parent.Height && standing.Allows(decision) {
-			payload.Decisions, standing = append(payload.Decisions, certified), standing.ApplyDecision(decision, parent.Height+1)
+		if decision := certified.Decision; len(payload.Decisions) < protocol.MaxBlockDecisions && decision.Height <= parent.Height && chainState.Allows(decision) {
+			payload.Decisions, chainState = append(payload.Decisions, certified), chainState.ApplyDecision(decision, parent.Height+1)
 		}
 	}
 	return payload
@@ -83,7 +83,7 @@ func selectEntries(d *draft, pooled []*entry) (selected []*entry, isLimited bool
 			selected = append(selected, e)
 			signatureCount += len(e.certificate.Collectors) + len(e.certificate.Executors)
 		}
-		if isLimited = isFull(err) || signatureCount >= maxEvidenceSignatures; isLimited {
+		if isLimited = isFull(err) || signatureCount >= maxCertificateSignatures; isLimited {
 			break
 		}
 	}

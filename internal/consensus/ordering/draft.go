@@ -29,12 +29,12 @@ func (o *Orderer) getParent(ancestors []*protocol.Block) *protocol.BlockHeader {
 	return o.getHeader(ancestors, o.Chain.GetTip().Height+uint64(len(ancestors)))
 }
 
-// newDraft starts a child of ancestors that has standing.
-func (o *Orderer) newDraft(ancestors []*protocol.Block, standing *protocol.Standing) *draft {
+// newDraft starts a child of ancestors that has chainState.
+func (o *Orderer) newDraft(ancestors []*protocol.Block, chainState *protocol.ChainState) *draft {
 	parent := o.getParent(ancestors)
 	d := &draft{
-		orderer: o, parent: parent, sealed: o.getHeader(ancestors, standing.SealedHeight), included: map[protocol.BatchHeader]struct{}{},
-		orderedTransactions: parent.OrderedTransactions, orderedBytes: parent.OrderedBytes, hasEpochEnded: standing.EndHeight > 0,
+		orderer: o, parent: parent, sealed: o.getHeader(ancestors, chainState.SealedHeight), included: map[protocol.BatchHeader]struct{}{},
+		orderedTransactions: parent.OrderedTransactions, orderedBytes: parent.OrderedBytes, hasEpochEnded: chainState.EndHeight > 0,
 	}
 	for _, ancestor := range ancestors {
 		for _, header := range ancestor.Payload.Batches {
@@ -60,7 +60,7 @@ func (d *draft) addBatch(certificate *protocol.Certificate) error {
 	if err := committee.CheckBatchHeader(&header); err != nil {
 		return err
 	}
-	if err := committee.CheckHolders(certificate, &d.parent.Standing); err != nil && !isPlaceholder(certificate) {
+	if err := committee.CheckHolders(certificate, &d.parent.ChainState); err != nil && !isPlaceholder(certificate) {
 		return err
 	}
 	transactions, bytes := d.orderedTransactions+uint64(header.TransactionCount), d.orderedBytes+uint64(header.ByteCount)

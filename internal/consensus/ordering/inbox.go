@@ -57,7 +57,7 @@ func (o *Orderer) handleNotice(sender peer.ID, message *protocol.CertificateNoti
 func (o *Orderer) needsCertificate(certificate *protocol.Certificate) bool {
 	header, tip := certificate.Header, o.Chain.GetTip()
 	return header.ExpiryHeight > tip.Height && header.ExpiryHeight <= tip.Height+2*protocol.MaxBatchLifetime &&
-		o.Committee.CheckHolders(certificate, &tip.Standing) == nil && !o.isOrdered(header) && o.pool.admits(header)
+		o.Committee.CheckHolders(certificate, &tip.ChainState) == nil && !o.isOrdered(header) && o.pool.admits(header)
 }
 
 // verifyNotices verifies the first notices together, one group at a time, and pools the valid ones.

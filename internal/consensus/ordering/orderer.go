@@ -2,7 +2,7 @@
 // payloads and checks those of other leaders (I3, I6).
 //
 // A block is valid on top of its ancestors if:
-//   - each batch has a certificate that passes CheckHolders under the parent's Standing and whose
+//   - each batch has a certificate that passes CheckHolders under the parent's ChainState and whose
 //     signatures verify. The proposal carries one, which a voter verifies unless its pool has one. For a
 //     batch that was only announced to the leader it carries none, and a voter waits until its pool has one;
 //   - Height <= ExpiryHeight <= Height+MaxBatchLifetime for each batch;
@@ -11,8 +11,8 @@
 //     are the parent's plus its own;
 //   - it has no batches, or its totals exceed those of the block at its SealedHeight by at most the
 //     window;
-//   - it has no batches if its Standing has an EndHeight;
-//   - its Standing follows from the parent's, and its seal, decisions and silence reports verify.
+//   - it has no batches if its ChainState has an EndHeight;
+//   - its ChainState follows from the parent's, and its seal, decisions and silence reports verify.
 //
 // The package stores nothing. After a restart it rebuilds the set of ordered batches from the last
 // MaxBatchLifetime blocks, and authors repeat the notices that the pool lost.
@@ -73,9 +73,9 @@ type Orderer struct {
 	// convictionCount is the number of convicted executors when the pool was last checked.
 	convictionCount int
 	// verifiedSeals holds the seal of height h at index h%recentSealCount.
-	verifiedSeals  [recentSealCount]sealKey
-	proposalTimer  node.StageTimer
-	standingGauges standingGauges
+	verifiedSeals    [recentSealCount]sealKey
+	proposalTimer    node.StageTimer
+	chainStateGauges chainStateGauges
 }
 
 // New returns an Orderer that accepts CertificateNotice.
@@ -87,7 +87,7 @@ func New(env node.Env, config Config) (*Orderer, error) {
 		pacer:            burstPacer{parameters: &config.Committee.Parameters, usages: make([]credit.Balance, len(config.Committee.Collectors))},
 		announcers:       make([]announcer, len(config.Committee.Collectors)),
 		lateCertificates: node.NewCounter(env, "remint_consensus_late_certificates_total", "Proposals whose announced batches were not certified in time."),
-		proposalTimer:    node.NewStageTimer(env, "certificate_to_proposal"), standingGauges: newStandingGauges(env),
+		proposalTimer:    node.NewStageTimer(env, "certificate_to_proposal"), chainStateGauges: newChainStateGauges(env),
 	}
 	tipHeight := config.Chain.GetTip().Height
 	for height := tipHeight - min(tipHeight-config.Committee.GetBaseHeight(), protocol.MaxBatchLifetime); height <= tipHeight; height++ {
@@ -118,20 +118,20 @@ func (o *Orderer) HandleFinalized(block *protocol.Block) {
 		o.pool.markOrdered(header)
 		o.pacer.recordBatch(block.Header.Height, &header)
 	}
-	height, standing := block.Header.Height, &block.Header.Standing
+	height, chainState := block.Header.Height, &block.Header.ChainState
 	delete(o.ordered, height)
-	o.standingGauges.update(standing)
-	hasNewConviction := standing.ConvictedExecutors.Count() != o.convictionCount
-	o.convictionCount = standing.ConvictedExecutors.Count()
+	o.chainStateGauges.update(chainState)
+	hasNewConviction := chainState.ConvictedExecutors.Count() != o.convictionCount
+	o.convictionCount = chainState.ConvictedExecutors.Count()
 	o.pool.removeEntries(func(e *entry) bool {
-		return e.certificate.Header.ExpiryHeight <= height || hasNewConviction && o.Committee.CheckHolders(e.certificate, standing) != nil
+		return e.certificate.Header.ExpiryHeight <= height || hasNewConviction && o.Committee.CheckHolders(e.certificate, chainState) != nil
 	})
 }
 
 // GetBacklog returns the number of unsealed transactions that are finalized, or that the next block may order.
 func (o *Orderer) GetBacklog() uint64 {
 	tip := o.Chain.GetTip()
-	sealedHeight := min(max(o.Sealer.GetLatestSeal().Header.Height, tip.Standing.SealedHeight), tip.Height)
+	sealedHeight := min(max(o.Sealer.GetLatestSeal().Header.Height, tip.ChainState.SealedHeight), tip.Height)
 	return o.pool.countOrderable(tip.Height+1) + tip.OrderedTransactions - o.getHeader(nil, sealedHeight).OrderedTransactions
 }
 

@@ -28,25 +28,25 @@ func (o *Orderer) RememberSeal(seal *protocol.Seal) {
 // VerifyBlock checks block as a child of ancestors, and calls done with the result in a later
 // event. It verifies no certificate of a batch for which the pool has a valid one. If block lacks only
 // the certificates of placeholders, it calls onWaiting, and calls done if and when those arrive.
-func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, evidence []protocol.Certificate, onWaiting func(), done func(error)) {
-	if err := o.checkRules(ancestors, block, evidence); err != nil {
+func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate, onWaiting func(), done func(error)) {
+	if err := o.checkRules(ancestors, block, batchCertificates); err != nil {
 		o.env.After(0, func() { done(err) })
 		return
 	}
 	var unverified []*protocol.Certificate
 	waiting := &waitingBlock{parent: o.getParent(ancestors), onValid: func() { done(nil) }}
 	if block.Header.View > o.anticipating.View {
-		if o.detectFailedAnticipation(waiting.parent); slices.ContainsFunc(evidence, func(c protocol.Certificate) bool { return isPlaceholder(&c) }) {
+		if o.detectFailedAnticipation(waiting.parent); slices.ContainsFunc(batchCertificates, func(c protocol.Certificate) bool { return isPlaceholder(&c) }) {
 			o.anticipating = block.Header
 		}
 	}
-	for index, certificate := range evidence {
+	for index, certificate := range batchCertificates {
 		switch {
 		case o.hasCertificate(certificate.Header, waiting.parent):
 		case isPlaceholder(&certificate):
 			waiting.batches = append(waiting.batches, certificate.Header)
 		default:
-			unverified = append(unverified, &evidence[index])
+			unverified = append(unverified, &batchCertificates[index])
 		}
 		if e := o.pool.entries[certificate.Header]; e != nil && !e.proposed {
 			e.proposed = true
@@ -79,24 +79,24 @@ func verifySignatures(committee *protocol.Committee, payload *protocol.Payload, 
 }
 
 // checkRules checks everything except signatures.
-func (o *Orderer) checkRules(ancestors []*protocol.Block, block *protocol.Block, evidence []protocol.Certificate) error {
+func (o *Orderer) checkRules(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate) error {
 	header, batches := &block.Header, block.Payload.Batches
-	standing, err := o.Committee.ComputeStanding(o.getParent(ancestors), &block.Payload)
+	chainState, err := o.Committee.ComputeChainState(o.getParent(ancestors), &block.Payload)
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(wire.Encode(&standing), wire.Encode(&header.Standing)) {
-		return fmt.Errorf("%w block: its Standing does not follow from the parent's", protocol.ErrInvalid)
+	if !bytes.Equal(wire.Encode(&chainState), wire.Encode(&header.ChainState)) {
+		return fmt.Errorf("%w block: its ChainState does not follow from the parent's", protocol.ErrInvalid)
 	}
-	if len(evidence) != len(batches) {
-		return fmt.Errorf("%w evidence: %d certificates for %d batches", protocol.ErrInvalid, len(evidence), len(batches))
+	if len(batchCertificates) != len(batches) {
+		return fmt.Errorf("%w proposal: %d certificates for %d batches", protocol.ErrInvalid, len(batchCertificates), len(batches))
 	}
-	d := o.newDraft(ancestors, &standing)
-	for index := range evidence {
-		if evidence[index].Header != batches[index] {
-			return fmt.Errorf("%w evidence: certificate %d is for another batch", protocol.ErrInvalid, index)
+	d := o.newDraft(ancestors, &chainState)
+	for index := range batchCertificates {
+		if batchCertificates[index].Header != batches[index] {
+			return fmt.Errorf("%w proposal: certificate %d is for another batch", protocol.ErrInvalid, index)
 		}
-		if err := d.addBatch(&evidence[index]); err != nil {
+		if err := d.addBatch(&batchCertificates[index]); err != nil {
 			return fmt.Errorf("index %d: %w", index, err)
 		}
 	}

@@ -55,7 +55,7 @@ func (a *abstention) RecordAbstention(index int, throughHeight uint64) bool {
 }
 
 func (a *abstention) canSign(chain Chain, height uint64) bool {
-	return a.isStarted && !chain.Standing.IsBeyondEnd(height)
+	return a.isStarted && !chain.ChainState.IsBeyondEnd(height)
 }
 
 func (a *abstention) canShare(chain Chain, height uint64) bool {
@@ -63,7 +63,7 @@ func (a *abstention) canShare(chain Chain, height uint64) bool {
 }
 
 func (a *abstention) canVote(chain Chain, height uint64) bool {
-	return a.canSign(chain, height) && (height > a.throughHeight || height <= min(a.recoveryHeight, chain.Standing.KeptHeight))
+	return a.canSign(chain, height) && (height > a.throughHeight || height <= min(a.recoveryHeight, chain.ChainState.KeptHeight))
 }
 
 // CanAttest lets an abstaining node follow the attestations of the intact nodes, and at least f+1: their

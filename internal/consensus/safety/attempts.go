@@ -52,7 +52,7 @@ func (c *Commitments) ListUsableSigners(chain Chain, header *protocol.ResultHead
 	resultID := header.ComputeID()
 	for _, signature := range signatures {
 		counted, isCounted := c.attempts[header.Height][makeAttemptKey(signature.Index, header)]
-		if (!isCounted || counted == resultID) && !chain.Standing.ConvictedExecutors.Has(signature.Index) {
+		if (!isCounted || counted == resultID) && !chain.ChainState.ConvictedExecutors.Has(signature.Index) {
 			signers = append(signers, signature.Index)
 		}
 	}

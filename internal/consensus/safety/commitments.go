@@ -16,8 +16,8 @@ import (
 
 // Chain is what the rules need to know about the finalized blocks and the seals.
 type Chain struct {
-	// Standing is that of the highest finalized block.
-	Standing *protocol.Standing
+	// ChainState is that of the highest finalized block.
+	ChainState *protocol.ChainState
 	// SealedID is the ID of the highest sealed result.
 	SealedID protocol.Hash
 }
@@ -58,7 +58,7 @@ func (c *Commitments) CastVote(chain Chain, header *protocol.ResultHeader) bool 
 		return false
 	}
 	for height, attested := range c.attested {
-		if voided := chain.Standing.GetVoided(height); height <= header.Height && height > chain.Standing.KeptHeight && !voided.Union(attested).Equal(voided) {
+		if voided := chain.ChainState.GetVoided(height); height <= header.Height && height > chain.ChainState.KeptHeight && !voided.Union(attested).Equal(voided) {
 			return false
 		}
 	}

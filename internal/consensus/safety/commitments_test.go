@@ -11,7 +11,7 @@ import (
 func TestNoOrderOfRequestsYieldsConflictingSignatures(t *testing.T) {
 	const heightCount = 3
 	committee := &protocol.Committee{Genesis: protocol.Genesis{Consensus: make([]protocol.Member, 4), Executors: make([]protocol.Member, 10)}}
-	chain := Chain{Standing: &protocol.Standing{}}
+	chain := Chain{ChainState: &protocol.ChainState{}}
 	headers := []protocol.ResultHeader{{Height: 1}, {Height: 1, TimeMs: 1}, {Height: 1, TimeMs: 2}}
 	for index := 0; headers[index].Height < heightCount; index++ {
 		for variant := range uint64(3) {

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 // Nodes 0 and 1 forget their part of a void certificate that no block holds yet. With the vote of node 3,
@@ -20,7 +21,7 @@ func TestRecoveredHeightIsSealedOnlyAfterItIsKept(t *testing.T) {
 	n.world.RunFor(5 * time.Second)
 	n.expectSealedHeight(0)
 	require.ErrorContains(t, n.sealers[0].CheckVoting(), "abstaining from sealing through height 2")
-	n.runBlocksUntil("the seal of height 2", 0, func(standing *protocol.Standing) bool { return standing.SealedHeight >= 2 })
+	n.runBlocksUntil("the seal of height 2", 0, func(chainState *protocol.ChainState) bool { return chainState.SealedHeight >= 2 })
 	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided, 1)
 	require.NoError(t, n.sealers[0].CheckVoting())
 }

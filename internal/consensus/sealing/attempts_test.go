@@ -27,7 +27,7 @@ func TestVoidsRenewAttemptsOnlyAtTheLowestHeight(t *testing.T) {
 		n.world.After(time.Duration(index)*stepDuration, func() { n.reportMissing(1, index+1, 0, 1, 2, 3) })
 	}
 	wrongResults := map[*scriptedResult]bool{}
-	for len(n.getTip().Standing.Voids) < voidCount {
+	for len(n.getTip().ChainState.Voids) < voidCount {
 		for height := range uint64(heightCount) {
 			if wrong := n.executors.makeResult(height+1, 1); !wrongResults[wrong] {
 				wrongResults[wrong] = true

@@ -66,7 +66,7 @@ func (q *challengeQueue) selectWrongTags(resultID protocol.Hash, evidence *tagEv
 	for _, tag := range evidence.Tags {
 		verifier := tag.Signer.Index
 		if verifier < len(q.sealer.committee.Verifiers) && (isRefuted || tag.Tag != protocol.ComputeTag(evidence.WorkDigest, verifier)) &&
-			!q.sealer.tip.Standing.ConvictedVerifiers.Has(verifier) {
+			!q.sealer.tip.ChainState.ConvictedVerifiers.Has(verifier) {
 			selected = append(selected, tag)
 		}
 	}

@@ -29,10 +29,10 @@ func TestValidChallengeConvictsSignersAndApprovers(t *testing.T) {
 	n.executors.signResult(n.executors.getCorrect(1), 2, 3)
 	n.runBlocks(3, 1)
 	n.waitUntilSealed()
-	standing := n.getTip().Standing
-	expectSet(t, "ConvictedExecutors", standing.ConvictedExecutors, 0, 1)
-	if approvers.Count() == 0 || !standing.ConvictedVerifiers.Equal(approvers) {
-		t.Fatalf("ConvictedVerifiers=%08b, expected the approvers of the wrong chunk, %08b", standing.ConvictedVerifiers, approvers)
+	chainState := n.getTip().ChainState
+	expectSet(t, "ConvictedExecutors", chainState.ConvictedExecutors, 0, 1)
+	if approvers.Count() == 0 || !chainState.ConvictedVerifiers.Equal(approvers) {
+		t.Fatalf("ConvictedVerifiers=%08b, expected the approvers of the wrong chunk, %08b", chainState.ConvictedVerifiers, approvers)
 	}
 }
 
@@ -40,10 +40,10 @@ func TestFalseChallengesConvictChallengers(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(falseChallengeVerifier, 2, 5, 7, 11)
-	n.runBlocksUntil("4 convictions", 2, func(standing *protocol.Standing) bool { return standing.ConvictedVerifiers.Count() >= 4 })
+	n.runBlocksUntil("4 convictions", 2, func(chainState *protocol.ChainState) bool { return chainState.ConvictedVerifiers.Count() >= 4 })
 	n.waitUntilSealed()
-	expectSet(t, "ConvictedVerifiers", n.getTip().Standing.ConvictedVerifiers, 2, 5, 7, 11)
-	expectSet(t, "ConvictedExecutors", n.getTip().Standing.ConvictedExecutors)
+	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 2, 5, 7, 11)
+	expectSet(t, "ConvictedExecutors", n.getTip().ChainState.ConvictedExecutors)
 }
 
 func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
@@ -68,7 +68,7 @@ func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
 	n.waitUntilSealed()
 	n.world.RunFor(3 * time.Second)
 	n.runBlocks(1, 0)
-	expectSet(t, "ConvictedVerifiers", n.getTip().Standing.ConvictedVerifiers, 0, 1, 2, 3)
+	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 0, 1, 2, 3)
 	if count, limit := n.sumCounter("executed_challenges"), challengerCount*len(n.nodes); count > limit {
 		t.Errorf("executed_challenges=%d, expected at most %d", count, limit)
 	}
@@ -114,8 +114,8 @@ func TestWrongTagConvictsAndDemotes(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(wrongTagVerifier, 4, 9)
-	n.runBlocksUntil("2 demotions", 2, func(standing *protocol.Standing) bool { return standing.Demoted.Count() >= 2 })
+	n.runBlocksUntil("2 demotions", 2, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Count() >= 2 })
 	n.waitUntilSealed()
-	expectSet(t, "ConvictedVerifiers", n.getTip().Standing.ConvictedVerifiers, 4, 9)
-	expectSet(t, "Demoted", n.getTip().Standing.Demoted, 4, 9)
+	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 4, 9)
+	expectSet(t, "Demoted", n.getTip().ChainState.Demoted, 4, 9)
 }

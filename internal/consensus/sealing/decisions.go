@@ -58,7 +58,7 @@ func isConviction(decision protocol.Decision) bool {
 // isUndecided reports whether decision is in range and allowed by the finalized tip.
 func (p *decisionPool) isUndecided(decision protocol.Decision) bool {
 	s := p.sealer
-	if !s.tip.Standing.Allows(decision) {
+	if !s.tip.ChainState.Allows(decision) {
 		return false
 	}
 	switch decision.Kind {

@@ -21,7 +21,7 @@ func (s *Sealer) HandleFinalizeVote(block *protocol.Block) {
 // because the nodes' votes could then be in different views.
 //
 // A block with decisions waits for its finalization, because they can void an ancestor's batch or
-// convict a signer. For any other block, the tip's Standing gives the same answers as its own.
+// convict a signer. For any other block, the tip's ChainState gives the same answers as its own.
 func (s *Sealer) shareEarlyDraws() {
 	state := s.heights[s.tip.Height+1]
 	if state == nil || state.votedBlock == nil || len(state.votedBlock.Payload.Decisions) > 0 {

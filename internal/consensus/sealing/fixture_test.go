@@ -168,7 +168,7 @@ func (n *testNetwork) finalizeBlock(chunkCount int) {
 		block.Payload.Batches = append(block.Payload.Batches, makeTestBatch(block.Header.Height, index).Header)
 	}
 	var err error
-	if block.Header.Standing, err = n.committee.ComputeStanding(parent, &block.Payload); err == nil {
+	if block.Header.ChainState, err = n.committee.ComputeChainState(parent, &block.Payload); err == nil {
 		err = n.committee.VerifyPayloadSignatures(&block.Payload)
 	}
 	if err != nil {
@@ -185,13 +185,13 @@ func (n *testNetwork) finalizeBlock(chunkCount int) {
 }
 
 func selectPayload(leader *Sealer, parent *protocol.BlockHeader) protocol.Payload {
-	payload, standing := protocol.Payload{SilenceReports: leader.ListSilenceReports(parent)}, parent.Standing
-	if seal := leader.GetLatestSeal(); seal.Header.Height > standing.SealedHeight {
-		payload.Seal, standing = &seal, standing.ApplySeal(seal.Header.Height)
+	payload, chainState := protocol.Payload{SilenceReports: leader.ListSilenceReports(parent)}, parent.ChainState
+	if seal := leader.GetLatestSeal(); seal.Header.Height > chainState.SealedHeight {
+		payload.Seal, chainState = &seal, chainState.ApplySeal(seal.Header.Height)
 	}
 	for _, certified := range leader.ListDecisions() {
-		if len(payload.Decisions) < protocol.MaxBlockDecisions && standing.Allows(certified.Decision) {
-			payload.Decisions, standing = append(payload.Decisions, certified), standing.ApplyDecision(certified.Decision, parent.Height+1)
+		if len(payload.Decisions) < protocol.MaxBlockDecisions && chainState.Allows(certified.Decision) {
+			payload.Decisions, chainState = append(payload.Decisions, certified), chainState.ApplyDecision(certified.Decision, parent.Height+1)
 		}
 	}
 	return payload
@@ -211,11 +211,11 @@ func (n *testNetwork) runBlocks(blockCount, chunkCount int) {
 }
 
 // runBlocksUntil finalizes a block every three blockIntervals until condition holds for the tip.
-func (n *testNetwork) runBlocksUntil(description string, chunkCount int, condition func(*protocol.Standing) bool) {
+func (n *testNetwork) runBlocksUntil(description string, chunkCount int, condition func(*protocol.ChainState) bool) {
 	n.t.Helper()
-	for deadline := n.world.Now().Add(testTimeout); !condition(&n.getTip().Standing); {
+	for deadline := n.world.Now().Add(testTimeout); !condition(&n.getTip().ChainState); {
 		if n.world.Now().After(deadline) || n.world.Err() != nil {
-			n.t.Fatalf("timeout before %s: standing %+v, node error %v", description, n.getTip().Standing, n.world.Err())
+			n.t.Fatalf("timeout before %s: chainState %+v, node error %v", description, n.getTip().ChainState, n.world.Err())
 		}
 		n.finalizeBlock(chunkCount)
 		n.world.RunFor(3 * blockInterval)

@@ -17,7 +17,7 @@ type heightState struct {
 	finalizedAt time.Time       // Zero if the block was finalized before the state existed.
 	// votedBlock is the latest block that has this node's synced Finalize vote, or nil.
 	votedBlock *protocol.Block
-	// finalVoided is the voided set, once the tip's Standing has pruned it.
+	// finalVoided is the voided set, once the tip's ChainState has pruned it.
 	finalVoided *bitmap.Bitmap
 	candidates  []*candidate
 	// refuted holds the IDs of the results that failed a challenge.
@@ -138,18 +138,18 @@ func (s *Sealer) loadBlock(state *heightState) *protocol.Block {
 // has sealed the height, they are read from the last block before that seal. The node must still be
 // able to vote there, because a faulty leader can record a seal whose parent has no signature yet.
 func (s *Sealer) getVoided(state *heightState) bitmap.Bitmap {
-	if state.height > s.tip.Standing.SealedHeight {
-		return s.tip.Standing.GetVoided(state.height)
+	if state.height > s.tip.ChainState.SealedHeight {
+		return s.tip.ChainState.GetVoided(state.height)
 	}
 	if state.finalVoided == nil {
 		var voided bitmap.Bitmap
 		// The last probe that returns false is the block before the one that sealed the height.
 		sort.Search(int(s.tip.Height-state.height), func(offset int) bool {
 			block := s.readBlock(state.height + uint64(offset))
-			if block == nil || block.Header.Standing.SealedHeight >= state.height {
+			if block == nil || block.Header.ChainState.SealedHeight >= state.height {
 				return true
 			}
-			voided = block.Header.Standing.GetVoided(state.height)
+			voided = block.Header.ChainState.GetVoided(state.height)
 			return false
 		})
 		state.finalVoided = &voided

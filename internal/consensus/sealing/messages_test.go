@@ -37,7 +37,7 @@ func addMessageSeeds(f *testing.F) {
 	n.verifiers.setBehavior(wrongTagVerifier, 0)
 	n.verifiers.setBehavior(falseChallengeVerifier, 1)
 	n.finalizeBlock(2)
-	n.runBlocksUntil("2 demotions", 2, func(standing *protocol.Standing) bool { return standing.Demoted.Count() == 2 })
+	n.runBlocksUntil("2 demotions", 2, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Count() == 2 })
 	for index, seed := range seeds {
 		f.Add(uint8(index), wire.Encode(seed))
 	}

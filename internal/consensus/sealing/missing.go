@@ -47,7 +47,7 @@ func startBatchSearcher(s *Sealer) {
 func (b *batchSearcher) handleMissingBatch(sender peer.ID, message *protocol.MissingBatch) {
 	s, void := b.sealer, message.Batch
 	state := s.getHeight(void.Height)
-	if state == nil || void.Height > s.tip.Height || s.tip.Standing.ConvictedExecutors.Has(sender.Index) {
+	if state == nil || void.Height > s.tip.Height || s.tip.ChainState.ConvictedExecutors.Has(sender.Index) {
 		return
 	}
 	block := s.loadBlock(state)
@@ -128,8 +128,8 @@ func (s *Sealer) attestVoid(void protocol.Void) {
 	if state == nil || !s.decisions.isUndecided(decision) {
 		return
 	}
-	// The last entries of Standing.Voids are reserved for the height whose seal frees entries.
-	if void.Height > s.getSealedHeight()+1 && len(s.tip.Standing.Voids) >= protocol.MaxVoids/2 {
+	// The last entries of ChainState.Voids are reserved for the height whose seal frees entries.
+	if void.Height > s.getSealedHeight()+1 && len(s.tip.ChainState.Voids) >= protocol.MaxVoids/2 {
 		return
 	}
 	isStored := s.commitments.GetAttested(void.Height).Has(void.BatchIndex)

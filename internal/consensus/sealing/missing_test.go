@@ -67,8 +67,8 @@ func TestKeepReleasesAttestingNodes(t *testing.T) {
 	t.Parallel()
 	n := splitVotes(t, 2)
 	n.runBlocks(1, 0)
-	if standing := n.getTip().Standing; standing.KeptHeight != 1 || len(standing.Voids) > 0 {
-		t.Fatalf("standing %+v, expected KeptHeight=1 and no void", standing)
+	if chainState := n.getTip().ChainState; chainState.KeptHeight != 1 || len(chainState.Voids) > 0 {
+		t.Fatalf("chainState %+v, expected KeptHeight=1 and no void", chainState)
 	}
 	n.waitUntilSealed()
 	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided)
@@ -81,7 +81,7 @@ func TestVoidReleasesVotingNodes(t *testing.T) {
 	n.runBlocks(1, 0)
 	n.waitUntilSealed()
 	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided, 1)
-	expectSet(t, "ConvictedExecutors", n.getTip().Standing.ConvictedExecutors)
+	expectSet(t, "ConvictedExecutors", n.getTip().ChainState.ConvictedExecutors)
 }
 
 func TestSealVoteExcludesAttestation(t *testing.T) {
@@ -104,8 +104,8 @@ func TestNodeBehindVoidSealsAfterCatchingUp(t *testing.T) {
 	n := splitVotes(t, 3)
 	n.chains[3].isFrozen = true
 	n.runBlocks(10, 0)
-	if n.getTip().Standing.SealedHeight < 2 {
-		t.Fatalf("standing %+v, expected SealedHeight of at least 2", n.getTip().Standing)
+	if n.getTip().ChainState.SealedHeight < 2 {
+		t.Fatalf("chainState %+v, expected SealedHeight of at least 2", n.getTip().ChainState)
 	}
 	n.chains[3].isFrozen = false
 	n.deliverBlocks()

@@ -120,7 +120,7 @@ func (s *Sealer) listSealSources() []peer.ID {
 	nextHeight := s.getSealedHeight() + 1
 	var claiming, connected []peer.ID
 	state := s.heights[nextHeight]
-	isSealed := s.tip.Standing.SealedHeight >= nextHeight || (state != nil && state.seal != nil)
+	isSealed := s.tip.ChainState.SealedHeight >= nextHeight || (state != nil && state.seal != nil)
 	for _, id := range s.peers {
 		switch {
 		case s.faulty[id]:

@@ -37,7 +37,7 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 		}
 		return
 	}
-	if s.tip.Standing.ConvictedExecutors.Has(sender.Index) || !s.isPlausible(state, &message.Result) || !isSigned() {
+	if s.tip.ChainState.ConvictedExecutors.Has(sender.Index) || !s.isPlausible(state, &message.Result) || !isSigned() {
 		return
 	}
 	if state.isProvenWrong(sender.Index, header, resultID) {

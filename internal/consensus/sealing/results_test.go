@@ -101,9 +101,9 @@ func TestContradictingSealConvictsExecutor(t *testing.T) {
 		n.finalizeBlock(1)
 		n.world.RunFor(delay)
 		n.executors.signResult(n.executors.makeResult(1, 1), 0)
-		n.runBlocksUntil("a conviction", 1, func(standing *protocol.Standing) bool { return standing.ConvictedExecutors.Count() > 0 })
+		n.runBlocksUntil("a conviction", 1, func(chainState *protocol.ChainState) bool { return chainState.ConvictedExecutors.Count() > 0 })
 		n.waitUntilSealed()
-		expectSet(t, "ConvictedExecutors", n.getTip().Standing.ConvictedExecutors, 0)
+		expectSet(t, "ConvictedExecutors", n.getTip().ChainState.ConvictedExecutors, 0)
 	}
 }
 
@@ -145,5 +145,5 @@ func TestEarlyResultIsSharedAtFinalizationAndAbandonedOnesAreDropped(t *testing.
 	n.world.SetFilter(nil)
 	signAbandoned()
 	n.runBlocks(5, 0)
-	expectSet(t, "ConvictedExecutors", n.getTip().Standing.ConvictedExecutors)
+	expectSet(t, "ConvictedExecutors", n.getTip().ChainState.ConvictedExecutors)
 }

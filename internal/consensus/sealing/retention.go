@@ -36,7 +36,7 @@ func (s *Sealer) getNextHeight() uint64 { return max(s.getSealedHeight()+1, s.co
 // canSkipTo reports whether height is so old that an honest source may have deleted the records below it.
 // A faulty source can therefore cost the node at most half of the records that it should keep.
 func (s *Sealer) canSkipTo(height uint64) bool {
-	return s.config.RetainedHeights > 0 && height >= s.getNextHeight() && height+s.config.RetainedHeights/2 <= s.tip.Standing.SealedHeight && height <= s.tip.Height
+	return s.config.RetainedHeights > 0 && height >= s.getNextHeight() && height+s.config.RetainedHeights/2 <= s.tip.ChainState.SealedHeight && height <= s.tip.Height
 }
 
 // skipToRecord continues from a verified record, without those before it.

@@ -96,7 +96,7 @@ func (e *scriptedExecutors) makeResult(height uint64, variant int) *scriptedResu
 	if height > 1 {
 		parent = e.correct[height-1].result.Header
 	}
-	r := makeScriptedResult(n.committee, &parent, n.blocks[height], n.getTip().Standing.GetVoided(height), variant)
+	r := makeScriptedResult(n.committee, &parent, n.blocks[height], n.getTip().ChainState.GetVoided(height), variant)
 	if e.byID[r.id] == nil {
 		e.byID[r.id] = r
 	}

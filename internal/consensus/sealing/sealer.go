@@ -158,7 +158,7 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 	s.decisions.pruneBallots()
 	s.silence.HandleFinalized(block)
 	s.advanceHeights()
-	if s.tip.Standing.SealedHeight > s.getSealedHeight() {
+	if s.tip.ChainState.SealedHeight > s.getSealedHeight() {
 		s.requestSeals()
 	}
 }
@@ -173,7 +173,7 @@ func (s *Sealer) GetLatestRecord() *protocol.SealRecord { return s.record }
 func (s *Sealer) VoteToEndEpoch(decision protocol.Decision) { s.decisions.castVote(decision) }
 
 // ListDecisions returns the certified decisions that the finalized tip allows, lowest height
-// first. The caller selects up to MaxBlockDecisions that the Standing of its block allows in turn.
+// first. The caller selects up to MaxBlockDecisions that the ChainState of its block allows in turn.
 func (s *Sealer) ListDecisions() []protocol.CertifiedDecision { return s.decisions.listCertified() }
 
 // ListSilenceReports returns nil, or a quorum of reports that changes Demoted in a child of parent.
@@ -184,7 +184,7 @@ func (s *Sealer) ListSilenceReports(parent *protocol.BlockHeader) []protocol.Sil
 func (s *Sealer) getSealedHeight() uint64 { return s.seal.Header.Height }
 
 func (s *Sealer) getChain() safety.Chain {
-	return safety.Chain{Standing: &s.tip.Standing, SealedID: s.sealedID}
+	return safety.Chain{ChainState: &s.tip.ChainState, SealedID: s.sealedID}
 }
 
 func (s *Sealer) markFaulty(id peer.ID, reason string) {

@@ -29,8 +29,8 @@ func TestNormalPathNeedsNoRetry(t *testing.T) {
 	if len(*statuses) > 0 {
 		t.Errorf("%d sealStatus messages, expected 0", len(*statuses))
 	}
-	standing := n.getTip().Standing
-	expectSet(t, "demoted or convicted nodes", standing.Demoted.Union(standing.ConvictedExecutors).Union(standing.ConvictedVerifiers))
+	chainState := n.getTip().ChainState
+	expectSet(t, "demoted or convicted nodes", chainState.Demoted.Union(chainState.ConvictedExecutors).Union(chainState.ConvictedVerifiers))
 	for index, sealer := range n.sealers {
 		if len(sealer.heights) > 1 || sealer.aggregator.CountRetained() > 0 || len(sealer.offers.waiting) > 0 {
 			t.Errorf("node %d retains the state of sealed heights", index)
@@ -240,11 +240,11 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	}
 	n.world.Heal()
 	n.world.SetNetwork(simulation.Network{Delay: oneWayDelay})
-	n.runBlocksUntil("the seal of height 20", 0, func(standing *protocol.Standing) bool { return standing.SealedHeight >= 20 })
+	n.runBlocksUntil("the seal of height 20", 0, func(chainState *protocol.ChainState) bool { return chainState.SealedHeight >= 20 })
 	n.waitUntilSealed()
-	standing := n.getTip().Standing
-	if !isSubset(standing.ConvictedExecutors, bitmap.New(0)) || !isSubset(standing.ConvictedVerifiers, bitmap.New(3)) {
-		t.Fatalf("seed %d: standing %+v convicts an honest node", seed, standing)
+	chainState := n.getTip().ChainState
+	if !isSubset(chainState.ConvictedExecutors, bitmap.New(0)) || !isSubset(chainState.ConvictedVerifiers, bitmap.New(3)) {
+		t.Fatalf("seed %d: chainState %+v convicts an honest node", seed, chainState)
 	}
 	return n.world.TraceHash()
 }

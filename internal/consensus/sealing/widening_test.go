@@ -53,7 +53,7 @@ func TestWithheldWrongChunkIsNeverSealed(t *testing.T) {
 	}
 	expectSet(t, "approvers", approvers, colluding...)
 	n.runBlocks(1, 0)
-	expectSet(t, "Demoted", n.getTip().Standing.Demoted)
+	expectSet(t, "Demoted", n.getTip().ChainState.Demoted)
 }
 
 func TestReminderReplacesLostPush(t *testing.T) {
@@ -147,7 +147,7 @@ func TestDemotionAndReadmission(t *testing.T) {
 	n := newTestNetwork(t, networkOptions{verifierCount: 25})
 	expectDemoted := func(description string, verifiers ...int) {
 		expected := bitmap.New(verifiers...)
-		n.runBlocksUntil(description, 2, func(standing *protocol.Standing) bool { return standing.Demoted.Equal(expected) })
+		n.runBlocksUntil(description, 2, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Equal(expected) })
 	}
 	first, second := []int{0, 1, 2, 3, 4, 5, 6, 7}, []int{0, 1, 2, 3, 20, 21, 22, 23}
 	n.verifiers.setBehavior(silentVerifier, first...)
@@ -179,7 +179,7 @@ func TestLateApprovalsPreventDemotion(t *testing.T) {
 	for range 10 {
 		n.runBlocks(2, 2)
 		n.world.RunFor(time.Second)
-		demoted = demoted.Union(n.getTip().Standing.Demoted)
+		demoted = demoted.Union(n.getTip().ChainState.Demoted)
 	}
 	expectSet(t, "Demoted", demoted)
 }

@@ -23,7 +23,7 @@ const (
 // Application builds and checks the content of blocks. ancestors holds the blocks from the child of
 // the finalized tip to the parent, and is empty if the parent is the tip. All of them are valid.
 type Application interface {
-	// BuildBlock returns a block with its Payload, Standing and totals set, the certificates of its
+	// BuildBlock returns a block with its Payload, ChainState and totals set, the certificates of its
 	// batches, and whether the block is worth proposing before the idle interval ends.
 	BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, batchCertificates []protocol.Certificate, hasWork bool)
 	// VerifyBlock checks what BuildBlock sets, and calls done on the loop, in a later event. If

@@ -86,8 +86,8 @@ func (q *Certificate) verify(committee *protocol.Committee) bool {
 type Proposal struct {
 	Block      protocol.Block
 	ParentView uint64
-	// Evidence holds the availability certificate of each batch of the block.
-	Evidence []protocol.Certificate
+	// BatchCertificates holds the availability certificate of each batch of the block.
+	BatchCertificates []protocol.Certificate
 }
 
 // Spec implements node.Message.
@@ -99,7 +99,7 @@ func (*Proposal) Spec() wire.MessageSpec {
 func (m *Proposal) Code(c *wire.Codec) {
 	m.Block.Code(c)
 	wire.Uint(c, &m.ParentView)
-	wire.List(c, &m.Evidence, protocol.MaxBlockBatches)
+	wire.List(c, &m.BatchCertificates, protocol.MaxBlockBatches)
 }
 
 // Votes carries the sender's votes to every node.

@@ -44,7 +44,7 @@ func (e *Engine) addProposal(proposal *Proposal) {
 		e.failView(header.View)
 		return
 	}
-	r.proposals = append(r.proposals, &pendingProposal{pendingBlock: e.blocks.addBlock(id, &block), parentView: proposal.ParentView, batchCertificates: proposal.Evidence})
+	r.proposals = append(r.proposals, &pendingProposal{pendingBlock: e.blocks.addBlock(id, &block), parentView: proposal.ParentView, batchCertificates: proposal.BatchCertificates})
 }
 
 // verifyProposals starts to verify the proposals whose ancestors are known, even before the
@@ -191,7 +191,7 @@ func (e *Engine) proposeBlock() {
 	header.View, header.Height, header.Parent = view, parent.Height+1, parentID
 	header.TimeMs = max(uint64(now.UnixMilli()), parent.TimeMs+e.Committee.Parameters.BlockIntervalMs)
 	header.PayloadHash = block.Payload.ComputeHash()
-	proposal := &Proposal{Block: *block, ParentView: parent.View, Evidence: batchCertificates}
+	proposal := &Proposal{Block: *block, ParentView: parent.View, BatchCertificates: batchCertificates}
 	e.env.Send(proposal, e.others...)
 	e.addProposal(proposal)
 	e.verifyProposals()

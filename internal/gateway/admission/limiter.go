@@ -33,7 +33,7 @@ type Limiter struct {
 	controller
 	random   *rand.Rand
 	inFlight backlog
-	credit   credit
+	tokens   tokenBucket
 	// clients holds those with transactions in flight.
 	clients map[string]*clientState
 	// deferred holds the undecided requests, oldest first, which have deferredCount transactions.
@@ -43,7 +43,7 @@ type Limiter struct {
 
 type clientState struct {
 	inFlightCount int
-	credit        credit
+	tokens        tokenBucket
 }
 
 type request struct {
@@ -115,8 +115,8 @@ func (l *Limiter) takeDeferred() (next request) {
 func (l *Limiter) issueTicket(now time.Time, r *request) Ticket {
 	share, own := l.computeShare(r.client), l.clients[r.client]
 	if own == nil {
-		// With a whole share at once, clients that each send one transaction would bypass the credit.
-		own = &clientState{credit: credit{count: float64(share / burstDivisor), updatedAt: now}}
+		// With a whole share at once, clients that each send one transaction would bypass the bucket.
+		own = &clientState{tokens: tokenBucket{count: float64(share / burstDivisor), updatedAt: now}}
 	}
 	ticket := Ticket{client: r.client, Count: max(min(r.count, l.countUsableSlots(now, own, share)), 0)}
 	if ticket.Count < r.count {
@@ -126,8 +126,8 @@ func (l *Limiter) issueTicket(now time.Time, r *request) Ticket {
 		l.inFlight.addArrival(now, ticket.Count)
 		own.inFlightCount += ticket.Count
 		l.clients[r.client] = own
-		l.credit.spend(ticket.Count)
-		own.credit.spend(ticket.Count)
+		l.tokens.spend(ticket.Count)
+		own.tokens.spend(ticket.Count)
 	}
 	return ticket
 }
@@ -151,7 +151,7 @@ func (l *Limiter) computeShare(client string) int {
 func (l *Limiter) countUsableSlots(now time.Time, own *clientState, share int) int {
 	commonCount, ownCount := l.GetLimit()-l.inFlight.count, share-own.inFlightCount
 	if l.isOverloaded {
-		commonCount, ownCount = l.credit.refill(now, commonCount), own.credit.refill(now, ownCount)
+		commonCount, ownCount = l.tokens.refill(now, commonCount), own.tokens.refill(now, ownCount)
 	}
 	return min(max(commonCount, ownCount), l.config.Window-l.inFlight.count)
 }

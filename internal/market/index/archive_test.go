@@ -7,11 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/heights"
 	"github.com/remint/remint/internal/objectstore"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/segments"
 	"github.com/remint/remint/internal/storage"
 )

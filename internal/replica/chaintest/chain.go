@@ -136,13 +136,13 @@ func (c *Chain) GetRecord(height uint64) protocol.SealRecord { return c.records[
 func (c *Chain) MakeBlock(parent *protocol.BlockHeader, batches []protocol.BatchHeader, decisions ...protocol.Decision) *protocol.Block {
 	block := &protocol.Block{Payload: protocol.Payload{Batches: batches}, Header: protocol.BlockHeader{
 		View: parent.View + 1, Height: parent.Height + 1, Parent: parent.ComputeID(),
-		TimeMs: uint64(c.world.Now().UnixMilli()), Standing: parent.Standing,
+		TimeMs: uint64(c.world.Now().UnixMilli()), ChainState: parent.ChainState,
 	}}
-	if seal := c.GetSeal(); seal.Header.Height > parent.Standing.SealedHeight {
-		block.Payload.Seal, block.Header.Standing = &seal, parent.Standing.ApplySeal(seal.Header.Height)
+	if seal := c.GetSeal(); seal.Header.Height > parent.ChainState.SealedHeight {
+		block.Payload.Seal, block.Header.ChainState = &seal, parent.ChainState.ApplySeal(seal.Header.Height)
 	}
 	for _, decision := range decisions {
-		block.Header.Standing = block.Header.Standing.ApplyDecision(decision, block.Header.Height)
+		block.Header.ChainState = block.Header.ChainState.ApplyDecision(decision, block.Header.Height)
 	}
 	block.Header.PayloadHash = block.Payload.ComputeHash()
 	return block

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // The waits are in virtual time, so the limits do not depend on the machine that runs the test.

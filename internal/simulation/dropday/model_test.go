@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 var (

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // Without the reports of executors and verifiers, the first refusal would take 5 s of virtual time.

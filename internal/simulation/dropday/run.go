@@ -130,7 +130,7 @@ func (n *network) countDemoted() (count int) {
 	for _, m := range n.members[peer.Consensus] {
 		if role, isHonest := m.role.(*consensus.Node); isHonest {
 			if tip := role.GetStatus().Tip; tip.Height > height {
-				height, count = tip.Height, tip.Standing.Demoted.Count()
+				height, count = tip.Height, tip.ChainState.Demoted.Count()
 			}
 		}
 	}

@@ -115,7 +115,7 @@ func (c *checker) recordFinalized(id protocol.Hash) {
 		return
 	}
 	height := block.Header.Height
-	if block.Header.Standing.IsBeyondEnd(height) {
+	if block.Header.ChainState.IsBeyondEnd(height) {
 		c.recordClosingBlock(id, block)
 		return
 	}
@@ -141,13 +141,13 @@ func (c *checker) checkBatches(block *protocol.Block) {
 	header := &block.Header
 	transactionCount := c.blocks[header.Parent].Header.OrderedTransactions
 	for _, batch := range block.Payload.Batches {
-		if c.isOrdered[batch] || batch.ExpiryHeight < header.Height || header.Standing.EndHeight > 0 {
+		if c.isOrdered[batch] || batch.ExpiryHeight < header.Height || header.ChainState.EndHeight > 0 {
 			c.reportViolation("invalid order: height %d has a repeated or expired batch with ExpiryHeight=%d", header.Height, batch.ExpiryHeight)
 		}
 		c.isOrdered[batch] = true
 		transactionCount += uint64(batch.TransactionCount)
 	}
-	unsealedCount := transactionCount - c.blocks[c.chain[header.Standing.SealedHeight]].Header.OrderedTransactions
+	unsealedCount := transactionCount - c.blocks[c.chain[header.ChainState.SealedHeight]].Header.OrderedTransactions
 	window := c.committee.Parameters.WindowTransactions
 	if transactionCount != header.OrderedTransactions || unsealedCount > window {
 		c.reportViolation("window: height %d has OrderedTransactions=%d and %d unsealed, expected %d and at most %d",
@@ -177,7 +177,7 @@ func (c *checker) checkDecisions(block *protocol.Block) {
 		case protocol.ConvictWrongResult:
 			convicted.Role = peer.Executor
 		}
-		committee := c.committee.FindByHeight(cmp.Or(block.Header.Standing.EndHeight, block.Header.Height))
+		committee := c.committee.FindByHeight(cmp.Or(block.Header.ChainState.EndHeight, block.Header.Height))
 		if convicted = c.idsByKey[committee.GetMembers(convicted.Role)[convicted.Index].NodeKey]; !c.isByzantine[convicted] {
 			c.reportViolation("false conviction: height %d convicts honest %s of %s", block.Header.Height, convicted, decision.Kind)
 		}

@@ -166,7 +166,7 @@ func (r *run) drawChange(current *protocol.Committee) *protocol.Change {
 		parameters.RulesVersion, parameters.Work, parameters.Fee, change.Parameters = protocol.LatestRules, 2, 2, &parameters
 	}
 	for role := range peer.Gateway {
-		entries, convicted := current.GetMembers(role), r.checker.getStanding().GetConvicted(role)
+		entries, convicted := current.GetMembers(role), r.checker.getChainState().GetConvicted(role)
 		for index := range convicted.All() {
 			change.Leaving = append(change.Leaving, entries[index].NodeKey)
 			change.Entries = append(change.Entries, r.addJoiningMember(role))
@@ -258,7 +258,7 @@ func (c *checker) recordEpoch(committee *protocol.Committee) {
 
 // recordClosingBlock checks a finalized block above the end of its epoch, which no result follows.
 func (c *checker) recordClosingBlock(id protocol.Hash, block *protocol.Block) {
-	slot := [2]uint64{block.Header.Standing.EndHeight, block.Header.Height}
+	slot := [2]uint64{block.Header.ChainState.EndHeight, block.Header.Height}
 	if known, found := c.closingBlocks[slot]; found {
 		if known != id {
 			c.reportViolation("fork: blocks %s and %s are finalized at height %d", known, id, block.Header.Height)
@@ -271,6 +271,6 @@ func (c *checker) recordClosingBlock(id protocol.Hash, block *protocol.Block) {
 	c.checkDecisions(block)
 }
 
-func (c *checker) getStanding() *protocol.Standing {
-	return &c.blocks[c.chain[len(c.chain)-1]].Header.Standing
+func (c *checker) getChainState() *protocol.ChainState {
+	return &c.blocks[c.chain[len(c.chain)-1]].Header.ChainState
 }

@@ -8,12 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/credit"
 	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/require"
 )
 
 func TestFloodingCollectorsDoNotDelayPayingTransactions(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // mutation is a planted bug: a replacement in one file under internal/, applied by a build overlay.
@@ -118,22 +120,17 @@ func TestPlantedBugIsCaught(t *testing.T) {
 // writeOverlay returns the path of an overlay file that applies m.
 func writeOverlay(t *testing.T, m mutation) string {
 	t.Helper()
-	requireNoError := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	path, err := filepath.Abs(filepath.Join("..", "..", m.file))
-	requireNoError(err)
+	require.NoError(t, err)
 	source, err := os.ReadFile(path)
-	requireNoError(err)
+	require.NoError(t, err)
 	if count := strings.Count(string(source), m.original); count != 1 {
 		t.Fatalf("%s has %d occurrences of %q, expected 1", m.file, count, m.original)
 	}
 	mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
-	requireNoError(os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
+	require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
-	requireNoError(err)
-	requireNoError(os.WriteFile(overlayPath, overlay, 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	return overlayPath
 }

@@ -8,9 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/node"
 	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
 )
 

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/require"
 	"github.com/remint/remint/internal/storage"
 )
 

@@ -73,7 +73,7 @@ function computeGenesisResultId(genesis: Genesis): string {
     );
   const time = encodeVarint(genesis.timeMs);
   const zeroHash = makeZeros(HASH_BYTES);
-  // The zeros are the view and height, the two totals with the six fields of the standing, and the payload.
+  // The zeros are the view and height, the two totals with the six fields of the chain state, and the payload.
   const payloadHash = hashInDomain("blockPayload", makeZeros(4));
   const blockId = hashInDomain("blockHeader", makeZeros(2), hexToBytes(genesis.hash), time, makeZeros(8), payloadHash);
   const parent = hashInDomain("resultHeader", encodeResult(zeroHash, zeroHash, makeZeros(1), zeroHash));

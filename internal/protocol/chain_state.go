@@ -12,7 +12,7 @@ import (
 const (
 	// MaxBlockDecisions bounds the decisions of a block, each of which costs a voter one pairing.
 	MaxBlockDecisions = 8
-	// MaxVoids bounds Standing.Voids.
+	// MaxVoids bounds ChainState.Voids.
 	MaxVoids = 4096
 	// MaxReportAge is the number of heights for which a SilenceReport is usable.
 	MaxReportAge = 200
@@ -30,8 +30,8 @@ func (v *Void) Code(c *wire.Codec) {
 	wire.Uint(c, &v.BatchIndex)
 }
 
-// Standing is the state that blocks carry forward. It is immutable.
-type Standing struct {
+// ChainState is the state that blocks carry forward. It is immutable.
+type ChainState struct {
 	// SealedHeight is the height of the latest seal in the chain.
 	SealedHeight uint64
 	// KeptHeight is the highest height that can no longer lose a batch. It is at least SealedHeight.
@@ -50,7 +50,7 @@ type Standing struct {
 const endMarker = MaxBlockBatches
 
 // Code implements wire.Coder.
-func (s *Standing) Code(c *wire.Codec) {
+func (s *ChainState) Code(c *wire.Codec) {
 	wire.Uint(c, &s.SealedHeight)
 	wire.Uint(c, &s.KeptHeight)
 	voids := s.Voids
@@ -69,7 +69,7 @@ func (s *Standing) Code(c *wire.Codec) {
 }
 
 // GetConvicted returns the convicted nodes of role.
-func (s *Standing) GetConvicted(role peer.Role) bitmap.Bitmap {
+func (s *ChainState) GetConvicted(role peer.Role) bitmap.Bitmap {
 	switch role {
 	case peer.Executor:
 		return s.ConvictedExecutors
@@ -80,10 +80,10 @@ func (s *Standing) GetConvicted(role peer.Role) bitmap.Bitmap {
 }
 
 // IsBeyondEnd reports whether height is above the last of the epoch.
-func (s *Standing) IsBeyondEnd(height uint64) bool { return s.EndHeight > 0 && height > s.EndHeight }
+func (s *ChainState) IsBeyondEnd(height uint64) bool { return s.EndHeight > 0 && height > s.EndHeight }
 
 // GetVoided returns the indexes of the voided batches of height, which must exceed SealedHeight.
-func (s *Standing) GetVoided(height uint64) bitmap.Bitmap {
+func (s *ChainState) GetVoided(height uint64) bitmap.Bitmap {
 	var voided bitmap.Bitmap
 	for _, void := range s.Voids {
 		if void.Height == height {
@@ -94,7 +94,7 @@ func (s *Standing) GetVoided(height uint64) bitmap.Bitmap {
 }
 
 // Allows reports whether decision is applicable to s and changes it.
-func (s *Standing) Allows(decision Decision) bool {
+func (s *ChainState) Allows(decision Decision) bool {
 	switch decision.Kind {
 	case VoidBatch:
 		return decision.Height > s.KeptHeight && decision.Index < MaxBlockBatches && len(s.Voids) < MaxVoids &&
@@ -111,7 +111,7 @@ func (s *Standing) Allows(decision Decision) bool {
 }
 
 // ApplyDecision returns s after decision, which s must allow, in the block at height.
-func (s Standing) ApplyDecision(decision Decision, height uint64) Standing {
+func (s ChainState) ApplyDecision(decision Decision, height uint64) ChainState {
 	switch decision.Kind {
 	case VoidBatch:
 		s.Voids = append(slices.Clip(s.Voids), Void{decision.Height, decision.Index})
@@ -130,43 +130,43 @@ func (s Standing) ApplyDecision(decision Decision, height uint64) Standing {
 }
 
 // ApplySeal returns s after a seal of height, which must exceed SealedHeight.
-func (s Standing) ApplySeal(height uint64) Standing {
+func (s ChainState) ApplySeal(height uint64) ChainState {
 	s.SealedHeight, s.KeptHeight = height, max(s.KeptHeight, height)
 	s.Voids = slices.DeleteFunc(slices.Clone(s.Voids), func(void Void) bool { return void.Height <= height })
 	return s
 }
 
-// ComputeStanding returns the Standing of the child of parent that has payload. It checks every
+// ComputeChainState returns the ChainState of the child of parent that has payload. It checks every
 // rule except the signatures, which VerifyPayloadSignatures checks.
-func (c *Committee) ComputeStanding(parent *BlockHeader, payload *Payload) (Standing, error) {
-	standing := parent.Standing
+func (c *Committee) ComputeChainState(parent *BlockHeader, payload *Payload) (ChainState, error) {
+	chainState := parent.ChainState
 	if payload.Seal != nil {
 		height := payload.Seal.Header.Height
-		if height <= standing.SealedHeight || height > parent.Height || standing.IsBeyondEnd(height) {
-			return Standing{}, newInvalidError("seal height %d: expected %d to %d", height, standing.SealedHeight+1, parent.Height)
+		if height <= chainState.SealedHeight || height > parent.Height || chainState.IsBeyondEnd(height) {
+			return ChainState{}, newInvalidError("seal height %d: expected %d to %d", height, chainState.SealedHeight+1, parent.Height)
 		}
-		standing = standing.ApplySeal(height)
+		chainState = chainState.ApplySeal(height)
 	}
 	for _, certified := range payload.Decisions {
-		if certified.Decision.Height > parent.Height || !standing.Allows(certified.Decision) {
-			return Standing{}, newInvalidError("decision %+v after height %d", certified.Decision, parent.Height)
+		if certified.Decision.Height > parent.Height || !chainState.Allows(certified.Decision) {
+			return ChainState{}, newInvalidError("decision %+v after height %d", certified.Decision, parent.Height)
 		}
-		standing = standing.ApplyDecision(certified.Decision, parent.Height+1)
+		chainState = chainState.ApplyDecision(certified.Decision, parent.Height+1)
 	}
 	if len(payload.SilenceReports) > 0 {
 		if len(payload.SilenceReports) < c.GetQuorum() {
-			return Standing{}, newInvalidError("silence reports: found %d, expected %d", len(payload.SilenceReports), c.GetQuorum())
+			return ChainState{}, newInvalidError("silence reports: found %d, expected %d", len(payload.SilenceReports), c.GetQuorum())
 		}
 		previous := -1
 		for _, report := range payload.SilenceReports {
 			if report.Signer.Index <= previous || report.Height > parent.Height || parent.Height-report.Height > MaxReportAge {
-				return Standing{}, newInvalidError("silence report of node %d at height %d", report.Signer.Index, report.Height)
+				return ChainState{}, newInvalidError("silence report of node %d at height %d", report.Signer.Index, report.Height)
 			}
 			previous = report.Signer.Index
 		}
-		standing.Demoted = c.ComputeDemoted(payload.SilenceReports, standing.ConvictedVerifiers)
+		chainState.Demoted = c.ComputeDemoted(payload.SilenceReports, chainState.ConvictedVerifiers)
 	}
-	return standing, nil
+	return chainState, nil
 }
 
 // VerifyPayloadSignatures verifies the decisions and silence reports of payload. The caller
