@@ -46,6 +46,10 @@ func ListenAndServe(ctx context.Context, address string, config Config) error {
 	// The timeouts of the server detect dead clients, and TCP keep-alive would cost 4 system calls per connection.
 	tcp, err := (&net.ListenConfig{KeepAlive: -1, Control: limitUnsentBytes}).Listen(context.WithoutCancel(ctx), "tcp", address)
 	if err == nil {
+		// Without TLS, a client with Nagle's algorithm would wait between its first header and body.
+		if config.CertificateFile != "" {
+			delayAcknowledgments(tcp)
+		}
 		err = serveListener(ctx, tcp, config)
 	}
 	if err != nil {

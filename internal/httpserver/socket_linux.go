@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -16,4 +17,15 @@ func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
 		// Without the option, net.ipv4.tcp_mem still bounds the buffers.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	})
+}
+
+// delayAcknowledgments lets the first acknowledgments of listener's connections share the packets of the
+// responses. listen(2) resets the option, so it cannot be set with maxUnsentBytes.
+func delayAcknowledgments(listener net.Listener) {
+	// Without the option, a connection only sends more packets.
+	if socket, err := listener.(syscall.Conn).SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+		})
+	}
 }

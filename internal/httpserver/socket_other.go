@@ -2,7 +2,13 @@
 
 package httpserver
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 // limitUnsentBytes has an effect only on Linux.
 func limitUnsentBytes(string, string, syscall.RawConn) error { return nil }
+
+// delayAcknowledgments has an effect only on Linux.
+func delayAcknowledgments(net.Listener) {}
