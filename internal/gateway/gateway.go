@@ -55,6 +55,8 @@ type Gateway struct {
 
 	screenQueue    []*submission
 	screenJobCount int
+	lastScreenAt   time.Time
+	hasScreenTimer bool
 	credits        *senderCredits
 	pending        map[protocol.Hash]*pendingTransaction
 	clients        *cache.Generational[string, *clientLimits]

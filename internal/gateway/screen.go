@@ -17,6 +17,9 @@ const (
 	maxScreenJobs         = 4
 	screenJobTransactions = 1024
 	signatureBatchSize    = 64
+	// A job with fewer than minScreenTransactions starts at least smallJobInterval after the previous job.
+	minScreenTransactions = 16
+	smallJobInterval      = 4 * time.Millisecond
 	// An address's budget, after its credits, for transactions that the sealed state would skip but an
 	// unsealed one may fix.
 	conditionalPerSecond = 250
@@ -39,7 +42,8 @@ type verdict struct {
 }
 
 func (g *Gateway) startScreening() {
-	for g.screenJobCount < maxScreenJobs && len(g.screenQueue) > 0 {
+	for g.screenJobCount < maxScreenJobs && len(g.screenQueue) > 0 && !g.deferSmallJob() {
+		g.lastScreenAt = g.env.Now()
 		var submissions []*submission
 		var transactions []protocol.RawTransaction
 		for len(g.screenQueue) > 0 && len(transactions) < screenJobTransactions {
@@ -61,6 +65,25 @@ func (g *Gateway) startScreening() {
 			g.startScreening()
 		})
 	}
+}
+
+// deferSmallJob reports whether screenQueue waits for more transactions, and then schedules its screening.
+func (g *Gateway) deferSmallJob() bool {
+	transactionCount := 0
+	for _, s := range g.screenQueue {
+		if transactionCount += len(s.transactions); transactionCount >= minScreenTransactions {
+			return false
+		}
+	}
+	delay := smallJobInterval - g.env.Now().Sub(g.lastScreenAt).Abs()
+	if delay > 0 && !g.hasScreenTimer {
+		g.hasScreenTimer = true
+		g.env.After(delay, func() {
+			g.hasScreenTimer = false
+			g.startScreening()
+		})
+	}
+	return delay > 0
 }
 
 // screenTransactions fills verdicts. It runs off the loop.
