@@ -21,9 +21,9 @@ const (
 	// A slow verifier without a queue is asked at one height in trialDivisor, so that it measures its speed again.
 	trialDivisor = 16
 	// Slow verifiers are skipped only while at most 1/maxSkippedDivisor of all are, which falls to
-	// 1/minSkippedDivisor as a third are demoted. The skips then add about as many checks as that demotion,
-	// so a false delay costs no more than silence.
-	maxSkippedDivisor, minSkippedDivisor = 7, 40
+	// 1/minSkippedDivisor as a quarter are demoted. The skips then add about as many checks as the demotion
+	// of a third, so a false delay costs no more than silence.
+	maxSkippedDivisor, minSkippedDivisor = 7, 28
 )
 
 // spareLimits holds, for each spare verifier of a chunk, the median BusyPercent from which it is omitted.
@@ -38,7 +38,7 @@ func (v View) MakePlan(header *protocol.ResultHeader, checkCount int) (plan prot
 	}
 	chunksEach := (checkCount + capacity.ReportingCount - 1) / capacity.ReportingCount
 	plan.DelayMs = uint16(min(capacity.QueueMs+chunksEach*capacity.ChunkMs, math.MaxUint16))
-	maxSlowCount := max((len(v)-3*header.Demoted.Count())/maxSkippedDivisor, activeCount/minSkippedDivisor, 1) - (activeCount - capacity.ReportingCount)
+	maxSlowCount := max((len(v)-4*header.Demoted.Count())/maxSkippedDivisor, activeCount/minSkippedDivisor, 1) - (activeCount - capacity.ReportingCount)
 	for _, limit := range spareLimits {
 		if capacity.BusyPercent < limit && maxSlowCount >= 0 {
 			plan.SpareCount++

@@ -12,8 +12,9 @@ import (
 	"github.com/remint/remint/internal/scheduling"
 )
 
-// preferenceIntervals is the period, in report intervals, at which all verifiers return to their first
-// supplier. They do so together, so that an executor which withholds pushes delays only a few blocks.
+// preferenceIntervals is the period, in report intervals, at which verifiers that prefer a supplier in
+// another site than their first return to that. They do so together, so that executors which withhold
+// pushes delay only a few blocks.
 const preferenceIntervals = 100
 
 // supplierChoice is the verifier's preference among its suppliers. The executors themselves replace
@@ -22,7 +23,7 @@ type supplierChoice struct {
 	env       node.Env
 	interval  time.Duration
 	suppliers scheduling.Suppliers
-	// rank holds until the end of the period of changedAt.
+	executors []protocol.Member
 	rank      int
 	changedAt time.Time
 	// lastPusher is the index of the executor that sent the latest valid push.
@@ -36,13 +37,14 @@ func makeExecutorID(index int) peer.ID { return peer.ID{Role: peer.Executor, Ind
 func newSupplierChoice(env node.Env, committee *protocol.Committee) *supplierChoice {
 	suppliers := scheduling.AssignSuppliers(committee)[env.Self().Index]
 	return &supplierChoice{
-		env: env, interval: scheduling.GetReportInterval(committee), suppliers: suppliers, lastPusher: suppliers[0],
+		env: env, interval: scheduling.GetReportInterval(committee), suppliers: suppliers, executors: committee.Executors, lastPusher: suppliers[0],
 		changes: node.NewCounter(env, "remint_verifier_supplier_changes_total", "Changes of the preferred supplier after a missing or invalid push."),
 	}
 }
 
 func (c *supplierChoice) getRank() int {
-	if period := preferenceIntervals * c.interval; !c.env.Now().Truncate(period).Equal(c.changedAt.Truncate(period)) {
+	isDistant := c.executors[c.suppliers[c.rank]].Site != c.executors[c.suppliers[0]].Site
+	if period := preferenceIntervals * c.interval; isDistant && !c.env.Now().Truncate(period).Equal(c.changedAt.Truncate(period)) {
 		return 0
 	}
 	return c.rank

@@ -22,7 +22,10 @@ func TestMissingPushesLeadThroughEligibleSuppliersAndBack(t *testing.T) {
 		ranks = append(ranks, f.report.SupplierRank)
 	}
 	f.runFor(preferenceIntervals * f.verifier.choice.interval)
-	if ranks, expected := append(ranks, f.report.SupplierRank), []uint16{1, 2, 3, 0, 1, 0}; !slices.Equal(ranks, expected) {
+	ranks = append(ranks, f.report.SupplierRank)
+	f.committee.Executors[f.getSupplier().ID().Index].Site = "distant"
+	f.runFor(time.Second)
+	if ranks, expected := append(ranks, f.report.SupplierRank), []uint16{1, 2, 3, 0, 1, 1, 0}; !slices.Equal(ranks, expected) {
 		t.Fatalf("ranks=%v, expected %v", ranks, expected)
 	}
 }

@@ -206,6 +206,11 @@ func (a *Aggregator) takeEarlyApprovals(in *intake, resultID protocol.Hash) (tak
 
 // HandleSealed releases what is kept for height, and schedules the audits of its aggregations.
 func (a *Aggregator) HandleSealed(height uint64) {
+	if next := a.heights[height+backlogHeights]; next != nil {
+		for _, waiting := range next.aggregations {
+			a.env.After(0, waiting.replaceOverdue)
+		}
+	}
 	in := a.heights[height]
 	if in == nil {
 		return

@@ -10,6 +10,9 @@ import (
 // although hardly any of it has answered.
 const maxRepeatCount = 7
 
+// minWidespreadCount is more verifiers than one failed machine has in a small result.
+const minWidespreadCount = 8
+
 // wave is the verifiers that were asked at one time, in all chunks of a result.
 type wave struct {
 	startedAt                      time.Time
@@ -61,8 +64,8 @@ func (a *aggregation) handleTimeout() {
 	if w.repeatCount++; w.cancelTimer == nil && w.repeatCount > maxRepeatCount && a.intake.height == a.sealer.GetSealedHeight()+1 {
 		w.isOverdue = true
 	}
-	if a.replaceOverdue(); !w.isOverdue {
-		a.repeatRequests(false)
+	if a.replaceOverdue(); a.wave == w {
+		a.repeatRequests(w == a.firstWave && 4*w.answerCount >= w.size)
 	}
 }
 
@@ -71,7 +74,7 @@ func (a *aggregation) isActive() bool {
 }
 
 // scoreVerifiers judges the planned verifiers. One misses if it has delayed a chunk, has still not
-// answered, and is not skipped by now. In a backlog, only a widespread failure shows anything.
+// answered, and is not skipped by now. Near capacity, a late wave shows nothing about its verifiers.
 func (a *aggregation) scoreVerifiers() {
 	var answered, missed bitmap.Bitmap
 	skipped := a.listSkipped()
@@ -84,7 +87,7 @@ func (a *aggregation) scoreVerifiers() {
 			}
 		}
 	}
-	if isWidespread := missed.Count() > max(answered.Count()/4, a.assignment.GetBaseStage().SampleSize); isWidespread || a.firstWave.isPrompt {
+	if isWidespread := missed.Count() > max(answered.Count()/8, minWidespreadCount); a.firstWave.isPrompt || isWidespread && a.hasIdleCapacity() {
 		a.tracker.RecordAnswers(answered, missed, isWidespread)
 	}
 }

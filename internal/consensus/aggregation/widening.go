@@ -16,6 +16,7 @@ const (
 	deviationMargin = 1.5
 	// maxStragglerRequests covers one or two chunks. Replacing more stragglers causes the backlogs that make them.
 	maxStragglerRequests = 20
+	backlogHeights       = 8
 )
 
 // listMissing returns the verifiers that were asked for the chunk and have not approved it.
@@ -59,10 +60,14 @@ func (a *aggregation) replaceStragglers(w *wave) {
 		w.isReminded = true
 		a.repeatRequests(w == a.firstWave)
 	}
-	a.widenChunks(maxStragglerRequests)
+	if w.isPrompt || w != a.firstWave || a.hasIdleCapacity() {
+		a.widenChunks(maxStragglerRequests)
+	}
 	// Further answers can make the replacement cheap.
 	a.env.After(a.interval/scheduling.ReportsPerInterval, func() { a.replaceStragglers(w) })
 }
+
+func (a *aggregation) hasIdleCapacity() bool { return a.intake.mergePlans().SpareCount > 0 }
 
 func (a *aggregation) countOpenChunks() (count int) {
 	for index := range a.chunks {
@@ -73,8 +78,10 @@ func (a *aggregation) countOpenChunks() (count int) {
 	return count
 }
 
+// replaceOverdue widens whatever that costs. In a backlog, only the lowest heights do so, which lets the
+// seals pace the extra load.
 func (a *aggregation) replaceOverdue() {
-	if a.wave.isOverdue && a.isActive() {
+	if a.wave.isOverdue && a.isActive() && (a.firstWave.isPrompt || a.intake.height <= a.sealer.GetSealedHeight()+backlogHeights) {
 		a.repeatRequests(a.wave == a.firstWave && a.wave.answerCount > 0)
 		a.widenChunks(math.MaxInt)
 	}
