@@ -1,0 +1,67 @@
+# What a player costs a gateway
+
+## Problem
+
+With 25,000 new TLS connections per second on 900 nodes, six gateways of 8 cores saturated at 4,200 players per second each. The
+process used 5.3 cores (2.0 without players), and the virtual network about 2 more, in proportion to the packets. Screening had a p99
+of 535 ms, connections reached the descriptor limit, and 320 per second were refused. [players.md](players.md) has the earlier work.
+
+A local profile of 1,083 µs per player: the handshake takes 47% (X25519 14%, ML-KEM 12%, ECDSA 6%), system calls 14%, the HTTP/2
+loop 9%, screening 7% and the handler 7%. These overlap. A player allocates 93 KiB.
+
+## Changes
+
+1. The first 4 KiB that an HTTP/2 connection writes over TLS are coalesced for up to 2 ms. net/http flushes nearly every frame by
+   itself and gives no signal that another follows, so this needs a timer. Later bytes are not delayed.
+2. A handshake takes one turn, and handshakes compute on half of the cores. Package tls reads a ClientHello in two parts, so with the
+   Finished message each handshake had queued three times. One slot per core had also let handshakes occupy every core.
+3. A screening job of fewer than 16 transactions starts at least 4 ms after the previous job, so that signatures are checked in batches.
+   The mean time from arrival to screened rose from 0.4 to 3.4 ms.
+4. A TLS listener clears `TCP_QUICKACK`, so that the first acknowledgments share the packets of the responses.
+
+## Measurements
+
+1,000 players per second for 4 s, on a gateway with 3 cores, in two alternating rounds. Each row includes those above it. Packets are
+the TCP segments in both directions in a private network namespace, less those of lasting connections. The host's load average was
+about 180 on 32 cores, so the CPU column is mostly noise, and the counts are the evidence. Late receipts add keep-alive messages.
+
+| Per transaction | CPU (µs) | Writes | Reads | Packets | Screening, share of CPU |
+|---|---|---|---|---|---|
+| Before | 1,008, 1,189 | 8.7, 8.4 | 9.7, 9.6 | 26.6, 25.3 | 9.8%, 7.1% |
+| 1 and 2 | 1,043, 1,156 | 5.1, 4.9 | 9.3, 8.8 | 22.6, 20.6 | 6.9%, 5.0% |
+| 3 | 965, 937 | 5.0, 5.1 | 8.8, 9.1 | 21.8, 22.9 | 3.3%, 3.2% |
+| 4 | 946, 1,127 | 4.8, 5.0 | 8.8, 8.8 | 19.3, 20.8 | 4.2%, 3.4% |
+
+The same on one core with `GOMAXPROCS=2`:
+
+| Per transaction | CPU (µs) | Writes | Packets |
+|---|---|---|---|
+| Before | 981, 1,076 | 8.6, 8.6 | 25.4, 27.9 |
+| 1 | 943, 1,023 | 5.1, 5.4 | 20.8, 22.1 |
+| 2 | 1,012, 941 | 5.1, 5.0 | 21.2, 20.9 |
+| 3 and 4 | 932, 861 | 5.1, 5.1 | 20.4, 20.0 |
+
+The last row of each table was built after a rebase, so it also has unrelated commits. Change 2 saves no CPU time, and allocates 2 KiB
+more. It matters in saturation, here 1,500 players per second on that one core, in three alternating pairs:
+
+| | Mean arrival to screened (ms) | Mean commit (ms) | Peak memory (MiB) | p99 (s) |
+|---|---|---|---|---|
+| 1 | 28.8, 8.2, 27.7 | 12.8, 15.5, 10.3 | 332, 281, 316 | 3.3, 1.4, 2.6 |
+| 1 and 2 | 1.5, 1.7, 1.5 | 8.6, 17.5, 10.8 | 282, 271, 254 | 2.2, 1.7, 1.5 |
+
+None of this was measured on the 900 nodes, or with 8 cores.
+
+## Rejected or not done
+
+| Option | Reason |
+|---|---|
+| X25519 without ML-KEM | It would save the profile's 12%, but browsers would lose the post-quantum key exchange that they offer. |
+| Key exchange with P-256 | Reasoned only. Most clients send no such key share, so it costs a round trip. |
+| No session tickets | Reasoned only. The generator requests none, so the benchmark would not change, and returning browsers use them. |
+| Larger initial stacks | Stack growth takes 1% to 4%, less than I expected. |
+| Bypassing connect-go, or encoding a seal once | All of Connect's handler takes 5%, and building receipts below 2%. |
+| A bound on queued handshakes | Reasoned only. It would refuse a burst that the gateway can serve. Lasting overload still reaches the connection limit. |
+| Resident heap from the start, as other roles have | Not measured. At 5 ms per new MB, it may matter when the load steps up. |
+
+Without players, a real gateway's 1.77 cores at 25,000 tx/s go to BLS in blst (19%), system calls (12%), trie updates (10%), screening
+(9%), the index (9%) and the API (10%). I changed none of these.
