@@ -70,6 +70,22 @@ The overload lasted 8 s for 198a0f1 and 10 s for 4edecb4, which precedes the las
 From 3 s after the overload, the new p99 was 95 to 115 ms, and 309 ms after the run that refused late. Over four successive loads, the larger
 gateway grew from 172-184 MiB to 203-242 MiB. From no refusals to at least 70,000, the gateways' CPU time grew by 0.3 to 1.9 s.
 
+The final code, 518bcd4, alternated three times with itself without admission. Without it, 1,700 tx/s on the verifiers sealed 751 to 895
+per second, and 1,200 on the executors 965 to 1,032. Verifiers had thus lost throughput since 4edecb4, for a reason other than admission.
+
+| Bottleneck | Offered | Sealed per second | Admitted p99 (s) | First refusal (s) |
+|---|---|---|---|---|
+| Verifiers | 1,540 | 1,046-1,207 | 1.8-2.2 | 2.9-4.8 |
+| Verifiers | 2,100 | 939-1,057 | 1.6-2.3 | 1.5-1.9 |
+| Verifiers | 4,200 | 852-1,088 | 1.8-2.0 | 0.9 |
+| Verifiers | 14,000 | 913-1,281 | 2.6-3.3 | 0.6-0.8 |
+| Executors | 1,100 | 951-1,050 | 1.2-1.8 | 7.4, 9.8, none |
+| Executors | 1,500 | 858-1,052 | 1.6-1.7 | 2.3-3.1 |
+| Executors | 3,000 | 873-1,110 | 1.4-1.9 | 0.9-1.4 |
+| Executors | 10,000 | 968-1,035 | 1.6-2.2 | 0.5-0.6 |
+
+From 3 s after each overload, the p99 was 94 to 109 ms. The larger gateway grew from 172-189 MiB to 210-219 MiB over the four loads.
+
 With `load --retry-overloaded` on four cores, all of a burst of 20,000 were sealed, each ordered once. Without the flag, 7,341 were.
 
 ## Limits
