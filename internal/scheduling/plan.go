@@ -54,6 +54,10 @@ func (v View) MakePlan(header *protocol.ResultHeader, checkCount int) (plan prot
 	}
 	slices.SortStableFunc(slow, func(a, b int) int { return cmp.Compare(v[b].GetDelayMs(), v[a].GetDelayMs()) })
 	plan.Skipped = plan.Skipped.Union(bitmap.New(slow[:min(len(slow), max(maxSlowCount, 0))]...))
+	// Demotions relieve some machines more than others, so the median can be idle while many have a backlog.
+	if len(slow) > 3*maxSlowCount {
+		plan.SpareCount = 0
+	}
 	if plan.SpareCount < MaxSpareCount {
 		plan.DelayMs = max(plan.DelayMs, uint16(v.findLongestDelayMs(plan.Skipped.Union(header.Demoted))/2))
 	}

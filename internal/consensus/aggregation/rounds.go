@@ -33,7 +33,8 @@ func (a *Aggregator) isAwaited(draw receivedDraw) bool {
 // hasRoundStarted reports whether waitTime covers the growing timeouts of the rounds before this
 // node's. A round whose aggregators are all disconnected has no timeout.
 func (a *Aggregator) hasRoundStarted(in *intake, waitTime time.Duration) bool {
-	timeout := a.getTimeout(in)
+	// A further round costs only messages, so a reported backlog, which may be false, delays it little.
+	timeout := min(a.getTimeout(in), 2*minTimeoutIntervals*a.interval)
 	for round := 0; waitTime >= 0; round++ {
 		aggregators := a.committee.ListAggregators(in.height, round)
 		if slices.Contains(aggregators, a.env.Self()) {
