@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/market"
+	"github.com/stretchr/testify/require"
 )
 
 func generateSchedule(config Config) (*generator, []event) {
@@ -47,7 +48,8 @@ func TestAgedLedgerListsEachOldItemOnce(t *testing.T) {
 		drop, serial, owner := g.market.aging.GetItem(index)
 		owners[[2]uint64{drop, serial}] = owner
 	}
-	for e := range g.generateEvents {
+	for e, err := range g.generateEvents {
+		require.NoError(t, err)
 		if item := [2]uint64{e.operation.Drop, e.operation.Serial}; e.operation.Kind == market.ListItem {
 			if owner, isUnused := owners[item]; !isUnused || owner != e.account {
 				t.Fatalf("account %d lists item %v, expected an unused old item of its own", e.account, item)

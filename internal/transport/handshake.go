@@ -14,8 +14,8 @@ import (
 	"time"
 )
 
-// protocolVersion covers the frame format and the encodings of all messages.
-const protocolVersion = 3
+// ProtocolVersion covers the frame format and the encodings of all messages.
+const ProtocolVersion = 3
 
 var (
 	errProtocolMismatch = errors.New("protocol version or chain ID differs")
@@ -39,7 +39,7 @@ func makeCertificate(key ed25519.PrivateKey) (tls.Certificate, error) {
 func (t *Transport) listProtocolNames() []string {
 	names := make([]string, laneCount)
 	for index, name := range laneNames {
-		names[index] = fmt.Sprintf("remint/%d/%x/%s", protocolVersion, t.config.ChainID, name)
+		names[index] = fmt.Sprintf("remint/%d/%x/%s", ProtocolVersion, t.config.ChainID, name)
 	}
 	return names
 }
