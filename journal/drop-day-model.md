@@ -49,6 +49,9 @@ collection and no scheduling delay on a busy machine. It does reproduce the coll
 | H, the same | 9,847 | infinite | 5,180 | 44% | 32.3 | 22% refused in a longer run, waits of 9.8 s, gap 3.4 s |
 | A, 181 verifiers that stall for 5 s in every 10 | infinite | infinite | 5,819 | 45% | 46.3 | Not run |
 
+These runs had a defect: blocks and seal records were charged 16 times their size, which made the large blocks after a stall time out.
+The rows with faults therefore overstate the released code's waits by an unknown amount.
+
 ## What it omits
 
 Handshakes are free, so the model cannot show the cost of a returning node's connections. Disks have a sync delay and no
