@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/remint/remint/internal/backoff"
+	"github.com/remint/remint/internal/runtime/backoff"
 )
 
 // After a call has tried every gateway, it waits before the next round, with exponential backoff.

@@ -24,8 +24,8 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
-	"github.com/remint/remint/internal/cache"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/cache"
 )
 
 const (

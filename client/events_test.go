@@ -13,7 +13,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
 // scriptedStorefront answers with fixed events if the stream's cursor is expectedCursor.

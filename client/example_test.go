@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
 func Example() {

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
 // The gateway catches up for more rounds than a call gives to a failed one, and then drops a connection.

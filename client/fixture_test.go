@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
 func startGateway(t testing.TB, ledger *ledgertest.Ledger, faults ledgertest.Faults) string {

@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
-	"github.com/remint/remint/internal/backoff"
+	"github.com/remint/remint/internal/runtime/backoff"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
 var expectedLaterEvents = []string{"1 0 unknown 78ff ok ", "1 1 transfer  failed unknown(99)", "1 2 unknown ab ok ", "1 4 transfer  ok "}

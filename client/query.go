@@ -6,9 +6,9 @@ import (
 	"time"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/state"
 )
 
 // Account is the state of an account.

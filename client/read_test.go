@@ -12,9 +12,9 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/ledgertest"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
 func TestReadReturnsProvenValues(t *testing.T) {

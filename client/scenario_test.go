@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/ledgertest/scenario"
+	"github.com/remint/remint/internal/testing/ledgertest/scenario"
 )
 
 // runCall makes the named call, and reports whether its answer reflects the marker transaction.

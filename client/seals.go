@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/remint/remint/internal/bls"
+	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // sealGenerationSize is the number of seals in each of the two generations of Client.seals.

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/ledgertest"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
 func TestSubmitReportsEachStatus(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
 // tunnelTarget is the address of the latest CONNECT request to the proxy in HTTPS_PROXY.

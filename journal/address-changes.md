@@ -4,7 +4,7 @@
 
 A registration had no epoch, and the manual said that the one from the launch serves for a resharing. After a move, that file
 moved the node back to its old address. Moves also did not count against f, although a node is unreachable between the epoch
-change and its restart. `198a0f1` accepts both proposals: `internal/ceremony/testdata/format-1` holds them.
+change and its restart. `198a0f1` accepts both proposals: `internal/tool/ceremony/testdata/format-1` holds them.
 
 ## Options for superseded registrations (reasoned only)
 

@@ -36,7 +36,7 @@ only against its sender. A separate status request would not do, because a balan
 A gateway lags if it lacks a height that the client verified `HedgeDelay` ago. Comparing block times was rejected by reasoning:
 after a stall they jump, so every message in flight would look late at the worst moment for copies.
 
-One table, `internal/ledgertest/scenario/scenarios.json`, runs against both clients. It found these mistakes:
+One table, `internal/testing/ledgertest/scenario/scenarios.json`, runs against both clients. It found these mistakes:
 
 - A round-robin balancer resonates with a client that alternates a submission and a probe, so each submission reaches the same
   bad gateway. Such Go rows took about 8 s until a stream could fail on its first message. One SDK row had not ended when its

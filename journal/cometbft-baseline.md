@@ -9,7 +9,7 @@ a mempool of 5,000 transactions, 5 MB/s for each peer, a 1 s commit timeout and 
 ## Choices
 
 - **Execution** is `execution.ExecuteBlock`, so signatures, nonces, congestion, work and the trie are
-  Remint's own. The workload and the statistics come from `internal/load`.
+  Remint's own. The workload and the statistics come from `internal/tool/load`.
 - **Submission** is a length-prefixed TCP stream into the standard mempool. JSON-RPC was rejected by
   reasoning: its cost for each transaction would come out of the contract's cores.
 - **Clients send to all validators, with gossip off.** Sending to one without gossip would make a

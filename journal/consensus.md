@@ -8,7 +8,7 @@ loss should leave no gap between blocks near 1.5 s. Each node has about one core
 
 ## Results (measured in the simulator)
 
-`go test -tags byzantine ./internal/consensus -run '^$' -bench . -benchtime 1x`: 64 nodes, 400
+`go test -tags byzantine ./internal/role/consensus -run '^$' -bench . -benchtime 1x`: 64 nodes, 400
 certificates/s, 39 to 41 ms between regions, up to 4 ms per off-loop job and 2 ms per sync, one seed.
 The wait runs from the collector's send to the first copy of the finalized block at an executor. Links
 always report as up, so no figure depends on the transport's failure detector. Virtual time does not

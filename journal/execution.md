@@ -20,7 +20,7 @@ or failure. The less the contract observes, the fewer runs are repeated.
 
 ## How it was measured
 
-`GOGC=10 GOMAXPROCS=8 go test ./internal/execution -run '^$' -bench Engine -benchtime 10x`, with
+`GOGC=10 GOMAXPROCS=8 go test ./internal/ledger/execution -run '^$' -bench Engine -benchtime 10x`, with
 6,000,000 accounts and 4 blocks between speculation and execution. The batches of a block are
 speculated in a random order, which is pessimistic. A *late* run starts after `Execute`. The work is
 100 iterations, so times show the engine's own cost and not that of late runs.

@@ -18,7 +18,7 @@ used 3.1 cores, and the kernel and the network about 1.7 more. Slower machines w
 
 ## Benchmark
 
-`GOMAXPROCS=4 go test ./internal/execution -run '^$' -bench ExecutorCPU -benchtime 100x` counts the CPU time of the
+`GOMAXPROCS=4 go test ./internal/ledger/execution -run '^$' -bench ExecutorCPU -benchtime 100x` counts the CPU time of the
 process while an engine speculates on and executes blocks of 3,000 drop transactions over 6,000,000 accounts,
 including the encoding of jobs and the decoding of results. It excludes the worker, sockets, disk and BLS.
 
@@ -82,7 +82,7 @@ the transport goroutines, 3.8 for the event loop, 3.7 for hashing effects and 2.
 The 32-core machine had a load average of 100 to 340 in the comparisons, so all versions ran at the same moment, and only
 figures of one run are comparable.
 
-- **Benchmark.** `GOGC=15 GOMAXPROCS=4 go test ./internal/execution -run '^$' -bench ExecutorCPU -benchtime 60x`, three
+- **Benchmark.** `GOGC=15 GOMAXPROCS=4 go test ./internal/ledger/execution -run '^$' -bench ExecutorCPU -benchtime 60x`, three
   times. Wall times are the 10th percentile of 100 blocks with `GOMAXPROCS=8`.
 - **Process.** One network with two executors, one of each version, each with its own worker, and 20,000 tx/s offered.
   Both execute the same blocks, and an executor stops if another result is sealed. Only one of them supplies the verifier

@@ -6,7 +6,7 @@ A gateway must get 25,000 tx/s ordered through collectors of which a third may b
 adding wait, without more than about 400 batches/s over all gateways, and without refusing a load
 step that the network can carry.
 
-Figures marked *scripted* come from `go test -v ./internal/gateway/routing`: virtual time, 40
+Figures marked *scripted* come from `go test -v ./internal/role/gateway/routing`: virtual time, 40
 clusters of 7 in three regions, and a scripted pipeline in which a transaction sent once waits about
 660 ms. *Model* figures come from the FIFO model in the tests of `admission`. *Devnet* figures are
 single runs of the `small` profile with an emulated 80 ms round trip, on a shared 32-core machine at a

@@ -10,7 +10,7 @@ verifiers.
 
 ## Workload and results (measured)
 
-`GOMAXPROCS=8 go test ./internal/state -run '^$' -bench . -benchtime 50x` (`BenchmarkBuild` with one
+`GOMAXPROCS=8 go test ./internal/ledger/state -run '^$' -bench . -benchtime 50x` (`BenchmarkBuild` with one
 iteration), on a shared 32-core AMD EPYC virtual machine with SHA extensions and a load average
 near 5. The trie has 6M accounts and 6M items. A step writes about 465 keys: 192 uniformly random
 accounts, 128 nonce words, 32 counters, 110 consecutive new items and 3 hot keys. Three runs each:

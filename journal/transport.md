@@ -1,7 +1,7 @@
 # Transport, event loop and stores
 
 Figures are from the 32-core AMD EPYC development machine over loopback, with other jobs running
-(load average about 5). Commands: `go test -run XX -bench . ./internal/transport ./internal/storage ./internal/simulation`.
+(load average about 5). Commands: `go test -run XX -bench . ./internal/runtime/transport ./internal/runtime/storage ./internal/testing/simulation`.
 Nothing here was measured on several machines or with a real power loss.
 
 ## Problem

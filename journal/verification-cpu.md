@@ -20,7 +20,7 @@ At full size a verification cost 110 µs per transaction beside the contract, on
 - **SHA-256 padded in place** (99072a2). `Sum256` compresses a 66-byte node in two calls, with copies between them. One call on the padded
   input, with the digest read from the marshaled state, takes 95 ns against 144. It is still the standard library's compression, and the contract does not use it.
 
-Three alternating runs on an idle machine with 8 threads, of `go test ./internal/execution -run '^$' -bench 'VerifyChunk|ExecutorCPU' -benchtime 100x`. Two versions ran
+Three alternating runs on an idle machine with 8 threads, of `go test ./internal/ledger/execution -run '^$' -bench 'VerifyChunk|ExecutorCPU' -benchtime 100x`. Two versions ran
 at a time on separate cores, so the first column has six runs.
 
 | | Before (a44b87b) | Two batches | Also the padding |

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/nodedir"
+	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
 // The state is 17 times the cache, so pages are evicted and written back throughout.

@@ -30,7 +30,7 @@ var buildScaledBinary = sync.OnceValues(func() (string, error) {
 		path, name string
 		value      int64
 	}{
-		{"../internal/contract/nonces.go", "NonceRetentionMs", scaledNonceRetention.Milliseconds()},
+		{"../internal/ledger/contract/nonces.go", "NonceRetentionMs", scaledNonceRetention.Milliseconds()},
 		{"../internal/market/index/index.go", "maxSegmentHeights", scaledIndexSegmentHeights},
 	} {
 		sourcePath, pathErr := filepath.Abs(constant.path)

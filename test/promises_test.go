@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/runtime/node"
 )
 
 // The patterns capture the peer in the metric and in the log line of node.BlamePeer.

@@ -21,7 +21,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/objectstore"
+	"github.com/remint/remint/internal/runtime/objectstore"
 )
 
 var weedPath = flag.String("weed", "", "also test against the S3 server of the SeaweedFS binary at `PATH`")

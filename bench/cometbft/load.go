@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/remint/remint/internal/load"
+	"github.com/remint/remint/internal/tool/load"
 )
 
 // loadResult describes the transactions that were due after the warm-up. A transaction counts as

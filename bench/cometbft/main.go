@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/load"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/tool/load"
 )
 
 // gcPercent spends memory, which a validator has in excess, to keep its cores on the contract.

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/remint/remint/internal/devkeys"
-	"github.com/remint/remint/internal/load"
-	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/tool/load"
 )
 
 const (

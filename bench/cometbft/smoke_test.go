@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/load"
+	"github.com/remint/remint/internal/tool/load"
 )
 
 const (

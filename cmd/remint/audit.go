@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/audit"
-	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/tool/audit"
 )
 
 // auditProgressSeconds is the time between progress lines.

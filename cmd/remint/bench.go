@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/benchmark"
-	"github.com/remint/remint/internal/devnet"
-	"github.com/remint/remint/internal/launch"
+	"github.com/remint/remint/internal/runtime/launch"
+	"github.com/remint/remint/internal/tool/benchmark"
+	"github.com/remint/remint/internal/tool/devnet"
 )
 
 func newBenchCommand() *cobra.Command {

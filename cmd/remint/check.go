@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/genesisfile"
-	"github.com/remint/remint/internal/history"
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/tool/history"
 )
 
 func newCheckCommand() *cobra.Command {

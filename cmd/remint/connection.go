@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/devnet"
-	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/tool/devnet"
 )
 
 // connection selects the network of a client command.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/audit"
-	"github.com/remint/remint/internal/devnet"
-	"github.com/remint/remint/internal/load"
+	"github.com/remint/remint/internal/tool/audit"
+	"github.com/remint/remint/internal/tool/devnet"
+	"github.com/remint/remint/internal/tool/load"
 )
 
 // demoRatePerCore leaves slack, although every executor and verifier of the demo runs each transaction.

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/remint/remint/internal/devnet"
-	"github.com/remint/remint/internal/launch"
+	"github.com/remint/remint/internal/runtime/launch"
+	"github.com/remint/remint/internal/tool/devnet"
 )
 
 func newDevnetCommand() *cobra.Command {

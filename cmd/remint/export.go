@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/audit"
+	"github.com/remint/remint/internal/tool/audit"
 )
 
 func newExportCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
 func visitFlags(command *cobra.Command, visit func(*cobra.Command, *pflag.Flag)) {

@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/ceremony"
-	"github.com/remint/remint/internal/ceremony/dkg"
-	"github.com/remint/remint/internal/genesisfile"
-	"github.com/remint/remint/internal/nodedir"
-	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/crypto/dkg"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/runtime/nodedir"
+	"github.com/remint/remint/internal/tool/ceremony"
 )
 
 func newGenesisCommand() *cobra.Command {

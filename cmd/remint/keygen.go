@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/ceremony"
-	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/tool/ceremony"
 )
 
 func newKeygenCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/remint/remint/internal/load"
+	"github.com/remint/remint/internal/tool/load"
 )
 
 // loadGCPercent trades the generator's memory for fewer collections, which would add to the waits.

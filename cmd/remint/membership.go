@@ -9,11 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/ceremony"
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/nodedir"
-	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/nodedir"
+	"github.com/remint/remint/internal/tool/ceremony"
 )
 
 func newMembershipCommand() *cobra.Command {

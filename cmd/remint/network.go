@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/remint/remint/internal/devnet"
-	"github.com/remint/remint/internal/launch"
-	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/launch"
+	"github.com/remint/remint/internal/tool/devnet"
 )
 
 func newNetworkCommand() *cobra.Command {

@@ -6,10 +6,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/remint/remint/internal/launch"
-	"github.com/remint/remint/internal/nodedir"
-	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/roles"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/launch"
+	"github.com/remint/remint/internal/runtime/nodedir"
+	"github.com/remint/remint/internal/runtime/roles"
 )
 
 // newNodeFlags returns the flags of `remint node` that the network commands pass on to each node.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/devnet"
-	"github.com/remint/remint/internal/monitor"
+	"github.com/remint/remint/internal/tool/devnet"
+	"github.com/remint/remint/internal/tool/monitor"
 )
 
 func newStatsCommand() *cobra.Command {

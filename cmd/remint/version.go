@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/transport"
+	"github.com/remint/remint/internal/runtime/transport"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/fileio"
-	"github.com/remint/remint/internal/genesisfile"
+	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/runtime/genesisfile"
 )
 
 const receiptFileVersion = 1

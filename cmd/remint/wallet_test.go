@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/remint/remint/internal/fileio"
-	"github.com/remint/remint/internal/ledgertest"
+	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
 type walletFixture struct {

@@ -3,8 +3,8 @@ package market
 import (
 	"math"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
 )
 

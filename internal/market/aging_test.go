@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/state"
 )
 
 func TestAgedGenesisHasRequestedEntriesAndScatteredOwners(t *testing.T) {

@@ -3,9 +3,9 @@ package market
 import (
 	"encoding/binary"
 
-	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/state"
 )
 
 // Application implements execution.Application. This package does not import that one, so that clients

@@ -3,7 +3,7 @@ package market
 import (
 	"math"
 
-	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
 )
 

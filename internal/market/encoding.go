@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // layoutsByNumber holds copies of the layouts, with preset.Kind set, by the first byte of their prefix.

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 var (

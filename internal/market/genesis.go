@@ -6,8 +6,8 @@ import (
 	"math/bits"
 	"sync"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
 )
 
 // AccountReader fills accounts with the consecutive genesis accounts from first. Calls may be concurrent.

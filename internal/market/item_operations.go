@@ -3,9 +3,9 @@ package market
 import (
 	"math/bits"
 
-	"github.com/remint/remint/internal/contract"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/state"
 )
 
 var listItemDefinition = definition{

@@ -3,8 +3,8 @@ package market
 import (
 	"encoding/binary"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/state"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
 )
 
 // The table of drops, and the marketplace's fields in each table. The numbers are part of the format.

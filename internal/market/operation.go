@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/crypto/eddsa"
 )
 
 // MaxMetadataBytes bounds the metadata of a drop.

@@ -7,12 +7,12 @@ import (
 	"math"
 	"testing"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/contract/contracttest"
-	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/contract/contracttest"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/state"
 )
 
 type values = map[state.Key][]byte

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 const (

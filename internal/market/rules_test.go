@@ -6,8 +6,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
-	"github.com/remint/remint/internal/contract"
-	"github.com/remint/remint/internal/eddsa"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
 )

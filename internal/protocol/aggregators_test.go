@@ -3,8 +3,8 @@ package protocol_test
 import (
 	"testing"
 
-	"github.com/remint/remint/internal/devkeys"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 func TestAggregatorsCoverEverySite(t *testing.T) {

@@ -3,10 +3,10 @@ package protocol
 import (
 	"encoding/binary"
 
-	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/merkle"
-	"github.com/remint/remint/internal/sampling"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // MakeResultStatement returns an executor's claim that the result with resultID is correct.

@@ -3,11 +3,11 @@ package protocol
 import (
 	"slices"
 
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // ApprovedResult is a result with the evidence of both defences: the signatures of f+1 executors

@@ -3,9 +3,9 @@ package protocol
 import (
 	"time"
 
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // BatchHeader describes a batch. It is all that consensus sees of the transactions.

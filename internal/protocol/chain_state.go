@@ -3,10 +3,10 @@ package protocol
 import (
 	"slices"
 
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/fileio"
-	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/fileio"
 )
 
 // MaxChangeBytes bounds the JSON form of a Change. It admits about 400 joining verifiers.

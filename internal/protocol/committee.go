@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/peer"
 )
 
 // ErrInvalid is wrapped by every error that reports a well-formed value which breaks a rule.

@@ -3,9 +3,9 @@ package protocol
 import (
 	"slices"
 
-	"github.com/remint/remint/internal/merkle"
-	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // maxChunkWrites bounds the distinct keys that a chunk writes.

@@ -10,11 +10,11 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/node"
+	"github.com/remint/remint/internal/ledger/state"
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/node"
 )
 
 // codedValues has every message, and every other type that is decoded on its own.

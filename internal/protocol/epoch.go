@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // Transition proves the end of an epoch and the members of the next.

@@ -6,13 +6,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/devkeys"
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/replica/chaintest"
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/replica/chaintest"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 // candidates holds nodes that are not members.

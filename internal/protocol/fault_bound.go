@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
 )
 
 // CheckMoves repeats the fault bounds of CheckMembers with the nodes that get a new address. Such a

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/peer"
 	. "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
 )
 
 // makeMoves returns a change that moves the last count nodes of role.

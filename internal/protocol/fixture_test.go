@@ -4,15 +4,15 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/devkeys"
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/ledger/replica/chaintest"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/merkle"
-	"github.com/remint/remint/internal/peer"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/replica/chaintest"
-	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 // The key of the sample block has oldValue from height 2, and newValue from sampleHeight.

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/fileio"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/fileio"
 )
 
 // Limits of the protocol. Parameters may only be stricter.

@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/remint/remint/internal/merkle"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // Version is the version of every signed and hashed format. Package transport has that of the peer protocol.

@@ -3,9 +3,9 @@ package protocol
 import (
 	"slices"
 
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // SubmitRequest carries transactions from a gateway to a collector, which keeps those that it accepts in

@@ -1,10 +1,10 @@
 package protocol
 
 import (
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // SignedResult carries a result from an executor to every consensus node. It is repeated until the

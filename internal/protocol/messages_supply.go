@@ -1,8 +1,8 @@
 package protocol
 
 import (
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // VerifierReport carries a verifier's capacity to every executor. It is unproven, and affects only

@@ -3,8 +3,8 @@ package protocol
 import (
 	"fmt"
 
-	"github.com/remint/remint/internal/merkle"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // Code is the reason why a transaction was skipped or failed. The numbers are part of the format.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/ledger/state"
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // checkUnforgeable fuzzes an acceptance check: of the values near valid, it may accept only valid.

@@ -1,9 +1,9 @@
 package protocol
 
 import (
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/merkle"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // ResultHeader is the part of a result that its ID covers directly. A seal signs that ID.

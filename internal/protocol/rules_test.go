@@ -7,11 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/peer"
+	"github.com/remint/remint/internal/ledger/replica/chaintest"
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/replica/chaintest"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 func checkCertificate(certificate *Certificate) error {

@@ -1,10 +1,10 @@
 package protocol
 
 import (
-	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/merkle"
-	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // Seal makes a result and its ancestors final. Signature is the consensus threshold signature.

@@ -1,11 +1,11 @@
 package protocol
 
 import (
-	"github.com/remint/remint/internal/bitmap"
-	"github.com/remint/remint/internal/bls"
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/peer"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // QuorumSignature is the aggregate of the VoteKey signatures of Signers on one statement.

@@ -1,8 +1,8 @@
 package protocol
 
 import (
-	"github.com/remint/remint/internal/eddsa"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // expiringNonceFormat replaces Version in the encoding of a transaction with HasExpiringNonce.

@@ -3,7 +3,7 @@ import { build } from "esbuild";
 import { readFile, writeFile } from "node:fs/promises";
 import { fileURLToPath } from "node:url";
 
-const outputPath = fileURLToPath(new URL("../../internal/gateway/explorer/assets/explorer.js", import.meta.url));
+const outputPath = fileURLToPath(new URL("../../internal/role/gateway/explorer/assets/explorer.js", import.meta.url));
 const { outputFiles } = await build({
   absWorkingDir: fileURLToPath(new URL("..", import.meta.url)),
   entryPoints: ["explorer/main.ts"],

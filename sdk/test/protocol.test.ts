@@ -118,7 +118,7 @@ test("records decode to the values of the scenario", () => {
 });
 
 test("state proofs match the vectors of the Go trie", () => {
-  const text = readFileSync(new URL("../../internal/state/testdata/vectors.json", import.meta.url), "utf8");
+  const text = readFileSync(new URL("../../internal/ledger/state/testdata/vectors.json", import.meta.url), "utf8");
   const cases = JSON.parse(text) as {
     root: string;
     proof: string;

@@ -55,7 +55,7 @@ const CALLS = {
   (client: sdk.Client, marker: { id: string; height: bigint }, timeoutMs: number) => Promise<boolean>
 >;
 
-const packagePath = fileURLToPath(new URL("../../internal/ledgertest/scenario", import.meta.url));
+const packagePath = fileURLToPath(new URL("../../internal/testing/ledgertest/scenario", import.meta.url));
 const scenarios = JSON.parse(await readFile(join(packagePath, "scenarios.json"), "utf8")) as Scenario[];
 const directory = await mkdtemp(join(tmpdir(), "remint-scenarios-"));
 after(() => rm(directory, { recursive: true }));

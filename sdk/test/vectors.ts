@@ -1,7 +1,7 @@
 import { readFileSync } from "node:fs";
 import { parseGenesis } from "../src/index.js";
 
-/** The content of testdata/vectors.json, which the Go package internal/vectors generates. */
+/** The content of testdata/vectors.json, which the Go package internal/testing/vectors generates. */
 interface Vectors {
   genesis: object;
   genesisHash: string;

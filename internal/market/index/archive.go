@@ -9,14 +9,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/remint/remint/internal/heights"
-	"github.com/remint/remint/internal/node"
-	"github.com/remint/remint/internal/parallel"
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/segments"
-	"github.com/remint/remint/internal/storage"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 const (

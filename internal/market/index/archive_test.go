@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/heights"
-	"github.com/remint/remint/internal/objectstore"
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/segments"
-	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/runtime/objectstore"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 func (f *fixture) countRows(table byte) (rowCount int) {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/replica"
 )
 
 // ErrRemote reports that a lookup needs the external archive, which its caller does not allow.

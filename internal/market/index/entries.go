@@ -3,10 +3,10 @@ package index
 import (
 	"encoding/binary"
 
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 func makeAccountKey(account uint64) []byte { return binary.BigEndian.AppendUint64(nil, account) }

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/remint/remint/internal/heights"
-	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/storage"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 const (

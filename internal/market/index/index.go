@@ -28,12 +28,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/remint/remint/internal/heights"
-	"github.com/remint/remint/internal/node"
-	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/segments"
-	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 const (

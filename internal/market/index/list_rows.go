@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/state"
-	"github.com/remint/remint/internal/storage"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 // buildPageEntries is the number of state entries that one flush adds to the lists.

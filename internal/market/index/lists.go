@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 // Listing is the offer of an item of a known drop.

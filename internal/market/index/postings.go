@@ -8,9 +8,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/storage"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 // postingTable is an append-only multimap from a hashed key to locations. The numbers are part of the format.

@@ -3,9 +3,9 @@ package index
 import (
 	"errors"
 
-	"github.com/remint/remint/internal/heights"
-	"github.com/remint/remint/internal/storage"
-	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 const (

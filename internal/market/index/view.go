@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/remint/remint/internal/heights"
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/replica"
-	"github.com/remint/remint/internal/state"
 )
 
 // maxGapHeights bounds the heights that a view reads from the ledger. A gap exists for an instant

@@ -1,4 +1,4 @@
-// Proofs of presence and absence in the crit-bit state trie. internal/state/doc.go specifies the format.
+// Proofs of presence and absence in the crit-bit state trie. internal/ledger/state/doc.go specifies the format.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";

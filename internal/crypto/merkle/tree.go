@@ -1,0 +1,110 @@
+package merkle
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+// maxSiblingCount is the depth of a tree with the largest leaf count that an int can hold.
+const maxSiblingCount = 63
+
+// ErrInvalidPath reports a Path whose Index, Count and number of Siblings do not agree.
+var ErrInvalidPath = errors.New("invalid Merkle path")
+
+// ComputeRoot returns the root over the leaf hashes, without allocating.
+func ComputeRoot(leaves []Hash) Hash { return hashRoot(len(leaves), hashSubtree(leaves)) }
+
+func hashSubtree(leaves []Hash) Hash {
+	switch len(leaves) {
+	case 0:
+		return Hash{}
+	case 1:
+		return leaves[0]
+	}
+	leftCount := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	left, right := hashSubtree(leaves[:leftCount]), hashSubtree(leaves[leftCount:])
+	return hashInner(&left, &right)
+}
+
+// Tree holds every node of a tree, so that Prove does no hashing. It is immutable.
+type Tree struct {
+	nodes     []Hash // The levels from the leaves up. The last node of an odd level is carried up.
+	leafCount int
+	root      Hash
+}
+
+// NewTree builds the tree over a copy of the leaf hashes.
+func NewTree(leaves []Hash) *Tree {
+	nodes := append(make([]Hash, 0, 2*len(leaves)+bits.Len(uint(len(leaves)))), leaves...)
+	level := nodes
+	for len(level) > 1 {
+		start := len(nodes)
+		for index := 0; index+1 < len(level); index += 2 {
+			nodes = append(nodes, hashInner(&level[index], &level[index+1]))
+		}
+		if len(level)%2 == 1 {
+			nodes = append(nodes, level[len(level)-1])
+		}
+		level = nodes[start:]
+	}
+	return &Tree{nodes: nodes, leafCount: len(leaves), root: hashRoot(len(leaves), hashSubtree(level))}
+}
+
+// Root returns the same hash as ComputeRoot.
+func (t *Tree) Root() Hash { return t.root }
+
+// Prove returns the path of the leaf at index. It panics if index is out of range.
+func (t *Tree) Prove(index int) Path {
+	if index < 0 || index >= t.leafCount {
+		panic(fmt.Sprintf("prove leaf: index=%d, leafCount=%d", index, t.leafCount))
+	}
+	path := Path{Index: index, Count: t.leafCount}
+	if t.leafCount > 1 {
+		path.Siblings = make([]Hash, 0, bits.Len(uint(t.leafCount-1)))
+	}
+	for level, last := t.nodes, t.leafCount-1; last > 0; level, index, last = level[last+1:], index/2, last/2 {
+		if index^1 <= last {
+			path.Siblings = append(path.Siblings, level[index^1])
+		}
+	}
+	return path
+}
+
+// Path proves that a leaf is element Index of a list of Count leaves. Siblings run from the leaf up.
+type Path struct {
+	Index, Count int
+	Siblings     []Hash
+}
+
+// Code implements wire.Coder.
+func (p *Path) Code(c *wire.Codec) {
+	wire.Uint(c, &p.Index)
+	wire.Uint(c, &p.Count)
+	wire.List(c, &p.Siblings, maxSiblingCount)
+}
+
+// ComputeRoot returns the root that the path implies for leaf, or ErrInvalidPath. The caller
+// compares it with a trusted root.
+func (p *Path) ComputeRoot(leaf Hash) (Hash, error) {
+	if p.Index < 0 || p.Index >= p.Count {
+		return Hash{}, fmt.Errorf("%w: Index=%d, Count=%d", ErrInvalidPath, p.Index, p.Count)
+	}
+	// Below the level where the paths of Index and of the last leaf meet, every node has a sibling.
+	// Above it, only a right child has one.
+	lowerCount := bits.Len(uint(p.Index ^ (p.Count - 1)))
+	if expected := lowerCount + bits.OnesCount(uint(p.Index)>>lowerCount); len(p.Siblings) != expected {
+		return Hash{}, fmt.Errorf("%w: Index=%d of Count=%d has %d siblings, expected %d",
+			ErrInvalidPath, p.Index, p.Count, len(p.Siblings), expected)
+	}
+	for level := range p.Siblings {
+		if level < lowerCount && p.Index>>level&1 == 0 {
+			leaf = hashInner(&leaf, &p.Siblings[level])
+		} else {
+			leaf = hashInner(&p.Siblings[level], &leaf)
+		}
+	}
+	return hashRoot(p.Count, leaf), nil
+}

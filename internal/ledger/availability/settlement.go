@@ -1,0 +1,125 @@
+package availability
+
+import (
+	"hash/maphash"
+
+	"github.com/remint/remint/internal/ledger/credit"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/cache"
+)
+
+// trackedTransactions is the least number of recent transactions whose first batch an executor knows.
+const trackedTransactions = 1 << 18
+
+// origin describes a distinct transaction.
+type origin struct {
+	firstBatch *chargedBatch
+	isExecuted bool
+}
+
+// chargedBatch holds the origin of each transaction of a batch, until the batch is settled.
+type chargedBatch struct{ origins []*origin }
+
+// authorCredits is an executor's record of what each author has introduced and what it paid. A
+// certificate needs honest executors, so this one record protects the pool, the blocks, the window, the
+// speculation and the verifiers (I14). It is not persisted.
+type authorCredits struct {
+	// balances is indexed by author.
+	balances      []credit.Balance
+	debtLimit     int
+	settledHeight uint64
+	batches       *cache.FIFO[protocol.Hash, *chargedBatch]
+	// origins is keyed by the hash of a transaction under seed.
+	origins *cache.Generational[uint64, *origin]
+	seed    maphash.Seed
+}
+
+func newAuthorCredits(committee *protocol.Committee) *authorCredits {
+	return &authorCredits{
+		balances: make([]credit.Balance, len(committee.Collectors)), debtLimit: credit.GetAuthorDebtLimit(committee),
+		batches: cache.NewFIFO[protocol.Hash, *chargedBatch](trackedTransactions),
+		origins: cache.NewGenerational[uint64, *origin](trackedTransactions), seed: maphash.MakeSeed(),
+	}
+}
+
+// coversBatch reports whether the batch is charged already, or its author can afford it.
+func (c *authorCredits) coversBatch(header *protocol.BatchHeader, fingerprint protocol.Hash) bool {
+	return c.batches.Get(fingerprint) != nil || c.balances[header.Author].CanSpend(c.settledHeight, credit.GetBatchCost(header), c.debtLimit)
+}
+
+// chargeBatch charges the author of batch, once.
+func (c *authorCredits) chargeBatch(batch *protocol.Batch, fingerprint protocol.Hash) {
+	if c.batches.Get(fingerprint) != nil {
+		return
+	}
+	cost, created := credit.GetBatchCost(&batch.Header), make([]origin, len(batch.Transactions))
+	charged := &chargedBatch{origins: make([]*origin, len(created))}
+	for index, transaction := range batch.Transactions {
+		created[index].firstBatch = charged
+		charged.origins[index] = c.origins.GetOrCreate(maphash.Bytes(c.seed, transaction), func() *origin { return &created[index] })
+	}
+	c.batches.Add(fingerprint, charged, cost)
+	c.balances[batch.Header.Author].Add(c.settledHeight, -float64(cost))
+}
+
+// settleBatch refunds the author of a batch, and returns the codes that count. A copy counts as executed in
+// the batch that brought it first, because any holder of a batch could otherwise take its author's fees by
+// having the same transactions ordered sooner.
+func (c *authorCredits) settleBatch(author int, fingerprint protocol.Hash, outcomes []protocol.Outcome) []protocol.Code {
+	codes := make([]protocol.Code, len(outcomes))
+	for index, outcome := range outcomes {
+		codes[index] = outcome.Reason
+	}
+	if charged := c.batches.Get(fingerprint); charged != nil {
+		for index, o := range charged.origins {
+			if codes[index].Status() != protocol.StatusSkipped {
+				o.isExecuted = true
+			} else if o.isExecuted && o.firstBatch == charged {
+				codes[index] = protocol.CodeNone
+			}
+			if o.firstBatch == charged {
+				o.firstBatch = nil
+			}
+		}
+		charged.origins = nil
+	}
+	c.balances[author].Add(c.settledHeight, float64(credit.ComputeRefund(credit.AuthorReward, codes...)))
+	return codes
+}
+
+// chargeOffer reports whether the author of batch has paid for it. A collector charges nothing, because it
+// sees no outcomes.
+func (h *Holder) chargeOffer(batch *protocol.Batch, fingerprint protocol.Hash) bool {
+	if h.credits == nil || h.store.has(fingerprint) {
+		return true
+	}
+	isCovered := h.credits.coversBatch(&batch.Header, fingerprint)
+	if isCovered {
+		h.credits.chargeBatch(batch, fingerprint)
+	}
+	return isCovered
+}
+
+// SettleBlock credits the authors of the finalized block at height with its fees, and sends each the
+// outcomes of its batches. Only an executor calls it. It ignores a height that it has passed.
+func (h *Holder) SettleBlock(height uint64, effects []protocol.ChunkEffects) {
+	// The authors of an earlier epoch have other indexes.
+	if height <= max(h.credits.settledHeight, h.config.Committee.GetBaseHeight()) {
+		return
+	}
+	h.credits.settledHeight = height
+	for _, chunk := range effects {
+		outcomes := chunk.Outcomes
+		for index := range chunk.Batches {
+			header := &chunk.Batches[index].Header
+			fingerprint := header.ComputeFingerprint()
+			codes := h.credits.settleBatch(header.Author, fingerprint, outcomes[:header.TransactionCount])
+			outcomes = outcomes[header.TransactionCount:]
+			// An executor that catches up on old blocks holds none of their batches.
+			if h.store.has(fingerprint) {
+				h.env.Send(&protocol.BatchOutcomes{Fingerprint: fingerprint, Codes: codes}, peer.ID{Role: peer.Collector, Index: header.Author})
+			}
+		}
+	}
+}

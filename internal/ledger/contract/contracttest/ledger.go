@@ -1,0 +1,153 @@
+// Package contracttest is a sequential, map-based ledger. It is the reference for tests of the
+// contract, the simulated network and the parallel engine, with which it shares no code.
+package contracttest
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// Ledger executes one transaction at a time.
+type Ledger struct {
+	Values     map[state.Key][]byte
+	Parameters protocol.Parameters
+	TimeMs     uint64
+	// Changes holds the Values that the current chunk has stored.
+	Changes     map[state.Key][]byte
+	effects     []effect
+	application execution.Application
+}
+
+// NewLedger returns a ledger with a copy of the values of trie.
+func NewLedger(application execution.Application, trie *state.Trie, parameters protocol.Parameters) *Ledger {
+	l := &Ledger{application: application, Values: map[state.Key][]byte{}, Changes: map[state.Key][]byte{}, Parameters: parameters}
+	trie.Scan(state.Key{}, func(entry state.Entry) bool {
+		l.Values[entry.Key] = slices.Clone(entry.Leaf.Value)
+		return true
+	})
+	return l
+}
+
+// StartChunk clears Changes, and the dependencies that count towards congestion.
+func (l *Ledger) StartChunk() {
+	clear(l.Changes)
+	l.effects = nil
+}
+
+func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
+	maps.Copy(l.Values, changes)
+	maps.Copy(l.Changes, changes)
+}
+
+// ExecuteTransaction applies transaction. The digest is zero if the transaction is skipped.
+func (l *Ledger) ExecuteTransaction(transaction *contract.DeclaredTransaction) (protocol.Outcome, protocol.Hash) {
+	h := &host{ledger: l, sender: contract.MakeAccountKey(transaction.Account), changes: map[state.Key][]byte{}}
+	if code := contract.CheckAdmission(h.Read, transaction, l.TimeMs, &l.Parameters); code != protocol.CodeNone {
+		return protocol.Outcome{Reason: code}, protocol.Hash{}
+	}
+	if h.depth, h.senderDepth = l.measureDepth(transaction); h.depth > l.Parameters.CongestionLimit {
+		return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
+	}
+	contract.UseNonce(h.Read, func(key state.Key, value []byte) { h.changes[key] = value }, nil, &transaction.Transaction, l.TimeMs)
+	h.Subtract(contract.MakeAccountKey(transaction.Account), l.Parameters.Fee)
+	h.Credit(contract.MakeFeePoolKey(), l.Parameters.Fee)
+	l.applyChanges(h.changes)
+	code, digest := contract.Run(l.application, h, &transaction.CheckedTransaction, l.Parameters.RulesVersion, l.Parameters.Work)
+	if code != protocol.CodeNone {
+		return protocol.Outcome{Reason: code}, digest
+	}
+	l.applyChanges(h.changes)
+	l.effects = append(l.effects, h.effects...)
+	return protocol.Outcome{Allocated: h.allocated}, digest
+}
+
+// host is the contract.Host of one transaction. It buffers its changes.
+type host struct {
+	ledger             *Ledger
+	sender             state.Key
+	changes            map[state.Key][]byte
+	effects            []effect
+	depth, senderDepth int
+	allocated          uint64
+}
+
+func (h *host) Read(key state.Key) []byte {
+	if value, isChanged := h.changes[key]; isChanged {
+		return value
+	}
+	return h.ledger.Values[key]
+}
+
+func (h *host) getCounter(key state.Key) uint64 { return contract.GetCounter(h.Read(key)) }
+
+func (h *host) setCounter(key state.Key, counter uint64) {
+	value := h.Read(key)
+	h.changes[key] = append(contract.EncodeCounter(counter), value[min(len(value), contract.CounterBytes):]...)
+}
+
+func (h *host) Exists(key state.Key) bool { return len(h.Read(key)) > 0 }
+
+func (h *host) IsLongerThan(key state.Key, byteCount uint64) bool {
+	return uint64(len(h.Read(key))) > byteCount
+}
+
+func (h *host) HasPrefix(key state.Key, prefix []byte) bool {
+	return bytes.HasPrefix(h.Read(key), prefix)
+}
+
+func (h *host) HasTimeReached(timeMs uint64) bool { return h.ledger.TimeMs >= timeMs }
+
+func (h *host) Write(key state.Key, value []byte) {
+	h.changes[key], h.effects = value, append(h.effects, effect{kind: effectWrite, key: key, depth: h.depth})
+}
+
+func (h *host) Amend(key state.Key, value []byte) {
+	h.changes[key], h.effects = value, append(h.effects, effect{kind: effectRecord, key: key, depth: h.senderDepth})
+}
+
+func (h *host) Subtract(key state.Key, amount uint64) bool {
+	if h.getCounter(key) < amount {
+		return false
+	}
+	h.setCounter(key, h.getCounter(key)-amount)
+	return true
+}
+
+func (h *host) Add(key state.Key, amount, limit uint64) bool {
+	sum := h.getCounter(key) + amount
+	if sum < amount || sum > limit {
+		return false
+	}
+	h.setCounter(key, sum)
+	return true
+}
+
+func (h *host) Credit(key state.Key, amount uint64) {
+	if h.setCounter(key, h.getCounter(key)+amount); key != h.sender {
+		h.effects = append(h.effects, effect{kind: effectCredit, key: key, depth: h.depth, amount: amount})
+	}
+}
+
+func (h *host) Allocate(counter state.Key, limit uint64, record []byte) bool {
+	if h.allocated = h.getCounter(counter); !h.Add(counter, 1, limit) {
+		return false
+	}
+	key := h.ledger.application.MakeAllocatedKey(counter, h.allocated)
+	_, earlierDepth, _ := h.ledger.summarizeEffects(effectAllocation, counter)
+	h.changes[key] = record
+	h.effects = append(h.effects,
+		effect{kind: effectAllocation, key: counter, depth: h.depth}, effect{kind: effectRecord, key: key, depth: max(h.depth, earlierDepth)})
+	return true
+}
+
+func (h *host) SetPublicKey(key state.Key, publicKey eddsa.PublicKey) {
+	h.changes[key] = contract.Account{PublicKey: publicKey, Balance: h.getCounter(key)}.Encode()
+	h.effects = append(h.effects, effect{kind: effectRecord, key: key, depth: h.depth})
+}

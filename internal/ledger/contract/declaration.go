@@ -1,0 +1,59 @@
+package contract
+
+import (
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// Access is how an operation may use one of its inputs.
+type Access uint8
+
+// Only AccessRead and AccessWrite reveal a value.
+const (
+	// AccessDeferred allows Exists, Subtract and SetPublicKey.
+	AccessDeferred Access = iota
+	// AccessIncrement allows Add with an amount of 1.
+	AccessIncrement
+	// AccessAllocate allows Allocate. An operation has at most one such input.
+	AccessAllocate
+	// AccessRead allows Read, Exists, IsLongerThan and HasPrefix.
+	AccessRead
+	// AccessWrite allows the calls of AccessRead, Write and Amend.
+	AccessWrite
+)
+
+// MaxInputs is the largest number of inputs of one transaction, the sender's account included. It is
+// part of the worker protocol, but of no stored or signed format.
+const MaxInputs = 4
+
+// Input is a key on which the run of a transaction may depend.
+type Input struct {
+	Key    state.Key
+	Access Access
+}
+
+// Declaration is all that the ledger knows about an operation before its run.
+type Declaration struct {
+	// RequiredRules is the first version that knows the encoding. Under earlier rules it is malformed.
+	RequiredRules protocol.RulesVersion
+	// MaxPayment bounds what the operation takes from its sender, apart from the fee.
+	MaxPayment uint64
+	inputs     [MaxInputs]Input
+	inputCount uint8
+}
+
+// AddInput declares key. A run passes no undeclared key to its Host, except to Credit.
+func (d *Declaration) AddInput(key state.Key, access Access) {
+	d.inputs[d.inputCount] = Input{key, access}
+	d.inputCount++
+}
+
+// GetInputs returns the read-only inputs, the sender's account first.
+func (d *Declaration) GetInputs() []Input { return d.inputs[:d.inputCount] }
+
+// Declarer is the part of an application that needs no state.
+type Declarer interface {
+	// DeclareOperation adds the operation in transaction.Payload to declaration, which already covers
+	// the envelope. It returns false if the payload is malformed under all rules.
+	DeclareOperation(transaction *protocol.Transaction, declaration *Declaration) (isWellFormed bool)
+}

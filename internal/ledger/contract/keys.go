@@ -1,0 +1,44 @@
+package contract
+
+import (
+	"encoding/binary"
+
+	"github.com/remint/remint/internal/ledger/state"
+)
+
+// The ledger's tables and its fields in them. The numbers are part of the format.
+const (
+	TableGlobal  = 0
+	TableAccount = 1
+
+	fieldFeePool = 0
+
+	fieldAccount     = 0
+	fieldNonces      = 1
+	fieldNonceBucket = 3
+)
+
+// MakeKey returns a state key. An application may use every table and field that this package does not.
+func MakeKey(table byte, id uint64, field byte, subID uint64) (key state.Key) {
+	key[0], key[9] = table, field
+	binary.BigEndian.PutUint64(key[1:], id)
+	binary.BigEndian.PutUint64(key[10:], subID)
+	return key
+}
+
+// MakeFeePoolKey returns the key of the counter that receives every fee.
+func MakeFeePoolKey() state.Key { return MakeKey(TableGlobal, 0, fieldFeePool, 0) }
+
+// MakeAccountKey returns the key of an Account.
+func MakeAccountKey(account uint64) state.Key { return MakeKey(TableAccount, account, fieldAccount, 0) }
+
+// MakeNonceKey returns the key of the permanent word that may hold nonce of account.
+func MakeNonceKey(account, nonce uint64) state.Key {
+	return MakeKey(TableAccount, account, fieldNonces, nonce/NoncesPerWord)
+}
+
+// MakeNonceBucketKey returns the key of the bucket at level that may hold an expiring nonce of account.
+func MakeNonceBucketKey(account, nonce uint64, level int) state.Key {
+	bucketCount := uint64(1) << (level * bucketFanoutBits)
+	return MakeKey(TableAccount, account, fieldNonceBucket, bucketCount+nonce/NoncesPerWord%bucketCount)
+}

@@ -1,0 +1,114 @@
+package contract
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// Host is the contract's only access to the state. The nonce and the fee are already charged. If
+// the run fails, the host discards its effects.
+//
+// The methods that change a counter are deferred operations: the contract learns at most whether
+// they succeeded, so transactions that share a counter can run in parallel.
+type Host interface {
+	// Read returns the read-only value of key, which is empty if the key is absent.
+	Read(key state.Key) []byte
+	// Exists reports whether key is present.
+	Exists(key state.Key) bool
+	// IsLongerThan reports whether the value of key has more than byteCount bytes.
+	IsLongerThan(key state.Key, byteCount uint64) bool
+	// HasPrefix reports whether the value of key starts with prefix, and takes ownership of prefix.
+	HasPrefix(key state.Key, prefix []byte) bool
+	// HasTimeReached reports whether the block's time is at least timeMs.
+	HasTimeReached(timeMs uint64) bool
+	// Write replaces the value of key and takes ownership of value.
+	Write(key state.Key, value []byte)
+	// Amend is a Write whose repetition does not count towards congestion. It must not change what
+	// a run that calls Amend observes of key, so that consecutive calls do not form a dependency chain.
+	Amend(key state.Key, value []byte)
+	// Subtract lowers the counter of key by amount, unless it would become negative.
+	Subtract(key state.Key, amount uint64) bool
+	// Add raises the counter of key by amount, unless it would exceed limit.
+	Add(key state.Key, amount, limit uint64) bool
+	// Credit raises the counter of key by funds that Subtract has removed, which cannot overflow.
+	Credit(key state.Key, amount uint64)
+	// Allocate increments counter, unless it has reached limit, and stores record at the application's
+	// MakeAllocatedKey of its previous value. That index goes to the outcome, not to the contract.
+	Allocate(counter state.Key, limit uint64, record []byte) bool
+	// SetPublicKey replaces the public key of the account at key and keeps its balance.
+	SetPublicKey(key state.Key, publicKey eddsa.PublicKey)
+}
+
+// Runner is the part of an application that changes the state.
+type Runner interface {
+	// RunOperation executes the well-formed payload of transaction through host, with at most MaxHostCalls
+	// calls. It returns protocol.CodeNone, or a code from protocol.FirstFailureCode to LastFailureCode.
+	RunOperation(host Host, transaction *protocol.Transaction, rules protocol.RulesVersion) protocol.Code
+}
+
+// MaxHostCalls bounds the calls of one run. It is part of the worker protocol.
+const MaxHostCalls = 16
+
+// Run executes the operation of an admitted transaction and returns CodeNone or a failure code.
+// digest is the result of work iterations of SHA-256, which stand for a virtual machine, from a
+// seed that covers the transaction ID and everything that the operation observed.
+func Run(application Runner, host Host, transaction *protocol.CheckedTransaction, rules protocol.RulesVersion, work uint64) (code protocol.Code, digest protocol.Hash) {
+	observer := &observingHost{Host: host, seed: append(make([]byte, 0, 96), transaction.ID[:]...)}
+	code = application.RunOperation(observer, &transaction.Transaction, rules)
+	digest = sha256.Sum256(observer.seed)
+	for range work {
+		digest = sha256.Sum256(digest[:])
+	}
+	return code, digest
+}
+
+// observingHost appends every answer of Host to seed.
+type observingHost struct {
+	Host
+	seed []byte
+}
+
+func (h *observingHost) observeBool(answer bool) bool {
+	if answer {
+		h.seed = append(h.seed, 1)
+	} else {
+		h.seed = append(h.seed, 0)
+	}
+	return answer
+}
+
+func (h *observingHost) Read(key state.Key) []byte {
+	value := h.Host.Read(key)
+	h.seed = append(binary.BigEndian.AppendUint16(h.seed, uint16(len(value))), value...)
+	return value
+}
+
+func (h *observingHost) Exists(key state.Key) bool { return h.observeBool(h.Host.Exists(key)) }
+
+func (h *observingHost) IsLongerThan(key state.Key, byteCount uint64) bool {
+	return h.observeBool(h.Host.IsLongerThan(key, byteCount))
+}
+
+func (h *observingHost) HasPrefix(key state.Key, prefix []byte) bool {
+	return h.observeBool(h.Host.HasPrefix(key, prefix))
+}
+
+func (h *observingHost) HasTimeReached(timeMs uint64) bool {
+	return h.observeBool(h.Host.HasTimeReached(timeMs))
+}
+
+func (h *observingHost) Subtract(key state.Key, amount uint64) bool {
+	return h.observeBool(h.Host.Subtract(key, amount))
+}
+
+func (h *observingHost) Add(key state.Key, amount, limit uint64) bool {
+	return h.observeBool(h.Host.Add(key, amount, limit))
+}
+
+func (h *observingHost) Allocate(counter state.Key, limit uint64, record []byte) bool {
+	return h.observeBool(h.Host.Allocate(counter, limit, record))
+}

@@ -1,0 +1,105 @@
+package execution
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/meter"
+	"github.com/remint/remint/internal/runtime/parallel"
+)
+
+// Output is an executed block with the encoded protocol.ChunkData and the work digest of each chunk.
+type Output struct {
+	Executed    protocol.ExecutedBlock
+	ChunkData   [][]byte
+	WorkDigests []protocol.Hash
+}
+
+// blockInput is the input of a result. batches are the block's batches that are not voided.
+type blockInput struct {
+	application Application
+	committee   *protocol.Committee
+	parent      protocol.ResultHeader
+	block       *protocol.Block
+	voided      bitmap.Bitmap
+	batches     []protocol.Batch
+}
+
+// ExecuteBlock executes block on local cores and applies it to trie, which must be the state of
+// parent. batches are the batches of block that are not voided, in order, already checked against
+// their headers, none of them empty. The output aliases block, voided and batches. Tests and the
+// CometBFT baseline use it; executors use an Engine.
+func ExecuteBlock(application Application, committee *protocol.Committee, trie *state.Trie, parent *protocol.ResultHeader, block *protocol.Block,
+	voided bitmap.Bitmap, batches []protocol.Batch,
+) *Output {
+	input := &blockInput{application, committee, *parent, block, voided, batches}
+	return input.executeTransition(input.startTransition(input.parseChunks(true), trie), trie, runtime.GOMAXPROCS(0))
+}
+
+// executeTransition commits t on threadCount local cores and applies it to trie.
+func (b *blockInput) executeTransition(t *transition, trie *state.Trie, threadCount int) *Output {
+	newLocalDriver(threadCount).commitTransition(t)
+	summaries := make([]chunkSummary, len(t.chunks))
+	parallel.ForEach(len(summaries), func(index int) { summaries[index] = t.chunks[index].summarize(t.height) })
+	return b.applySummaries(trie, summaries)
+}
+
+// parseChunks splits the batches into chunks and parses them on all cores.
+func (b *blockInput) parseChunks(checkSignatures bool) []*chunkExecution {
+	chunkHeaders := b.committee.SplitChunks(b.block, b.voided)
+	offsets := make([]int, len(chunkHeaders)+1)
+	for index, headers := range chunkHeaders {
+		offsets[index+1] = offsets[index] + len(headers)
+	}
+	if expected := offsets[len(chunkHeaders)]; len(b.batches) != expected {
+		panic(fmt.Sprintf("execute block %d: len(batches)=%d, expected %d", b.block.Header.Height, len(b.batches), expected))
+	}
+	chunks := make([]*chunkExecution, len(chunkHeaders))
+	parallel.ForEach(len(chunks), func(index int) {
+		start, end := offsets[index], offsets[index+1]
+		chunks[index] = newChunkExecution(b.application, b.committee.ChainID, b.batches[start:end:end], checkSignatures)
+	})
+	return chunks
+}
+
+func (b *blockInput) startTransition(chunks []*chunkExecution, trie *state.Trie) *transition {
+	return newTransition(b.application, &b.committee.Parameters, b.block.Header.Height, b.block.Header.TimeMs, chunks, trie.GetMany)
+}
+
+// applySummaries writes the chunks to trie and assembles the output.
+func (b *blockInput) applySummaries(trie *state.Trie, summaries []chunkSummary) *Output {
+	output := &Output{Executed: protocol.ExecutedBlock{Block: *b.block}}
+	var steps []state.Step
+	var chunks []protocol.Chunk
+	for index := range summaries {
+		summary := &summaries[index]
+		meter.Count(meter.Commit, len(summary.effects.Outcomes))
+		steps, chunks = append(steps, summary.step), append(chunks, summary.chunk)
+		output.Executed.Effects = append(output.Executed.Effects, summary.effects)
+		output.WorkDigests = append(output.WorkDigests, summary.workDigest)
+	}
+	root := trie.Root()
+	output.ChunkData = make([][]byte, len(chunks))
+	endRoots := trie.ApplySteps(steps, func(index int, proof []byte) {
+		output.ChunkData[index] = encodeChunkData(summaries[index].effects.Batches, proof)
+		chunks[index].DataHash = protocol.HashChunkData(output.ChunkData[index])
+	})
+	for index := range chunks {
+		chunks[index].StartRoot, chunks[index].EndRoot, root = root, endRoots[index], endRoots[index]
+	}
+	output.Executed.Result = protocol.NewResult(&b.parent, &b.block.Header, b.voided, chunks)
+	return output
+}
+
+func encodeChunkData(batches []protocol.Batch, proof []byte) []byte {
+	const framingBytes = 64 // More than a batch header or a length prefix.
+	size := len(proof) + framingBytes
+	for index := range batches {
+		size += framingBytes + batches[index].Header.ByteCount + 2*len(batches[index].Transactions)
+	}
+	return wire.Append(make([]byte, 0, size), &protocol.ChunkData{Batches: batches, Proof: proof})
+}

@@ -1,0 +1,224 @@
+package execution
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	// shortHorizon is the lookahead of most passes. A pass looks through the whole block only when
+	// earlier passes and results have earned the budget, so that a dependency chain of n steps does
+	// not cost n passes over the block.
+	shortHorizon                   = 256
+	budgetPerPass, budgetPerResult = 128, 16
+	// minCriticalBlockedCount is the number of waiting transactions that makes a run critical.
+	minCriticalBlockedCount = 2
+)
+
+// eagerStrategy resolves n failing buyers of one item in log4(n) passes.
+var eagerStrategy = strategy{
+	getWriterLimit: func(unchangedCount int) int { return 1 + 3*unchangedCount },
+	allowsHedging:  true,
+}
+
+type delivery struct {
+	candidate *candidate
+	result    taskResult
+}
+
+// blockExecution drives the transition of one Engine.Execute call. Passes run off the loop, one at a
+// time, and have no barrier between them: any result starts the next one.
+type blockExecution struct {
+	blockInput
+	engine    *Engine
+	done      func(*Output)
+	startTime time.Time
+	// transition is nil until the block is parsed. While isPassRunning, it belongs to the pass, except
+	// for its immutable candidates map.
+	transition    *transition
+	isPassRunning bool
+	inbox         []delivery
+	// horizonBudget and summaries, which is indexed by chunk, belong to the pass.
+	horizonBudget int
+	summaries     []chunkSummary
+	// retainsRuns is true between Engine.RetainRuns and its release. isApplied is true once done has
+	// returned from a successful execution.
+	retainsRuns, isApplied bool
+	// isAborted ends the execution after the running pass, with an output only if that was the last.
+	isAborted bool
+}
+
+// passResult is the tasks that a pass requests or, if isFinished, the argument of done.
+type passResult struct {
+	critical, tasks []task
+	isFinished      bool
+	output          *Output
+}
+
+// findCandidate returns the transaction with id in the parsed block, or nil. b may be nil.
+func (b *blockExecution) findCandidate(id protocol.Hash) *candidate {
+	if b == nil || b.transition == nil {
+		return nil
+	}
+	return b.transition.candidates[id]
+}
+
+// readParentState calls read with the state and returns true, unless the state is not the parent's.
+func (b *blockExecution) readParentState(read func(*state.Trie)) (isParent bool) {
+	b.engine.config.State.Read(func(trie *state.Trie) {
+		if isParent = trie.Root() == b.parent.StateRoot; isParent {
+			read(trie)
+		}
+	})
+	return isParent
+}
+
+func (b *blockExecution) start() {
+	var t *transition
+	b.isPassRunning = true
+	b.engine.env.Go(func() {
+		chunks := b.parseChunks(false)
+		prefetchChunks(&b.engine.config, chunks) // Speculation has loaded the pages, unless it skipped a batch.
+		b.readParentState(func(trie *state.Trie) { t = b.startTransition(chunks, trie) })
+	}, func() {
+		if t == nil {
+			b.finish(nil)
+			return
+		}
+		b.transition, b.horizonBudget, b.summaries = t, len(t.positions), make([]chunkSummary, len(t.chunks))
+		b.engine.speculator.attachResults(t)
+		b.startPass()
+	})
+}
+
+func (b *blockExecution) startPass() {
+	deliveries := b.inbox
+	b.inbox, b.isPassRunning = nil, true
+	var result passResult
+	b.engine.env.Go(func() { result = b.runPass(deliveries) }, func() {
+		b.isPassRunning = false
+		if result.isFinished || b.isAborted {
+			b.finish(result.output)
+			return
+		}
+		if len(result.critical)+len(result.tasks) > 0 {
+			b.engine.metrics.rounds.Inc()
+			b.engine.pool.submitRound(result.critical, result.tasks, b.block.Header.TimeMs)
+		}
+		b.engine.pool.copyAwaitedJob()
+		if len(b.inbox) > 0 {
+			b.startPass()
+		}
+	})
+}
+
+// runPass commits as far as the results allow, then plans more tasks or applies the block.
+func (b *blockExecution) runPass(deliveries []delivery) passResult {
+	t := b.transition
+	for _, next := range deliveries {
+		t.acceptResult(next.candidate, next.result)
+	}
+	// The commit occupies one core, so the others summarize the chunks that it has finished.
+	var summarizing sync.WaitGroup
+	t.onChunkCommitted = func(index int) {
+		summarizing.Go(func() { b.summaries[index] = t.chunks[index].summarize(t.height) })
+	}
+	var requests []request
+	isCommitted := false
+	isParent := b.readParentState(func(trie *state.Trie) {
+		t.source = trie.GetMany
+		if isCommitted = t.commitPrefix(); !isCommitted {
+			requests = t.planRequests(b.chooseHorizon(len(deliveries)), eagerStrategy)
+		}
+	})
+	summarizing.Wait()
+	switch {
+	case !isParent:
+		return passResult{isFinished: true}
+	case isCommitted:
+		return passResult{isFinished: true, output: b.applyBlock()}
+	}
+	return b.makeTasks(requests)
+}
+
+func (b *blockExecution) chooseHorizon(resultCount int) int {
+	b.horizonBudget += budgetPerPass + budgetPerResult*resultCount
+	remainingCount := len(b.transition.positions) - b.transition.committedCount
+	if b.horizonBudget < remainingCount {
+		return shortHorizon
+	}
+	b.horizonBudget = 0
+	return remainingCount
+}
+
+// makeTasks marks as critical the runs that block the most transactions, as many as the local cores
+// finish within a round trip to a worker.
+func (b *blockExecution) makeTasks(requests []request) (result passResult) {
+	var blocking []*request
+	result.tasks = make([]task, 0, len(requests))
+	for index := range requests {
+		if next := &requests[index]; next.countBlocked() >= minCriticalBlockedCount {
+			blocking = append(blocking, next)
+		} else {
+			result.tasks = append(result.tasks, next.makeTask())
+		}
+	}
+	slices.SortStableFunc(blocking, func(a, b *request) int { return cmp.Compare(b.countBlocked(), a.countBlocked()) })
+	var overflow []task
+	budget := b.engine.pool.getTinyRoundCost()
+	for _, next := range blocking {
+		if made := next.makeTask(); budget > 0 {
+			result.critical, budget = append(result.critical, made), budget-made.estimateCost(b.committee.Parameters.Work)
+		} else {
+			overflow = append(overflow, made)
+		}
+	}
+	result.tasks = slices.Insert(result.tasks, 0, overflow...)
+	return result
+}
+
+func (r *request) makeTask() task {
+	c := r.candidate
+	return task{id: c.ID, raw: c.raw, needsCheck: !c.isChecked, needsRun: r.needsRun, inputs: r.inputs}
+}
+
+func (b *blockExecution) applyBlock() (output *Output) {
+	e := b.engine
+	e.observeSince(e.metrics.validation, b.startTime)
+	defer e.observeSince(e.metrics.merkleUpdate, e.env.Now())
+	e.config.State.Advance(func(trie *state.Trie) *protocol.ExecutedBlock {
+		if trie.Root() != b.parent.StateRoot {
+			return nil
+		}
+		output = b.applySummaries(trie, b.summaries)
+		return &output.Executed
+	})
+	return output
+}
+
+func (b *blockExecution) finish(output *Output) {
+	e := b.engine
+	e.current = nil
+	e.pool.dropUrgentJobs()
+	b.done(output)
+	if output != nil {
+		e.metrics.reruns.Add(float64(b.transition.countReruns()))
+		e.speculator.retireTransactions(b.transition, b.retainsRuns)
+		b.isApplied = true
+	}
+	e.pool.dispatchJobs()
+}
+
+func (t *transition) countReruns() (count int) {
+	for _, chunk := range t.chunks {
+		for index := range chunk.candidates {
+			count += max(len(chunk.candidates[index].runs)-1, 0)
+		}
+	}
+	return count
+}

@@ -1,0 +1,117 @@
+package execution
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// chunkExecution is the input of one chunk and what a transition makes of it.
+type chunkExecution struct {
+	batches    []protocol.Batch
+	candidates []candidate
+	loader     slotLoader
+	outcomes   []protocol.Outcome
+	digests    []protocol.Hash
+	// accesses is the result of workingSet.closeChunk.
+	accesses []protocol.Write
+}
+
+// newChunkExecution parses the transactions of batches. With checkSignatures it also verifies them.
+func newChunkExecution(application Application, chainID protocol.ChainID, batches []protocol.Batch, checkSignatures bool) *chunkExecution {
+	chunk := new(chunkExecution)
+	if chunk.reset(application, chainID, batches); checkSignatures {
+		check := newSignatureCheck(chunk.candidates)
+		check.verifySignatures()
+		check.updateCandidates()
+	}
+	return chunk
+}
+
+// reset makes e the unexecuted chunk of batches, with unchecked candidates. It reuses the memory of e.
+func (e *chunkExecution) reset(application Application, chainID protocol.ChainID, batches []protocol.Batch) {
+	e.parseCandidates(application, chainID, protocol.ListTransactions(batches))
+	count := len(e.candidates)
+	e.batches, e.outcomes, e.digests, e.accesses = batches, slices.Grow(e.outcomes[:0], count), slices.Grow(e.digests[:0], count), nil
+}
+
+// parseCandidates replaces the candidates, in their memory, with the unchecked transactions.
+func (e *chunkExecution) parseCandidates(application Application, chainID protocol.ChainID, transactions []protocol.RawTransaction) {
+	clear(e.candidates)
+	e.candidates = slices.Grow(e.candidates[:0], len(transactions))[:len(transactions)]
+	for index, raw := range transactions {
+		c := &e.candidates[index]
+		c.ParseRaw(application, chainID, raw)
+		c.raw, c.isChecked = raw, c.Code == protocol.CodeMalformed
+	}
+}
+
+// chunkSummary is everything about an executed chunk that needs no Merkle trie.
+type chunkSummary struct {
+	// chunk lacks StartRoot, EndRoot and DataHash.
+	chunk      protocol.Chunk
+	effects    protocol.ChunkEffects
+	step       state.Step
+	workDigest protocol.Hash
+}
+
+// summarize sorts and hashes the committed chunk, whose block has height.
+func (e *chunkExecution) summarize(height uint64) chunkSummary {
+	summary := chunkSummary{
+		effects:    protocol.ChunkEffects{Batches: e.batches, Outcomes: e.outcomes},
+		workDigest: merkle.ComputeRoot(e.digests),
+	}
+	summary.step, summary.effects.Writes = sortAccesses(e.accesses, height)
+	headers := make([]protocol.BatchHeader, len(e.batches))
+	for index := range e.batches {
+		headers[index] = e.batches[index].Header
+	}
+	leaves := make([]protocol.Hash, len(e.outcomes))
+	for index, outcome := range e.outcomes {
+		leaves[index] = protocol.HashOutcome(e.candidates[index].ID, outcome)
+	}
+	summary.chunk = protocol.Chunk{
+		BatchesHash:  protocol.HashBatchList(headers),
+		OutcomesRoot: merkle.ComputeRoot(leaves),
+		WritesRoot:   merkle.ComputeRoot(protocol.HashWrites(summary.effects.Writes)),
+		WorkHash:     protocol.HashWorkDigest(summary.workDigest),
+	}
+	return summary
+}
+
+// sortAccesses returns the trie step and the writes of accesses, in ascending order of key.
+func sortAccesses(accesses []protocol.Write, height uint64) (state.Step, []protocol.Write) {
+	// Most comparisons end at prefix, the first 8 bytes of the key, without a visit of accesses.
+	type sortKey struct {
+		prefix uint64
+		index  int
+	}
+	order, writeCount := make([]sortKey, len(accesses)), 0
+	for index := range accesses {
+		order[index] = sortKey{binary.BigEndian.Uint64(accesses[index].Key[:]), index}
+		if accesses[index].Value != nil {
+			writeCount++
+		}
+	}
+	slices.SortFunc(order, func(a, b sortKey) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return state.CompareKeys(accesses[a.index].Key, accesses[b.index].Key)
+	})
+	step := state.Step{Keys: make([]state.Key, 0, len(accesses)), Writes: make([]state.Entry, 0, writeCount)}
+	writes := slices.Grow([]protocol.Write(nil), writeCount)
+	for _, next := range order {
+		access := &accesses[next.index]
+		step.Keys = append(step.Keys, access.Key)
+		if access.Value != nil {
+			writes = append(writes, *access)
+			step.Writes = append(step.Writes, state.Entry{Key: access.Key, Leaf: state.Leaf{Value: access.Value, Height: height}})
+		}
+	}
+	return step, writes
+}

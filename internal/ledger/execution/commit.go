@@ -1,0 +1,137 @@
+package execution
+
+import (
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// commitPrefix commits transactions in order until one lacks its signature check or a valid run. It
+// reports whether all are committed.
+func (t *transition) commitPrefix() bool {
+	for ; t.committedCount < len(t.positions); t.committedCount++ {
+		next := t.positions[t.committedCount]
+		c, chunk := next.candidate, t.chunks[next.chunk]
+		if !c.isChecked {
+			return false
+		}
+		outcome := protocol.Outcome{Reason: t.admitTransaction(next)}
+		if outcome.Reason == protocol.CodeNone {
+			var run *contractRun
+			if run, outcome = t.applyValidRun(next); run == nil {
+				t.rollBack(0)
+				return false
+			}
+			chunk.digests = append(chunk.digests, run.digest)
+		} else if c.requestedRunCount > 0 && c.copyCount == 1 {
+			t.lookahead.wastedRunCount++
+		}
+		t.commitJournal()
+		if chunk.outcomes = append(chunk.outcomes, outcome); len(chunk.outcomes) == len(chunk.candidates) {
+			chunk.accesses = t.closeChunk(t.height)
+			if t.onChunkCommitted != nil {
+				t.onChunkCommitted(int(next.chunk))
+			}
+		}
+	}
+	return true
+}
+
+// admitTransaction returns the code that skips the transaction, or charges its nonce and fee.
+func (t *transition) admitTransaction(at position) protocol.Code {
+	c, fee := at.candidate, t.parameters.Fee
+	getValue := func(key state.Key) []byte { return t.access(t.getAdmissionSlot(c, key)).value }
+	if code := contract.CheckAdmission(getValue, &c.DeclaredTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
+		return code
+	}
+	balance := contract.GetCounter(c.inputs[0].value) - fee
+	if c.dependencies = t.measureDependencies(at, balance); int(c.dependencies.all) >= t.parameters.CongestionLimit {
+		return protocol.CodeCongested
+	}
+	setValue := func(key state.Key, value []byte) {
+		t.access(t.getAdmissionSlot(c, key)).value = t.arena.copyValue(value)
+	}
+	contract.UseNonce(getValue, setValue, t.nonceBuffer[:], &c.Transaction, t.timeMs)
+	account, feePool := t.access(c.inputs[0]), t.access(t.feePool)
+	account.value = t.arena.replaceCounter(account.value, balance)
+	feePool.value = t.arena.replaceCounter(feePool.value, contract.GetCounter(feePool.value)+fee)
+	return protocol.CodeNone
+}
+
+// applyValidRun applies the run of the admitted transaction whose answers match the current values.
+// It returns nil, and changes nothing, if there is none.
+func (t *transition) applyValidRun(at position) (*contractRun, protocol.Outcome) {
+	c, mark := at.candidate, len(t.journal)
+	for _, run := range c.runs {
+		allocated, isValid := t.replayRun(at, run)
+		if !isValid {
+			t.rollBack(mark)
+			continue
+		}
+		if run.code != protocol.CodeNone {
+			t.revertValues(mark)
+			// A run that failed before it accessed the key must not add the key to the proof.
+			for written := range c.selectInputs(contract.AccessWrite) {
+				if run.hasAccessed(&written.key) {
+					t.access(written).unchangedCount++
+				}
+			}
+		}
+		return run, protocol.Outcome{Reason: run.code, Allocated: allocated}
+	}
+	return nil, protocol.Outcome{}
+}
+
+// replayRun applies the calls of run until an answer differs from the recorded one.
+func (t *transition) replayRun(at position, run *contractRun) (allocated uint64, isValid bool) {
+	for index := range run.calls {
+		call := &run.calls[index]
+		if call.kind == callHasTimeReached {
+			if answer, _ := call.evaluate(nil, t.timeMs, &t.arena); answer != call.answer {
+				return 0, false
+			}
+			continue
+		}
+		target := t.access(t.getCandidateSlot(at.candidate, call.key))
+		answer, next := call.evaluate(target.value, t.timeMs, &t.arena)
+		if answer != call.answer {
+			return 0, false
+		}
+		switch t.recordDepth(at, call, target); {
+		case call.kind == callWrite:
+			target.unchangedCount = 0
+		case call.kind == callAmend:
+			target.unchangedCount++
+		case call.kind == callAllocate && run.code == protocol.CodeNone:
+			allocated = contract.GetCounter(target.value)
+			record := t.access(t.getCandidateSlot(at.candidate, t.application.MakeAllocatedKey(call.key, allocated)))
+			// The record's key depends on every earlier allocation.
+			record.value, record.depth = call.value, keyDepth{chunk: at.chunk, record: target.depth.counter}
+		}
+		target.value = next
+	}
+	return allocated, true
+}
+
+// getCandidateSlot is getSlot without a table lookup for the keys that c declared.
+func (t *transition) getCandidateSlot(c *candidate, key state.Key) *slot {
+	for _, input := range c.inputs {
+		if input != nil && input.key.Equal(&key) {
+			return input
+		}
+	}
+	if c.allocated != nil && c.allocated.key == key {
+		return c.allocated
+	}
+	return t.getSlot(key)
+}
+
+// getAdmissionSlot is getCandidateSlot for the keys of c's admission.
+func (t *transition) getAdmissionSlot(c *candidate, key state.Key) *slot {
+	for _, declared := range [...]*slot{c.nonceBucket, c.nonceWord, c.inputs[0]} {
+		if declared != nil && declared.key.Equal(&key) {
+			return declared
+		}
+	}
+	return t.getSlot(key)
+}

@@ -1,0 +1,166 @@
+package execution
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// State is the executor's latest state. An Engine calls its methods off the event loop.
+type State interface {
+	// Prefetch loads keys from the disk, without a lock. It is unnecessary while IsResident.
+	Prefetch(keys []state.Key)
+	IsResident() bool
+	// Read calls read under a shared lock.
+	Read(read func(*state.Trie))
+	// Advance calls apply under the exclusive lock and records the block that it returns. apply
+	// returns nil, and leaves the trie unchanged, if the trie is not the state of the block's parent.
+	Advance(apply func(*state.Trie) *protocol.ExecutedBlock)
+}
+
+// Config configures an Engine.
+type Config struct {
+	Application Application
+	Committee   *protocol.Committee
+	State       State
+	Workers     []peer.ID
+	// CoreCount is the number of local cores for runs. 0 selects all, less 3 if there are Workers.
+	CoreCount int
+}
+
+// Engine executes blocks for an executor. Its methods must be called on the event loop.
+type Engine struct {
+	env        node.Env
+	config     Config
+	metrics    *metrics
+	pool       *pool
+	speculator *speculator
+	// current is nil between Execute calls.
+	current *blockExecution
+}
+
+// NewEngine returns an idle engine and connects to its workers.
+func NewEngine(env node.Env, config Config) *Engine {
+	e := &Engine{env: env, config: config, metrics: newMetrics(env)}
+	e.speculator = newSpeculator(env, config.Committee, e.metrics)
+	e.pool = newPool(env, config, e.metrics)
+	e.pool.takeSpeculativeTasks, e.pool.deliverResults = e.speculator.takeTasks, e.deliverResults
+	e.pool.estimateBacklogCost, e.pool.isAwaited = e.speculator.estimateBacklogCost, e.isAwaited
+	return e
+}
+
+// Speculate checks and runs the transactions of batch against the latest state, with the capacity
+// that Execute leaves, so that Execute has only to validate them. It may ignore batch, and never
+// affects a result. batch must have passed CheckBatchHeader and CheckContent, and must not change.
+func (e *Engine) Speculate(batch *protocol.Batch) {
+	if e.speculator.hasCapacity(&e.speculator.authors[batch.Header.Author]) {
+		e.SpeculateNext(batch)
+	} else {
+		e.metrics.shedTransactions.Add(float64(len(batch.Transactions)))
+	}
+}
+
+// SpeculateNext is Speculate for a batch of the block after the one being executed, and never ignores
+// it. The runs of an executor with a backlog thus still overlap its commits. A repeated batch has no effect.
+func (e *Engine) SpeculateNext(batch *protocol.Batch) {
+	fingerprint, author := batch.Header.ComputeFingerprint(), &e.speculator.authors[batch.Header.Author]
+	if e.speculator.recentBatches.Get(fingerprint) {
+		return
+	}
+	e.speculator.recentBatches.Add(fingerprint, true, 1)
+	backlog := max(len(batch.Transactions), minBatchBacklog)
+	e.speculator.addBacklog(author, backlog)
+	var speculations []*speculation
+	e.env.Go(func() { speculations = prepareSpeculations(&e.config, batch, getTimeMs(e.env)) }, func() {
+		e.speculator.addBacklog(author, -backlog)
+		for _, next := range speculations {
+			if e.current.findCandidate(next.task.id) == nil {
+				e.speculator.add(author, next)
+			}
+		}
+		e.pool.dispatchJobs()
+	})
+}
+
+// Execute executes block as ExecuteBlock does, applies it with State.Advance and calls done on the
+// loop. It must not be called again before done. If the state is not that of parent at any point
+// of the execution, the engine changes nothing and passes nil to done.
+func (e *Engine) Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*Output)) {
+	if e.current != nil {
+		panic(fmt.Sprintf("execute block %d: block %d is still executing", block.Header.Height, e.current.block.Header.Height))
+	}
+	e.current = &blockExecution{
+		blockInput: blockInput{e.config.Application, e.config.Committee, parent, block, voided, batches},
+		engine:     e, done: done, startTime: e.env.Now(),
+	}
+	e.current.start()
+}
+
+// AbortExecution ends the current Execute call, if any, without waiting for a run. Its done is called
+// in a later event, with nil unless the block was applied meanwhile.
+func (e *Engine) AbortExecution() {
+	if e.current == nil {
+		return
+	}
+	if e.current.isAborted = true; !e.current.isPassRunning {
+		e.current.startPass()
+	}
+}
+
+// RetainRuns keeps the speculative runs of the block that is being executed until release is called,
+// so that another block can use them if this one is rolled back. Without a call of release, they
+// last until that block or until they expire. release may be called at most once.
+func (e *Engine) RetainRuns() (release func()) {
+	b := e.current
+	b.retainsRuns = true
+	return func() {
+		if b.retainsRuns = false; b.isApplied {
+			e.speculator.retireTransactions(b.transition, false)
+		}
+	}
+}
+
+func (e *Engine) isAwaited(job *Job) bool {
+	for index := 0; e.current != nil && index < len(job.tasks); index++ {
+		if e.current.findCandidate(job.tasks[index].id) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// deliverResults passes each result to the speculator and to the current block, by transaction ID.
+func (e *Engine) deliverResults(job *Job, results []taskResult) {
+	if job.onVerified != nil {
+		job.onVerified(results[0].code == protocol.CodeNone)
+		return
+	}
+	runCount := 0
+	for index, result := range results {
+		if result.run != nil {
+			runCount++
+		}
+		if job.priority == prioritySpeculative {
+			e.speculator.acceptResult(job.tasks[index].speculation, result)
+		}
+		if c := e.current.findCandidate(job.tasks[index].id); c != nil {
+			e.current.inbox = append(e.current.inbox, delivery{c, result})
+		}
+	}
+	e.metrics.runs.Add(float64(runCount))
+	if job.priority == prioritySpeculative {
+		e.metrics.speculativeRuns.Add(float64(runCount))
+	}
+	if e.current != nil && len(e.current.inbox) > 0 && !e.current.isPassRunning {
+		e.current.startPass()
+	}
+}
+
+func (e *Engine) observeSince(timer node.StageTimer, start time.Time) {
+	timer.Observe(e.env.Now().Sub(start))
+}

@@ -1,0 +1,31 @@
+package execution
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+// DelegateEvidence asks a worker whether approved passes Committee.VerifyApprovedResult, which costs
+// a pairing per chunk, and passes the answer to done in a later event. It returns false, and never
+// calls done, if approved has no chunk or no active worker knows the epoch. The caller bounds the
+// number of unfinished calls, and approved must not change.
+func (e *Engine) DelegateEvidence(approved *protocol.ApprovedResult, done func(isValid bool)) (isDelegated bool) {
+	job := e.pool.newJob([]task{{evidence: approved}}, prioritySpeculative, 0)
+	job.onVerified = func(isValid bool) {
+		if isValid && !job.isLocal {
+			e.metrics.delegatedEvidence.Inc()
+		}
+		done(isValid)
+	}
+	eligible := slices.DeleteFunc(slices.Clone(e.pool.workers), func(worker *remoteWorker) bool { return !worker.isActive() || worker.epoch < job.epoch })
+	if len(eligible) == 0 || len(approved.Approvals) == 0 || len(wire.Encode(&job.Job)) > maxJobBytes/2 {
+		return false
+	}
+	e.pool.sendJob(job, slices.MinFunc(eligible, func(a, b *remoteWorker) int {
+		return cmp.Compare(a.estimateDuration(job.cost, true), b.estimateDuration(job.cost, true))
+	}))
+	return true
+}

@@ -1,0 +1,92 @@
+package execution
+
+import (
+	"math"
+	"slices"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// maxHedgeCount bounds the hedges of one transaction. It covers the outcomes of any operation.
+const maxHedgeCount = 6
+
+// stallCounter counts the plans in which the first uncommitted transaction of chunk requested a run.
+//
+// More than CongestionLimit of them reveal a chain that congestion does not bound: each transaction
+// succeeds because an earlier one failed. The cores are then idle, so the lookahead hedges: it runs
+// the rest of the chunk on the inputs that other outcomes would give. Each further chain that it finds in
+// the block doubles the number of hedged chunks, so a block of n chunks stalls in at most log2(n)+1 of them.
+type stallCounter struct {
+	chunk int32
+	count int
+	// hedgeEnd is the first chunk after the hedgedChunkCount that are hedged.
+	hedgeEnd, hedgedChunkCount int32
+}
+
+func (s *stallCounter) recordStall(chunk int32, congestionLimit int) {
+	if s.chunk != chunk {
+		s.chunk, s.count = chunk, 0
+	}
+	if s.count++; s.count > congestionLimit && chunk >= s.hedgeEnd {
+		s.hedgedChunkCount = max(2*s.hedgedChunkCount, 1)
+		s.hedgeEnd = chunk + s.hedgedChunkCount
+	}
+}
+
+// planHedge returns inputs that the transaction at positionIndex may get and for which it has no valid run.
+func (t *transition) planHedge(positionIndex int) (inputs inputValues, found bool) {
+	c := t.positions[positionIndex].candidate
+	if c.Code != protocol.CodeNone || c.hedgeCount == maxHedgeCount {
+		return inputs, false
+	}
+	declared := c.GetInputs()
+	var searchFrom func(index int) bool
+	searchFrom = func(index int) bool {
+		if index == len(declared) {
+			return !slices.ContainsFunc(c.runs, func(run *contractRun) bool { return run.isValidFor(declared, &inputs, t.timeMs) })
+		}
+		return slices.ContainsFunc(t.listPossibleValues(positionIndex, index, declared[index].Access), func(value []byte) bool {
+			inputs[index] = value
+			return searchFrom(index + 1)
+		})
+	}
+	if found = searchFrom(0); found {
+		c.hedgeCount++
+	}
+	return inputs, found
+}
+
+// listPossibleValues returns values that give each answer which the input with index may give.
+func (t *transition) listPossibleValues(positionIndex, index int, access contract.Access) [][]byte {
+	if index == 0 || access == contract.AccessIncrement || access == contract.AccessAllocate {
+		return [][]byte{contract.EncodeCounter(math.MaxUint64), contract.EncodeCounter(0)}
+	}
+	input := t.positions[positionIndex].candidate.inputs[index]
+	values := [][]byte{input.value, input.old.Value}
+	for _, earlier := range t.positions[max(t.committedCount, positionIndex-t.parameters.ChunkTransactions):positionIndex] {
+		if !slices.Contains(earlier.candidate.inputs[:], input) {
+			continue
+		}
+		for _, run := range earlier.candidate.runs {
+			if write := run.findWrite(&input.key); write != nil && len(values) < maxHedgeCount {
+				values = append(values, write.value)
+			}
+		}
+	}
+	return values
+}
+
+// isValidFor reports whether inputs, the values of declared, give the answers that r recorded.
+func (r *contractRun) isValidFor(declared []contract.Input, inputs *inputValues, timeMs uint64) bool {
+	host := recorder{inputs: declared, values: *inputs}
+	for index := range r.calls {
+		call, answer := &r.calls[index], false
+		if value := host.findValue(call.key); value != nil {
+			if answer, *value = call.evaluate(*value, timeMs, &host.arena); answer != call.answer {
+				return false
+			}
+		}
+	}
+	return true
+}

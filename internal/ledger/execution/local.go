@@ -1,0 +1,107 @@
+package execution
+
+import (
+	"sync"
+
+	"github.com/remint/remint/internal/runtime/parallel"
+)
+
+const (
+	// initialHorizon is the lookahead before any run has been validated.
+	initialHorizon = 4
+	// commitsPerWastedRun is the number of commits that must pay for a wasted run before the
+	// lookahead grows again. It keeps the waste of a fully conflicting chunk near 4%.
+	commitsPerWastedRun = 24
+)
+
+// lowCPUStrategy is for verifiers, whose total CPU matters more than their latency on hot keys.
+var lowCPUStrategy = strategy{getWriterLimit: func(unchangedCount int) int { return 1 + unchangedCount/4 }}
+
+// localDriver serves the requests of a transition on the calling machine, without barriers: a
+// thread that finds no request commits what it can and plans the next runs. A plan executes its whole
+// horizon tentatively, so one plan per run would repeat that work for every thread.
+type localDriver struct {
+	threadCount int
+	// mutex guards the remaining fields. changed signals new requests or completion.
+	mutex   sync.Mutex
+	changed sync.Cond
+	// transition is nil until commitTransition.
+	transition *transition
+	requests   []request
+	// checks holds the signature checks that have not updated their candidates, which are the last
+	// uncheckedCount of the transition. No unchecked transaction is run.
+	checks         []*signatureCheck
+	uncheckedCount int
+	isFinished     bool
+}
+
+func newLocalDriver(threadCount int) *localDriver {
+	d := &localDriver{threadCount: threadCount}
+	d.changed.L = &d.mutex
+	return d
+}
+
+// prepareCheck returns the signature check of candidates, which the caller runs concurrently with
+// commitTransition. Successive calls must cover the end of the transition in order, before commitTransition.
+func (d *localDriver) prepareCheck(candidates []candidate) (run func()) {
+	check := newSignatureCheck(candidates)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.checks, d.uncheckedCount = append(d.checks, check), d.uncheckedCount+len(candidates)
+	return func() {
+		check.verifySignatures()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if check.isFinished = true; d.transition != nil && !d.isFinished && len(d.requests) == 0 {
+			d.advanceTransition()
+			d.changed.Signal()
+		}
+	}
+}
+
+// commitTransition commits all of t, each of whose transactions must be checked or have a prepareCheck.
+func (d *localDriver) commitTransition(t *transition) {
+	d.mutex.Lock()
+	d.transition = t
+	d.advanceTransition()
+	d.mutex.Unlock()
+	parallel.ForEach(min(d.threadCount, len(t.positions)), func(int) { d.serveRequests() })
+}
+
+func (d *localDriver) serveRequests() {
+	t := d.transition
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for !d.isFinished {
+		if len(d.requests) == 0 {
+			d.changed.Wait()
+			continue
+		}
+		next := d.requests[0]
+		if d.requests = d.requests[1:]; len(d.requests) > 0 {
+			d.changed.Signal()
+		}
+		d.mutex.Unlock()
+		run := runContract(t.application, &next.candidate.DeclaredTransaction, &next.inputs, makeRunEnvironment(t.parameters, t.timeMs))
+		d.mutex.Lock()
+		if t.acceptResult(next.candidate, taskResult{run: run}); len(d.requests) == 0 {
+			d.advanceTransition()
+		}
+	}
+}
+
+func (d *localDriver) advanceTransition() {
+	t := d.transition
+	for ; len(d.checks) > 0 && d.checks[0].isFinished; d.checks = d.checks[1:] {
+		d.checks[0].updateCandidates()
+		d.uncheckedCount -= d.checks[0].candidateCount
+	}
+	if d.isFinished = t.commitPrefix(); d.isFinished {
+		d.changed.Broadcast()
+		return
+	}
+	horizon := min(initialHorizon+t.committedCount-commitsPerWastedRun*t.lookahead.wastedRunCount, 3*d.threadCount-2)
+	if checkedCount := len(t.positions) - d.uncheckedCount - t.committedCount; checkedCount > 0 {
+		d.requests = t.planRequests(min(max(horizon, 1), checkedCount), lowCPUStrategy)
+	}
+}

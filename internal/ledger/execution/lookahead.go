@@ -1,0 +1,193 @@
+package execution
+
+import (
+	"math"
+	"slices"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// hedgeThreshold is the number of plans that must find a wrongly refused transaction before the
+// lookahead assumes a chain of payments or key changes, which may span chunks.
+const hedgeThreshold = 4
+
+// typicalAccessCount covers the journal entries of most transactions.
+const typicalAccessCount = 15
+
+// lookahead is the state that planRequests keeps between plans. It never affects a result.
+type lookahead struct {
+	planID int
+	// wastedRunCount counts the requested runs that were repeated or whose transaction was skipped.
+	wastedRunCount int
+	// refutedPlanCount counts the plans that admitted or reran a transaction with wasRefused.
+	refutedPlanCount int
+	stalls           stallCounter
+}
+
+// conflict describes the unresolved transactions of one plan that may write a slot.
+type conflict struct {
+	planID int
+	// writerCount counts them, and blockedCount counts the transactions that wait for them.
+	writerCount, blockedCount int
+}
+
+// strategy trades wasted runs for fewer plans.
+type strategy struct {
+	// getWriterLimit returns how many unresolved writers of a slot block later transactions, given
+	// the slot's unchangedCount. Below the limit, they are assumed to fail. It must be at least 1.
+	getWriterLimit func(unchangedCount int) int
+	// allowsHedging enables runs on the assumption that a refused transaction will have the funds.
+	allowsHedging bool
+}
+
+// request asks for the signature check of an unchecked candidate, for a run, or for both.
+type request struct {
+	candidate *candidate
+	needsRun  bool
+	inputs    inputValues
+}
+
+// countBlocked returns how many transactions of the latest plan wait for the keys that r may write.
+func (r *request) countBlocked() (count int) {
+	if r.needsRun {
+		for written := range r.candidate.selectInputs(contract.AccessWrite) {
+			count += written.conflict.blockedCount
+		}
+	}
+	return count
+}
+
+// planRequests executes up to horizon uncommitted transactions tentatively, and returns the
+// requests that they need and that are not in flight. A transaction without a valid run is assumed
+// to only pay its fee. The first transaction has exact inputs, so serving the requests guarantees
+// progress. No value changes.
+func (t *transition) planRequests(horizon int, strategy strategy) []request {
+	t.lookahead.planID++
+	isHedging := strategy.allowsHedging && t.lookahead.refutedPlanCount >= hedgeThreshold
+	isRefuted := false
+	var requests []request
+	positions := t.positions[t.committedCount:min(t.committedCount+horizon, len(t.positions))]
+	t.journal = slices.Grow(t.journal, typicalAccessCount*len(positions))
+	stalls := &t.lookahead.stalls
+	hedgeEnd := stalls.hedgeEnd
+	for index, at := range positions {
+		c := at.candidate
+		next := request{candidate: c}
+		forecast := t.forecastTransaction(at, strategy)
+		switch {
+		case c.isInFlight:
+		case forecast == forecastUnresolved:
+			next.needsRun, next.inputs = true, c.getInputs()
+			if isRefuted = isRefuted || c.wasRefused; index == 0 {
+				stalls.recordStall(at.chunk, t.parameters.CongestionLimit)
+			}
+		case forecast == forecastRefused:
+			c.wasRefused = true
+			if isHedging && !c.isHedged {
+				next.needsRun, next.inputs, c.isHedged = true, c.getInputs(), true
+				next.inputs[0] = t.arena.replaceCounter(next.inputs[0], math.MaxUint64)
+			}
+		}
+		if strategy.allowsHedging && at.chunk < hedgeEnd && !c.isInFlight && !next.needsRun {
+			next.inputs, next.needsRun = t.planHedge(t.committedCount + index)
+		}
+		if !c.isInFlight && (next.needsRun || !c.isChecked) {
+			requests = append(requests, next)
+			t.recordRequest(next)
+		}
+		if forecast == forecastUnresolved {
+			t.assumeAllocation(c)
+		}
+	}
+	if isRefuted {
+		t.lookahead.refutedPlanCount++
+	}
+	t.rollBack(0)
+	return requests
+}
+
+// forecast is the predicted outcome of a transaction.
+type forecast uint8
+
+const (
+	// forecastSettled needs no run now: it has a valid one, is skipped or waits for a writer.
+	forecastSettled forecast = iota
+	// forecastRefused is settled for lack of an account, key or funds that an unresolved
+	// transaction may still provide.
+	forecastRefused
+	// forecastUnresolved needs a run on the current values.
+	forecastUnresolved
+)
+
+// forecastTransaction applies what is known about the transaction to the working set.
+func (t *transition) forecastTransaction(at position, strategy strategy) forecast {
+	c := at.candidate
+	switch t.admitTransaction(at) {
+	case protocol.CodeNone:
+	case protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee:
+		return forecastRefused
+	default:
+		return forecastSettled
+	}
+	result := forecastSettled
+	if !t.waitForWriters(c, contract.AccessRead, strategy) && !t.waitForWriters(c, contract.AccessWrite, strategy) {
+		if run, _ := t.applyValidRun(at); run != nil && run.lacksFunds() {
+			return forecastRefused
+		} else if run != nil {
+			return forecastSettled
+		}
+		result = forecastUnresolved
+	}
+	for written := range c.selectInputs(contract.AccessWrite) {
+		t.getConflict(written).writerCount++
+	}
+	return result
+}
+
+// waitForWriters reports whether one of the inputs of c with access blocks it.
+func (t *transition) waitForWriters(c *candidate, access contract.Access, strategy strategy) bool {
+	for target := range c.selectInputs(access) {
+		if current := t.getConflict(target); current.writerCount > 0 && current.writerCount >= strategy.getWriterLimit(int(target.unchangedCount)) {
+			current.blockedCount++
+			return true
+		}
+	}
+	return false
+}
+
+func (t *transition) getConflict(target *slot) *conflict {
+	if target.conflict.planID != t.lookahead.planID {
+		target.conflict = conflict{planID: t.lookahead.planID}
+	}
+	return &target.conflict
+}
+
+func (t *transition) recordRequest(next request) {
+	c := next.candidate
+	c.isInFlight = true
+	if next.needsRun {
+		if c.requestedRunCount++; c.requestedRunCount > 1 {
+			t.lookahead.wastedRunCount++
+		}
+	}
+}
+
+// assumeAllocation assumes that the first run of c allocates its index, so that the buyers after a
+// sell-out run once. A rerun assumes nothing: if most buyers fail, the guess would reveal only one
+// index per plan.
+func (t *transition) assumeAllocation(c *candidate) {
+	if c.allocator != nil && len(c.runs) == 0 {
+		counter := t.access(c.allocator)
+		counter.value = t.arena.replaceCounter(counter.value, contract.GetCounter(counter.value)+1)
+	}
+}
+
+func (c *candidate) getInputs() (inputs inputValues) {
+	for index, input := range c.inputs {
+		if input != nil {
+			inputs[index] = input.value
+		}
+	}
+	return inputs
+}

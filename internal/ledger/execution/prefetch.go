@@ -1,0 +1,49 @@
+package execution
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/parallel"
+)
+
+// prefetchChunks loads the state pages that chunks will probably access, before the caller takes the lock.
+func prefetchChunks(config *Config, chunks []*chunkExecution) {
+	if !config.State.IsResident() {
+		parallel.ForEach(len(chunks), func(index int) { prefetchCandidates(config, chunks[index].candidates) })
+	}
+}
+
+func prefetchCandidates(config *Config, candidates []candidate) {
+	keys := make([]state.Key, 0, maxDeclaredSlots*len(candidates))
+	// sources holds the inputs whose values name further keys. Most transactions share theirs.
+	var sources []contract.Input
+	for index := range candidates {
+		c := &candidates[index]
+		if c.Code != protocol.CodeNone {
+			continue
+		}
+		keys = contract.AppendAdmissionKeys(keys, &c.Transaction)
+		for _, input := range c.GetInputs()[1:] {
+			if input.Access == contract.AccessDeferred || input.Access == contract.AccessIncrement {
+				keys = append(keys, input.Key)
+			} else if !slices.Contains(sources, input) {
+				keys, sources = append(keys, input.Key), append(sources, input)
+			}
+		}
+	}
+	config.State.Prefetch(keys)
+	keys = keys[:0]
+	config.State.Read(func(trie *state.Trie) {
+		for _, source := range sources {
+			if value := trie.Get(source.Key).Value; source.Access == contract.AccessAllocate {
+				keys = append(keys, config.Application.MakeAllocatedKey(source.Key, contract.GetCounter(value)))
+			} else {
+				keys = config.Application.AppendReferencedKeys(keys, source.Key, value)
+			}
+		}
+	})
+	config.State.Prefetch(keys)
+}

@@ -1,0 +1,93 @@
+package execution
+
+import (
+	"fmt"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+)
+
+// recorder is the contract.Host of a run. It answers from a private copy of the inputs.
+type recorder struct {
+	inputs []contract.Input
+	values inputValues
+	timeMs uint64
+	arena  arena
+	calls  []hostCall
+}
+
+// findValue returns the value of key, or nil if key is not an input.
+func (r *recorder) findValue(key state.Key) *[]byte {
+	for index := range r.inputs {
+		if r.inputs[index].Key == key {
+			return &r.values[index]
+		}
+	}
+	return nil
+}
+
+func (r *recorder) recordCall(call hostCall) bool {
+	switch value := r.findValue(call.key); {
+	case call.kind == callHasTimeReached:
+		call.answer, _ = call.evaluate(nil, r.timeMs, &r.arena)
+	case value != nil:
+		if call.kind == callRead {
+			call.value = *value
+		}
+		call.answer, *value = call.evaluate(*value, r.timeMs, &r.arena)
+	case call.kind == callCredit:
+		call.answer = true
+	default:
+		panic(fmt.Sprintf("host call %d: key %x is not an input of the transaction", call.kind, call.key))
+	}
+	r.calls = append(r.calls, call)
+	return call.answer
+}
+
+func (r *recorder) Read(key state.Key) []byte {
+	r.recordCall(hostCall{kind: callRead, key: key})
+	return r.calls[len(r.calls)-1].value
+}
+
+func (r *recorder) Exists(key state.Key) bool { return r.IsLongerThan(key, 0) }
+
+func (r *recorder) IsLongerThan(key state.Key, byteCount uint64) bool {
+	return r.recordCall(hostCall{kind: callIsLongerThan, key: key, amount: byteCount})
+}
+
+func (r *recorder) HasPrefix(key state.Key, prefix []byte) bool {
+	return r.recordCall(hostCall{kind: callHasPrefix, key: key, value: prefix})
+}
+
+func (r *recorder) HasTimeReached(timeMs uint64) bool {
+	return r.recordCall(hostCall{kind: callHasTimeReached, amount: timeMs})
+}
+
+func (r *recorder) Write(key state.Key, value []byte) {
+	r.recordCall(hostCall{kind: callWrite, key: key, value: value})
+}
+
+func (r *recorder) Amend(key state.Key, value []byte) {
+	r.recordCall(hostCall{kind: callAmend, key: key, value: value})
+}
+
+func (r *recorder) Subtract(key state.Key, amount uint64) bool {
+	return r.recordCall(hostCall{kind: callSubtract, key: key, amount: amount})
+}
+
+func (r *recorder) Add(key state.Key, amount, limit uint64) bool {
+	return r.recordCall(hostCall{kind: callAdd, key: key, amount: amount, limit: limit})
+}
+
+func (r *recorder) Credit(key state.Key, amount uint64) {
+	r.recordCall(hostCall{kind: callCredit, key: key, amount: amount})
+}
+
+func (r *recorder) Allocate(counter state.Key, limit uint64, record []byte) bool {
+	return r.recordCall(hostCall{kind: callAllocate, key: counter, amount: 1, limit: limit, value: record})
+}
+
+func (r *recorder) SetPublicKey(key state.Key, publicKey eddsa.PublicKey) {
+	r.recordCall(hostCall{kind: callSetPublicKey, key: key, value: publicKey[:]})
+}

@@ -1,0 +1,159 @@
+package execution
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+var (
+	// sliceCosts is how long a job of each priority occupies a core before the Runner chooses again.
+	sliceCosts = [priorityCount]time.Duration{250 * time.Microsecond, time.Millisecond, 2 * time.Millisecond}
+	// rankOffsets bounds how many later jobs overtake a job of each priority. Speculation must not
+	// starve, because the current block may wait for a speculative job.
+	rankOffsets = [priorityCount]int{0, 64, 76}
+	// modelCoreCount is 0 outside the drop day model.
+	modelCoreCount int
+)
+
+// Runner executes jobs on the cores of one machine. Its methods run on the event loop.
+type Runner struct {
+	application          Application
+	env                  node.Env
+	committee            *protocol.Committee
+	coreCount, busyCount int
+	submittedCount       int
+	speed                speedMeter
+	isChangingEpoch      bool
+	// queue holds the unfinished jobs in ascending order of rank.
+	queue []*runningJob
+}
+
+// runningJob is a job in a Runner. Its signatures are checked as one batch, and then its tasks run
+// in slices on any free cores. Each slice writes only its own elements of result.
+type runningJob struct {
+	application Application
+	job         *Job
+	committee   *protocol.Committee
+	result      *JobResult
+	done        func(*JobResult)
+	rank        int
+
+	needsCheck, isChecking      bool
+	startedCount, finishedCount int
+}
+
+// CountCores returns the number of cores that this process can occupy.
+func CountCores() int { return cmp.Or(modelCoreCount, min(runtime.GOMAXPROCS(0), runtime.NumCPU())) }
+
+// NewRunner returns a runner that occupies at most coreCount cores.
+func NewRunner(env node.Env, application Application, committee *protocol.Committee, coreCount int) *Runner {
+	return &Runner{env: env, application: application, committee: committee, coreCount: coreCount}
+}
+
+// CountJobs returns the number of unfinished jobs, which the caller of Submit bounds.
+func (r *Runner) CountJobs() int { return len(r.queue) }
+
+func (r *Runner) getStatus() runnerStatus {
+	return runnerStatus{coreCount: uint16(r.coreCount), slowdownPercent: uint16(100 * r.speed.getSlowdown()), isIdle: len(r.queue) == 0, epoch: r.committee.Epoch}
+}
+
+// Submit executes job and calls done on the loop. It does so before it returns, without results, if job
+// has no tasks or has evidence of a later epoch than the Runner's.
+func (r *Runner) Submit(job *Job, done func(*JobResult)) {
+	if len(job.tasks) == 0 || job.epoch > r.committee.Epoch && slices.ContainsFunc(job.tasks, func(t task) bool { return t.evidence != nil }) {
+		done(&JobResult{id: job.id, status: r.getStatus()})
+		return
+	}
+	result := &JobResult{id: job.id, results: make([]taskResult, len(job.tasks))}
+	r.submittedCount++
+	running := &runningJob{
+		job: job, committee: r.committee.FindByEpoch(job.epoch), result: result, done: done, rank: r.submittedCount + rankOffsets[job.priority],
+		application: r.application, needsCheck: slices.ContainsFunc(job.tasks, func(t task) bool { return t.needsCheck }),
+	}
+	index := len(r.queue)
+	for index > 0 && r.queue[index-1].rank > running.rank {
+		index--
+	}
+	r.queue = slices.Insert(r.queue, index, running)
+	r.fillCores()
+}
+
+func (r *Runner) fillCores() {
+	for _, running := range r.queue {
+		for r.busyCount < r.coreCount && !running.isChecking && running.startedCount < len(running.job.tasks) {
+			if running.needsCheck {
+				r.startCheck(running)
+			} else {
+				r.startSlice(running)
+			}
+		}
+	}
+}
+
+func (r *Runner) startCheck(running *runningJob) {
+	r.busyCount++
+	running.needsCheck, running.isChecking = false, true
+	r.env.Go(running.checkSignatures, func() {
+		r.busyCount--
+		running.isChecking = false
+		r.fillCores()
+	})
+}
+
+func (r *Runner) startSlice(running *runningJob) {
+	job, start, cost := running.job, running.startedCount, time.Duration(0)
+	for ; cost < sliceCosts[job.priority] && running.startedCount < len(job.tasks); running.startedCount++ {
+		cost += job.tasks[running.startedCount].estimateCost(job.environment.work)
+	}
+	end, startedAt := running.startedCount, r.env.Now()
+	r.busyCount++
+	r.env.Go(func() { running.runTasks(start, end) }, func() {
+		r.speed.addSample(cost, r.env.Now().Sub(startedAt))
+		r.busyCount--
+		if running.finishedCount += end - start; running.finishedCount == len(job.tasks) {
+			r.queue = slices.DeleteFunc(r.queue, func(other *runningJob) bool { return other == running })
+			running.result.status = r.getStatus()
+			running.done(running.result)
+		}
+		r.fillCores()
+	})
+}
+
+func (r *runningJob) checkSignatures() {
+	tasks, results := r.job.tasks, r.result.results
+	transactions := make([]protocol.RawTransaction, 0, len(tasks))
+	for index := range tasks {
+		if tasks[index].needsCheck {
+			transactions = append(transactions, tasks[index].raw)
+		}
+	}
+	checked := contract.CheckTransactions(r.application, r.committee.ChainID, transactions)
+	for index := range tasks {
+		if tasks[index].needsCheck {
+			results[index].code, checked = checked[0].Code, checked[1:]
+		}
+	}
+}
+
+func (r *runningJob) runTasks(start, end int) {
+	tasks, results := r.job.tasks[start:end], r.result.results[start:end]
+	var transaction contract.DeclaredTransaction
+	for index := range tasks {
+		if evidence := tasks[index].evidence; evidence != nil && r.committee.VerifyApprovedResult(evidence) != nil {
+			results[index].code = protocol.CodeBadSignature
+		}
+		if !tasks[index].needsRun || results[index].code != protocol.CodeNone {
+			continue
+		}
+		transaction.ParseRaw(r.application, r.committee.ChainID, tasks[index].raw)
+		if results[index].code = transaction.Code; transaction.Code == protocol.CodeNone {
+			results[index].run = runContract(r.application, &transaction, &tasks[index].inputs, r.job.environment)
+		}
+	}
+}

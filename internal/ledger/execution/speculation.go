@@ -1,0 +1,297 @@
+package execution
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/cache"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/parallel"
+)
+
+const (
+	// maxSpeculationBytes bounds the memory of the speculations, except those of the next block.
+	maxSpeculationBytes = 256 << 20
+	// speculationOverheadBytes covers a speculation, its map entry, its predictions and its run.
+	speculationOverheadBytes = 1536
+	// maxBacklog bounds the transactions that await a speculative job. A batch that is being read
+	// counts as at least minBatchBacklog, which bounds the number of concurrent reads.
+	maxBacklog, minBatchBacklog = 32768, 64
+	// maxSpeculationAge is how long a transaction that is not ordered is remembered.
+	maxSpeculationAge = 15 * time.Second
+	sweepInterval     = time.Second
+	// maxRecentBatches covers maxSpeculationAge at 1,000 batches per second.
+	maxRecentBatches = 16384
+)
+
+type speculationStage uint8
+
+const (
+	// stageWaiting lasts until the runs that may change the inputs have finished.
+	stageWaiting speculationStage = iota
+	stageQueued
+	stageInFlight
+	stageFinished
+	stageRemoved
+)
+
+// speculation is the task and result of a transaction that is expected in a block.
+type speculation struct {
+	task   task
+	result taskResult
+	stage  speculationStage
+	author *authorQueue
+	// copyCount counts the copies that arrived and were not yet executed.
+	copyCount  int
+	byteCount  int
+	deadlineMs uint64
+	// dependencies is indexed like task.inputs.
+	dependencies [contract.MaxInputs]dependency
+	// isCounted is set while the predictions assume that the run succeeds.
+	isCounted bool
+}
+
+// authorQueue holds the queued speculations of one collector, and its share of the limits.
+type authorQueue struct {
+	queued             []*speculation
+	backlog, byteCount int
+}
+
+// speculator remembers speculative work by transaction ID. Its methods run on the event loop.
+type speculator struct {
+	env          node.Env
+	work         uint64
+	metrics      *metrics
+	speculations map[protocol.Hash]*speculation
+	predictions  map[state.Key]*prediction
+	authors      []authorQueue
+	// recentBatches holds the fingerprints of the batches that were speculated on.
+	recentBatches *cache.FIFO[protocol.Hash, bool]
+	// rotation holds the authors with queued speculations, in round-robin order.
+	rotation           []*authorQueue
+	backlog, byteCount int
+	isSweepScheduled   bool
+	// takenCount is the total that has left the backlog.
+	takenCount uint64
+}
+
+func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics) *speculator {
+	return &speculator{
+		env: env, work: committee.Parameters.Work, metrics: metrics, authors: make([]authorQueue, len(committee.Collectors)),
+		speculations: map[protocol.Hash]*speculation{}, predictions: map[state.Key]*prediction{},
+		recentBatches: cache.NewFIFO[protocol.Hash, bool](maxRecentBatches),
+	}
+}
+
+// hasCapacity reports whether author may add a batch. Half of each limit is common, and the other half is
+// reserved in equal shares, which no other authors can take (I14).
+func (s *speculator) hasCapacity(author *authorQueue) bool {
+	isWithinLimit := func(own, total, limit int) bool { return total < limit/2 || own <= limit/2/len(s.authors) }
+	return isWithinLimit(author.backlog, s.backlog, maxBacklog) && isWithinLimit(author.byteCount, s.byteCount, maxSpeculationBytes)
+}
+
+func (s *speculator) addBacklog(author *authorQueue, count int) {
+	author.backlog += count
+	s.backlog += count
+}
+
+func (s *speculator) estimateBacklogCost() time.Duration {
+	return time.Duration(s.backlog) * s.estimateTaskCost()
+}
+
+func (s *speculator) estimateTaskCost() time.Duration {
+	return (&task{needsCheck: true, needsRun: true}).estimateCost(s.work)
+}
+
+// reusableTransitions holds transitions of one chunk, whose memory is still in the cache when
+// the next batch or chunk arrives.
+var reusableTransitions = sync.Pool{New: func() any { return &transition{chunks: []*chunkExecution{{}}} }}
+
+// prepareSpeculations returns a speculation for each well-formed transaction of batch. Only those
+// that are admissible in the latest state get a run. It does not use the event loop.
+func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) (speculations []*speculation) {
+	t := reusableTransitions.Get().(*transition)
+	defer reusableTransitions.Put(t)
+	t.chunks[0].parseCandidates(config.Application, config.Committee.ChainID, batch.Transactions)
+	prefetchChunks(config, t.chunks)
+	config.State.Read(func(trie *state.Trie) {
+		t.reset(config.Application, &config.Committee.Parameters, 0, timeMs, t.chunks, trie.GetMany)
+		speculations = t.makeSpeculations()
+	})
+	return speculations
+}
+
+// makeSpeculations reads the state, because an admission may need nonce buckets that were not declared.
+func (t *transition) makeSpeculations() []*speculation {
+	speculations := make([]*speculation, 0, len(t.positions))
+	for _, at := range t.positions {
+		c := at.candidate
+		if c.isChecked {
+			continue
+		}
+		next := &speculation{
+			task: task{id: c.ID, raw: c.raw, needsCheck: true}, copyCount: 1, byteCount: speculationOverheadBytes + len(c.raw),
+			deadlineMs: min(c.ExpiryMs, t.timeMs+uint64(maxSpeculationAge.Milliseconds())),
+		}
+		if t.admitTransaction(at) == protocol.CodeNone {
+			next.task.needsRun, next.task.inputs = true, c.getInputs()
+			for index, input := range c.GetInputs() {
+				next.dependencies[index].Input = input
+			}
+		}
+		t.commitJournal()
+		for _, value := range next.task.inputs {
+			next.byteCount += len(value)
+		}
+		speculations = append(speculations, next)
+	}
+	return speculations
+}
+
+// add queues next, or counts it as a copy.
+func (s *speculator) add(author *authorQueue, next *speculation) {
+	if first := s.speculations[next.task.id]; first != nil {
+		first.copyCount++
+		return
+	}
+	next.author, next.task.speculation, s.speculations[next.task.id] = author, next, next
+	s.addBytes(author, next.byteCount)
+	s.scheduleSweep()
+	s.attachPredictions(next)
+	s.queueOrWait(next)
+}
+
+func (s *speculator) queueSpeculation(next *speculation) {
+	author := next.author
+	if len(author.queued) == 0 {
+		s.rotation = append(s.rotation, author)
+	}
+	next.stage, author.queued = stageQueued, append(author.queued, next)
+	s.addBacklog(author, 1)
+}
+
+func (s *speculator) addBytes(author *authorQueue, count int) {
+	author.byteCount += count
+	s.byteCount += count
+}
+
+// takeTasks returns the tasks of one job and marks them in flight. Authors take turns.
+func (s *speculator) takeTasks() []task {
+	var tasks []task
+	if len(s.rotation) > 0 {
+		tasks = make([]task, 0, min(s.backlog, maxJobTasks, 1+int(maxSpeculativeJobCost/s.estimateTaskCost())))
+	}
+	var cost time.Duration
+	hasSpace := func() bool { return cost < maxSpeculativeJobCost && len(tasks) < maxJobTasks }
+	for len(s.rotation) > 0 && hasSpace() {
+		author := s.rotation[0]
+		for len(author.queued) > 0 && hasSpace() {
+			next := author.queued[0]
+			author.queued[0], author.queued = nil, author.queued[1:]
+			s.addBacklog(author, -1)
+			s.takenCount++
+			if next.stage == stageQueued {
+				next.stage, tasks = stageInFlight, append(tasks, next.task)
+				cost += next.task.estimateCost(s.work)
+			}
+		}
+		if s.rotation = s.rotation[1:]; len(author.queued) > 0 {
+			s.rotation = append(s.rotation, author)
+		}
+	}
+	return tasks
+}
+
+// acceptResult records the result of a speculative task.
+func (s *speculator) acceptResult(current *speculation, result taskResult) {
+	if current.stage == stageInFlight {
+		current.stage, current.result = stageFinished, result
+		s.updatePredictions(current)
+	}
+}
+
+// attachResults gives t the finished speculations of its transactions, marks those in flight, whose
+// results the caller must forward, and cancels those that have not started.
+func (s *speculator) attachResults(t *transition) {
+	// Nearly all of the time is cache misses, so the chunks are read in parallel.
+	canceled := make([][]*speculation, len(t.chunks))
+	parallel.ForEach(len(t.chunks), func(chunkIndex int) {
+		candidates := t.chunks[chunkIndex].candidates
+		for index := range candidates {
+			c := &candidates[index]
+			c.speculation = s.speculations[c.ID]
+			switch current := c.speculation; {
+			case current == nil || c.isChecked || c.copyCount == 0:
+			case current.stage <= stageQueued:
+				canceled[chunkIndex] = append(canceled[chunkIndex], current)
+			case current.stage == stageInFlight:
+				c.isInFlight = true
+			default:
+				t.acceptResult(c, current.result)
+			}
+		}
+	})
+	for _, current := range slices.Concat(canceled...) {
+		s.remove(current)
+	}
+}
+
+// retireTransactions removes the transactions of the executed t from the predictions and, unless
+// retainsRuns is true, drops those that have no further copy.
+func (s *speculator) retireTransactions(t *transition, retainsRuns bool) {
+	for _, at := range t.positions {
+		if current := s.findSpeculation(at.candidate); current != nil {
+			if s.detachPredictions(current); retainsRuns {
+				continue
+			}
+			if current.copyCount--; current.copyCount == 0 {
+				s.remove(current)
+			}
+		}
+	}
+}
+
+// findSpeculation returns the speculation with the ID of c, or nil.
+func (s *speculator) findSpeculation(c *candidate) *speculation {
+	if c.speculation != nil && c.speculation.stage != stageRemoved {
+		return c.speculation
+	}
+	return s.speculations[c.ID]
+}
+
+func (s *speculator) remove(current *speculation) {
+	s.detachPredictions(current)
+	s.addBytes(current.author, -current.byteCount)
+	delete(s.speculations, current.task.id)
+	current.stage = stageRemoved
+}
+
+// scheduleSweep removes expired and old speculations periodically, while there are any.
+func (s *speculator) scheduleSweep() {
+	if s.isSweepScheduled || len(s.speculations) == 0 {
+		return
+	}
+	s.isSweepScheduled = true
+	s.env.After(sweepInterval, func() {
+		nowMs := getTimeMs(s.env)
+		var expired []*speculation
+		for _, current := range s.speculations {
+			if current.deadlineMs < nowMs {
+				expired = append(expired, current)
+			}
+		}
+		// A removal may queue waiters, so its order must not depend on the map's.
+		slices.SortFunc(expired, func(a, b *speculation) int { return bytes.Compare(a.task.id[:], b.task.id[:]) })
+		for _, current := range expired {
+			s.remove(current)
+		}
+		s.metrics.speculationBytes.Set(float64(s.byteCount))
+		s.isSweepScheduled = false
+		s.scheduleSweep()
+	})
+}

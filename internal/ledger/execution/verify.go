@@ -1,0 +1,125 @@
+package execution
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+const (
+	// maxVerifyThreads bounds the cores of one verification, and with them the runs at risk of waste.
+	maxVerifyThreads = 8
+	// leadingSignatureCount signatures take about as long as the proof, and their runs as long as the other
+	// signatures. Those of a full chunk are then enough for the library's faster algorithm, which needs 95.
+	leadingSignatureCount = 32
+)
+
+var (
+	// ErrWrongData reports data that does not have the chunk's DataHash. It proves nothing about the chunk.
+	ErrWrongData = errors.New("chunk data does not match DataHash")
+	// ErrWrongChunk reports a chunk that is not the canonical execution of the data it commits to.
+	ErrWrongChunk = errors.New("wrong chunk")
+)
+
+// VerifyChunk executes data, the encoded protocol.ChunkData of chunk, at header's height and time,
+// and checks every field of chunk. The caller checks that chunk belongs to header. The error wraps
+// ErrWrongData or ErrWrongChunk, and is the same on every machine.
+func VerifyChunk(application Application, committee *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (workDigest protocol.Hash, err error) {
+	if protocol.HashChunkData(data) != chunk.DataHash {
+		return protocol.Hash{}, ErrWrongData
+	}
+	summary, err := executeChunkData(application, committee, header, chunk, data)
+	if err == nil {
+		err = compareChunks(chunk, &summary.chunk)
+	}
+	if err != nil {
+		return protocol.Hash{}, fmt.Errorf("%w at height %d: %w", ErrWrongChunk, header.Height, err)
+	}
+	return summary.workDigest, nil
+}
+
+// executeChunkData returns the summary of data, with its EndRoot.
+func executeChunkData(application Application, committee *protocol.Committee, header *protocol.ResultHeader, chunk *protocol.Chunk, data []byte) (*chunkSummary, error) {
+	decoded, err := decodeChunkData(committee, chunk, data)
+	if err != nil {
+		return nil, err
+	}
+	t := reusableTransitions.Get().(*transition)
+	defer reusableTransitions.Put(t)
+	execution := t.chunks[0]
+	execution.reset(application, committee.ChainID, decoded.Batches)
+	driver := newLocalDriver(min(runtime.GOMAXPROCS(0), maxVerifyThreads))
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	for _, part := range splitSignatures(execution.candidates, driver.threadCount) {
+		checking.Go(driver.prepareCheck(part))
+	}
+	partial, err := state.OpenProof(chunk.StartRoot, decoded.Proof)
+	if err != nil {
+		return nil, err
+	}
+	defer partial.Release()
+	// A key that the proof lacks reads as absent, because a prefetch or a guess may name a key that
+	// the chunk never accesses. ApplyStep rejects the chunk below if it did access one.
+	t.reset(application, &committee.Parameters, header.Height, header.TimeMs, t.chunks, partial.GetMany)
+	driver.commitTransition(t)
+	summary := execution.summarize(header.Height)
+	proof, endRoot, err := partial.ApplyStep(summary.step)
+	if err != nil {
+		return nil, err
+	}
+	// A padded proof would give one input a second approvable result.
+	if !bytes.Equal(proof, decoded.Proof) {
+		return nil, fmt.Errorf("the proof has %d bytes, expected the canonical %d", len(decoded.Proof), len(proof))
+	}
+	summary.chunk.EndRoot = endRoot
+	return &summary, nil
+}
+
+// splitSignatures returns the batches in which the signatures of candidates are verified. One batch costs
+// least, but with several threads a small first one lets the runs start sooner.
+func splitSignatures(candidates []candidate, threadCount int) [][]candidate {
+	if threadCount == 1 || len(candidates) < 2*leadingSignatureCount {
+		return [][]candidate{candidates}
+	}
+	return [][]candidate{candidates[:leadingSignatureCount], candidates[leadingSignatureCount:]}
+}
+
+func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data []byte) (*protocol.ChunkData, error) {
+	var decoded protocol.ChunkData
+	if err := wire.Decode(data, &decoded); err != nil {
+		return nil, err
+	}
+	count := 0
+	for index := range decoded.Batches {
+		count += len(decoded.Batches[index].Transactions)
+	}
+	if limit := committee.Parameters.ChunkTransactions; count < 1 || count > limit {
+		return nil, fmt.Errorf("%d transactions, expected 1 to %d", count, limit)
+	}
+	return &decoded, chunk.CheckBatches(decoded.Batches)
+}
+
+// compareChunks compares the fields that execution yields. The caller checks the others, its inputs.
+func compareChunks(claimed, expected *protocol.Chunk) error {
+	for _, field := range []struct {
+		name              string
+		claimed, expected protocol.Hash
+	}{
+		{"EndRoot", claimed.EndRoot, expected.EndRoot},
+		{"OutcomesRoot", claimed.OutcomesRoot, expected.OutcomesRoot},
+		{"WritesRoot", claimed.WritesRoot, expected.WritesRoot},
+		{"WorkHash", claimed.WorkHash, expected.WorkHash},
+	} {
+		if field.claimed != field.expected {
+			return fmt.Errorf("%s=%s, expected %s", field.name, field.claimed, field.expected)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+package execution
+
+import (
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// BuildChunkData applies the sealed block to trie, the state of parent, and returns the encoded
+// protocol.ChunkData of each chunk. It skips the contract's work and takes the validity of signatures
+// from the sealed outcomes, so trie is correct only if VerifyChunk then accepts every chunk. The caller
+// has checked that the chunks cover the block and match their effects.
+func BuildChunkData(application Application, committee *protocol.Committee, trie *state.Trie, parent *protocol.ResultHeader, sealed *protocol.SealedBlock) [][]byte {
+	input := &blockInput{application: application, committee: committee, parent: *parent, block: &sealed.Block, voided: sealed.Record.Approved.Result.Header.Voided}
+	for index := range sealed.Effects {
+		input.batches = append(input.batches, sealed.Effects[index].Batches...)
+	}
+	chunks := input.parseChunks(false)
+	for chunkIndex, chunk := range chunks {
+		for index, outcome := range sealed.Effects[chunkIndex].Outcomes {
+			c := &chunk.candidates[index]
+			if c.isChecked = true; outcome.Reason == protocol.CodeBadSignature {
+				c.Code = protocol.CodeBadSignature
+			}
+		}
+	}
+	t, parameters := input.startTransition(chunks, trie), committee.Parameters
+	parameters.Work, t.parameters = 0, &parameters
+	return input.executeTransition(t, trie, 1).ChunkData
+}

@@ -1,0 +1,101 @@
+package execution
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// version is the part of a slot that the journal restores.
+type version struct {
+	value []byte
+	depth keyDepth
+	// unchangedCount counts the executed transactions since the last write that may have written
+	// the key and did not, or only amended it.
+	unchangedCount int32
+}
+
+// slot is the state of one key during a transition.
+type slot struct {
+	version
+	key state.Key
+	// isAccessed is set while the slot is in workingSet.accessed.
+	isAccessed bool
+	// allocationCount counts the candidates that have the slot as their allocator.
+	allocationCount int32
+	// old is the leaf at the start of the open chunk.
+	old      state.Leaf
+	conflict conflict
+}
+
+type journalEntry struct {
+	slot  *slot
+	saved version
+}
+
+// workingSet holds the keys that a transition uses. Its journal records each access, so that
+// tentative changes can be undone and committed ones enter the chunk's proof.
+type workingSet struct {
+	source leafSource
+	table  slotTable
+	// loader adds the slots that no chunk declared. declaredCount counts those of the chunks.
+	loader        slotLoader
+	declaredCount int
+	journal       []journalEntry
+	accessed      []*slot
+	arena         arena
+}
+
+// getSlot returns the loaded slot of key.
+func (w *workingSet) getSlot(key state.Key) *slot {
+	w.table.reserveSlots(w.declaredCount + w.loader.slotCount + 1)
+	declared := w.loader.declareSlot(&w.table, key)
+	w.loader.loadSlots(w.source)
+	return declared
+}
+
+// access records that the caller reads or is about to change target, and returns target.
+func (w *workingSet) access(target *slot) *slot {
+	w.journal = append(w.journal, journalEntry{target, target.version})
+	return target
+}
+
+// revertValues undoes the changes since the journal had length mark. The accesses remain.
+func (w *workingSet) revertValues(mark int) {
+	for _, entry := range slices.Backward(w.journal[mark:]) {
+		entry.slot.version = entry.saved
+	}
+}
+
+// rollBack undoes the changes and accesses since the journal had length mark.
+func (w *workingSet) rollBack(mark int) {
+	w.revertValues(mark)
+	w.journal = w.journal[:mark]
+}
+
+// commitJournal adds the changes and accesses of the journal to the open chunk.
+func (w *workingSet) commitJournal() {
+	for index := range w.journal {
+		if target := w.journal[index].slot; !target.isAccessed {
+			target.isAccessed, w.accessed = true, append(w.accessed, target)
+		}
+	}
+	w.journal = w.journal[:0]
+}
+
+// closeChunk returns the keys that the open chunk accessed, unsorted, and opens the next chunk.
+// The Value of a key that did not change is nil.
+func (w *workingSet) closeChunk(height uint64) []protocol.Write {
+	accesses := make([]protocol.Write, len(w.accessed))
+	for index, target := range w.accessed {
+		accesses[index].Key, target.isAccessed = target.key, false
+		if !bytes.Equal(target.value, target.old.Value) {
+			accesses[index].Old, accesses[index].Value = target.old, target.value
+			target.old = state.Leaf{Value: target.value, Height: height}
+		}
+	}
+	w.accessed = w.accessed[:0]
+	return accesses
+}

@@ -1,0 +1,82 @@
+package follower
+
+import (
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// maxPendingItems bounds the unverified blocks and records of one sender. One message may overshoot it.
+const maxPendingItems = 64
+
+// kind distinguishes the two sequences that a follower tracks.
+type kind uint8
+
+const (
+	blockKind kind = iota
+	sealKind
+)
+
+// claimKey is equal for claims that usually carry the same signature.
+type claimKey struct {
+	kind   kind
+	height uint64
+}
+
+// claim is an unverified message.
+type claim struct {
+	sender    peer.ID
+	key       claimKey
+	itemCount int
+	// isNeeded reports whether apply would still have an effect.
+	isNeeded func() bool
+	// check runs off the loop, and apply on the loop if check succeeded.
+	check func() error
+	apply func()
+}
+
+func (f *Follower) isBanned(id peer.ID) bool { return f.bans.IsBanned(f.env, id) }
+
+// submitClaim verifies c unless it is redundant. A copy of a claim in progress waits for the
+// outcome, so that a genuine copy costs no pairing and a forged one cannot shadow it.
+func (f *Follower) submitClaim(c *claim) {
+	if f.isBanned(c.sender) || f.pendingItems[c.sender.Index] >= maxPendingItems || !c.isNeeded() {
+		return
+	}
+	f.pendingItems[c.sender.Index] += c.itemCount
+	if copies, inProgress := f.waiting[c.key]; inProgress {
+		f.waiting[c.key] = append(copies, c)
+		return
+	}
+	f.waiting[c.key] = nil
+	var err error
+	f.env.Go(func() { err = c.check() }, func() { f.finishClaim(c, err) })
+}
+
+func (f *Follower) finishClaim(c *claim, err error) {
+	copies := f.waiting[c.key]
+	delete(f.waiting, c.key)
+	f.pendingItems[c.sender.Index] -= c.itemCount
+	if err == nil {
+		c.apply()
+	} else {
+		f.banPeer(c.sender, err)
+	}
+	for _, other := range copies {
+		f.pendingItems[other.sender.Index] -= other.itemCount
+		f.submitClaim(other)
+	}
+	// A gap at this height was not requested while the check was in progress.
+	f.blocks.requestMissing()
+	f.seals.requestMissing()
+}
+
+func (f *Follower) banPeer(id peer.ID, err error) {
+	f.invalidMessages.Inc()
+	if !f.isBanned(id) {
+		f.bans.BanPeer(f.env, id, node.TemporaryBan, err)
+	}
+	if index := f.findSource(id); index >= 0 {
+		f.sources[index].status = nil
+		f.replaceSource(index, false)
+	}
+}

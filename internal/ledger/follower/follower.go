@@ -1,0 +1,171 @@
+// Package follower tracks the finalized chain and its seals for a node outside consensus.
+//
+// A follower subscribes to a few consensus nodes, its sources, with Subscribe. They push
+// FinalizedBlocks, SealRecords and ChainStatus, and gaps are filled with BlockRequest and
+// SealRequest. No source is trusted: every block needs a finalization and every seal its threshold
+// signature. Faulty sources can only delay, until they are replaced. Nothing is persisted.
+package follower
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// maxTipAge is the age of the tip, by the local clock, above which a follower is not current.
+const maxTipAge = 20 * time.Second
+
+// Config configures a Follower. Callbacks run on the loop and must not modify their argument.
+type Config struct {
+	Committee *protocol.Committee
+	// OnBlock receives the blocks of SetBlockRange. If it is nil, blocks are not subscribed.
+	OnBlock func(*protocol.Block)
+	// OnSeal receives the records of SetSealRange, with the seal and the chunks verified but not the
+	// evidence. If it is nil, seal records are not subscribed.
+	OnSeal func(*protocol.SealRecord)
+	// OnStatus, if not nil, is called when GetTip or GetLatestSeal has changed.
+	OnStatus func()
+}
+
+// Follower is a verified view of the chain. Its methods may be called only from the loop.
+//
+// Without OnBlock and OnSeal it follows only the status, at about one pairing per second, and its
+// tip and seal may be a few seconds old.
+type Follower struct {
+	env    node.Env
+	config Config
+
+	tip    *protocol.BlockHeader
+	seal   protocol.Seal
+	blocks *stream[protocol.Block]
+	seals  *stream[protocol.SealRecord]
+
+	// tickCount is the number of StatusIntervals since the start, and the unit of all source timeouts.
+	tickCount int
+	sources   []*source
+	// recentTipHeights holds the tip height at each of the last ticks, oldest first.
+	recentTipHeights [lagTicks]uint64
+	rotationCount    int
+	requestCount     int
+	// currentUntil is the tick at which the last verified contact with a source becomes too old.
+	currentUntil int
+	// nextSealTick is the first tick at which a status-only follower verifies another seal.
+	nextSealTick int
+
+	// pendingItems counts the unverified blocks and records of each consensus node.
+	pendingItems []int
+	bans         node.BanList
+	// waiting has an entry for each check in progress, with the copies that arrived meanwhile.
+	waiting map[claimKey][]*claim
+
+	invalidMessages, replacements, requests prometheus.Counter
+}
+
+// New starts a follower. A node has at most one.
+func New(env node.Env, config Config) *Follower {
+	f := &Follower{
+		env: env, config: config,
+		tip:             &config.Committee.MakeFirstBlock().Header,
+		seal:            config.Committee.GetBaseSeal(),
+		pendingItems:    make([]int, len(config.Committee.Consensus)),
+		waiting:         map[claimKey][]*claim{},
+		invalidMessages: node.NewCounter(env, "remint_follower_invalid_messages_total", "Messages that failed verification."),
+		replacements:    node.NewCounter(env, "remint_follower_source_changes_total", "Sources that were replaced."),
+		requests:        node.NewCounter(env, "remint_follower_requests_total", "Requests for missing blocks or seals."),
+	}
+	f.blocks = newStream(f, blockKind, config.OnBlock)
+	f.seals = newStream(f, sealKind, config.OnSeal)
+	node.Handle(env, f.handleStatus, peer.Consensus)
+	if config.OnBlock != nil {
+		node.Handle(env, f.handleBlocks, peer.Consensus)
+	}
+	if config.OnSeal != nil {
+		node.Handle(env, f.handleSeals, peer.Consensus)
+	}
+	if config.Committee.Epoch > 0 {
+		// A recent transition is as good as a source's status, and keeps the node serving through it.
+		f.recordContact()
+	}
+	f.startSources()
+	return f
+}
+
+// SetBlockRange makes OnBlock receive the heights from next to limit, inclusive and in order. It
+// never calls OnBlock itself, and may be called from OnBlock. Only heights above the epoch's base
+// height are delivered.
+func (f *Follower) SetBlockRange(next, limit uint64) {
+	f.blocks.setRange(next, limit)
+	if committee := f.config.Committee; committee.Epoch > 0 && f.blocks.needs(committee.GetBaseHeight()+1) {
+		f.blocks.add(committee.GetBaseHeight()+1, *committee.MakeFirstBlock())
+	}
+}
+
+// SetSealRange is SetBlockRange for OnSeal.
+func (f *Follower) SetSealRange(next, limit uint64) { f.seals.setRange(next, limit) }
+
+// GetTip returns the highest verified finalized header, which the caller must not modify.
+func (f *Follower) GetTip() *protocol.BlockHeader { return f.tip }
+
+// GetLatestSeal returns the highest verified seal.
+func (f *Follower) GetLatestSeal() protocol.Seal { return f.seal }
+
+// IsSource reports whether the follower subscribes to the consensus node with id.
+func (f *Follower) IsSource(id peer.ID) bool { return f.findSource(id) >= 0 }
+
+// IsCurrent reports whether a source has recently confirmed the tip, and the tip is recent too.
+func (f *Follower) IsCurrent() bool {
+	return f.tickCount < f.currentUntil && f.getTipAge() < maxTipAge
+}
+
+// GetBacklog returns the lower median of the unproven backlogs that the sources report.
+func (f *Follower) GetBacklog() uint64 {
+	backlogs := make([]uint64, 0, feedSourceCount)
+	for _, s := range f.sources {
+		if s.status != nil && !f.isSilent(s) {
+			backlogs = append(backlogs, s.status.Backlog)
+		}
+	}
+	if len(backlogs) == 0 {
+		return 0
+	}
+	slices.Sort(backlogs)
+	return backlogs[(len(backlogs)-1)/2]
+}
+
+func (f *Follower) getTipAge() time.Duration {
+	return f.env.Now().Sub(time.UnixMilli(int64(f.tip.TimeMs)))
+}
+
+func (f *Follower) isStatusOnly() bool { return f.config.OnBlock == nil && f.config.OnSeal == nil }
+
+func (f *Follower) getHeight(k kind) uint64 {
+	if k == blockKind {
+		return f.tip.Height
+	}
+	return f.seal.Header.Height
+}
+
+func (f *Follower) recordContact() { f.currentUntil = f.tickCount + contactTicks }
+
+// advance adopts tip and seal, which are verified or nil, where they are higher, and delivers.
+func (f *Follower) advance(tip *protocol.BlockHeader, seal *protocol.Seal) {
+	changed := false
+	if tip != nil && tip.Height > f.tip.Height {
+		header := *tip // A copy does not retain the message.
+		f.tip, changed = &header, true
+		f.recordContact()
+	}
+	if seal != nil && seal.Header.Height > f.seal.Header.Height {
+		f.seal, changed = *seal, true
+	}
+	if changed && f.config.OnStatus != nil {
+		f.config.OnStatus()
+	}
+	f.blocks.deliver()
+	f.seals.deliver()
+}

@@ -1,0 +1,157 @@
+package follower
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// statusSealTicks is the time between the seals that a status-only follower verifies.
+const statusSealTicks = 5
+
+func (f *Follower) handleStatus(sender peer.ID, status *protocol.ChainStatus) {
+	index := f.findSource(sender)
+	if index < 0 || f.isBanned(sender) {
+		return
+	}
+	s := f.sources[index]
+	s.status, s.heardTick = status, f.tickCount
+	if f.config.OnBlock == nil {
+		s.height = status.Tip.Height
+	}
+	if status.Tip.Height <= f.tip.Height && status.Tip.Height >= f.recentTipHeights[0] {
+		f.recordContact()
+	}
+	if !f.isStatusOnly() || !f.IsCurrent() {
+		f.verifyStatus(s)
+	}
+}
+
+// verifyHighestStatus verifies only the highest tip that a source claims, so that a source which
+// sends old tips cannot use up the one pairing of this tick.
+func (f *Follower) verifyHighestStatus() {
+	var highest *source
+	for _, s := range f.sources {
+		if s.status != nil && (highest == nil || s.status.Tip.Height > highest.status.Tip.Height) {
+			highest = s
+		}
+	}
+	if highest != nil {
+		f.verifyStatus(highest)
+	}
+}
+
+func (f *Follower) verifyStatus(s *source) {
+	committee, status := f.config.Committee, s.status
+	f.submitClaim(&claim{
+		sender: s.id, key: claimKey{blockKind, status.Tip.Height}, itemCount: 1,
+		isNeeded: func() bool { return status.Tip.Height > f.tip.Height },
+		check:    func() error { return committee.VerifyFinalization(&status.Tip, status.Finalization) },
+		apply:    func() { f.advance(&status.Tip, nil) },
+	})
+	f.submitClaim(&claim{
+		sender: s.id, key: claimKey{sealKind, status.Seal.Header.Height}, itemCount: 1,
+		isNeeded: func() bool { return status.Seal.Header.Height > f.seal.Header.Height && f.tickCount >= f.nextSealTick },
+		check:    func() error { return committee.VerifySeal(&status.Seal) },
+		apply: func() {
+			if f.isStatusOnly() {
+				f.nextSealTick = f.tickCount + statusSealTicks
+			}
+			f.advance(nil, &status.Seal)
+		},
+	})
+}
+
+func (f *Follower) handleBlocks(sender peer.ID, message *protocol.FinalizedBlocks) {
+	blocks := message.Blocks
+	if len(blocks) == 0 {
+		return
+	}
+	last := &blocks[len(blocks)-1].Header
+	if index := f.findSource(sender); index >= 0 {
+		f.sources[index].height = max(f.sources[index].height, last.Height)
+	}
+	f.submitClaim(&claim{
+		sender: sender, key: claimKey{blockKind, last.Height}, itemCount: len(blocks),
+		isNeeded: func() bool {
+			return last.Height > f.tip.Height ||
+				slices.ContainsFunc(blocks, func(block protocol.Block) bool { return f.blocks.needs(block.Header.Height) })
+		},
+		check: func() error { return verifyBlocks(f.config.Committee, message) },
+		apply: func() {
+			// A quorum verified the seal of a finalized block.
+			var seal *protocol.Seal
+			for index := range blocks {
+				f.blocks.add(blocks[index].Header.Height, blocks[index])
+				if blocks[index].Payload.Seal != nil {
+					seal = blocks[index].Payload.Seal
+				}
+			}
+			f.advance(last, seal)
+		},
+	})
+}
+
+func verifyBlocks(committee *protocol.Committee, message *protocol.FinalizedBlocks) error {
+	blocks := message.Blocks
+	for index := range blocks {
+		if err := blocks[index].CheckPayloadHash(); err != nil {
+			return err
+		}
+		if index > 0 && blocks[index].Header.Parent != blocks[index-1].Header.ComputeID() {
+			return fmt.Errorf("%w block %d: Parent is not the preceding block", protocol.ErrInvalid, blocks[index].Header.Height)
+		}
+	}
+	return committee.VerifyFinalization(&blocks[len(blocks)-1].Header, message.Finalization)
+}
+
+func getRecordHeight(record *protocol.SealRecord) uint64 { return record.Approved.Result.Header.Height }
+
+func (f *Follower) handleSeals(sender peer.ID, message *protocol.SealRecords) {
+	// Each record has its own signature, so those that would be discarded are not verified.
+	var records []*protocol.SealRecord
+	for index := range message.Records {
+		record := &message.Records[index]
+		height := getRecordHeight(record)
+		isAscending := len(records) == 0 || height > getRecordHeight(records[len(records)-1])
+		if isAscending && (f.seals.needs(height) || index == len(message.Records)-1 && height > f.seal.Header.Height) {
+			records = append(records, record)
+		}
+	}
+	if len(records) == 0 {
+		return
+	}
+	last := records[len(records)-1].GetSeal()
+	f.submitClaim(&claim{
+		sender: sender, key: claimKey{sealKind, last.Header.Height}, itemCount: len(message.Records),
+		isNeeded: func() bool {
+			return last.Header.Height > f.seal.Header.Height ||
+				slices.ContainsFunc(records, func(record *protocol.SealRecord) bool { return f.seals.needs(getRecordHeight(record)) })
+		},
+		check: func() error { return verifyRecords(f.config.Committee, records) },
+		apply: func() {
+			for _, record := range records {
+				f.seals.add(getRecordHeight(record), *record)
+			}
+			f.advance(nil, &last)
+		},
+	})
+}
+
+func verifyRecords(committee *protocol.Committee, records []*protocol.SealRecord) error {
+	statements, signatures := make([][]byte, len(records)), make([]bls.Signature, len(records))
+	for index, record := range records {
+		result := &record.Approved.Result
+		if err := result.CheckChunksRoot(); err != nil {
+			return err
+		}
+		statements[index], signatures[index] = committee.MakeSealStatement(result.Header.ComputeID()), record.Signature
+	}
+	if !bls.VerifyMany(slices.Repeat([]*bls.PublicKey{committee.SealKey}, len(records)), statements, signatures) {
+		return fmt.Errorf("%w seal signature among %d records from height %d", protocol.ErrInvalid, len(records), getRecordHeight(records[0]))
+	}
+	return nil
+}

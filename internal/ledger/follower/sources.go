@@ -1,0 +1,159 @@
+package follower
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	feedSourceCount   = 4
+	statusSourceCount = 2
+
+	renewalTicks = 2
+	// A source is replaced after silenceTicks without a status, or if it lacks the tip of lagTicks ago.
+	silenceTicks = 3
+	lagTicks     = 3
+	// contactTicks is how long a follower stays current without a message. It covers two replacements.
+	contactTicks = 8
+
+	rotationTicks = 5
+	// Each new source costs a connection, and status-only followers are many. They rotate at
+	// rotationTicks only while the tip is older than suspectTipAge, which reveals an eclipse.
+	statusRotationTicks = 300
+	suspectTipAge       = 5 * time.Second
+
+	// roundTripTolerance is the difference in round trip within which load is spread at random.
+	roundTripTolerance = 10 * time.Millisecond
+	// downPenalty ranks a node whose link is down after all others.
+	downPenalty = time.Hour
+)
+
+// source is a subscription to one consensus node.
+type source struct {
+	id                   peer.ID
+	startTick, heardTick int
+	// status is the latest status, which may be unverified, or nil.
+	status *protocol.ChainStatus
+	// height is the highest block that the source sent or, if blocks are not subscribed, claimed.
+	height uint64
+}
+
+// startSources subscribes to random nodes, because no round trip is known yet.
+func (f *Follower) startSources() {
+	count := statusSourceCount
+	if !f.isStatusOnly() {
+		count = feedSourceCount
+		f.env.Connect(f.config.Committee.ListIDs(peer.Consensus)...)
+	}
+	for _, index := range f.env.Random().Perm(len(f.config.Committee.Consensus))[:min(count, len(f.config.Committee.Consensus))] {
+		s := &source{id: peer.ID{Role: peer.Consensus, Index: index}}
+		f.sources = append(f.sources, s)
+		f.sendSubscribe(s)
+	}
+	node.Repeat(f.env, protocol.StatusInterval, f.handleTick)
+}
+
+func (f *Follower) sendSubscribe(s *source) {
+	f.env.Send(&protocol.Subscribe{Blocks: f.config.OnBlock != nil, Seals: f.config.OnSeal != nil, Status: true}, s.id)
+}
+
+func (f *Follower) findSource(id peer.ID) int {
+	return slices.IndexFunc(f.sources, func(s *source) bool { return s.id == id })
+}
+
+func (f *Follower) handleTick() {
+	f.tickCount++
+	if f.isStatusOnly() {
+		f.verifyHighestStatus()
+	}
+	hasFailure := false
+	for index, s := range f.sources {
+		if f.hasFailed(s) {
+			hasFailure = true
+			f.replaceSource(index, false)
+		}
+	}
+	if !hasFailure && f.isRotationDue() {
+		f.replaceSource(f.rotationCount%len(f.sources), true)
+		f.rotationCount++
+	}
+	for _, s := range f.sources {
+		if age := f.tickCount - s.startTick; age > 0 && (age%renewalTicks == 0 || s.status == nil || f.tickCount-s.heardTick > 1) {
+			f.sendSubscribe(s)
+		}
+	}
+	copy(f.recentTipHeights[:], f.recentTipHeights[1:])
+	f.recentTipHeights[lagTicks-1] = f.tip.Height
+}
+
+func (f *Follower) isSilent(s *source) bool { return f.tickCount-s.heardTick > silenceTicks }
+
+func (f *Follower) hasFailed(s *source) bool {
+	isBehind := f.tickCount-s.startTick > lagTicks && s.height < f.recentTipHeights[0]
+	return isBehind || f.isSilent(s) || f.isBanned(s.id) || !f.isStatusOnly() && !f.env.GetLink(s.id).Up
+}
+
+func (f *Follower) isRotationDue() bool {
+	if f.isStatusOnly() {
+		return f.tickCount%statusRotationTicks == 0 || f.tickCount%rotationTicks == 0 && f.getTipAge() > suspectTipAge
+	}
+	// The first rotations replace the random initial sources with near ones.
+	return f.rotationCount < len(f.sources) || f.tickCount%rotationTicks == 0
+}
+
+// replaceSource gives the slot with index to the best node that is not a source, if there is one.
+// Slot 0 ignores round trips, so that faulty nodes nearby cannot hold every slot. In the other
+// slots, a healthy source competes with its replacements.
+func (f *Follower) replaceSource(index int, isHealthy bool) {
+	current := f.sources[index].id
+	best, bestCost := current, 2*downPenalty
+	for _, id := range f.config.Committee.ListIDs(peer.Consensus) {
+		mayStay := id == current && isHealthy && index > 0 && !f.isStatusOnly()
+		if f.isBanned(id) || f.findSource(id) >= 0 && !mayStay {
+			continue
+		}
+		if cost := f.drawCost(id, index > 0); cost < bestCost {
+			best, bestCost = id, cost
+		}
+	}
+	// While links are down, as at the start of a network, a change would only discard a subscription.
+	if best == current || bestCost >= downPenalty {
+		return
+	}
+	f.replacements.Inc()
+	f.env.Send(&protocol.Subscribe{}, current)
+	f.sources[index] = &source{id: best, startTick: f.tickCount, heardTick: f.tickCount}
+	f.sendSubscribe(f.sources[index])
+}
+
+func (f *Follower) drawCost(id peer.ID, preferNear bool) time.Duration {
+	cost := time.Duration(f.env.Random().Int64N(int64(roundTripTolerance)))
+	if f.isStatusOnly() {
+		return cost
+	}
+	switch link := f.env.GetLink(id); {
+	case !link.Up:
+		return cost + downPenalty
+	case preferNear:
+		return cost + link.RoundTrip
+	}
+	return cost
+}
+
+// selectRequestPeer returns the responsive sources in turn, so that one which answers slowly cannot
+// set the pace of a catch-up, and random nodes once all of them have been tried.
+func (f *Follower) selectRequestPeer(attempt int) peer.ID {
+	if attempt < len(f.sources) {
+		for range f.sources {
+			f.requestCount++
+			if s := f.sources[f.requestCount%len(f.sources)]; s.status != nil && !f.isSilent(s) {
+				return s.id
+			}
+		}
+	}
+	return peer.ID{Role: peer.Consensus, Index: f.env.Random().IntN(len(f.config.Committee.Consensus))}
+}

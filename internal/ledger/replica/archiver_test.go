@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/objectstore"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+const (
+	testSegmentHeights  = 16
+	testRetainedHeights = 48
+)
+
+// newArchivedNetwork returns a network whose nodes share the external archive in directory.
+func newArchivedNetwork(t *testing.T) (n *network, directory string) {
+	t.Parallel()
+	directory = filepath.Join(t.TempDir(), "archive")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	history := HistoryConfig{RetainedHeights: testRetainedHeights, Archive: segments.New(objectstore.Directory(directory), protocol.Hash{}, testSegmentHeights)}
+	return newNetwork(t, smallWorkload, Config{History: history, State: StateConfig{CheckpointBytes: 1}}), directory
+}
+
+func (n *network) runUntilPruned(height uint64) {
+	n.Helper()
+	for _, e := range n.executors {
+		n.runUntil("a deletion", func() bool { return e.primary.ledger.extent.held[0].First > height })
+	}
+}
+
+func TestNothingIsDeletedDuringAnOutageOfTheArchive(t *testing.T) {
+	n, directory := newArchivedNetwork(t)
+	n.runBlocks(2 * testSegmentHeights)
+	n.world.RunFor(2 * time.Second)
+	require.NoError(t, os.Rename(directory, directory+".unmounted"))
+	n.runEmptyBlocks(2 * testRetainedHeights)
+	for _, e := range n.executors {
+		n.waitUntilCurrent(&e.primary.core)
+		n.checkArchive(&e.primary.core)
+	}
+	require.NoError(t, os.Rename(directory+".unmounted", directory))
+	n.runUntilPruned(testRetainedHeights)
+	n.waitUntilCurrent(&n.executors[0].primary.core)
+	n.checkArchive(&n.executors[0].primary.core)
+
+	require.NoError(t, os.Rename(directory, directory+".unmounted"))
+	n.executors[0].Restart()
+	n.runUntil("execution", n.executors[0].primary.IsReady)
+	require.ErrorContains(t, n.executors[0].primary.CheckHistory(), "the archive has not confirmed")
+}
+
+// forgeSegment replaces segment 0 by a well-formed one in which alter has changed block 1.
+func (n *network) forgeSegment(genuine [][]byte, alter func(*protocol.SealedBlock)) {
+	require.NoError(n, n.template.History.Archive.WriteSegment(0, func(height uint64) ([]byte, error) {
+		var block protocol.SealedBlock
+		err := wire.Decode(genuine[height-1], &block)
+		if height == 1 {
+			alter(&block)
+		}
+		return wire.Encode(&block), err
+	}))
+}
+
+func TestForgedSegmentIsRepairedBeforeDeletionAndRejectedAfterIt(t *testing.T) {
+	n, directory := newArchivedNetwork(t)
+	n.runBlocks(2 * testSegmentHeights)
+	n.world.RunFor(2 * time.Second)
+	e := n.executors[0]
+	var genuine [][]byte
+	require.NoError(t, n.template.History.Archive.CheckSegment(0, func(_ uint64, data []byte) error {
+		genuine = append(genuine, data)
+		return nil
+	}))
+	n.forgeSegment(genuine, func(block *protocol.SealedBlock) { block.Effects[0].Writes[0].Value = []byte{1} })
+	n.runUntilPruned(testSegmentHeights)
+	n.waitUntilCurrent(&e.primary.core)
+	n.checkArchive(&e.primary.core)
+
+	n.template.History.Archive = segments.New(objectstore.Directory(directory), protocol.Hash{}, testSegmentHeights)
+	e.Restart()
+	for name, alter := range map[string]func(*protocol.SealedBlock){
+		"write":    func(block *protocol.SealedBlock) { block.Effects[0].Writes[0].Value = []byte{1} },
+		"outcome":  func(block *protocol.SealedBlock) { block.Effects[1].Outcomes[0].Reason = protocol.CodeCongested },
+		"chunk":    func(block *protocol.SealedBlock) { block.Effects = block.Effects[1:] },
+		"block":    func(block *protocol.SealedBlock) { block.Block.Header.TimeMs++ },
+		"payload":  func(block *protocol.SealedBlock) { block.Block.Payload.Batches = nil },
+		"result":   func(block *protocol.SealedBlock) { block.Record.Approved.Result.Header.StateRoot[0]++ },
+		"evidence": func(block *protocol.SealedBlock) { block.Record.Approved.Executors = nil },
+		"height":   func(block *protocol.SealedBlock) { *block = protocol.SealedBlock{}; _ = wire.Decode(genuine[1], block) },
+	} {
+		n.forgeSegment(genuine, alter)
+		if _, _, err := e.primary.GetChunk(1, 0); !errors.Is(err, segments.ErrDamaged) {
+			t.Errorf("a forged %s gives error %v, expected ErrDamaged", name, err)
+		}
+	}
+}
+
+func TestEmptiedExecutorBackfillsFromTheArchive(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	n.runBlocks(10)
+	n.runUntilPruned(testSegmentHeights)
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		request, isRequest := message.(*BlocksRequest)
+		if isRequest && request.Heights.CountHeights() > 2*testSegmentHeights {
+			t.Errorf("a peer is asked for heights %v, most of which the archive has", request.Heights)
+		}
+		return true
+	})
+	n.world.RunFor(2 * time.Second)
+	e := n.executors[0]
+	e.RestartWithEmptyDisk()
+	n.expiredHeight = n.getSealedHeight()
+	n.runUntil("a snapshot", func() bool { return e.primary.GetFirstHeight() > 1 && e.primary.ledger.state.isComplete() })
+	if !n.world.RunUntil(e.isFullyReady, 10*time.Second) || e.primary.GetFirstHeight() != e.primary.ledger.getRetentionFloor() {
+		t.Fatalf("firstHeight=%d with error %v, expected the retention floor %d", e.primary.GetFirstHeight(), e.primary.CheckHistory(), e.primary.ledger.getRetentionFloor())
+	}
+	n.checkArchive(&e.primary.core)
+}
+
+func TestLostSegmentIsRestoredFromAGatewayThatKeepsAll(t *testing.T) {
+	n, directory := newArchivedNetwork(t)
+	history := n.template.History
+	n.template.History = HistoryConfig{}
+	n.addGateway(0)
+	n.template.History = history
+	n.runBlocks(10)
+	n.runUntilPruned(testSegmentHeights)
+	paths, err := filepath.Glob(directory + "/*/*/blocks/*/*")
+	require.NoError(t, errors.Join(err, os.Remove(paths[0])))
+	e := n.executors[0]
+	e.Restart()
+	n.runUntil("a restored segment", func() bool {
+		_, err := os.Stat(paths[0])
+		return err == nil && len(e.primary.ledger.extent.held) == 1 && e.primary.GetFirstHeight() > 1
+	})
+	n.waitUntilCurrent(&e.primary.core)
+	n.checkArchive(&e.primary.core)
+}
+
+func TestCorruptLocalBlockIsNotUploaded(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	n.runBlocks(testSegmentHeights / 2)
+	for _, e := range n.executors {
+		n.waitUntilCurrent(&e.primary.core)
+		effects, err := e.primary.ledger.archive.getEffects(1, 0)
+		require.NoError(t, err)
+		effects.Outcomes[0].Reason = protocol.CodeCongested
+		var batch storage.Batch
+		batch.Set(makeChunkKey(1, 0), wire.Encode(effects))
+		require.NoError(t, e.primary.ledger.archive.store.Apply(&batch))
+	}
+	n.runEmptyBlocks(2 * testSegmentHeights)
+	n.world.RunFor(2 * time.Second)
+	require.ErrorContains(t, n.world.Err(), "corrupt record")
+	if stored, err := n.template.History.Archive.ListHeights(); err != nil || len(stored) > 0 {
+		t.Errorf("the archive has heights %s and error %v, expected neither", stored, err)
+	}
+}

@@ -1,0 +1,269 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+const (
+	// backfillBytesPerSecond, about 40,000 tx/s, leaves the cores, the links and the disk to the live heights.
+	backfillBytesPerSecond = 12 << 20
+	blocksTimeout          = 5 * time.Second
+	// maxStallCount is the number of holdingsIntervals after which a node that gets no block although
+	// it is behind asks the holders for whole blocks.
+	maxStallCount = 3
+)
+
+func getBackfillDelay(byteCount int) time.Duration {
+	return time.Duration(byteCount) * time.Second / backfillBytesPerSecond
+}
+
+// blocksFetch is a BlocksRequest with the fragments of its reply.
+type blocksFetch struct {
+	request       BlocksRequest
+	holder        *holder
+	fragments     [][]byte
+	cancelTimeout func()
+}
+
+// backfill fetches whole blocks from the external archive or any peer that claims them: the missing
+// heights, and the next heights if no executor serves their parts. Each block is verified alone, by its
+// seal and evidence. One request is open at a time, which bounds what a false claim costs.
+type backfill struct {
+	env       node.Env
+	committee *protocol.Committee
+	core      *core
+	holders   *holders
+	// current is nil unless fragments are expected. isBusy lasts from a request to the pause after its write.
+	current *blocksFetch
+	isBusy  bool
+	// prefersGateway is true after an executor failed, so that false claims cannot keep gateways out.
+	prefersGateway bool
+	// stallCount counts the intervals that the node has spent behind the network at stalledHeight.
+	stallCount    int
+	stalledHeight uint64
+	// restoreHeight is the height up to which the next heights are fetched.
+	restoreHeight uint64
+	missingGauge  prometheus.Gauge
+}
+
+func startBackfill(c *core) *backfill {
+	b := &backfill{
+		env: c.env, committee: c.config.Committee, core: c,
+		missingGauge: node.NewGauge(c.env, "remint_replica_missing_heights", "Sealed heights that the node should hold and lacks."),
+	}
+	b.holders = newHolders(b.env, b.committee, c.ledger, b.startFetch)
+	startBlockServer(b.env, c.ledger.archive)
+	node.Handle(b.env, b.handleFragment, peer.Executor, peer.Gateway)
+	node.Repeat(b.env, holdingsInterval, b.handleTick)
+	return b
+}
+
+func (b *backfill) handleTick() {
+	height, networkHeight := b.core.ledger.getHeight(), b.core.GetNetworkHeight()
+	if b.stallCount++; height != b.stalledHeight || height >= networkHeight {
+		b.stallCount, b.stalledHeight = 0, height
+	} else if b.stallCount >= maxStallCount {
+		b.restoreHeight = networkHeight
+	}
+	missing := b.core.listMissingHeights()
+	b.missingGauge.Set(float64(missing.CountHeights()))
+	b.holders.exchangeHoldings(len(missing) > 0 || height < b.restoreHeight)
+	b.startFetch()
+}
+
+// countPrunedHolders returns the number of executors that are ahead of a stalled node and lack its next
+// height. Such a node may get no seal record either, and so no PartRefusal.
+func (b *backfill) countPrunedHolders() (count int) {
+	next := heights.Range{First: b.core.ledger.getHeight() + 1, Last: b.core.ledger.getHeight() + 1}
+	if b.stallCount <= maxStallCount || b.stalledHeight+1 != next.First {
+		return 0
+	}
+	for _, executor := range b.holders.executors {
+		if claimed := executor.claimed; len(claimed) > 0 && claimed[len(claimed)-1].Last > next.Last && !claimed.ContainsRange(next) {
+			count++
+		}
+	}
+	return count
+}
+
+// selectNextRange returns the claimed heights that continue the ledger.
+func (b *backfill) selectNextRange(claimed heights.Set) (heights.Range, bool) {
+	height := b.core.ledger.getHeight()
+	usable := claimed.IntersectSet(heights.Set{{First: height + 1, Last: min(height+maxRequestHeights, b.restoreHeight)}})
+	if len(usable) == 0 || usable[0].First != height+1 {
+		return heights.Range{}, false
+	}
+	return usable[0], true
+}
+
+// selectMissingRange returns the highest claimed heights that the archive lacks. Once the extent has many
+// ranges they must touch one, so that scattered claims cannot make it outgrow a Holdings message.
+func (b *backfill) selectMissingRange(claimed heights.Set) (heights.Range, bool) {
+	held := b.core.ledger.extent.held
+	for _, usable := range slices.Backward(claimed.IntersectSet(b.core.listMissingHeights())) {
+		usable.First = usable.Last - min(usable.Last-usable.First, maxRequestHeights-1)
+		if len(held.AddRange(usable)) <= max(len(held), maxHeldRanges/2) {
+			return usable, true
+		}
+	}
+	return heights.Range{}, false
+}
+
+func (b *backfill) startFetch() {
+	c := b.core
+	switch height := c.ledger.getHeight(); {
+	case b.isBusy:
+	case height < b.restoreHeight:
+		if c.update == noUpdate && height >= c.window.restoredHeight {
+			b.requestBlocks(b.selectNextRange)
+		}
+	case len(c.listMissingHeights()) > 0 && c.ledger.state.isComplete() && c.GetNetworkHeight() <= height+maxReadyLag:
+		b.requestBlocks(b.selectMissingRange)
+	}
+}
+
+// resumeRestore fetches the next heights after a commit, if no executor has served their parts.
+func (b *backfill) resumeRestore() {
+	if b.core.ledger.getHeight() > b.core.window.restoredHeight {
+		b.restoreHeight = 0
+	} else {
+		b.startFetch()
+	}
+}
+
+func (b *backfill) requestBlocks(selectRange func(claimed heights.Set) (heights.Range, bool)) {
+	if span, found := selectRange(b.core.archiver.listAvailableHeights()); found {
+		b.isBusy = true
+		b.core.archiver.fetchBlocks(span, func(blocks []*Sealed) {
+			if b.isBusy = len(blocks) > 0; b.isBusy {
+				b.storeBlocks(blocks)
+			}
+		})
+		return
+	}
+	groups := [][]*holder{b.holders.executors, b.holders.gateways}
+	if b.prefersGateway {
+		slices.Reverse(groups)
+	}
+	for _, candidates := range groups {
+		if target, span := b.holders.selectHolder(candidates, selectRange); target != nil {
+			fetch := &blocksFetch{request: BlocksRequest{ID: b.env.Random().Uint64(), Heights: span}, holder: target}
+			fetch.cancelTimeout = b.env.After(blocksTimeout, func() { b.failFetch(fetch, 2*blocksTimeout) })
+			b.current, b.isBusy = fetch, true
+			b.env.Send(&fetch.request, target.id)
+			return
+		}
+	}
+}
+
+// failFetch starts the next fetch. penalty is the time for which the holder is not asked.
+func (b *backfill) failFetch(fetch *blocksFetch, penalty time.Duration) {
+	fetch.holder.excludedUntil = b.env.Now().Add(penalty)
+	b.current, b.isBusy, b.prefersGateway = nil, false, fetch.holder.id.Role == peer.Executor
+	b.startFetch()
+}
+
+func (b *backfill) handleFragment(sender peer.ID, fragment *BlocksFragment) {
+	fetch := b.current
+	if fetch == nil || sender != fetch.holder.id || fragment.RequestID != fetch.request.ID {
+		return
+	}
+	if fetch.fragments == nil {
+		fetch.fragments = make([][]byte, fragment.Count)
+	} else if fragment.Count != len(fetch.fragments) {
+		return
+	}
+	if fetch.fragments[fragment.Index] = fragment.Data; slices.ContainsFunc(fetch.fragments, func(data []byte) bool { return data == nil }) {
+		return
+	}
+	fetch.cancelTimeout()
+	b.current = nil
+	var blocks []*Sealed
+	var err error
+	b.env.Go(func() {
+		blocks, err = verifyReply(b.committee, slices.Concat(fetch.fragments...), fetch.request.Heights)
+	}, func() {
+		switch {
+		case errors.Is(err, errShortReply):
+			b.failFetch(fetch, holdingsInterval)
+		case err != nil:
+			b.core.window.invalidCounter.Inc()
+			node.BlamePeer(b.env, sender, err)
+			// The pause bounds the verifications that gateways with new keys can cause.
+			b.env.After(refusalPenalty, func() { b.failFetch(fetch, invalidPenalty) })
+		default:
+			b.storeBlocks(blocks)
+		}
+	})
+}
+
+// storeBlocks passes consecutive blocks above the sealed height to the window. It adds older ones to
+// the archive, and pauses before the next fetch.
+func (b *backfill) storeBlocks(blocks []*Sealed) {
+	done := func() {
+		b.isBusy, b.prefersGateway = false, false
+		b.startFetch()
+	}
+	l, firstHeight := b.core.ledger, blocks[0].Block.Block.Header.Height
+	span := heights.Range{First: firstHeight, Last: firstHeight + uint64(len(blocks)) - 1}
+	if span.Last > l.getHeight() {
+		for _, sealed := range blocks {
+			b.core.window.addBlock(sealed)
+		}
+		b.core.advance()
+		done()
+		return
+	}
+	var byteCount int
+	var err error
+	b.env.Go(func() {
+		// The extent is published before it is synced, and readiness follows from it.
+		if byteCount, err = l.archive.appendBlocks(blocks); err == nil {
+			err = l.archive.store.Sync()
+		}
+	}, func() {
+		if err != nil {
+			b.env.Fail(err)
+			return
+		}
+		// Pruning may have deleted the heights that are no longer required.
+		held := l.extent.held
+		for _, added := range b.core.listMissingHeights().IntersectSet(heights.Set{span}) {
+			held = held.AddRange(added)
+		}
+		var batch storage.Batch
+		for _, dropped := range (heights.Set{span}).RemoveRanges(held...) {
+			batch.DeleteRange(makeHeadKey(dropped.First), makeHeadKey(dropped.Last+1))
+		}
+		l.storeExtent(held, &batch, nil)
+		b.env.After(getBackfillDelay(byteCount), done)
+	})
+}
+
+// CheckHistory returns an error while the node lacks heights that it should hold and may still obtain
+// (I15). An executor may be the last to have them, so it gives them up only if the external archive and
+// every other executor deny having them. A gateway ignores f executors and an outage of the archive,
+// either of which could otherwise keep all gateways unready.
+func (c *core) CheckHistory() error {
+	missing, toleratedCount := c.listMissingHeights(), 0
+	if c.env.Self().Role == peer.Gateway {
+		toleratedCount = c.config.Committee.GetFaultBound(peer.Executor)
+	} else if c.IsRemote(1) && c.archiver.listedAt.IsZero() {
+		return fmt.Errorf("the archive has not confirmed that it holds the heights below %d", c.GetFirstHeight())
+	}
+	if archived := missing.IntersectSet(c.archiver.listAvailableHeights()); len(archived) > 0 {
+		return fmt.Errorf("backfilling heights %s from the archive", archived)
+	}
+	return c.backfill.holders.checkUnavailable(missing, toleratedCount)
+}

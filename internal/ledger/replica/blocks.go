@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// GetFirstHeight returns the height from which the node's disk has every block. It is safe for concurrent use.
+func (c *core) GetFirstHeight() uint64 { return c.ledger.archive.firstHeight.Load() }
+
+// IsRemote reports whether the block at height may need a read of the external archive. It is safe for
+// concurrent use.
+func (c *core) IsRemote(height uint64) bool { return c.remote != nil && height < c.GetFirstHeight() }
+
+// GetExternalArchive returns the external archive, or nil. It is safe for concurrent use.
+func (c *core) GetExternalArchive() *segments.Archive { return c.config.History.Archive }
+
+// ListHeights returns the sealed heights on the node's disk, and those in the external archive.
+func (c *core) ListHeights() (local, remote heights.Set) {
+	return c.ledger.listHeldHeights(), c.archiver.listAvailableHeights()
+}
+
+// listMissingHeights returns the sealed heights that the node should hold and lacks: those from the
+// retention floor on, and those that the external archive lacks.
+func (c *core) listMissingHeights() heights.Set {
+	var required heights.Set
+	if a := c.archiver; a != nil && !a.listedAt.IsZero() {
+		required = heights.MakeSet(1, unknownHeight).RemoveRanges(a.stored...)
+	}
+	return required.AddRange(heights.Range{First: c.ledger.getRetentionFloor(), Last: unknownHeight}).RemoveRanges(c.ledger.extent.held...)
+}
+
+// GetLocalBlock is GetCheckedBlock without the external archive.
+func (c *core) GetLocalBlock(height uint64) (*Sealed, error) {
+	return c.ledger.archive.getCheckedBlock(height)
+}
+
+// GetCheckedBlock is GetBlock, but also checks a local block against its hashes. A mismatch stops the node.
+func (c *core) GetCheckedBlock(height uint64) (*Sealed, error) {
+	sealed, err := c.GetLocalBlock(height)
+	if c.remote != nil && errors.Is(err, ErrNotRetained) {
+		return c.remote.loadBlock(height)
+	}
+	return sealed, err
+}
+
+// GetBlock returns the sealed block at height, which is read-only. Its error wraps ErrNotFound for height 0
+// and heights that are not stored yet. For older ones it wraps ErrNotRetained or, with an external archive,
+// an error of package segments. It is safe for concurrent use.
+func (c *core) GetBlock(height uint64) (*protocol.SealedBlock, error) {
+	return c.loadBlock(height, c.ledger.archive.getBlock)
+}
+
+// GetHead is GetBlock, but may omit the Effects.
+func (c *core) GetHead(height uint64) (*protocol.SealedBlock, error) {
+	return c.loadBlock(height, c.ledger.archive.getHead)
+}
+
+func (c *core) loadBlock(height uint64, getLocal func(uint64) (*protocol.SealedBlock, error)) (*protocol.SealedBlock, error) {
+	block, err := getLocal(height)
+	if c.remote == nil || !errors.Is(err, ErrNotRetained) {
+		return block, err
+	}
+	sealed, err := c.remote.loadBlock(height)
+	if err != nil {
+		return nil, fmt.Errorf("read sealed block %d: %w", height, err)
+	}
+	return sealed.Block, nil
+}
+
+// GetChunk is GetBlock for one chunk, without reading the others from the disk.
+func (c *core) GetChunk(height uint64, chunkIndex int) (*protocol.SealRecord, *protocol.ChunkEffects, error) {
+	var effects *protocol.ChunkEffects
+	block, err := c.loadBlock(height, func(uint64) (*protocol.SealedBlock, error) {
+		head, err := c.ledger.archive.getHead(height)
+		if err == nil {
+			effects, err = c.ledger.archive.getEffects(height, chunkIndex)
+		}
+		return head, err
+	})
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case effects != nil:
+		return &block.Record, effects, nil
+	case chunkIndex < 0 || chunkIndex >= len(block.Effects):
+		return nil, nil, fmt.Errorf("read chunk %d of sealed block %d: %w", chunkIndex, height, ErrNotFound)
+	}
+	return &block.Record, &block.Effects[chunkIndex], nil
+}

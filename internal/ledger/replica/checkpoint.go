@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	// A step captures up to stepBytes, under at most stepCaptures holds of the read lock. With stepInterval,
+	// a sweep writes at most 25 MB/s, an eighth of a slow disk, unless the cache is full of changes.
+	stepBytes, stepCaptures = 512 << 10, 8
+	stepInterval            = 20 * time.Millisecond
+	// maintenanceInterval is the time between evictions, and between checks whether a sweep is due.
+	maintenanceInterval = 50 * time.Millisecond
+	// defaultCheckpointBytes is the archived data after which a sweep is due. It bounds the replay of a restart.
+	defaultCheckpointBytes = 128 << 20
+	// A sweep is also due when misses have loaded 1/missDivisor of the cache, which bounds the reads of that
+	// replay, and when the cache is 1/excessDivisor over its limit.
+	missDivisor, excessDivisor = 8, 32
+	// Writers wait for the sweep while the cache is 1/overflowDivisor over its limit.
+	overflowDivisor = 8
+)
+
+// checkpointer schedules the write-back, the eviction and the preload of a State, while sealing continues.
+type checkpointer struct {
+	env    node.Env
+	state  *State
+	ledger *ledger
+	// latest is the durable manifest.
+	latest manifest
+	// isStepping is true while a job owns the state's writeBack, and isEvicting while one evicts or preloads.
+	isStepping, isEvicting, isPreloaded bool
+	cancelStep                          func()
+	// replayBytes is the data archived since the last sweep began. The next begins at dueBytes.
+	replayBytes, dueBytes, minBytes int
+	// missedBytes is the state's MissedBytes when the last sweep began.
+	missedBytes int64
+	// nextSnapshot, if not nil, becomes the base with the next sweep, after which onInstalled is called.
+	nextSnapshot *snapshotRecord
+	onInstalled  func()
+	waiters      []func()
+
+	heightGauge prometheus.Gauge
+	waitCounter prometheus.Counter
+}
+
+func startCheckpointer(l *ledger, minBytes int) *checkpointer {
+	env, source := l.env, l.state
+	c := &checkpointer{
+		env: env, state: source, ledger: l, latest: source.writeBack.manifest,
+		minBytes: cmp.Or(minBytes, defaultCheckpointBytes), cancelStep: func() {},
+		heightGauge: node.NewGauge(env, "remint_state_checkpoint_height", "Height above which a restart replays the archive."),
+		waitCounter: node.NewCounter(env, "remint_state_write_waits_total", "Commits and snapshot pages that waited for the write-back of changed state pages."),
+	}
+	c.drawDueBytes()
+	c.heightGauge.Set(float64(c.latest.BaseHeight))
+	registerStateMetrics(env, source.database)
+	node.Repeat(env, maintenanceInterval, c.startEviction)
+	c.scheduleStep(maintenanceInterval)
+	return c
+}
+
+// drawDueBytes adds jitter, so that the executors do not all load their disks at once.
+func (c *checkpointer) drawDueBytes() { c.dueBytes = c.minBytes + c.env.Random().IntN(c.minBytes/2+1) }
+
+func (c *checkpointer) startEviction() {
+	database, isPreloaded := c.state.database, c.isPreloaded
+	if c.isEvicting || isPreloaded && !database.NeedsEviction() {
+		return
+	}
+	c.isEvicting = true
+	c.env.Go(func() {
+		const preloadsPerEviction = 16
+		for count := 0; count < preloadsPerEviction && !isPreloaded; count++ {
+			isPreloaded = !database.Preload()
+		}
+		database.Evict()
+	}, func() {
+		if c.isEvicting, c.isPreloaded = false, isPreloaded; !isPreloaded {
+			c.startEviction()
+		}
+	})
+}
+
+// exceedsLimit reports whether the cache is more than 1/divisor over its limit.
+func (c *checkpointer) exceedsLimit(divisor int64) bool {
+	statistics := c.state.database.GetStatistics()
+	return statistics.CachedBytes-statistics.CacheLimitBytes > statistics.CacheLimitBytes/divisor
+}
+
+func (c *checkpointer) isSweepDue() bool {
+	statistics := c.state.database.GetStatistics()
+	return c.nextSnapshot != nil || c.replayBytes >= c.dueBytes ||
+		c.replayBytes > 0 && (statistics.MissedBytes-c.missedBytes > statistics.CacheLimitBytes/missDivisor || c.exceedsLimit(excessDivisor))
+}
+
+func (c *checkpointer) beginSweep() {
+	base := &snapshotRecord{Seal: c.ledger.seal, CompleteHeight: c.getSnapshotHeight(), OrderedTransactions: c.ledger.orderedTransactions}
+	c.state.writeBack.sweepBase, c.nextSnapshot = cmp.Or(c.nextSnapshot, base), nil
+	c.replayBytes, c.missedBytes = 0, c.state.database.GetStatistics().MissedBytes
+	c.drawDueBytes()
+}
+
+func (c *checkpointer) scheduleStep(delay time.Duration) {
+	c.cancelStep = c.env.After(delay, c.startStep)
+}
+
+// startStep captures and writes the next changes.
+func (c *checkpointer) startStep() {
+	if c.isStepping {
+		return
+	}
+	c.cancelStep()
+	w, durableHeight := c.state.writeBack, c.ledger.durableSeal.Header.Height
+	if w.sweepBase == nil && c.isSweepDue() {
+		c.beginSweep()
+	}
+	queuedBytes, isWritable := w.measureQueue(durableHeight)
+	isCapturing := w.sweepBase != nil && queuedBytes < maxQueuedBytes
+	if !isCapturing && !isWritable {
+		c.scheduleStep(maintenanceInterval)
+		c.releaseWaiters()
+		return
+	}
+	c.isStepping = true
+	var err error
+	c.env.Go(func() {
+		for count, byteCount := 0, 0; isCapturing && w.sweepBase != nil && count < stepCaptures && byteCount < stepBytes; count++ {
+			byteCount += c.state.captureNext()
+		}
+		err = w.writeQueued(durableHeight)
+	}, func() {
+		if err != nil {
+			c.env.Fail(fmt.Errorf("write state pages: %w", err))
+			return
+		}
+		c.finishStep()
+	})
+}
+
+func (c *checkpointer) finishStep() {
+	w := c.state.writeBack
+	if w.manifest.BaseHeight > c.latest.BaseHeight {
+		c.env.Logger().Debug("wrote checkpoint", "base_height", w.manifest.BaseHeight)
+	}
+	c.isStepping, c.latest = false, w.manifest
+	c.heightGauge.Set(float64(c.latest.BaseHeight))
+	if w.sweepBase != nil && (c.exceedsLimit(overflowDivisor) || c.onInstalled != nil) {
+		c.scheduleStep(0)
+	} else {
+		c.scheduleStep(stepInterval)
+		c.releaseWaiters()
+	}
+	if done := c.onInstalled; c.latest.BaseHeight > c.ledger.getHeight() && done != nil {
+		c.onInstalled = nil
+		done()
+	}
+}
+
+// waitForSpace calls proceed at once, unless the cache overflows. It then waits for as much of the sweep as
+// needs no later seal, so a writer never outruns the disk and never waits for itself.
+func (c *checkpointer) waitForSpace(proceed func()) {
+	if !c.exceedsLimit(overflowDivisor) {
+		proceed()
+		return
+	}
+	c.waitCounter.Inc()
+	c.waiters = append(c.waiters, proceed)
+	c.startStep()
+}
+
+func (c *checkpointer) releaseWaiters() {
+	waiters := c.waiters
+	c.waiters = nil
+	for _, proceed := range waiters {
+		proceed()
+	}
+}
+
+// installSnapshot writes the pages of the snapshot with record, makes it the checkpoint and calls done.
+func (c *checkpointer) installSnapshot(record *snapshotRecord, done func()) {
+	c.nextSnapshot, c.onInstalled = record, done
+	c.startStep()
+}
+
+// getSnapshotHeight returns the CompleteHeight of the last installed snapshot, or 0.
+func (c *checkpointer) getSnapshotHeight() uint64 {
+	return cmp.Or(c.latest.Base, &snapshotRecord{}).CompleteHeight
+}
+
+// hasPartialSnapshot reports whether the state is incomplete for another reason than an installed snapshot:
+// one that was abandoned or interrupted, or an archive that lost heights.
+func (c *checkpointer) hasPartialSnapshot() bool {
+	return !c.state.isComplete() && c.getSnapshotHeight() < c.state.completeHeight.Load()
+}

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/follower"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// ledgerUpdate is the asynchronous change of the ledger that is in progress. There is at most one.
+type ledgerUpdate uint8
+
+const (
+	noUpdate ledgerUpdate = iota
+	// committingExecuted seals the node's own results. It is the only update that does not write the
+	// trie, and so the only one that may overlap an execution.
+	committingExecuted
+	committingPulled
+	rollingBack
+	syncingSnapshot
+)
+
+// core is the part that Replica and Primary share.
+type core struct {
+	env      node.Env
+	config   Config
+	ledger   *ledger
+	window   *window
+	follower *follower.Follower
+	backfill *backfill
+	// remote and archiver are nil without an external archive.
+	remote   *remoteBlocks
+	archiver *archiver
+	// snapshots starts no sync before snapshotAllowedAt.
+	snapshots         *snapshotClient
+	snapshotAllowedAt time.Time
+	// startHeight is the sealed height that the node had on disk.
+	startHeight uint64
+	// committedAt is the time of the last commit, or of the epoch's start on this node.
+	committedAt time.Time
+	// nextRecordHeight is the height of the next seal record from the follower.
+	nextRecordHeight uint64
+	update           ledgerUpdate
+	// advance starts whatever work has become possible.
+	advance func()
+}
+
+// open restores the ledger and starts the follower. onSlot, if not nil, sees each new record.
+func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*protocol.Block), onSlot func(*slot)) (err error) {
+	c.config, c.advance = config, advance
+	if c.ledger, err = openLedger(cmp.Or(config.ProcessEnv, env), &config); err != nil {
+		return fmt.Errorf("open ledger: %w", err)
+	}
+	c.snapshots, c.startHeight = &snapshotClient{ledger: c.ledger}, c.ledger.getHeight()
+	if config.History.Archive != nil {
+		c.remote = newRemoteBlocks(config.History.Archive, c.ledger.archive)
+	}
+	c.followEpoch(env, onBlock, onSlot)
+	return nil
+}
+
+// followEpoch starts everything that depends on the members of config.Committee.
+func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot func(*slot)) {
+	config, advance := &c.config, c.advance
+	c.env, c.committedAt = env, env.Now()
+	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
+	c.snapshots.followEpoch(env, config.Committee)
+	c.backfill, c.archiver = startBackfill(c), startArchiver(c)
+	c.nextRecordHeight = c.ledger.getHeight() + 1
+	evidence := newEvidenceChecker(env, config, c.window)
+	onSeal := func(record *protocol.SealRecord) {
+		c.nextRecordHeight = record.Approved.Result.Header.Height + 1
+		if s := c.window.addRecord(record); s != nil && onSlot != nil {
+			onSlot(s)
+		}
+		evidence.startChecks()
+		advance()
+	}
+	c.follower = follower.New(env, follower.Config{Committee: config.Committee, OnBlock: onBlock, OnSeal: onSeal, OnStatus: advance})
+	if c.updateSealRange(); c.isBeforeEpoch() {
+		startHistoryFetcher(c)
+	}
+}
+
+// isBeforeEpoch reports whether the ledger lacks heights of earlier epochs.
+func (c *core) isBeforeEpoch() bool { return c.ledger.getHeight() < c.config.Committee.GetBaseHeight() }
+
+func (c *core) updateSealRange() {
+	if c.nextRecordHeight > c.config.Committee.GetBaseHeight() {
+		c.follower.SetSealRange(c.nextRecordHeight, c.ledger.getHeight()+windowHeights)
+	}
+}
+
+// commitBlocks makes blocks the next sealed heights, calls onCommitted and then delivers them.
+// update is committingExecuted or committingPulled.
+func (c *core) commitBlocks(blocks []*Sealed, update ledgerUpdate, onCommitted func()) {
+	c.update = update
+	startedAt := c.env.Now()
+	for _, sealed := range blocks {
+		c.ledger.commitWaitTimer.Observe(startedAt.Sub(c.window.slots[sealed.Block.Block.Header.Height].recordedAt))
+	}
+	c.ledger.commitBlocks(blocks, update == committingExecuted, func() {
+		c.committedAt = c.env.Now()
+		c.ledger.commitTimer.Observe(c.committedAt.Sub(startedAt))
+		c.window.advanceBase(c.ledger.getHeight())
+		if onCommitted != nil {
+			onCommitted()
+		}
+		if c.config.OnSealed != nil {
+			for _, sealed := range blocks {
+				c.config.OnSealed(sealed)
+			}
+		}
+		c.update = noUpdate
+		c.nextRecordHeight = max(c.nextRecordHeight, c.ledger.getHeight()+1)
+		c.updateSealRange()
+		c.advance()
+		c.backfill.resumeRestore()
+	})
+}
+
+// GetNetworkHeight returns the highest height that is known to be sealed.
+func (c *core) GetNetworkHeight() uint64 {
+	return max(c.follower.GetLatestSeal().Header.Height, c.follower.GetTip().ChainState.SealedHeight, c.nextRecordHeight-1)
+}
+
+// Follower returns the follower of the consensus chain. The caller must not set its seal range.
+func (c *core) Follower() *follower.Follower { return c.follower }
+
+// GetSeal returns the seal of the local sealed state. It is safe for concurrent use.
+func (c *core) GetSeal() protocol.Seal { return *c.ledger.state.seal.Load() }

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+const (
+	manifestVersion, snapshotRecordVersion = 2, 1
+	manifestTable                          = 'm'
+)
+
+// manifest describes the checkpoint: the stored pages of the state. Each was written at some sealed height
+// from BaseHeight on, so the pages alone are not a state. Replaying the archive above BaseHeight makes them
+// one, because it overwrites every key that changed since.
+type manifest struct {
+	BaseHeight uint64
+	// CompleteHeight is the highest height of any stored page, which the replay must reach.
+	CompleteHeight uint64
+	// Base describes BaseHeight, which the archive may lack. It is nil at the genesis and may be after a migration.
+	Base *snapshotRecord
+}
+
+// Code implements wire.Coder.
+func (m *manifest) Code(c *wire.Codec) {
+	c.Version("checkpoint", manifestVersion)
+	wire.Uint(c, &m.BaseHeight)
+	wire.Uint(c, &m.CompleteHeight)
+	wire.Optional(c, &m.Base)
+}
+
+func (m *manifest) addTo(batch *storage.Batch) {
+	batch.Set(storage.MakeKey(manifestTable), wire.Encode(m))
+}
+
+// snapshotRecord describes the base of a snapshot or of a sweep.
+type snapshotRecord struct {
+	// CompleteHeight is the highest height of any page of the last snapshot that was stored completely.
+	Seal           protocol.Seal
+	CompleteHeight uint64
+	// OrderedTransactions approximates the count of the block at Seal.
+	OrderedTransactions uint64
+}
+
+// Code implements wire.Coder.
+func (r *snapshotRecord) Code(c *wire.Codec) {
+	c.Version("snapshot", snapshotRecordVersion)
+	r.Seal.Code(c)
+	wire.Uint(c, &r.CompleteHeight)
+	wire.Uint(c, &r.OrderedTransactions)
+}
+
+// loadRecord decodes the only key of table into value, which is unchanged if the key is absent.
+func loadRecord(store storage.Store, table byte, value wire.Coder) (found bool, err error) {
+	data, found, err := store.Get(storage.MakeKey(table))
+	if err != nil || !found {
+		return false, err
+	}
+	return true, wire.Decode(data, value)
+}

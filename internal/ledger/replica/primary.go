@@ -1,0 +1,325 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// A Primary starts to catch up when the sealed height is more than maxExecutionLag above its last
+// result, and executes again within rejoinLag. Pulling a block takes a few block intervals, so it
+// could never rejoin at a lag of 0, and the gap between the two keeps a slow executor from flapping.
+const (
+	maxExecutionLag = 32
+	rejoinLag       = 6
+	// loggedLag is the least lag whose catch-up is logged.
+	loggedLag = 4 * maxExecutionLag
+	// catchUpTimeout is the least time without progress after which a catch-up yields to execution.
+	catchUpTimeout = 2 * time.Second
+	// fallbackHeights is the number of heights that are then executed. It covers all that executors
+	// can sign above their archives, so that one timeout suffices.
+	fallbackHeights = 128
+)
+
+// PrimaryConfig configures a Primary. All of its own callbacks are required.
+type PrimaryConfig struct {
+	Config
+	// OnChange is called when the chain has moved or BeginExecution may succeed. No exported method
+	// of Primary calls it, so the caller continues by itself after FinishExecution, RecordFinalized and SkipExecution.
+	OnChange func()
+	// OnRollback is called when the results above height are discarded. Neither it nor OnConflict
+	// may call the Primary.
+	OnRollback func(height uint64)
+	// OnConflict is called before a rollback, if another result than own was sealed.
+	OnConflict func(own, sealed *protocol.ResultHeader)
+}
+
+// Primary is the replica of an executor: it also holds the executor's unsealed results, and serves
+// blocks to others. Its methods may be called only from the loop, unless documented otherwise.
+type Primary struct {
+	core
+	callbacks PrimaryConfig
+	server    *server
+	// unsealed holds the executor's results above the sealed height, in order.
+	unsealed []*protocol.ExecutedBlock
+	// finalizedIDs holds the block IDs of RecordFinalized, by height.
+	finalizedIDs map[uint64]protocol.Hash
+	// isExecuting is true from BeginExecution to FinishExecution.
+	isExecuting bool
+	// catchUp is nil while heights are executed.
+	catchUp *catchUp
+	// fallbackHeight is the height up to which blocks are executed at any lag, after a stalled catch-up.
+	fallbackHeight uint64
+
+	catchUpCounter, rollbackCounter prometheus.Counter
+}
+
+// catchUp is a period in which heights are taken from sealed write sets.
+type catchUp struct {
+	// targetHeight is the least height that it must reach.
+	targetHeight uint64
+	cancelTimer  func()
+}
+
+// OpenPrimary restores the sealed state from disk and starts to follow the chain. It calls no
+// callback before it returns. The caller sets the block range of Follower.
+func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
+	p := &Primary{
+		callbacks:       config,
+		finalizedIDs:    map[uint64]protocol.Hash{},
+		catchUpCounter:  node.NewCounter(env, "remint_replica_catch_ups_total", "Times that the executor switched to sealed write sets."),
+		rollbackCounter: node.NewCounter(env, "remint_replica_rollbacks_total", "Times that unsealed results were discarded."),
+	}
+	var pages *snapshotServer
+	onSealed := config.OnSealed
+	config.OnSealed = func(sealed *Sealed) {
+		pages.sendSealedPages(sealed.Block.Record.GetSeal())
+		if onSealed != nil {
+			onSealed(sealed)
+		}
+	}
+	if err := p.open(env, config.Config, p.advancePrimary, config.OnBlock, nil); err != nil {
+		return nil, err
+	}
+	p.server = newServer(env, p.ledger.archive, p.getUnsealed)
+	pages = newSnapshotServer(env, p.ledger.state)
+	return p, nil
+}
+
+// State returns the state that executions read and advance.
+func (p *Primary) State() *State { return p.ledger.state }
+
+// GetSealedHeight returns the local sealed height.
+func (p *Primary) GetSealedHeight() uint64 { return p.ledger.getHeight() }
+
+// GetDurableSeal returns the latest seal whose block is synced in the archive.
+func (p *Primary) GetDurableSeal() protocol.Seal { return p.ledger.durableSeal }
+
+// RequestDurability reports whether height is sealed and synced in the archive. If it is only sealed,
+// a sync starts at once, after which OnChange is called.
+func (p *Primary) RequestDurability(height uint64) bool {
+	isDurable := p.GetDurableSeal().Header.Height >= height
+	if !isDurable && p.GetSealedHeight() >= height {
+		p.ledger.syncArchive(p.advancePrimary)
+	}
+	return isDurable
+}
+
+// GetHead returns the header of the latest result, which is the parent of the next execution.
+func (p *Primary) GetHead() *protocol.ResultHeader { return p.getHeader(len(p.unsealed)) }
+
+// getHeader returns the header that is distance heights above the seal.
+func (p *Primary) getHeader(distance int) *protocol.ResultHeader {
+	if distance == 0 {
+		header := p.ledger.seal.Header
+		return &header
+	}
+	return &p.unsealed[distance-1].Result.Header
+}
+
+// GetLag returns the number of sealed heights above the latest result.
+func (p *Primary) GetLag() uint64 {
+	headHeight := p.GetSealedHeight() + uint64(len(p.unsealed))
+	return max(p.GetNetworkHeight(), headHeight) - headHeight
+}
+
+// IsCatchingUp reports whether heights are taken from sealed write sets instead of being executed.
+func (p *Primary) IsCatchingUp() bool { return p.catchUp != nil }
+
+// IsReady reports whether the chain is current and the latest result is close to its seal.
+func (p *Primary) IsReady() bool {
+	return p.follower.IsCurrent() && !p.IsCatchingUp() && p.GetLag() <= maxExecutionLag && p.ledger.state.isComplete()
+}
+
+// GetVoided returns the voided batches of height, which must exceed the local sealed height. They
+// are unknown while the chain has dropped the voids of height and its seal record is still missing.
+func (p *Primary) GetVoided(height uint64) (voided bitmap.Bitmap, isKnown bool) {
+	if record := p.window.getRecord(height); record != nil {
+		return record.Approved.Result.Header.Voided, true
+	}
+	chainState := &p.follower.GetTip().ChainState
+	return chainState.GetVoided(height), height > chainState.SealedHeight
+}
+
+// BeginExecution reports whether the block after GetHead may be executed now. If so, the caller
+// advances State once and then calls FinishExecution.
+func (p *Primary) BeginExecution() bool {
+	isTrieBusy := p.isExecuting || p.update != noUpdate && p.update != committingExecuted
+	if isTrieBusy || p.IsCatchingUp() || !p.ledger.state.isComplete() || p.countValid() < len(p.unsealed) {
+		return false
+	}
+	p.isExecuting = true
+	return true
+}
+
+// FinishExecution records executed, which must not change afterwards. It is nil if State was not advanced.
+func (p *Primary) FinishExecution(executed *protocol.ExecutedBlock) {
+	if p.isExecuting = false; executed != nil {
+		p.unsealed = append(p.unsealed, executed)
+	}
+	p.startWork()
+}
+
+// PushBlock sends executed, whose block must be finalized, to the gateways that hold a lease.
+func (p *Primary) PushBlock(executed *protocol.ExecutedBlock) { p.server.pushBlock(executed) }
+
+// RecordFinalized notes that the block with id was finalized at height. A result of another block at
+// height is rolled back with its descendants, whether FinishExecution records it before or after this call.
+func (p *Primary) RecordFinalized(height uint64, id protocol.Hash) {
+	maps.DeleteFunc(p.finalizedIDs, func(other uint64, _ protocol.Hash) bool { return other <= p.GetSealedHeight() })
+	p.finalizedIDs[height] = id
+	if own := p.getUnsealed(height); own != nil && own.Result.Header.BlockID != id {
+		p.startWork()
+	}
+}
+
+// SkipExecution makes the primary catch up to height, which is sealed, from write sets.
+func (p *Primary) SkipExecution(height uint64) {
+	p.startCatchUp(height)
+	p.startWork()
+}
+
+func (p *Primary) getUnsealed(height uint64) *protocol.ExecutedBlock {
+	if distance := height - p.GetSealedHeight(); height > p.GetSealedHeight() && distance <= uint64(len(p.unsealed)) {
+		return p.unsealed[distance-1]
+	}
+	return nil
+}
+
+// countValid returns the number of leading unsealed results that the chain does not contradict.
+func (p *Primary) countValid() int {
+	for index, executed := range p.unsealed {
+		header := &executed.Result.Header
+		if id, isFinalized := p.finalizedIDs[header.Height]; isFinalized && id != header.BlockID {
+			return index
+		}
+		if p.window.getRecord(header.Height) != nil {
+			if p.window.slots[header.Height].resultID != header.ComputeID() {
+				return index
+			}
+		} else if voided, isKnown := p.GetVoided(header.Height); isKnown && !voided.Equal(header.Voided) {
+			return index
+		}
+	}
+	return len(p.unsealed)
+}
+
+func (p *Primary) advancePrimary() {
+	p.startWork()
+	p.callbacks.OnChange()
+}
+
+// startWork starts or ends a catch-up, and starts the update and the pulls that have become possible.
+func (p *Primary) startWork() {
+	if lag := p.GetLag(); p.isBeforeEpoch() {
+		// The blocks and batches of earlier epochs exist only in archives.
+		p.startCatchUp(p.config.Committee.GetBaseHeight())
+	} else if p.window.restoredHeight > p.GetHead().Height {
+		p.startCatchUp(p.window.restoredHeight)
+	} else if lag > maxExecutionLag && !p.isFallingBack() || !p.ledger.state.isComplete() {
+		p.startCatchUp(0)
+	} else if p.IsCatchingUp() && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUp.targetHeight {
+		p.catchUp.cancelTimer()
+		p.catchUp = nil
+	}
+	if p.update == noUpdate {
+		p.startNextUpdate()
+	}
+	if p.IsCatchingUp() && len(p.unsealed) == 0 {
+		p.window.pullParts()
+	}
+}
+
+// isFallingBack reports whether sealed heights are executed again after a catch-up without progress. That
+// ends once an honest executor has deleted the next height, because its block and batches may be deleted too.
+func (p *Primary) isFallingBack() bool {
+	return p.GetHead().Height < p.fallbackHeight && p.backfill.countPrunedHolders() <= p.config.Committee.GetFaultBound(peer.Executor)
+}
+
+func (p *Primary) startCatchUp(height uint64) {
+	if p.IsCatchingUp() {
+		p.catchUp.targetHeight = max(p.catchUp.targetHeight, height)
+		return
+	}
+	p.catchUp = &catchUp{targetHeight: height}
+	p.catchUpCounter.Inc()
+	p.startCatchUpTimer()
+	if lag := p.GetLag(); lag >= loggedLag {
+		p.env.Logger().Info("catching up from sealed write sets", "sealed_height", p.GetSealedHeight(), "lag", lag)
+	}
+}
+
+// startCatchUpTimer ends a catch-up that makes no progress. If all executors restart before they
+// archive a sealed height, none can serve it, and they must execute it again from its batches.
+func (p *Primary) startCatchUpTimer() {
+	sealedHeight := p.GetSealedHeight()
+	p.catchUp.cancelTimer = p.env.After(catchUpTimeout, func() {
+		if p.update != noUpdate || p.GetSealedHeight() > sealedHeight {
+			p.startCatchUpTimer()
+			return
+		}
+		p.catchUp, p.fallbackHeight = nil, p.GetHead().Height+fallbackHeights
+		p.advancePrimary()
+	})
+}
+
+// startNextUpdate starts a rollback, a commit of own results or a commit of pulled blocks.
+func (p *Primary) startNextUpdate() {
+	validCount := p.countValid()
+	if validCount < len(p.unsealed) && !p.isExecuting {
+		p.rollBack(validCount)
+		return
+	}
+	if blocks := p.listSealedResults(validCount); len(blocks) > 0 {
+		p.commitBlocks(blocks, committingExecuted, func() { p.unsealed = slices.Delete(p.unsealed, 0, len(blocks)) })
+		return
+	}
+	if p.IsCatchingUp() && !p.isExecuting && len(p.unsealed) == 0 && !p.startSnapshot() {
+		if blocks := p.window.listComplete(); len(blocks) > 0 {
+			p.commitBlocks(blocks, committingPulled, nil)
+		}
+	}
+}
+
+// listSealedResults returns those of the first validCount results that have a verified record.
+func (p *Primary) listSealedResults(validCount int) []*Sealed {
+	var blocks []*Sealed
+	for _, executed := range p.unsealed[:validCount] {
+		s := p.window.slots[executed.Block.Header.Height]
+		if s == nil || !s.evidence.isValid {
+			break
+		}
+		blocks = append(blocks, &Sealed{Block: &protocol.SealedBlock{Record: *s.record, Block: executed.Block, Effects: executed.Effects}})
+	}
+	return blocks
+}
+
+// rollBack discards all unsealed results but the first keptCount.
+func (p *Primary) rollBack(keptCount int) {
+	kept, own := p.getHeader(keptCount), p.getHeader(keptCount+1)
+	if record := p.window.getRecord(own.Height); record != nil {
+		p.callbacks.OnConflict(own, &record.Approved.Result.Header)
+		p.startCatchUp(own.Height)
+	}
+	p.env.Logger().Info("rolling back unsealed results", "from_height", own.Height, "count", len(p.unsealed)-keptCount)
+	p.rollbackCounter.Inc()
+	p.unsealed = slices.Delete(p.unsealed, keptCount, len(p.unsealed))
+	p.update = rollingBack
+	p.callbacks.OnRollback(kept.Height)
+	var err error
+	p.env.Go(func() { err = p.ledger.state.rollBack(kept) }, func() {
+		if err != nil {
+			p.env.Fail(err)
+			return
+		}
+		p.update = noUpdate
+		p.advancePrimary()
+	})
+}

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"sync/atomic"
+
+	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/cache"
+)
+
+// remoteGenerationSize bounds the verified blocks in memory, each usually below 1 MB.
+const remoteGenerationSize = 16
+
+// remoteBlocks moves blocks between the local store and the external archive, and verifies all that it
+// reads there. It is safe for concurrent use, and its calls block.
+type remoteBlocks struct {
+	*segments.Archive
+	local     archive
+	committee atomic.Pointer[protocol.Committee]
+	blocks    *cache.Generational[uint64, func() (*Sealed, error)]
+}
+
+func newRemoteBlocks(external *segments.Archive, local archive) *remoteBlocks {
+	return &remoteBlocks{Archive: external, local: local, blocks: cache.NewGenerational[uint64, func() (*Sealed, error)](remoteGenerationSize)}
+}
+
+func (r *remoteBlocks) verifyEncoding(height uint64, data []byte) (*Sealed, error) {
+	var block protocol.SealedBlock
+	if err := wire.Decode(data, &block); err != nil {
+		return nil, err
+	}
+	return verifyBlock(r.committee.Load(), &block, height)
+}
+
+// loadBlock returns the verified block at height, which is read-only.
+func (r *remoteBlocks) loadBlock(height uint64) (*Sealed, error) {
+	return cache.LoadValue(r.blocks, height, func() (sealed *Sealed, err error) {
+		err = r.ReadBlock(height, func(_ uint64, data []byte) (err error) {
+			sealed, err = r.verifyEncoding(height, data)
+			return err
+		})
+		return sealed, err
+	})
+}
+
+func (r *remoteBlocks) encodeLocal(height uint64) ([]byte, error) {
+	sealed, err := r.local.getCheckedBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Encode(sealed.Block), nil
+}
+
+// verifySegment reads every block of a segment. One that differs from the local block needs its
+// signatures verified, because another node may have stored other evidence.
+func (r *remoteBlocks) verifySegment(number uint64) error {
+	return r.CheckSegment(number, func(height uint64, data []byte) error {
+		local, err := r.encodeLocal(height)
+		if err != nil || !bytes.Equal(local, data) {
+			_, err = r.verifyEncoding(height, data)
+		}
+		return err
+	})
+}
+
+// storeSegment writes a segment from the local blocks, unless another node has stored a valid one.
+func (r *remoteBlocks) storeSegment(number uint64) error {
+	if err := r.verifySegment(number); !errors.Is(err, segments.ErrDamaged) {
+		return err
+	}
+	if err := r.WriteSegment(number, r.encodeLocal); !errors.Is(err, segments.ErrDamaged) {
+		return err
+	}
+	return r.verifySegment(number)
+}

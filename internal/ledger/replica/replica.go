@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	// maxReadyLag is the number of heights that a ready replica may be behind the latest seal.
+	maxReadyLag = 64
+	// maxAssembledLead bounds the heights that OnAssembled may be ahead of the state.
+	maxAssembledLead = 8
+	// maxPrefetchJobs bounds the parts whose state pages are being loaded ahead of their commit.
+	maxPrefetchJobs = 16
+	// consumerRetryDelay is the time after which a busy consumer is asked again.
+	consumerRetryDelay = 5 * time.Millisecond
+)
+
+// ErrIncomplete reports that a snapshot is being applied, so that there is no state to read.
+var ErrIncomplete = errors.New("the state is being synchronized from a snapshot")
+
+// Config configures a Replica or a Primary. Callbacks run on the loop, and nil ones are skipped.
+type Config struct {
+	Committee *protocol.Committee
+	State     StateConfig
+	History   HistoryConfig
+	// OnSealed receives each height above the one that GetSeal returns after the constructor, in
+	// order. The state and the archive already include it.
+	OnSealed func(*Sealed)
+	// OnAssembled receives, on a Replica, a height as soon as its seal and content are verified, which
+	// is before OnSealed. The evidence of its record is unchecked, and the state and the archive lack it.
+	// Heights ascend, but may be omitted.
+	OnAssembled func(*Sealed)
+	// OnSkipped receives, in place of OnSealed, each height that a snapshot has replaced.
+	OnSkipped func(height uint64)
+	// OnBlock receives finalized blocks in ascending order. A Replica skips old ones.
+	OnBlock func(*protocol.Block)
+	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
+	IsConsumerBusy func() bool
+	// DelegateEvidence may take over Committee.VerifyApprovedResult. If it returns true, it calls done
+	// in a later event.
+	DelegateEvidence func(approved *protocol.ApprovedResult, done func(isValid bool)) bool
+
+	// ProcessEnv, which outlives the epoch, is required for Replica.EnterEpoch.
+	ProcessEnv node.Env
+	// Memory, if not nil, passes the state from a stopped Primary to the next in the same process.
+	Memory *Memory
+}
+
+// Sealed is a verified sealed block. It is read-only.
+type Sealed struct {
+	Block *protocol.SealedBlock
+	// Checked has one element per chunk. It is nil if a Primary executed the block itself.
+	Checked []protocol.CheckedEffects
+	// encodedEffects, if not nil, holds the encoding of each of Block.Effects.
+	encodedEffects [][]byte
+}
+
+func (s *Sealed) getEncodedEffects(chunkIndex int) []byte {
+	if s.encodedEffects != nil {
+		return s.encodedEffects[chunkIndex]
+	}
+	return encodeEffects(&s.Block.Effects[chunkIndex])
+}
+
+// Replica is a copy of the sealed state and of all sealed blocks, built without execution. Its
+// methods may be called only from the loop, unless documented otherwise.
+type Replica struct {
+	core
+	stream  stream
+	onBlock func(*protocol.Block)
+	// readyHeight is the height to reach before answering. It is valid once hasReadyHeight.
+	readyHeight     uint64
+	hasReadyHeight  bool
+	startTimeMs     uint64
+	nextBlockHeight uint64
+	retryScheduled  bool
+	// assembledHeight is the last height that OnAssembled received.
+	assembledHeight  uint64
+	prefetchJobCount int
+}
+
+// Follow restores the sealed state from disk and then keeps it at the latest seal.
+func Follow(env node.Env, config Config) (*Replica, error) {
+	r := &Replica{startTimeMs: uint64(env.Now().UnixMilli())}
+	if config.OnBlock != nil {
+		r.onBlock = func(block *protocol.Block) {
+			r.nextBlockHeight = block.Header.Height + 1
+			config.OnBlock(block)
+			r.updateBlockRange()
+		}
+	}
+	if err := r.open(env, config, r.advanceReplica, r.onBlock, r.stream.recordSeal); err != nil {
+		return nil, err
+	}
+	r.startStream()
+	return r, nil
+}
+
+// EnterEpoch follows committee in env. The Env of the previous epoch must have stopped.
+func (r *Replica) EnterEpoch(env node.Env, committee *protocol.Committee) {
+	r.config.Committee, r.nextBlockHeight, r.retryScheduled = committee, 0, false
+	r.followEpoch(env, r.onBlock, r.stream.recordSeal)
+	r.startStream()
+	r.advanceReplica()
+}
+
+// prefetchPart loads the state pages that a part of height writes, usually before its seal arrives.
+func (r *Replica) prefetchPart(height uint64, part *checkedPart) {
+	if l := r.ledger; !l.state.IsResident() && r.prefetchJobCount < maxPrefetchJobs && height <= l.getHeight()+2*maxAssembledLead {
+		r.prefetchJobCount++
+		l.env.Go(func() { l.state.Prefetch(ListWrittenKeys(part.effects)) }, func() { r.prefetchJobCount-- })
+	}
+}
+
+func (r *Replica) startStream() {
+	r.window.onPart = r.prefetchPart
+	r.stream = stream{env: r.env, window: r.window, replacedAt: map[*source]time.Time{}}
+	node.Repeat(r.env, streamRenewalInterval/2, r.advanceReplica)
+}
+
+// IsReady reports whether the replica has caught up with the network and is still close to it.
+func (r *Replica) IsReady() bool {
+	return r.hasReadyHeight && r.follower.IsCurrent() && r.ledger.getHeight() >= r.readyHeight && r.ledger.state.isComplete()
+}
+
+// ReadSealed calls read with the sealed state and its seal, under a read lock that delays the next
+// height, or returns ErrIncomplete. It first loads the keys that read will access. It is safe for concurrent use.
+func (r *Replica) ReadSealed(keys []state.Key, read func(trie *state.Trie, seal *protocol.Seal)) error {
+	err := ErrIncomplete
+	r.ledger.state.Prefetch(keys)
+	r.ledger.state.Read(func(trie *state.Trie) {
+		if r.ledger.state.isComplete() {
+			err = nil
+			read(trie, r.ledger.state.seal.Load())
+		}
+	})
+	return err
+}
+
+func (r *Replica) advanceReplica() {
+	if r.config.OnAssembled != nil {
+		r.deliverAssembled()
+	}
+	r.commitComplete()
+	networkHeight := r.GetNetworkHeight()
+	isLagging := networkHeight > r.ledger.getHeight()+maxReadyLag
+	// A previous process may have sent receipts above the restored height and above every seal that the
+	// sources report. Only a block from after the start is known to follow those receipts. The
+	// clock may be set back after a boot, and the start is never later than the present.
+	r.startTimeMs = min(r.startTimeMs, uint64(r.env.Now().UnixMilli()))
+	if tip := r.follower.GetTip(); !r.hasReadyHeight && tip.TimeMs >= r.startTimeMs {
+		r.readyHeight, r.hasReadyHeight = max(tip.Height, networkHeight), true
+	}
+	if isLagging && r.follower.IsCurrent() {
+		r.readyHeight = max(r.readyHeight, networkHeight)
+	}
+	r.window.pullParts()
+	if !isLagging {
+		r.stream.maintainLease()
+	}
+	if r.config.OnBlock != nil {
+		r.updateBlockRange()
+	}
+}
+
+func (r *Replica) deliverAssembled() {
+	sealedHeight := r.ledger.getHeight()
+	for height := max(r.assembledHeight, sealedHeight) + 1; height <= sealedHeight+maxAssembledLead; height++ {
+		sealed := r.window.assembleBlock(height)
+		if sealed == nil {
+			return
+		}
+		r.assembledHeight = height
+		r.config.OnAssembled(sealed)
+	}
+}
+
+func (r *Replica) commitComplete() {
+	if r.update != noUpdate || r.retryScheduled || r.startSnapshot() {
+		return
+	}
+	blocks := r.window.listComplete()
+	switch {
+	case len(blocks) == 0:
+	case r.config.IsConsumerBusy != nil && r.config.IsConsumerBusy():
+		r.retryScheduled = true
+		r.env.After(consumerRetryDelay, func() {
+			r.retryScheduled = false
+			r.commitComplete()
+		})
+	default:
+		r.commitBlocks(blocks, committingPulled, nil)
+	}
+}
+
+// updateBlockRange follows the blocks near the tip only.
+func (r *Replica) updateBlockRange() {
+	tipHeight := r.follower.GetTip().Height
+	if r.nextBlockHeight == 0 || r.nextBlockHeight+maxReadyLag < tipHeight {
+		r.nextBlockHeight = max(tipHeight, 1)
+	}
+	r.follower.SetBlockRange(r.nextBlockHeight, r.nextBlockHeight+maxReadyLag)
+}

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// The cost model that chooses between replay and a snapshot. journal/snapshot.md has its sources.
+const (
+	replayTransactionCost = 6 * time.Microsecond
+	replayHeightCost      = 500 * time.Microsecond
+	snapshotEntryCost     = time.Microsecond
+	// defaultSnapshotOverhead covers the ramp-up, and favours replay, which needs no backfill.
+	defaultSnapshotOverhead = 10 * time.Second
+	// snapshotRetryDelay is the time for which replay continues after an abandoned snapshot.
+	snapshotRetryDelay = 30 * time.Second
+	// historyStallTimeout is the time without a commit after which an earlier epoch counts as unavailable.
+	historyStallTimeout = 10 * time.Second
+)
+
+// isSnapshotCheaper compares a snapshot with the replay of heightCount heights. It assumes that
+// each of their transactions added one entry.
+func (c *core) isSnapshotCheaper(heightCount uint64) bool {
+	tipCount := c.follower.GetTip().OrderedTransactions
+	transactionCount := time.Duration(tipCount - min(tipCount, c.ledger.orderedTransactions))
+	entryCount := time.Duration(c.ledger.state.countEntries()) + transactionCount
+	return transactionCount*replayTransactionCost+time.Duration(heightCount)*replayHeightCost >
+		entryCount*snapshotEntryCost+defaultSnapshotOverhead
+}
+
+// isSnapshotDue reports whether a snapshot at baseHeight is cheaper than replay, or at least one
+// honest executor no longer has the next height. Only one honest executor need have the end of an
+// earlier epoch, so one refusal suffices there once replay has stalled.
+func (c *core) isSnapshotDue(baseHeight uint64) bool {
+	height := c.ledger.getHeight()
+	if baseHeight <= height || c.env.Now().Before(c.snapshotAllowedAt) {
+		return false
+	}
+	isHistoryStalled := c.isBeforeEpoch() && c.env.Now().Sub(c.committedAt) > historyStallTimeout
+	if prunedCount := max(c.window.countPrunedSources(), c.backfill.countPrunedHolders()); prunedCount > c.config.Committee.GetFaultBound(peer.Executor) || prunedCount > 0 && isHistoryStalled {
+		return true
+	}
+	return baseHeight > height+maxReadyLag && (c.ledger.state.isComplete() || c.ledger.checkpointer.hasPartialSnapshot()) &&
+		(c.config.History.PrefersSnapshot && height == c.startHeight || c.isSnapshotCheaper(baseHeight-height))
+}
+
+// startSnapshot starts a snapshot sync if one is due, in place of a commit, and reports whether it
+// did. The state must have no unsealed writes.
+func (c *core) startSnapshot() bool {
+	base := snapshotRecord{Seal: c.follower.GetLatestSeal(), OrderedTransactions: c.follower.GetTip().OrderedTransactions}
+	if !c.isSnapshotDue(base.Seal.Header.Height) {
+		return false
+	}
+	c.update = syncingSnapshot
+	previousHeight := c.ledger.getHeight()
+	c.snapshots.startSync(base, func(isInstalled bool) {
+		if !isInstalled {
+			c.snapshotAllowedAt = c.env.Now().Add(snapshotRetryDelay)
+		}
+		for height := previousHeight + 1; height <= c.ledger.getHeight() && c.config.OnSkipped != nil; height++ {
+			c.config.OnSkipped(height)
+		}
+		c.window.advanceBase(c.ledger.getHeight())
+		c.nextRecordHeight = max(c.nextRecordHeight, c.ledger.getHeight()+1)
+		c.update = noUpdate
+		c.updateSealRange()
+		c.advance()
+	})
+	return true
+}

@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/simulation"
+)
+
+// pagedWorkload has a state of several pages, each of which changes every few heights.
+var pagedWorkload = workload{keyCount: 10 * pageLeafCount, transactionCount: 16}
+
+// snapshotConfig makes any lag above maxReadyLag worth a snapshot. Its cache holds a tenth of the state.
+var snapshotConfig = Config{State: StateConfig{CacheBytes: 300_000}, History: HistoryConfig{PrefersSnapshot: true}}
+
+// runUntil keeps sealing until isReached holds.
+func (n *network) runUntil(description string, isReached func() bool) {
+	n.Helper()
+	for blockCount := 0; !isReached(); blockCount++ {
+		if blockCount == 600 || n.world.Err() != nil {
+			n.Fatalf("expected %s after %d blocks; error: %v", description, blockCount, n.world.Err())
+		}
+		n.finalizeBlock(map[int]int{0: 1}[blockCount%4])
+		n.sealNext(nil)
+		n.world.RunUntil(isReached, blockInterval)
+	}
+}
+
+// runEmptyBlocks quickly adds blockCount heights.
+func (n *network) runEmptyBlocks(blockCount int) {
+	for range blockCount {
+		n.finalizeBlock(0)
+		n.sealNext(nil)
+		n.world.RunFor(blockInterval)
+	}
+}
+
+func (n *network) checkBackfill(c *core) {
+	n.Helper()
+	n.runUntil("a complete archive", func() bool { return c.GetFirstHeight() == 1 && c.ledger.state.isComplete() })
+	n.waitUntilCurrent(c)
+	n.checkArchive(c)
+}
+
+func TestGatewaySyncsASnapshotPastFaultyExecutorsAndBackfills(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, pagedWorkload, snapshotConfig)
+	n.runBlocks(10)
+	n.runEmptyBlocks(maxReadyLag)
+	// Executor 0 proves another range, executor 1 pairs a false state with a forged seal, and three
+	// consensus nodes drop the evidence of old heights.
+	n.world.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+		page, isPage := message.(*StatePage)
+		return !isPage || from.Index > 1 || page.Seal != nil && len(page.Proof) < pageLeafCount
+	})
+	for index, e := range n.executors[:2] {
+		node.Handle(e.Env(), func(sender peer.ID, request *PageRequest) {
+			seal, trie := n.chain.GetSeal(), n.trie
+			if index == 1 {
+				trie = state.NewTrie()
+				seal.Header.StateRoot = trie.Root()
+			}
+			e.Env().Send(&StatePage{Keys: request.Keys, Seal: &seal, Proof: trie.ProveRange(request.Keys, 10)}, sender)
+		}, peer.Gateway)
+	}
+	n.chain.AlterRecord = func(sender peer.ID, record protocol.SealRecord) protocol.SealRecord {
+		if sender.Index > 1 && record.Approved.Result.Header.Height < 10 {
+			record.Approved.Executors = nil
+		}
+		return record
+	}
+	n.world.SetNetwork(simulation.Network{Delay: 20 * time.Millisecond, Jitter: 20 * time.Millisecond, DuplicationRate: 0.1})
+	g := n.addGateway(0)
+	r := g.replica
+	n.runUntil("a snapshot in progress", func() bool { return r.snapshots.current != nil })
+	if err := r.ReadSealed(nil, nil); !errors.Is(err, ErrIncomplete) || r.IsReady() {
+		t.Fatalf("ReadSealed has error %v and IsReady=%t during a snapshot, expected ErrIncomplete and false", err, r.IsReady())
+	}
+	n.runUntil("an installed snapshot", func() bool { return r.GetFirstHeight() > 1 })
+	if _, err := r.GetBlock(maxReadyLag); !errors.Is(err, ErrNotRetained) {
+		t.Errorf("GetBlock has error %v before the backfill, expected ErrNotRetained", err)
+	}
+	for _, faulty := range r.snapshots.sources[:2] {
+		if faulty.excludedUntil.Sub(n.world.Now()) < pageRequestTimeout {
+			t.Errorf("%s is excluded until %s, expected the penalty for an invalid page", faulty.id, faulty.excludedUntil)
+		}
+	}
+	n.checkBackfill(&r.core)
+	if !r.IsReady() {
+		t.Error("IsReady=false after the snapshot")
+	}
+}
+
+func TestExecutorRestartsAtEachStageOfASnapshot(t *testing.T) {
+	t.Parallel()
+	for name, isAtStage := range map[string]func(*Primary) bool{
+		"fetching":        func(p *Primary) bool { return p.snapshots.current != nil && p.snapshots.current.pageCount > 2 },
+		"partly stored":   func(p *Primary) bool { return p.ledger.checkpointer.latest.CompleteHeight > p.GetSealedHeight() },
+		"before manifest": func(p *Primary) bool { return p.GetFirstHeight() > 1 },
+		"before replay":   func(p *Primary) bool { return p.ledger.checkpointer.getSnapshotHeight() > 0 },
+		"backfilling":     func(p *Primary) bool { return p.GetFirstHeight() > 1 && p.GetFirstHeight() < maxReadyLag },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, pagedWorkload, snapshotConfig)
+			e := n.executors[0]
+			n.executors[3].Crash()
+			n.runBlocks(14)
+			e.Crash()
+			n.runBlocks(5)
+			n.runEmptyBlocks(maxReadyLag)
+			e.Restart()
+			n.runUntil("the stage", func() bool { return isAtStage(e.primary) })
+			e.Restart()
+			n.runUntil("a fetched checkpoint", func() bool { return e.primary.ledger.checkpointer.getSnapshotHeight() > 0 })
+			n.checkBackfill(&e.primary.core)
+			executionCount := e.executionCount
+			if n.runBlocks(5); e.executionCount == executionCount || e.conflictCount > 0 {
+				t.Errorf("executionCount stayed at %d with conflictCount=%d, expected executions without conflict", executionCount, e.conflictCount)
+			}
+			e.Restart()
+			n.checkBackfill(&e.primary.core)
+		})
+	}
+}
+
+func TestAbandonedSnapshotContinuesByReplay(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, pagedWorkload, snapshotConfig)
+	n.runBlocks(10)
+	n.runEmptyBlocks(maxReadyLag)
+	r := n.addGateway(0).replica
+	n.runUntil("two stored pages", func() bool { return r.snapshots.current != nil && r.snapshots.current.pageCount >= 2 })
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		_, isPage := message.(*StatePage)
+		return !isPage
+	})
+	n.world.RunFor(snapshotTimeout)
+	n.runUntil("readiness", r.IsReady)
+	n.checkBackfill(&r.core)
+	if height := r.ledger.checkpointer.getSnapshotHeight(); height != 0 {
+		t.Errorf("the checkpoint has a snapshot of height %d, expected none", height)
+	}
+}
+
+func TestPrunedHeightsAreReportedAndReplacedByASnapshot(t *testing.T) {
+	t.Parallel()
+	const retainedHeights = 20
+	n := newNetwork(t, smallWorkload, Config{History: HistoryConfig{RetainedHeights: retainedHeights}, State: StateConfig{CheckpointBytes: 1}})
+	e := n.executors[0]
+	n.runBlocks(10)
+	n.runEmptyBlocks(3 * retainedHeights)
+	n.world.RunFor(time.Second)
+	e.Restart()
+	r := n.addGateway(0).replica
+	n.runUntil("a backfill of the retained heights", func() bool { return r.IsReady() && r.GetFirstHeight() <= r.ledger.getRetentionFloor() })
+	for _, c := range []*core{&e.primary.core, &r.core} {
+		n.waitUntilCurrent(c)
+		for height := uint64(1); height <= n.getSealedHeight(); height++ {
+			_, err := c.GetBlock(height)
+			if isRetained := height+retainedHeights > n.getSealedHeight(); isRetained && err != nil || height <= retainedHeights && !errors.Is(err, ErrNotRetained) {
+				t.Fatalf("%s: height %d of %d has error %v, with RetainedHeights=%d", c.env.Self(), height, n.getSealedHeight(), err, retainedHeights)
+			}
+		}
+	}
+}
+
+// FuzzStatePage checks that no bytes cause a panic, and that only genuine entries are accepted.
+func FuzzStatePage(f *testing.F) {
+	n := newNetwork(f, smallWorkload, Config{})
+	f.Add(wire.Encode(&StatePage{Seal: new(n.chain.GetSeal()), Proof: n.trie.ProveRange(state.KeyRange{}, pageLeafCount)}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var reply StatePage
+		if wire.Decode(data, &reply) != nil || reply.Seal == nil {
+			return
+		}
+		page, err := checkPage(n.chain.Committee, &reply)
+		if err == nil && reply.Keys == (state.KeyRange{}) && len(page.Entries) != n.trie.Len() {
+			t.Fatalf("accepted %d entries, expected %d", len(page.Entries), n.trie.Len())
+		}
+	})
+}
+
+func TestFaultyExecutorDoesNotExcludePageRequests(t *testing.T) {
+	n := newNetwork(t, smallWorkload, Config{})
+	n.world.RunFor(2 * time.Second)
+	// Pages stay open until this block is sealed.
+	n.finalizeBlock(1)
+	n.world.RunFor(time.Second)
+	server, faulty, requester := n.executors[0].ID(), n.executors[1].Env(), n.executors[2].Env()
+	for range 2 * gatewayShareCount * maxSourcePageRequests {
+		faulty.Send(&PageRequest{Keys: state.KeyRange{End: makeKey(1)}}, server)
+	}
+	n.world.RunFor(time.Second)
+	var reply *StatePage
+	node.Handle(requester, func(_ peer.ID, page *StatePage) { reply = page }, peer.Executor)
+	requester.Send(&PageRequest{}, server)
+	n.world.RunFor(100 * time.Millisecond)
+	n.sealNext(nil)
+	if n.runUntil("a reply", func() bool { return reply != nil }); reply.Seal == nil {
+		t.Fatal("the request was refused")
+	}
+}

@@ -1,0 +1,132 @@
+// Package segments is the format of the external archive: immutable objects of sealed blocks and of
+// their index, in a store that nobody trusts.
+//
+// Segment n holds a fixed number H of heights, from n*H+1. All objects of a chain are below
+// GENESIS_HASH/v1-H/:
+//
+//	blocks/GROUP/N     the blocks of segment N, in compressed pages
+//	index-0/GROUP/N    the hashed keys of segment N, each with its locations
+//	index-L/GROUP/N    one of the 16^L shards, by hash, of 16^L segments: which sixteenths have each hash
+//
+// A reader checks blocks against their seals. An index has no seal, but its bytes depend only on the
+// blocks, so a reader computes it once and keeps its Digest.
+package segments
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/cache"
+	"github.com/remint/remint/internal/runtime/objectstore"
+)
+
+const (
+	// DefaultHeightCount is the number of heights in a segment: 51 s at the default block interval.
+	DefaultHeightCount = 1024
+	// maxNumber exceeds the number of every object, and groupSize is the number of objects in a directory.
+	maxNumber = 1e12
+	groupSize = 1000
+	// A table of contents takes at most about 100 kB, and a page of blocks usually below 1 MB.
+	objectGenerationSize = 128
+	pageGenerationSize   = 8
+)
+
+var (
+	// ErrUnavailable reports that the store does not answer.
+	ErrUnavailable = errors.New("the archive is unavailable")
+	// ErrDamaged reports an object that is missing, truncated or altered.
+	ErrDamaged = errors.New("the archive is damaged")
+)
+
+// Archive reads and writes the objects of one chain. It is safe for concurrent use, and its calls block.
+type Archive struct {
+	store       objectstore.Store
+	root        string
+	heightCount uint64
+	objects     *cache.Generational[string, func() (*object, error)]
+	pages       *cache.Generational[Digest, func() ([][]byte, error)]
+	// outage holds the error of a failed read or listing. Reads return it at once, so that clients do
+	// not each wait for a timeout, until ListHeights succeeds.
+	outage atomic.Pointer[error]
+}
+
+// New returns the archive of the chain with genesisHash in store, with heightCount heights per segment.
+func New(store objectstore.Store, genesisHash protocol.Hash, heightCount uint64) *Archive {
+	return &Archive{
+		store: store, root: fmt.Sprintf("%x/v%d-%d", genesisHash[:], formatVersion, heightCount), heightCount: heightCount,
+		objects: cache.NewGenerational[string, func() (*object, error)](objectGenerationSize),
+		pages:   cache.NewGenerational[Digest, func() ([][]byte, error)](pageGenerationSize),
+	}
+}
+
+// FindSegment returns the number of the segment that holds height, which must be positive.
+func (a *Archive) FindSegment(height uint64) uint64 { return (height - 1) / a.heightCount }
+
+// GetHeights returns the heights of the segment with number.
+func (a *Archive) GetHeights(number uint64) heights.Range {
+	return heights.Range{First: number*a.heightCount + 1, Last: (number + 1) * a.heightCount}
+}
+
+// TrimToGroups returns the heights of the groups of level that are wholly in set. Those of level 0 are segments.
+func (a *Archive) TrimToGroups(set heights.Set, level int) (trimmed heights.Set) {
+	size := a.heightCount * getGroupSize(level)
+	for _, r := range set {
+		trimmed = trimmed.AddRange(heights.Range{First: (r.First+size-2)/size*size + 1, Last: r.Last / size * size})
+	}
+	return trimmed
+}
+
+func (a *Archive) makeName(kind string, number uint64) string {
+	return fmt.Sprintf("%s/%s/%09d/%012d", a.root, kind, number/groupSize, number)
+}
+
+// ListHeights returns the heights of the segments that exist, without checking their content.
+func (a *Archive) ListHeights() (listed heights.Set, err error) {
+	err = a.store.ListObjects(a.root+"/"+blocksKind, func(name string) {
+		if number, err := strconv.ParseUint(path.Base(name), 10, 64); err == nil && number < maxNumber && name == a.makeName(blocksKind, number) {
+			listed = listed.AddRange(a.GetHeights(number))
+		}
+	})
+	if err != nil {
+		return nil, a.reportOutage(a.root, err)
+	}
+	a.outage.Store(nil)
+	return listed, nil
+}
+
+// CheckAvailable returns the error that reads return until the next successful ListHeights, or nil.
+func (a *Archive) CheckAvailable() error {
+	if err := a.outage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (a *Archive) reportOutage(name string, cause error) error {
+	err := fmt.Errorf("%w: read %s: %w", ErrUnavailable, name, cause)
+	a.outage.Store(&err)
+	return err
+}
+
+func newDamageError(name string, cause error) error {
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, name, cause)
+}
+
+// readStore calls read, which reads the object with name, and classifies its error.
+func (a *Archive) readStore(name string, read func() ([]byte, error)) ([]byte, error) {
+	if err := a.CheckAvailable(); err != nil {
+		return nil, err
+	}
+	data, err := read()
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil, newDamageError(name, err)
+	} else if err != nil {
+		return nil, a.reportOutage(name, err)
+	}
+	return data, nil
+}

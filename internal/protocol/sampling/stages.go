@@ -1,0 +1,165 @@
+// Package sampling decides which verifiers check a chunk and how many must approve it (I9).
+//
+// The samples of a chunk are nested prefixes of one uniform permutation, and the chunk is approved
+// when any prefix holds the approvals of its stage. Honest verifiers never approve a wrong chunk,
+// so one passes only if some prefix holds that many faulty verifiers. The stages bound the
+// probability of that event, for any message delay and any faulty set fixed before the draw.
+//
+// Stages and permutations are part of block validity: a change to either is a protocol change.
+package sampling
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"sync"
+
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+const (
+	// minVerifiersForFullSlack is the smallest network whose first stage tolerates two silent
+	// verifiers. In a smaller one the second spare verifier is too large a part of the work.
+	minVerifiersForFullSlack = 13
+	maxCachedStageLists      = 1024
+)
+
+// Stage approves a chunk when ApprovalCount of the first SampleSize verifiers approve it.
+type Stage struct{ SampleSize, ApprovalCount int }
+
+// getSlack returns the number of silent verifiers that the stage tolerates.
+func (s Stage) getSlack() int { return s.SampleSize - s.ApprovalCount }
+
+type parameters struct{ verifierCount, demotedCount, securityBits int }
+
+// stageTable is the read-only result of deriveStages. base is the first coarse stage.
+type stageTable struct {
+	stages []Stage
+	base   Stage
+}
+
+var stageCache = struct {
+	sync.Mutex
+	lists map[parameters]stageTable
+}{lists: map[parameters]stageTable{}}
+
+// ComputeStages returns the stages in order of increasing SampleSize. With f = (verifierCount-1)/3
+// faulty verifiers, none of them demoted, the faulty verifiers alone satisfy some stage with
+// probability below 2^-securityBits. The last stage is f+1 of all verifiers, which the honest
+// verifiers can always satisfy; every other stage samples only active verifiers.
+//
+// The arithmetic is exact and the result is memoised. ComputeStages panics unless verifierCount is
+// positive, demotedCount is in [0, verifierCount] and securityBits is not negative.
+func ComputeStages(verifierCount, demotedCount, securityBits int) []Stage {
+	return slices.Clone(getStageTable(parameters{verifierCount, demotedCount, securityBits}).stages)
+}
+
+func getStageTable(key parameters) stageTable {
+	if key.verifierCount < 1 || key.demotedCount < 0 || key.demotedCount > key.verifierCount || key.securityBits < 0 {
+		panic(fmt.Sprintf("compute sampling stages: invalid parameters %+v", key))
+	}
+	stageCache.Lock()
+	defer stageCache.Unlock()
+	table, found := stageCache.lists[key]
+	if !found {
+		if len(stageCache.lists) == maxCachedStageLists {
+			clear(stageCache.lists)
+		}
+		table = key.deriveStages()
+		stageCache.lists[key] = table
+	}
+	return table
+}
+
+func (p parameters) deriveStages() stageTable {
+	coarse := p.deriveCoarseStages()
+	return stageTable{p.refineStages(coarse), coarse[0]}
+}
+
+// deriveCoarseStages allows the stages 1/4, 1/4, 1/8, 1/16, ... of the total risk. These sum to less
+// than 3/4, and refineStages spends the rest. A stage that requires f+1 approvals has no risk, so
+// no stage requires more. Stored seal records rely on these stages, so they must stay valid.
+func (p parameters) deriveCoarseStages() []Stage {
+	faultyCount := peer.ComputeFaultBound(p.verifierCount)
+	activeCount := p.verifierCount - p.demotedCount
+	maxSize := min(activeCount, p.verifierCount-1)
+	last := Stage{SampleSize: p.verifierCount, ApprovalCount: faultyCount + 1}
+	if activeCount <= faultyCount {
+		return []Stage{last}
+	}
+	distribution := newHypergeometric(activeCount, faultyCount)
+
+	firstSlack := 2
+	if p.verifierCount < minVerifiersForFullSlack {
+		firstSlack = 1
+	}
+	var stage Stage
+	for stage.getSlack() < firstSlack {
+		if stage.SampleSize == maxSize {
+			return []Stage{last}
+		}
+		stage = distribution.computeStage(stage.SampleSize+1, p.securityBits+2)
+	}
+
+	stages := []Stage{stage}
+	for step := 1; stage.SampleSize < maxSize; step++ {
+		size := min(computeWidenedSize(stages[0].SampleSize, step), activeCount)
+		if 4*size > 3*p.verifierCount {
+			break // The last stage costs little more.
+		}
+		stage = distribution.computeStage(size, p.securityBits+1+step)
+		if stage.getSlack() > stages[len(stages)-1].getSlack() {
+			stages = append(stages, stage)
+		}
+	}
+	return append(stages, last)
+}
+
+// computeWidenedSize returns the sample size after step widenings. The first two steps are small,
+// because a few slow verifiers are the common case and each sampled verifier repeats the
+// execution. Later steps double.
+func computeWidenedSize(firstSize, step int) int {
+	if step == 1 {
+		return firstSize * 7 / 5
+	}
+	return (firstSize * 13 / 6) << (step - 2)
+}
+
+// hypergeometric is the distribution of the number of faulty verifiers in a uniform sample. Each
+// field holds the binomial coefficients (n choose k), indexed by k, for one count n.
+type hypergeometric struct{ active, faulty, honest []big.Int }
+
+func newHypergeometric(activeCount, faultyCount int) hypergeometric {
+	return hypergeometric{
+		active: computeBinomials(activeCount),
+		faulty: computeBinomials(faultyCount),
+		honest: computeBinomials(activeCount - faultyCount),
+	}
+}
+
+// computeStage returns the stage with the lowest ApprovalCount that the faulty verifiers in a
+// sample of sampleSize reach with probability at most 2^-riskBits. If even unanimity is too
+// probable, ApprovalCount is sampleSize+1. riskBits must be positive.
+func (h hypergeometric) computeStage(sampleSize, riskBits int) Stage {
+	var maxSampleCount, sampleCount, term big.Int
+	maxSampleCount.Rsh(&h.active[sampleSize], uint(riskBits))
+	// The count reaches all samples, and so exceeds the maximum, before an index leaves its range.
+	for faultyCount := min(sampleSize, len(h.faulty)-1); ; faultyCount-- {
+		sampleCount.Add(&sampleCount, term.Mul(&h.faulty[faultyCount], &h.honest[sampleSize-faultyCount]))
+		if sampleCount.Cmp(&maxSampleCount) > 0 {
+			return Stage{SampleSize: sampleSize, ApprovalCount: faultyCount + 1}
+		}
+	}
+}
+
+// computeBinomials returns (n choose k) for k = 0..n.
+func computeBinomials(n int) []big.Int {
+	row := make([]big.Int, n+1)
+	row[0].SetInt64(1)
+	var factor big.Int
+	for k := 1; k <= n; k++ {
+		row[k].Mul(&row[k-1], factor.SetInt64(int64(n-k+1)))
+		row[k].Quo(&row[k], factor.SetInt64(int64(k)))
+	}
+	return row
+}

@@ -1,0 +1,63 @@
+package collector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+const (
+	// minAssemblerRoundTrip is the round trip below which a site gains too little to pay for the copies
+	// of the votes.
+	minAssemblerRoundTrip = 10 * time.Millisecond
+	// assemblyLifetime is how long an assembler keeps the votes for a batch.
+	assemblyLifetime = time.Second
+	// maxHolderAssemblies bounds the assemblies that began with a vote of one holder.
+	maxHolderAssemblies = 256
+)
+
+// listNearConsensus returns the consensus nodes that share the site of the collector with index.
+func listNearConsensus(committee *protocol.Committee, index int) []peer.ID {
+	return slices.DeleteFunc(committee.ListIDs(peer.Consensus), func(id peer.ID) bool {
+		return committee.Consensus[id.Index].Site != committee.Collectors[index].Site
+	})
+}
+
+// selectAssemblers returns the first reachable member of the cluster in each other site that is distant.
+// The choice is stable, so that the connections of the holders to an assembler are reused.
+func (c *Collector) selectAssemblers() (assemblers []int) {
+	self := c.env.Self().Index
+	coveredSites := []string{c.committee.Collectors[self].Site}
+	for _, index := range c.committee.GetCluster(self) {
+		site := c.committee.Collectors[index].Site
+		if len(assemblers) == protocol.MaxAssemblers || slices.Contains(coveredSites, site) {
+			continue
+		}
+		if link := c.env.GetLink(peer.ID{Role: peer.Collector, Index: index}); link.Up && link.RoundTrip >= minAssemblerRoundTrip {
+			assemblers, coveredSites = append(assemblers, index), append(coveredSites, site)
+		}
+	}
+	return assemblers
+}
+
+// joinAssembly returns the tally for header, another author's batch that voter has signed. It returns
+// nil if the author is outside the cluster or voter may start no more assemblies.
+func (c *Collector) joinAssembly(voter peer.ID, header protocol.BatchHeader) *tally {
+	if state := c.assemblies[header]; state != nil {
+		return state
+	}
+	if !slices.Contains(c.committee.GetCluster(c.env.Self().Index), header.Author) || c.assemblyCounts[voter] >= maxHolderAssemblies {
+		return nil
+	}
+	c.assemblyCounts[voter]++
+	c.assemblies[header] = &tally{header: header, onCertificate: func(certificate *protocol.Certificate) {
+		c.env.Send(&protocol.CertificateNotice{Certificate: *certificate}, c.nearConsensus...)
+	}}
+	c.env.After(assemblyLifetime, func() {
+		delete(c.assemblies, header)
+		c.assemblyCounts[voter]--
+	})
+	return c.assemblies[header]
+}

@@ -1,0 +1,142 @@
+package collector
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+const (
+	// An offer is sent offerAttempts times, each followed by a timeout of timeoutFactor times the
+	// usual certification time, within these bounds.
+	offerAttempts   = 3
+	timeoutFactor   = 3
+	minOfferTimeout = 400 * time.Millisecond
+	maxOfferTimeout = 4 * time.Second
+
+	// A certificate is repeated noticeRepeats times, each to noticeRepeatFanout random consensus nodes.
+	// The collector does not see whether it was ordered, and one future leader is enough.
+	noticeRepeats      = 2
+	noticeRepeatDelay  = time.Second
+	noticeRepeatFanout = 6
+)
+
+// certification is a batch from its offer to the last repeat of its certificate.
+type certification struct {
+	tally
+	fingerprint protocol.Hash
+	startedAt   time.Time
+	// offer and submissions are nil once the batch is certified.
+	offer       *protocol.BatchOffer
+	submissions []*submission
+	cancelTimer func()
+}
+
+func (c *Collector) startCertification(batch protocol.Batch, submissions []*submission) {
+	fingerprint := batch.Header.ComputeFingerprint()
+	state := &certification{
+		fingerprint: fingerprint, startedAt: c.env.Now(),
+		offer: &protocol.BatchOffer{Batch: batch, Assemblers: c.selectAssemblers()}, submissions: submissions,
+	}
+	state.tally = tally{header: batch.Header, onCertificate: func(certificate *protocol.Certificate) { c.publishCertificate(state, certificate) }}
+	// A resubmission can yield the same batch. It starts again, on behalf of both requests.
+	if previous := c.certifications[fingerprint]; previous != nil {
+		previous.cancelTimer()
+		state.submissions = append(previous.submissions, submissions...)
+	}
+	c.certifications[fingerprint] = state
+	c.sendOffer(state, 1)
+	if len(state.offer.Assemblers) > 0 {
+		c.env.Send(&protocol.BatchAnnouncement{Header: batch.Header}, c.nearConsensus...)
+	}
+	c.openSettlement(batch.Header, fingerprint, submissions)
+	for _, s := range submissions {
+		s.fingerprint = fingerprint
+		c.resolveSubmission(s)
+	}
+}
+
+func (c *Collector) sendOffer(state *certification, attempt int) {
+	c.env.Send(state.offer, slices.DeleteFunc(slices.Clone(c.holders), state.hasVoted)...)
+	timeout := min(max(timeoutFactor*c.certifyDuration, minOfferTimeout), maxOfferTimeout)
+	state.cancelTimer = c.env.After(timeout, func() {
+		if attempt < offerAttempts {
+			c.sendOffer(state, attempt+1)
+		} else {
+			c.abandonBatch(state)
+		}
+	})
+}
+
+// endCertification forgets a batch. If it is still not executed, it may be lost, so its copies are batched again.
+func (c *Collector) endCertification(state *certification) {
+	delete(c.certifications, state.fingerprint)
+	if open := c.settlements[state.fingerprint]; open != nil {
+		c.copies.removeOriginals(open.submissions...)
+	}
+}
+
+func (c *Collector) abandonBatch(state *certification) {
+	c.endCertification(state)
+	c.metrics.abandonedBatches.Inc()
+	// The failure counts as a sample, so that timeouts grow on a network that is merely slow.
+	c.recordDuration(c.env.Now().Sub(state.startedAt))
+	for _, s := range state.submissions {
+		c.releaseBytes(s)
+		c.refuseRequest(s.gateway.id, s.reply.RequestID, unavailableRetryDelay)
+	}
+}
+
+func (c *Collector) recordDuration(duration time.Duration) {
+	c.certifyDuration += (min(max(duration, 0), maxOfferTimeout) - c.certifyDuration) / 8
+}
+
+// publishCertificate sends the first certificate of a batch, or a replacement.
+func (c *Collector) publishCertificate(state *certification, certificate *protocol.Certificate) {
+	if c.certifications[state.fingerprint] != state {
+		return
+	}
+	c.env.Send(&protocol.CertificateNotice{Certificate: *certificate}, c.committee.ListIDs(peer.Consensus)...)
+	if state.certificate == nil {
+		duration := c.env.Now().Sub(state.startedAt)
+		c.recordDuration(duration)
+		c.metrics.certifyTimer.Observe(duration)
+		c.metrics.certificates.Inc()
+		for _, s := range state.submissions {
+			c.releaseBytes(s)
+		}
+		state.offer, state.submissions = nil, nil
+	}
+	state.cancelTimer()
+	c.scheduleRepeat(state, 1)
+}
+
+func (c *Collector) scheduleRepeat(state *certification, repeat int) {
+	state.cancelTimer = c.env.After(time.Duration(repeat)*noticeRepeatDelay, func() {
+		nodes := c.committee.ListIDs(peer.Consensus)
+		c.env.Random().Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+		c.env.Send(&protocol.CertificateNotice{Certificate: *state.certificate}, nodes[:min(len(nodes), noticeRepeatFanout)]...)
+		if repeat < noticeRepeats {
+			c.scheduleRepeat(state, repeat+1)
+		} else {
+			c.endCertification(state)
+		}
+	})
+}
+
+// rebuildCertificates rebuilds the certificates that a new conviction has invalidated or made possible.
+func (c *Collector) rebuildCertificates() {
+	convicted := c.chain.GetTip().ChainState.ConvictedExecutors
+	if convicted.Equal(c.convicted) {
+		return
+	}
+	c.convicted = convicted
+	compareHashes := func(a, b protocol.Hash) int { return bytes.Compare(a[:], b[:]) }
+	for _, fingerprint := range slices.SortedFunc(maps.Keys(c.certifications), compareHashes) {
+		c.certifyIfPossible(&c.certifications[fingerprint].tally)
+	}
+}

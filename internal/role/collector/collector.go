@@ -1,0 +1,162 @@
+package collector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/ledger/availability"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/follower"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	// batchInterval is the least time between batches that are at most half full. Gateways do the
+	// grouping, so a request that follows a pause does not wait at all.
+	batchInterval = 5 * time.Millisecond
+	// batchLifetime is the distance from the tip to ExpiryHeight. It leaves the rest of
+	// MaxBatchLifetime unused, so that a batch is not held longer than a stale tip requires.
+	batchLifetime = 200
+)
+
+// Config configures a Collector.
+type Config struct {
+	Application contract.Declarer
+	Committee   *protocol.Committee
+	Identity    protocol.Identity
+}
+
+// Collector is a running collector.
+type Collector struct {
+	application contract.Declarer
+
+	env       node.Env
+	committee *protocol.Committee
+	chain     *follower.Follower
+	batchLoss *availability.LossTracker
+	// holders is the collector's cluster, then all executors.
+	holders []peer.ID
+	// newBatch is protocol.NewBatch, except in a Byzantine collector.
+	newBatch func(author int, expiryHeight uint64, transactions []protocol.RawTransaction) protocol.Batch
+
+	// connectedAt is the time of the first request, or zero.
+	connectedAt  time.Time
+	pendingBytes usage[node.Party]
+	credits      *gatewayCredits
+	copies       *copyIndex
+	// unsettled counts the transactions of the settlements whose outcomes are unknown.
+	settlements map[protocol.Hash]*settlement
+	unsettled   usage[peer.ID]
+
+	// queue holds the checked submissions of the next batch.
+	queue       []*submission
+	queuedCount int
+	lastBatchAt time.Time
+	// cancelPacing stops the timer of the next batch.
+	cancelPacing func()
+
+	certifications map[protocol.Hash]*certification
+	// certifyDuration is the smoothed time from a batch to its certificate.
+	certifyDuration time.Duration
+	convicted       bitmap.Bitmap
+
+	// assemblies holds the votes for batches of other authors, and assemblyCounts how many of them each
+	// holder has started.
+	assemblies     map[protocol.BatchHeader]*tally
+	assemblyCounts map[peer.ID]int
+	// nearConsensus holds the consensus nodes of the collector's site.
+	nearConsensus []peer.ID
+
+	metrics metrics
+}
+
+type metrics struct {
+	transactions, invalidTransactions, copies, refusals, certificates, abandonedBatches prometheus.Counter
+	batchTimer, certifyTimer                                                            node.StageTimer
+}
+
+// Start starts a collector.
+func Start(env node.Env, config Config) (*Collector, error) {
+	c := &Collector{
+		env: env, application: config.Application, committee: config.Committee, newBatch: protocol.NewBatch, cancelPacing: func() {},
+		credits:        newGatewayCredits(config.Committee),
+		copies:         newCopyIndex(),
+		settlements:    map[protocol.Hash]*settlement{},
+		certifications: map[protocol.Hash]*certification{},
+		assemblies:     map[protocol.BatchHeader]*tally{},
+		assemblyCounts: map[peer.ID]int{},
+		nearConsensus:  listNearConsensus(config.Committee, env.Self().Index),
+		metrics: metrics{
+			transactions:        node.NewCounter(env, "remint_collector_transactions_total", "Transactions put in a batch."),
+			invalidTransactions: node.NewCounter(env, "remint_collector_invalid_transactions_total", "Transactions dropped as invalid."),
+			copies:              node.NewCounter(env, "remint_collector_copies_total", "Transactions dropped because another request had brought them."),
+			refusals:            node.NewCounter(env, "remint_collector_refusals_total", "Requests refused, probes included."),
+			certificates:        node.NewCounter(env, "remint_collector_certificates_total", "Batches certified."),
+			abandonedBatches:    node.NewCounter(env, "remint_collector_abandoned_batches_total", "Batches that lacked votes."),
+			batchTimer:          node.NewStageTimer(env, "collector_batch"),
+			certifyTimer:        node.NewStageTimer(env, "collector_certify"),
+		},
+	}
+	for _, index := range c.committee.GetCluster(env.Self().Index) {
+		c.holders = append(c.holders, peer.ID{Role: peer.Collector, Index: index})
+	}
+	c.holders = append(c.holders, c.committee.ListIDs(peer.Executor)...)
+	c.chain = follower.New(env, follower.Config{Committee: c.committee, OnStatus: c.handleStatus})
+	holder, err := availability.NewHolder(env, availability.Config{Committee: c.committee, Identity: config.Identity, Chain: c.chain})
+	if err != nil {
+		return nil, err
+	}
+	if c.batchLoss, err = holder.TrackLoss(c.chain); err != nil {
+		return nil, err
+	}
+	node.Handle(env, c.handleSubmit, peer.Gateway)
+	node.Handle(env, c.handleVote, peer.Collector, peer.Executor)
+	node.Handle(env, c.handleOutcomes, peer.Executor)
+	return c, nil
+}
+
+func (c *Collector) handleStatus() {
+	c.credits.advanceHeight(c.chain.GetTip().Height)
+	c.expireSettlements()
+	c.rebuildCertificates()
+}
+
+func (c *Collector) enqueueSubmission(s *submission) {
+	if len(s.transactions) == 0 {
+		c.resolveSubmission(s)
+		return
+	}
+	capacity := c.committee.Parameters.ChunkTransactions
+	if c.queuedCount+len(s.transactions) > capacity {
+		c.closeBatch()
+	}
+	c.queue, c.queuedCount = append(c.queue, s), c.queuedCount+len(s.transactions)
+	interval, dueCount := batchInterval, capacity/2+1
+	if !slices.ContainsFunc(c.queue, func(queued *submission) bool { return !queued.isHome }) {
+		interval, dueCount = c.committee.Parameters.GetBatchInterval(), capacity
+	}
+	c.cancelPacing()
+	if delay := interval - c.env.Now().Sub(c.lastBatchAt).Abs(); delay > 0 && c.queuedCount < dueCount {
+		c.cancelPacing = c.env.After(delay, c.closeBatch)
+	} else {
+		c.closeBatch()
+	}
+}
+
+// closeBatch makes a batch of the queue, which must not be empty.
+func (c *Collector) closeBatch() {
+	submissions, transactions := c.queue, make([]protocol.RawTransaction, 0, c.queuedCount)
+	c.cancelPacing()
+	c.queue, c.queuedCount, c.lastBatchAt = nil, 0, c.env.Now()
+	for _, s := range submissions {
+		transactions, s.batchedCount, s.transactions = append(transactions, s.transactions...), len(s.transactions), nil
+		c.metrics.batchTimer.Observe(c.env.Now().Sub(s.receivedAt))
+	}
+	c.metrics.transactions.Add(float64(len(transactions)))
+	c.startCertification(c.newBatch(c.env.Self().Index, c.chain.GetTip().Height+batchLifetime, transactions), submissions)
+}

@@ -1,0 +1,126 @@
+package collector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/credit"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/parallel"
+)
+
+// checkPartSize is the number of signatures that one core verifies together.
+const checkPartSize = 24
+
+// submission is the accepted part of a request.
+type submission struct {
+	gateway    gatewayKey
+	party      node.Party
+	receivedAt time.Time
+	byteCount  int
+	isHome     bool
+
+	// transactions lacks the copies. It is nil once batchedCount of them are in the batch with fingerprint.
+	transactions []protocol.RawTransaction
+	batchedCount int
+	fingerprint  protocol.Hash
+
+	// reply is sent once awaitedCount submissions, this one and the originals of its copies, have their batches.
+	reply        protocol.SubmitReply
+	awaitedCount int
+	// dependents holds the submissions that await this one, and indexKeys its keys in the copyIndex.
+	dependents []*submission
+	indexKeys  []uint64
+
+	// refunds holds what each executor's outcomes are worth, in ascending order.
+	refunds []int
+}
+
+func (s *submission) addFingerprint(fingerprint protocol.Hash) {
+	if !slices.Contains(s.reply.Fingerprints, fingerprint) {
+		s.reply.Fingerprints = append(s.reply.Fingerprints, fingerprint)
+	}
+}
+
+func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitRequest) {
+	c.connectPeers()
+	if retryDelay := c.getRetryDelay(gateway); retryDelay > 0 {
+		c.refuseRequest(gateway, request.RequestID, retryDelay)
+		return
+	}
+	s := &submission{
+		gateway: gatewayKey{id: gateway, address: c.env.GetLink(gateway).Address}, receivedAt: c.env.Now(), byteCount: countBytes(request),
+		isHome: request.IsHome, reply: protocol.SubmitReply{RequestID: request.RequestID}, awaitedCount: 1, party: node.GetParty(c.env, gateway),
+	}
+	acceptedCount := c.acceptPrefix(s, request.Transactions)
+	if s.reply.ExcessCount = len(request.Transactions) - acceptedCount; acceptedCount == 0 && s.reply.ExcessCount > 0 {
+		c.refuseRequest(gateway, request.RequestID, overloadRetryDelay)
+		return
+	}
+	s.reply.CopyPercent = int(100 * c.copies.copyShare)
+	c.metrics.copies.Add(float64(acceptedCount - len(s.transactions)))
+	c.pendingBytes.add(s.party, s.byteCount)
+	if len(s.transactions) == 0 {
+		c.resolveSubmission(s)
+		return
+	}
+	c.env.Go(func() { s.transactions = c.selectValid(s.transactions) }, func() { c.enqueueSubmission(s) })
+}
+
+// acceptPrefix gives s the first transactions that fit one batch and the gateway's credit, and returns their number.
+// A copy costs nothing.
+func (c *Collector) acceptPrefix(s *submission, transactions []protocol.RawTransaction) (count int) {
+	available, total := c.credits.getAvailable(s.gateway), 0
+	for _, transaction := range transactions[:min(len(transactions), c.committee.Parameters.ChunkTransactions)] {
+		if !s.isHome || !c.copies.linkCopy(s, transaction) {
+			cost := credit.GetTransactionCost(transaction)
+			if max(total+cost, credit.GetMinBatchCost()) > available {
+				break
+			}
+			if s.transactions, total = append(s.transactions, transaction), total+cost; s.isHome {
+				c.copies.addOriginal(s, transaction)
+			}
+		}
+		count++
+	}
+	c.credits.addCredit(s.gateway, -total)
+	return count
+}
+
+// selectValid runs off the loop.
+func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protocol.RawTransaction {
+	parts := slices.Collect(slices.Chunk(transactions, checkPartSize))
+	validParts := make([][]protocol.RawTransaction, len(parts))
+	parallel.ForEach(len(parts), func(partIndex int) {
+		for index, checked := range contract.CheckTransactions(c.application, c.committee.ChainID, parts[partIndex]) {
+			if checked.Code == protocol.CodeNone {
+				validParts[partIndex] = append(validParts[partIndex], parts[partIndex][index])
+			}
+		}
+	})
+	valid := slices.Concat(validParts...)
+	c.metrics.invalidTransactions.Add(float64(len(transactions) - len(valid)))
+	return valid
+}
+
+// resolveSubmission sends the replies that awaited only s, which is now in a batch or needs none.
+func (c *Collector) resolveSubmission(s *submission) {
+	if s.batchedCount == 0 {
+		c.copies.removeOriginals(s)
+	}
+	for _, waiter := range append(s.dependents, s) {
+		if s.batchedCount > 0 {
+			waiter.addFingerprint(s.fingerprint)
+		}
+		if waiter.awaitedCount--; waiter.awaitedCount > 0 {
+			continue
+		}
+		if c.env.Send(&waiter.reply, waiter.gateway.id); waiter.batchedCount == 0 {
+			c.releaseBytes(waiter)
+		}
+	}
+	s.dependents = nil
+}

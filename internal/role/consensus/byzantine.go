@@ -1,0 +1,109 @@
+//go:build byzantine
+
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/simplex"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// Behaviors lists the arguments that StartByzantine accepts.
+var Behaviors = []string{"equivocate", "censor", "silent", "forge-block", "delay", "withhold"}
+
+// StartByzantine starts a consensus node that misbehaves.
+func StartByzantine(env node.Env, config Config, behavior string) error {
+	reportFault := node.NewFaultReporter(env, behavior)
+	switch behavior {
+	case "equivocate":
+		equivocator := &equivocatingEnv{env, config, reportFault}
+		node.Handle(env, equivocator.handleProposal, peer.Consensus)
+		env = equivocator
+	case "censor":
+		env = &censoringEnv{env, reportFault}
+	case "silent":
+		env = &silentEnv{env, reportFault}
+	case "forge-block":
+		env = &forgingEnv{Env: env, reportFault: reportFault}
+	case "delay":
+		env = delayProposals(env, config.Committee, reportFault)
+	case "withhold":
+		env = withholdSealing(env, reportFault)
+	default:
+		return fmt.Errorf("unknown consensus behavior %q: expected one of %v", behavior, Behaviors)
+	}
+	_, err := Start(env, config)
+	return err
+}
+
+// silentEnv sends nothing.
+type silentEnv struct {
+	node.Env
+	reportFault func()
+}
+
+func (e *silentEnv) Send(node.Message, ...peer.ID) { e.reportFault() }
+
+// censoringEnv discards every certificate, so the node proposes blocks without batches, as late as
+// an idle leader may.
+type censoringEnv struct {
+	node.Env
+	reportFault func()
+}
+
+func (e *censoringEnv) Register(route node.Route) {
+	if _, isNotice := route.New().(*protocol.CertificateNotice); isNotice {
+		route.Deliver = func(peer.ID, node.Message) { e.reportFault() }
+	}
+	e.Env.Register(route)
+}
+
+// equivocatingEnv sends different proposals to two halves of the nodes, and casts all three votes
+// for every proposal that it sees.
+type equivocatingEnv struct {
+	node.Env
+	config      Config
+	reportFault func()
+}
+
+func (e *equivocatingEnv) Send(message node.Message, recipients ...peer.ID) {
+	proposal, isProposal := message.(*simplex.Proposal)
+	if !isProposal {
+		e.Env.Send(message, recipients...)
+		return
+	}
+	conflicting, middle := *proposal, len(recipients)/2
+	conflicting.Block.Header.TimeMs++
+	e.Env.Send(proposal, recipients[:middle]...)
+	e.Env.Send(&conflicting, recipients[middle:]...)
+	e.sendAllVotes(proposal.Block.Header, recipients[:middle])
+	e.sendAllVotes(conflicting.Block.Header, recipients[middle:])
+}
+
+func (e *equivocatingEnv) handleProposal(_ peer.ID, proposal *simplex.Proposal) {
+	var recipients []peer.ID
+	for _, id := range e.config.Committee.ListIDs(peer.Consensus) {
+		if id != e.Self() {
+			recipients = append(recipients, id)
+		}
+	}
+	e.sendAllVotes(proposal.Block.Header, recipients)
+}
+
+func (e *equivocatingEnv) sendAllVotes(header protocol.BlockHeader, recipients []peer.ID) {
+	e.reportFault()
+	e.Go(func() {
+		view, id := header.View, header.ComputeID()
+		message := &simplex.Votes{View: view}
+		for _, ballot := range []simplex.Ballot{
+			{Kind: simplex.Notarize, View: view, BlockID: id}, {Kind: simplex.Finalize, View: view, BlockID: id}, {Kind: simplex.Nullify, View: view},
+		} {
+			signature := e.config.Identity.VoteKey.Sign(ballot.MakeStatement(e.config.Committee))
+			message.Votes = append(message.Votes, simplex.Vote{Ballot: ballot, Signature: signature})
+		}
+		e.Env.Send(message, recipients...)
+	}, nil)
+}

@@ -1,0 +1,136 @@
+// Package consensus is the consensus role. It connects the parts that do the work:
+//
+//   - simplex agrees on a chain of blocks, and rejoins safely after a restart (I4);
+//   - ordering pools availability certificates and builds and verifies the blocks (I3, I6);
+//   - chain stores the finalized blocks and answers BlockRequest;
+//   - sealing draws samples, seals results, decides challenges and answers SealRequest.
+//
+// This package adds the feed. A collector, executor, verifier or gateway sends Subscribe and, for
+// one lease, gets FinalizedBlocks on each finalization, SealRecords on each seal, and ChainStatus
+// periodically. An executor also gets a VotedBlock for each accepted proposal. A subscriber requests
+// whatever it missed. The feed is silent until the node has caught up, and it stores nothing.
+//
+// A node keeps a bounded range of blocks and seal records. One that returns after the others have deleted
+// its next height skips to their lowest.
+//
+// Safety holds while at most f consensus nodes are faulty, under any message delay. Progress also
+// needs a quorum that is connected with eventually bounded delay.
+package consensus
+
+import (
+	"cmp"
+
+	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/consensus/chain"
+	"github.com/remint/remint/internal/role/consensus/ordering"
+	"github.com/remint/remint/internal/role/consensus/sealing"
+	"github.com/remint/remint/internal/role/consensus/simplex"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// Config configures a consensus node.
+type Config struct {
+	Application execution.Application
+	Committee   *protocol.Committee
+	Identity    protocol.Identity
+	// IntactNodeCount, if not 0, lets the node resume after more than f nodes lost their disks, by relying
+	// on this many that kept theirs. It is off by default, because it tolerates only IntactNodeCount-f-1
+	// Byzantine nodes. Set it only for the procedure in docs/operations.md; see journal/lost-disks.md.
+	IntactNodeCount int
+	// RetainedHeights, if not 0, replaces defaultRetainedHeights in a simulation. It must be the same on
+	// all nodes and exceed protocol.MaxBatchLifetime.
+	RetainedHeights uint64
+	// ListChanges, if not nil, returns the JSON form of each protocol.Change that the operator has
+	// approved for the next epoch. It runs off the loop, and requires OnTransition.
+	ListChanges func() [][]byte
+	// OnTransition is called repeatedly once the epoch has ended with one of those changes.
+	OnTransition func(*protocol.Transition)
+}
+
+// Node is a running consensus node. Its methods run on the loop.
+type Node struct {
+	env        node.Env
+	chain      *chain.Chain
+	sealer     *sealing.Sealer
+	orderer    *ordering.Orderer
+	engine     *simplex.Engine
+	feed       *feed
+	membership *membership
+	// rejoinSealedHeight is the sealed height that the chain recorded when the node had caught up.
+	rejoinSealedHeight uint64
+	retainedHeights    uint64
+}
+
+// Start starts the role in env.
+func Start(env node.Env, config Config) (*Node, error) {
+	if err := checkIntactNodeCount(env, config); err != nil {
+		return nil, err
+	}
+	store, err := openStores(env, config.Committee.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{env: env, retainedHeights: cmp.Or(config.RetainedHeights, defaultRetainedHeights)}
+	n.membership = &membership{env: env, config: config, node: n, isReviewed: map[protocol.Decision]bool{}}
+	if n.chain, err = chain.Open(env, store, config.Committee); err != nil {
+		return nil, err
+	}
+	n.feed = newFeed(env, n.GetStatus)
+	n.sealer, err = sealing.New(env, sealing.Config{
+		Application: config.Application, Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
+		IntactNodeCount: config.IntactNodeCount, LowestHeight: n.chain.GetLowestHeight(), RetainedHeights: n.retainedHeights,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.orderer, err = ordering.New(env, ordering.Config{Committee: config.Committee, Chain: chain.Recent{Chain: n.chain}, Sealer: n.sealer, OnWork: n.notifyWork})
+	if err != nil {
+		return nil, err
+	}
+	n.engine, err = simplex.Start(env, simplex.Config{
+		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
+		Application: n.orderer, OnAccepted: n.feed.pushVotedBlock, OnFinalizeVote: n.sealer.HandleFinalizeVote,
+		OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
+		CheckEpochUnsealed: func(done func(bool)) { checkEpochUnsealed(env, config.Committee, done) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// GetStatus returns the node's latest finalized header and seal.
+func (n *Node) GetStatus() *protocol.ChainStatus {
+	return &protocol.ChainStatus{
+		Tip: *n.chain.GetTip(), Finalization: n.chain.GetFinalization(), Seal: n.sealer.GetLatestSeal(), Backlog: n.orderer.GetBacklog(),
+	}
+}
+
+func (n *Node) notifyWork() { n.engine.NotifyWork() }
+
+func (n *Node) handleReady(abstainThroughHeight uint64) {
+	n.rejoinSealedHeight = n.chain.GetTip().ChainState.SealedHeight
+	n.sealer.Start(abstainThroughHeight)
+	n.feed.start()
+	if n.membership.config.ListChanges != nil {
+		n.membership.pollChanges()
+	}
+}
+
+func (n *Node) handleFinalized(blocks []*protocol.Block) {
+	n.feed.pushBlocks(blocks, n.chain.GetFinalization())
+	n.pruneStores()
+	for _, block := range blocks {
+		n.orderer.HandleFinalized(block)
+		n.sealer.HandleFinalized(block)
+	}
+}
+
+func (n *Node) handleSeal(record *protocol.SealRecord) {
+	n.feed.pushSeal(record)
+	seal := record.GetSeal()
+	n.orderer.RememberSeal(&seal)
+	n.membership.submitTransition()
+	n.notifyWork()
+}

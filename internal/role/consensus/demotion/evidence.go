@@ -1,0 +1,128 @@
+package demotion
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/scheduling"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+const (
+	// The miss score is a moving average with missWeight. Two misses in a row, or one in every three
+	// samples, reach failingScore.
+	missWeight   = 0.3
+	failingScore = 0.45
+	// maxAbsenceCount bounds the consecutive results that a verifier may leave to the spare ones.
+	maxAbsenceCount = 12
+
+	// A demotion lasts at least minDemotionTime, and 8 times as long with each repetition, up to
+	// maxRepetitions. A verifier that only answers in order to be readmitted thus gains little.
+	minDemotionTime = 2 * time.Second
+	maxRepetitions  = 3
+	// Repetitions count only above maxHarmlessCount demoted verifiers. Spare ones cover the failures of fewer.
+	maxHarmlessCount = 24
+)
+
+// verifierRecord is this node's view of one verifier.
+type verifierRecord struct {
+	missScore    float64
+	sampledAt    time.Time
+	absenceCount int
+	// demotedUntil is the end of the latest of demotionCount demotions that followed each other closely.
+	demotedUntil  time.Time
+	demotionCount int
+}
+
+// executorClaim is the latest SilentVerifiers of an executor.
+type executorClaim struct {
+	silent     bitmap.Bitmap
+	receivedAt time.Time
+}
+
+// RecordAnswers scores the verifiers of a result that this node aggregated. It takes one sample per
+// repeat interval, so that a single pause, which fails many chunks at once, is a single miss. If the
+// failure isWidespread, that miss suffices. A demotion then still needs the same finding of f+1 nodes.
+func (t *Tracker) RecordAnswers(answered, missed bitmap.Bitmap, isWidespread bool) {
+	now := t.env.Now()
+	for verifier := range answered.Union(missed).All() {
+		switch record := &t.verifiers[verifier]; {
+		case t.chainState.Demoted.Has(verifier):
+		case isWidespread && missed.Has(verifier):
+			record.sampledAt, record.missScore = now, max(record.missScore, failingScore)
+		case now.Sub(record.sampledAt).Abs() >= t.repeatInterval:
+			if record.sampledAt, record.missScore = now, record.missScore*(1-missWeight); missed.Has(verifier) {
+				record.missScore += missWeight
+			}
+		}
+	}
+}
+
+// RecordAbsences notes which of the planned verifiers of a sealed result ever answered.
+func (t *Tracker) RecordAbsences(planned, answered bitmap.Bitmap) {
+	for verifier := range planned.All() {
+		record := &t.verifiers[verifier]
+		if record.absenceCount++; answered.Has(verifier) || t.chainState.Demoted.Has(verifier) {
+			record.absenceCount = 0
+		}
+	}
+}
+
+func (t *Tracker) handleSilentVerifiers(sender peer.ID, message *protocol.SilentVerifiers) {
+	t.claims[sender.Index] = executorClaim{message.Verifiers, t.env.Now()}
+}
+
+// listUnheard returns the verifiers that most executors name.
+func (t *Tracker) listUnheard() bitmap.Bitmap {
+	var claims []bitmap.Bitmap
+	for _, claim := range t.claims {
+		if t.isRecent(claim.receivedAt) {
+			claims = append(claims, claim.silent)
+		}
+	}
+	return scheduling.SelectNamed(claims, len(t.claims)/2+1)
+}
+
+// adoptChainState starts the minimum time of each new demotion. All nodes do so at the same block, so
+// they agree on the readmission too. A verifier that still reports omits the shortest time, because
+// nothing else will show its recovery.
+func (t *Tracker) adoptChainState(chainState *protocol.ChainState) {
+	now, listUnheard := t.env.Now(), sync.OnceValue(t.listUnheard)
+	for verifier := range chainState.Demoted.All() {
+		if record := &t.verifiers[verifier]; !t.chainState.Demoted.Has(verifier) {
+			if now.Sub(record.demotedUntil) > minDemotionTime<<(3*maxRepetitions) || chainState.Demoted.Count() <= maxHarmlessCount {
+				record.demotionCount = 0
+			}
+			if !listUnheard().Has(verifier) {
+				record.demotionCount = max(record.demotionCount, 1)
+			}
+			record.missScore, record.absenceCount = 0, 0
+			record.demotedUntil = now.Add(minDemotionTime << (3 * min(record.demotionCount, maxRepetitions)))
+			record.demotionCount++
+		}
+	}
+	t.chainState = *chainState
+}
+
+// listSilent returns at most f verifiers: the convicted, then those that fail now, then those whose
+// demotion has not lasted its minimum time.
+func (t *Tracker) listSilent() bitmap.Bitmap {
+	now, unheard := t.env.Now(), t.listUnheard()
+	var failing, held []int
+	for verifier := range t.verifiers {
+		switch record := &t.verifiers[verifier]; {
+		case t.chainState.ConvictedVerifiers.Has(verifier):
+		case unheard.Has(verifier) || record.missScore >= failingScore || record.absenceCount >= maxAbsenceCount:
+			failing = append(failing, verifier)
+		case t.chainState.Demoted.Has(verifier) && now.Before(record.demotedUntil):
+			held = append(held, verifier)
+		}
+	}
+	slices.SortStableFunc(held, func(a, b int) int { return t.verifiers[b].demotedUntil.Compare(t.verifiers[a].demotedUntil) })
+	t.silentGauge.Set(float64(len(failing) + len(held)))
+	silent := slices.Concat(slices.Collect(t.chainState.ConvictedVerifiers.All()), failing, held)
+	return bitmap.New(silent[:min(len(silent), t.config.Committee.GetFaultBound(peer.Verifier))]...)
+}

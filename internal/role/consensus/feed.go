@@ -1,0 +1,83 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// maxGatewaySubscribers bounds the anonymous subscribers. The registry bounds the others.
+const maxGatewaySubscribers = 256
+
+// feed pushes blocks, seals and status to subscribers.
+type feed struct {
+	env           node.Env
+	getStatus     func() *protocol.ChainStatus
+	started       bool
+	subscriptions *node.Leases[protocol.Subscribe]
+}
+
+func newFeed(env node.Env, getStatus func() *protocol.ChainStatus) *feed {
+	f := &feed{env: env, getStatus: getStatus}
+	f.subscriptions = node.NewLeases[protocol.Subscribe](env, protocol.SubscriptionLease, maxGatewaySubscribers)
+	node.Handle(env, f.handleSubscribe, peer.Collector, peer.Executor, peer.Verifier, peer.Gateway)
+	return f
+}
+
+// start answers the subscriptions that arrived while the node was catching up.
+func (f *feed) start() {
+	f.started = true
+	f.pushStatus(func(protocol.Subscribe) bool { return true })
+	node.Repeat(f.env, protocol.StatusInterval, func() {
+		f.pushStatus(func(topics protocol.Subscribe) bool { return topics.Status })
+	})
+}
+
+func (f *feed) handleSubscribe(sender peer.ID, topics *protocol.Subscribe) {
+	// The faulty nodes of the large roles could otherwise fill this node's link with blocks and seals (I14).
+	if !sender.Role.HasState() {
+		topics = &protocol.Subscribe{Status: topics.Status}
+	}
+	if f.subscriptions.RenewLease(sender, *topics) && f.started {
+		f.env.Send(f.getStatus(), sender)
+	}
+}
+
+func (f *feed) listSubscribers(isSelected func(topics protocol.Subscribe) bool) []peer.ID {
+	if !f.started {
+		return nil
+	}
+	return f.subscriptions.ListHolders(isSelected)
+}
+
+func (f *feed) pushStatus(isSelected func(topics protocol.Subscribe) bool) {
+	if subscribers := f.listSubscribers(isSelected); len(subscribers) > 0 {
+		f.env.Send(f.getStatus(), subscribers...)
+	}
+}
+
+func (f *feed) pushBlocks(blocks []*protocol.Block, finalization protocol.QuorumSignature) {
+	if subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Blocks }); len(subscribers) > 0 {
+		message := &protocol.FinalizedBlocks{Finalization: finalization}
+		for _, block := range blocks {
+			message.Blocks = append(message.Blocks, *block)
+		}
+		f.env.Send(message, subscribers...)
+	}
+}
+
+// pushVotedBlock lets the subscribed executors execute block while it is being finalized.
+func (f *feed) pushVotedBlock(block *protocol.Block) {
+	subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Blocks })
+	if executors := slices.DeleteFunc(subscribers, func(id peer.ID) bool { return id.Role != peer.Executor }); len(executors) > 0 {
+		f.env.Send(&protocol.VotedBlock{Block: *block}, executors...)
+	}
+}
+
+func (f *feed) pushSeal(record *protocol.SealRecord) {
+	if subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Seals }); len(subscribers) > 0 {
+		f.env.Send(&protocol.SealRecords{Records: []protocol.SealRecord{*record}}, subscribers...)
+	}
+}

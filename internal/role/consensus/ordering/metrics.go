@@ -1,0 +1,25 @@
+package ordering
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// chainStateGauges export the ChainState of the latest finalized block.
+type chainStateGauges struct{ convictedExecutors, convictedVerifiers, demotedVerifiers prometheus.Gauge }
+
+func newChainStateGauges(env node.Env) chainStateGauges {
+	return chainStateGauges{
+		convictedExecutors: node.NewGauge(env, "remint_consensus_convicted_executors", "Executors convicted in the finalized chain."),
+		convictedVerifiers: node.NewGauge(env, "remint_consensus_convicted_verifiers", "Verifiers convicted in the finalized chain."),
+		demotedVerifiers:   node.NewGauge(env, "remint_consensus_demoted_verifiers", "Verifiers demoted in the latest finalized block."),
+	}
+}
+
+func (g chainStateGauges) update(chainState *protocol.ChainState) {
+	g.convictedExecutors.Set(float64(chainState.ConvictedExecutors.Count()))
+	g.convictedVerifiers.Set(float64(chainState.ConvictedVerifiers.Count()))
+	g.demotedVerifiers.Set(float64(chainState.Demoted.Count()))
+}

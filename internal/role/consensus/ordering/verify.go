@@ -1,0 +1,108 @@
+package ordering
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+// sealKey identifies a seal together with its signature.
+type sealKey struct {
+	resultID  protocol.Hash
+	signature bls.Signature
+}
+
+func makeSealKey(seal *protocol.Seal) sealKey {
+	return sealKey{seal.Header.ComputeID(), seal.Signature}
+}
+
+// RememberSeal notes that seal is verified.
+func (o *Orderer) RememberSeal(seal *protocol.Seal) {
+	o.verifiedSeals[seal.Header.Height%recentSealCount] = makeSealKey(seal)
+}
+
+// VerifyBlock checks block as a child of ancestors, and calls done with the result in a later
+// event. It verifies no certificate of a batch for which the pool has a valid one. If block lacks only
+// the certificates of placeholders, it calls onWaiting, and calls done if and when those arrive.
+func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate, onWaiting func(), done func(error)) {
+	if err := o.checkRules(ancestors, block, batchCertificates); err != nil {
+		o.env.After(0, func() { done(err) })
+		return
+	}
+	var unverified []*protocol.Certificate
+	waiting := &waitingBlock{parent: o.getParent(ancestors), onValid: func() { done(nil) }}
+	if block.Header.View > o.anticipating.View {
+		if o.detectFailedAnticipation(waiting.parent); slices.ContainsFunc(batchCertificates, func(c protocol.Certificate) bool { return isPlaceholder(&c) }) {
+			o.anticipating = block.Header
+		}
+	}
+	for index, certificate := range batchCertificates {
+		switch {
+		case o.hasCertificate(certificate.Header, waiting.parent):
+		case isPlaceholder(&certificate):
+			waiting.batches = append(waiting.batches, certificate.Header)
+		default:
+			unverified = append(unverified, &batchCertificates[index])
+		}
+		if e := o.pool.entries[certificate.Header]; e != nil && !e.proposed {
+			e.proposed = true
+			o.proposalTimer.Observe(o.env.Now().Sub(e.arrivedAt))
+		}
+	}
+	seal := block.Payload.Seal
+	if seal != nil && o.verifiedSeals[seal.Header.Height%recentSealCount] == makeSealKey(seal) {
+		seal = nil
+	}
+	var err error
+	o.env.Go(func() { err = verifySignatures(o.Committee, &block.Payload, unverified, seal) }, func() {
+		if err != nil || len(waiting.batches) == 0 {
+			done(err)
+			return
+		}
+		onWaiting()
+		o.awaitCertificates(waiting)
+	})
+}
+
+func verifySignatures(committee *protocol.Committee, payload *protocol.Payload, certificates []*protocol.Certificate, seal *protocol.Seal) error {
+	if err := committee.VerifyCertificateSignatures(certificates...); err != nil {
+		return err
+	}
+	if err := committee.VerifyPayloadSignatures(payload); err != nil || seal == nil {
+		return err
+	}
+	return committee.VerifySeal(seal)
+}
+
+// checkRules checks everything except signatures.
+func (o *Orderer) checkRules(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate) error {
+	header, batches := &block.Header, block.Payload.Batches
+	chainState, err := o.Committee.ComputeChainState(o.getParent(ancestors), &block.Payload)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(wire.Encode(&chainState), wire.Encode(&header.ChainState)) {
+		return fmt.Errorf("%w block: its ChainState does not follow from the parent's", protocol.ErrInvalid)
+	}
+	if len(batchCertificates) != len(batches) {
+		return fmt.Errorf("%w proposal: %d certificates for %d batches", protocol.ErrInvalid, len(batchCertificates), len(batches))
+	}
+	d := o.newDraft(ancestors, &chainState)
+	for index := range batchCertificates {
+		if batchCertificates[index].Header != batches[index] {
+			return fmt.Errorf("%w proposal: certificate %d is for another batch", protocol.ErrInvalid, index)
+		}
+		if err := d.addBatch(&batchCertificates[index]); err != nil {
+			return fmt.Errorf("index %d: %w", index, err)
+		}
+	}
+	if header.OrderedTransactions != d.orderedTransactions || header.OrderedBytes != d.orderedBytes {
+		return fmt.Errorf("%w totals: OrderedTransactions=%d and OrderedBytes=%d, expected %d and %d",
+			protocol.ErrInvalid, header.OrderedTransactions, header.OrderedBytes, d.orderedTransactions, d.orderedBytes)
+	}
+	return nil
+}

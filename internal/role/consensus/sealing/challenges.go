@@ -1,0 +1,178 @@
+package sealing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	// maxForwardedChallenges bounds the queued challenges from one consensus node. A verifier has one.
+	maxForwardedChallenges = 8
+	maxChallengeBytes      = 32 << 20
+	maxVerdicts            = 1024
+	// minChallengeInterval is the least idle time between two challenges.
+	minChallengeInterval = 5 * time.Millisecond
+)
+
+type chunkKey struct {
+	resultID   protocol.Hash
+	chunkIndex int
+}
+
+type verdict uint8
+
+const (
+	verdictNone verdict = iota // The chunk was not executed.
+	verdictCorrect
+	verdictWrong
+)
+
+type queuedChallenge struct {
+	sender    peer.ID
+	key       chunkKey
+	challenge *protocol.Challenge
+}
+
+// challengeQueue decides challenges one at a time, with at most half of one core. Nothing waits
+// for it: an open challenge delays no share, vote or seal.
+type challengeQueue struct {
+	sealer *Sealer
+	// verifyChunk is execution.VerifyChunk, except in tests.
+	verifyChunk func(execution.Application, *protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
+
+	queue                        []queuedChallenge
+	queuedBytes                  int
+	senderCounts, evidenceCounts map[peer.ID]int
+	running                      bool
+	verdicts                     map[chunkKey]verdict
+	verdictOrder                 []chunkKey
+}
+
+func newChallengeQueue(s *Sealer) *challengeQueue {
+	q := &challengeQueue{
+		sealer: s, verifyChunk: execution.VerifyChunk,
+		senderCounts: map[peer.ID]int{}, evidenceCounts: map[peer.ID]int{}, verdicts: map[chunkKey]verdict{},
+	}
+	node.Handle(s.env, q.handleChallenge, peer.Verifier, peer.Consensus)
+	node.Handle(s.env, q.handleTagEvidence, peer.Consensus)
+	return q
+}
+
+func (q *challengeQueue) handleChallenge(sender peer.ID, challenge *protocol.Challenge) {
+	limit := maxForwardedChallenges
+	if sender.Role == peer.Verifier {
+		limit = 1
+		if challenge.Challenger.Index != sender.Index {
+			return
+		}
+	}
+	ticket := &challenge.Ticket
+	entry := queuedChallenge{sender: sender, key: chunkKey{ticket.Header.ComputeID(), ticket.Proof.Path.Index}, challenge: challenge}
+	if q.senderCounts[sender] >= limit || q.queuedBytes+len(challenge.Data) > maxChallengeBytes || !q.isOpen(entry) {
+		return
+	}
+	q.senderCounts[sender]++
+	q.queuedBytes += len(challenge.Data)
+	q.queue = append(q.queue, entry)
+	if !q.running {
+		q.decideNext()
+	}
+}
+
+// isOpen reports whether deciding entry can change anything.
+func (q *challengeQueue) isOpen(entry queuedChallenge) bool {
+	s, challenger := q.sealer, entry.challenge.Challenger.Index
+	if s.faulty[entry.sender] || s.tip.ChainState.ConvictedVerifiers.Has(challenger) || q.verdicts[entry.key] == verdictWrong ||
+		s.decisions.hasVoted(protocol.Decision{Kind: protocol.ConvictFalseChallenge, Index: challenger}) {
+		return false
+	}
+	// One wrong chunk refutes a result. Forwarded ones are still executed, to convict their approvers.
+	state := s.heights[entry.challenge.Ticket.Header.Height]
+	return entry.sender.Role == peer.Consensus || state == nil || !slices.Contains(state.refuted, entry.key.resultID)
+}
+
+func (q *challengeQueue) decideNext() {
+	s := q.sealer
+	for len(q.queue) > 0 {
+		entry := q.queue[0]
+		q.queue = slices.Delete(q.queue, 0, 1)
+		q.senderCounts[entry.sender]--
+		q.queuedBytes -= len(entry.challenge.Data)
+		if !q.isOpen(entry) {
+			continue
+		}
+		q.running = true
+		startedAt, known := s.env.Now(), q.verdicts[entry.key]
+		var outcome verdict
+		s.env.Go(func() { outcome = q.judgeChallenge(entry, known) }, func() {
+			q.applyVerdict(entry, outcome)
+			s.env.After(max(s.env.Now().Sub(startedAt), minChallengeInterval), q.decideNext)
+		})
+		return
+	}
+	q.running = false
+}
+
+// judgeChallenge runs off the event loop. It returns verdictNone for a challenge that is not
+// signed, not about a drawn chunk or without the committed data.
+func (q *challengeQueue) judgeChallenge(entry queuedChallenge, known verdict) verdict {
+	committee, challenge, ticket := q.sealer.committee, entry.challenge, &entry.challenge.Ticket
+	challenger := peer.ID{Role: peer.Verifier, Index: challenge.Challenger.Index}
+	statement := committee.MakeChallengeStatement(entry.key.resultID, entry.key.chunkIndex)
+	if !committee.VerifyNodeSignature(challenger, statement, challenge.Challenger.Signature) || ticket.Proof.Check(&ticket.Header) != nil ||
+		protocol.HashChunkData(challenge.Data) != ticket.Proof.Chunk.DataHash || committee.VerifyDraw(entry.key.resultID, ticket.Draw) != nil {
+		return verdictNone
+	}
+	if known != verdictNone {
+		return known
+	}
+	q.sealer.metrics.executedChallenges.Inc()
+	if _, err := q.verifyChunk(q.sealer.config.Application, committee, &ticket.Header, &ticket.Proof.Chunk, challenge.Data); err != nil {
+		return verdictWrong
+	}
+	return verdictCorrect
+}
+
+func (q *challengeQueue) applyVerdict(entry queuedChallenge, outcome verdict) {
+	s := q.sealer
+	if outcome == verdictNone {
+		s.markFaulty(entry.sender, "invalid challenge")
+		return
+	}
+	if q.verdicts[entry.key] == verdictNone {
+		q.verdicts[entry.key], q.verdictOrder = outcome, append(q.verdictOrder, entry.key)
+		if len(q.verdictOrder) > maxVerdicts {
+			delete(q.verdicts, q.verdictOrder[0])
+			q.verdictOrder = q.verdictOrder[1:]
+		}
+	}
+	if entry.sender.Role == peer.Verifier {
+		s.env.Send(entry.challenge, s.peers...)
+	}
+	if outcome == verdictCorrect {
+		s.decisions.voteToConvict(protocol.ConvictFalseChallenge, entry.challenge.Challenger.Index)
+	} else {
+		s.refuteResult(entry.challenge.Ticket.Header.Height, entry.key)
+	}
+}
+
+// refuteResult bars a result with a wrong chunk, and thereby its descendants, from being sealed.
+func (s *Sealer) refuteResult(height uint64, key chunkKey) {
+	state := s.getHeight(height)
+	if state == nil || slices.Contains(state.refuted, key.resultID) {
+		return
+	}
+	s.env.Logger().Info("challenge refuted a result", "height", height, "result", key.resultID.String(), "chunk", key.chunkIndex)
+	state.refuted = append(state.refuted, key.resultID)
+	s.env.Persist(s.store, s.makeHeightBatch(state, kindRefutation, key.resultID, &key.resultID), nil)
+	if c := state.findCandidate(key.resultID); c != nil {
+		s.convictSigners(c)
+	}
+	s.aggregator.ScheduleAudit(key.resultID)
+	s.advanceHeights()
+}

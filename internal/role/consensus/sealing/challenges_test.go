@@ -1,0 +1,121 @@
+package sealing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+func TestValidChallengeConvictsSignersAndApprovers(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.verifiers.setBehavior(colludingVerifier, 0, 1, 2, 3)
+	n.executors.honest = nil
+	n.finalizeBlock(2)
+	approvals, wrong := recordMessages[*protocol.Approval](n), n.executors.makeResult(1, 1)
+	n.executors.signResult(wrong, 0, 1)
+	n.world.RunFor(8 * time.Second)
+	n.expectSealedHeight(0)
+	var approvers bitmap.Bitmap
+	for _, approval := range *approvals {
+		if approval.message.ChunkIndex == 0 {
+			approvers.Set(approval.sender.Index)
+		}
+	}
+	n.executors.honest = []int{2, 3}
+	n.executors.signResult(n.executors.getCorrect(1), 2, 3)
+	n.runBlocks(3, 1)
+	n.waitUntilSealed()
+	chainState := n.getTip().ChainState
+	expectSet(t, "ConvictedExecutors", chainState.ConvictedExecutors, 0, 1)
+	if approvers.Count() == 0 || !chainState.ConvictedVerifiers.Equal(approvers) {
+		t.Fatalf("ConvictedVerifiers=%08b, expected the approvers of the wrong chunk, %08b", chainState.ConvictedVerifiers, approvers)
+	}
+}
+
+func TestFalseChallengesConvictChallengers(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.verifiers.setBehavior(falseChallengeVerifier, 2, 5, 7, 11)
+	n.runBlocksUntil("4 convictions", 2, func(chainState *protocol.ChainState) bool { return chainState.ConvictedVerifiers.Count() >= 4 })
+	n.waitUntilSealed()
+	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 2, 5, 7, 11)
+	expectSet(t, "ConvictedExecutors", n.getTip().ChainState.ConvictedExecutors)
+}
+
+func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
+	t.Parallel()
+	const challengerCount = 4
+	n := newTestNetwork(t, networkOptions{})
+	n.finalizeBlock(8)
+	r := n.executors.getCorrect(1)
+	n.world.RunUntil(func() bool { return r.draw != nil }, testTimeout)
+	for challenger := range challengerCount {
+		n.verifiers.setBehavior(falseChallengeVerifier, challenger)
+		for _, ticket := range r.result.MakeTickets(*r.draw) {
+			challenge := n.verifiers.computeAnswer(challenger, &ticket)
+			for repeat := range 100 {
+				n.world.After(time.Duration(repeat)*20*time.Millisecond, func() {
+					n.verifiers.nodes[challenger].Env().Send(challenge, n.committee.ListIDs(peer.Consensus)...)
+				})
+			}
+		}
+		n.verifiers.setBehavior(honestVerifier, challenger)
+	}
+	n.waitUntilSealed()
+	n.world.RunFor(3 * time.Second)
+	n.runBlocks(1, 0)
+	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 0, 1, 2, 3)
+	if count, limit := n.sumCounter("executed_challenges"), challengerCount*len(n.nodes); count > limit {
+		t.Errorf("executed_challenges=%d, expected at most %d", count, limit)
+	}
+	if count := n.sumCounter("verify_requests"); count > 0 {
+		t.Errorf("verify_requests=%d, expected a seal without a timeout", count)
+	}
+}
+
+// A faulty consensus node must not be able to frame a verifier or an executor.
+func TestForgedEvidenceConvictsNobody(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{consensusCount: 10})
+	n.finalizeBlock(2)
+	n.waitUntilSealed()
+	r := n.executors.getCorrect(1)
+	tickets := r.result.MakeTickets(*r.draw)
+	approval := n.verifiers.computeAnswer(0, &tickets[0]).(*protocol.Approval)
+	tag := signedTag{Tag: approval.Tag, Signer: protocol.NodeSignature{Signature: approval.TagSignature}}
+	n.verifiers.setBehavior(falseChallengeVerifier, 1)
+	otherData := n.verifiers.computeAnswer(1, &tickets[0]).(*protocol.Challenge)
+	otherData.Data = []byte{1}
+	unsigned := &protocol.Challenge{Ticket: tickets[0], Data: r.data[0]}
+	conviction := protocol.Decision{Kind: protocol.ConvictWrongResult}
+
+	votes, recipients := recordMessages[*decisionVotes](n), n.committee.ListIDs(peer.Consensus)[3:]
+	for _, member := range n.nodes[:3] {
+		signature := n.identities[member.ID()].VoteKey.Sign(n.committee.MakeDecisionStatement(conviction))
+		member.Env().Send(&decisionVotes{Votes: []decisionVote{{conviction, signature}}}, recipients...)
+	}
+	n.world.RunFor(time.Second)
+	*votes = nil
+	n.nodes[0].Env().Send(&tagEvidence{Header: r.result.Header, Proof: tickets[0].Proof, Tags: []signedTag{tag}}, recipients...)
+	n.nodes[0].Env().Send(&tagEvidence{Header: r.result.Header, Proof: tickets[1].Proof, WorkDigest: computeWorkDigest(r.data[1]), Tags: []signedTag{tag}}, recipients...)
+	n.nodes[1].Env().Send(otherData, recipients...)
+	n.nodes[2].Env().Send(unsigned, recipients...)
+	n.world.RunFor(5 * time.Second)
+	if len(*votes) > 0 || len(n.sealers[3].faulty) != 3 {
+		t.Fatalf("%d decision votes and faulty=%v, expected 0 and the 3 senders", len(*votes), n.sealers[3].faulty)
+	}
+}
+
+func TestWrongTagConvictsAndDemotes(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.verifiers.setBehavior(wrongTagVerifier, 4, 9)
+	n.runBlocksUntil("2 demotions", 2, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Count() >= 2 })
+	n.waitUntilSealed()
+	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 4, 9)
+	expectSet(t, "Demoted", n.getTip().ChainState.Demoted, 4, 9)
+}

@@ -1,0 +1,249 @@
+package sealing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+const (
+	// maxOpenedBallots bounds the ballots that exist because of one peer's vote.
+	maxOpenedBallots = 256
+	// voteRepeatInterval is the time between repeats of the node's undecided votes.
+	voteRepeatInterval = time.Second
+)
+
+// ballot collects the votes for one decision.
+type ballot struct {
+	decision protocol.Decision
+	// opener is the index of the first voter.
+	opener int
+	tally  bls.Tally
+	// voted is set when the node's own vote is written, and ownVote once it is synced.
+	voted       bool
+	ownVote     *decisionVote
+	aggregating bool
+	certified   *protocol.CertifiedDecision
+}
+
+// decisionPool holds the ballots of the decisions that the finalized tip allows.
+type decisionPool struct {
+	sealer  *Sealer
+	ballots map[protocol.Decision]*ballot
+	// ordered holds the ballots in order of creation.
+	ordered      []*ballot
+	openedCounts map[int]int
+	// deferred holds the stored votes and those decided before Start.
+	deferred []protocol.Decision
+	repeatAt time.Time
+}
+
+func newDecisionPool(s *Sealer) *decisionPool {
+	p := &decisionPool{sealer: s, ballots: map[protocol.Decision]*ballot{}, openedCounts: map[int]int{}}
+	node.Handle(s.env, p.handleVotes, peer.Consensus)
+	return p
+}
+
+func isConviction(decision protocol.Decision) bool {
+	return decision.Kind >= protocol.ConvictWrongResult && decision.Kind <= protocol.ConvictWrongApproval
+}
+
+// isUndecided reports whether decision is in range and allowed by the finalized tip.
+func (p *decisionPool) isUndecided(decision protocol.Decision) bool {
+	s := p.sealer
+	if !s.tip.ChainState.Allows(decision) {
+		return false
+	}
+	switch decision.Kind {
+	case protocol.VoidBatch, protocol.KeepHeight:
+		return decision.Height > s.getSealedHeight() && decision.Height-s.getSealedHeight() <= maxPendingHeights
+	case protocol.EndEpoch:
+		return true
+	case protocol.ConvictWrongResult:
+		return decision.Height == 0 && decision.Index < len(s.committee.Executors)
+	default:
+		return decision.Height == 0 && decision.Index < len(s.committee.Verifiers)
+	}
+}
+
+func (p *decisionPool) openBallot(decision protocol.Decision, opener int) *ballot {
+	b := p.ballots[decision]
+	if b == nil {
+		b = &ballot{decision: decision, opener: opener}
+		p.ballots[decision], p.ordered = b, append(p.ordered, b)
+		p.openedCounts[opener]++
+	}
+	return b
+}
+
+func (p *decisionPool) hasVoted(decision protocol.Decision) bool {
+	b := p.ballots[decision]
+	return b != nil && b.voted
+}
+
+func (p *decisionPool) countVotes(decision protocol.Decision) int {
+	if b := p.ballots[decision]; b != nil {
+		return b.tally.Count()
+	}
+	return 0
+}
+
+// canRepeatVote reports whether the node may sign decision again, for which it has a stored vote.
+func (p *decisionPool) canRepeatVote(decision protocol.Decision) bool {
+	return decision.Kind != protocol.VoidBatch || p.sealer.commitments.CanAttest(p.sealer.getChain(), decision.Height, p.countVotes(decision))
+}
+
+// hasVoidVotes reports whether any node is known to have attested a batch of height.
+func (p *decisionPool) hasVoidVotes(height uint64) bool {
+	return slices.ContainsFunc(p.ordered, func(b *ballot) bool {
+		return b.decision.Kind == protocol.VoidBatch && b.decision.Height == height
+	})
+}
+
+func (p *decisionPool) voteToConvict(kind protocol.DecisionKind, index int) {
+	p.castVote(protocol.Decision{Kind: kind, Index: index})
+}
+
+// castVote signs decision, once. Only attestVoid may decide on a VoidBatch, and it stores that.
+func (p *decisionPool) castVote(decision protocol.Decision) {
+	s := p.sealer
+	if !p.isUndecided(decision) || p.hasVoted(decision) {
+		return
+	}
+	if !s.commitments.IsStarted() {
+		if !slices.Contains(p.deferred, decision) {
+			p.deferred = append(p.deferred, decision)
+		}
+		return
+	}
+	b := p.openBallot(decision, s.env.Self().Index)
+	b.voted = true
+	s.env.Logger().Info("voting for decision", "kind", decision.Kind.String(), "height", decision.Height, "index", decision.Index)
+	batch := makeBatch(makeDecisionKey(decision), &decision)
+	s.signDurably(batch, s.config.Identity.VoteKey, s.committee.MakeDecisionStatement(decision), func(signature bls.Signature) {
+		b.ownVote = &decisionVote{Decision: decision, Signature: signature}
+		message := &decisionVotes{Votes: []decisionVote{*b.ownVote}}
+		s.env.Send(message, s.peers...)
+		p.handleVotes(s.env.Self(), message)
+	})
+}
+
+func (p *decisionPool) handleVotes(sender peer.ID, message *decisionVotes) {
+	s := p.sealer
+	if s.faulty[sender] {
+		return
+	}
+	for _, vote := range message.Votes {
+		if !p.isUndecided(vote.Decision) || (p.ballots[vote.Decision] == nil && p.openedCounts[sender.Index] >= maxOpenedBallots) {
+			continue
+		}
+		b := p.openBallot(vote.Decision, sender.Index)
+		if !b.tally.Add(sender.Index, vote.Signature) {
+			continue
+		}
+		// Senders are authenticated, so f+1 of them include an honest node that saw the evidence.
+		if isConviction(b.decision) && b.tally.Count() > s.committee.GetFaultBound(peer.Consensus) {
+			p.castVote(b.decision)
+		}
+		p.certifyBallot(b)
+	}
+}
+
+func (p *decisionPool) certifyBallot(b *ballot) {
+	s := p.sealer
+	if b.certified != nil || b.aggregating || b.tally.Count() < s.committee.GetQuorum() {
+		return
+	}
+	b.aggregating = true
+	shares := b.tally.Shares()
+	var signature bls.Signature
+	var signers bitmap.Bitmap
+	var invalid []int
+	s.env.Go(func() {
+		signature, signers, invalid = bls.AggregateValid(s.committee.ConsensusKeys, s.committee.MakeDecisionStatement(b.decision), shares)
+	}, func() {
+		b.aggregating = false
+		b.tally.Reject(invalid)
+		for _, index := range invalid {
+			s.markFaulty(peer.ID{Role: peer.Consensus, Index: index}, "invalid decision vote")
+		}
+		if signers.Count() < s.committee.GetQuorum() {
+			p.certifyBallot(b)
+			return
+		}
+		b.certified = &protocol.CertifiedDecision{Decision: b.decision, Quorum: protocol.QuorumSignature{Signers: signers, Signature: signature}}
+		if s.config.OnDecision != nil {
+			s.config.OnDecision()
+		}
+	})
+}
+
+// listCertified lists voids and keeps before convictions, because only they hold up sealing.
+func (p *decisionPool) listCertified() []protocol.CertifiedDecision {
+	var blocking, convictions []protocol.CertifiedDecision
+	for _, b := range p.ordered {
+		switch {
+		case b.certified == nil || b.decision.Height > p.sealer.tip.Height:
+		case isConviction(b.decision):
+			convictions = append(convictions, *b.certified)
+		default:
+			blocking = append(blocking, *b.certified)
+		}
+	}
+	slices.SortStableFunc(blocking, func(a, b protocol.CertifiedDecision) int { return cmp.Compare(a.Decision.Height, b.Decision.Height) })
+	return append(blocking, convictions...)
+}
+
+// pruneBallots drops the ballots that the chain has decided.
+func (p *decisionPool) pruneBallots() {
+	p.ordered = slices.DeleteFunc(p.ordered, func(b *ballot) bool {
+		if p.isUndecided(b.decision) {
+			return false
+		}
+		delete(p.ballots, b.decision)
+		p.openedCounts[b.opener]--
+		if b.voted {
+			p.deleteVote(b.decision)
+		}
+		return true
+	})
+}
+
+func (p *decisionPool) deleteVote(decision protocol.Decision) {
+	var batch storage.Batch
+	batch.Delete(makeDecisionKey(decision))
+	p.sealer.env.Persist(p.sealer.store, &batch, nil)
+}
+
+// resendVotes casts the deferred votes and repeats the node's votes until the chain decides them.
+func (p *decisionPool) resendVotes() {
+	s := p.sealer
+	if !s.commitments.IsStarted() || s.env.Now().Before(p.repeatAt) {
+		return
+	}
+	p.repeatAt = s.env.Now().Add(voteRepeatInterval)
+	for _, decision := range p.deferred {
+		if p.isUndecided(decision) && p.canRepeatVote(decision) {
+			p.castVote(decision)
+		} else {
+			p.deleteVote(decision)
+		}
+	}
+	p.deferred = nil
+	var votes []decisionVote
+	for _, b := range p.ordered {
+		if b.ownVote != nil {
+			votes = append(votes, *b.ownVote)
+		}
+	}
+	for part := range slices.Chunk(votes, maxMessageVotes) {
+		s.env.Send(&decisionVotes{Votes: part}, s.peers...)
+	}
+}

@@ -1,0 +1,203 @@
+package sealing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/backoff"
+	"github.com/remint/remint/internal/runtime/parallel"
+)
+
+const (
+	// retriedHeights is the number of lowest unsealed heights whose messages are repeated.
+	retriedHeights = 32
+	// probeInterval is the time without a seal after which messages are repeated. Those of the lowest
+	// height have no backoff, which would delay the end of a partition.
+	probeInterval = 400 * time.Millisecond
+	// maxRetryDelay caps the backoff of repeated messages.
+	maxRetryDelay = 4 * time.Second
+	// sealRequestTimeout is the time after which another peer is asked for seal records.
+	sealRequestTimeout = 300 * time.Millisecond
+	// maxOpenRequests is the number of recently asked peers whose seal records are accepted.
+	maxOpenRequests = 8
+)
+
+// recovery is the state of the retries and of the catch-up.
+type recovery struct {
+	// The lowest unsealed height is repeated at probeAt, and the others too from retryAt on.
+	probeAt, retryAt time.Time
+	retryCount       int
+	// peerHeights holds the sealed height that each peer claimed since it was last asked.
+	peerHeights map[peer.ID]uint64
+	// askedPeers holds the peers with an unanswered SealRequest, oldest first.
+	askedPeers []peer.ID
+	// requestAt is the earliest time of the next SealRequest.
+	requestAt time.Time
+	verifying bool
+}
+
+func (s *Sealer) restartStallTimers() {
+	r := &s.recovery
+	r.probeAt = s.env.Now().Add(probeInterval)
+	r.retryAt, r.retryCount = r.probeAt, 0
+}
+
+// retryStalledHeights fetches the seals that exist elsewhere and, if the sealed height has not risen
+// for a timeout, repeats what other nodes may lack.
+func (s *Sealer) retryStalledHeights() {
+	now, r := s.env.Now(), &s.recovery
+	if s.getSealedHeight() >= s.tip.Height {
+		s.restartStallTimers()
+		return
+	}
+	lowest := s.getHeight(s.getSealedHeight() + 1)
+	s.requestSeals()
+	if lowest == nil || now.Before(r.probeAt) {
+		return
+	}
+	heightCount := uint64(1)
+	if r.probeAt = now.Add(probeInterval); !now.Before(r.retryAt) {
+		heightCount, r.retryAt = retriedHeights, now.Add(backoff.ComputeDelay(probeInterval, r.retryCount, maxRetryDelay))
+		r.retryCount++
+	}
+	s.env.Send(s.makeSealStatus(), s.peers...)
+	// Nobody can vote above a height that lacks approvals, so repeats there would only add load.
+	isVotable := true
+	for _, state := range s.listLowestHeights(heightCount) {
+		s.repeatAttestations(state)
+		c := state.findApproved()
+		if isVotable = isVotable && c != nil; isVotable {
+			s.repeatVote(state, c)
+		}
+	}
+	if s.decisions.hasVoidVotes(lowest.height) {
+		s.voteToKeep(lowest)
+	}
+}
+
+func (s *Sealer) repeatAttestations(state *heightState) {
+	for batchIndex := range s.commitments.GetAttested(state.height).All() {
+		if decision := (protocol.Decision{Kind: protocol.VoidBatch, Height: state.height, Index: batchIndex}); s.decisions.canRepeatVote(decision) {
+			s.decisions.castVote(decision)
+		}
+	}
+}
+
+// repeatVote repeats the node's vote for the approved candidate c, and forwards the approved result
+// to the peers that have not voted for it.
+func (s *Sealer) repeatVote(state *heightState, c *candidate) {
+	if state.seal != nil || s.env.Now().Sub(c.approvedAt) < probeInterval/2 {
+		return
+	}
+	if c.vote != nil {
+		s.env.Send(c.vote, s.peers...)
+	}
+	recipients := slices.DeleteFunc(slices.Clone(s.peers), func(id peer.ID) bool {
+		vote := state.votes[id.Index]
+		return vote != nil && vote.ResultID == c.id
+	})
+	s.env.Send(&approvedNotice{Approved: *c.approved}, recipients...)
+}
+
+func (s *Sealer) makeSealStatus() *sealStatus {
+	return &sealStatus{Height: s.getSealedHeight(), AbstainThroughHeight: s.commitments.GetAbstentionHeight()}
+}
+
+func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {
+	if status.Height < s.getSealedHeight() {
+		s.env.Send(s.makeSealStatus(), sender)
+	}
+	s.recovery.peerHeights[sender] = status.Height
+	s.recordAbstention(sender.Index, status.AbstainThroughHeight)
+	s.requestSeals()
+}
+
+// listSealSources returns the peers that claim the next seal or, if there are none and that seal
+// is known to exist, all connected peers.
+func (s *Sealer) listSealSources() []peer.ID {
+	nextHeight := s.getSealedHeight() + 1
+	var claiming, connected []peer.ID
+	state := s.heights[nextHeight]
+	isSealed := s.tip.ChainState.SealedHeight >= nextHeight || (state != nil && state.seal != nil)
+	for _, id := range s.peers {
+		switch {
+		case s.faulty[id]:
+		case s.recovery.peerHeights[id] >= nextHeight:
+			claiming = append(claiming, id)
+		case isSealed && s.env.GetLink(id).Up:
+			connected = append(connected, id)
+		}
+	}
+	if len(claiming) > 0 {
+		return claiming
+	}
+	return connected
+}
+
+// requestSeals asks a random source for seal records, unless a request is in progress.
+func (s *Sealer) requestSeals() {
+	r := &s.recovery
+	if r.verifying || s.getSealedHeight() >= s.tip.Height || s.env.Now().Before(r.requestAt) {
+		return
+	}
+	sources := s.listSealSources()
+	if len(sources) == 0 {
+		return
+	}
+	source := sources[s.env.Random().IntN(len(sources))]
+	delete(r.peerHeights, source)
+	r.askedPeers = append(r.askedPeers[max(len(r.askedPeers)+1-maxOpenRequests, 0):], source)
+	r.requestAt = s.env.Now().Add(sealRequestTimeout)
+	s.env.Send(&protocol.SealRequest{FromHeight: s.getNextHeight()}, source)
+}
+
+func (s *Sealer) handleSealRecords(sender peer.ID, message *protocol.SealRecords) {
+	r := &s.recovery
+	index := slices.Index(r.askedPeers, sender)
+	if index < 0 || r.verifying {
+		return
+	}
+	r.askedPeers = slices.Delete(r.askedPeers, index, index+1)
+	records := s.selectNextRecords(message.Records)
+	if len(records) == 0 {
+		return
+	}
+	r.verifying = true
+	errs := make([]error, len(records))
+	s.env.Go(func() {
+		parallel.ForEach(len(records), func(index int) { errs[index] = s.committee.VerifyRecord(records[index]) })
+	}, func() {
+		r.verifying, r.requestAt = false, time.Time{}
+		for index, record := range records {
+			if errs[index] != nil {
+				s.markFaulty(sender, errs[index].Error())
+				break
+			}
+			if height := record.Approved.Result.Header.Height; height > s.getSealedHeight()+1 && s.canSkipTo(height) {
+				s.skipToRecord(record)
+			} else if height == s.getSealedHeight()+1 && height >= s.config.LowestHeight && s.appendSeal(record) {
+				s.metrics.fetchedSeals.Inc()
+			}
+		}
+		s.advanceHeights()
+		s.requestSeals()
+	})
+}
+
+// selectNextRecords returns the records that continue the sealed chain, up to the tip's height.
+func (s *Sealer) selectNextRecords(records []protocol.SealRecord) []*protocol.SealRecord {
+	var selected []*protocol.SealRecord
+	nextHeight := s.getSealedHeight() + 1
+	if len(records) > 0 && s.canSkipTo(records[0].Approved.Result.Header.Height) {
+		nextHeight = records[0].Approved.Result.Header.Height
+	}
+	for index := range records {
+		if records[index].Approved.Result.Header.Height == nextHeight && nextHeight <= s.tip.Height {
+			selected = append(selected, &records[index])
+			nextHeight++
+		}
+	}
+	return selected
+}

@@ -1,0 +1,55 @@
+package sealing
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/demotion"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+// schedulerAccess is all that packages aggregation and demotion can do with a Sealer. Its exported
+// methods implement aggregation.Sealer.
+type schedulerAccess struct{ *Sealer }
+
+func (s schedulerAccess) GetSealedHeight() uint64              { return s.getSealedHeight() }
+func (s schedulerAccess) IsPending(height uint64) bool         { return s.getHeight(height) != nil }
+func (s schedulerAccess) IsFaulty(id peer.ID) bool             { return s.faulty[id] }
+func (s schedulerAccess) MarkFaulty(id peer.ID, reason string) { s.markFaulty(id, reason) }
+
+func (s schedulerAccess) FindAwaited(height uint64, resultID protocol.Hash) (*protocol.Result, []protocol.NodeSignature) {
+	if s.heights[height] == nil {
+		return nil, nil
+	}
+	c := s.heights[height].findCandidate(resultID)
+	if c == nil || c.approved != nil || c.superseded || len(c.result.Chunks) == 0 || len(c.signatures) < s.committee.GetResultQuorum() {
+		return nil, nil
+	}
+	for ancestor := c; ancestor != nil; ancestor = s.findParent(ancestor) {
+		if slices.Contains(s.heights[ancestor.result.Header.Height].refuted, ancestor.id) {
+			return nil, nil
+		}
+	}
+	return &c.result, c.signatures
+}
+
+// PublishApprovals sends a partial result only to the node's neighbors, which verify it in advance.
+func (s schedulerAccess) PublishApprovals(approved *protocol.ApprovedResult) {
+	resultID := approved.Result.Header.ComputeID()
+	if !s.needsApprovals(approved.Result.Header.Height, resultID) {
+		return
+	}
+	if !approved.IsComplete() {
+		s.env.Send(&approvedNotice{Approved: *approved}, s.committee.ListNeighbors(s.env.Self())...)
+		return
+	}
+	s.env.Send(&approvedNotice{Approved: *approved}, s.peers...)
+	s.acceptApproved(resultID, approved)
+}
+
+func (s schedulerAccess) publishReport(notice *demotion.Notice) {
+	signature := s.config.Identity.NodeKey.Sign(s.committee.MakeSilenceStatement(&notice.Report))
+	notice.Report.Signer = protocol.NodeSignature{Index: s.env.Self().Index, Signature: signature}
+	s.env.Persist(s.store, makeBatch(storage.MakeKey(tableReport), notice), func() { s.env.Send(notice, s.committee.ListIDs(peer.Consensus)...) })
+}

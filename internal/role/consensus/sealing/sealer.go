@@ -1,0 +1,204 @@
+package sealing
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/aggregation"
+	"github.com/remint/remint/internal/role/consensus/demotion"
+	"github.com/remint/remint/internal/role/consensus/safety"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+const (
+	// maxPendingHeights is the number of heights above the sealed one for which messages are kept.
+	maxPendingHeights = safety.MaxPendingHeights
+	// tickInterval is the resolution of the retry timeouts. The normal path uses none of them.
+	tickInterval = 100 * time.Millisecond
+)
+
+// Chain is the node's finalized chain.
+type Chain interface {
+	// GetTip returns the header of the highest finalized block.
+	GetTip() *protocol.BlockHeader
+	// GetBlock returns the block at height, which is at most the tip's. An error stops the node.
+	GetBlock(height uint64) (*protocol.Block, error)
+}
+
+// Config holds the dependencies of a Sealer. The callbacks run on the event loop and may be nil.
+type Config struct {
+	Application execution.Application
+	Committee   *protocol.Committee
+	Identity    protocol.Identity
+	// Chain must be readable when New is called.
+	Chain Chain
+	// LowestHeight is the height below which Chain has no block. RetainedHeights is the number of sealed
+	// heights that every node keeps, or 0 for all.
+	LowestHeight, RetainedHeights uint64
+	// OnSeal receives each new record, read-only, in height order and before it is synced, so a
+	// restart may repeat some. The record's height never exceeds the tip's.
+	OnSeal func(*protocol.SealRecord)
+	// OnDecision is called when ListDecisions has gained a decision.
+	OnDecision func()
+	// IntactNodeCount, if not 0, is the operator's statement that this many nodes have kept their disks.
+	IntactNodeCount int
+}
+
+// Sealer is the sealing half of a consensus node. Its methods run on the event loop.
+type Sealer struct {
+	env       node.Env
+	config    Config
+	committee *protocol.Committee
+	store     storage.Store
+	metrics   metrics
+	// peers holds the other consensus nodes, the neighbors first.
+	peers, executors []peer.ID
+	// faulty holds the nodes that sent an invalid BLS signature. Their later messages are ignored,
+	// so that each causes at most one slow verification.
+	faulty map[peer.ID]bool
+
+	// commitments decides what the node may sign.
+	commitments *safety.Commitments
+	tip         protocol.BlockHeader
+	seal        protocol.Seal
+	sealedID    protocol.Hash
+	// record is that of seal, or nil if the epoch has no seal yet.
+	record *protocol.SealRecord
+	// recentSealed holds the latest sealed headers in height order, ending with seal's.
+	recentSealed []protocol.ResultHeader
+	heights      map[uint64]*heightState
+
+	offers     offerQueue
+	recovery   recovery
+	aggregator *aggregation.Aggregator
+	silence    *demotion.Tracker
+	decisions  *decisionPool
+	challenges *challengeQueue
+}
+
+// OpenStore opens the store of a Sealer in epoch.
+func OpenStore(env node.Env, epoch uint64) (storage.Store, error) {
+	store, err := node.OpenEpochStore(env, "sealing", storage.Small, epoch, nil)
+	if err != nil {
+		return nil, fmt.Errorf("open sealing store: %w", err)
+	}
+	return store, nil
+}
+
+// New restores the sealing state from the node's store and registers the message handlers.
+func New(env node.Env, config Config) (*Sealer, error) {
+	store, err := OpenStore(env, config.Committee.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	committee := config.Committee
+	s := &Sealer{
+		env: env, config: config, committee: committee, store: store, metrics: newMetrics(env),
+		peers:     listPeers(committee, env.Self()),
+		executors: committee.ListIDs(peer.Executor),
+		faulty:    map[peer.ID]bool{},
+		tip:       *config.Chain.GetTip(),
+		heights:   map[uint64]*heightState{},
+		offers:    offerQueue{waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{}},
+		recovery:  recovery{peerHeights: map[peer.ID]uint64{}},
+	}
+	s.commitments = safety.New(committee, config.IntactNodeCount)
+	s.silence = demotion.New(env, demotion.Config{Committee: committee, PublishReport: schedulerAccess{s}.publishReport, MarkFaulty: s.markFaulty}, &s.tip)
+	s.aggregator, s.decisions = aggregation.New(env, committee, schedulerAccess{s}, s.silence), newDecisionPool(s)
+	startBatchSearcher(s)
+	s.challenges = newChallengeQueue(s)
+	if err := s.loadState(); err != nil {
+		return nil, fmt.Errorf("load sealing store: %w", err)
+	}
+	node.Handle(env, s.handleSignedResult, peer.Executor)
+	node.Handle(env, s.handleApprovedNotice, peer.Consensus)
+	node.Handle(env, s.handleSealVote, peer.Consensus)
+	node.Handle(env, s.handleSealNotice, peer.Consensus)
+	node.Handle(env, s.handleSealStatus, peer.Consensus)
+	node.Handle(env, s.handleSealRecords, peer.Consensus)
+	startSealServer(env, store)
+	env.Connect(slices.Concat(s.peers, s.executors)...)
+	node.Repeat(env, tickInterval, s.handleTick)
+	return s, nil
+}
+
+func listPeers(committee *protocol.Committee, self peer.ID) []peer.ID {
+	neighbors := committee.ListNeighbors(self)
+	return append(neighbors, slices.DeleteFunc(committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == self || slices.Contains(neighbors, id) })...)
+}
+
+// Start allows signing. The node signs no draw share, seal vote or void attestation at heights up
+// to abstainThroughHeight, or up to the argument of an earlier Start on the same disk, unless more
+// than f nodes abstain there.
+func (s *Sealer) Start(abstainThroughHeight uint64) {
+	if s.commitments.AbstainThrough(abstainThroughHeight) {
+		s.saveAbstention()
+	}
+	s.commitments.Start()
+	s.recordAbstention(s.env.Self().Index, s.commitments.GetAbstentionHeight())
+	s.advanceHeights()
+}
+
+// HandleFinalized reports the next finalized block, which the Sealer retains read-only.
+func (s *Sealer) HandleFinalized(block *protocol.Block) {
+	if block.Header.Height <= s.tip.Height {
+		return
+	}
+	s.tip = block.Header
+	if state := s.getHeight(s.tip.Height); state != nil {
+		state.block, state.finalizedAt = block, s.env.Now()
+		state.dropAbandoned(block.Header.ComputeID())
+	}
+	s.commitments.HandleFinalized(s.tip.Height)
+	s.decisions.pruneBallots()
+	s.silence.HandleFinalized(block)
+	s.advanceHeights()
+	if s.tip.ChainState.SealedHeight > s.getSealedHeight() {
+		s.requestSeals()
+	}
+}
+
+// GetLatestSeal returns the highest seal, which is the epoch's base seal at first.
+func (s *Sealer) GetLatestSeal() protocol.Seal { return s.seal }
+
+// GetLatestRecord returns the read-only record of GetLatestSeal, or nil if the epoch has no seal yet.
+func (s *Sealer) GetLatestRecord() *protocol.SealRecord { return s.record }
+
+// VoteToEndEpoch votes for an EndEpoch decision that the node's operator has approved.
+func (s *Sealer) VoteToEndEpoch(decision protocol.Decision) { s.decisions.castVote(decision) }
+
+// ListDecisions returns the certified decisions that the finalized tip allows, lowest height
+// first. The caller selects up to MaxBlockDecisions that the ChainState of its block allows in turn.
+func (s *Sealer) ListDecisions() []protocol.CertifiedDecision { return s.decisions.listCertified() }
+
+// ListSilenceReports returns nil, or a quorum of reports that changes Demoted in a child of parent.
+func (s *Sealer) ListSilenceReports(parent *protocol.BlockHeader) []protocol.SilenceReport {
+	return s.silence.ListReports(parent)
+}
+
+func (s *Sealer) getSealedHeight() uint64 { return s.seal.Header.Height }
+
+func (s *Sealer) getChain() safety.Chain {
+	return safety.Chain{ChainState: &s.tip.ChainState, SealedID: s.sealedID}
+}
+
+func (s *Sealer) markFaulty(id peer.ID, reason string) {
+	if !s.faulty[id] {
+		s.faulty[id] = true
+		node.BlamePeer(s.env, id, reason)
+	}
+}
+
+func (s *Sealer) handleTick() {
+	s.retryStalledHeights()
+	s.aggregator.JoinLaterRounds()
+	s.decisions.resendVotes()
+	if s.commitments.IsStarted() {
+		s.silence.BroadcastReport()
+	}
+}

@@ -1,0 +1,173 @@
+package sealing
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/role/consensus/safety"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+const storeVersion = 1
+
+// The tables of the store. The numbers are part of the format.
+const (
+	tableSeals      byte = iota + 1 // Height to SealRecord.
+	tableHeights                    // Unsealed height, kind and result ID to the value of that kind.
+	tableDecisions                  // Kind, height and index to the Decision that the node voted for.
+	tableAbstention                 // The height through which the node abstains.
+	tableReport                     // The node's latest SilenceReport.
+)
+
+// The kinds of value in tableHeights. The numbers are part of the format.
+const (
+	kindAttempt      uint64 = iota // A safety.AttemptRecord.
+	kindVote                       // The ApprovedResult that the node voted for.
+	kindAttestations               // The bitmap of attested batches, under a zero result ID.
+	kindRefutation                 // The ID of a result that failed a challenge.
+)
+
+func addVersion(value wire.Coder) wire.Coder {
+	return wire.AddVersion("sealing store", storeVersion, value)
+}
+
+func decodeValue(data []byte, value wire.Coder) error { return wire.Decode(data, addVersion(value)) }
+
+func makeBatch(key []byte, value wire.Coder) *storage.Batch {
+	batch := &storage.Batch{}
+	batch.Set(key, wire.Encode(addVersion(value)))
+	return batch
+}
+
+func makeHeightKey(height, kind uint64, resultID protocol.Hash) []byte {
+	return append(storage.MakeKey(tableHeights, height, kind), resultID[:]...)
+}
+
+// makeHeightBatch returns the write of a value that is kept until state's height is sealed.
+func (s *Sealer) makeHeightBatch(state *heightState, kind uint64, resultID protocol.Hash, value wire.Coder) *storage.Batch {
+	key := makeHeightKey(state.height, kind, resultID)
+	state.storedKeys = append(state.storedKeys, key)
+	return makeBatch(key, value)
+}
+
+func makeDecisionKey(decision protocol.Decision) []byte {
+	return storage.MakeKey(tableDecisions, uint64(decision.Kind), decision.Height, uint64(decision.Index))
+}
+
+// signDurably syncs batch while it signs statement, and calls release after both (I4).
+func (s *Sealer) signDurably(batch *storage.Batch, key *bls.PrivateKey, statement []byte, release func(bls.Signature)) {
+	var signature bls.Signature
+	pendingCount := 2
+	finishStep := func() {
+		if pendingCount--; pendingCount == 0 {
+			release(signature)
+		}
+	}
+	s.env.Persist(s.store, batch, finishStep)
+	s.env.Go(func() { signature = key.Sign(statement) }, finishStep)
+}
+
+// saveSeal replaces the values of state with record, atomically.
+func (s *Sealer) saveSeal(record *protocol.SealRecord, state *heightState) {
+	batch := makeBatch(storage.MakeKey(tableSeals, state.height), record)
+	for _, key := range state.storedKeys {
+		batch.Delete(key)
+	}
+	s.env.Persist(s.store, batch, nil)
+}
+
+func (s *Sealer) codeAbstention(c *wire.Codec) {
+	height := s.commitments.GetAbstentionHeight()
+	wire.Uint(c, &height)
+	s.commitments.AbstainThrough(height)
+}
+
+// saveAbstention needs no callback, because any later signature waits for a later sync.
+func (s *Sealer) saveAbstention() {
+	s.env.Persist(s.store, makeBatch(storage.MakeKey(tableAbstention), wire.Func(s.codeAbstention)), nil)
+}
+
+func (s *Sealer) loadState() error {
+	if err := s.loadSeal(); err != nil {
+		return err
+	}
+	return errors.Join(
+		s.scanTable(tableAbstention, func(_, value []byte) error { return decodeValue(value, wire.Func(s.codeAbstention)) }),
+		s.scanTable(tableHeights, s.loadHeightValue),
+		s.scanTable(tableDecisions, func(_, value []byte) error {
+			var decision protocol.Decision
+			err := decodeValue(value, &decision)
+			s.decisions.deferred = append(s.decisions.deferred, decision)
+			return err
+		}),
+	)
+}
+
+// scanTable calls load with a copy of each entry of table, until load fails.
+func (s *Sealer) scanTable(table byte, load func(key, value []byte) error) error {
+	var loadErr error
+	scanErr := s.store.Scan(storage.MakeKey(table), storage.MakeKey(table+1), func(key, value []byte) bool {
+		if err := load(slices.Clone(key), slices.Clone(value)); err != nil {
+			loadErr = fmt.Errorf("key %x: %w", key, err)
+		}
+		return loadErr == nil
+	})
+	return errors.Join(scanErr, loadErr)
+}
+
+func (s *Sealer) loadSeal() error {
+	seal := s.committee.GetBaseSeal()
+	var decodeErr error
+	scanErr := s.store.ScanReverse(storage.MakeKey(tableSeals), storage.MakeKey(tableSeals+1), func(_, value []byte) bool {
+		var record protocol.SealRecord
+		decodeErr = decodeValue(slices.Clone(value), &record)
+		seal, s.record = record.GetSeal(), &record
+		return false
+	})
+	s.setSeal(seal)
+	return errors.Join(scanErr, decodeErr)
+}
+
+func (s *Sealer) loadHeightValue(key, value []byte) error {
+	if expected := len(makeHeightKey(0, 0, protocol.Hash{})); len(key) != expected {
+		return fmt.Errorf("length %d, expected %d", len(key), expected)
+	}
+	height, kind := binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:])
+	state := s.getHeight(height)
+	if height < s.config.LowestHeight {
+		return nil // A crash came between the deletions in the two stores.
+	} else if state == nil {
+		return fmt.Errorf("height %d is not pending after sealed height %d", height, s.getSealedHeight())
+	}
+	state.storedKeys = append(state.storedKeys, key)
+	var err error
+	switch kind {
+	case kindAttempt:
+		var record safety.AttemptRecord
+		err = decodeValue(value, &record)
+		s.commitments.RestoreAttempts(&record)
+	case kindVote:
+		approved := &protocol.ApprovedResult{}
+		err = decodeValue(value, approved)
+		c := state.addCandidate(approved.Result.Header.ComputeID(), &approved.Result)
+		c.approved = approved
+		s.commitments.RestoreVote(&approved.Result.Header)
+	case kindAttestations:
+		var attested bitmap.Bitmap
+		err = decodeValue(value, &attested)
+		s.commitments.RestoreAttestations(height, attested)
+	case kindRefutation:
+		var resultID protocol.Hash
+		err = decodeValue(value, &resultID)
+		state.refuted = append(state.refuted, resultID)
+	default:
+		err = fmt.Errorf("unknown kind %d", kind)
+	}
+	return err
+}

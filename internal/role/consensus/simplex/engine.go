@@ -1,0 +1,206 @@
+package simplex
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/chain"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+const (
+	// nullifyLookahead is how many views ahead of its own a node may sign Nullify. The rejoin rule
+	// depends on it, so it is a constant of the protocol.
+	nullifyLookahead = 8
+	// voteWindow and proposalWindow are how many views ahead early messages are buffered.
+	voteWindow     = 128
+	proposalWindow = 32
+)
+
+// Application builds and checks the content of blocks. ancestors holds the blocks from the child of
+// the finalized tip to the parent, and is empty if the parent is the tip. All of them are valid.
+type Application interface {
+	// BuildBlock returns a block with its Payload, ChainState and totals set, the certificates of its
+	// batches, and whether the block is worth proposing before the idle interval ends.
+	BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, batchCertificates []protocol.Certificate, hasWork bool)
+	// VerifyBlock checks what BuildBlock sets, and calls done on the loop, in a later event. If
+	// block is valid apart from certificates that may still arrive, it calls onWaiting first, and perhaps never done.
+	VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate, onWaiting func(), done func(error))
+}
+
+// Config configures an Engine.
+type Config struct {
+	Committee *protocol.Committee
+	VoteKey   *bls.PrivateKey
+	// Store must be the store of Chain, so that a crash keeps a prefix of the writes of both.
+	Store       storage.Store
+	Chain       *chain.Chain
+	Application Application
+	// IntactNodeCount, if not 0, is the operator's statement that this many nodes have kept their disks.
+	// See "More than f lost disks" in the package documentation.
+	IntactNodeCount int
+	// CheckEpochUnsealed, if not nil, is called once by a node with an empty disk, which takes the network
+	// to be new only after done(true). It calls done in a later event.
+	CheckEpochUnsealed func(done func(isUnsealed bool))
+	// OnAccepted, if not nil, is called once with each block that the node votes to notarize. The call
+	// precedes the vote if the block lacks only certificates or the notarization of its parent.
+	OnAccepted func(block *protocol.Block)
+	// OnFinalizeVote, if not nil, is called when the node's Finalize vote for a known block is synced.
+	OnFinalizeVote func(block *protocol.Block)
+	// OnFinalized is called after blocks were appended to Chain.
+	OnFinalized func(blocks []*protocol.Block)
+	// OnReady is called once, when the node has rejoined and caught up. abstainThroughHeight is 0
+	// or bounds the heights that were finalized before the node last lost its disk.
+	OnReady func(abstainThroughHeight uint64)
+}
+
+// phase is the lifecycle of an Engine. It only increases.
+type phase uint8
+
+const (
+	// phaseRejoining counts the votes of others, but casts none and forms no certificate.
+	phaseRejoining phase = iota
+	// phaseCatchingUp lasts until the tip reaches readyView.
+	phaseCatchingUp
+	phaseReady
+)
+
+// localNode is the immutable context of the engine and of each component.
+type localNode struct {
+	env node.Env
+	Config
+	self int
+	// others lists the nodes of other sites first, because messages to them are on the critical path.
+	others []peer.ID
+}
+
+func newLocalNode(env node.Env, config Config) *localNode {
+	n := &localNode{env: env, Config: config, self: env.Self().Index}
+	var near []peer.ID
+	for _, id := range config.Committee.ListIDs(peer.Consensus) {
+		if members := config.Committee.Consensus; members[id.Index].Site != members[n.self].Site {
+			n.others = append(n.others, id)
+		} else if id.Index != n.self {
+			near = append(near, id)
+		}
+	}
+	n.others = append(n.others, near...)
+	return n
+}
+
+// Engine is one node of the protocol. It holds the rules for proposing, voting and changing views.
+// No component references it: Start lists the dependencies and callbacks of each.
+type Engine struct {
+	*localNode
+	phase phase
+	// readyView is the view that the tip must reach before OnReady.
+	readyView uint64
+
+	views      *viewTable
+	blocks     *blockStore
+	peers      *peerTable
+	rejoin     *rejoiner
+	voter      *localVoter
+	fetcher    *fetcher
+	reputation *leaderReputation
+	schedule   *LeaderSchedule
+	pacemaker  *pacemaker
+
+	// awaitingWork is true while the node, as a leader, delays a block that has no work.
+	awaitingWork                        bool
+	viewTimer, proposalTimer, skewTimer timer
+	metrics                             metrics
+}
+
+type metrics struct {
+	views, nullifiedViews, timeouts prometheus.Counter
+}
+
+// Start loads the persisted state and begins the rejoin. It calls no callback before it returns.
+func Start(env node.Env, config Config) (*Engine, error) {
+	local, views := newLocalNode(env, config), newViewTable(config.Committee)
+	blocks, peers := newBlockStore(local, views), newPeerTable(local, views)
+	schedule, pacemaker := NewLeaderSchedule(config.Committee), newPacemaker(config.Committee)
+	nodeCount := len(config.Committee.Consensus)
+	e := &Engine{
+		localNode: local, views: views, blocks: blocks, peers: peers, schedule: schedule, pacemaker: pacemaker,
+		reputation: &leaderReputation{
+			localNode: local, views: views, peers: peers, schedule: schedule, pacemaker: pacemaker, penalties: make([]leaderPenalty, nodeCount),
+		},
+		metrics: metrics{
+			views:          node.NewCounter(env, "remint_consensus_views_total", "Views that this node has left."),
+			nullifiedViews: node.NewCounter(env, "remint_consensus_nullified_views_total", "Views with a nullification."),
+			timeouts:       node.NewCounter(env, "remint_consensus_view_timeouts_total", "Views whose timeout expired."),
+		},
+	}
+	e.rejoin = &rejoiner{localNode: local, views: views, peers: peers, onFinished: e.startVoting, isVerifying: make([]bool, nodeCount)}
+	e.voter = &localVoter{localNode: local, views: views, blocks: blocks, rejoin: e.rejoin, pacemaker: pacemaker, onVote: e.countVote}
+	e.fetcher = &fetcher{
+		localNode: local, views: views, blocks: blocks, peers: peers, schedule: schedule, pacemaker: pacemaker,
+		onCertificate: e.addCertificate, onChange: e.advance, sources: make([]fetchSource, nodeCount),
+	}
+	if err := e.loadState(); err != nil {
+		return nil, err
+	}
+	node.Handle(env, e.handleProposal, peer.Consensus)
+	node.Handle(env, e.handleVotes, peer.Consensus)
+	node.Handle(env, e.fetcher.handleCertificateRequest, peer.Consensus)
+	node.Handle(env, e.fetcher.handleCertificateReply, peer.Consensus)
+	node.Handle(env, e.fetcher.handleFetchRequest, peer.Consensus)
+	node.Handle(env, e.fetcher.handleFetchReply, peer.Consensus)
+	node.Handle(env, e.fetcher.handleFinalizedBlocks, peer.Consensus)
+	node.Handle(env, e.rejoin.handleRequest, peer.Consensus)
+	node.Handle(env, e.rejoin.handleReply, peer.Consensus)
+	env.Connect(e.others...)
+	e.rejoin.startRejoin()
+	return e, nil
+}
+
+// startVoting ends phaseRejoining with the highest finalization and certificate that the rejoin found.
+func (e *Engine) startVoting(finalized, highest *Certificate) {
+	e.phase = phaseCatchingUp
+	e.addCertificate(finalized)
+	e.addCertificate(highest)
+	if e.readyView = e.views.finalized.View; e.rejoin.record.floor != nil {
+		e.readyView = max(e.readyView, e.rejoin.record.floor.View+forgottenViews[Finalize])
+	}
+	for _, view := range e.views.listViews() {
+		for _, t := range e.views.rounds[view].tallies {
+			e.aggregateVotes(t)
+		}
+	}
+	// A crash may have come between the notarization and the vote.
+	e.voter.castVote(Ballot{Kind: Finalize, View: e.views.notarized.View, BlockID: e.views.notarized.BlockID})
+	e.advance()
+	e.voter.resendVotes()
+}
+
+// NotifyWork tells the engine that Application.BuildBlock may now report work.
+func (e *Engine) NotifyWork() {
+	if e.awaitingWork {
+		e.awaitingWork = false
+		e.proposalTimer.set(e.env, 0, e.advance)
+	}
+}
+
+// advance takes every step that the current state allows. Each event that may enable one calls it.
+func (e *Engine) advance() {
+	if e.phase == phaseRejoining {
+		return
+	}
+	e.blocks.commitBlocks()
+	e.enterView()
+	e.verifyProposals()
+	e.voteForProposal()
+	e.acceptNextProposal()
+	e.voter.signVotes()
+	e.proposeBlock()
+	e.fetcher.requestMissingCertificates()
+	e.fetcher.requestMissingBlocks()
+	e.reportReady()
+}
+
+func (n *localNode) getFaultBound() int { return n.Committee.GetFaultBound(peer.Consensus) }

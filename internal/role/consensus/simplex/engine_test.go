@@ -1,0 +1,241 @@
+package simplex
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/role/consensus/chain"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/tool/devkeys"
+)
+
+// fixture runs one engine among three scripted peers. It is also the engine's Application, which
+// accepts every block.
+type fixture struct {
+	*simulation.World
+	committee  *protocol.Committee
+	identities map[peer.ID]protocol.Identity
+	subject    *simulation.Node
+	peers      map[int]node.Env
+	engine     *Engine
+	// reply is the peers' answer to a rejoin request.
+	reply           rejoinReply
+	sentVotes       []Vote
+	verifiedViews   []uint64
+	intactNodeCount int
+}
+
+// newFixture makes the leader of view 3 the subject, so that peers lead views 1 and 2.
+func newFixture(t testing.TB) *fixture {
+	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 4, Executors: 1, Verifiers: 1})
+	committee, err := protocol.NewCommittee(genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{World: simulation.NewWorld(1, simulation.Options{}), committee: committee, identities: identities, peers: map[int]node.Env{}}
+	f.reply.Informed = true
+	for _, id := range committee.ListIDs(peer.Consensus) {
+		if id.Index == NewLeaderSchedule(committee).GetLeader(3) {
+			f.subject = f.AddNode(id, f.startEngine)
+			continue
+		}
+		env := f.AddNode(id, nil).Env()
+		f.peers[id.Index] = env
+		node.Handle(env, func(sender peer.ID, request *rejoinRequest) {
+			f.reply.Nonce = request.Nonce
+			env.Send(&f.reply, sender)
+		}, peer.Consensus)
+		node.Handle(env, func(_ peer.ID, message *Votes) { f.sentVotes = append(f.sentVotes, message.Votes...) }, peer.Consensus)
+	}
+	f.RunFor(50 * time.Millisecond)
+	return f
+}
+
+func (f *fixture) startEngine(env node.Env) error {
+	store, err := env.OpenStore("chain", storage.Small)
+	if err != nil {
+		return err
+	}
+	blocks, err := chain.Open(env, store, f.committee)
+	if err != nil {
+		return err
+	}
+	f.engine, err = Start(env, Config{
+		Committee: f.committee, VoteKey: f.identities[env.Self()].VoteKey, Store: store, Chain: blocks, Application: f,
+		OnFinalized: func([]*protocol.Block) {}, OnReady: func(uint64) {}, IntactNodeCount: f.intactNodeCount,
+	})
+	return err
+}
+
+func (f *fixture) BuildBlock([]*protocol.Block) (*protocol.Block, []protocol.Certificate, bool) {
+	return &protocol.Block{}, nil, false
+}
+
+func (f *fixture) VerifyBlock(_ []*protocol.Block, block *protocol.Block, _ []protocol.Certificate, _ func(), done func(error)) {
+	f.verifiedViews = append(f.verifiedViews, block.Header.View)
+	f.subject.Env().After(0, func() { done(nil) })
+}
+
+func (f *fixture) makeProposal(parent *protocol.BlockHeader) *Proposal {
+	proposal := &Proposal{ParentView: parent.View}
+	proposal.Block.Header = protocol.BlockHeader{
+		View: parent.View + 1, Height: parent.Height + 1, Parent: parent.ComputeID(), TimeMs: parent.TimeMs + 1000,
+		PayloadHash: proposal.Block.Payload.ComputeHash(),
+	}
+	return proposal
+}
+
+func (f *fixture) sendProposal(proposal *Proposal) {
+	f.peers[f.engine.schedule.GetLeader(proposal.Block.Header.View)].Send(proposal, f.subject.ID())
+	f.RunFor(50 * time.Millisecond)
+}
+
+// signBallot returns the shares of the three peers.
+func (f *fixture) signBallot(ballot Ballot) (shares []bls.Share) {
+	for _, id := range f.engine.others {
+		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].VoteKey.Sign(ballot.MakeStatement(f.committee))})
+	}
+	return shares
+}
+
+func (f *fixture) sendQuorum(ballot Ballot) {
+	for _, share := range f.signBallot(ballot) {
+		f.peers[share.Index].Send(&Votes{View: ballot.View, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+	}
+	f.RunFor(50 * time.Millisecond)
+}
+
+func (f *fixture) hasSent(kind Kind, view uint64) bool {
+	return slices.ContainsFunc(f.sentVotes, func(vote Vote) bool { return vote.Kind == kind && vote.View == view })
+}
+
+func TestChildOfInvalidBlockIsNotVerified(t *testing.T) {
+	f := newFixture(t)
+	invalid := f.makeProposal(f.engine.Chain.GetTip())
+	invalid.Block.Header.Height = 1 << 40
+	f.sendProposal(invalid)
+	f.sendProposal(f.makeProposal(&invalid.Block.Header))
+	if len(f.verifiedViews) > 0 || !f.hasSent(Nullify, 1) {
+		t.Fatalf("verifiedViews=%v and sentVotes=%v, expected none and Nullify in view 1", f.verifiedViews, f.sentVotes)
+	}
+}
+
+func TestNullifyVotesDoNotPenalizeLeader(t *testing.T) {
+	f := newFixture(t)
+	f.sendQuorum(Ballot{Kind: Nullify, View: 1})
+	if count := f.engine.reputation.penalties[f.engine.schedule.GetLeader(1)].failureCount; count != 0 || !f.hasSent(Nullify, 1) {
+		t.Fatalf("failureCount=%d and sentVotes=%v, expected 0 and Nullify in view 1", count, f.sentVotes)
+	}
+}
+
+func TestOnlyLiveLeaderGetsIdleInterval(t *testing.T) {
+	for _, isLive := range []bool{false, true} {
+		f := newFixture(t)
+		proposal := f.makeProposal(f.engine.Chain.GetTip())
+		f.sendProposal(proposal)
+		if isLive {
+			f.peers[f.engine.schedule.GetLeader(2)].Send(&Votes{View: 2}, f.subject.ID())
+		}
+		f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: proposal.Block.Header.ComputeID()})
+		f.RunFor(f.engine.pacemaker.getTimeout() - minIdleInterval)
+		hasNullifiedEarly := f.hasSent(Nullify, 2)
+		if f.RunFor(minIdleInterval); hasNullifiedEarly == isLive || !f.hasSent(Nullify, 2) {
+			t.Errorf("isLive=%t: hasNullifiedEarly=%t and sentVotes=%v, expected %t and Nullify in view 2", isLive, hasNullifiedEarly, f.sentVotes, !isLive)
+		}
+	}
+}
+
+func TestNoFinalizeAfterNullifyAndRestart(t *testing.T) {
+	f := newFixture(t)
+	f.RunFor(time.Second)
+	f.subject.Restart()
+	f.RunFor(50 * time.Millisecond)
+	f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}})
+	if f.engine.views.current != 2 || !f.hasSent(Nullify, 1) || f.hasSent(Finalize, 1) {
+		t.Fatalf("view=%d and sentVotes=%v, expected view 2 and only Nullify in view 1", f.engine.views.current, f.sentVotes)
+	}
+}
+
+// A crash keeps a random prefix of the unsynced writes, so the test repeats it.
+func TestRejoinRecordSurvivesPowerLossBeforeFirstVote(t *testing.T) {
+	f := newFixture(t)
+	for crashIndex := range 64 {
+		f.subject.RestartWithEmptyDisk()
+		f.RunFor(50 * time.Millisecond)
+		f.subject.Restart()
+		if f.engine.rejoin.record == nil || len(f.sentVotes) > 0 {
+			t.Fatalf("record=%v and sentVotes=%v after crash %d, expected a record and no votes", f.engine.rejoin.record, f.sentVotes, crashIndex)
+		}
+	}
+}
+
+// The subject finalizes view 2 and loses that vote. Its peers know only the certificate of view 1.
+func TestLostFinalizeVoteExcludesNullify(t *testing.T) {
+	for _, diskKind := range []string{"empty", "old"} {
+		t.Run(diskKind, func(t *testing.T) {
+			f := newFixture(t)
+			nullification := Certificate{Ballot: Ballot{Kind: Nullify, View: 1}}
+			nullification.Quorum.Signature, nullification.Quorum.Signers = bls.Aggregate(f.signBallot(nullification.Ballot))
+			f.sendQuorum(nullification.Ballot)
+			disk := f.subject.SaveDisk()
+			f.sendQuorum(Ballot{Kind: Notarize, View: 2, BlockID: protocol.Hash{1}})
+			if !f.hasSent(Finalize, 2) {
+				t.Fatalf("sentVotes=%v, expected Finalize in view 2", f.sentVotes)
+			}
+			f.reply = rejoinReply{Informed: true, Certificates: []Certificate{nullification}, Votes: f.sentVotes[len(f.sentVotes)-1:]}
+			if diskKind == "empty" {
+				disk, f.reply.Votes = nil, nil
+			}
+			f.subject.RestoreDisk(disk)
+			for range 2 {
+				f.subject.Restart()
+				f.RunFor(5 * time.Second)
+			}
+			if f.engine.views.current != 2 || f.hasSent(Nullify, 2) {
+				t.Fatalf("view=%d and sentVotes=%v, expected view 2 without Nullify", f.engine.views.current, f.sentVotes)
+			}
+		})
+	}
+}
+
+// FuzzMessages checks that each decoder is canonical and that no decoded message stops the engine.
+func FuzzMessages(fuzzer *testing.F) {
+	f := newFixture(fuzzer)
+	proposal, ballot := f.makeProposal(f.engine.Chain.GetTip()), Ballot{Kind: Finalize, View: 1}
+	votes, certificates := []Vote{{Ballot: ballot}}, []Certificate{{Ballot: ballot}}
+	for _, message := range []node.Message{
+		proposal, &Votes{View: 9, Votes: votes}, &certificateRequest{}, &certificateReply{certificates}, &fetchRequest{},
+		&fetchReply{proposal.Block}, &rejoinRequest{LaunchSignature: new(bls.Signature)}, &rejoinReply{Certificates: certificates, Votes: votes},
+		&protocol.BlockRequest{}, &protocol.FinalizedBlocks{Blocks: []protocol.Block{proposal.Block}},
+	} {
+		fuzzer.Add(uint8(message.Spec().Type), wire.Encode(message))
+	}
+	fuzzer.Fuzz(func(t *testing.T, messageType uint8, data []byte) {
+		f := newFixture(t)
+		route, err := f.subject.Env().(interface {
+			Admit(peer.Role, wire.MessageType, int) (*node.Route, error)
+		}).Admit(peer.Consensus, wire.MessageType(messageType), len(data))
+		if err != nil {
+			return
+		}
+		message, err := route.Decode(data)
+		if err != nil {
+			return
+		}
+		if encoded := wire.Encode(message); !bytes.Equal(encoded, data) {
+			t.Fatalf("encoding=%x, expected %x", encoded, data)
+		}
+		f.peers[f.engine.schedule.GetLeader(1)].Send(message, f.subject.ID())
+		if f.RunFor(time.Second); f.Err() != nil {
+			t.Fatal(f.Err())
+		}
+	})
+}

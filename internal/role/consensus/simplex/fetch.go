@@ -1,0 +1,291 @@
+package simplex
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	// requestsPerSecond limits the requests that a node answers for each peer.
+	requestsPerSecond = 50
+	// hedgeCount is the number of peers that get each small request.
+	hedgeCount = 2
+)
+
+// retrier repeats a request, with backoff, for as long as the same data is missing.
+type retrier struct {
+	timer
+	subject any
+}
+
+// update calls send after firstDelay, and then from retryDelay on, unless subject is unchanged.
+func (r *retrier) update(env node.Env, subject any, firstDelay, retryDelay time.Duration, send func()) {
+	if r.subject == subject {
+		return
+	}
+	r.subject = subject
+	var repeat func()
+	repeat = func() {
+		send()
+		r.set(env, retryDelay, repeat)
+		retryDelay = max(retryDelay, min(retryDelay*3/2, maxRetryDelay))
+	}
+	r.set(env, firstDelay, repeat)
+}
+
+func (r *retrier) clear() {
+	r.subject = nil
+	r.stop()
+}
+
+// fetcher requests the certificates and blocks that the node lacks, and serves those of others.
+type fetcher struct {
+	*localNode
+	views     *viewTable
+	blocks    *blockStore
+	peers     *peerTable
+	schedule  *LeaderSchedule
+	pacemaker *pacemaker
+	// onCertificate is called with each verified certificate of a reply, and onChange after the reply.
+	onCertificate func(*Certificate)
+	onChange      func()
+
+	// sources is indexed by node.
+	sources                                []fetchSource
+	certificateRetry, blockRetry, runRetry retrier
+	// missingBlock is the ID of the block being fetched, or zero.
+	missingBlock protocol.Hash
+}
+
+type fetchSource struct {
+	// lowestHeight is the height below which the peer claimed to have no block.
+	lowestHeight uint64
+	// Only requested replies are verified.
+	certificatesRequested, runRequested bool
+}
+
+// choosePeers returns count random peers, preferring those that are connected and pass isPreferred.
+func (f *fetcher) choosePeers(count int, isPreferred func(index int) bool) []peer.ID {
+	var byRank [3][]peer.ID
+	for _, offset := range f.env.Random().Perm(len(f.others)) {
+		id, rank := f.others[offset], 2
+		if f.env.GetLink(id).Up {
+			if rank = 1; isPreferred(id.Index) {
+				rank = 0
+			}
+		}
+		byRank[rank] = append(byRank[rank], id)
+	}
+	return slices.Concat(byRank[:]...)[:min(count, len(f.others))]
+}
+
+// requestMissingCertificates asks for certificates if a peer is in a later view, or the current
+// proposal lacks its justification, for longer than a voting round.
+func (f *fetcher) requestMissingCertificates() {
+	fromView := f.findMissingView()
+	if fromView == 0 {
+		f.certificateRetry.clear()
+		return
+	}
+	latency := f.pacemaker.latency
+	f.certificateRetry.update(f.env, [2]uint64{f.views.current, fromView}, latency, 3*latency, func() {
+		recipients := f.choosePeers(hedgeCount, func(index int) bool {
+			return f.peers.states[index].view > f.views.current || fromView < f.views.current && index == f.schedule.GetLeader(f.views.current)
+		})
+		for _, id := range recipients {
+			f.sources[id.Index].certificatesRequested = true
+		}
+		f.env.Send(&certificateRequest{FromView: fromView}, recipients...)
+	})
+}
+
+// findMissingView returns the first view whose certificate the node needs from others, or 0.
+func (f *fetcher) findMissingView() uint64 {
+	if r := f.views.getRound(f.views.current); r.cast[Notarize] == nil {
+		for _, c := range slices.Backward(r.proposals) {
+			if _, view := f.views.checkJustification(c); view > 0 {
+				return view
+			}
+		}
+	}
+	for index := range f.peers.states {
+		if f.peers.states[index].view > f.views.current {
+			return f.views.current
+		}
+	}
+	return 0
+}
+
+// handleCertificateRequest answers with the highest notarization and finalization first, so that
+// each reply lets a node that is behind advance.
+func (f *fetcher) handleCertificateRequest(sender peer.ID, request *certificateRequest) {
+	if !f.peers.allowRequest(sender) {
+		return
+	}
+	reply := &certificateReply{}
+	add := func(certificate *Certificate) {
+		if certificate != nil && certificate.View > 0 && len(reply.Certificates) < maxMessageCertificates {
+			reply.Certificates = append(reply.Certificates, *certificate)
+		}
+	}
+	add(f.views.finalized)
+	if f.views.notarized != f.views.finalized {
+		add(f.views.notarized)
+	}
+	for _, view := range f.views.listViews() {
+		for _, certificate := range f.views.rounds[view].certificates {
+			if view >= request.FromView && certificate != f.views.notarized {
+				add(certificate)
+			}
+		}
+	}
+	f.env.Send(reply, sender)
+}
+
+func (f *fetcher) handleCertificateReply(sender peer.ID, reply *certificateReply) {
+	if !f.sources[sender.Index].certificatesRequested {
+		return
+	}
+	f.sources[sender.Index].certificatesRequested = false
+	certificates := slices.DeleteFunc(reply.Certificates, func(c Certificate) bool { return !f.views.isNew(c.Ballot) })
+	validCount := 0
+	f.env.Go(func() {
+		for validCount < len(certificates) && certificates[validCount].verify(f.Committee) {
+			validCount++
+		}
+	}, func() {
+		for _, certificate := range certificates[:validCount] {
+			f.onCertificate(&certificate)
+		}
+		f.onChange()
+	})
+}
+
+// requestMissingBlocks asks for the highest missing block by its ID, and for the finalized run that
+// follows the tip, since only the latter is practical when the node is far behind.
+func (f *fetcher) requestMissingBlocks() {
+	if f.missingBlock = f.findMissingBlock(); f.missingBlock == (protocol.Hash{}) {
+		f.blockRetry.clear()
+		f.runRetry.clear()
+		return
+	}
+	chooseBlockSources, chooseRunSources := f.newSourceChooser(), f.newSourceChooser()
+	f.blockRetry.update(f.env, f.missingBlock, 0, 3*f.pacemaker.latency, func() {
+		f.env.Send(&fetchRequest{BlockID: f.missingBlock}, chooseBlockSources(hedgeCount)...)
+	})
+	fromHeight := f.getRunHeight()
+	f.runRetry.update(f.env, fromHeight, 0, f.pacemaker.getBaseTimeout(), func() {
+		for _, id := range chooseRunSources(1) {
+			f.sources[id.Index].runRequested = true
+			f.env.Send(&protocol.BlockRequest{FromHeight: fromHeight}, id)
+		}
+	})
+}
+
+// getRunHeight returns the height of the next block to fetch. It skips the blocks that f+1 peers, and so
+// an honest one, have deleted. Those are too old to affect any vote.
+func (f *fetcher) getRunHeight() uint64 {
+	claims := make([]uint64, len(f.sources))
+	for index := range f.sources {
+		claims[index] = f.sources[index].lowestHeight
+	}
+	slices.Sort(claims)
+	return max(f.Chain.GetTip().Height+1, claims[len(claims)-max(1, min(f.getFaultBound()+1, f.getIntactCount()))])
+}
+
+// newSourceChooser returns choosePeers for the repeats of one request. It prefers the signers of the
+// highest notarization only on every other call, because they may have lost their disks.
+func (f *fetcher) newSourceChooser() func(count int) []peer.ID {
+	prefersSigners := false
+	return func(count int) []peer.ID {
+		prefersSigners = !prefersSigners
+		return f.choosePeers(count, func(index int) bool { return !prefersSigners || f.views.notarized.Quorum.Signers.Has(index) })
+	}
+}
+
+// findMissingBlock returns the ID of a notarized block that the node needs, or zero.
+func (f *fetcher) findMissingBlock() protocol.Hash {
+	heads := []protocol.Hash{f.views.finalized.BlockID, f.views.notarized.BlockID}
+	for _, c := range f.views.getRound(f.views.current).proposals {
+		if justified, _ := f.views.checkJustification(c); justified {
+			heads = append(heads, c.Header.Parent)
+		}
+	}
+	for _, head := range heads {
+		if _, missing, _ := f.blocks.listBranch(head); missing != (protocol.Hash{}) {
+			return missing
+		}
+	}
+	return protocol.Hash{}
+}
+
+func (f *fetcher) handleFetchRequest(sender peer.ID, request *fetchRequest) {
+	if !f.peers.allowRequest(sender) {
+		return
+	}
+	if pending := f.blocks.pending[request.BlockID]; pending != nil {
+		f.env.Send(&fetchReply{Block: *pending.Block}, sender)
+	} else if block := f.Chain.FindRecentBlock(request.BlockID); block != nil {
+		f.env.Send(&fetchReply{Block: *block}, sender)
+	}
+}
+
+func (f *fetcher) handleFetchReply(_ peer.ID, reply *fetchReply) {
+	if id := reply.Block.Header.ComputeID(); id == f.missingBlock && reply.Block.CheckPayloadHash() == nil {
+		f.blocks.addBlock(id, &reply.Block)
+		f.onChange()
+	}
+}
+
+func (f *fetcher) handleFinalizedBlocks(sender peer.ID, run *protocol.FinalizedBlocks) {
+	if !f.sources[sender.Index].runRequested {
+		return
+	}
+	f.sources[sender.Index].runRequested = false
+	if len(run.Blocks) == 0 || run.Blocks[len(run.Blocks)-1].Header.Height <= f.Chain.GetTip().Height {
+		return
+	}
+	if height := run.Blocks[0].Header.Height; height > f.getRunHeight() {
+		if state := &f.sources[sender.Index]; height > state.lowestHeight {
+			state.lowestHeight = height
+			f.runRetry.clear()
+			f.onChange()
+		}
+		return
+	}
+	var finalization *Certificate
+	f.env.Go(func() { finalization = verifyRun(f.Committee, run) }, func() {
+		var blocks []*protocol.Block
+		nextHeight := f.getRunHeight()
+		for _, block := range run.Blocks {
+			if block.Header.Height >= nextHeight {
+				blocks = append(blocks, &block)
+			}
+		}
+		if finalization != nil && len(blocks) > 0 && blocks[0].Header.Height == nextHeight {
+			f.onCertificate(finalization)
+			f.blocks.appendBlocks(blocks, finalization.Quorum)
+			f.onChange()
+		}
+	})
+}
+
+// verifyRun returns the finalization of a non-empty run, or nil if the run is invalid.
+func verifyRun(committee *protocol.Committee, run *protocol.FinalizedBlocks) *Certificate {
+	finalization := &Certificate{Ballot: Ballot{Kind: Finalize, BlockID: run.Blocks[0].Header.Parent}, Quorum: run.Finalization}
+	for index := range run.Blocks {
+		block := &run.Blocks[index]
+		if block.Header.Parent != finalization.BlockID || block.CheckPayloadHash() != nil {
+			return nil
+		}
+		finalization.View, finalization.BlockID = block.Header.View, block.Header.ComputeID()
+	}
+	if !finalization.verify(committee) {
+		return nil
+	}
+	return finalization
+}

@@ -1,0 +1,188 @@
+package simplex
+
+import (
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+// Kind is the kind of a vote or certificate. The numbers are part of the format.
+type Kind uint8
+
+// The kinds of Ballot.
+const (
+	Notarize Kind = iota
+	Nullify
+	Finalize
+	kindCount
+)
+
+const (
+	maxMessageVotes        = 32
+	maxMessageCertificates = 64
+)
+
+// Ballot is what a vote says. BlockID is zero in a Nullify ballot.
+type Ballot struct {
+	Kind    Kind
+	View    uint64
+	BlockID protocol.Hash
+}
+
+// Code implements wire.Coder.
+func (b *Ballot) Code(c *wire.Codec) {
+	wire.Uint(c, &b.Kind)
+	if b.Kind >= kindCount {
+		c.Reject("unknown ballot kind %d", b.Kind)
+	}
+	wire.Uint(c, &b.View)
+	if b.Kind != Nullify {
+		b.BlockID.Code(c)
+	}
+}
+
+// MakeStatement returns the signed bytes of b.
+func (b Ballot) MakeStatement(committee *protocol.Committee) []byte {
+	switch b.Kind {
+	case Notarize:
+		return committee.MakeStatement(protocol.DomainNotarize, b.BlockID, b.View)
+	case Nullify:
+		return committee.MakeStatement(protocol.DomainNullify, b.BlockID, b.View)
+	default:
+		return committee.MakeFinalizeStatement(b.View, b.BlockID)
+	}
+}
+
+// Vote is a ballot signed by a node known from the context.
+type Vote struct {
+	Ballot
+	Signature bls.Signature
+}
+
+// Code implements wire.Coder.
+func (v *Vote) Code(c *wire.Codec) {
+	v.Ballot.Code(c)
+	v.Signature.Code(c)
+}
+
+// Certificate is a ballot signed by a quorum: a notarization, nullification or finalization.
+type Certificate struct {
+	Ballot
+	Quorum protocol.QuorumSignature
+}
+
+// Code implements wire.Coder.
+func (q *Certificate) Code(c *wire.Codec) {
+	q.Ballot.Code(c)
+	q.Quorum.Code(c)
+}
+
+func (q *Certificate) verify(committee *protocol.Committee) bool {
+	return committee.VerifyQuorum(q.MakeStatement(committee), q.Quorum) == nil
+}
+
+// Proposal carries a block from the leader of its view to every node. Only the connection
+// authenticates it.
+type Proposal struct {
+	Block      protocol.Block
+	ParentView uint64
+	// BatchCertificates holds the availability certificate of each batch of the block.
+	BatchCertificates []protocol.Certificate
+}
+
+// Spec implements node.Message.
+func (*Proposal) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 64, Bulk: true, MaxBytes: 2 << 20}
+}
+
+// Code implements wire.Coder.
+func (m *Proposal) Code(c *wire.Codec) {
+	m.Block.Code(c)
+	wire.Uint(c, &m.ParentView)
+	wire.List(c, &m.BatchCertificates, protocol.MaxBlockBatches)
+}
+
+// Votes carries the sender's votes to every node.
+type Votes struct {
+	// View is the sender's current view, from which a recipient learns that it is behind.
+	View  uint64
+	Votes []Vote
+	// Hints holds the hints of the signatures of a prefix of Votes.
+	Hints []bls.Hint
+}
+
+func (m *Votes) getHint(index int) bls.Hint {
+	if index < len(m.Hints) {
+		return m.Hints[index]
+	}
+	return bls.Hint{}
+}
+
+// Spec implements node.Message.
+func (*Votes) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 65, MaxBytes: 6 << 10} }
+
+// Code implements wire.Coder.
+func (m *Votes) Code(c *wire.Codec) {
+	wire.Uint(c, &m.View)
+	wire.List(c, &m.Votes, maxMessageVotes)
+	wire.List(c, &m.Hints, maxMessageVotes)
+}
+
+// certificateRequest asks for the latest finalization and the certificates from FromView.
+type certificateRequest struct{ FromView uint64 }
+
+func (*certificateRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 66, MaxBytes: 16} }
+func (m *certificateRequest) Code(c *wire.Codec)   { wire.Uint(c, &m.FromView) }
+
+type certificateReply struct{ Certificates []Certificate }
+
+func (*certificateReply) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 67, MaxBytes: 48 << 10}
+}
+func (m *certificateReply) Code(c *wire.Codec) { wire.List(c, &m.Certificates, maxMessageCertificates) }
+
+// fetchRequest asks for a block that is not finalized, or was finalized recently.
+type fetchRequest struct{ BlockID protocol.Hash }
+
+func (*fetchRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 68, MaxBytes: 32} }
+func (m *fetchRequest) Code(c *wire.Codec)   { m.BlockID.Code(c) }
+
+type fetchReply struct{ Block protocol.Block }
+
+func (*fetchReply) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 69, Bulk: true, MaxBytes: 2 << 20}
+}
+func (m *fetchReply) Code(c *wire.Codec) { m.Block.Code(c) }
+
+// rejoinRequest starts the check of I4.
+type rejoinRequest struct {
+	Nonce uint64
+	// LaunchSignature signs launchBallot. It is nil while the requester has no rejoin record.
+	LaunchSignature *bls.Signature
+}
+
+func (*rejoinRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 70, MaxBytes: 128} }
+
+func (m *rejoinRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Nonce)
+	wire.Optional(c, &m.LaunchSignature)
+}
+
+type rejoinReply struct {
+	Nonce uint64
+	// Informed is false while the responder's own disk is known to be empty or old.
+	Informed bool
+	// Certificates holds the responder's latest finalization and its highest certificate.
+	Certificates []Certificate
+	// Votes holds the requester's highest vote of each kind and its launch vote.
+	Votes []Vote
+}
+
+func (*rejoinReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 71, MaxBytes: 2 << 10} }
+
+func (m *rejoinReply) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Nonce)
+	c.Bool(&m.Informed)
+	wire.List(c, &m.Certificates, 2)
+	wire.List(c, &m.Votes, int(kindCount)+1)
+}

@@ -1,0 +1,174 @@
+package simplex
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+// maxFinalizeHold is how long a Finalize vote may wait to share a message with the next vote.
+const maxFinalizeHold = 12 * time.Millisecond
+
+// localVoter casts, signs, syncs and sends the votes of this node, in that order.
+type localVoter struct {
+	*localNode
+	views     *viewTable
+	blocks    *blockStore
+	rejoin    *rejoiner
+	pacemaker *pacemaker
+	// onVote is called with each synced vote in an open view.
+	onVote func(voter int, vote Vote, hint bls.Hint)
+
+	// unsigned holds the ballots that were cast but not yet given to the signer.
+	unsigned []Ballot
+	signing  bool
+	// outgoing holds a synced Finalize vote until holdTimer expires or another vote joins it.
+	outgoing  Votes
+	holdTimer timer
+}
+
+// castVote is the only function that decides to vote. It refuses a ballot that conflicts
+// with one that the node has cast, or may have cast before it lost its disk.
+func (v *localVoter) castVote(ballot Ballot) {
+	if ballot.View <= v.views.finalized.View || v.rejoin.mustAbstain(ballot) {
+		return
+	}
+	r := v.views.getRound(ballot.View)
+	if r.cast[ballot.Kind] != nil || r.cast[getConflictingKind(ballot.Kind)] != nil {
+		return
+	}
+	r.cast[ballot.Kind] = &ballot
+	v.unsigned = append(v.unsigned, ballot)
+}
+
+// getConflictingKind returns the kind of vote that excludes a later one of kind in the same view.
+func getConflictingKind(kind Kind) Kind {
+	return [kindCount]Kind{Notarize: Notarize, Nullify: Finalize, Finalize: Nullify}[kind]
+}
+
+// hintedVote is a vote of this node with the hint of its signature.
+type hintedVote struct {
+	Vote
+	hint bls.Hint
+}
+
+// signBallot runs off the loop.
+func (v *localVoter) signBallot(ballot Ballot) hintedVote {
+	signature := v.VoteKey.Sign(ballot.MakeStatement(v.Committee))
+	return hintedVote{Vote{ballot, signature}, signature.ComputeHint()}
+}
+
+// prepareVotes signs the Notarize and Finalize ballots of c while the node waits for other votes. A
+// prepared vote stays in memory unless castVote casts its ballot.
+func (v *localVoter) prepareVotes(c *pendingProposal) {
+	r, notarize := v.views.getRound(c.Header.View), Ballot{Kind: Notarize, View: c.Header.View, BlockID: c.id}
+	finalize := Ballot{Kind: Finalize, View: notarize.View, BlockID: c.id}
+	var votes []hintedVote
+	v.env.Go(func() { votes = []hintedVote{v.signBallot(notarize), v.signBallot(finalize)} }, func() { r.prepared = append(r.prepared, votes...) })
+}
+
+// listPreparedVotes returns the prepared votes for the longest prefix of ballots.
+func (v *localVoter) listPreparedVotes(ballots []Ballot) (votes []hintedVote) {
+	for _, ballot := range ballots {
+		r := v.views.rounds[ballot.View]
+		if r == nil {
+			break
+		}
+		index := slices.IndexFunc(r.prepared, func(vote hintedVote) bool { return vote.Ballot == ballot })
+		if index < 0 {
+			break
+		}
+		votes = append(votes, r.prepared[index])
+	}
+	return votes
+}
+
+// signVotes signs, syncs and sends the cast ballots, as one message. It leaves room for a held vote.
+func (v *localVoter) signVotes() {
+	if v.signing || len(v.unsigned) == 0 {
+		return
+	}
+	ballots := v.unsigned[:min(len(v.unsigned), maxMessageVotes-1)]
+	v.unsigned = v.unsigned[len(ballots):]
+	votes := v.listPreparedVotes(ballots)
+	if len(votes) == len(ballots) {
+		v.persistVotes(votes)
+		return
+	}
+	v.signing = true
+	v.env.Go(func() {
+		for _, ballot := range ballots[len(votes):] {
+			votes = append(votes, v.signBallot(ballot))
+		}
+	}, func() {
+		v.signing = false
+		v.persistVotes(votes)
+		v.signVotes()
+	})
+}
+
+// persistVotes sends votes after a sync, which also covers the certificates and blocks that
+// justify them. A vote in a closed view needs no record, because the finalization is stored.
+func (v *localVoter) persistVotes(votes []hintedVote) {
+	var batch storage.Batch
+	for index := range votes {
+		if vote := &votes[index].Vote; vote.View > v.views.finalized.View {
+			putBallotRecord(&batch, voteTable, vote.Ballot, vote)
+		}
+	}
+	v.env.Persist(v.Store, &batch, func() {
+		v.sendVotes(votes)
+		for _, vote := range votes {
+			v.addOwnVote(vote.Vote)
+			if pending := v.blocks.pending[vote.BlockID]; vote.Kind == Finalize && pending != nil && v.OnFinalizeVote != nil {
+				v.OnFinalizeVote(pending.Block)
+			}
+		}
+		v.signVotes()
+	})
+}
+
+// sendVotes sends synced votes. It holds a single Finalize vote for the next Notarize vote if that is
+// about to follow, which halves the messages. Draws do not wait for the finalization.
+func (v *localVoter) sendVotes(votes []hintedVote) {
+	for _, vote := range votes {
+		v.outgoing.Votes, v.outgoing.Hints = append(v.outgoing.Votes, vote.Vote), append(v.outgoing.Hints, vote.hint)
+	}
+	pending := v.blocks.pending[votes[0].BlockID]
+	if len(v.outgoing.Votes) == 1 && votes[0].Kind == Finalize && pending != nil &&
+		v.env.Now().Sub(pending.arrivedAt)+maxFinalizeHold >= v.pacemaker.blockInterval {
+		v.holdTimer.set(v.env, maxFinalizeHold, v.flushVotes)
+		return
+	}
+	v.flushVotes()
+}
+
+func (v *localVoter) flushVotes() {
+	v.holdTimer.stop()
+	message := v.outgoing
+	message.View, v.outgoing = v.views.current, Votes{}
+	v.env.Send(&message, v.others...)
+}
+
+func (v *localVoter) addOwnVote(vote Vote) {
+	if vote.View > v.views.finalized.View {
+		r := v.views.getRound(vote.View)
+		r.cast[vote.Kind], r.synced[vote.Kind] = &vote.Ballot, &vote
+		v.onVote(v.self, vote, bls.Hint{})
+	}
+}
+
+// resendVotes repeats the votes that other nodes may still need. It never signs.
+func (v *localVoter) resendVotes() {
+	message := &Votes{View: v.views.current}
+	for _, view := range v.views.listViews() {
+		for _, vote := range v.views.rounds[view].synced {
+			if vote != nil && (view == v.views.notarized.View || view >= v.views.current) && len(message.Votes) < maxMessageVotes {
+				message.Votes = append(message.Votes, *vote)
+			}
+		}
+	}
+	v.env.Send(message, v.others...)
+}

@@ -1,0 +1,79 @@
+package simplex
+
+import (
+	"golang.org/x/time/rate"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/role/consensus/chain"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+// peerVoteInterval is the number of views between the stored votes of one peer. Such a vote reveals
+// an older backup of the peer's disk even after every node has restarted.
+const peerVoteInterval = 16
+
+// peerTable holds what a node knows about the others, including the votes that their rejoins need.
+type peerTable struct {
+	*localNode
+	views *viewTable
+	// states is indexed by node.
+	states []peerState
+	// bans holds the senders of invalid votes, each of which costs several pairings.
+	bans node.BanList
+}
+
+type peerState struct {
+	// view is the highest view that the peer claimed to be in.
+	view        uint64
+	latestVotes [kindCount]Vote
+	// nextStoredView is the lowest view of a vote that replaces the peer's stored one.
+	nextStoredView uint64
+	// launchSignature is the synced, unverified signature of the peer on launchBallot, or nil.
+	launchSignature *bls.Signature
+	requestLimiter  *rate.Limiter
+}
+
+func newPeerTable(local *localNode, views *viewTable) *peerTable {
+	p := &peerTable{localNode: local, views: views}
+	for range local.Committee.Consensus {
+		p.states = append(p.states, peerState{requestLimiter: rate.NewLimiter(requestsPerSecond, requestsPerSecond)})
+	}
+	return p
+}
+
+// peerVoteRecord is the stored, unverified vote of a peer.
+type peerVoteRecord struct {
+	voter int
+	vote  Vote
+}
+
+func (r *peerVoteRecord) Code(c *wire.Codec) {
+	wire.Uint(c, &r.voter)
+	r.vote.Code(c)
+}
+
+// rememberVote keeps vote for the rejoin of voter, if it is the highest of its kind.
+func (p *peerTable) rememberVote(voter int, vote Vote) {
+	state := &p.states[voter]
+	if vote.View > state.latestVotes[vote.Kind].View {
+		state.latestVotes[vote.Kind] = vote
+	}
+	if vote.View >= state.nextStoredView && p.views.isInWindow(vote.View, voteWindow) {
+		state.nextStoredView = vote.View + peerVoteInterval
+		var batch storage.Batch
+		batch.Set(storage.MakeKey(peerVoteTable, uint64(voter)), chain.EncodeRecord(&peerVoteRecord{voter, vote}))
+		p.applyBatch(&batch)
+	}
+}
+
+func (p *peerTable) indexPeerVote(record *peerVoteRecord) {
+	state := &p.states[record.voter]
+	state.latestVotes[record.vote.Kind], state.nextStoredView = record.vote, record.vote.View+peerVoteInterval
+}
+
+func (p *peerTable) allowRequest(sender peer.ID) bool {
+	return p.states[sender.Index].requestLimiter.AllowN(p.env.Now(), 1)
+}

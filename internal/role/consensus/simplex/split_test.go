@@ -1,0 +1,53 @@
+package simplex
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// Views 1 and 2 are both notarized and nullified. The subject and the leader of view 5 hold opposite
+// certificates for them, and no other peer answers requests.
+func TestSplitCertificatesInTwoViews(t *testing.T) {
+	for name, parentView := range map[string]uint64{"older parent": 1, "newer parent": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			proposals := []*Proposal{1: f.makeProposal(f.engine.Chain.GetTip()), 2: f.makeProposal(f.engine.Chain.GetTip())}
+			proposals[2].Block.Header.View = 2
+			var leaderCertificates []Certificate
+			for view := uint64(1); view <= 2; view++ {
+				ownBallot := Ballot{Kind: Notarize, View: view, BlockID: proposals[view].Block.Header.ComputeID()}
+				certificate := Certificate{Ballot: Ballot{Kind: Nullify, View: view}}
+				if view == parentView {
+					ownBallot, certificate.Ballot = certificate.Ballot, ownBallot
+				} else {
+					f.sendProposal(proposals[view])
+				}
+				certificate.Quorum.Signature, certificate.Quorum.Signers = bls.Aggregate(f.signBallot(certificate.Ballot))
+				leaderCertificates = append(leaderCertificates, certificate)
+				f.sendQuorum(ownBallot)
+			}
+			f.sendQuorum(Ballot{Kind: Nullify, View: 3})
+			f.sendQuorum(Ballot{Kind: Nullify, View: 4})
+
+			leader, parent := f.peers[f.engine.schedule.GetLeader(5)], proposals[parentView].Block
+			node.Handle(leader, func(sender peer.ID, _ *certificateRequest) {
+				leader.Send(&certificateReply{leaderCertificates}, sender)
+			}, peer.Consensus)
+			node.Handle(leader, func(sender peer.ID, _ *fetchRequest) { leader.Send(&fetchReply{parent}, sender) }, peer.Consensus)
+			proposal := f.makeProposal(&parent.Header)
+			proposal.Block.Header.View = 5
+			f.sendProposal(proposal)
+			if !f.RunUntil(func() bool { return f.hasSent(Notarize, 5) }, time.Minute) {
+				t.Fatalf("view=%d, expected a Notarize vote in view 5", f.engine.views.current)
+			}
+			blockID := proposal.Block.Header.ComputeID()
+			if f.sendQuorum(Ballot{Kind: Finalize, View: 5, BlockID: blockID}); f.engine.Chain.GetTipID() != blockID {
+				t.Fatalf("the tip is in view %d, expected 5", f.engine.Chain.GetTip().View)
+			}
+		})
+	}
+}

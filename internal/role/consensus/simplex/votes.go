@@ -1,0 +1,106 @@
+package simplex
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+// tally collects the unverified votes for one ballot.
+type tally struct {
+	bls.Tally
+	ballot      Ballot
+	aggregating bool
+}
+
+func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
+	if e.peers.bans.IsBanned(e.env, sender) {
+		return
+	}
+	state := &e.peers.states[sender.Index]
+	state.view = max(state.view, message.View)
+	for index, vote := range message.Votes {
+		e.peers.rememberVote(sender.Index, vote)
+		if e.views.isInWindow(vote.View, voteWindow) {
+			e.countVote(sender.Index, vote, message.getHint(index))
+		}
+	}
+	if e.phase != phaseRejoining {
+		e.voter.signVotes()
+		if message.View > e.views.current {
+			e.fetcher.requestMissingCertificates()
+		}
+	}
+}
+
+// countVote adds the first vote of each kind that voter sends in a view.
+func (e *Engine) countVote(voter int, vote Vote, hint bls.Hint) {
+	r := e.views.getRound(vote.View)
+	if r.certificates[vote.Kind] != nil || r.voters[vote.Kind].Has(voter) {
+		return
+	}
+	r.voters[vote.Kind].Set(voter)
+	index := slices.IndexFunc(r.tallies, func(t *tally) bool { return t.ballot == vote.Ballot })
+	if index < 0 {
+		index, r.tallies = len(r.tallies), append(r.tallies, &tally{ballot: vote.Ballot})
+	}
+	r.tallies[index].AddShare(bls.Share{Index: voter, Signature: vote.Signature, Hint: hint})
+	if e.phase != phaseRejoining {
+		e.aggregateVotes(r.tallies[index])
+		e.nullifyIfFailing(vote.View)
+	}
+}
+
+// aggregateVotes turns a quorum of votes into a certificate, normally with one pairing.
+func (e *Engine) aggregateVotes(t *tally) {
+	if t.aggregating || t.Count() < e.Committee.GetQuorum() || !e.views.isNew(t.ballot) {
+		return
+	}
+	t.aggregating = true
+	shares, certificate := t.Shares(), &Certificate{Ballot: t.ballot}
+	var invalid []int
+	e.env.Go(func() {
+		quorum := &certificate.Quorum
+		quorum.Signature, quorum.Signers, invalid = bls.AggregateValid(e.Committee.ConsensusKeys, certificate.MakeStatement(e.Committee), shares)
+	}, func() {
+		t.aggregating = false
+		t.Reject(invalid)
+		for _, index := range invalid {
+			e.peers.bans.BanPeer(e.env, peer.ID{Role: peer.Consensus, Index: index}, node.PermanentBan, "invalid vote")
+		}
+		if certificate.Quorum.Signers.Count() < e.Committee.GetQuorum() {
+			e.aggregateVotes(t)
+			return
+		}
+		e.addCertificate(certificate)
+		e.advance()
+	})
+}
+
+// addCertificate stores a verified certificate and casts the vote that it calls for.
+func (e *Engine) addCertificate(certificate *Certificate) {
+	if !e.views.isNew(certificate.Ballot) {
+		return
+	}
+	var batch storage.Batch
+	putBallotRecord(&batch, certificateTable, certificate.Ballot, certificate)
+	switch certificate.Kind {
+	case Notarize:
+		e.pacemaker.recordNotarization(e.views.getRound(certificate.View), e.env.Now())
+		e.voter.castVote(Ballot{Kind: Finalize, View: certificate.View, BlockID: certificate.BlockID})
+	case Nullify:
+		e.metrics.nullifiedViews.Inc()
+	default:
+		e.pacemaker.timeoutCount = 0
+		e.reputation.recordSuccess(certificate.View)
+		e.views.closeViews(&batch, certificate.View)
+	}
+	if certificate.Kind != Nullify && certificate.View > e.views.notarized.View {
+		e.pacemaker.isStalled = false
+	}
+	e.views.indexCertificate(certificate)
+	e.applyBatch(&batch)
+}

@@ -1,0 +1,117 @@
+package executor
+
+import (
+	"maps"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	// maxEarlyHeights and maxEarlyTransactions bound the blocks that are executed above the finalized
+	// ones, and so the work that a false VotedBlock can waste.
+	maxEarlyHeights      = 8
+	maxEarlyTransactions = 16384
+	// abandonmentPenalty is the time for which the sender of an abandoned block is ignored.
+	abandonmentPenalty = 10 * time.Second
+)
+
+// earlyBlock is the first block that a source accepted at a height that is not finalized yet.
+type earlyBlock struct {
+	block            *protocol.Block
+	sender           peer.ID
+	transactionCount int
+	// batches has a nil element for each batch that was not found in memory.
+	batches []*protocol.Batch
+	// releaseRuns is nil until the block is executed.
+	releaseRuns func()
+	isAborted   bool
+}
+
+// earlyQueue holds the blocks that may be executed before their finalization.
+type earlyQueue struct {
+	blocks map[uint64]*earlyBlock
+	// executing is the block that the engine is executing, if it started before its finalization.
+	executing *earlyBlock
+	bans      node.BanList
+}
+
+func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock) {
+	block, nextHeight := &message.Block, e.blocks.nextHeight
+	height := block.Header.Height
+	if height < nextHeight || height-nextHeight >= maxEarlyHeights || e.early.blocks[height] != nil ||
+		!e.primary.Follower().IsSource(sender) || e.early.bans.IsBanned(e.env, sender) {
+		return
+	}
+	if err := block.CheckPayloadHash(); err != nil {
+		node.BlamePeer(e.env, sender, err)
+		e.penalizeSource(sender)
+		return
+	}
+	// A catch-up skips heights without delivering their blocks.
+	maps.DeleteFunc(e.early.blocks, func(other uint64, _ *earlyBlock) bool { return other < nextHeight })
+	early := &earlyBlock{block: block, sender: sender, batches: make([]*protocol.Batch, len(block.Payload.Batches))}
+	for _, header := range block.Payload.Batches {
+		early.transactionCount += min(header.TransactionCount, maxEarlyTransactions+1)
+	}
+	e.early.blocks[height] = early
+	e.executeNext()
+}
+
+// penalizeSource also drops the waiting blocks of sender, which would keep out those of other sources.
+func (e *Executor) penalizeSource(sender peer.ID) {
+	maps.DeleteFunc(e.early.blocks, func(_ uint64, early *earlyBlock) bool { return early.sender == sender && early.releaseRuns == nil })
+	e.early.bans.BanWithoutBlame(e.env, sender, abandonmentPenalty)
+}
+
+// executeEarly executes the unfinalized block on top of parent, if there is one and all its batches
+// are in memory. It never fetches or challenges a batch, because the block may be forged.
+func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
+	height := parent.Height + 1
+	early := e.early.blocks[height]
+	if early == nil || early.block.Header.Parent != parent.BlockID || height <= e.primary.GetNetworkHeight() {
+		return
+	}
+	transactionCount := 0
+	for ancestor := height; e.early.blocks[ancestor] != nil; ancestor-- {
+		transactionCount += e.early.blocks[ancestor].transactionCount
+	}
+	if transactionCount > maxEarlyTransactions {
+		return
+	}
+	for index := range early.batches {
+		if early.batches[index] == nil {
+			if early.batches[index] = e.holder.GetCached(&early.block.Payload.Batches[index]); early.batches[index] == nil {
+				return
+			}
+		}
+	}
+	if e.startExecution(parent, early.block, early.batches) {
+		e.metrics.earlyBlocks.Inc()
+		e.early.executing, early.releaseRuns = early, e.engine.RetainRuns()
+	}
+}
+
+// resolveEarlyBlock removes the early block at the height of the finalized pending. If it is another
+// block, the execution of it or of a descendant is aborted, and its speculative runs are kept for the
+// block that orders its batches instead.
+func (e *Executor) resolveEarlyBlock(pending *pendingBlock) {
+	height := pending.block.Header.Height
+	early := e.early.blocks[height]
+	delete(e.early.blocks, height)
+	switch {
+	case early == nil:
+	case early.block.Header.ComputeID() != pending.id:
+		e.metrics.abandonedBlocks.Inc()
+		e.penalizeSource(early.sender)
+		if executing := e.early.executing; executing != nil && executing.block.Header.Height >= height {
+			executing.isAborted = true
+			e.engine.AbortExecution()
+		}
+	case early.releaseRuns != nil:
+		early.releaseRuns()
+		pending.batches = early.batches
+	}
+}

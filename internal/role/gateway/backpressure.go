@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/remint/remint/internal/role/gateway/admission"
+)
+
+// applyBackpressure gives the limiter the queue times of all stages, and polls for the next ones.
+func (g *Gateway) applyBackpressure() {
+	signal := admission.Signal{NetworkBacklog: g.replica.Follower().GetBacklog()}
+	if g.limiter.NeedsQueueTime() {
+		signal.QueueTime = g.getScreenQueueTime() + g.router.GetAuthorQueueTime() + g.monitor.GetQueueTime()
+		g.monitor.RequestReports()
+	}
+	g.limiter.ApplySignal(g.env.Now(), signal)
+	g.router.SetQueueTime(g.limiter.GetQueueTime())
+	g.metrics.queueTime.Set(signal.QueueTime.Seconds())
+	g.metrics.inFlight.Set(float64(g.limiter.CountInFlight()))
+	g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit()))
+}
+
+func (g *Gateway) getScreenQueueTime() time.Duration {
+	if len(g.screenQueue) == 0 {
+		return 0
+	}
+	return max(g.env.Now().Sub(g.screenQueue[0].admittedAt), 0)
+}

@@ -1,0 +1,101 @@
+//go:build byzantine
+
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// Behaviors lists the arguments of StartByzantine.
+var Behaviors = []string{"lie"}
+
+// StartByzantine starts a gateway that orders transactions but falsifies every answer, taking turns
+// among several kinds of forgery.
+func StartByzantine(env node.Env, config Config, behavior string) (*Gateway, error) {
+	if !slices.Contains(Behaviors, behavior) {
+		return nil, fmt.Errorf("unknown gateway behavior %q: expected one of %v", behavior, Behaviors)
+	}
+	g, err := Start(env, config)
+	if err != nil {
+		return nil, err
+	}
+	reportFault := node.NewFaultReporter(env, behavior)
+	var lieCount atomic.Uint64
+	g.alterUpdate = func(update *Update) {
+		if update.Receipt != nil {
+			forgeUpdate(update, lieCount.Add(1))
+			reportFault()
+		}
+	}
+	g.alterValue = func(value *ProvenValue) {
+		forgeValue(value, lieCount.Add(1))
+		reportFault()
+	}
+	g.alterLatest = func(proof *LatestProof) {
+		forgeLatest(proof, lieCount.Add(1))
+		reportFault()
+	}
+	return g, nil
+}
+
+func forgeUpdate(update *Update, turn uint64) {
+	var receipt protocol.Receipt
+	if wire.Decode(update.Receipt, &receipt) != nil {
+		return
+	}
+	if update.Outcome = (protocol.Outcome{}); receipt.Outcome.Reason == protocol.CodeNone {
+		update.Outcome.Reason = market.CodeSoldOut
+	}
+	switch turn % 4 {
+	case 0: // The receipt is genuine, and only the fields beside it are false.
+		return
+	case 1: // The paths do not lead to the seal.
+		receipt.Outcome = update.Outcome
+	case 2: // The paths are consistent, and only the seal's signature is false.
+		receipt.Outcome = update.Outcome
+		receipt.Chunk.Chunk.OutcomesRoot, _ = receipt.Path.ComputeRoot(protocol.HashOutcome(receipt.TransactionID, receipt.Outcome))
+		receipt.Seal.Header.ChunksRoot, _ = receipt.Chunk.Path.ComputeRoot(receipt.Chunk.Chunk.ComputeLeaf())
+	default:
+		*update = Update{Index: update.Index, Refusal: protocol.CodeCannotPayFee.String()}
+		return
+	}
+	update.Receipt = wire.Encode(&receipt)
+}
+
+func forgeLatest(proof *LatestProof, turn uint64) {
+	if turn%2 == 0 || proof.StateProof == nil {
+		proof.Seal.Header.Height++
+	} else {
+		proof.StateProof[len(proof.StateProof)-1] ^= 1
+	}
+}
+
+func forgeValue(value *ProvenValue, turn uint64) {
+	var proof protocol.ValueProof
+	if wire.Decode(value.Proof, &proof) != nil {
+		return
+	}
+	// A low bit of the first 8 bytes changes a balance, owner or counter and keeps the value decodable.
+	genuine := slices.Clone(value.Value)
+	if len(value.Value) >= 8 {
+		value.Value[7] ^= 1
+	}
+	switch {
+	case len(genuine) < 8 || turn%3 == 0: // The seal is not the one that was signed.
+		proof.Seal.Header.Height++
+	case turn%3 == 1: // The proof is genuine, and only the value beside it is false.
+	case proof.NextWrite != nil:
+		proof.NextWrite.Write.Old.Value = value.Value
+	default:
+		proof.StateProof = bytes.Replace(proof.StateProof, genuine, value.Value, 1)
+	}
+	value.Proof = wire.Encode(&proof)
+}

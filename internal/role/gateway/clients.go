@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/remint/remint/internal/ledger/credit"
+)
+
+const (
+	// clientGenerationSize addresses are cached at least. An evicted one has full budgets again.
+	clientGenerationSize = 1 << 15
+
+	// The rates of one address. Paying transactions have none: package admission shares capacity.
+	requestsPerSecond = 20_000
+	requestBurst      = 40_000
+	// An unpaid transaction is one that was screened and then not ordered.
+	unpaidPerSecond = 500
+	unpaidBurst     = 2000
+	// A forgery has a bad signature, which makes its whole batch cost about three times as much.
+	forgeriesPerSecond = 20
+	forgeryBurst       = 2000
+	// maxCreditCount bounds the unpaid ordering that an address can save up for one burst.
+	maxCreditCount = 100_000
+)
+
+// clientLimits holds the budgets of one address. It is safe for concurrent use.
+type clientLimits struct {
+	requests, unpaid, forgeries, conditional *rate.Limiter
+	slots                                    workSlots
+	// receiptHeight is the highest height of which the address was sent a receipt at its seal.
+	receiptHeight atomic.Uint64
+	// creditCount grows by one for each fee that the address's transactions paid, and each credit orders
+	// one conditional transaction outside the budgets. Only the loop writes it.
+	creditCount atomic.Int64
+	// skips is the fees of the address's transactions less their unexpected skips. Only the loop uses it.
+	skips credit.Balance
+}
+
+func (l *clientLimits) addCredit() { l.creditCount.Store(min(l.creditCount.Load()+1, maxCreditCount)) }
+
+func (l *clientLimits) takeCredit() bool {
+	count := l.creditCount.Load()
+	l.creditCount.Store(max(count-1, 0))
+	return count > 0
+}
+
+func (g *Gateway) getClientLimits(client string) *clientLimits {
+	return g.clients.GetOrCreate(client, func() *clientLimits {
+		return &clientLimits{
+			requests:    rate.NewLimiter(requestsPerSecond, requestBurst),
+			unpaid:      rate.NewLimiter(unpaidPerSecond, unpaidBurst),
+			forgeries:   rate.NewLimiter(forgeriesPerSecond, forgeryBurst),
+			conditional: rate.NewLimiter(conditionalPerSecond, conditionalBurst),
+			slots:       newWorkSlots(),
+		}
+	})
+}
+
+// chargeBudget takes one token for work that is already done. The debt is at most one burst.
+func chargeBudget(budget *rate.Limiter, now time.Time) {
+	if budget.TokensAt(now) > -float64(budget.Burst()) {
+		budget.ReserveN(now, 1)
+	}
+}

@@ -1,0 +1,37 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway"
+)
+
+// The rounds last longer than one period of home routing, which the homes' reports must therefore sustain.
+func TestCopiesAreOrderedOnceAfterTheFirstSealedOnes(t *testing.T) {
+	const roundCount, roundSize = 5, 256
+	n := newNetworkWithWindow(t, keyedAccountCount, protocol.GetDefaultParameters().WindowTransactions)
+	first, second := n.addGateway(gateway.Start), n.addGateway(gateway.Start)
+	// Collectors refuse the first probes, with a retry delay.
+	n.world.RunFor(time.Second)
+	for round := range uint64(roundCount) {
+		orderedCount, transactions := first.GetStatus().Tip.OrderedTransactions, make([]protocol.RawTransaction, roundSize)
+		for index := range uint64(roundSize) {
+			transactions[index] = n.signTransfer(index%keyedAccountCount, round*roundSize+index, 1)
+		}
+		updates, _ := n.startSubmission(second, transactions...)
+		// One gateway is always ahead, so none of its own transactions is a copy.
+		n.world.RunFor(5 * time.Millisecond)
+		// Equal requests to one collector would yield one batch even without a home.
+		n.submitAndWait(first, slices.Concat(transactions[1:], transactions[:1])...)
+		n.waitUntil("all copies have an update", func() bool { return len(updates) == roundSize })
+		n.requireReceipt(updates[roundSize-1], transactions[roundSize-1], protocol.CodeNone)
+		// A copy may be ordered after its original is sealed.
+		n.world.RunFor(1500 * time.Millisecond)
+		if count := first.GetStatus().Tip.OrderedTransactions - orderedCount; (count == roundSize) != (round > 0) {
+			t.Fatalf("round %d ordered %d transactions for %d distinct ones, expected copies only in round 0", round, count, roundSize)
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package gateway_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/tool/devkeys"
+)
+
+const accountQuery = `{"queries": [{"account": 1}]}`
+
+// obtainEarlyReceipt has account repeat operation until a receipt precedes the commit of its block.
+// The simulated work delays decide which of the two is first.
+func (n *network) obtainEarlyReceipt(g *testGateway, account uint64, operation market.Operation) (receipt gateway.Update, transactionCount uint64) {
+	const maxTransactionCount = 16
+	for ; g.GetStatus().Seal.Header.Height >= receipt.Height; transactionCount++ {
+		if transactionCount == maxTransactionCount {
+			n.Fatalf("all %d receipts followed their commits, expected one to precede it", transactionCount)
+		}
+		updates, _ := n.startSubmission(g, n.signTransaction(account, transactionCount, operation))
+		n.waitUntil("the transaction has a receipt", func() bool { return len(updates) == 1 })
+		receipt = updates[0]
+	}
+	return receipt, transactionCount
+}
+
+// startRequest serves a JSON request until it finishes or blocks. It requires a synctest bubble.
+func startRequest(g *testGateway, procedure, body string) *httptest.ResponseRecorder {
+	request, recorder := httptest.NewRequest(http.MethodPost, procedure, strings.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Content-Type", "application/json")
+	go g.Handler().ServeHTTP(recorder, request)
+	synctest.Wait()
+	return recorder
+}
+
+func TestReadAfterAnEarlyReceiptWaitsForTheCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const amount = 9
+		n := newNetwork(t, keyedAccountCount)
+		g := n.addGateway(gateway.Start)
+		receipt, transferCount := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: amount})
+		readRecorder := startRequest(g, remintv1connect.LedgerServiceReadProcedure, accountQuery)
+		// A new process of the wallet knows no height, so it sends no min_height.
+		latestRecorder := startRequest(g, remintv1connect.LedgerServiceProveLatestProcedure, accountQuery)
+		n.world.RunFor(50 * time.Millisecond)
+		synctest.Wait()
+
+		var response remintv1.ReadResponse
+		require.NoError(t, protojson.Unmarshal(readRecorder.Body.Bytes(), &response))
+		expected := devkeys.AccountBalance - transferCount*(amount+n.committee.Parameters.Fee)
+		if balance := response.Answers[0].GetAccount().GetBalance(); balance != expected {
+			t.Errorf("balance=%d at height %d, expected %d from height %d", balance, response.Height, expected, receipt.Height)
+		}
+		var latest remintv1.ProveLatestResponse
+		var seal protocol.Seal
+		require.NoError(t, protojson.Unmarshal(latestRecorder.Body.Bytes(), &latest))
+		if require.NoError(t, wire.Decode(latest.Seal, &seal)); seal.Header.Height < receipt.Height {
+			t.Errorf("ProveLatest has a seal at height %d, expected at least %d", seal.Header.Height, receipt.Height)
+		}
+	})
+}
+
+func TestReadFailsWhileTheCommitOfAnEarlyReceiptIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t, keyedAccountCount)
+		g := n.addGateway(gateway.Start)
+		receipt, _ := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: 1})
+		for _, test := range []struct {
+			procedure, body string
+			expectedStatus  int
+		}{
+			{remintv1connect.LedgerServiceReadProcedure, accountQuery, http.StatusServiceUnavailable},
+			{remintv1connect.LedgerServiceProveLatestProcedure, accountQuery, http.StatusServiceUnavailable},
+			{remintv1connect.StorefrontServiceListItemsProcedure, `{"account": 1}`, http.StatusServiceUnavailable},
+			{remintv1connect.LedgerServiceReadProcedure, fmt.Sprintf(`{"height": %d}`, receipt.Height), http.StatusServiceUnavailable},
+			{remintv1connect.LedgerServiceReadProcedure, fmt.Sprintf(`{"height": %d}`, receipt.Height-1), http.StatusOK},
+			{remintv1connect.ExplorerServiceGetGenesisProcedure, `{}`, http.StatusOK},
+		} {
+			// The simulator does not run, so the commit stays pending.
+			recorder := startRequest(g, test.procedure, test.body)
+			time.Sleep(time.Second)
+			if synctest.Wait(); recorder.Code != test.expectedStatus {
+				t.Errorf("%s %s: status %d, expected %d", test.procedure, test.body, recorder.Code, test.expectedStatus)
+			}
+		}
+	})
+}
+
+func TestDependentTransactionIsNotRefusedFromAStateBelowItsReceipt(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	g.ExhaustConditionalBudget()
+	// The simulated work delays decide whether the screening or the commit is first.
+	for account := range uint64(16) {
+		key := devkeys.DeriveAccountKey(protocol.Hash{}, account)
+		receipt, _ := n.obtainEarlyReceipt(g, account, market.Operation{Kind: market.CreateAccount, PublicKey: key.Public()})
+		g.SpendCredits("client")
+		dependent := protocol.Transaction{
+			ChainID: n.committee.ChainID, Account: receipt.Outcome.Allocated, Payload: market.Operation{Kind: market.Transfer}.Encode(),
+			ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()),
+		}
+		switch refusal := n.submitAndWait(g, dependent.Sign(key))[0].Refusal; refusal {
+		case gateway.RefusalOverloaded:
+			return
+		case protocol.CodeUnknownAccount.String():
+			t.Fatalf("refusal %q after the receipt that created account %d, expected a temporary one", refusal, dependent.Account)
+		}
+	}
+	t.Fatal("every screening followed the commit, expected one to precede it")
+}
+
+func TestRestartedGatewayIsNotReadyBelowItsReceipt(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	lagging := peer.ID{Role: peer.Consensus}
+	isCutOff := func(from, to peer.ID) bool {
+		return from == lagging && to.Role != peer.Gateway || to == lagging && from.Role != peer.Gateway
+	}
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return !isCutOff(from, to) })
+	receipt, _ := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: 1})
+
+	// The only source of the new process has a recent tip, but lacks the block of the receipt.
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
+		return !isCutOff(from, to) && (to.Role != peer.Gateway || from == lagging)
+	})
+	g.node.Restart()
+	if n.world.RunUntil(func() bool { return g.IsReady() }, 3*time.Second) {
+		t.Fatalf("ready at height %d, expected at least the receipt's height %d", g.GetStatus().Seal.Header.Height, receipt.Height)
+	}
+	n.world.SetFilter(nil)
+	n.waitUntil("the gateway is ready", g.IsReady)
+	if height := g.GetStatus().Seal.Header.Height; height < receipt.Height {
+		t.Errorf("ready at height %d, expected at least the receipt's height %d", height, receipt.Height)
+	}
+}
+
+func TestGatewayIsReadyAfterItsClockIsSetBack(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	g.node.SetClockSkew(time.Hour)
+	g.node.Restart()
+	n.world.RunFor(time.Second)
+	g.node.SetClockSkew(0)
+	n.waitUntil("the gateway is ready", func() bool { return g.IsReady() })
+}

@@ -1,0 +1,178 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway/admission"
+	"github.com/remint/remint/internal/role/gateway/routing"
+	"github.com/remint/remint/internal/runtime/cache"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/resources"
+)
+
+// readinessInterval is how often readiness is published while no seal arrives.
+const readinessInterval = 200 * time.Millisecond
+
+// Config configures a gateway.
+type Config struct {
+	Application contract.Declarer
+	Committee   *protocol.Committee
+	State       replica.StateConfig
+	// ClientBudget bounds the requests of each Handler. The zero value selects the largest default budget.
+	ClientBudget resources.ClientBudget
+	// ProcessEnv, which outlives the epoch, is required for EnterEpoch.
+	ProcessEnv node.Env
+	History    replica.HistoryConfig
+}
+
+// Gateway is the state machine of a gateway. Its methods may be called only from the loop, unless
+// documented otherwise.
+type Gateway struct {
+	application contract.Declarer
+
+	env node.Env
+	// committee is that of epoch 0, and latest that of the current epoch.
+	committee *protocol.Committee
+	latest    atomic.Pointer[protocol.Committee]
+	replica   *replica.Replica
+	index     *index.Index
+	router    *routing.Router
+	limiter   *admission.Limiter
+	monitor   *admission.Monitor
+	chunks    *chunkFetcher
+	metrics   metrics
+
+	archiveLookups *archiveLookups
+
+	screenQueue    []*submission
+	screenJobCount int
+	lastScreenAt   time.Time
+	hasScreenTimer bool
+	credits        *senderCredits
+	pending        map[protocol.Hash]*pendingTransaction
+	clients        *cache.Generational[string, *clientLimits]
+	clientBudget   resources.ClientBudget
+
+	// isReady repeats IsReady for other goroutines.
+	isReady atomic.Bool
+	// answeredHeight is the highest height of which receipts may have been sent before its commit.
+	answeredHeight atomic.Uint64
+	// nextSeal is closed and replaced at each sealed height.
+	nextSeal atomic.Pointer[chan struct{}]
+
+	// alterUpdate, alterValue and alterLatest, if not nil, edit each answer before it leaves.
+	alterUpdate func(*Update)
+	alterValue  func(*ProvenValue)
+	alterLatest func(*LatestProof)
+}
+
+// Start restores the sealed state and starts to follow the network.
+func Start(epochEnv node.Env, config Config) (*Gateway, error) {
+	env := cmp.Or(config.ProcessEnv, epochEnv)
+	g := &Gateway{
+		env: env, application: config.Application, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(), clientBudget: config.ClientBudget,
+		router:  routing.NewRouter(epochEnv, config.Committee),
+		limiter: admission.NewLimiter(admission.MakeConfig(&config.Committee.Parameters), env.Random()),
+		monitor: admission.NewMonitor(epochEnv, config.Committee),
+		chunks:  newChunkFetcher(epochEnv, config.Committee),
+		credits: newSenderCredits(config.Committee),
+		clients: cache.NewGenerational[string, *clientLimits](clientGenerationSize),
+		pending: map[protocol.Hash]*pendingTransaction{},
+	}
+	g.latest.Store(config.Committee)
+	g.nextSeal.Store(new(make(chan struct{})))
+	var err error
+	g.replica, err = replica.Follow(epochEnv, replica.Config{
+		Committee: config.Committee, State: config.State, ProcessEnv: env,
+		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed,
+		OnBlock: func(block *protocol.Block) { g.router.HandleBlock(block) },
+		History: config.History, IsConsumerBusy: func() bool { return g.index.IsBusy() },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start replica: %w", err)
+	}
+	aging, err := market.PlanAging(g.committee.AccountCount, g.committee.AgedEntryCount)
+	if err != nil {
+		return nil, err
+	}
+	if g.index, err = index.Open(env, agedLedger{g.replica, aging}, g.replica.GetSeal().Header.Height); err != nil {
+		return nil, fmt.Errorf("open index: %w", err)
+	}
+	node.Repeat(env, readinessInterval, func() { g.IsReady() })
+	node.Repeat(env, admission.SignalInterval, g.applyBackpressure)
+	return g, nil
+}
+
+// EnterEpoch continues with the members of committee. The Env of the previous epoch must have stopped.
+// Waiting transactions are routed again, because the batches that it did not order are void.
+func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
+	unfinished, fetches := g.router.ListUnfinished(), g.chunks.fetches
+	g.latest.Store(committee)
+	g.router, g.chunks = routing.NewRouter(epochEnv, committee), newChunkFetcher(epochEnv, committee)
+	g.monitor = admission.NewMonitor(epochEnv, committee)
+	g.limiter.SetConfig(admission.MakeConfig(&committee.Parameters))
+	g.replica.EnterEpoch(epochEnv, committee)
+	g.router.Route(unfinished...)
+	for _, fetch := range fetches {
+		fetch.deliver(nil, fmt.Errorf("%w: the chunks of epoch %d are no longer served", ErrNotFound, committee.Epoch-1))
+	}
+}
+
+// IsReady reports whether the gateway has caught up, and publishes that to concurrent readers.
+func (g *Gateway) IsReady() bool {
+	isReady := g.replica.IsReady() && g.index.IsCurrent()
+	g.isReady.Store(isReady)
+	return isReady
+}
+
+// Status is a gateway's view of the network.
+type Status struct {
+	IsReady bool
+	// Tip is the latest finalized block.
+	Tip protocol.BlockHeader
+	// Seal is that of the local sealed state.
+	Seal protocol.Seal
+}
+
+// GetStatus returns the current status.
+func (g *Gateway) GetStatus() Status {
+	return Status{IsReady: g.IsReady(), Tip: *g.replica.Follower().GetTip(), Seal: g.replica.GetSeal()}
+}
+
+func (g *Gateway) getSealedHeight() uint64 { return g.replica.GetSeal().Header.Height }
+
+// waitForSeal returns once height is sealed or ctx ends. It is safe for concurrent use.
+func (g *Gateway) waitForSeal(ctx context.Context, height uint64) error {
+	// The channel is loaded before the height, so a seal between the two still closes it.
+	for next := g.nextSeal.Load(); g.getSealedHeight() < height; next = g.nextSeal.Load() {
+		select {
+		case <-*next:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// getSealedHead returns the block at height without its effects. It is safe for concurrent use.
+func (g *Gateway) getSealedHead(height uint64) (*protocol.SealedBlock, error) {
+	if err := g.checkSealed(height, g.getSealedHeight()); err != nil {
+		return nil, err
+	}
+	return g.replica.GetHead(height)
+}
+
+// GetBlock returns the sealed block at height, or an error that wraps replica.ErrNotFound. It is
+// safe for concurrent use.
+func (g *Gateway) GetBlock(height uint64) (*protocol.SealedBlock, error) {
+	return g.replica.GetBlock(height)
+}

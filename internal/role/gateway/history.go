@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market/index"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+// maxCachedChunks bounds the memory of one proofFinder.
+const maxCachedChunks = 32
+
+// proofFinder builds proofs from the archive, over the heights up to height. It serves one
+// goroutine off the loop, and does no work until it is first used.
+type proofFinder struct {
+	gateway *Gateway
+	height  uint64
+	// isLocal makes a lookup return index.ErrRemote instead of reading the external archive.
+	isLocal bool
+	view    *index.View
+	chunks  map[protocol.Location]*sealedChunk
+}
+
+func (f *proofFinder) openView() (err error) {
+	if f.view == nil {
+		f.chunks = map[protocol.Location]*sealedChunk{}
+		if f.view, err = f.gateway.index.OpenView(f.height); err == nil {
+			f.view.IsLocal = f.isLocal
+		}
+	}
+	return err
+}
+
+func (f *proofFinder) loadChunk(location protocol.Location) (*sealedChunk, error) {
+	location.Index = 0
+	if chunk := f.chunks[location]; chunk != nil {
+		return chunk, nil
+	}
+	if f.isLocal && f.gateway.replica.IsRemote(location.Height) {
+		return nil, index.ErrRemote
+	}
+	record, effects, err := f.gateway.replica.GetChunk(location.Height, location.ChunkIndex)
+	if err != nil {
+		return nil, err
+	}
+	if len(f.chunks) >= maxCachedChunks {
+		clear(f.chunks)
+	}
+	chunk := newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
+	if err := f.gateway.checkStoredChunk(chunk, location); err != nil {
+		return nil, err
+	}
+	f.chunks[location] = chunk
+	return chunk, nil
+}
+
+// findReceipt returns the receipt of the executed copy of a transaction above baseHeight, or ErrNotFound.
+func (f *proofFinder) findReceipt(id protocol.Hash, baseHeight uint64) (Update, error) {
+	chunk, location, err := f.findTransaction(id, baseHeight)
+	if err != nil {
+		return Update{}, err
+	}
+	return chunk.makeUpdate(location.Index), nil
+}
+
+// findTransaction is findReceipt, but returns the location and its checked chunk.
+func (f *proofFinder) findTransaction(id protocol.Hash, baseHeight uint64) (chunk *sealedChunk, location protocol.Location, err error) {
+	if err := f.openView(); err != nil {
+		return nil, location, err
+	}
+	found, err := f.view.FindTransaction(id, baseHeight, func(candidate protocol.Location) (_ bool, err error) {
+		location = candidate
+		chunk, err = f.loadChunk(location)
+		return err == nil && location.Index < len(chunk.checked.TransactionIDs) &&
+			chunk.effects.Outcomes[location.Index].Reason.Status() != protocol.StatusSkipped && chunk.checked.TransactionIDs[location.Index] == id, err
+	})
+	if err == nil && !found {
+		err = fmt.Errorf("%w: transaction %s has not executed up to height %d", ErrNotFound, id, f.height)
+	}
+	return chunk, location, err
+}
+
+// findFirstAnswer is findReceipt for a submission. It returns nil if the transaction has not
+// executed, and a retryable refusal if that cannot be determined without waiting for the external archive.
+func (f *proofFinder) findFirstAnswer(id protocol.Hash) *Update {
+	f.isLocal = true
+	update, err := f.findReceipt(id, 0)
+	if errors.Is(err, index.ErrRemote) {
+		if lookup := f.gateway.archiveLookups.requestLookup(id); lookup != nil && lookup.update != nil {
+			update, err = *lookup.update, nil
+		} else if lookup != nil {
+			if update, err = f.findReceipt(id, lookup.height); errors.Is(err, index.ErrRemote) {
+				f.gateway.archiveLookups.results.Remove(id)
+			}
+		}
+	}
+	return convertLookup(update, err)
+}
+
+// findRecentAnswer is findFirstAnswer for a pending transaction. It omits the external archive, whose
+// heights precede the transaction's screening.
+func (f *proofFinder) findRecentAnswer(id protocol.Hash) *Update {
+	var baseHeight uint64
+	if f.isLocal = true; f.gateway.replica.IsRemote(1) {
+		baseHeight = f.gateway.replica.GetFirstHeight() - 1
+	}
+	return convertLookup(f.findReceipt(id, baseHeight))
+}
+
+func convertLookup(update Update, err error) *Update {
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return &Update{Refusal: RefusalUnavailable, RetryDelay: minRetryDelay}
+	}
+	return &update
+}
+
+// proveOldValue proves the value of key at height by the next write, which must exist (I13).
+func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, error) {
+	if err := f.openView(); err != nil {
+		return ProvenValue{}, err
+	}
+	var chunk *sealedChunk
+	var writeIndex int
+	found, err := f.view.FindNextWrite(key, height, func(location protocol.Location) (found bool, err error) {
+		if chunk, err = f.loadChunk(location); err == nil {
+			writeIndex, found = protocol.SearchWrites(chunk.effects.Writes, key)
+		}
+		// A later chunk of the same height also has the key, but not its value at height.
+		return found && chunk.effects.Writes[writeIndex].Old.Height <= height, err
+	})
+	if err != nil {
+		return ProvenValue{}, err
+	}
+	if !found {
+		return ProvenValue{}, fmt.Errorf("the index has no write of key %x above height %d", key, height)
+	}
+	if chunk.writeTree == nil {
+		chunk.writeTree = merkle.NewTree(protocol.HashWrites(chunk.effects.Writes))
+	}
+	next := &protocol.WriteProof{Chunk: chunk.proof, Write: chunk.effects.Writes[writeIndex], Path: chunk.writeTree.Prove(writeIndex)}
+	return ProvenValue{
+		Value: append([]byte(nil), next.Write.Old.Value...),
+		Proof: wire.Encode(&protocol.ValueProof{Seal: chunk.seal, NextWrite: next}),
+	}, nil
+}
+
+// checkStoredChunk sets chunk.checked. It stops the node if the archived effects at location differ from
+// their sealed hashes. It is safe for concurrent use.
+func (g *Gateway) checkStoredChunk(chunk *sealedChunk, location protocol.Location) (err error) {
+	if chunk.checked, err = chunk.proof.Chunk.CheckEffects(chunk.effects); err != nil {
+		err = fmt.Errorf("store archive: corrupt record of chunk %d at height %d: %w", location.ChunkIndex, location.Height, err)
+		g.env.Fail(err)
+	}
+	return err
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"io"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// identifyClient returns the IPv4 address or the IPv6 /64 network of remoteAddress.
+func identifyClient(remoteAddress string) string {
+	switch address := peer.ParseAddress(remoteAddress); {
+	case address.Is4():
+		return address.String()
+	case address.Is6():
+		return address.String() + "/64"
+	}
+	return remoteAddress
+}
+
+// reservedClientCount is the number of clients that share the reserve of a quota.
+const reservedClientCount = 512
+
+// quota bounds a resource overall and per client. Only clients that hold at most reservedCount may exceed
+// sharedLimit, so that a few addresses cannot exclude the others. It is safe for concurrent use.
+type quota struct {
+	name                                                string
+	totalLimit, sharedLimit, clientLimit, reservedCount int
+
+	mutex        sync.Mutex
+	totalCount   int
+	clientCounts map[string]int
+}
+
+// newQuota returns a quota of which a client may hold half. A third is reserved, in shares of at least minShare.
+func newQuota(name string, totalLimit, minShare int) *quota {
+	return &quota{
+		name: name, totalLimit: totalLimit, sharedLimit: totalLimit - totalLimit/3, clientLimit: totalLimit / 2,
+		reservedCount: max(totalLimit/3/reservedClientCount, minShare), clientCounts: map[string]int{},
+	}
+}
+
+// acquire takes count units for client, or returns a resource_exhausted error that names the limit.
+func (q *quota) acquire(client string, count int) (release func(), err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.clientCounts[client]+count > q.clientLimit {
+		return nil, newError(connect.CodeResourceExhausted, "address %s exceeds the limit of %d %s per address", client, q.clientLimit, q.name)
+	}
+	limit := q.sharedLimit
+	if q.clientCounts[client]+count <= q.reservedCount {
+		limit = q.totalLimit
+	}
+	if q.totalCount+count > limit {
+		return nil, newError(connect.CodeResourceExhausted, "the gateway is at its limit of %d %s", limit, q.name)
+	}
+	q.addCount(client, count)
+	return func() { q.release(client, count) }, nil
+}
+
+func (q *quota) release(client string, count int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.addCount(client, -count)
+}
+
+func (q *quota) addCount(client string, count int) {
+	q.totalCount += count
+	if q.clientCounts[client] += count; q.clientCounts[client] == 0 {
+		delete(q.clientCounts, client)
+	}
+}
+
+// meteredBody charges the bytes of a request body to a quota as they arrive, because a request need
+// not declare its length.
+type meteredBody struct {
+	io.ReadCloser
+	quota     *quota
+	client    string
+	byteCount int
+}
+
+func (b *meteredBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if _, quotaErr := b.quota.acquire(b.client, count); quotaErr != nil {
+		return 0, quotaErr
+	}
+	b.byteCount += count
+	return count, err
+}

@@ -1,0 +1,151 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+// sealBufferBytes fits a value proof without its state proof.
+const sealBufferBytes = 320
+
+// The expected errors of a gateway's lookups.
+var (
+	ErrNotReady    = errors.New("the gateway is catching up")
+	ErrNotSealed   = errors.New("height is not sealed")
+	ErrNotFound    = errors.New("not found")
+	ErrRateLimited = errors.New("rate limited")
+)
+
+// ProvenValue is the value of a key, empty if absent, with its encoded protocol.ValueProof.
+type ProvenValue struct {
+	Value, Proof []byte
+}
+
+// ReadValues proves keys at one sealed height, which it returns: requestedHeight, or the latest if
+// that is nil. It returns ErrNotReady or ErrNotSealed if that height is not available. It is safe for
+// concurrent use.
+func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height uint64, values []ProvenValue, err error) {
+	if requestedHeight == nil && !g.isReady.Load() {
+		return 0, nil, ErrNotReady
+	}
+	values = make([]ProvenValue, len(keys))
+	var seal protocol.Seal
+	err = g.replica.ReadSealed(keys, func(trie *state.Trie, latest *protocol.Seal) {
+		if seal, height = *latest, latest.Header.Height; requestedHeight != nil {
+			height = *requestedHeight
+		}
+		if height <= seal.Header.Height {
+			proveCurrentValues(trie, keys, height, values)
+		}
+	})
+	if err != nil {
+		return 0, nil, err
+	}
+	if err := g.checkSealed(height, seal.Header.Height); err != nil {
+		return 0, nil, err
+	}
+	finder := proofFinder{gateway: g, height: seal.Header.Height}
+	for index := range values {
+		value := &values[index]
+		if value.Proof != nil {
+			buffer := make([]byte, 0, sealBufferBytes+len(value.Proof))
+			value.Proof = wire.Append(buffer, &protocol.ValueProof{Seal: seal, StateProof: value.Proof})
+		} else if *value, err = finder.proveOldValue(keys[index], height); err != nil {
+			return 0, nil, err
+		}
+		if g.alterValue != nil {
+			g.alterValue(value)
+		}
+	}
+	g.metrics.reads.Add(float64(len(keys)))
+	return height, values, nil
+}
+
+// LatestProof is the latest seal with a state proof against it, or nil for none.
+type LatestProof struct {
+	Seal       protocol.Seal
+	StateProof []byte
+}
+
+// ProveLatest proves keys, which it reorders, unless the latest seal is below minHeight. It returns
+// ErrNotReady while the gateway catches up. It is safe for concurrent use.
+func (g *Gateway) ProveLatest(keys []state.Key, minHeight uint64) (proof LatestProof, err error) {
+	if !g.isReady.Load() {
+		return proof, ErrNotReady
+	}
+	slices.SortFunc(keys, state.CompareKeys)
+	distinctKeys := slices.Compact(keys)
+	requestedAt := g.env.Now()
+	err = g.replica.ReadSealed(distinctKeys, func(trie *state.Trie, seal *protocol.Seal) {
+		g.metrics.readLockTimer.Observe(g.env.Now().Sub(requestedAt))
+		if proof.Seal = *seal; seal.Header.Height >= minHeight {
+			proof.StateProof = trie.Prove(distinctKeys)
+			g.metrics.reads.Add(float64(len(keys)))
+		}
+	})
+	if err == nil && g.alterLatest != nil {
+		g.alterLatest(&proof)
+	}
+	return proof, err
+}
+
+// checkSealed returns an error if height exceeds sealedHeight, the local one.
+func (g *Gateway) checkSealed(height, sealedHeight uint64) error {
+	if height <= sealedHeight {
+		return nil
+	}
+	reason := ErrNotSealed
+	if !g.isReady.Load() {
+		reason = ErrNotReady
+	}
+	return fmt.Errorf("%w: height=%d exceeds sealed_height=%d", reason, height, sealedHeight)
+}
+
+// proveCurrentValues sets the value and the bare state proof of each key that has not been written
+// above height. It does no more than that, because it delays the next sealed height.
+func proveCurrentValues(trie *state.Trie, keys []state.Key, height uint64, values []ProvenValue) {
+	leaves := make([]state.Leaf, len(keys))
+	trie.GetMany(keys, leaves)
+	for index, leaf := range leaves {
+		if leaf.Height <= height {
+			values[index] = ProvenValue{Value: slices.Clone(leaf.Value), Proof: trie.Prove(keys[index : index+1])}
+		}
+	}
+}
+
+// FindReceipt returns the receipt of an executed transaction, or ErrNotFound, or ErrNotReady if the
+// gateway cannot tell. It is safe for concurrent use.
+func (g *Gateway) FindReceipt(id protocol.Hash) (Update, error) {
+	chunk, location, err := g.findTransaction(id)
+	if err != nil {
+		return Update{}, err
+	}
+	update := chunk.makeUpdate(location.Index)
+	if g.alterUpdate != nil {
+		g.alterUpdate(&update)
+	}
+	return update, nil
+}
+
+// findTransaction locates an executed transaction, with the errors of FindReceipt.
+func (g *Gateway) findTransaction(id protocol.Hash) (*sealedChunk, protocol.Location, error) {
+	isReady := g.isReady.Load()
+	finder := proofFinder{gateway: g, height: g.getSealedHeight()}
+	chunk, location, err := finder.findTransaction(id, 0)
+	if errors.Is(err, ErrNotFound) && !isReady {
+		err = ErrNotReady
+	}
+	return chunk, location, err
+}
+
+// reportInvalidRecord stops the node, because no rules write the sealed value of key, and returns the reason.
+func (g *Gateway) reportInvalidRecord(key state.Key, cause error) error {
+	err := fmt.Errorf("the sealed state has a corrupt record with key=%x: %w", key, cause)
+	g.env.Fail(err)
+	return err
+}

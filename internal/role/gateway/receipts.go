@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/parallel"
+)
+
+// receiptBufferBytes fits the receipt of a large block, so that encoding allocates once.
+const receiptBufferBytes = 1024
+
+// match is a pending transaction at its index in a sealed chunk.
+type match struct {
+	pending *pendingTransaction
+	index   int
+	update  Update
+}
+
+// handleAssembled answers the pending transactions that a sealed block executed. Their receipts need
+// neither the block's evidence nor its state, so they do not wait for the commit.
+func (g *Gateway) handleAssembled(sealed *replica.Sealed) {
+	g.answeredHeight.Store(sealed.Block.Block.Header.Height)
+	if matches := make([][]match, len(sealed.Checked)); g.collectMatches(sealed, matches, false) {
+		addCredits(matches)
+		g.sendReceipts(sealed, matches)
+	}
+}
+
+// handleSealed answers the remaining pending transactions of a committed block: the skipped ones,
+// whose earlier copies the index must rule out, and those that arrived after handleAssembled.
+func (g *Gateway) handleSealed(sealed *replica.Sealed) {
+	g.index.Add(sealed)
+	matches := make([][]match, len(sealed.Checked))
+	// An executed copy takes precedence over a skipped one, wherever each is in the block.
+	hasExecuted := g.collectMatches(sealed, matches, false)
+	// A match at a height that handleAssembled has passed may be a resubmission, whose fee has its credit.
+	if sealed.Block.Block.Header.Height > g.answeredHeight.Load() {
+		addCredits(matches)
+	}
+	if hasSkipped := g.collectMatches(sealed, matches, true); hasExecuted || hasSkipped {
+		g.sendReceipts(sealed, matches)
+	}
+	g.index.Flush()
+	g.startArchiveLookups()
+	g.router.RecordOutcomes(sealed.Block.Effects)
+	g.router.HandleSealed(&sealed.Block.Block)
+	g.credits.height = sealed.Block.Block.Header.Height
+	g.router.Route(g.credits.takeFunded()...)
+	g.limiter.RecordSeal(int(countTransactions(sealed.Block.Block.Payload.Batches)))
+	g.IsReady()
+	close(*g.nextSeal.Swap(new(make(chan struct{}))))
+}
+
+// collectMatches moves the pending transactions that sealed skipped, or else executed, to matches,
+// which has one list per chunk. It reports whether there were any.
+func (g *Gateway) collectMatches(sealed *replica.Sealed, matches [][]match, isSkipped bool) (hasMatch bool) {
+	for chunkIndex, checked := range sealed.Checked {
+		for index, outcome := range sealed.Block.Effects[chunkIndex].Outcomes {
+			if (outcome.Reason.Status() == protocol.StatusSkipped) != isSkipped {
+				continue
+			}
+			switch p := g.pending[checked.TransactionIDs[index]]; {
+			case p == nil:
+			case outcome.Reason == protocol.CodeCongested:
+				g.retryCongested(p)
+			default:
+				p.attempt.Finish()
+				g.settlePending(p, outcome.Reason)
+				matches[chunkIndex], hasMatch = append(matches[chunkIndex], match{pending: p, index: index}), true
+			}
+		}
+	}
+	return hasMatch
+}
+
+// addCredits gives one credit for each executed transaction in matches, to the address of its first copy.
+func addCredits(matches [][]match) {
+	for _, chunkMatches := range matches {
+		for index := range chunkMatches {
+			chunkMatches[index].pending.waiters[0].submission.limits.addCredit()
+		}
+	}
+}
+
+func (g *Gateway) sendReceipts(sealed *replica.Sealed, matches [][]match) {
+	g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() { g.answerMatches(slices.Concat(matches...)) })
+}
+
+// buildReceipts fills the update of each match. It runs off the loop.
+func (g *Gateway) buildReceipts(sealed *replica.Sealed, matches [][]match) {
+	record := &sealed.Block.Record
+	chunkTree := record.Approved.Result.BuildChunkTree()
+	parallel.ForEach(len(matches), func(chunkIndex int) {
+		if len(matches[chunkIndex]) == 0 {
+			return
+		}
+		chunk := newSealedChunk(record, chunkTree, chunkIndex, &sealed.Block.Effects[chunkIndex])
+		chunk.checked = sealed.Checked[chunkIndex]
+		finder := proofFinder{gateway: g, height: chunk.seal.Header.Height}
+		for offset := range matches[chunkIndex] {
+			m := &matches[chunkIndex][offset]
+			m.update = chunk.makeUpdate(m.index)
+			// Another copy may have been sealed between the screening and the routing of this one.
+			if m.update.Outcome.Reason.Status() == protocol.StatusSkipped {
+				if first := finder.findRecentAnswer(m.pending.id); first != nil {
+					m.update = *first
+				}
+			}
+		}
+	})
+}
+
+func (g *Gateway) answerMatches(matches []match) {
+	now := g.env.Now()
+	var submissions []*submission
+	for index := range matches {
+		for _, w := range matches[index].pending.waiters {
+			if len(w.submission.unsent) == 0 {
+				submissions = append(submissions, w.submission)
+			}
+			g.addUpdate(w, matches[index].update)
+			if receiptHeight, height := &w.submission.limits.receiptHeight, matches[index].update.Height; height > receiptHeight.Load() {
+				receiptHeight.Store(height)
+			}
+			g.limiter.Complete(w.submission.ticket)
+			g.metrics.receiptTimer.Observe(now.Sub(w.submission.arrivedAt))
+		}
+	}
+	g.sendUpdates(submissions...)
+}
+
+// sealedChunk holds what the proofs of one chunk share.
+type sealedChunk struct {
+	seal    protocol.Seal
+	proof   protocol.ChunkProof
+	effects *protocol.ChunkEffects
+	// checked is needed for receipts and writeTree for value proofs. Each is set on first use.
+	checked   protocol.CheckedEffects
+	writeTree *merkle.Tree
+}
+
+func newSealedChunk(record *protocol.SealRecord, chunkTree *merkle.Tree, chunkIndex int, effects *protocol.ChunkEffects) *sealedChunk {
+	return &sealedChunk{
+		seal: record.GetSeal(), effects: effects,
+		proof: protocol.ChunkProof{Chunk: record.Approved.Result.Chunks[chunkIndex], Path: chunkTree.Prove(chunkIndex)},
+	}
+}
+
+// makeUpdate returns the receipt of the transaction at index.
+func (c *sealedChunk) makeUpdate(index int) Update {
+	receipt := protocol.Receipt{
+		Seal: c.seal, Chunk: c.proof, TransactionID: c.checked.TransactionIDs[index],
+		Outcome: c.effects.Outcomes[index], Path: c.checked.OutcomeTree.Prove(index),
+	}
+	return Update{Receipt: wire.Append(make([]byte, 0, receiptBufferBytes), &receipt), Outcome: receipt.Outcome, Height: c.seal.Header.Height}
+}

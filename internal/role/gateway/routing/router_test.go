@@ -1,0 +1,248 @@
+package routing
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+
+	"github.com/remint/remint/internal/testing/simulation"
+)
+
+// normalWait bounds the wait of a transaction that is sent once.
+const normalWait = maxFlushInterval + 2*regionDelay + orderDelay + blockInterval + sealDelay
+
+func TestBatchRateAndLocality(t *testing.T) {
+	for _, gatewayCount := range []int{1, 4, 8, 16} {
+		t.Run(fmt.Sprintf("gateways=%d", gatewayCount), func(t *testing.T) {
+			const rate, seconds = 25_000, 4
+			n := newNetwork(t, gatewayCount, nil)
+			n.runLoad(rate, 2*time.Second)
+			p99 := n.runLoad(rate, seconds*time.Second)
+			if limit := seconds * targetBatchRate * 5 / 4; n.batchCount > limit {
+				t.Errorf("batchCount=%d, expected at most %d", n.batchCount, limit)
+			}
+			if p99 > normalWait || n.batchedCount != rate*seconds || n.remoteCount != 0 {
+				t.Errorf("p99=%s batchedCount=%d remoteCount=%d, expected each transaction once, in its region", p99, n.batchedCount, n.remoteCount)
+			}
+		})
+	}
+}
+
+func TestIdleRouterSendsAtOnce(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.submitTransaction(n.routers[0])
+	if n.world.RunFor(minFlushInterval / 4); n.batchedCount != 1 {
+		t.Fatalf("batchedCount=%d, expected 1", n.batchedCount)
+	}
+}
+
+func TestPowerLossCostsOneRetry(t *testing.T) {
+	n := newNetwork(t, 3, nil)
+	n.world.After(2*time.Second, func() {
+		for _, router := range n.routers {
+			for _, a := range router.pool.active[:maxActiveAuthors/2] {
+				n.collectors[a.id.Index].Crash()
+			}
+		}
+	})
+	if p99 := n.runLoad(3000, 5*time.Second); p99 > 2*normalWait || n.batchedCount == len(n.waits) {
+		t.Fatalf("p99=%s batchedCount=%d, expected retries within %s", p99, n.batchedCount, 2*normalWait)
+	}
+}
+
+func TestFaultyThirdIsAvoided(t *testing.T) {
+	names := []string{silent: "silent", dropping: "dropping", substituting: "substituting", refusing: "refusing", lackingCredit: "lacking credit", delaying: "delaying"}
+	for b := silent; b <= delaying; b++ {
+		t.Run(names[b], func(t *testing.T) {
+			// Half of the first members, which gateways try first, and a third of all collectors.
+			n := newNetwork(t, 3, func(index int) behavior {
+				if index%clusterSize < 5 && index/clusterSize%2 == 0 {
+					return b
+				}
+				return honest
+			})
+			if p99 := n.runLoad(3000, 10*time.Second); p99 > 4*time.Second {
+				t.Errorf("initial p99=%s, expected at most 4s", p99)
+			}
+			if p99 := n.runLoad(3000, 10*time.Second); p99 > normalWait {
+				t.Errorf("later p99=%s, expected at most %s", p99, normalWait)
+			}
+		})
+	}
+}
+
+func TestOtherMembersAreTried(t *testing.T) {
+	for b := silent; b <= refusing; b++ {
+		n := newNetwork(t, 1, func(index int) behavior {
+			if index%clusterSize == 0 {
+				return b
+			}
+			return honest
+		})
+		n.runLoad(1000, 2*time.Second)
+	}
+}
+
+func TestStallCausesFewRetries(t *testing.T) {
+	n := newNetwork(t, 3, nil)
+	n.world.After(time.Second, func() { n.isStalled = true })
+	n.world.After(4*time.Second, func() { n.isStalled = false })
+	if n.runLoad(3000, 6*time.Second); n.batchedCount > len(n.waits)*105/100 {
+		t.Fatalf("batchedCount=%d for %d transactions, expected at most 5%% more", n.batchedCount, len(n.waits))
+	}
+}
+
+func TestJitterCausesFewRetries(t *testing.T) {
+	n := newNetwork(t, 3, nil)
+	n.world.SetNetwork(simulation.Network{Delay: time.Millisecond, Jitter: 500 * time.Millisecond})
+	if n.runLoad(3000, 20*time.Second); n.batchedCount > len(n.waits)*102/100 || n.remoteCount > n.batchedCount/10 {
+		t.Fatalf("batchedCount=%d remoteCount=%d for %d transactions, expected 2%% retries and 10%% remote at most", n.batchedCount, n.remoteCount, len(n.waits))
+	}
+}
+
+func TestOverloadSuppressesRetriesOfLateRequests(t *testing.T) {
+	countRetries := func(queueTime time.Duration) int {
+		n := newNetwork(t, 1, nil)
+		n.routers[0].SetQueueTime(queueTime)
+		n.world.SetNetwork(simulation.Network{Delay: time.Millisecond, Jitter: 1500 * time.Millisecond})
+		n.runLoad(3000, 10*time.Second)
+		return n.batchedCount - len(n.waits)
+	}
+	if normal, overloaded := countRetries(0), countRetries(time.Second); normal == 0 || overloaded != 0 {
+		t.Fatalf("%d retries normally and %d in overload, expected some and 0", normal, overloaded)
+	}
+}
+
+func TestStallingAuthorsCauseFewDuplicates(t *testing.T) {
+	n := newNetwork(t, 3, func(int) behavior { return stalling })
+	if n.runLoad(50_000, 10*time.Second); n.batchedCount > len(n.waits)*105/100 {
+		t.Fatalf("batchedCount=%d for %d transactions, expected at most 5%% more", n.batchedCount, len(n.waits))
+	}
+}
+
+func TestRefusalsDoNotMultiplyTraffic(t *testing.T) {
+	n := newNetwork(t, 1, func(int) behavior { return refusing })
+	n.world.After(4*time.Second, func() { clear(n.behaviors) })
+	n.runLoad(30_000, 5*time.Second)
+	if t.Logf("refusedCount=%d", n.refusedCount); n.refusedCount > 2*len(n.waits) {
+		t.Fatalf("refusedCount=%d for %d transactions, expected at most twice as many", n.refusedCount, len(n.waits))
+	}
+	for _, a := range n.routers[0].pool.authors {
+		if a.unansweredCount != 0 {
+			t.Fatalf("%s has unansweredCount=%d after the load, expected 0", a.id, a.unansweredCount)
+		}
+	}
+}
+
+func TestLocalityReturnsAfterBackpressure(t *testing.T) {
+	n := newNetwork(t, 3, func(int) behavior { return refusing })
+	n.world.After(20*time.Second, func() { clear(n.behaviors) })
+	n.runLoad(1000, 22*time.Second)
+	if p99 := n.runLoad(3000, 2*time.Second); p99 > normalWait || n.remoteCount != 0 {
+		t.Fatalf("p99=%s remoteCount=%d, expected normal waits in the gateways' regions", p99, n.remoteCount)
+	}
+}
+
+func TestLocalityReturnsAfterIsolation(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.gateways[0].Isolate()
+	n.world.RunFor(30 * time.Second)
+	n.world.Heal()
+	n.world.RunFor(2 * probeInterval)
+	if p99 := n.runLoad(3000, 2*time.Second); p99 > normalWait || n.remoteCount != 0 || len(n.routers[0].pool.rankAuthors()) != maxActiveAuthors {
+		t.Fatalf("p99=%s remoteCount=%d, expected normal waits over %d local authors", p99, n.remoteCount, maxActiveAuthors)
+	}
+}
+
+func TestAbandonedTransactionIsDropped(t *testing.T) {
+	n := newNetwork(t, 1, func(int) behavior { return dropping })
+	router := n.routers[0]
+	n.submitTransaction(router).ShouldRetry = func() bool { return false }
+	n.world.RunFor(2 * retention)
+	if n.batchedCount != 1 || len(router.queue)+len(router.unordered)+len(router.ordered) != 0 {
+		t.Fatalf("batchedCount=%d with %d open requests, expected 1 and 0", n.batchedCount, len(router.unordered))
+	}
+}
+
+func TestGatewayFindsNearMembersWhenEveryFirstMemberIsDistant(t *testing.T) {
+	// Of each cluster's members, the first two are distant, and the third is near but silent.
+	getBehavior := func(index int) behavior {
+		if index%clusterSize == 2 {
+			return silent
+		}
+		return honest
+	}
+	n := newNetworkInRegions(t, 1, getBehavior, func(id peer.ID) int {
+		if id.Role == peer.Collector && id.Index%clusterSize < 2 {
+			return 1
+		}
+		return 0
+	})
+	if p99 := n.runLoad(1000, 20*time.Second); p99 > orderDelay+sealDelay+250*time.Millisecond || n.batchedCount != 20_000 {
+		t.Errorf("p99=%s and batchedCount=%d during the search, expected no retry", p99, n.batchedCount)
+	}
+	if n.runLoad(1000, 5*time.Second); n.remoteCount != 0 {
+		t.Errorf("%d transactions went to another region, expected 0", n.remoteCount)
+	}
+}
+
+func TestLostRequestsDoNotHoldTheWindowsOfWorkingAuthors(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	router := n.routers[0]
+	router.SetQueueTime(time.Second)
+	// A partition loses a request to a former author of each cluster, and then one to its present author.
+	for index := range n.behaviors {
+		n.behaviors[index] = silent
+	}
+	for _, memberIndex := range []int{1, 0} {
+		for _, c := range router.pool.clusters {
+			router.sendRequest(c.members[memberIndex], []*Transaction{n.makeTransaction()}, false)
+		}
+	}
+	n.world.RunFor(200 * time.Millisecond)
+	clear(n.behaviors)
+	// The authors refuse a probe while they reconnect, which leaves each a window of 1.
+	for _, c := range router.pool.clusters {
+		router.pool.recordReply(c.preferred, &protocol.SubmitReply{Refused: true})
+	}
+	if !n.world.RunUntil(func() bool { return len(n.waits) == len(n.transactions) }, 4*maxQueueGrace) {
+		t.Errorf("%d of %d transactions are sealed after %s, expected all", len(n.waits), len(n.transactions), 4*maxQueueGrace)
+	}
+}
+
+func TestNearAuthorsAreUsedFromTheStart(t *testing.T) {
+	n := newNetworkInRegions(t, 3, nil, func(id peer.ID) int { return id.Index % clusterSize % regionCount })
+	if n.runLoad(3000, time.Second); n.remoteCount != 0 {
+		t.Errorf("remoteCount=%d, expected 0", n.remoteCount)
+	}
+	for _, router := range n.routers {
+		if count := len(router.pool.rankAuthors()); count != maxActiveAuthors {
+			t.Errorf("%d active authors, expected %d", count, maxActiveAuthors)
+		}
+	}
+}
+
+func TestBurstThroughUnequalAuthorsMakesNoCopies(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.getServiceTime = func(index int) time.Duration { return time.Duration(20+index/clusterSize%2*80) * time.Millisecond }
+	if n.runLoad(10_000_000, submitInterval); n.batchedCount != len(n.waits) {
+		t.Errorf("batchedCount=%d, expected %d", n.batchedCount, len(n.waits))
+	}
+}
+
+func TestSlowAuthorsAreAvoided(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.getServiceTime = func(index int) time.Duration {
+		if index/clusterSize%4 == 0 {
+			return 140 * time.Millisecond
+		}
+		return 0
+	}
+	n.runLoad(4000, 20*time.Second)
+	if p95 := n.waits[len(n.waits)*95/100]; p95 > normalWait-2*regionDelay || n.batchedCount != len(n.waits) {
+		t.Errorf("p95=%s batchedCount=%d, expected the wait of a fast author and no copies", p95, n.batchedCount)
+	}
+}

@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway/routing"
+	"github.com/remint/remint/internal/runtime/parallel"
+)
+
+const (
+	// While maxScreenJobs run, submissions queue and are then screened together, up to about
+	// screenJobTransactions, because signatures cost half as much in a batch.
+	maxScreenJobs         = 4
+	screenJobTransactions = 1024
+	signatureBatchSize    = 64
+	// A job with fewer than minScreenTransactions starts at least smallJobInterval after the previous job.
+	minScreenTransactions = 16
+	smallJobInterval      = 4 * time.Millisecond
+	// An address's budget, after its credits, for transactions that the sealed state would skip but an
+	// unsealed one may fix.
+	conditionalPerSecond = 250
+	conditionalBurst     = 2000
+	// A transaction with less than minLifetimeMs left at the sealed time may expire before its block.
+	minLifetimeMs = 5000
+)
+
+// verdict is the result of screening one transaction.
+type verdict struct {
+	id      protocol.Hash
+	account uint64
+	// code is the skip code in the sealed state at height, or CodeNone.
+	height      uint64
+	code        protocol.Code
+	isNonceUsed bool
+	expiresSoon bool
+	// answer is set if the transaction has executed, or if the gateway cannot tell.
+	answer *Update
+}
+
+func (g *Gateway) startScreening() {
+	for g.screenJobCount < maxScreenJobs && len(g.screenQueue) > 0 && !g.deferSmallJob() {
+		g.lastScreenAt = g.env.Now()
+		var submissions []*submission
+		var transactions []protocol.RawTransaction
+		for len(g.screenQueue) > 0 && len(transactions) < screenJobTransactions {
+			submissions = append(submissions, g.screenQueue[0])
+			transactions = append(transactions, g.screenQueue[0].transactions...)
+			g.screenQueue[0], g.screenQueue = nil, g.screenQueue[1:]
+		}
+		g.screenJobCount++
+		verdicts := make([]verdict, len(transactions))
+		g.env.Go(func() {
+			parallel.ForEach((len(transactions)+signatureBatchSize-1)/signatureBatchSize, func(batchIndex int) {
+				start := batchIndex * signatureBatchSize
+				end := min(start+signatureBatchSize, len(transactions))
+				g.screenTransactions(transactions[start:end], verdicts[start:end])
+			})
+		}, func() {
+			g.screenJobCount--
+			g.applyVerdicts(submissions, verdicts)
+			g.startScreening()
+		})
+	}
+}
+
+// deferSmallJob reports whether screenQueue waits for more transactions, and then schedules its screening.
+func (g *Gateway) deferSmallJob() bool {
+	transactionCount := 0
+	for _, s := range g.screenQueue {
+		if transactionCount += len(s.transactions); transactionCount >= minScreenTransactions {
+			return false
+		}
+	}
+	delay := smallJobInterval - g.env.Now().Sub(g.lastScreenAt).Abs()
+	if delay > 0 && !g.hasScreenTimer {
+		g.hasScreenTimer = true
+		g.env.After(delay, func() {
+			g.hasScreenTimer = false
+			g.startScreening()
+		})
+	}
+	return delay > 0
+}
+
+// screenTransactions fills verdicts. It runs off the loop.
+func (g *Gateway) screenTransactions(transactions []protocol.RawTransaction, verdicts []verdict) {
+	finder := proofFinder{gateway: g, height: g.checkAgainstState(contract.CheckTransactions(g.application, g.committee.ChainID, transactions), verdicts)}
+	for index := range verdicts {
+		if v := &verdicts[index]; v.isNonceUsed {
+			v.answer = finder.findFirstAnswer(v.id)
+		}
+	}
+}
+
+// checkAgainstState fills verdicts from the sealed state, and sets their answers only if a snapshot
+// makes it unreadable. It returns the height of that state, and is safe for concurrent use.
+func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verdicts []verdict) (height uint64) {
+	keys := make([]state.Key, 0, contract.AdmissionKeyCount*len(checked))
+	for index := range checked {
+		if checked[index].Code == protocol.CodeNone {
+			keys = contract.AppendAdmissionKeys(keys, &checked[index].Transaction)
+		}
+	}
+	err := g.replica.ReadSealed(keys, func(trie *state.Trie, seal *protocol.Seal) {
+		height = seal.Header.Height
+		get := func(key state.Key) []byte { return trie.Get(key).Value }
+		for index := range checked {
+			transaction, v := &checked[index], &verdicts[index]
+			v.id, v.height, v.code = transaction.ID, height, contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &g.latest.Load().Parameters)
+			v.account, v.expiresSoon = transaction.Account, transaction.ExpiryMs < seal.Header.TimeMs+minLifetimeMs
+			// An executed transaction may since have expired or lost its key, and those codes come first.
+			v.isNonceUsed = v.code != protocol.CodeNone && transaction.Code == protocol.CodeNone &&
+				contract.LookUpNonce(get, transaction.Account, transaction.Nonce).MayHaveExecuted(&transaction.Transaction)
+		}
+	})
+	for index := 0; err != nil && index < len(verdicts); index++ {
+		verdicts[index].answer = &Update{Refusal: RefusalUnavailable, RetryDelay: minRetryDelay}
+	}
+	return height
+}
+
+// applyVerdicts answers or routes the transactions of submissions, whose verdicts are concatenated.
+func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
+	now := g.env.Now()
+	attempts := make([]*routing.Transaction, 0, len(verdicts))
+	for _, s := range submissions {
+		g.metrics.screenTimer.Observe(now.Sub(s.arrivedAt))
+		for offset, raw := range s.transactions {
+			v, w := &verdicts[offset], waiter{s, s.getIndex(offset)}
+			p := g.pending[v.id]
+			if v.code != protocol.CodeNone {
+				chargeBudget(s.limits.unpaid, now)
+			}
+			if v.code == protocol.CodeBadSignature {
+				chargeBudget(s.limits.forgeries, now)
+			}
+			switch {
+			case v.answer != nil:
+				g.limiter.Cancel(s.ticket)
+				g.addUpdate(w, *v.answer)
+			case p != nil:
+				p.waiters = append(p.waiters, w)
+			case !v.isDoubtful() || g.admitDoubtful(v, s.limits, now):
+				p = &pendingTransaction{id: v.id, waiters: []waiter{w}, wasExecutable: v.code == protocol.CodeNone}
+				g.pending[v.id] = p
+				g.credits.attachSender(p, v.account)
+				if attempt := g.startAttempt(p, raw, s.arrivedAt); v.isDoubtful() || g.credits.spendOrWait(p) {
+					attempts = append(attempts, attempt)
+				}
+			default:
+				g.limiter.Cancel(s.ticket)
+				g.addUpdate(w, v.makeRefusal(s.limits))
+			}
+		}
+		verdicts, s.transactions = verdicts[len(s.transactions):], nil
+	}
+	g.router.Route(attempts...)
+	g.sendUpdates(submissions...)
+}
+
+// isConditional reports whether the transaction could execute after one that is not sealed yet.
+func (v *verdict) isConditional() bool {
+	return !v.isNonceUsed &&
+		slices.Contains([]protocol.Code{protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee}, v.code)
+}
+
+// isDoubtful reports whether the transaction may be skipped even if its account sends nothing else.
+func (v *verdict) isDoubtful() bool { return v.code != protocol.CodeNone || v.expiresSoon }
+
+// admitDoubtful charges a doubtful transaction to the common credit, and a conditional one also to the address
+// with limits. It charges the address in overload too, so that the prefilter then answers it without signature checks.
+func (g *Gateway) admitDoubtful(v *verdict, limits *clientLimits, now time.Time) bool {
+	if !v.isConditional() {
+		return v.code == protocol.CodeNone && g.credits.spendCommon(false)
+	}
+	hasCredit := limits.takeCredit()
+	return (hasCredit || limits.conditional.AllowN(now, 1)) && !g.limiter.IsOverloaded() && g.credits.spendCommon(hasCredit)
+}
+
+// makeRefusal returns the answer to a transaction that is not ordered. It is temporary if the address
+// with limits holds a receipt above v.height, whose transaction may have fixed this one.
+func (v *verdict) makeRefusal(limits *clientLimits) Update {
+	if v.code == protocol.CodeNone {
+		return Update{Refusal: RefusalRateLimited, RetryDelay: minRetryDelay}
+	}
+	if v.isConditional() && v.height < limits.receiptHeight.Load() {
+		return Update{Refusal: RefusalOverloaded, RetryDelay: minRetryDelay}
+	}
+	return Update{Refusal: v.code.String()}
+}

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"context"
+	"math"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+func (s *service) GetStatus(ctx context.Context, _ *connect.Request[remintv1.GetStatusRequest]) (*connect.Response[remintv1.GetStatusResponse], error) {
+	g := s.gateway
+	status, err := callOnLoop(ctx, g, func(deliver func(Status)) { deliver(g.GetStatus()) })
+	if err != nil {
+		return nil, err
+	}
+	// The archive has no block at height 0, or at the base of a snapshot, whose count the tip's bounds.
+	sealed := &protocol.BlockHeader{Height: status.Seal.Header.Height}
+	if sealed.Height >= g.replica.GetFirstHeight() {
+		head, err := g.replica.GetHead(sealed.Height)
+		if err != nil {
+			return nil, convertError(err)
+		}
+		sealed = &head.Block.Header
+	} else if sealed.Height > 0 {
+		sealed.OrderedTransactions = status.Tip.OrderedTransactions
+	}
+	tip := &status.Tip
+	if tip.Height < sealed.Height {
+		tip = sealed
+	}
+	return connect.NewResponse(&remintv1.GetStatusResponse{
+		GenesisHash: g.committee.GenesisHash[:], Ready: status.IsReady, Seal: wire.Encode(&status.Seal),
+		OrderedHeight: tip.Height, OrderedTransactions: tip.OrderedTransactions,
+		SealedHeight: sealed.Height, SealedTransactions: sealed.OrderedTransactions,
+		ConvictedExecutors: listMembers(tip.ChainState.ConvictedExecutors),
+		ConvictedVerifiers: listMembers(tip.ChainState.ConvictedVerifiers),
+		DemotedVerifiers:   listMembers(tip.ChainState.Demoted),
+	}), nil
+}
+
+func listMembers(members bitmap.Bitmap) (indexes []uint32) {
+	for index := range members.All() {
+		indexes = append(indexes, uint32(index))
+	}
+	return indexes
+}
+
+func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[remintv1.StreamBlocksRequest], stream *connect.ServerStream[remintv1.StreamBlocksResponse]) error {
+	lastHeight := uint64(math.MaxUint64)
+	if request.Msg.FromHeight == 0 {
+		return newError(connect.CodeInvalidArgument, "from_height=0, expected at least 1")
+	}
+	if request.Msg.ToHeight != nil {
+		lastHeight = *request.Msg.ToHeight
+		if err := s.gateway.waitForAnswered(ctx, lastHeight); err != nil {
+			return convertError(err)
+		}
+		if err := s.gateway.checkSealed(lastHeight, s.gateway.getSealedHeight()); err != nil {
+			return convertError(err)
+		}
+	}
+	client := identifyClient(request.Peer().Addr)
+	release, err := s.blockStreams.acquire(client, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	for height := request.Msg.FromHeight; height <= lastHeight; height++ {
+		data, err := s.waitForBlock(ctx, client, height)
+		if err != nil {
+			return convertError(err)
+		}
+		if err := stream.Send(&remintv1.StreamBlocksResponse{Block: data}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForBlock returns the encoded block at height once it is sealed.
+func (s *service) waitForBlock(ctx context.Context, client string, height uint64) (data []byte, err error) {
+	if err := s.gateway.waitForSeal(ctx, height); err != nil {
+		return nil, err
+	}
+	err = s.runWork(ctx, client, s.selectWorkClass(height), func() error {
+		block, err := s.gateway.GetBlock(height)
+		if err == nil {
+			data = wire.Encode(block)
+		}
+		return err
+	})
+	return data, err
+}
+
+func (s *service) GetChunkData(ctx context.Context, request *connect.Request[remintv1.GetChunkDataRequest]) (*connect.Response[remintv1.GetChunkDataResponse], error) {
+	g := s.gateway
+	var head *protocol.SealedBlock
+	err := s.runWork(ctx, identifyClient(request.Peer().Addr), s.selectWorkClass(request.Msg.Height), func() (err error) {
+		head, err = g.getSealedHead(request.Msg.Height)
+		return err
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	type fetched struct {
+		data []byte
+		err  error
+	}
+	result, err := callOnLoop(ctx, g, func(deliver func(fetched)) {
+		g.FetchChunkData(&head.Record.Approved.Result, int(request.Msg.ChunkIndex), func(data []byte, err error) { deliver(fetched{data, err}) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	if result.err != nil {
+		return nil, convertError(result.err)
+	}
+	return connect.NewResponse(&remintv1.GetChunkDataResponse{Data: result.data}), nil
+}
+
+func (s *service) GetTransition(_ context.Context, request *connect.Request[remintv1.GetTransitionRequest]) (*connect.Response[remintv1.GetTransitionResponse], error) {
+	epoch, latest := request.Msg.Epoch, s.gateway.latest.Load()
+	if epoch == 0 || epoch > latest.Epoch {
+		return nil, newError(connect.CodeNotFound, "epoch=%d has no transition: the latest epoch is %d", epoch, latest.Epoch)
+	}
+	return connect.NewResponse(&remintv1.GetTransitionResponse{Transition: wire.Encode(latest.FindByEpoch(epoch).Transition)}), nil
+}

@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/cache"
+)
+
+const (
+	// A response of an event stream ends with the chunk that reaches either bound.
+	maxResponseEvents = 512
+	maxResponseChunks = 32
+)
+
+func (s *service) ListTransactions(ctx context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
+	message := request.Msg
+	newest, cursorErr := parseLocation(message.Page.GetCursor(), protocol.MaxLocationHeight)
+	limit, limitErr := getPageLimit(message.Page)
+	if err := cmp.Or(cursorErr, limitErr); err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
+		response := &remintv1.ListTransactionsResponse{IndexedHeight: lists.Height}
+		locations, err := lists.ListHistory(message.Account, newest, limit+1)
+		locations, response.NextCursor = splitPage(locations, limit, protocol.Location.FormatCursor)
+		// The page ends above the heights that could not be searched, and the next page reports them.
+		if err != nil && len(locations) > 0 {
+			response.NextCursor, err = protocol.UnpackLocation(locations[len(locations)-1].Pack()-1).FormatCursor(), nil
+		}
+		for _, expected := range locations {
+			if err == nil {
+				response.Events, err = s.listEvents(response.Events, expected, message.WithReceipts, func(location protocol.Location, event *market.Event) bool {
+					return location == expected && event.MatchesFilter(&message.Account, nil)
+				})
+			}
+		}
+		return response, err
+	})
+}
+
+func (s *service) GetTransaction(ctx context.Context, request *connect.Request[remintv1.GetTransactionRequest]) (*connect.Response[remintv1.GetTransactionResponse], error) {
+	id, err := parseTransactionID(request.Msg.TransactionId)
+	if err != nil {
+		return nil, err
+	}
+	return answerFromArchive(ctx, s, request, 1, func() (*remintv1.GetTransactionResponse, error) {
+		_, expected, err := s.gateway.findTransaction(id)
+		if err != nil {
+			return nil, err
+		}
+		messages, err := s.listEvents(nil, expected, true, func(location protocol.Location, _ *market.Event) bool { return location == expected })
+		if err != nil {
+			return nil, err
+		}
+		return &remintv1.GetTransactionResponse{Event: messages[0]}, nil
+	})
+}
+
+func (s *service) StreamEvents(ctx context.Context, request *connect.Request[remintv1.StreamEventsRequest], stream *connect.ServerStream[remintv1.StreamEventsResponse]) error {
+	if request.Msg.Cursor == "" && !s.gateway.isReady.Load() {
+		return convertError(ErrNotReady)
+	}
+	cursor, err := parseLocation(request.Msg.Cursor, s.gateway.getSealedHeight())
+	if err != nil {
+		return err
+	}
+	client := identifyClient(request.Peer().Addr)
+	release, err := s.eventStreams.acquire(client, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	var messages []*remintv1.Event
+	var sentAt time.Time
+	for {
+		if len(messages) > 0 || time.Since(sentAt) >= keepAliveInterval {
+			if err := stream.Send(&remintv1.StreamEventsResponse{Events: messages, Cursor: cursor.FormatCursor(), Progress: s.gateway.getProgress()}); err != nil {
+				return err
+			}
+			messages, sentAt = nil, time.Now()
+		}
+		waitCtx, cancel := context.WithDeadline(ctx, sentAt.Add(keepAliveInterval))
+		err := s.gateway.waitForSeal(waitCtx, getNextChunk(cursor).Height)
+		if cancel(); err == nil {
+			err = s.runWork(ctx, client, s.selectWorkClass(getNextChunk(cursor).Height), func() (err error) {
+				messages, cursor, err = s.readEvents(request.Msg, cursor)
+				return err
+			})
+		} else if errors.Is(err, context.DeadlineExceeded) {
+			err = ctx.Err()
+		}
+		if err != nil {
+			return convertError(err)
+		}
+	}
+}
+
+// getNextChunk returns the first chunk that may hold an event after cursor.
+func getNextChunk(cursor protocol.Location) protocol.Location {
+	switch {
+	case cursor.Index < protocol.MaxLocationIndex:
+		return cursor
+	case cursor.ChunkIndex < protocol.MaxLocationIndex:
+		return protocol.Location{Height: cursor.Height, ChunkIndex: cursor.ChunkIndex + 1}
+	}
+	return protocol.Location{Height: cursor.Height + 1}
+}
+
+// readEvents returns the events after cursor that request selects, from one sealed height, and the
+// cursor up to which it has read.
+func (s *service) readEvents(request *remintv1.StreamEventsRequest, cursor protocol.Location) (messages []*remintv1.Event, _ protocol.Location, err error) {
+	next := getNextChunk(cursor)
+	chunkCount, err := s.countChunks(next.Height)
+	isSelected := func(location protocol.Location, event *market.Event) bool {
+		return cursor.IsBefore(location) && event.MatchesFilter(request.Account, request.Drop)
+	}
+	for firstIndex := next.ChunkIndex; err == nil && next.ChunkIndex < chunkCount; next.ChunkIndex++ {
+		if len(messages) >= maxResponseEvents || next.ChunkIndex-firstIndex == maxResponseChunks {
+			return messages, protocol.Location{Height: next.Height, ChunkIndex: next.ChunkIndex - 1, Index: protocol.MaxLocationIndex}, nil
+		}
+		messages, err = s.listEvents(messages, next, request.WithReceipts, isSelected)
+	}
+	return messages, protocol.MakeEndLocation(next.Height), err
+}
+
+// countChunks returns the number of chunks of a sealed height.
+func (s *service) countChunks(height uint64) (int, error) {
+	if height == 0 {
+		return 0, nil
+	}
+	return cache.LoadValue(s.chunkCounts, height, func() (int, error) {
+		head, err := s.gateway.replica.GetHead(height)
+		if err != nil {
+			return 0, err
+		}
+		return len(head.Record.Approved.Result.Chunks), nil
+	})
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+func (s *service) GetGenesis(ctx context.Context, request *connect.Request[remintv1.GetGenesisRequest]) (*connect.Response[remintv1.GetGenesisResponse], error) {
+	return answerFromArchive(ctx, s, request, noHeight, func() (*remintv1.GetGenesisResponse, error) {
+		text, err := json.Marshal(&s.gateway.committee.Genesis)
+		return &remintv1.GetGenesisResponse{Genesis: string(text), GenesisHash: s.gateway.committee.GenesisHash[:]}, err
+	})
+}
+
+func (s *service) ListHeights(ctx context.Context, request *connect.Request[remintv1.ListHeightsRequest]) (*connect.Response[remintv1.ListHeightsResponse], error) {
+	height := uint64(math.MaxUint64)
+	limit, err := parsePage(request.Msg.Page, &height)
+	if err != nil {
+		return nil, err
+	}
+	return answerFromArchive(ctx, s, request, height-min(height, uint64(limit)), func() (*remintv1.ListHeightsResponse, error) {
+		response := &remintv1.ListHeightsResponse{}
+		for height = min(height, s.gateway.getSealedHeight()); height > 0 && len(response.Heights) < limit; height-- {
+			head, err := s.gateway.replica.GetHead(height)
+			if err != nil {
+				return nil, err
+			}
+			response.Heights = append(response.Heights, summarizeHeight(head))
+		}
+		if height > 0 {
+			response.NextCursor = formatCursor(height)
+		}
+		return response, nil
+	})
+}
+
+func (s *service) GetHeight(ctx context.Context, request *connect.Request[remintv1.GetHeightRequest]) (*connect.Response[remintv1.GetHeightResponse], error) {
+	return answerFromArchive(ctx, s, request, request.Msg.Height, func() (*remintv1.GetHeightResponse, error) {
+		head, err := s.gateway.getSealedHead(request.Msg.Height)
+		if err != nil {
+			return nil, err
+		}
+		approved, seal := &head.Record.Approved, head.Record.GetSeal()
+		resultID := seal.Header.ComputeID()
+		response := &remintv1.GetHeightResponse{
+			Summary: summarizeHeight(head), Seal: wire.Encode(&seal), BlockId: seal.Header.BlockID[:], ResultId: resultID[:],
+			StateRoot: seal.Header.StateRoot[:], VoidedBatches: listMembers(seal.Header.Voided), Decisions: convertDecisions(&head.Block),
+		}
+		for _, signature := range approved.Executors {
+			response.Executors = append(response.Executors, uint32(signature.Index))
+		}
+		for chunkIndex, batches := range s.gateway.latest.Load().FindByHeight(seal.Header.Height).SplitChunks(&head.Block, seal.Header.Voided) {
+			chunk := &approved.Result.Chunks[chunkIndex]
+			summary := &remintv1.ChunkSummary{StartRoot: chunk.StartRoot[:], EndRoot: chunk.EndRoot[:], TransactionCount: countTransactions(batches)}
+			if chunkIndex < len(approved.Approvals) {
+				summary.Approvers = listMembers(approved.Approvals[chunkIndex].Signers)
+			}
+			for _, batch := range batches {
+				summary.Authors = append(summary.Authors, uint32(batch.Author))
+			}
+			response.Chunks = append(response.Chunks, summary)
+		}
+		return response, nil
+	})
+}
+
+func (s *service) ListChunkEvents(ctx context.Context, request *connect.Request[remintv1.ListChunkEventsRequest]) (*connect.Response[remintv1.ListChunkEventsResponse], error) {
+	location := protocol.Location{Height: request.Msg.Height, ChunkIndex: int(request.Msg.ChunkIndex)}
+	return answerFromArchive(ctx, s, request, location.Height, func() (*remintv1.ListChunkEventsResponse, error) {
+		head, err := s.gateway.getSealedHead(location.Height)
+		if err != nil {
+			return nil, err
+		}
+		if chunkCount := len(head.Record.Approved.Result.Chunks); location.ChunkIndex >= chunkCount {
+			return nil, fmt.Errorf("%w: chunk_index=%d, but height %d has %d chunks", ErrNotFound, location.ChunkIndex, location.Height, chunkCount)
+		}
+		messages, err := s.listEvents(nil, location, false, func(protocol.Location, *market.Event) bool { return true })
+		return &remintv1.ListChunkEventsResponse{Events: messages}, err
+	})
+}
+
+func (s *service) ListDecisions(ctx context.Context, request *connect.Request[remintv1.ListDecisionsRequest]) (*connect.Response[remintv1.ListDecisionsResponse], error) {
+	newest := uint64(math.MaxUint64)
+	limit, err := parsePage(request.Msg.Page, &newest)
+	if err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListDecisionsResponse, error) {
+		response := &remintv1.ListDecisionsResponse{IndexedHeight: lists.Height}
+		heights, err := lists.ListDecisionHeights(newest, limit+1)
+		for _, height := range heights {
+			if len(response.Decisions) >= limit {
+				response.NextCursor = formatCursor(height)
+				break
+			}
+			head, err := s.gateway.replica.GetHead(height)
+			if err != nil {
+				return nil, err
+			}
+			response.Decisions = append(response.Decisions, convertDecisions(&head.Block)...)
+		}
+		return response, err
+	})
+}
+
+func summarizeHeight(head *protocol.SealedBlock) *remintv1.HeightSummary {
+	header, payload := &head.Block.Header, &head.Block.Payload
+	return &remintv1.HeightSummary{
+		Height: header.Height, TimeMs: header.TimeMs, TransactionCount: countTransactions(payload.Batches), BatchCount: uint32(len(payload.Batches)),
+		ChunkCount: uint32(len(head.Record.Approved.Result.Chunks)), DecisionCount: uint32(len(payload.Decisions)),
+	}
+}
+
+func countTransactions(batches []protocol.BatchHeader) (count uint32) {
+	for _, batch := range batches {
+		count += uint32(batch.TransactionCount)
+	}
+	return count
+}
+
+func convertDecisions(block *protocol.Block) (messages []*remintv1.Decision) {
+	for _, certified := range block.Payload.Decisions {
+		decision := certified.Decision
+		messages = append(messages, &remintv1.Decision{
+			Height: block.Header.Height, Kind: decision.Kind.String(), Index: uint32(decision.Index),
+			SubjectHeight: decision.Height, Signers: listMembers(certified.Quorum.Signers),
+		})
+	}
+	return messages
+}

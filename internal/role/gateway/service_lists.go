@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
+)
+
+const (
+	// A list waits up to maxIndexWait for the index, so that it includes what a receipt just showed.
+	maxIndexWait      = 300 * time.Millisecond
+	indexPollInterval = 2 * time.Millisecond
+	// noHeight is the firstHeight of an answer that reads no block.
+	noHeight = math.MaxUint64
+)
+
+// answerFromArchive returns the response of answer, which reads blocks from firstHeight on.
+func answerFromArchive[T any](ctx context.Context, s *service, request connect.AnyRequest, firstHeight uint64, answer func() (*T, error)) (*connect.Response[T], error) {
+	var response *T
+	err := s.runWork(ctx, identifyClient(request.Peer().Addr), s.selectWorkClass(firstHeight), func() (err error) {
+		response, err = answer()
+		return err
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(response), nil
+}
+
+// answerList is answerFromArchive for an answer from the index.
+func answerList[T any](ctx context.Context, s *service, request connect.AnyRequest, firstHeight uint64, answer func(index.Lists) (*T, error)) (*connect.Response[T], error) {
+	g := s.gateway
+	if !g.isReady.Load() {
+		return nil, convertError(ErrNotReady)
+	}
+	sealedHeight, deadline := g.getSealedHeight(), time.Now().Add(maxIndexWait)
+	for g.index.OpenLists().Height < sealedHeight && time.Now().Before(deadline) {
+		time.Sleep(indexPollInterval)
+	}
+	return answerFromArchive(ctx, s, request, firstHeight, func() (*T, error) {
+		lists := g.index.OpenLists()
+		// After a crash, the index may be ahead of the archive.
+		lists.Height = min(lists.Height, g.getSealedHeight())
+		return answer(lists)
+	})
+}
+
+func (s *service) ListItems(ctx context.Context, request *connect.Request[remintv1.ListItemsRequest]) (*connect.Response[remintv1.ListItemsResponse], error) {
+	account := request.Msg.Account
+	var first market.ItemID
+	limit, err := parsePage(request.Msg.Page, &first.Drop, &first.Serial)
+	if err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListItemsResponse, error) {
+		owned, err := lists.ListItems(account, first, limit+1)
+		if err == nil {
+			owned, err = s.gateway.removeGenesisItem(account, owned)
+		}
+		if err != nil {
+			return nil, err
+		}
+		response := &remintv1.ListItemsResponse{IndexedHeight: lists.Height}
+		owned, response.NextCursor = splitPage(owned, limit, func(item market.ItemID) string { return formatCursor(item.Drop, item.Serial) })
+		response.Height, response.Items, err = s.gateway.readItemRows(owned, request.Msg.WithProofs, func(_ int, item market.Item) bool { return item.Owner == account })
+		return response, err
+	})
+}
+
+func (s *service) ListListings(ctx context.Context, request *connect.Request[remintv1.ListListingsRequest]) (*connect.Response[remintv1.ListListingsResponse], error) {
+	var first index.Listing
+	limit, err := parsePage(request.Msg.Page, &first.Price, &first.Serial)
+	if err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListListingsResponse, error) {
+		listings, err := lists.ListListings(request.Msg.Drop, first, limit+1)
+		if err != nil {
+			return nil, err
+		}
+		response := &remintv1.ListListingsResponse{IndexedHeight: lists.Height}
+		listings, response.NextCursor = splitPage(listings, limit, func(listing index.Listing) string { return formatCursor(listing.Price, listing.Serial) })
+		items := make([]market.ItemID, len(listings))
+		for offset, listing := range listings {
+			items[offset] = market.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
+		}
+		response.Height, response.Items, err = s.gateway.readItemRows(items, request.Msg.WithProofs, func(offset int, item market.Item) bool {
+			return item.Listed && item.Price == listings[offset].Price
+		})
+		return response, err
+	})
+}
+
+func (s *service) ListDrops(ctx context.Context, request *connect.Request[remintv1.ListDropsRequest]) (*connect.Response[remintv1.ListDropsResponse], error) {
+	var first uint64
+	limit, err := parsePage(request.Msg.Page, &first)
+	if err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListDropsResponse, error) {
+		drops, err := lists.ListDrops(first, limit+1)
+		response := &remintv1.ListDropsResponse{IndexedHeight: lists.Height}
+		response.Drops, response.NextCursor = splitPage(drops, limit, formatNumber)
+		return response, err
+	})
+}
+
+func makeItemKeys(items []market.ItemID) []state.Key {
+	keys := make([]state.Key, len(items))
+	for offset, item := range items {
+		keys[offset] = market.MakeItemKey(item.Drop, item.Serial)
+	}
+	return keys
+}
+
+// removeGenesisItem removes from items the one that a development genesis gives account, unless account
+// owns it in the sealed state.
+func (g *Gateway) removeGenesisItem(account uint64, items []market.ItemID) ([]market.ItemID, error) {
+	offset := slices.Index(items, market.ItemID{Serial: account})
+	if offset < 0 {
+		return items, nil
+	}
+	_, rows, err := g.readItemRows(items[offset:offset+1], false, func(_ int, item market.Item) bool { return item.Owner == account })
+	if len(rows) == 0 {
+		items = slices.Delete(items, offset, offset+1)
+	}
+	return items, err
+}
+
+// readItemRows returns the items that isCurrent accepts at the latest sealed height, which it also
+// returns. A lagging index can therefore omit a row, but cannot return an outdated one.
+func (g *Gateway) readItemRows(items []market.ItemID, withProofs bool, isCurrent func(offset int, item market.Item) bool) (height uint64, rows []*remintv1.ItemRow, err error) {
+	keys := makeItemKeys(items)
+	height, values, err := g.ReadValues(keys, nil)
+	for offset, value := range values {
+		item, decodeErr := market.DecodeItem(value.Value)
+		if decodeErr != nil && len(value.Value) > 0 {
+			return 0, nil, g.reportInvalidRecord(keys[offset], decodeErr)
+		}
+		if decodeErr != nil || !isCurrent(offset, item) {
+			continue
+		}
+		row := &remintv1.ItemRow{Drop: items[offset].Drop, Serial: items[offset].Serial, Owner: item.Owner}
+		if item.Listed {
+			row.Price = &item.Price
+		}
+		if withProofs {
+			row.Proof = value.Proof
+		}
+		rows = append(rows, row)
+	}
+	return height, rows, err
+}

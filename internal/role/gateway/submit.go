@@ -1,0 +1,213 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway/admission"
+	"github.com/remint/remint/internal/role/gateway/routing"
+	"github.com/remint/remint/internal/runtime/backoff"
+)
+
+// The refusals after which the same transaction may be submitted again.
+const (
+	RefusalOverloaded  = "overloaded"
+	RefusalRateLimited = "rate_limited"
+	RefusalUnavailable = "unavailable"
+)
+
+const (
+	// A retry delay is drawn from minRetryDelay to twice that, so that clients do not return together.
+	minRetryDelay = 500 * time.Millisecond
+	// A congested transaction waits for a random time below a bound that doubles up to the maximum.
+	minCongestionBackoff = 50 * time.Millisecond
+	maxCongestionBackoff = 2 * time.Second
+)
+
+// Update is the final answer to one submitted transaction: a receipt or a refusal.
+type Update struct {
+	// Index is the transaction's index in its submission.
+	Index int
+	// Receipt is an encoded protocol.Receipt of Outcome at Height, or nil. It is read-only.
+	Receipt []byte
+	Outcome protocol.Outcome
+	Height  uint64
+	// Refusal is a Refusal constant, with a RetryDelay, or the name of a skip code.
+	Refusal    string
+	RetryDelay time.Duration
+}
+
+// submission is one call of Submit.
+type submission struct {
+	arrivedAt, admittedAt time.Time
+	ticket                admission.Ticket
+	limits                *clientLimits
+	// transactions holds the admitted transactions until they are screened.
+	transactions []protocol.RawTransaction
+	// The admitted transactions begin at ticket.FirstIndex and wrap around at totalCount.
+	totalCount int
+	// deliver is nil after the client has left.
+	deliver func([]Update)
+	// unsent collects the updates of one event.
+	unsent []Update
+}
+
+// getIndex returns the index in the submission of the transaction at offset from ticket.FirstIndex.
+func (s *submission) getIndex(offset int) int { return (s.ticket.FirstIndex + offset) % s.totalCount }
+
+// waiter is one admitted copy of a transaction. It keeps its admission slot even if the client
+// leaves, so that disconnecting does not bypass the limit.
+type waiter struct {
+	submission *submission
+	index      int
+}
+
+// pendingTransaction is a screened transaction without an answer.
+type pendingTransaction struct {
+	id      protocol.Hash
+	waiters []waiter
+	attempt *routing.Transaction
+	sender  *sender
+	// isWaiting is set while the transaction lacks credit, and usesOwnCredit if its account supplied it.
+	isWaiting, usesOwnCredit bool
+	// wasExecutable is set if the sealed state admitted the transaction, so that its account has signed it.
+	wasExecutable bool
+	// congestionBackoff is the bound of the last backoff, and isBackingOff whether it still runs.
+	congestionBackoff time.Duration
+	isBackingOff      bool
+}
+
+// getLimits returns the limits of the address that submitted p first.
+func (p *pendingTransaction) getLimits() *clientLimits { return p.waiters[0].submission.limits }
+
+// Submit orders transactions for client, the address among which overload is shared fairly. deliver
+// receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
+// must not block or call Submit. cancel stops the deliveries and retries, and is called on the loop.
+func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, deliver func([]Update)) (cancel func()) {
+	s := &submission{arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client), totalCount: len(transactions)}
+	g.metrics.submitted.Add(float64(len(transactions)))
+	switch {
+	case s.limits.forgeries.TokensAt(s.arrivedAt) < 0:
+		g.refuseRemainder(s, RefusalRateLimited)
+	case !g.IsReady():
+		g.refuseRemainder(s, RefusalUnavailable)
+	default:
+		g.limiter.Admit(s.arrivedAt, client, len(transactions), func(ticket admission.Ticket) {
+			s.ticket = ticket
+			g.screenAdmitted(s, transactions)
+			g.refuseRemainder(s, RefusalOverloaded)
+		})
+	}
+	return func() { s.deliver = nil }
+}
+
+// screenAdmitted starts the screening of the transactions that the ticket of s covers.
+func (g *Gateway) screenAdmitted(s *submission, transactions []protocol.RawTransaction) {
+	if s.ticket.Count == 0 {
+		return
+	}
+	s.admittedAt, s.transactions = g.env.Now(), make([]protocol.RawTransaction, s.ticket.Count)
+	for offset := range s.transactions {
+		s.transactions[offset] = transactions[s.getIndex(offset)]
+	}
+	g.screenQueue = append(g.screenQueue, s)
+	g.startScreening()
+}
+
+// refuseRemainder answers the transactions that the ticket of s does not cover.
+func (g *Gateway) refuseRemainder(s *submission, refusal string) {
+	refusedCount := s.totalCount - s.ticket.Count
+	if refusedCount == 0 {
+		return
+	}
+	retryDelay := minRetryDelay + g.drawDelay(minRetryDelay)
+	s.unsent = make([]Update, refusedCount)
+	for offset := range s.unsent {
+		s.unsent[offset] = Update{Index: s.getIndex(s.ticket.Count + offset), Refusal: refusal, RetryDelay: retryDelay}
+	}
+	g.metrics.refused.WithLabelValues(refusal).Add(float64(refusedCount))
+	g.sendUpdates(s)
+}
+
+func (g *Gateway) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(g.env.Random().Int64N(int64(limit)))
+}
+
+// sendUpdates delivers what has been collected for each of submissions, which may repeat.
+func (g *Gateway) sendUpdates(submissions ...*submission) {
+	for _, s := range submissions {
+		updates := s.unsent
+		if s.unsent = nil; len(updates) == 0 || s.deliver == nil {
+			continue
+		}
+		for index := 0; g.alterUpdate != nil && index < len(updates); index++ {
+			g.alterUpdate(&updates[index])
+		}
+		s.deliver(updates)
+	}
+}
+
+// addUpdate collects the answer to w, for a later sendUpdates.
+func (g *Gateway) addUpdate(w waiter, update Update) {
+	update.Index = w.index
+	w.submission.unsent = append(w.submission.unsent, update)
+	g.countUpdate(&update)
+}
+
+func (g *Gateway) countUpdate(update *Update) {
+	if update.Receipt == nil {
+		g.metrics.refused.WithLabelValues(update.Refusal).Inc()
+	} else {
+		g.metrics.sealed.Inc()
+	}
+}
+
+// startAttempt returns the next attempt to order p.
+func (g *Gateway) startAttempt(p *pendingTransaction, raw protocol.RawTransaction, arrivedAt time.Time) *routing.Transaction {
+	p.attempt = &routing.Transaction{Raw: raw, Account: p.sender.account, ArrivedAt: arrivedAt, ShouldRetry: func() bool { return g.retainIfAwaited(p) }}
+	return p.attempt
+}
+
+// retainIfAwaited reports whether a client still waits for p, and drops p otherwise.
+func (g *Gateway) retainIfAwaited(p *pendingTransaction) bool {
+	if slices.ContainsFunc(p.waiters, func(w waiter) bool { return w.submission.deliver != nil }) {
+		return true
+	}
+	g.removePending(p)
+	for _, w := range p.waiters {
+		g.limiter.Cancel(w.submission.ticket)
+	}
+	return false
+}
+
+func (g *Gateway) removePending(p *pendingTransaction) {
+	delete(g.pending, p.id)
+	p.isWaiting = false
+	g.credits.detachSender(p)
+}
+
+// settlePending removes p, which was sealed with code.
+func (g *Gateway) settlePending(p *pendingTransaction, code protocol.Code) {
+	g.credits.recordOutcome(p, code)
+	if g.removePending(p); code.Status() == protocol.StatusSkipped && p.wasExecutable {
+		g.refuseWaiting(p.sender)
+	}
+}
+
+// retryCongested orders p again after a backoff. Past its expiry, that yields an expired skip.
+func (g *Gateway) retryCongested(p *pendingTransaction) {
+	if p.isBackingOff {
+		return
+	}
+	p.attempt.Finish()
+	p.isBackingOff = true
+	p.congestionBackoff = backoff.DoubleDelay(p.congestionBackoff, minCongestionBackoff, maxCongestionBackoff)
+	g.env.After(g.drawDelay(p.congestionBackoff), func() {
+		p.isBackingOff = false
+		if g.pending[p.id] == p && g.retainIfAwaited(p) {
+			g.metrics.congested.Inc()
+			g.router.Route(g.startAttempt(p, p.attempt.Raw, g.env.Now()))
+		}
+	})
+}

@@ -1,0 +1,160 @@
+package verifier
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/runtime/cache"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	// maxCheckBytes bounds the messages of one sender that are being checked. One may overshoot it.
+	maxCheckBytes = 4 << 20
+	// checkOverheadBytes makes that also a bound on their number.
+	checkOverheadBytes = 16 << 10
+	maxCachedDraws     = 256
+)
+
+type chunkKey = protocol.ChunkReference
+
+func makeChunkKey(ticket *protocol.ChunkTicket) chunkKey {
+	return chunkKey{ResultID: ticket.Header.ComputeID(), ChunkIndex: ticket.Proof.Path.Index}
+}
+
+// drawKey includes the signature, so that a forged draw cannot shadow the genuine one.
+type drawKey struct {
+	resultID protocol.Hash
+	draw     bls.Signature
+}
+
+// drawCheck verifies a draw on its first call. It is safe for concurrent use.
+type drawCheck func() (*sampling.Assignment, error)
+
+// intake checks tickets and chunk data off the loop.
+type intake struct {
+	env       node.Env
+	committee *protocol.Committee
+	// onInvalid is called with the sender of an invalid message.
+	onInvalid func(peer.ID)
+
+	draws        *cache.FIFO[drawKey, drawCheck]
+	pendingBytes map[peer.ID]int
+	bans         node.BanList
+
+	invalidMessages prometheus.Counter
+}
+
+func newIntake(env node.Env, committee *protocol.Committee, onInvalid func(peer.ID)) *intake {
+	return &intake{
+		env: env, committee: committee, onInvalid: onInvalid,
+		draws:           cache.NewFIFO[drawKey, drawCheck](maxCachedDraws),
+		pendingBytes:    map[peer.ID]int{},
+		invalidMessages: node.NewCounter(env, "remint_verifier_invalid_messages_total", "Messages with a wrong ticket or data."),
+	}
+}
+
+func (i *intake) admits(sender peer.ID) bool {
+	return !i.bans.IsBanned(i.env, sender) && i.pendingBytes[sender] < maxCheckBytes
+}
+
+// checkRequest calls accept if ticket is valid. isInBase tells whether the base stage of the chunk holds
+// the verifier, but it may be asked at any rank.
+func (i *intake) checkRequest(sender peer.ID, ticket *protocol.ChunkTicket, accept func(isInBase bool)) {
+	i.checkTicket(sender, ticket, 0, func() error { return nil }, accept)
+}
+
+// checkPush is checkRequest for a ticket with its data.
+func (i *intake) checkPush(sender peer.ID, push *protocol.ChunkPush, accept func(isInBase bool)) {
+	i.checkTicket(sender, &push.Ticket, len(push.Data), func() error { return checkDataHash(&push.Ticket, push.Data) }, accept)
+}
+
+func (i *intake) checkTicket(sender peer.ID, ticket *protocol.ChunkTicket, byteCount int, checkData func() error, accept func(isInBase bool)) {
+	if !i.admits(sender) {
+		return
+	}
+	check, isInBase := i.makeTicketCheck(ticket), false
+	i.runCheck(sender, byteCount, func() (err error) {
+		if isInBase, err = check(); err != nil {
+			return err
+		}
+		return checkData()
+	}, func() { accept(isInBase) })
+}
+
+// checkData calls accept if data belongs to the valid ticket.
+func (i *intake) checkData(sender peer.ID, ticket *protocol.ChunkTicket, data []byte, accept func()) {
+	if i.admits(sender) {
+		i.runCheck(sender, len(data), func() error { return checkDataHash(ticket, data) }, accept)
+	}
+}
+
+// checkSeal calls done with the validity of seal. The caller has checked admits.
+func (i *intake) checkSeal(sender peer.ID, seal *protocol.Seal, done func(isValid bool)) {
+	var err error
+	i.env.Go(func() { err = i.committee.VerifySeal(seal) }, func() {
+		if err != nil {
+			i.banSender(sender, err)
+		}
+		done(err == nil)
+	})
+}
+
+func checkDataHash(ticket *protocol.ChunkTicket, data []byte) error {
+	if protocol.HashChunkData(data) != ticket.Proof.Chunk.DataHash {
+		return fmt.Errorf("%w chunk data at height %d: it does not match DataHash", protocol.ErrInvalid, ticket.Header.Height)
+	}
+	return nil
+}
+
+// makeTicketCheck returns a check for use off the loop, which shares one pairing per result.
+func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (isInBase bool, err error) {
+	header, self := ticket.Header, i.env.Self().Index
+	key := drawKey{header.ComputeID(), ticket.Draw}
+	checkDraw := i.draws.Get(key)
+	if checkDraw == nil {
+		checkDraw = sync.OnceValues(func() (*sampling.Assignment, error) {
+			if err := i.committee.VerifyDraw(key.resultID, key.draw); err != nil {
+				return nil, err
+			}
+			return i.committee.AssignVerifiers(&header, key.draw), nil
+		})
+		i.draws.Add(key, checkDraw, 1)
+	}
+	return func() (bool, error) {
+		if err := ticket.Proof.Check(&ticket.Header); err != nil {
+			return false, err
+		}
+		assignment, err := checkDraw()
+		if err != nil {
+			return false, err
+		}
+		return assignment.GetRank(ticket.Proof.Path.Index, self) < assignment.GetBaseStage().SampleSize, nil
+	}
+}
+
+func (i *intake) runCheck(sender peer.ID, byteCount int, check func() error, accept func()) {
+	cost := byteCount + checkOverheadBytes
+	i.pendingBytes[sender] += cost
+	var err error
+	i.env.Go(func() { err = check() }, func() {
+		if i.pendingBytes[sender] -= cost; err == nil {
+			accept()
+		} else {
+			i.banSender(sender, err)
+		}
+	})
+}
+
+func (i *intake) banSender(sender peer.ID, err error) {
+	if i.invalidMessages.Inc(); !i.bans.IsBanned(i.env, sender) {
+		i.bans.BanPeer(i.env, sender, node.TemporaryBan, err)
+		i.onInvalid(sender)
+	}
+}

@@ -1,0 +1,42 @@
+package verifier
+
+import (
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// pullData asks the next source of t, and another after a timeout that grows with each. An earlier one
+// may still answer. After the last source, the task waits until it is requested again.
+func (v *Verifier) pullData(t *task) {
+	t.cancelPull()
+	if len(t.sources) == 0 {
+		t.asked, t.isPulling, t.isPullExhausted = peer.ID{}, false, true
+		v.scheduleTasks()
+		return
+	}
+	t.asked, t.sources = t.sources[0], t.sources[1:]
+	v.pulls.Inc()
+	v.env.Send(&protocol.ChunkRequest{Height: t.getHeight(), ResultID: t.key.ResultID, ChunkIndex: t.key.ChunkIndex}, t.asked)
+	askedCount := len(v.choice.suppliers) - len(t.sources)
+	t.cancelPull = v.env.After(time.Duration(askedCount)*v.choice.interval/2, func() { v.pullData(t) })
+}
+
+func (v *Verifier) handleChunkReply(sender peer.ID, reply *protocol.ChunkReply) {
+	t := v.queue.get(chunkKey{ResultID: reply.ResultID, ChunkIndex: reply.ChunkIndex})
+	if t == nil || t.hasData {
+		return
+	}
+	// A wrong result may commit to empty data, which then must be challenged.
+	if len(reply.Data) == 0 && checkDataHash(&t.ticket, nil) != nil {
+		if sender == t.asked {
+			v.pullData(t)
+		}
+		return
+	}
+	v.intake.checkData(sender, &t.ticket, reply.Data, func() {
+		t.setData(reply.Data, v.env.Now())
+		v.scheduleTasks()
+	})
+}

@@ -1,0 +1,85 @@
+package verifier
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/simulation"
+)
+
+// bindingEnv records the bindings in effect.
+type bindingEnv struct {
+	node.Env
+	keys map[peer.ID][32]byte
+}
+
+func (e bindingEnv) BindPeer(id peer.ID, key [32]byte, _ string) error {
+	if e.keys[id] = key; key == [32]byte{} {
+		delete(e.keys, id)
+	}
+	return nil
+}
+
+func (f *fixture) offerWorkers(e *scriptedExecutor, keys ...eddsa.PublicKey) {
+	e.Env().Send(&protocol.RelayOffer{WorkerKeys: keys}, verifierID)
+	f.runFor(10 * time.Millisecond)
+}
+
+// relayPush sends relayed from the first worker of e, and returns the acknowledgements that e received.
+func (f *fixture) relayPush(e *scriptedExecutor, relayed *protocol.RelayedPush) (acknowledgementCount int) {
+	f.sent = nil
+	f.world.AddNode(makeWorkerID(e.ID().Index, 0), nil).Env().Send(relayed, verifierID)
+	f.runFor(100 * time.Millisecond)
+	for _, sent := range f.sent {
+		if _, isAcknowledgement := sent.message.(*protocol.RelayAcknowledgement); isAcknowledgement && sent.to == e.ID() {
+			acknowledgementCount++
+		}
+	}
+	return acknowledgementCount
+}
+
+func TestOnlyTheOfferedWorkersOfEligibleSuppliersPush(t *testing.T) {
+	f := newFixture(t, 4, simulation.Options{})
+	supplier := f.getSupplier()
+	other := f.executors[f.verifier.choice.suppliers[len(f.executors)-1]]
+	relayed := &protocol.RelayedPush{Push: f.makePush(1, true)}
+	refusedCount := f.relayPush(supplier, relayed)
+	f.offerWorkers(supplier, eddsa.PublicKey{1})
+	f.offerWorkers(other, eddsa.PublicKey{2})
+	refusedCount += f.relayPush(other, relayed) + f.relayPush(supplier, &protocol.RelayedPush{Epoch: 1, Push: relayed.Push})
+	if f.requireVerified(); refusedCount != 0 {
+		t.Errorf("%d acknowledgements without an offer, for another executor or in another epoch, expected 0", refusedCount)
+	}
+	if count := f.relayPush(supplier, relayed); count != 1 {
+		t.Errorf("acknowledgementCount=%d, expected 1", count)
+	}
+	f.requireVerified(1)
+}
+
+func TestInvalidRelayedPushCountsAgainstTheExecutor(t *testing.T) {
+	f := newFixture(t, 4, simulation.Options{})
+	bindings := map[peer.ID][32]byte{}
+	f.verifier.env = bindingEnv{f.verifier.env, bindings}
+	first, push := f.getSupplier(), f.makePush(1, true)
+	f.offerWorkers(first, eddsa.PublicKey{1}, eddsa.PublicKey{2})
+	push.Data = []byte("corrupt")
+	f.relayPush(first, &protocol.RelayedPush{Push: push})
+	second := f.getSupplier()
+	if f.requireVerified(); second == first || f.verifier.intake.admits(first.ID()) {
+		t.Fatalf("%s is still the supplier or admitted after its worker sent corrupt data", first.ID())
+	}
+
+	f.offerWorkers(first)
+	f.offerWorkers(second, eddsa.PublicKey{3})
+	if expected := map[peer.ID][32]byte{makeWorkerID(second.ID().Index, 0): {3}}; !maps.Equal(bindings, expected) {
+		t.Errorf("bindings=%v, expected %v", bindings, expected)
+	}
+	if f.relayPush(first, &protocol.RelayedPush{Push: push}); f.getSupplier() != second {
+		t.Errorf("the verifier left %s after a push from a worker of %s", second.ID(), first.ID())
+	}
+}

@@ -1,0 +1,198 @@
+package epoch
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	// A peer gets each request or transition at most once per repeatInterval, and at most maxPeerSends
+	// of them in that time. Only the anonymous gateways share a limit, so no member can exclude another.
+	repeatInterval       = 250 * time.Millisecond
+	maxPeerSends         = 4
+	maxGatewayRecipients = 1024
+	// Messages that wait for their epoch are charged their MaxBytes, up to these bounds.
+	maxBufferedBytes       = 32 << 20
+	maxSenderBufferedBytes = 4 << 20
+	// minBufferedCost makes the bounds on bytes also bound the number of messages.
+	minBufferedCost = 4 << 10
+	// maxSubscribers bounds the subscribers that are remembered for announceEpoch.
+	maxSubscribers  = 1024
+	waitLogInterval = time.Minute
+)
+
+type bufferedMessage struct {
+	sender   peer.ID
+	envelope *Envelope
+}
+
+// sendKey identifies a request or transition.
+type sendKey struct {
+	messageType wire.MessageType
+	epoch       uint64
+}
+
+// exchange is the state of a Supervisor's messages. All its IDs are those of the process.
+type exchange struct {
+	// hasRoute is indexed by message type and sender role.
+	hasRoute [256][peer.RoleCount]bool
+
+	buffered            []bufferedMessage
+	bufferedBytes       int
+	senderBufferedBytes map[peer.ID]int
+
+	recentSends [peer.RoleCount]map[peer.ID][]sendKey
+	// subscribers holds the senders of the latest Subscribe messages, oldest first.
+	subscribers []peer.ID
+	// isChecking holds the senders whose transition is being verified.
+	isChecking map[peer.ID]bool
+	waitLog    rate.Sometimes
+}
+
+func (s *Supervisor) startExchange() {
+	s.exchange.senderBufferedBytes, s.exchange.isChecking = map[peer.ID]int{}, map[peer.ID]bool{}
+	s.exchange.waitLog.Interval = waitLogInterval
+	node.Handle(s.env, func(sender peer.ID, request *transitionRequest) { s.sendTransition(sender, request.Epoch) },
+		peer.Collector, peer.Consensus, peer.Executor, peer.Verifier, peer.Gateway)
+	node.Handle(s.env, s.handleNotice, peer.Collector, peer.Consensus, peer.Executor, peer.Verifier)
+}
+
+// addRoute makes the process accept the messages of route in an Envelope, once for each sender role.
+func (s *Supervisor) addRoute(route node.Route) {
+	newMessage := route.New
+	newEnvelope := func() node.Message { return &Envelope{Message: newMessage()} }
+	for _, role := range route.Senders {
+		if hasRoute := &s.exchange.hasRoute[route.Spec.Type][role]; !*hasRoute {
+			*hasRoute = true
+			s.env.Register(node.Route{
+				Spec: newEnvelope().Spec(), Senders: []peer.Role{role}, New: newEnvelope,
+				Deliver: func(sender peer.ID, message node.Message) { s.handleEnvelope(sender, message.(*Envelope)) },
+			})
+		}
+	}
+}
+
+func (s *Supervisor) handleEnvelope(sender peer.ID, envelope *Envelope) {
+	switch epoch := s.Committee.Epoch; {
+	case s.isRunning && (envelope.Epoch == epoch || sender.Role == peer.Worker):
+		if _, isSubscribe := envelope.Message.(*protocol.Subscribe); isSubscribe {
+			s.recordSubscriber(sender)
+		}
+		s.scope.deliverMessage(sender, envelope.Message)
+	case sender.Role == peer.Worker || s.isSuspended:
+	case envelope.Epoch < epoch:
+		s.sendTransition(sender, envelope.Epoch)
+	default:
+		if envelope.Epoch > epoch && sender.Role != peer.Gateway {
+			s.requestTransition(sender)
+		}
+		s.bufferMessage(sender, envelope)
+	}
+}
+
+func (s *Supervisor) recordSubscriber(sender peer.ID) {
+	others := slices.DeleteFunc(s.exchange.subscribers, func(id peer.ID) bool { return id == sender })
+	s.exchange.subscribers = append(others[max(len(others)+1-maxSubscribers, 0):], sender)
+}
+
+// bufferMessage spares the first messages of an epoch their retry timeouts.
+func (s *Supervisor) bufferMessage(sender peer.ID, envelope *Envelope) {
+	x, cost := &s.exchange, max(envelope.Spec().MaxBytes, minBufferedCost)
+	if x.bufferedBytes+cost <= maxBufferedBytes && x.senderBufferedBytes[sender]+cost <= maxSenderBufferedBytes {
+		x.buffered, x.bufferedBytes = append(x.buffered, bufferedMessage{sender, envelope}), x.bufferedBytes+cost
+		x.senderBufferedBytes[sender] += cost
+	}
+}
+
+func (s *Supervisor) deliverBuffered() {
+	x := &s.exchange
+	buffered := x.buffered
+	x.buffered, x.bufferedBytes = nil, 0
+	clear(x.senderBufferedBytes)
+	for _, message := range buffered {
+		if message.envelope.Epoch == s.Committee.Epoch {
+			s.handleEnvelope(message.sender, message.envelope)
+		}
+	}
+}
+
+// sendLimited sends message, which concerns epoch, unless recipient has just been sent the same.
+func (s *Supervisor) sendLimited(message node.Message, epoch uint64, recipient peer.ID) {
+	recent, key := &s.exchange.recentSends[recipient.Role], sendKey{message.Spec().Type, epoch}
+	sent := (*recent)[recipient]
+	if recipient == s.env.Self() || slices.Contains(sent, key) || len(sent) >= maxPeerSends ||
+		recipient.Role == peer.Gateway && len(sent) == 0 && len(*recent) >= maxGatewayRecipients {
+		return
+	}
+	if *recent == nil {
+		*recent = map[peer.ID][]sendKey{}
+		s.env.After(repeatInterval, func() { *recent = nil })
+	}
+	(*recent)[recipient] = append(sent, key)
+	s.env.Send(message, recipient)
+}
+
+func (s *Supervisor) requestTransition(recipient peer.ID) {
+	s.sendLimited(&transitionRequest{Epoch: s.Committee.Epoch}, s.Committee.Epoch, recipient)
+}
+
+// sendTransition sends the transition that ends epoch, if the node has it.
+func (s *Supervisor) sendTransition(recipient peer.ID, epoch uint64) {
+	if epoch < s.Committee.Epoch && s.env.Self().Role != peer.Gateway {
+		s.sendLimited(&transitionNotice{Epoch: epoch, Transition: *s.Committee.FindByEpoch(epoch + 1).Transition}, epoch, recipient)
+	}
+}
+
+// announceEpoch pushes the latest transition where connections are open already: from consensus nodes
+// to each other and their subscribers, and from executors to verifiers. It adds the joining nodes.
+func (s *Supervisor) announceEpoch(previous *scope) {
+	var recipients []peer.ID
+	switch s.env.Self().Role {
+	case peer.Consensus:
+		recipients = slices.Concat(previous.processIDs[peer.Consensus], s.exchange.subscribers)
+		for _, id := range slices.Concat(s.scope.processIDs[:]...) {
+			if _, wasMember := previous.indexes[id]; !wasMember {
+				recipients = append(recipients, id)
+			}
+		}
+	case peer.Executor:
+		recipients = previous.processIDs[peer.Verifier]
+	}
+	s.exchange.subscribers = nil
+	for _, recipient := range recipients {
+		s.sendTransition(recipient, previous.epoch)
+	}
+}
+
+// handleNotice verifies one transition at a time for each sender, so a forgery delays no other.
+func (s *Supervisor) handleNotice(sender peer.ID, notice *transitionNotice) {
+	current := s.Committee
+	if notice.Epoch != current.Epoch || s.isSaving || s.isSuspended || s.exchange.isChecking[sender] {
+		return
+	}
+	s.exchange.isChecking[sender] = true
+	var next *protocol.Committee
+	var err error
+	s.env.Go(func() { next, err = current.ApplyTransition(&notice.Transition) }, func() {
+		if errors.Is(err, protocol.ErrUnsupportedRules) {
+			s.suspendRole(err)
+			return
+		}
+		if err != nil {
+			node.BlamePeer(s.env, sender, err)
+			s.env.After(waitLogInterval, func() { delete(s.exchange.isChecking, sender) })
+			return
+		}
+		if delete(s.exchange.isChecking, sender); s.Committee == current && !s.isSaving {
+			s.enterEpoch(next, sender)
+		}
+	})
+}

@@ -1,0 +1,206 @@
+// Package epoch runs a role through changes of membership. docs/membership.md has the protocol.
+//
+// A role is written for one Committee. When a Supervisor has verified and saved a Transition, it
+// stops the role, waits for the role's work off the loop, and starts the role for the next Committee
+// in the same process. Connections and stores stay open.
+//
+// Each message carries its sender's epoch and reaches only a role of that epoch. A message of an
+// earlier epoch is answered with the transition that its sender lacks. One of a later epoch causes a
+// request for the next transition, and is buffered meanwhile. A node therefore learns of any number
+// of epochs from its ordinary traffic. A node that is not a member polls the consensus nodes.
+//
+// If the next epoch has rules that the binary lacks, the role stops for the life of the process (I16).
+// The transition is not saved, because this binary cannot tell which keys it makes obsolete.
+package epoch
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	// pollInterval is how often a node without a role asks for a transition and retries its keys.
+	pollInterval = 500 * time.Millisecond
+	// drainInterval is how often the work of a stopped role is counted.
+	drainInterval = time.Millisecond
+)
+
+// Host is what a Supervisor needs from its process, beyond node.Env.
+type Host interface {
+	// AddMembers makes the members of committee reachable, and returns their IDs in the process's Env
+	// by role and index. A node key keeps its ID, which for a genesis member is that of epoch 0.
+	AddMembers(committee *protocol.Committee) [peer.Gateway][]peer.ID
+	// SaveCommittee durably records committee and erases obsolete keys. It runs off the loop.
+	SaveCommittee(committee *protocol.Committee) error
+	// LoadIdentity returns the keys of this node for committee, or the reason why it lacks them.
+	LoadIdentity(committee *protocol.Committee) (protocol.Identity, error)
+}
+
+// Config configures a Supervisor.
+type Config struct {
+	// Committee is the latest that Host has saved.
+	Committee *protocol.Committee
+	NodeKey   eddsa.PublicKey
+	Host      Host
+	// StartRole constructs the role for an epoch in which the node is a member or a gateway.
+	StartRole func(env node.Env, committee *protocol.Committee, identity protocol.Identity) error
+}
+
+// Supervisor follows the epochs for one node. Its methods may be called only from the loop.
+type Supervisor struct {
+	env node.Env
+	Config
+	// scope belongs to Committee. isRunning is false until a role has started in it.
+	scope     *scope
+	isRunning bool
+	// stopped holds the scopes of earlier epochs that may still have work.
+	stopped  []*scope
+	isSaving bool
+	// isSuspended is true once the next epoch has proved to need a newer binary.
+	isSuspended bool
+	cancelRetry func()
+	exchange    exchange
+
+	epochGauge, rulesGauge, suspendedGauge prometheus.Gauge
+}
+
+// NewSupervisor returns a supervisor that has no role until Start.
+func NewSupervisor(env node.Env, config Config) *Supervisor {
+	s := &Supervisor{
+		env: env, Config: config, cancelRetry: func() {},
+		epochGauge:     node.NewGauge(env, "remint_epoch", "The latest epoch that this node knows."),
+		rulesGauge:     node.NewGauge(env, "remint_rules_version", "The rules version of the latest epoch that this node knows."),
+		suspendedGauge: node.NewGauge(env, "remint_rules_unsupported", "1 if the node has no role because its binary lacks the next epoch's rules."),
+	}
+	s.startExchange()
+	s.createScope()
+	return s
+}
+
+// IsRunning reports whether the role runs in the latest known epoch.
+func (s *Supervisor) IsRunning() bool { return s.isRunning }
+
+func (s *Supervisor) createScope() {
+	s.scope = &scope{
+		Env: s.env, registry: registry{Registerer: s.env.Metrics()}, addRoute: s.addRoute,
+		epoch: s.Committee.Epoch, self: s.env.Self(), processIDs: s.Host.AddMembers(s.Committee), indexes: map[peer.ID]int{},
+	}
+	for _, ids := range s.scope.processIDs {
+		for index, id := range ids {
+			s.scope.indexes[id] = index
+		}
+	}
+	s.epochGauge.Set(float64(s.Committee.Epoch))
+	s.rulesGauge.Set(float64(s.Committee.Parameters.RulesVersion))
+}
+
+// Start starts the role, at once or when the node is a member and has its keys.
+func (s *Supervisor) Start() error {
+	for len(s.stopped) > 0 {
+		if s.stopped[0].workCount.Load() > 0 {
+			s.retryStart(drainInterval)
+			return nil
+		}
+		s.stopped[0], s.stopped = nil, s.stopped[1:]
+	}
+	identity, err := s.prepareScope()
+	if err != nil {
+		s.pollTransition(err)
+		return nil
+	}
+	switch err := s.StartRole(s.scope, s.Committee, identity); {
+	case errors.Is(err, node.ErrLaterEpoch):
+		s.replaceScope()
+		s.pollTransition(err)
+	case err != nil:
+		return err
+	default:
+		s.isRunning = true
+		s.deliverBuffered()
+	}
+	return nil
+}
+
+// pollTransition asks a random consensus node for the next epoch, and tries Start again later.
+func (s *Supervisor) pollTransition(reason error) {
+	s.exchange.waitLog.Do(func() { s.env.Logger().Info("waiting for another epoch", "epoch", s.Committee.Epoch, "reason", reason) })
+	consensus := s.scope.processIDs[peer.Consensus]
+	s.requestTransition(consensus[s.env.Random().IntN(len(consensus))])
+	s.retryStart(pollInterval)
+}
+
+// replaceScope stops the role, and creates the scope of Committee.
+func (s *Supervisor) replaceScope() {
+	s.scope.stop()
+	s.stopped, s.isRunning = append(s.stopped, s.scope), false
+	s.createScope()
+}
+
+// prepareScope finds the node's ID and keys in the epoch.
+func (s *Supervisor) prepareScope() (protocol.Identity, error) {
+	if role := s.env.Self().Role; role != peer.Gateway {
+		id, isMember := s.Committee.FindMember(s.NodeKey)
+		if !isMember || id.Role != role {
+			return protocol.Identity{}, fmt.Errorf("node key %s is not registered as a %s", s.NodeKey, role)
+		}
+		s.scope.self = id
+	}
+	return s.Host.LoadIdentity(s.Committee)
+}
+
+func (s *Supervisor) retryStart(delay time.Duration) {
+	s.cancelRetry()
+	s.cancelRetry = s.env.After(delay, func() {
+		if err := s.Start(); err != nil {
+			s.env.Fail(fmt.Errorf("start epoch %d: %w", s.Committee.Epoch, err))
+		}
+	})
+}
+
+// SubmitTransition takes the transition that the node's own role has assembled.
+func (s *Supervisor) SubmitTransition(transition *protocol.Transition) {
+	s.handleNotice(s.env.Self(), &transitionNotice{Epoch: s.Committee.Epoch, Transition: *transition})
+}
+
+// enterEpoch saves next, which follows Committee, and then replaces the role.
+func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
+	s.isSaving = true
+	var err error
+	s.env.Go(func() { err = s.Host.SaveCommittee(next) }, func() {
+		if err != nil {
+			s.env.Fail(fmt.Errorf("save epoch %d: %w", next.Epoch, err))
+			return
+		}
+		s.env.Logger().Info("entering epoch", "epoch", next.Epoch, "base_height", next.GetBaseHeight())
+		previous := s.scope
+		s.Committee, s.isSaving = next, false
+		s.replaceScope()
+		s.announceEpoch(previous)
+		s.requestTransition(source)
+		s.retryStart(0)
+	})
+}
+
+// suspendRole stops the role for good, and keeps logging reason.
+func (s *Supervisor) suspendRole(reason error) {
+	if s.isSuspended {
+		return
+	}
+	s.isSuspended = true
+	s.cancelRetry()
+	s.replaceScope()
+	s.suspendedGauge.Set(1)
+	logReason := func() {
+		s.env.Logger().Error("this node signs nothing until it is upgraded", "epoch", s.Committee.Epoch+1, "reason", reason)
+	}
+	logReason()
+	node.Repeat(s.env, waitLogInterval, logReason)
+}

@@ -1,0 +1,217 @@
+package epoch
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/tool/devkeys"
+)
+
+const sendInterval = 100 * time.Millisecond
+
+var (
+	genesis, identities = devkeys.Deal(protocol.Hash{}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 1, Executors: 1, Verifiers: 1})
+	consensusID         = peer.ID{Role: peer.Consensus}
+	verifierID          = peer.ID{Role: peer.Verifier}
+	executorID          = peer.ID{Role: peer.Executor}
+)
+
+// makeRecord seals the empty block with header in the epoch of committee.
+func makeRecord(committee *protocol.Committee, header *protocol.BlockHeader) protocol.SealRecord {
+	result := protocol.NewResult(&protocol.ResultHeader{}, header, nil, nil)
+	resultID := result.Header.ComputeID()
+	signature := protocol.NodeSignature{Signature: identities[executorID].NodeKey.Sign(committee.MakeResultStatement(resultID))}
+	return protocol.SealRecord{
+		Approved:  protocol.ApprovedResult{Result: result, Executors: []protocol.NodeSignature{signature}},
+		Signature: identities[consensusID].ShareKey.Sign(committee.MakeSealStatement(resultID)),
+	}
+}
+
+// makeTransition approves and seals changeData in the epoch of committee.
+func makeTransition(committee *protocol.Committee, changeData []byte) *protocol.Transition {
+	certified := protocol.CertifiedDecision{Decision: protocol.MakeEndDecision(changeData)}
+	vote := identities[consensusID].VoteKey.Sign(committee.MakeDecisionStatement(certified.Decision))
+	certified.Quorum.Signature, certified.Quorum.Signers = bls.Aggregate([]bls.Share{{Signature: vote}})
+	block := protocol.Block{Payload: protocol.Payload{Decisions: []protocol.CertifiedDecision{certified}}}
+	block.Header = protocol.BlockHeader{Height: committee.GetBaseHeight() + 2, PayloadHash: block.Payload.ComputeHash()}
+	return &protocol.Transition{ChangeData: changeData, Block: block, Record: makeRecord(committee, &block.Header)}
+}
+
+// endEpoch returns the epoch after committee, with the same members.
+func endEpoch(t *testing.T, committee *protocol.Committee) *protocol.Committee {
+	changeData, _ := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: committee.GenesisHash, Epoch: committee.Epoch + 1, ClusterSize: 1})
+	next, err := committee.ApplyTransition(makeTransition(committee, changeData))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return next
+}
+
+// testNode runs a role that keeps sending its epoch, as FromHeight, to one peer.
+type testNode struct {
+	*Supervisor
+	startedEpochs, receivedEpochs []uint64
+}
+
+func (*testNode) AddMembers(committee *protocol.Committee) (ids [peer.Gateway][]peer.ID) {
+	for role := range peer.Gateway {
+		ids[role] = committee.ListIDs(role)
+	}
+	return ids
+}
+
+func (*testNode) SaveCommittee(*protocol.Committee) error { return nil }
+
+func (*testNode) LoadIdentity(*protocol.Committee) (protocol.Identity, error) {
+	return protocol.Identity{}, nil
+}
+
+func startNode(t *testing.T, world *simulation.World, id, target peer.ID, committee *protocol.Committee) *testNode {
+	n := &testNode{}
+	startRole := func(env node.Env, committee *protocol.Committee, _ protocol.Identity) error {
+		n.startedEpochs = append(n.startedEpochs, committee.Epoch)
+		sentMessages := node.NewCounter(env, "sent_total", "Each epoch registers this name again.")
+		node.Handle(env, func(_ peer.ID, message *protocol.BlockRequest) {
+			if n.receivedEpochs = append(n.receivedEpochs, message.FromHeight); message.FromHeight != committee.Epoch {
+				t.Errorf("%s received a message of epoch %d, expected %d", id, message.FromHeight, committee.Epoch)
+			}
+		}, target.Role)
+		node.Repeat(env, sendInterval, func() {
+			if sentMessages.Inc(); committee != n.Committee {
+				t.Errorf("%s ran a timer of epoch %d in epoch %d", id, committee.Epoch, n.Committee.Epoch)
+			}
+			env.Send(&protocol.BlockRequest{FromHeight: committee.Epoch}, target)
+		})
+		return nil
+	}
+	world.AddNode(id, func(env node.Env) error {
+		n.Supervisor = NewSupervisor(env, Config{Committee: committee, NodeKey: identities[id].NodeKey.Public(), Host: n, StartRole: startRole})
+		return n.Start()
+	})
+	return n
+}
+
+func makeFirstEpoch(t testing.TB) *protocol.Committee {
+	committee, err := protocol.NewCommittee(genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return committee
+}
+
+func TestLateNodeLearnsEpochsInEitherDirection(t *testing.T) {
+	first := makeFirstEpoch(t)
+	latest := endEpoch(t, endEpoch(t, endEpoch(t, first)))
+	for _, silentID := range []peer.ID{consensusID, verifierID} {
+		world := simulation.NewWorld(1, simulation.Options{})
+		world.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+			return from != silentID || message.Spec().Type != new(protocol.BlockRequest).Spec().Type
+		})
+		informed, late := startNode(t, world, consensusID, verifierID, latest), startNode(t, world, verifierID, consensusID, first)
+		world.RunFor(time.Second)
+		if received := slices.Concat(informed.receivedEpochs, late.receivedEpochs); world.Err() != nil || !late.IsRunning() || late.Committee.Epoch != 3 || len(received) == 0 {
+			t.Errorf("%s silent: error=%v, startedEpochs=%v and received=%v, expected messages in epoch 3", silentID, world.Err(), late.startedEpochs, received)
+		}
+	}
+}
+
+func TestForgedTransitionDelaysNoOther(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	genuine := endEpoch(t, first).Transition
+	forged := *genuine
+	forged.Record.Signature = bls.Signature{}
+	n := startNode(t, world, verifierID, consensusID, first)
+	world.AddNode(executorID, nil).Env().Send(&transitionNotice{Transition: forged}, verifierID)
+	world.RunFor(time.Second)
+	if !slices.Equal(n.startedEpochs, []uint64{0}) {
+		t.Fatalf("startedEpochs=%v after a forgery, expected [0]", n.startedEpochs)
+	}
+	world.AddNode(consensusID, nil).Env().Send(&transitionNotice{Transition: *genuine}, verifierID)
+	if world.RunFor(time.Second); !slices.Equal(n.startedEpochs, []uint64{0, 1}) {
+		t.Fatalf("startedEpochs=%v, expected [0 1]", n.startedEpochs)
+	}
+}
+
+func TestNodeWithoutTheNextRulesSendsNothing(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	genuine := makeTransition(first, fmt.Appendf(nil, `{"version":9,"parameters":{"new_parameter":1,"rules_version":%d}}`, protocol.LatestRules+1))
+	forged := *genuine
+	forged.Record.Signature = bls.Signature{}
+	n := startNode(t, world, verifierID, consensusID, first)
+	world.AddNode(executorID, nil).Env().Send(&transitionNotice{Transition: forged}, verifierID)
+	if world.RunFor(time.Second); !n.IsRunning() {
+		t.Fatal("a forged transition stopped the role")
+	}
+	world.AddNode(peer.ID{Role: peer.Collector}, nil).Env().Send(&transitionNotice{Transition: *genuine}, verifierID)
+	world.RunFor(time.Second)
+	world.SetFilter(func(sender, _ peer.ID, message node.Message) bool {
+		t.Errorf("%s sent %T, expected no message", sender, message)
+		return false
+	})
+	if world.RunFor(3 * waitLogInterval); world.Err() != nil || n.IsRunning() || !slices.Equal(n.startedEpochs, []uint64{0}) {
+		t.Errorf("error=%v, IsRunning=%t and startedEpochs=%v, expected a live process without a role", world.Err(), n.IsRunning(), n.startedEpochs)
+	}
+}
+
+func TestFaultyThirdDoesNotExcludeTransitionRequests(t *testing.T) {
+	const faultyCount, epochCount = 181, 6
+	committee, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	for range epochCount {
+		committee = endEpoch(t, committee)
+	}
+	startNode(t, world, consensusID, executorID, committee)
+	noticeCounts := map[peer.ID]int{}
+	world.SetFilter(func(_, recipient peer.ID, message node.Message) bool {
+		_, isNotice := message.(*transitionNotice)
+		if isNotice {
+			noticeCounts[recipient]++
+		}
+		return !isNotice
+	})
+	honest := world.AddNode(verifierID, nil)
+	for index := 1; index <= faultyCount; index++ {
+		faulty := world.AddNode(peer.ID{Role: peer.Verifier, Index: index}, nil)
+		for epoch := range uint64(epochCount) {
+			faulty.Env().Send(&transitionRequest{Epoch: epoch}, consensusID)
+		}
+	}
+	world.RunFor(repeatInterval / 2)
+	honest.Env().Send(&transitionRequest{Epoch: epochCount - 1}, consensusID)
+	if world.RunFor(time.Second); len(noticeCounts) != faultyCount+1 || noticeCounts[verifierID] != 1 {
+		t.Errorf("%d verifiers received a notice and %s received %d, expected %d and 1", len(noticeCounts), verifierID, noticeCounts[verifierID], faultyCount+1)
+	}
+}
+
+func TestTransitionSignedInEarlierEpochIsInvalid(t *testing.T) {
+	first := makeFirstEpoch(t)
+	second := endEpoch(t, first)
+	// The decision is genuine. The block is not, and only the executor of epoch 0 has signed its result.
+	forged := *endEpoch(t, second).Transition
+	forged.Block.Header.Height = second.GetBaseHeight()
+	forged.Record = makeRecord(first, &forged.Block.Header)
+	if _, err := second.ApplyTransition(&forged); !errors.Is(err, protocol.ErrInvalid) {
+		t.Errorf("error=%v for a transition at the base height, expected ErrInvalid", err)
+	}
+}
+
+func FuzzEnvelope(f *testing.F) {
+	for _, data := range [][]byte{{7}, {7, 0}, {7, 1}, {7, 1, 1}} {
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		envelope := &Envelope{Message: &protocol.BlockRequest{}}
+		if wire.Decode(data, envelope) == nil && !slices.Equal(wire.Encode(envelope), data) {
+			t.Fatalf("%x decodes to an envelope with the encoding %x", data, wire.Encode(envelope))
+		}
+	})
+}

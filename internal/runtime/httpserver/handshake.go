@@ -1,0 +1,203 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"hash/maphash"
+	"net"
+	"net/netip"
+	"runtime"
+
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+const (
+	// addressQueueCount is the number of queues into which addresses are hashed.
+	addressQueueCount = 1024
+	// readAheadBytes fits a browser's ClientHello, which package tls reads in two parts.
+	readAheadBytes = 2304
+)
+
+// handshakeListener returns connections whose TLS handshake has ended. net/http reports a failed one.
+//
+// Each handshake has its own goroutine, so that its large stack does not last as long as the connection.
+// Handshakes compute on at most half of the cores, so that a burst leaves the others to the ledger's work.
+type handshakeListener struct {
+	net.Listener
+	ctx     context.Context
+	config  *tls.Config
+	slots   *computeSlots
+	results chan acceptResult
+}
+
+type acceptResult struct {
+	connection net.Conn
+	err        error
+}
+
+// startHandshakeListener accepts from inner until ctx ends.
+func startHandshakeListener(ctx context.Context, inner net.Listener, config *tls.Config) *handshakeListener {
+	l := &handshakeListener{Listener: inner, ctx: ctx, config: config, slots: newComputeSlots((runtime.GOMAXPROCS(0) + 1) / 2), results: make(chan acceptResult)}
+	go l.acceptConnections()
+	return l
+}
+
+// Accept implements net.Listener.
+func (l *handshakeListener) Accept() (net.Conn, error) {
+	select {
+	case result := <-l.results:
+		return result.connection, result.err
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *handshakeListener) acceptConnections() {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err == nil {
+			go l.runHandshake(accepted)
+		} else if !l.deliverResult(acceptResult{err: err}) || errors.Is(err, net.ErrClosed) {
+			return
+		}
+	}
+}
+
+func (l *handshakeListener) runHandshake(accepted net.Conn) {
+	ctx, cancel := context.WithTimeout(l.ctx, headerTimeout)
+	defer cancel()
+	turn := &computeTurn{ctx: ctx, semaphores: l.slots.listSemaphores(peer.ParseAddress(accepted.RemoteAddr().String()))}
+	scheduled := &scheduledConnection{Conn: accepted, turn: turn, coalescer: coalescingWriter{socket: accepted}}
+	encrypted := tls.Server(scheduled, l.config)
+	_ = encrypted.HandshakeContext(ctx) // The next call returns the same error.
+	turn.releaseSlots()
+	scheduled.isHTTP2 = encrypted.ConnectionState().NegotiatedProtocol == "h2"
+	if scheduled.turn = nil; !l.deliverResult(acceptResult{connection: encrypted}) {
+		_ = accepted.Close()
+	}
+}
+
+func (l *handshakeListener) deliverResult(result acceptResult) bool {
+	select {
+	case l.results <- result:
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
+}
+
+// computeSlots lets one address use every slot, but its further handshakes wait in its own queue.
+type computeSlots struct {
+	seed      maphash.Seed
+	shared    chan struct{}
+	byAddress [addressQueueCount]chan struct{}
+}
+
+func newComputeSlots(slotCount int) *computeSlots {
+	s := &computeSlots{seed: maphash.MakeSeed(), shared: make(chan struct{}, slotCount)}
+	for index := range s.byAddress {
+		s.byAddress[index] = make(chan struct{}, slotCount)
+	}
+	return s
+}
+
+func (s *computeSlots) listSemaphores(address netip.Addr) [2]chan struct{} {
+	return [...]chan struct{}{s.byAddress[maphash.Comparable(s.seed, address)%addressQueueCount], s.shared}
+}
+
+// computeTurn is the hold of one handshake on the first heldCount of its semaphores.
+type computeTurn struct {
+	ctx        context.Context
+	semaphores [2]chan struct{}
+	heldCount  int
+}
+
+func (t *computeTurn) acquireSlots() error {
+	for ; t.heldCount < len(t.semaphores); t.heldCount++ {
+		select {
+		case t.semaphores[t.heldCount] <- struct{}{}:
+		case <-t.ctx.Done():
+			return t.ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (t *computeTurn) releaseSlots() {
+	for ; t.heldCount > 0; t.heldCount-- {
+		<-t.semaphores[t.heldCount-1]
+	}
+}
+
+// scheduledConnection holds the slots of turn from the end of a socket read to the next socket read or write,
+// so never while it waits for the client. turn is nil after the handshake.
+type scheduledConnection struct {
+	net.Conn
+	turn *computeTurn
+	// isLastTurn is set in the turn that signs. The rest of the handshake does not queue behind new ones.
+	isLastTurn bool
+	// unread is the part of readAhead that Read has not returned yet.
+	readAhead, unread []byte
+	// isHTTP2 is set after the handshake, and sends the writes through coalescer.
+	isHTTP2   bool
+	coalescer coalescingWriter
+}
+
+type certificateGetter = func(*tls.ClientHelloInfo) (*tls.Certificate, error)
+
+// markLastTurn wraps next, which package tls calls in the turn that signs, to set isLastTurn.
+func markLastTurn(next certificateGetter) certificateGetter {
+	return func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		hello.Conn.(*scheduledConnection).isLastTurn = true
+		return next(hello)
+	}
+}
+
+// Read implements net.Conn.
+func (c *scheduledConnection) Read(buffer []byte) (int, error) {
+	if len(c.unread) == 0 {
+		if c.turn == nil {
+			c.readAhead, c.unread = nil, nil
+			return c.Conn.Read(buffer)
+		}
+		if err := c.readHandshakeInput(); err != nil {
+			return 0, err
+		}
+	}
+	byteCount := copy(buffer, c.unread)
+	c.unread = c.unread[byteCount:]
+	return byteCount, nil
+}
+
+// readHandshakeInput fills unread, and waits for the turn to process it.
+func (c *scheduledConnection) readHandshakeInput() error {
+	if c.turn.releaseSlots(); c.readAhead == nil {
+		c.readAhead = make([]byte, readAheadBytes)
+	}
+	byteCount, err := c.Conn.Read(c.readAhead)
+	if err == nil && !c.isLastTurn {
+		err = c.turn.acquireSlots()
+	}
+	if err == nil {
+		c.unread = c.readAhead[:byteCount]
+	}
+	return err
+}
+
+// Write implements net.Conn.
+func (c *scheduledConnection) Write(data []byte) (int, error) {
+	if c.isHTTP2 {
+		return c.coalescer.Write(data)
+	}
+	if c.turn != nil {
+		c.turn.releaseSlots()
+	}
+	return c.Conn.Write(data)
+}
+
+// Close implements net.Conn.
+func (c *scheduledConnection) Close() error {
+	c.coalescer.flushBeforeClose()
+	return c.Conn.Close()
+}

@@ -1,0 +1,93 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/remint/remint/internal/runtime/httpserver"
+	"github.com/remint/remint/internal/runtime/resources"
+)
+
+// serveMonitor serves handler on address until ctx ends. Without HTTP/2, the limit on connections also
+// bounds the requests.
+func serveMonitor(ctx context.Context, address string, handler http.Handler, logger *slog.Logger) error {
+	return httpserver.ListenAndServe(ctx, address, httpserver.Config{
+		Handler: handler, Logger: logger, MaxConnections: resources.GetDescriptorLimit().CountMonitorConnections(), MaxLargeInputs: 4,
+	})
+}
+
+// newMetricsHandler renders at most maxScrapeCount pages at a time, and sends each afterwards, so that
+// clients that do not read cannot exclude a scraper.
+func newMetricsHandler(registry *prometheus.Registry) http.Handler {
+	const maxScrapeCount, scrapeTimeout = 4, time.Minute
+	render := promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+	slots := semaphore.NewWeighted(maxScrapeCount)
+	// TimeoutHandler buffers the response.
+	return http.TimeoutHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if slots.Acquire(request.Context(), 1) == nil {
+			defer slots.Release(1)
+			render.ServeHTTP(writer, request)
+		}
+	}), scrapeTimeout, "")
+}
+
+// newMonitorHandler serves the operator's endpoints. /healthz succeeds while the process serves,
+// /startupz once the role has started, and /readyz while it is ready (I15) and its event loop responds.
+func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[runningNode], profiling bool) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", newMetricsHandler(registry))
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /startupz", func(writer http.ResponseWriter, _ *http.Request) {
+		if running.Load() == nil {
+			http.Error(writer, "not started: loading the stored state", http.StatusServiceUnavailable)
+		}
+	})
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
+		if current := running.Load(); current == nil {
+			http.Error(writer, "not ready: loading the stored state", http.StatusServiceUnavailable)
+		} else if err := current.checkReady(request.Context()); err != nil {
+			http.Error(writer, "not ready: "+err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+	if profiling {
+		profiles := http.NewServeMux()
+		profiles.HandleFunc("/debug/pprof/", pprof.Index)
+		profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		mux.HandleFunc("GET /debug/pprof/", func(writer http.ResponseWriter, request *http.Request) {
+			if remote, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !remote.Addr().IsLoopback() {
+				http.Error(writer, "profiles are served to loopback clients only", http.StatusForbidden)
+				return
+			}
+			profiles.ServeHTTP(writer, request)
+		})
+	}
+	return mux
+}
+
+func (n *runningNode) checkReady(ctx context.Context) error {
+	answer := make(chan error, 1)
+	n.env.Post(func() {
+		if n.role.CheckReady == nil {
+			answer <- nil
+		} else {
+			answer <- n.role.CheckReady()
+		}
+	})
+	select {
+	case err := <-answer:
+		return err
+	case <-ctx.Done():
+		return errors.New("the event loop does not respond")
+	}
+}

@@ -1,0 +1,135 @@
+// Package launch runs one node from its directory: it connects a role to the production host.
+package launch
+
+import (
+	"context"
+	"log/slog"
+	"os/signal"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/host"
+	"github.com/remint/remint/internal/runtime/httpserver"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/nodedir"
+	"github.com/remint/remint/internal/runtime/roles"
+)
+
+// Options are the choices of one run that are not in the node's configuration.
+type Options struct {
+	// Profiling serves /debug/pprof/ on the monitor address, to loopback clients only.
+	Profiling bool
+	LogLevel  slog.Level
+	LogJSON   bool
+	Emulation Emulation
+	// IntactNodeCount is that of consensus.Config.
+	IntactNodeCount int
+	// StateCacheMebibytes applies if the configuration has no state_cache_mib. 0 selects the default.
+	StateCacheMebibytes uint32
+	// Start constructs the role. It is roles.Start, except in Byzantine test builds.
+	Start func(env node.Env, config roles.Config) (roles.Running, error)
+}
+
+// runningNode is the role after its constructor has returned.
+type runningNode struct {
+	env  node.Env
+	role roles.Running
+}
+
+// Run runs the node in directory until ctx ends or the node fails. The process must then exit,
+// because Run does not wait for an unfinished start, which may take minutes and is safe to abandon as
+// in a crash. A storage failure exits the process directly.
+func Run(ctx context.Context, directory *nodedir.Directory, options Options) error {
+	// Certificate renewal hooks and log rotation send SIGHUP. Neither needs an action.
+	signal.Ignore(syscall.SIGHUP)
+	var running atomic.Pointer[runningNode]
+	result := make(chan error, 1)
+	go func() { result <- runNode(ctx, directory, options, &running) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		if running.Load() == nil {
+			return nil
+		}
+		return <-result
+	}
+}
+
+// runNode sets running once the role has started.
+func runNode(ctx context.Context, directory *nodedir.Directory, options Options, running *atomic.Pointer[runningNode]) error {
+	if err := directory.Validate(); err != nil {
+		return err
+	}
+	config := &directory.Config
+	configureRuntime(config.Role)
+	committee, err := directory.LoadCommittee()
+	if err != nil {
+		return err
+	}
+	hostConfig, roleConfig, err := makeConfigs(directory, committee)
+	if err != nil {
+		return err
+	}
+	roleConfig.IntactNodeCount = options.IntactNodeCount
+	if roleConfig.History, err = makeHistoryConfig(ctx, directory, committee); err != nil {
+		return err
+	}
+	var api httpserver.Config
+	if api, roleConfig.ClientBudget, err = planAPI(directory, committee); err != nil {
+		return err
+	}
+	if roleConfig.State.CacheBytes, err = selectCacheBytes(config, &options); err != nil {
+		return err
+	}
+	epochs := &epochHost{Directory: directory, registry: newRegistry(committee)}
+	if config.Role < peer.Gateway {
+		hostConfig.Self = epochs.registry.getID(config.Role, directory.Identity.NodeKey.Public())
+	}
+	log := &processLog{options: options, self: hostConfig.Self}
+	hostConfig.Logger, hostConfig.OnStorageFailure = log.newLogger(log), log.exitProcess
+	slog.SetDefault(hostConfig.Logger) // Libraries log through the default logger.
+	if isRetentionIgnored(config) {
+		hostConfig.Logger.Warn("keeping every block: an executor applies retained_heights only with an archive", "retained_heights", config.RetainedHeights)
+	}
+	hostConfig.Registry = prometheus.NewRegistry()
+	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory))
+	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
+
+	group, ctx := errgroup.WithContext(ctx)
+	if config.MonitorListen != "" {
+		handler := newMonitorHandler(hostConfig.Registry, running, options.Profiling)
+		group.Go(func() error { return serveMonitor(ctx, config.MonitorListen, handler, hostConfig.Logger) })
+	}
+	group.Go(func() error {
+		return host.Run(ctx, hostConfig, func(env node.Env) error {
+			if err := directory.ClaimData(committee.GenesisHash); err != nil {
+				return err
+			}
+			if committee.Epoch > 0 {
+				// A crash may have interrupted the deletion of the previous share.
+				if err := directory.SaveCommittee(committee); err != nil {
+					return err
+				}
+			}
+			epochs.env = env
+			role, err := roles.Supervise(env, roleConfig, epochs, options.Start)
+			if err != nil {
+				return err
+			}
+			if role.Handler != nil {
+				api.Handler, api.Logger, api.Metrics = role.Handler, hostConfig.Logger, hostConfig.Registry
+				group.Go(func() error { return httpserver.ListenAndServe(ctx, config.Listen, api) })
+			}
+			running.Store(&runningNode{env: env, role: role})
+			env.Logger().Info("started", "listen", config.Listen, "genesis", committee.GenesisHash.String())
+			return nil
+		})
+	})
+	return group.Wait()
+}

@@ -1,0 +1,103 @@
+package launch
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/nodedir"
+	"github.com/remint/remint/internal/runtime/resources"
+)
+
+// runtimeBudget is the Go runtime configuration of a role. A zero field keeps the default.
+type runtimeBudget struct {
+	maxProcs, gcPercent int
+	memoryLimit         int64
+	// maxGarbageBytes lowers gcPercent as the live heap grows, to bound the garbage between collections.
+	maxGarbageBytes uint64
+	// reservedGarbageBytes raises gcPercent while the live heap is small, and is resident from the start. A
+	// virtual machine can take 5 ms to back each new megabyte, which a step in the load must not wait for.
+	reservedGarbageBytes uint64
+}
+
+// minGCPercent keeps collections rare however large the state cache is, which a memory limit would not.
+const minGCPercent = 10
+
+// minLiveBytes is the heap size by which the runtime multiplies GOGC if the live heap is smaller.
+const minLiveBytes = 4 << 20
+
+// Light roles have small heaps, so they trade memory for fewer collections, up to a soft limit.
+// They also use few threads, because hundreds of them may share a machine. Executors and gateways
+// hold the state cache, which the garbage collector need not scan, so their garbage need not grow with it.
+var runtimeBudgets = [peer.RoleCount]runtimeBudget{
+	peer.Collector: {maxProcs: 2, gcPercent: 200, memoryLimit: 90 << 20},
+	peer.Consensus: {maxProcs: 4, gcPercent: 100, memoryLimit: 200 << 20, reservedGarbageBytes: 32 << 20},
+	peer.Verifier:  {maxProcs: 8, gcPercent: 100, memoryLimit: 90 << 20, reservedGarbageBytes: 32 << 20},
+	peer.Executor:  {gcPercent: 100, maxGarbageBytes: 1 << 30},
+	peer.Gateway:   {gcPercent: 100, maxGarbageBytes: 1 << 30},
+	peer.Worker:    {gcPercent: 200, memoryLimit: 512 << 20, reservedGarbageBytes: 96 << 20},
+}
+
+// configureRuntime applies the budget of role, except where the environment sets a value.
+func configureRuntime(role peer.Role) {
+	budget := runtimeBudgets[role]
+	if budget.maxProcs != 0 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(budget.maxProcs, runtime.GOMAXPROCS(0)))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(budget.gcPercent)
+		touchHeap(budget.reservedGarbageBytes)
+		budget.adjustGCPercent(budget.gcPercent)
+	}
+	if budget.memoryLimit != 0 && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(budget.memoryLimit)
+	}
+}
+
+// selectCacheBytes returns the size of the state cache, or 0 for a role without one.
+func selectCacheBytes(config *nodedir.Config, options *Options) (int64, error) {
+	switch byteCount := int64(cmp.Or(config.StateCacheMebibytes, options.StateCacheMebibytes)) << 20; {
+	case !config.Role.HasState():
+		return 0, nil
+	case byteCount == 0:
+		return resources.GetStateCacheBytes(1), nil
+	case byteCount < resources.MinStateCacheBytes || byteCount > resources.MaxStateCacheBytes:
+		return 0, fmt.Errorf("state_cache_mib=%d, expected %d to %d", byteCount>>20, resources.MinStateCacheBytes>>20, resources.MaxStateCacheBytes>>20)
+	default:
+		return byteCount, nil
+	}
+}
+
+// computeGCPercent returns the GOGC value for a live heap of liveBytes.
+func (b runtimeBudget) computeGCPercent(liveBytes uint64) int {
+	liveBytes, percent := max(liveBytes, minLiveBytes), uint64(b.gcPercent)
+	if b.maxGarbageBytes != 0 {
+		percent = min(percent, 100*b.maxGarbageBytes/liveBytes)
+	}
+	return int(max(percent, 100*b.reservedGarbageBytes/liveBytes, minGCPercent))
+}
+
+// touchHeap makes byteCount bytes of free heap resident. The runtime keeps them while its heap goal covers them.
+func touchHeap(byteCount uint64) {
+	pages := make([]byte, byteCount)
+	for offset := 0; offset < len(pages); offset += os.Getpagesize() {
+		pages[offset] = 1
+	}
+	runtime.GC()
+}
+
+// adjustGCPercent replaces currentPercent, now and after every collection.
+func (b runtimeBudget) adjustGCPercent(currentPercent int) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	percent := b.computeGCPercent(samples[0].Value.Uint64())
+	if percent != currentPercent { // SetGCPercent stops the world.
+		debug.SetGCPercent(percent)
+	}
+	// samples is unreachable after this call, so the next collection runs the cleanup.
+	runtime.AddCleanup(&samples[0], b.adjustGCPercent, percent)
+}

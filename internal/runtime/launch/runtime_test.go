@@ -1,0 +1,23 @@
+package launch
+
+import (
+	"testing"
+
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+func TestGCPercentBoundsGarbage(t *testing.T) {
+	for liveBytes, expected := range map[uint64]int{0: 100, 1 << 30: 100, 2 << 30: 50, 4 << 30: 25, 64 << 30: minGCPercent} {
+		if actual := runtimeBudgets[peer.Executor].computeGCPercent(liveBytes); actual != expected {
+			t.Errorf("computeGCPercent(%d)=%d, expected %d", liveBytes, actual, expected)
+		}
+	}
+}
+
+func TestGCPercentKeepsTheReservedHeapInUse(t *testing.T) {
+	for liveBytes, expected := range map[uint64]int{0: 800, 8 << 20: 400, 64 << 20: 100} {
+		if actual := runtimeBudgets[peer.Verifier].computeGCPercent(liveBytes); actual != expected {
+			t.Errorf("computeGCPercent(%d)=%d, expected %d", liveBytes, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package nodedir
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/httpserver"
+	"github.com/remint/remint/internal/runtime/resources"
+)
+
+// Validate returns an error if the configuration is incomplete, or contradicts itself or the keys.
+// Load does not call it, because a running node loads a file that its operator may be editing.
+func (d *Directory) Validate() error {
+	if err := cmp.Or(d.checkRole(), d.checkFiles(), d.Config.checkListeners(), d.Config.checkClientSettings(), d.checkPartners()); err != nil {
+		return fmt.Errorf("%s: %w", d.ResolvePath(configName), err)
+	}
+	return nil
+}
+
+// checkRole refuses the settings and keys of other roles.
+func (d *Directory) checkRole() error {
+	config, role := &d.Config, d.Config.Role
+	for _, setting := range []struct {
+		name             string
+		isSet, isAllowed bool
+	}{
+		{"accounts_file", config.AccountsFile != "", role.HasState()},
+		{"archive", config.Archive != nil, role.HasState()},
+		{"prefer_snapshot", config.PreferSnapshot, role.HasState()},
+		{"state_cache_mib", config.StateCacheMebibytes != 0, role.HasState()},
+		{"tls_certificate_file", config.TLSCertificateFile != "", role == peer.Gateway},
+		{"tls_key_file", config.TLSKeyFile != "", role == peer.Gateway},
+		{"trusted_proxies", len(config.TrustedProxies) > 0, role == peer.Gateway},
+		{"client_memory_mib", config.ClientMemoryMebibytes != 0, role == peer.Gateway},
+		{"partners", len(config.Partners) > 0, role == peer.Executor || role == peer.Worker},
+		{"vote_key in " + keysName, d.Identity.VoteKey != nil, role == peer.Consensus || role == peer.Verifier},
+		{"share_key in " + keysName, d.Identity.ShareKey != nil, role == peer.Consensus},
+	} {
+		if setting.isSet && !setting.isAllowed {
+			return fmt.Errorf("%s is set, but role=%s does not use it", setting.name, role)
+		}
+	}
+	return nil
+}
+
+func (d *Directory) checkFiles() error {
+	switch config := &d.Config; {
+	case config.GenesisFile == "":
+		return errors.New("genesis_file is empty, expected a path")
+	case config.AccountsFile == "" && config.Role.HasState() && d.Network != "":
+		return fmt.Errorf("accounts_file is not set, but role=%s needs it outside a development network", config.Role)
+	case (config.TLSCertificateFile == "") != (config.TLSKeyFile == ""):
+		return fmt.Errorf("tls_certificate_file=%q and tls_key_file=%q, expected both or neither", config.TLSCertificateFile, config.TLSKeyFile)
+	}
+	return nil
+}
+
+func (c *Config) checkListeners() error {
+	host, port, err := splitAddress("listen", c.Listen)
+	if err != nil || c.MonitorListen == "" {
+		return err
+	}
+	monitorHost, monitorPort, err := splitAddress("monitor_listen", c.MonitorListen)
+	if port == monitorPort && (host == monitorHost || isWildcard(host) || isWildcard(monitorHost)) {
+		return fmt.Errorf("listen=%q and monitor_listen=%q, expected different ports", c.Listen, c.MonitorListen)
+	}
+	return err
+}
+
+func (c *Config) checkClientSettings() error {
+	if minMiB := uint32(resources.MinClientBytes >> 20); c.ClientMemoryMebibytes != 0 && c.ClientMemoryMebibytes < minMiB {
+		return fmt.Errorf("client_memory_mib=%d, expected at least %d", c.ClientMemoryMebibytes, minMiB)
+	}
+	_, err := httpserver.ParseProxies(c.TrustedProxies)
+	return err
+}
+
+func (d *Directory) checkPartners() error {
+	partners, isWorker := d.Config.Partners, d.Config.Role == peer.Worker
+	if isWorker && len(partners) != 1 {
+		return fmt.Errorf("partners has %d elements, expected 1: the executor of this worker", len(partners))
+	}
+	hasKey, hasAddress := map[eddsa.PublicKey]bool{d.Identity.NodeKey.Public(): true}, map[string]bool{}
+	for index, partner := range partners {
+		switch err := CheckAddress(partner.Address); {
+		case err != nil && (!isWorker || partner.Address != ""): // A worker does not dial its executor.
+			return fmt.Errorf("partners[%d]: %w", index, err)
+		case !partner.NodeKey.IsSecure():
+			return fmt.Errorf("partners[%d]: node_key=%s is not a curve point or has small order", index, partner.NodeKey)
+		case hasKey[partner.NodeKey] || hasAddress[partner.Address]:
+			return fmt.Errorf("partners[%d]: node_key=%s or address=%q belongs to this node or an earlier partner", index, partner.NodeKey, partner.Address)
+		}
+		hasKey[partner.NodeKey], hasAddress[partner.Address] = true, true
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package objectstore
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/remint/remint/internal/runtime/fileio"
+)
+
+// Directory is a Store in the directory of that path, which it never creates: an absent one may be an
+// unmounted volume, and counts as an outage.
+type Directory string
+
+func (d Directory) getPath(name string) string {
+	return filepath.Join(string(d), filepath.FromSlash(name))
+}
+
+// convertError tells an absent object from an absent store.
+func (d Directory) convertError(err error) error {
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if _, err := os.Stat(string(d)); err != nil {
+		return err
+	}
+	return ErrNotFound
+}
+
+// createDirectory durably creates name and its parents within d.
+func (d Directory) createDirectory(name string) error {
+	if name == "." {
+		return nil
+	}
+	if err := d.createDirectory(path.Dir(name)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(d.getPath(name), 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return fileio.SyncDirectory(d.getPath(path.Dir(name)))
+}
+
+// WriteObject implements Store.
+func (d Directory) WriteObject(name string, write func(io.Writer) error) (err error) {
+	if err := d.createDirectory(path.Dir(name)); err != nil {
+		return err
+	}
+	parent := d.getPath(path.Dir(name))
+	file, err := renameio.NewPendingFile(d.getPath(name), renameio.WithTempDir(parent), renameio.WithPermissions(0o644))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	buffered := bufio.NewWriter(file)
+	if err := errors.Join(write(buffered), buffered.Flush()); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return fileio.SyncDirectory(parent)
+}
+
+// ReadRange implements Store.
+func (d Directory) ReadRange(name string, offset int64, byteCount int) ([]byte, error) {
+	return d.readFile(name, byteCount, func(int64) int64 { return offset })
+}
+
+// ReadSuffix implements Store.
+func (d Directory) ReadSuffix(name string, byteCount int) ([]byte, error) {
+	return d.readFile(name, byteCount, func(size int64) int64 { return max(0, size-int64(byteCount)) })
+}
+
+func (d Directory) readFile(name string, byteCount int, getOffset func(size int64) int64) ([]byte, error) {
+	file, err := os.Open(d.getPath(name))
+	if err != nil {
+		return nil, d.convertError(err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return readUpTo(io.NewSectionReader(file, getOffset(info.Size()), int64(byteCount)), byteCount)
+}
+
+// ListObjects implements Store. It omits the temporary files of WriteObject, whose names start with a dot.
+func (d Directory) ListObjects(directory string, visit func(name string)) error {
+	err := d.convertError(fs.WalkDir(os.DirFS(string(d)), directory, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+			visit(name)
+		}
+		return err
+	}))
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}

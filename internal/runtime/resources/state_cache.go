@@ -1,0 +1,22 @@
+package resources
+
+const (
+	// MinStateCacheBytes holds the pages of the unsealed blocks of a network under light load.
+	MinStateCacheBytes = 16 << 20
+	// MaxStateCacheBytes is the most that the 32-bit node IDs of the trie address.
+	MaxStateCacheBytes = 16 << 30
+	// With maxDefaultCacheBytes, an executor or a gateway stays within 6 GiB.
+	minDefaultCacheBytes, maxDefaultCacheBytes = 128 << 20, 3 << 30
+	// reservedBytes is for the stores and queues of a node. The cache gets half of the rest, and garbage the other.
+	reservedBytes = 1536 << 20
+)
+
+// GetStateCacheBytes returns the cache size of each of processCount processes that share the memory of this
+// machine or, if that is less, of this container.
+func GetStateCacheBytes(processCount int) int64 {
+	return computeStateCacheBytes(GetMemoryBytes() / int64(processCount))
+}
+
+func computeStateCacheBytes(memoryBytes int64) int64 {
+	return min(max((memoryBytes-reservedBytes)/2, minDefaultCacheBytes), maxDefaultCacheBytes)
+}

@@ -1,0 +1,56 @@
+package roles
+
+import (
+	"errors"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/epoch"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// epochRole is a role that outlives epochs, because it has clients.
+type epochRole interface {
+	EnterEpoch(env node.Env, committee *protocol.Committee)
+}
+
+// Supervise calls start for config.Committee and for each later epoch that includes the node.
+// Its result has no Role, which would keep the first epoch's caches in memory for the life of the process.
+func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env, Config) (Running, error)) (Running, error) {
+	if env.Self().Role == peer.Worker {
+		return start(env, config)
+	}
+	var nodeKey eddsa.PublicKey
+	if config.Identity.NodeKey != nil {
+		nodeKey = config.Identity.NodeKey.Public()
+	}
+	var current Running
+	supervisor := epoch.NewSupervisor(env, epoch.Config{
+		Committee: config.Committee, NodeKey: nodeKey, Host: host,
+		StartRole: func(epochEnv node.Env, committee *protocol.Committee, identity protocol.Identity) (err error) {
+			if role, isContinuing := current.Role.(epochRole); isContinuing {
+				role.EnterEpoch(epochEnv, committee)
+				return nil
+			}
+			config.Committee, config.Identity = committee, identity
+			current, err = start(epochEnv, config)
+			return err
+		},
+	})
+	config.processEnv, config.memory, config.onTransition = env, &replica.Memory{}, supervisor.SubmitTransition
+	config.History.WorkEnv = env
+	if err := supervisor.Start(); err != nil {
+		return Running{}, err
+	}
+	checkReady := func() error {
+		if !supervisor.IsRunning() {
+			return errors.New("the role is not running in the current epoch")
+		} else if current.CheckReady == nil {
+			return nil
+		}
+		return current.CheckReady()
+	}
+	return Running{CheckReady: checkReady, Handler: current.Handler}, nil
+}

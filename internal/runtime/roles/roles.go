@@ -1,0 +1,116 @@
+// Package roles constructs any role from one configuration, for production and simulation alike.
+package roles
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/collector"
+	"github.com/remint/remint/internal/role/consensus"
+	"github.com/remint/remint/internal/role/executor"
+	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/role/verifier"
+	"github.com/remint/remint/internal/role/worker"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/resources"
+)
+
+// application is the one that every role runs.
+var application execution.Application = market.Application{}
+
+// Config is the union of the roles' configurations.
+type Config struct {
+	Committee  *protocol.Committee
+	Identity   protocol.Identity
+	State      replica.StateConfig
+	History    replica.HistoryConfig
+	Workers    []peer.ID
+	WorkerKeys []eddsa.PublicKey
+	// ListChanges is that of consensus.Config, and requires Supervise.
+	ListChanges func() [][]byte
+	// ClientBudget is that of gateway.Config.
+	ClientBudget resources.ClientBudget
+	// IntactNodeCount is that of consensus.Config.
+	IntactNodeCount int
+
+	// Supervise sets these.
+	processEnv   node.Env
+	memory       *replica.Memory
+	onTransition func(*protocol.Transition)
+}
+
+// Running is what a started role offers to the process around it.
+type Running struct {
+	// Role is the state machine, for a simulation. It is nil for some Byzantine behaviours.
+	Role any
+	// CheckReady, if not nil, runs on the event loop. It returns nil if the role is ready (I15), or the reason.
+	CheckReady func() error
+	// Handler is a gateway's client API.
+	Handler http.Handler
+}
+
+func (c Config) forCollector() collector.Config {
+	return collector.Config{Application: application, Committee: c.Committee, Identity: c.Identity}
+}
+
+func (c Config) forConsensus() consensus.Config {
+	return consensus.Config{
+		Application: application, Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition, IntactNodeCount: c.IntactNodeCount,
+		RetainedHeights: c.History.RetainedHeights,
+	}
+}
+
+func (c Config) forExecutor() executor.Config {
+	return executor.Config{
+		Application: application, Committee: c.Committee, Identity: c.Identity, State: c.State, Workers: c.Workers, WorkerKeys: c.WorkerKeys,
+		Memory: c.memory, History: c.History,
+	}
+}
+
+func (c Config) forVerifier() verifier.Config {
+	return verifier.Config{Application: application, Committee: c.Committee, Identity: c.Identity}
+}
+
+func (c Config) forGateway() gateway.Config {
+	return gateway.Config{Application: application, Committee: c.Committee, ClientBudget: c.ClientBudget, ProcessEnv: c.processEnv, History: c.History, State: c.State}
+}
+
+// Start constructs the role of env.Self().
+func Start(env node.Env, config Config) (Running, error) {
+	switch role := env.Self().Role; role {
+	case peer.Collector:
+		return describeRole(collector.Start(env, config.forCollector()))
+	case peer.Consensus:
+		return describeRole(consensus.Start(env, config.forConsensus()))
+	case peer.Executor:
+		return describeRole(executor.Start(env, config.forExecutor()))
+	case peer.Verifier:
+		return describeRole(verifier.Start(env, config.forVerifier()))
+	case peer.Gateway:
+		return describeRole(gateway.Start(env, config.forGateway()))
+	case peer.Worker:
+		return describeRole(worker.Start(env, worker.Config{Application: application, Committee: config.Committee}))
+	default:
+		return Running{}, fmt.Errorf("unknown role %s", role)
+	}
+}
+
+func describeRole(role any, err error) (Running, error) {
+	if err != nil {
+		return Running{}, err
+	}
+	running := Running{Role: role}
+	if reporter, ok := role.(interface{ CheckReady() error }); ok {
+		running.CheckReady = reporter.CheckReady
+	}
+	if server, ok := role.(interface{ Handler() http.Handler }); ok {
+		running.Handler = server.Handler()
+	}
+	return running, nil
+}

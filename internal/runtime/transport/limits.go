@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+const (
+	kibibyte = 1 << 10
+	mebibyte = 1 << 20
+)
+
+// lane selects one of the two connections to a peer.
+type lane uint8
+
+const (
+	controlLane lane = iota
+	bulkLane
+	laneCount
+)
+
+var laneNames = [laneCount]string{"control", "bulk"}
+
+func getLane(spec wire.MessageSpec) lane {
+	if spec.Bulk {
+		return bulkLane
+	}
+	return controlLane
+}
+
+// laneLimits bounds the resources of one peer on one lane.
+type laneLimits struct {
+	// queueBytes bounds the send queue, which one frame may overshoot.
+	queueBytes int
+	// pendingBytes bounds the received messages that await release. A larger message waits alone.
+	pendingBytes int
+	// bytesPerSecond bounds the inbound rate, with frameRateCost added to each frame.
+	bytesPerSecond int
+}
+
+var (
+	registeredLimits = [laneCount]laneLimits{
+		controlLane: {queueBytes: 8 * mebibyte, pendingBytes: 512 * kibibyte, bytesPerSecond: 256 * mebibyte},
+		bulkLane:    {queueBytes: 64 * mebibyte, pendingBytes: 4 * mebibyte, bytesPerSecond: 1024 * mebibyte},
+	}
+	anonymousLimits = [laneCount]laneLimits{
+		controlLane: {queueBytes: 2 * mebibyte, pendingBytes: 128 * kibibyte, bytesPerSecond: 64 * mebibyte},
+		bulkLane:    {queueBytes: 32 * mebibyte, pendingBytes: 512 * kibibyte, bytesPerSecond: 64 * mebibyte},
+	}
+)
+
+const (
+	// frameRateCost turns the byte rates into message rates: 32,768 control messages per second for
+	// a registered peer and 8,192 for an anonymous one.
+	frameRateCost = 8 * kibibyte
+	// A role has the inbound rate of fullRateMemberCount peers, and a member at least 1/maxRateDivisor of one.
+	fullRateMemberCount = 16
+	maxRateDivisor      = 32
+	// frameMemoryCost is added to each queued or pending frame, which bounds their number too.
+	frameMemoryCost = 512
+	// selfPendingBytes bounds a node's unreleased messages to itself.
+	selfPendingBytes = 128 * mebibyte
+
+	// maxHandshakeBytes replaces the 256 KiB that package tls buffers for an unauthenticated certificate.
+	maxHandshakeBytes = 8 * kibibyte
+
+	// The limits per address do not apply to loopback. One machine may host many registered nodes.
+	maxHandshakesPerAddress           = 256
+	maxAnonymousConnectionsPerAddress = 64
+)
+
+const (
+	connectTimeout   = 2 * time.Second
+	handshakeTimeout = 10 * time.Second
+	minDialBackoff   = 50 * time.Millisecond
+	maxDialBackoff   = time.Second
+	// maxUnconnectedAge and maxQueuedAge are how long a frame waits for a connection, and in all.
+	maxUnconnectedAge = 2 * time.Second
+	maxQueuedAge      = 15 * time.Second
+	// drainTimeout bounds the life of a connection that has been replaced.
+	drainTimeout = 5 * time.Second
+	// simultaneousDialWindow is the age below which a connection is not presumed stale when the
+	// opposite dial completes.
+	simultaneousDialWindow = 5 * time.Second
+	keepAliveInterval      = 30 * time.Second
+)
+
+// acknowledgementTimeouts is how long sent bytes may stay unacknowledged by the peer's kernel, which
+// answers even when the peer's process is overloaded. It also bounds a closed receive window, which
+// backpressure causes on the bulk lane.
+var acknowledgementTimeouts = [laneCount]time.Duration{controlLane: 3 * time.Second, bulkLane: 8 * time.Second}

@@ -1,0 +1,263 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/remint/remint/internal/runtime/backoff"
+)
+
+// link is one lane to one peer: a send queue and inbound limits, which outlive connections. Methods
+// require the remote's mutex, unless they take it.
+type link struct {
+	remote    *remote
+	transport *Transport
+	lane      lane
+	limits    *laneLimits
+	pending   *semaphore.Weighted
+	rate      *rate.Limiter
+
+	queue sendQueue
+	// active carries new frames. draining is the connection retired last, which may still be read.
+	active, draining *connection
+	// used is true once either side has needed the lane, which a persistent peer then keeps open.
+	used    bool
+	dialing bool
+	// backoff is the delay before the next dial.
+	backoff time.Duration
+}
+
+func newLink(r *remote, linkLane lane, limits *laneLimits) *link {
+	return &link{
+		remote: r, transport: r.transport, lane: linkLane, limits: limits,
+		pending: semaphore.NewWeighted(int64(limits.pendingBytes)),
+		rate:    rate.NewLimiter(rate.Limit(limits.bytesPerSecond), limits.bytesPerSecond/4),
+	}
+}
+
+func (l *link) getOtherLink() *link { return l.remote.links[laneCount-1-l.lane] }
+
+// sendFrame takes the mutex and calls enqueueFrame.
+func (l *link) sendFrame(frame []byte, now time.Time) bool {
+	l.remote.mutex.Lock()
+	defer l.remote.mutex.Unlock()
+	return l.enqueueFrame(frame, now)
+}
+
+// enqueueFrame reports whether the queue had capacity for frame.
+func (l *link) enqueueFrame(frame []byte, now time.Time) bool {
+	l.expireFrames(now)
+	if l.queue.bytes >= l.limits.queueBytes {
+		l.transport.metrics.countDrop(dropQueueFull)
+		return false
+	}
+	l.queue.push(queuedFrame{frame, now.Add(l.remote.delay)})
+	l.used = true
+	l.advance()
+	return true
+}
+
+func (l *link) expireFrames(now time.Time) {
+	maxAge := maxQueuedAge
+	if l.active == nil {
+		maxAge = maxUnconnectedAge
+	}
+	for {
+		expired := l.queue.popBatch(now.Add(-maxAge))
+		if len(expired) == 0 {
+			return
+		}
+		l.transport.metrics.drops.WithLabelValues(dropExpired).Add(float64(len(expired)))
+		clear(expired)
+	}
+}
+
+func (l *link) needsConnection() bool {
+	return l.active == nil && (!l.queue.isEmpty() || l.used && l.remote.persistent)
+}
+
+// advance starts the writer or the dialer, if one is needed and not running.
+func (l *link) advance() {
+	switch c := l.active; {
+	case l.transport.ctx.Err() != nil:
+	case c != nil && !c.writing && !l.queue.isEmpty():
+		c.writing = true
+		l.transport.goroutines.Go(func() { l.runWriter(c) })
+	case !l.dialing && l.needsConnection():
+		l.dialing = true
+		l.transport.goroutines.Go(l.runDialer)
+	}
+}
+
+// runWriter takes the mutex and writes to c until the queue is empty or c is replaced.
+func (l *link) runWriter(c *connection) {
+	mutex := &l.remote.mutex
+	mutex.Lock()
+	defer mutex.Unlock()
+	for l.active == c && !l.queue.isEmpty() {
+		dueAt := l.queue.frames[0].dueAt
+		batch := l.queue.popBatch(time.Now())
+		mutex.Unlock()
+		var err error
+		if len(batch) == 0 {
+			l.transport.sleep(time.Until(dueAt))
+		} else {
+			err = c.writeFrames(batch)
+			clear(batch)
+		}
+		mutex.Lock()
+		if err != nil {
+			l.transport.metrics.drops.WithLabelValues(dropWriteFailed).Add(float64(len(batch)))
+			l.retireConnection(c)
+		}
+	}
+	c.writing = false
+	if c.retired {
+		c.retire()
+	}
+}
+
+// runDialer takes the mutex and dials until the link has a connection or no longer needs one.
+func (l *link) runDialer() {
+	l.transport.waitUntilStarted()
+	for l.transport.sleep(l.drawBackoff()) && l.continueDialing() {
+		entry := l.remote.getEntry()
+		if entry.Address == "" {
+			l.requestDial()
+			continue
+		}
+		c, err := l.transport.dialPeer(entry, l.lane)
+		switch {
+		case err == nil:
+			l.addConnection(c, func() {})
+		case errors.Is(err, errProtocolMismatch) || errors.Is(err, errUnexpectedKey):
+			l.transport.logWarning("outbound connection refused", "peer", l.remote.ID, "address", entry.Address, "error", err)
+		default:
+			l.transport.config.Logger.Debug("dial failed", "peer", l.remote.ID, "address", entry.Address, "error", err)
+		}
+	}
+}
+
+// drawBackoff takes the mutex and returns the jittered delay before the next dial.
+func (l *link) drawBackoff() time.Duration {
+	l.remote.mutex.Lock()
+	defer l.remote.mutex.Unlock()
+	return l.backoff/2 + rand.N(l.backoff/2+1)
+}
+
+// continueDialing takes the mutex and reports whether the dialer makes another attempt or exits.
+func (l *link) continueDialing() bool {
+	l.remote.mutex.Lock()
+	defer l.remote.mutex.Unlock()
+	l.expireFrames(time.Now())
+	if l.dialing = l.needsConnection(); l.dialing {
+		l.backoff = backoff.DoubleDelay(l.backoff, minDialBackoff, maxDialBackoff)
+	}
+	return l.dialing
+}
+
+// requestDial takes the mutex and asks a peer without an address to open this lane.
+func (l *link) requestDial() {
+	l.remote.mutex.Lock()
+	defer l.remote.mutex.Unlock()
+	if other := l.getOtherLink(); other.active != nil {
+		other.enqueueFrame(makeEmptyFrame(dialRequestFrame, 0), time.Now())
+	}
+}
+
+// handleDialRequest takes the mutex and opens this lane, by queueing a frame that has no effect.
+func (l *link) handleDialRequest() {
+	l.remote.mutex.Lock()
+	defer l.remote.mutex.Unlock()
+	if l.active == nil && l.queue.isEmpty() {
+		l.enqueueFrame(makeEmptyFrame(dialRequestFrame, 0), time.Now())
+	}
+}
+
+// addConnection takes the mutex and adopts c. It calls onClosed, without the mutex, when c has ended.
+func (l *link) addConnection(c *connection, onClosed func()) {
+	t, r := l.transport, l.remote
+	ctx, cancel := context.WithCancel(t.ctx)
+	c.cancelWaits = cancel
+	t.metrics.handshakes.Inc()
+	t.metrics.connections.Inc()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// A new goroutine reads, because the handshake has grown the stack of this one.
+	t.goroutines.Go(func() {
+		l.removeConnection(c, l.readFrames(ctx, c))
+		t.metrics.connections.Dec()
+		onClosed()
+	})
+	// BindPeer may have replaced the key during the handshake.
+	if t.ctx.Err() != nil || c.key != r.Key {
+		c.close()
+		return
+	}
+	if c.incarnation != r.incarnation {
+		r.incarnation = c.incarnation
+		r.closeConnections()
+	}
+	l.expireFrames(c.establishedAt)
+	l.selectActive(c)
+	l.advance()
+}
+
+// selectActive keeps the newer connection, because a peer dials only when it has lost the older one.
+// After a simultaneous dial, both sides keep the one dialled by the side with the lower key.
+func (l *link) selectActive(c *connection) {
+	previous := l.active
+	if previous != nil && previous.outbound != c.outbound && time.Since(previous.establishedAt) < simultaneousDialWindow {
+		if hasLowerKey := bytes.Compare(l.transport.publicKey[:], c.key[:]) < 0; previous.outbound == hasLowerKey {
+			l.retireConnection(c)
+			return
+		}
+	}
+	l.active = c
+	if previous != nil {
+		l.retireConnection(previous)
+	}
+	if l.lane == controlLane {
+		l.remote.probe.restart(c.establishedAt)
+		l.remote.checkLiveness(time.Now())
+	}
+}
+
+func (l *link) retireConnection(c *connection) {
+	if !c.retired && !c.readFinished {
+		if l.draining != nil {
+			l.draining.close()
+		}
+		l.draining = c
+	}
+	c.retire()
+	if l.active == c {
+		l.active = nil
+		// A peer that accepts and then closes at once must not be redialled in a tight loop.
+		if time.Since(c.establishedAt) > maxDialBackoff {
+			l.backoff = 0
+		}
+	}
+	l.advance()
+}
+
+// removeConnection takes the mutex and ends c after its reader has returned readErr.
+func (l *link) removeConnection(c *connection, readErr error) {
+	l.remote.mutex.Lock()
+	defer l.remote.mutex.Unlock()
+	c.readFinished = true
+	if !errors.Is(readErr, io.EOF) {
+		c.close()
+	}
+	l.retireConnection(c)
+	if l.draining == c {
+		l.draining = nil
+	}
+}

@@ -1,0 +1,137 @@
+// Package ledgertest is an in-process ledger for tests of clients. It executes transactions with the
+// real contract, seals each request at once with real signatures, and serves the client API.
+package ledgertest
+
+import (
+	"encoding/json"
+	"maps"
+	"sync"
+	"time"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/replica/chaintest"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/testing/simulation"
+)
+
+// AccountCount is the number of genesis accounts.
+const AccountCount = 1000
+
+// Ledger is a development network without consensus. It is safe for concurrent use.
+type Ledger struct {
+	// GenesisFile is the content of the genesis file.
+	GenesisFile     []byte
+	chain           *chaintest.Chain
+	getGenesisState func() *state.Trie
+
+	mutex       sync.Mutex
+	trie        *state.Trie
+	seal        protocol.Seal
+	clockOffset time.Duration
+	// executed holds the receipt of each executed transaction.
+	executed   map[protocol.Hash][]byte
+	copyCounts map[protocol.Hash]int
+	// blocks starts at height 1. events holds the executed transactions in ledger order.
+	blocks []*protocol.SealedBlock
+	events []*remintv1.Event
+}
+
+// New returns a ledger that has sealed height 1. All ledgers have the same keys.
+func New() *Ledger { return NewWithClockOffset(0) }
+
+// NewWithClockOffset is New with SetClockOffset applied from height 1.
+func NewWithClockOffset(offset time.Duration) *Ledger {
+	l := &Ledger{clockOffset: offset, executed: map[protocol.Hash][]byte{}, copyCounts: map[protocol.Hash]int{}}
+	var err error
+	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{}), func(genesis *protocol.Genesis) {
+		genesis.AccountCount, genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = AccountCount, 1, protocol.MaxBatchTransactions
+		l.trie, err = market.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true)
+		panicOnError(err)
+		genesis.StateRoot = l.trie.Root()
+	})
+	panicOnError(err)
+	l.GenesisFile, err = json.Marshal(&l.chain.Committee.Genesis)
+	panicOnError(err)
+	l.getGenesisState = sync.OnceValue(func() *state.Trie {
+		trie, err := market.BuildGenesisState(genesisfile.DeriveAccounts(&l.chain.Committee.Genesis), true)
+		panicOnError(err)
+		return trie
+	})
+	l.seal = l.chain.GetSeal()
+	l.Seal()
+	return l
+}
+
+func panicOnError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// SetClockOffset shifts the time of later blocks from the local clock.
+func (l *Ledger) SetClockOffset(offset time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.clockOffset = offset
+}
+
+// CountCopies returns how often each transaction was ordered.
+func (l *Ledger) CountCopies() map[protocol.Hash]int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return maps.Clone(l.copyCounts)
+}
+
+// Seal seals one height with transactions, and returns the receipt of each of these copies.
+func (l *Ledger) Seal(transactions ...protocol.RawTransaction) (receipts [][]byte) {
+	return l.sealAltered(transactions, func(*protocol.ExecutedBlock) {})
+}
+
+// sealAltered is Seal with a call of alter between execution and sealing.
+func (l *Ledger) sealAltered(transactions []protocol.RawTransaction, alter func(*protocol.ExecutedBlock)) (receipts [][]byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	parent := l.seal.Header
+	block := protocol.Block{Header: protocol.BlockHeader{Height: parent.Height + 1, TimeMs: uint64(time.Now().Add(l.clockOffset).UnixMilli())}}
+	var batches []protocol.Batch
+	for _, transaction := range transactions {
+		batches = append(batches, protocol.NewBatch(0, block.Header.Height+1, []protocol.RawTransaction{transaction}))
+		block.Payload.Batches = append(block.Payload.Batches, batches[len(batches)-1].Header)
+	}
+	block.Header.PayloadHash = block.Payload.ComputeHash()
+	executed := execution.ExecuteBlock(market.Application{}, l.chain.Committee, l.trie, &parent, &block, nil, batches).Executed
+	alter(&executed)
+	result := &executed.Result
+	l.seal = protocol.Seal{Header: result.Header, Signature: l.chain.SignByThreshold(l.chain.Committee.MakeSealStatement(result.Header.ComputeID()))}
+	record := protocol.SealRecord{Approved: protocol.ApprovedResult{Result: *result}, Signature: l.seal.Signature}
+	l.blocks = append(l.blocks, &protocol.SealedBlock{Record: record, Block: block, Effects: executed.Effects})
+	for chunkIndex, chunk := range result.Chunks {
+		checked, err := chunk.CheckEffects(&executed.Effects[chunkIndex])
+		panicOnError(err)
+		chunkProof := protocol.ChunkProof{Chunk: chunk, Path: result.BuildChunkTree().Prove(chunkIndex)}
+		for index, outcome := range executed.Effects[chunkIndex].Outcomes {
+			id := checked.TransactionIDs[index]
+			receipt := wire.Encode(&protocol.Receipt{Seal: l.seal, Chunk: chunkProof, TransactionID: id, Outcome: outcome, Path: checked.OutcomeTree.Prove(index)})
+			receipts = append(receipts, receipt)
+			if l.copyCounts[id]++; outcome.Reason.Status() != protocol.StatusSkipped {
+				l.executed[id] = receipt
+				l.events = append(l.events, &remintv1.Event{
+					Cursor: protocol.Location{Height: block.Header.Height, ChunkIndex: chunkIndex, Index: index}.FormatCursor(), TransactionId: id[:],
+					Transaction: transactions[len(receipts)-1], Outcome: &remintv1.SealedOutcome{Receipt: receipt, Height: block.Header.Height},
+				})
+			}
+		}
+	}
+	return receipts
+}
+
+func (l *Ledger) findReceipt(id protocol.Hash) []byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.executed[id]
+}

@@ -1,0 +1,96 @@
+package ledgertest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+// listEvents returns the events that the gateway holds. If account is set, it selects those that account sent.
+func (g *gateway) listEvents(account *uint64) (selected []*remintv1.Event) {
+	l, height := g.ledger, g.getProgress().Height
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, event := range l.events {
+		parsed, _ := market.DescribeTransaction(l.chain.Committee.ChainID, event.Transaction)
+		if event.Outcome.Height <= height && (account == nil || *account == parsed.Account) {
+			selected = append(selected, event)
+		}
+	}
+	return selected
+}
+
+// ListItems lists only the items of drop 0.
+func (g *gateway) ListItems(_ context.Context, request *connect.Request[remintv1.ListItemsRequest]) (*connect.Response[remintv1.ListItemsResponse], error) {
+	g.ledger.mutex.Lock()
+	defer g.ledger.mutex.Unlock()
+	seal, trie := g.getState()
+	response := &remintv1.ListItemsResponse{Height: seal.Header.Height, IndexedHeight: seal.Header.Height}
+	for serial := range uint64(AccountCount) {
+		key := market.MakeItemKey(0, serial)
+		if bytes.HasPrefix(trie.Get(key).Value, market.Item{Owner: request.Msg.Account}.Encode()) {
+			proof := protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})}
+			response.Items = append(response.Items, &remintv1.ItemRow{Serial: serial, Proof: wire.Encode(&proof)})
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+// ListListings lists nothing.
+func (g *gateway) ListListings(context.Context, *connect.Request[remintv1.ListListingsRequest]) (*connect.Response[remintv1.ListListingsResponse], error) {
+	height := g.getProgress().Height
+	return connect.NewResponse(&remintv1.ListListingsResponse{Height: height, IndexedHeight: height}), nil
+}
+
+// ListDrops lists only drop 0.
+func (g *gateway) ListDrops(context.Context, *connect.Request[remintv1.ListDropsRequest]) (*connect.Response[remintv1.ListDropsResponse], error) {
+	return connect.NewResponse(&remintv1.ListDropsResponse{Drops: []uint64{0}, IndexedHeight: g.getProgress().Height}), nil
+}
+
+func (g *gateway) ListTransactions(_ context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
+	response := &remintv1.ListTransactionsResponse{IndexedHeight: g.getProgress().Height, Events: g.listEvents(&request.Msg.Account)}
+	slices.Reverse(response.Events)
+	return connect.NewResponse(response), nil
+}
+
+func (g *gateway) GetTransaction(_ context.Context, request *connect.Request[remintv1.GetTransactionRequest]) (*connect.Response[remintv1.GetTransactionResponse], error) {
+	for _, event := range g.listEvents(nil) {
+		if bytes.Equal(event.TransactionId, request.Msg.TransactionId) {
+			return connect.NewResponse(&remintv1.GetTransactionResponse{Event: event}), nil
+		}
+	}
+	return nil, connect.NewError(connect.CodeNotFound, errors.New("the transaction has not executed"))
+}
+
+func (g *gateway) StreamEvents(_ context.Context, request *connect.Request[remintv1.StreamEventsRequest], stream *connect.ServerStream[remintv1.StreamEventsResponse]) error {
+	cursor, err := protocol.ParseCursor(request.Msg.Cursor)
+	for ; err == nil; time.Sleep(keepAliveInterval) {
+		response := &remintv1.StreamEventsResponse{Progress: g.getProgress()}
+		for _, event := range g.listEvents(request.Msg.Account) {
+			if location, _ := protocol.ParseCursor(event.Cursor); cursor.IsBefore(location) {
+				response.Events, cursor = append(response.Events, event), location
+			}
+		}
+		if end := protocol.MakeEndLocation(response.Progress.Height); cursor.IsBefore(end) {
+			cursor = end
+		}
+		if response.Cursor = cursor.FormatCursor(); g.faults.OmitsProgress {
+			response.Progress = nil
+		}
+		if g.faults.SkipsEvents {
+			return stream.Send(&remintv1.StreamEventsResponse{Progress: response.Progress, Cursor: response.Cursor})
+		}
+		err = stream.Send(response)
+	}
+	return err
+}

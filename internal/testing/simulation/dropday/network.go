@@ -1,0 +1,172 @@
+//go:build byzantine && fakecrypto
+
+package dropday
+
+import (
+	"encoding/binary"
+	"strconv"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/worker"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/roles"
+	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/tool/devkeys"
+)
+
+const (
+	siteCount, coreCount = 3, 8
+	accountCount         = 20_000
+	wideAreaDelay        = 39 * time.Millisecond
+	// The contract takes 0.76 to 1.4 times its mean on the reference machines.
+	minSlowness, slownessRange = 0.78, 0.62
+)
+
+// layout is the shape of a network.
+type layout struct {
+	size                  devkeys.Size
+	gateways, workersEach int
+	work                  int
+	machineCounts         [peer.RoleCount]int
+}
+
+var fullSize = devkeys.Size{Clusters: 40, ClusterSize: 7, Consensus: 64, Executors: 10, Verifiers: 546}
+
+// layouts holds the networks A and H of docs/performance.md, and a small one for tests.
+var layouts = map[string]layout{
+	"A": {fullSize, 6, 3, 5000, [...]int{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 110, peer.Gateway: 6, peer.Worker: 30}},
+	"H": {fullSize, 6, 1, 1000, [...]int{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 39, peer.Gateway: 6, peer.Worker: 10}},
+	"small": {
+		devkeys.Size{Clusters: 6, ClusterSize: 3, Consensus: 13, Executors: 10, Verifiers: 150}, 3, 1, 5000,
+		[...]int{peer.Collector: 6, peer.Consensus: 13, peer.Executor: 10, peer.Verifier: 30, peer.Gateway: 3, peer.Worker: 10},
+	},
+}
+
+// machine is a simulated machine with the nodes of one role.
+type machine struct {
+	*simulation.Machine
+	site    int
+	members []*member
+	// speed is the product of the processor's speed and of the current faults.
+	speed float64
+}
+
+func (m *machine) multiplySpeed(factor float64) {
+	m.speed *= factor
+	m.SetSpeed(m.speed)
+}
+
+type member struct {
+	*simulation.Node
+	machine *machine
+	// role is the state machine of the current process, or nil.
+	role any
+}
+
+// network is a running network.
+type network struct {
+	world     *simulation.World
+	committee *protocol.Committee
+	machines  [peer.RoleCount][]*machine
+	members   [peer.RoleCount][]*member
+}
+
+// startNetwork starts the nodes of shape. behaviors names the Byzantine ones.
+func startNetwork(world *simulation.World, shape layout, behaviors map[peer.ID]string) (*network, error) {
+	n := &network{world: world}
+	var secret protocol.Hash
+	binary.BigEndian.PutUint64(secret[:], world.Random().Uint64())
+	genesis, identities := devkeys.Deal(secret, shape.size)
+	n.assignMachines(shape, genesis)
+	world.SetLinkDelay(func(from, to peer.ID) time.Duration {
+		if n.getSite(from) == n.getSite(to) {
+			return 0
+		}
+		return wideAreaDelay
+	})
+	config, err := n.completeGenesis(genesis)
+	if err != nil {
+		return nil, err
+	}
+	for role, members := range n.members {
+		for index, m := range members {
+			id, config := peer.ID{Role: peer.Role(role), Index: index}, config
+			config.Identity = identities[id]
+			for offset := 0; id.Role == peer.Executor && offset < shape.workersEach; offset++ {
+				workerID := peer.ID{Role: peer.Worker, Index: index*shape.workersEach + offset}
+				config.Workers, config.WorkerKeys = append(config.Workers, workerID), append(config.WorkerKeys, devkeys.DeriveNodeKey(secret, workerID).Public())
+			}
+			m.Node = m.machine.AddNode(id, func(env node.Env) error { return m.startRole(env, config, behaviors[id]) })
+			m.SetKey(devkeys.DeriveNodeKey(secret, id).Public())
+		}
+	}
+	return n, world.Err()
+}
+
+func (n *network) getSite(id peer.ID) int { return n.members[id.Role][id.Index].machine.site }
+
+// assignMachines deals machines to sites and nodes to machines in turn. A worker is in its executor's site.
+func (n *network) assignMachines(shape layout, genesis *protocol.Genesis) {
+	costs := makeCosts(shape.work)
+	nodeCounts := [peer.RoleCount]int{peer.Gateway: shape.gateways, peer.Worker: shape.workersEach * shape.size.Executors}
+	for role := range peer.RoleCount {
+		for index := range shape.machineCounts[role] {
+			m := &machine{Machine: n.world.NewMachine(coreCount, costs), site: index % siteCount, speed: 1}
+			if role == peer.Worker {
+				m.site = index / shape.workersEach % siteCount
+			}
+			fraction := n.world.Random().Float64()
+			m.multiplySpeed(1 / (minSlowness + slownessRange*fraction*fraction))
+			n.machines[role] = append(n.machines[role], m)
+		}
+		registered := genesis.GetMembers(role)
+		for index := range max(nodeCounts[role], len(registered)) {
+			m := &member{machine: n.machines[role][index%len(n.machines[role])]}
+			m.machine.members, n.members[role] = append(m.machine.members, m), append(n.members[role], m)
+			if registered != nil {
+				registered[index].Site = strconv.Itoa(m.machine.site)
+			}
+		}
+	}
+}
+
+// completeGenesis sets the committee, and returns the configuration that all nodes share.
+func (n *network) completeGenesis(genesis *protocol.Genesis) (config roles.Config, err error) {
+	var accounts []contract.Account
+	for _, key := range devkeys.DeriveAccountKeys(genesis.DevelopmentSeed, accountCount) {
+		accounts = append(accounts, contract.Account{PublicKey: key, Balance: devkeys.AccountBalance})
+	}
+	config.State.Genesis, config.State.CacheBytes = market.MakeGenesis(accounts, true).EmitSections, 512<<20
+	trie, err := state.BuildTrie(config.State.Genesis)
+	if err != nil {
+		return config, err
+	}
+	genesis.TimeMs, genesis.AccountCount, genesis.StateRoot = uint64(n.world.Now().UnixMilli()), accountCount, trie.Root()
+	parameters := &genesis.Parameters
+	parameters.Work = 1
+	parameters.ChunkTransactions /= scale
+	parameters.WindowTransactions /= scale
+	parameters.WindowBytes /= scale
+	n.committee, err = protocol.NewCommittee(genesis)
+	config.Committee = n.committee
+	return config, err
+}
+
+func (m *member) startRole(env node.Env, config roles.Config, behavior string) (err error) {
+	var running roles.Running
+	switch {
+	case behavior != "":
+		running, err = roles.StartByzantine(env, config, behavior)
+	case env.Self().Role == peer.Worker:
+		_, err = worker.Start(env, worker.Config{Application: market.Application{}, Committee: config.Committee, CoreCount: coreCount})
+	default:
+		running, err = roles.Start(env, config)
+	}
+	m.role = running.Role
+	return err
+}

@@ -1,0 +1,138 @@
+//go:build byzantine && fakecrypto
+
+package dropday
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/ledger/credit"
+	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus"
+	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/tool/monitor"
+)
+
+const (
+	// The network is idle for idleDuration, and then has warmupShare of the rate for warmupDuration.
+	idleDuration, warmupDuration = 4 * time.Second, 3 * time.Second
+	warmupShare                  = 0.12
+	// maxWarmupRate keeps the warm-up of an overload below the capacity.
+	maxWarmupRate = 6000
+	// drainSeconds is how long answers are awaited after the load.
+	drainSeconds = 10
+)
+
+// Config describes one run.
+type Config struct {
+	Seed uint64
+	// Network is A, H or small, and Scenario is healthy, slow or outage.
+	Network, Scenario string
+	// Byzantine is a list of ROLE:BEHAVIOR:COUNT, separated by commas.
+	Byzantine string
+	// Rate is in transactions per second, each of which goes to CopyCount gateways.
+	Rate, CopyCount int
+	// Duration is that of the full load. FaultPeriod is how long machines stay slow or silent.
+	Duration, FaultPeriod time.Duration
+	Logger                *slog.Logger
+}
+
+// Run simulates a step from a light load to config.Rate.
+func Run(config Config) (*Report, error) {
+	shape, isKnown := layouts[config.Network]
+	injectFaults := scenarios[config.Scenario]
+	if !isKnown || injectFaults == nil {
+		return nil, fmt.Errorf("network=%q and scenario=%q, expected one of %v and one of %v",
+			config.Network, config.Scenario, slices.Sorted(maps.Keys(layouts)), slices.Sorted(maps.Keys(scenarios)))
+	}
+	if config.Rate < scale || config.CopyCount < 1 || config.Duration < time.Second || config.FaultPeriod <= 0 {
+		return nil, fmt.Errorf("%+v: expected a Rate of at least %d, a Duration of at least 1s, and a positive CopyCount and FaultPeriod", config, scale)
+	}
+	credit.ConfigureModel(scale)
+	execution.ConfigureModel(coreCount, scale, shape.work)
+	world := simulation.NewWorld(config.Seed, simulation.Options{
+		Network: simulation.Network{Delay: time.Millisecond, Jitter: time.Millisecond}, MaxSyncDelay: 3500 * time.Microsecond, Logger: config.Logger,
+	})
+	behaviors, err := drawBehaviors(config.Byzantine, shape.size, world.Random())
+	if err != nil {
+		return nil, err
+	}
+	n, err := startNetwork(world, shape, behaviors)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range slices.Concat(n.machines[:]...) {
+		n.scheduleStall(m)
+	}
+	world.RunFor(idleDuration)
+	g := startGenerator(n, config.CopyCount)
+	g.scheduleLoad(min(int(warmupShare*float64(config.Rate)), maxWarmupRate), warmupDuration)
+	world.RunFor(warmupDuration)
+	g.requests = nil
+	g.scheduleLoad(config.Rate, config.Duration)
+	injectFaults(n, config.FaultPeriod)
+	return g.measureLoad(config.Duration)
+}
+
+// measureLoad runs the load, and then until every transaction has an answer.
+func (g *generator) measureLoad(duration time.Duration) (*Report, error) {
+	report := &Report{Roles: monitor.Report{}}
+	before, err := g.takeSnapshots()
+	if err != nil {
+		return nil, err
+	}
+	for range duration / time.Second {
+		cpuTime := g.sumVerifierTime()
+		g.world.RunFor(time.Second)
+		report.Seconds = append(report.Seconds, Second{DemotedCount: g.countDemoted(), VerifierCores: (g.sumVerifierTime() - cpuTime).Seconds()})
+	}
+	after, err := g.takeSnapshots()
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range slices.Concat(g.members[:]...) {
+		report.Roles.AddSnapshots(m.ID().Role, before[m.Metrics()], after[m.Metrics()])
+	}
+	for second := 0; second < drainSeconds && slices.ContainsFunc(g.requests, func(r *request) bool { return !r.isAnswered() }); second++ {
+		g.world.RunFor(time.Second)
+	}
+	report.addRequests(g.requests)
+	return report, g.world.Err()
+}
+
+// takeSnapshots is keyed by registry, so that a node which restarts has no pair of snapshots.
+func (n *network) takeSnapshots() (snapshots map[*prometheus.Registry]monitor.Snapshot, err error) {
+	snapshots = map[*prometheus.Registry]monitor.Snapshot{}
+	for _, m := range slices.Concat(n.members[:]...) {
+		if snapshots[m.Metrics()], err = monitor.TakeSnapshot(m.Metrics(), n.world.Now(), m.GetCPUTime()); err != nil {
+			return nil, fmt.Errorf("%s: %w", m.ID(), err)
+		}
+	}
+	return snapshots, nil
+}
+
+func (n *network) sumVerifierTime() (total time.Duration) {
+	for _, m := range n.members[peer.Verifier] {
+		total += m.GetCPUTime()
+	}
+	return total
+}
+
+// countDemoted returns the number of demoted verifiers in the highest finalized block.
+func (n *network) countDemoted() (count int) {
+	var height uint64
+	for _, m := range n.members[peer.Consensus] {
+		if role, isHonest := m.role.(*consensus.Node); isHonest {
+			if tip := role.GetStatus().Tip; tip.Height > height {
+				height, count = tip.Height, tip.ChainState.Demoted.Count()
+			}
+		}
+	}
+	return count
+}

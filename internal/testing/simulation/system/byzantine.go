@@ -1,0 +1,17 @@
+//go:build byzantine
+
+package system
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/roles"
+)
+
+var startByzantine = roles.StartByzantine
+
+// listBehaviors omits "spam": these nodes have unlimited cores, so it would only be a slower "mutate".
+func listBehaviors(role peer.Role) []string {
+	return slices.DeleteFunc(roles.ListBehaviors(role), func(behavior string) bool { return behavior == "spam" })
+}

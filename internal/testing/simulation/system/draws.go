@@ -1,0 +1,52 @@
+package system
+
+import (
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// drawRecord tracks the draws that anyone could compute from the sent shares and the faulty nodes' keys.
+type drawRecord struct {
+	faulty bitmap.Bitmap
+	// sharers holds the consensus nodes that sent a share, by result ID.
+	sharers map[protocol.Hash]bitmap.Bitmap
+	// blockIDs holds the block of the drawn results, by height.
+	blockIDs map[uint64]protocol.Hash
+}
+
+func (c *checker) recordDrawShare(sender peer.ID, share *protocol.DrawShare) {
+	sharers, result := c.draws.sharers[share.ResultID], c.results[share.ResultID]
+	if result == nil {
+		c.reportViolation("unknown result: %s shared the draw of %s", sender, share.ResultID)
+		return
+	}
+	sharers.Set(sender.Index)
+	c.draws.sharers[share.ResultID] = sharers
+	committee, shareCount := c.committee.FindByHeight(result.Header.Height), 0
+	for _, entry := range committee.Consensus {
+		if index := c.idsByKey[entry.NodeKey].Index; sharers.Has(index) || c.draws.faulty.Has(index) {
+			shareCount++
+		}
+	}
+	if shareCount < committee.GetQuorum() {
+		return
+	}
+	height, blockID := result.Header.Height, result.Header.BlockID
+	previous, found := c.draws.blockIDs[height]
+	if found && previous != blockID {
+		c.reportViolation("abandoned draw: blocks %s and %s both have a draw at height %d", previous, blockID, height)
+	}
+	if !found && height >= uint64(len(c.chain)) {
+		c.counts["draw before finalization"]++
+	}
+	c.draws.blockIDs[height] = blockID
+	c.checkDrawnBlock(height)
+}
+
+// checkDrawnBlock compares the drawn and the finalized block of height, if both exist (I9).
+func (c *checker) checkDrawnBlock(height uint64) {
+	if drawnID, found := c.draws.blockIDs[height]; found && height < uint64(len(c.chain)) && drawnID != c.chain[height] {
+		c.reportViolation("abandoned draw: block %s has a draw, but %s is finalized at height %d", drawnID, c.chain[height], height)
+	}
+}

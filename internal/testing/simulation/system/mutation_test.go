@@ -1,0 +1,136 @@
+//go:build byzantine && !fakecrypto
+
+package system
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// mutation is a planted bug: a replacement in one file under internal/, applied by a build overlay.
+type mutation struct {
+	name, file, original, replacement string
+	// expected matches the violation that some seed must report.
+	expected string
+}
+
+var mutations = []mutation{
+	{
+		name: "lowered quorum", file: "protocol/committee.go",
+		original:    "len(c.Consensus) - c.GetFaultBound(peer.Consensus)",
+		replacement: "c.GetFaultBound(peer.Consensus) + 1",
+		expected:    "fork: |node failure: .* has parent",
+	},
+	{
+		name: "skipped sync", file: "role/consensus/simplex/own_votes.go",
+		original:    "v.env.Persist(v.Store, &batch, func() {",
+		replacement: "v.applyBatch(&batch)\n\tv.env.After(0, func() {",
+		expected:    "conflicting signatures: |fork: ",
+	},
+	{
+		name: "draw share on a Notarize vote", file: "role/consensus/simplex/own_votes.go",
+		original:    "vote.Kind == Finalize && pending != nil",
+		replacement: "vote.Kind == Notarize && pending != nil",
+		expected:    "abandoned draw: ",
+	},
+	{
+		name: "no nonce check", file: "ledger/contract/admission.go",
+		original:    "case isReplay(",
+		replacement: "case false && isReplay(",
+		expected:    "nonce reuse: ",
+	},
+	{
+		name: "one-for-one replacement of silent verifiers", file: "protocol/sampling/assignment.go",
+		original:    "approvalCount >= stage.ApprovalCount",
+		replacement: "approvalCount >= a.stages[0].ApprovalCount",
+		expected:    "wrong result: ",
+	},
+}
+
+// runWithFakeCrypto runs this package's tests with the signature double and the given arguments.
+func runWithFakeCrypto(t *testing.T, arguments ...string) (output string, err error) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the test compiles the package again")
+	}
+	t.Parallel()
+	arguments = append([]string{"test", "-tags=byzantine,fakecrypto", "-vet=off", "-count=1", "-v"}, arguments...)
+	data, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+	return string(data), err
+}
+
+func TestQuickSet(t *testing.T) {
+	output, err := runWithFakeCrypto(t, "-seed-count=60")
+	if err != nil {
+		t.Fatalf("%v:\n%s", err, output)
+	}
+	names := []string{"twin", "collusion", "wrong_result", "demotion", "full window", "draw before finalization", "end_epoch"}
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	for _, name := range names {
+		if !strings.Contains(output, name+":") {
+			t.Errorf("no seed had %q:\n%s", name, output)
+		}
+	}
+}
+
+// TestSeedsWithSnapshots makes a short lag worth a snapshot, which no seed reaches otherwise.
+func TestSeedsWithSnapshots(t *testing.T) {
+	overlay := writeOverlay(t, mutation{
+		file:        "ledger/replica/snapshot_policy.go",
+		original:    "height+maxReadyLag && (c.ledger.state.isComplete() || c.ledger.checkpointer.hasPartialSnapshot()) &&\n\t\t(",
+		replacement: "height+8 && (c.ledger.state.isComplete() || c.ledger.checkpointer.hasPartialSnapshot()) &&\n\t\t(true || ",
+	})
+	output, err := runWithFakeCrypto(t, "-overlay="+overlay, "-run=Test(Epoch)?Seeds$", "-seed-count=60")
+	if err != nil || !strings.Contains(output, "read during a snapshot:") {
+		t.Fatalf("error is %v, expected none and a read during a snapshot:\n%s", err, output)
+	}
+}
+
+// TestMissingHandoverIsCaught lets an epoch end before any executor has archived it.
+func TestMissingHandoverIsCaught(t *testing.T) {
+	overlay := writeOverlay(t, mutation{file: "role/executor/pipeline.go", original: " && e.primary.RequestDurability(endHeight-1)"})
+	output, _ := runWithFakeCrypto(t, "-overlay="+overlay, "-run=TestEpochSeeds", "-seed-count=1000", "-stop-at=liveness: ")
+	if !strings.Contains(output, "liveness: ") {
+		t.Fatalf("no seed reported a stall:\n%s", output)
+	}
+}
+
+func TestPlantedBugIsCaught(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			output, _ := runWithFakeCrypto(t, "-overlay="+writeOverlay(t, m), "-run=TestSeeds", "-seed-count=1000", "-stop-at="+m.expected)
+			violation := regexp.MustCompile(`seed \d+ at \S+: (` + m.expected + `).{0,120}`).FindString(output)
+			if violation == "" {
+				t.Fatalf("no seed reported %q:\n%s", m.expected, output)
+			}
+			t.Log(violation)
+		})
+	}
+}
+
+// writeOverlay returns the path of an overlay file that applies m.
+func writeOverlay(t *testing.T, m mutation) string {
+	t.Helper()
+	path, err := filepath.Abs(filepath.Join("..", "..", "..", m.file))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	if count := strings.Count(string(source), m.original); count != 1 {
+		t.Fatalf("%s has %d occurrences of %q, expected 1", m.file, count, m.original)
+	}
+	mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+	require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}

@@ -1,0 +1,96 @@
+package system
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/contract/contracttest"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// nonceKey is one nonce of one account.
+type nonceKey struct{ account, nonce uint64 }
+
+// execution is the transaction that consumed a nonce.
+type execution struct {
+	transactionID protocol.Hash
+	height        uint64
+	outcome       protocol.Outcome
+}
+
+// reference executes sealed blocks one transaction at a time, without package execution.
+type reference struct {
+	committee  *protocol.Committee
+	trie       *state.Trie
+	ledger     *contracttest.Ledger
+	executions map[nonceKey]execution
+}
+
+func newReference(committee *protocol.Committee, trie *state.Trie) *reference {
+	return &reference{committee: committee, trie: trie, ledger: contracttest.NewLedger(market.Application{}, trie, committee.Parameters), executions: map[nonceKey]execution{}}
+}
+
+// checkResult executes block and compares every field of result but the chunks' DataHash.
+func (r *reference) checkResult(result *protocol.Result, parent *protocol.ResultHeader, block *protocol.Block,
+	batches map[protocol.BatchHeader]*protocol.Batch,
+) error {
+	var chunks []protocol.Chunk
+	for index, headers := range r.committee.SplitChunks(block, result.Header.Voided) {
+		var transactions []protocol.RawTransaction
+		for _, header := range headers {
+			transactions = append(transactions, batches[header].Transactions...)
+		}
+		chunk, err := r.executeChunk(&block.Header, transactions)
+		if err != nil {
+			return err
+		}
+		if chunk.BatchesHash = protocol.HashBatchList(headers); index < len(result.Chunks) {
+			chunk.DataHash = result.Chunks[index].DataHash
+		}
+		chunks = append(chunks, chunk)
+	}
+	expected := protocol.NewResult(parent, &block.Header, result.Header.Voided, chunks)
+	if result.Header.ComputeID() != expected.Header.ComputeID() {
+		return fmt.Errorf("wrong result: height %d is sealed with chunks %+v, expected %+v", block.Header.Height, result.Chunks, chunks)
+	}
+	return nil
+}
+
+func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []protocol.RawTransaction) (protocol.Chunk, error) {
+	r.ledger.TimeMs = header.TimeMs
+	r.ledger.StartChunk()
+	var outcomeLeaves, digests []protocol.Hash
+	for _, transaction := range contract.CheckTransactions(market.Application{}, r.committee.ChainID, transactions) {
+		outcome, digest := r.ledger.ExecuteTransaction(&transaction)
+		outcomeLeaves = append(outcomeLeaves, protocol.HashOutcome(transaction.ID, outcome))
+		if outcome.Reason.Status() == protocol.StatusSkipped {
+			continue
+		}
+		key := nonceKey{transaction.Account, transaction.Nonce}
+		if first, found := r.executions[key]; found {
+			return protocol.Chunk{}, fmt.Errorf("nonce reuse: %+v executed at heights %d and %d", key, first.height, header.Height)
+		}
+		r.executions[key], digests = execution{transaction.ID, header.Height, outcome}, append(digests, digest)
+	}
+	var writes []protocol.Write
+	var entries []state.Entry
+	for _, key := range slices.SortedFunc(maps.Keys(r.ledger.Changes), state.CompareKeys) {
+		if old, value := r.trie.Get(key), r.ledger.Changes[key]; !bytes.Equal(old.Value, value) {
+			writes = append(writes, protocol.Write{Key: key, Old: old, Value: value})
+			entries = append(entries, state.Entry{Key: key, Leaf: state.Leaf{Value: value, Height: header.Height}})
+		}
+	}
+	chunk := protocol.Chunk{
+		StartRoot: r.trie.Root(), OutcomesRoot: merkle.ComputeRoot(outcomeLeaves),
+		WritesRoot: merkle.ComputeRoot(protocol.HashWrites(writes)), WorkHash: protocol.HashWorkDigest(merkle.ComputeRoot(digests)),
+	}
+	r.trie.Update(entries)
+	chunk.EndRoot = r.trie.Root()
+	return chunk, nil
+}

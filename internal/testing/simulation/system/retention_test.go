@@ -1,0 +1,99 @@
+//go:build fakecrypto
+
+package system
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+const testRetainedHeights = 320
+
+func (r *run) sealHeights(count uint64) error {
+	expected := r.checker.getSealedHeight() + count
+	if isSealed, err := r.runUntil(func() bool { return r.checker.getSealedHeight() >= expected }, time.Duration(count)*time.Second); err != nil || !isSealed {
+		return cmp.Or(err, fmt.Errorf("height %d is not sealed: %s", expected, r.describeMembers()))
+	}
+	return nil
+}
+
+func countStoredRows(t *testing.T, env node.Env, name string) (rowCount int) {
+	store, err := env.OpenStore(name, storage.Small)
+	require.NoError(t, err)
+	require.NoError(t, store.Scan(nil, nil, func(_, _ []byte) bool {
+		rowCount++
+		return true
+	}))
+	return rowCount
+}
+
+func TestNodesReturnAfterConsensusHasDeletedTheirNextHeight(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			_, err := runScenario(seed, getLog(), func(r *run) error { return r.runLongAbsence(t) }, func(r *run) { r.isFaultFree = true })
+			require.NoError(t, err)
+		})
+	}
+}
+
+// runLongAbsence stops one node of each role that follows the chain for two retention periods, restarts
+// it several times during its catch-up, and then makes every quorum depend on it.
+func (r *run) runLongAbsence(t *testing.T) error {
+	r.config.History.RetainedHeights = testRetainedHeights
+	var absent, spare []*member
+	for _, m := range r.members {
+		switch id := m.ID(); {
+		case id.Index == 0 && (id.Role == peer.Consensus || id.Role.HasState()):
+			absent = append(absent, m)
+		case id.Role == peer.Consensus && id.Index >= r.committee.GetQuorum():
+			spare = append(spare, m)
+		}
+		m.Restart()
+	}
+	r.client = startClient(r, 2*warmUpDuration)
+	if err := r.sealHeights(20); err != nil {
+		return err
+	}
+	for _, m := range absent {
+		m.Crash()
+	}
+	if err := r.sealHeights(testRetainedHeights + r.random.Uint64N(testRetainedHeights) + 100); err != nil {
+		return err
+	}
+	for _, name := range []string{"chain", "sealing"} {
+		if rowCount, limit := countStoredRows(t, spare[0].Env(), name), testRetainedHeights*5/4; rowCount > limit {
+			return fmt.Errorf("store %q has %d rows, expected at most %d", name, rowCount, limit)
+		}
+	}
+	for attempt := range 4 {
+		for _, m := range absent {
+			if attempt == 0 && r.random.IntN(2) == 0 {
+				m.RestartWithEmptyDisk()
+			} else {
+				m.Restart()
+			}
+		}
+		if _, err := r.runUntil(func() bool { return false }, r.drawDuration(0, 30*r.network.Delay)); err != nil {
+			return err
+		}
+	}
+	for _, m := range absent {
+		checkReady := m.role.(interface{ CheckReady() error }).CheckReady
+		if isReady, err := r.runUntil(func() bool { return checkReady() == nil }, time.Minute); err != nil || !isReady {
+			return cmp.Or(err, fmt.Errorf("%s is not ready: %w", m.ID(), checkReady()))
+		}
+	}
+	for _, m := range spare {
+		m.Crash()
+	}
+	r.client.submitNew()
+	return cmp.Or(r.sealHeights(30), r.checkLiveness())
+}

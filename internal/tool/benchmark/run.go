@@ -1,0 +1,118 @@
+package benchmark
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/tool/devnet"
+)
+
+// setupTime precedes each warm-up. In it the last scenario drains, and the next one's drops are created.
+const setupTime = 6 * time.Second
+
+// Config describes a benchmark. All machines need the same one, apart from Start.Host.
+type Config struct {
+	// Directory holds the network that was generated from Hosts.
+	Directory, ResultDirectory string
+	Hosts                      []devnet.Host
+	// Start.Host is this machine's address in Hosts. If it is empty, this process does the part of every machine.
+	Start     devnet.StartOptions
+	Scenarios []Scenario
+	// StartTime begins the first scenario. If it is zero, that begins when the network is ready.
+	StartTime time.Time
+	// Seed selects the machines that fail.
+	Seed uint64
+	// Each scenario steps from WarmupRate to Rate after Warmup.
+	Rate, WarmupRate uint64
+	Warmup           time.Duration
+	// AuditFraction is the share of the heights that the audit executes again.
+	AuditFraction float64
+	Log           *os.File
+}
+
+func (c *Config) getResultPath(format string, arguments ...any) string {
+	return filepath.Join(c.ResultDirectory, fmt.Sprintf(format, arguments...))
+}
+
+// period is a scheduled scenario.
+type period struct {
+	Scenario
+	// name is the prefix of its result files.
+	name                  string
+	warmupTime, startTime time.Time
+	faults                []fault
+}
+
+func (c *Config) schedulePeriods(manifest *devnet.Manifest) (periods []period) {
+	machines, nextTime := listMachines(manifest.Nodes), c.StartTime
+	for index, scenario := range c.Scenarios {
+		p := period{Scenario: scenario, name: fmt.Sprintf("%d-%s", index+1, scenario.Name), warmupTime: nextTime.Add(setupTime)}
+		p.startTime, p.faults = p.warmupTime.Add(c.Warmup), scenario.listFaults(machines, rand.New(rand.NewPCG(c.Seed, uint64(index))))
+		periods, nextTime = append(periods, p), p.startTime.Add(p.Duration)
+	}
+	return periods
+}
+
+// Run does this machine's part. If that is only to run nodes, it keeps them running until ctx ends,
+// because the generators still check the ledger.
+func Run(ctx context.Context, config Config) error {
+	manifest, err := devnet.ReadManifest(config.Directory)
+	if err != nil {
+		return err
+	}
+	g, err := findGenerator(&config, manifest)
+	if err = errors.Join(err, os.MkdirAll(config.ResultDirectory, 0o755)); err != nil {
+		return err
+	}
+	var network *devnet.Network
+	if g == nil || config.Start.Host == "" {
+		if network, err = devnet.Start(ctx, config.Directory, config.Start); err != nil {
+			return err
+		}
+		defer network.Stop()
+		if err := network.WaitUntilReady(ctx); err != nil {
+			return err
+		}
+		fmt.Fprintf(config.Log, "ready: %d nodes\n", network.CountNodes())
+	}
+	if config.StartTime.IsZero() {
+		config.StartTime = time.Now().Truncate(time.Second)
+	}
+	periods := config.schedulePeriods(manifest)
+	if err := runPeriods(ctx, &config, periods, network, g); err != nil {
+		return err
+	}
+	if g == nil {
+		<-ctx.Done()
+		return nil
+	}
+	return g.checkLedger(ctx, periods)
+}
+
+// runPeriods continues after a failed period, since the other machines do. network or g may be nil.
+func runPeriods(ctx context.Context, config *Config, periods []period, network *devnet.Network, g *generator) error {
+	var group errgroup.Group
+	for _, p := range periods {
+		for _, f := range p.faults {
+			if config.Start.Host == "" || config.Start.Host == f.Machine {
+				group.Go(func() error { return f.inject(ctx, network, p.startTime) })
+			}
+		}
+		if g == nil {
+			continue
+		}
+		group.Go(func() error { return g.offerLoad(ctx, &p) })
+		if g.index == 0 && len(p.faults) > 0 {
+			group.Go(func() error { return fileio.WriteJSON(config.getResultPath("%s-faults.json", p.name), p.faults, 0o644) })
+		}
+	}
+	return group.Wait()
+}

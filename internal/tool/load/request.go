@@ -1,0 +1,113 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/tool/devkeys"
+)
+
+// The statuses of a request without a verified answer.
+const (
+	statusRefused client.Status = "refused"
+	statusTimeout client.Status = "timeout"
+)
+
+// createdKeyIndex is the index of the development key that all created accounts share.
+const createdKeyIndex = math.MaxUint64
+
+// request is an event with its result.
+type request struct {
+	event
+	transaction *client.Transaction
+	// sentTime and completedTime count from the start of the schedule.
+	sentTime, completedTime time.Duration
+	// status is StatusOK for an answered read.
+	status client.Status
+	code   string
+	height uint64
+	value  any
+	trace  client.ReadTrace
+}
+
+func (r *request) isAnswered() bool { return r.status != statusRefused && r.status != statusTimeout }
+
+func (r *request) isSealed() bool {
+	return !r.isRead() && (r.status == client.StatusOK || r.status == client.StatusFailed)
+}
+
+// signEvent signs the transaction e, which is sent at sendTime, with the keys that doc.go describes.
+func signEvent(ledger *client.Client, e *event, sendTime time.Time) (*client.Transaction, error) {
+	genesis, keyIndex := ledger.Genesis(), e.account
+	if e.account >= genesis.AccountCount {
+		keyIndex = createdKeyIndex
+	}
+	key := devkeys.DeriveAccountKey(genesis.DevelopmentSeed, keyIndex)
+	if operation := &e.operation; !e.hasPublicKey {
+		switch operation.Kind {
+		case market.CreateAccount:
+			operation.PublicKey = devkeys.DeriveAccountKey(genesis.DevelopmentSeed, createdKeyIndex).Public()
+		case market.RotateKey:
+			operation.PublicKey = key.Public()
+		}
+	}
+	return ledger.SignWithExpiry(e.account, key, e.operation, ledger.Now().Add(time.Until(sendTime)+client.DefaultLifetime))
+}
+
+// send starts the request, and calls onResult once the result is set.
+func (r *request) send(ctx context.Context, ledger *client.Client, onResult func()) {
+	if r.isRead() {
+		ledger.ReadAsync(ctx, r.makeQuery(), func(answer client.Answer, err error) {
+			if err != nil {
+				r.setError(err)
+			} else {
+				r.status, r.height, r.value, r.trace = client.StatusOK, answer.Height, answer.Value(), answer.Trace
+			}
+			onResult()
+		})
+		return
+	}
+	ledger.SubmitAsync(ctx, r.transaction, r.copyCount, func(receipt *client.Receipt, err error) {
+		if err != nil {
+			r.setError(err)
+		} else {
+			r.status, r.code, r.height = receipt.Status, receipt.Code, receipt.Height
+		}
+		onResult()
+	})
+}
+
+func (r *request) setError(err error) {
+	r.status = statusTimeout
+	if refusal, isRefusal := errors.AsType[*client.RefusalError](err); isRefusal {
+		r.status, r.code = statusRefused, refusal.Code
+	} else if errors.Is(err, client.ErrNotFound) {
+		r.status = statusRefused
+	}
+}
+
+// appendRecord appends the history line of the completed request.
+func (r *request) appendRecord(buffer []byte) []byte {
+	buffer = fmt.Appendf(r.appendLine(buffer), `,"completed_ms":%.3f`, toMilliseconds(r.completedTime))
+	if !r.isRead() {
+		buffer = fmt.Appendf(buffer, `,"id":"%s","nonce":%d`, r.transaction.ID(), r.transaction.Nonce())
+	}
+	// Encoding a string or a read value cannot fail.
+	if r.isRead() && r.isAnswered() {
+		value, _ := json.Marshal(r.value)
+		buffer = fmt.Appendf(buffer, `,"value":%s`, value)
+	} else {
+		code, _ := json.Marshal(r.code)
+		buffer = fmt.Appendf(buffer, `,"status":"%s","code":%s`, r.status, code)
+	}
+	if !r.isAnswered() {
+		return append(buffer, `,"height":null}`+"\n"...)
+	}
+	return fmt.Appendf(buffer, `,"height":%d}`+"\n", r.height)
+}

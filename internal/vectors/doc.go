@@ -1,5 +1,0 @@
-// Package vectors pins the encodings that the Go code shares with the TypeScript SDK. Its test fails
-// if sdk/testdata/vectors.json is out of date. This command regenerates the file:
-//
-//	go test ./internal/vectors -update
-package vectors
