@@ -17,7 +17,7 @@ if [[ ! -x $released_directory/remint ]]; then
   build_sdk "$released_directory"
   # Earlier checkpoints save minutes of load. -released-binary selects an unchanged binary instead.
   sed -i -e 's/defaultCheckpointBytes = 256/defaultCheckpointBytes = 8/' -e 's/checkpointBytesPerEntry = 96/checkpointBytesPerEntry = 8/' \
-    "$released_directory/internal/ledger/replica/checkpoint.go"
+    "$released_directory/internal/replica/checkpoint.go"
   go build -C "$released_directory" -buildvcs=false -o remint ./cmd/remint
 fi
 build_sdk .
