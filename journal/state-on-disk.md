@@ -118,3 +118,12 @@ memory was not limited. Instead, the kernel's cached copy of the aged states' ta
 | Blocking reads of one executor | 0 | 66 of 267,000 | 0 of 622,000 |
 | Restart, then catch-up of 150,000 transactions (s) | 3.3, 1.0 | 5.0, 2.5 | 11.9, 3.0 |
 
+[The manual](../docs/state.md#measurements) has the same runs at 2c983aa, with both changes and other work on the nodes. At a billion entries an
+executor then wrote 140 MB of pages instead of 566, nothing was refused, the p99 was 706 ms and the restart took 6.2 s. Two further runs at
+that size gave no result, because generating the ledger took 355 s or more and they had 360.
+
+The saturated rate stayed at 63% of what a new ledger sealed, and was about the same at 120,000,000 entries with the files in the kernel's cache. So the disk is probably
+not the limit. I suspect the CPU time of misses on a machine that six replicas share, but took no profile at saturation. In a profile at
+3,000 tx/s, the state cost an executor per transaction: 17 µs in Pebble's `Get`, 12 to build pages, 12 to capture, 5 to evict, 4 to find
+missing pages, and up to 25 for the writes and compactions of all stores. Not tried: multi-buffer SHA-256 for page loads, building only
+the requested path of a page, one iterator for a batch's sorted reads, and skipping the second prefetch of a speculated batch.
