@@ -83,6 +83,9 @@ nothing, and cost executors 3% with or without copies.
 - **A refusal by the home sent the copies elsewhere.** A gateway that lacked credit at a home used other authors. Its copies lost there and
   earned nothing, so the state lasted: one model run ordered 15% more throughout. It now retries at the home twice, by when another
   gateway has paid for the transaction. The same run then ordered no copy.
+- **That wait had no bound.** A review found that a home could renew its retry delay with unrequested refusals. The gateway then never sent
+  the transaction, so no retry was counted: in a scripted test, it was not sealed in a minute. A transaction now waits for at most 1 s, and the home is
+  penalized. Ignoring unrequested refusals was rejected by reasoning, because honest collectors also refuse probes.
 - **Homes first told each gateway only how many of its own transactions were copies.** A gateway that was always ahead saw none, and left
   the mode every 5 s. A test found that after the measurements above, and homes now report their overall share.
 - **The gateway's preferred member of a cluster cannot be the home** (reasoned). It depends on distance and on old failures, so gateways

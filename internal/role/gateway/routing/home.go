@@ -137,7 +137,7 @@ func (r *Router) flushHomeQueue() {
 			case a == nil:
 				r.queue = append(r.queue, part...)
 			case r.env.Now().Before(a.retryAt):
-				r.homeQueue = append(r.homeQueue, part...)
+				r.waitForHome(a, part)
 			default:
 				r.sendRequest(a, part, true)
 			}
@@ -146,4 +146,21 @@ func (r *Router) flushHomeQueue() {
 	if len(r.homeQueue) > 0 {
 		r.cancelHomeFlush = r.env.After(interval, r.flushQueue)
 	}
+}
+
+// waitForHome returns transactions to homeQueue during the retry delay of a. Unrequested refusals can renew that
+// delay without end, so after maxRetryDelay it penalizes a and moves transactions to queue.
+func (r *Router) waitForHome(a *author, transactions []*Transaction) {
+	now := r.env.Now()
+	for _, transaction := range transactions {
+		if transaction.homeWaitStartedAt.IsZero() {
+			transaction.homeWaitStartedAt = now
+		}
+		if now.Sub(transaction.homeWaitStartedAt).Abs() >= maxRetryDelay {
+			r.pool.penalize(a)
+			r.queue = append(r.queue, transactions...)
+			return
+		}
+	}
+	r.homeQueue = append(r.homeQueue, transactions...)
 }

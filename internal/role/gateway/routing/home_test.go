@@ -107,3 +107,15 @@ func TestShortRefusalIsRetriedAtTheHomeAndALastingOneElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestUnrequestedRefusalsDoNotHoldATransactionAtItsHome(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	env := n.collectors[n.routers[0].pool.findHome(0).id.Index].Env()
+	node.Repeat(env, minRetryDelay/2, func() { env.Send(&protocol.SubmitReply{Refused: true}, n.gateways[0].ID()) })
+	n.world.RunFor(probeInterval)
+	n.sealCopies(500)
+	n.submitTransaction(n.routers[0])
+	if n.world.RunFor(time.Minute); len(n.waits) != 1 || n.waits[0] > 2*time.Second {
+		t.Fatalf("waits=%v, expected one sealed transaction within 2s", n.waits)
+	}
+}

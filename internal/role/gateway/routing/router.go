@@ -37,6 +37,8 @@ type Transaction struct {
 	ShouldRetry    func() bool
 	isFinished     bool
 	homeRetryCount int
+	// homeWaitStartedAt is when the retry delay of a home first held the transaction, or zero.
+	homeWaitStartedAt time.Time
 }
 
 // Finish ends the routing of t, because a sealed block contains it.
