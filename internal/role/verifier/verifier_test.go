@@ -131,6 +131,33 @@ func TestLowestHeightIsVerifiedFirst(t *testing.T) {
 	f.requireVerified(7, 8, 9)
 }
 
+func TestReplayedTicketsDoNotStarvePushes(t *testing.T) {
+	for name, c := range map[string]struct {
+		replayCount, maxIndex int
+		replayTicket          func(f *fixture, height uint64)
+	}{
+		"requests": {80, 64, func(f *fixture, height uint64) { f.requestChunk(0, f.makePush(height, false)) }},
+		"pushes": {20, 2, func(f *fixture, height uint64) {
+			f.executors[f.verifier.choice.suppliers[1]].Env().Send(f.makePush(height, true), verifierID)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, widenableCount, simulation.Options{MaxWorkDelay: 20 * time.Millisecond})
+			release := f.holdVerification()
+			for index := range c.replayCount {
+				c.replayTicket(f, uint64(index+1))
+			}
+			f.pushChunk(f.makePush(100, true))
+			f.runFor(100 * time.Millisecond)
+			release()
+			f.runFor(3 * time.Second)
+			if index := slices.Index(f.verifiedHeights, 100); index < 0 || index > c.maxIndex || len(f.verifiedHeights) != c.replayCount+1 {
+				t.Fatalf("verified heights %v, expected all %d with 100 at an index of at most %d", f.verifiedHeights, c.replayCount+1, c.maxIndex)
+			}
+		})
+	}
+}
+
 func TestIrregularTasksOvertakePushesOnlyWithinTheBudget(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
 	queue, taskCount := f.verifier.queue, 0

@@ -88,6 +88,20 @@ func TestGeneralBacklogCausesNoReplacement(t *testing.T) {
 	}
 }
 
+// Aggregators cannot tell an unreported backlog from silence, so they replace busy verifiers if that is cheap.
+func TestBusyThirdCausesBoundedReplacements(t *testing.T) {
+	t.Parallel()
+	for chunkCount, maxExtraCount := range map[int]int{4: 20, 8: 0, 20: 0} {
+		n := newTestNetwork(t, networkOptions{verifierCount: 76})
+		n.breakVerifiers(busyVerifier, 25)
+		plannedCount := chunkCount * len(scheduling.ListPlanned(n.drawBlock(chunkCount), 0, &scriptedPlan))
+		n.waitUntilSealed()
+		if extraCount := n.verifiers.executionCount - plannedCount; extraCount > maxExtraCount || n.sumCounter("verify_requests") == 0 {
+			t.Errorf("chunkCount=%d: %d unplanned executions, expected reminders and at most %d", chunkCount, extraCount, maxExtraCount)
+		}
+	}
+}
+
 func TestTimeOfReplacementFollowsTheEvidence(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

@@ -207,6 +207,26 @@ func TestOverloadWithCopiesSealsCapacity(t *testing.T) {
 	}
 }
 
+func TestSteadyOverloadBoundsEveryWaitAndEnds(t *testing.T) {
+	for _, test := range []struct{ gatewayCount, capacity, rateFactor, copyCount int }{
+		{4, 2000, 4, 1}, {4, 30_000, 4, 1}, {4, 100_000, 4, 1}, {3, 4200, 2, 2}, {3, 4200, 4, 2}, {3, 30_000, 2, 2},
+	} {
+		m, rate := newModel(test.gatewayCount, test.capacity), test.rateFactor*test.capacity
+		m.runLoad(5*time.Second, test.capacity/2)
+		m.copyCount = test.copyCount
+		m.runLoad(20*time.Second, rate)
+		if steady := m.runLoad(20*time.Second, rate); steady.sealedCount < 18*test.capacity || steady.getWait(100) > maxOverloadWait || steady.maxBacklog > 4*test.capacity {
+			t.Errorf("%+v: sealedCount=%d, maximum wait=%s, maxBacklog=%d, expected 90%% of capacity within %s and a backlog of at most 4s",
+				test, steady.sealedCount, steady.getWait(100), steady.maxBacklog, maxOverloadWait)
+		}
+		m.copyCount = 1
+		m.runLoad(10*time.Second, test.capacity/2)
+		if after := m.runLoad(5*time.Second, test.capacity/2); after.refusedCount != 0 || after.getWait(100) > pipelineDelay+m.blockInterval+tick || m.limiters[0].IsOverloaded() {
+			t.Errorf("%+v: refusedCount=%d, maximum wait=%s afterwards, expected no refusal, queueing or overload", test, after.refusedCount, after.getWait(100))
+		}
+	}
+}
+
 func TestUnreportedBottleneckIsLimited(t *testing.T) {
 	m := newModel(3, 5000)
 	m.alterReport = func(time.Duration) time.Duration { return 0 }
