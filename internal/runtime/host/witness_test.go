@@ -40,6 +40,17 @@ func openTestStore(env node.Env) error {
 	return errors.Join(errFinished, err)
 }
 
+// copyOpenStore starts again if the store deletes an obsolete file during the copy.
+func copyOpenStore(destination, source string) error {
+	const attemptCount = 10
+	for attempt := 1; ; attempt++ {
+		err := errors.Join(os.RemoveAll(destination), os.CopyFS(destination, os.DirFS(source)))
+		if !errors.Is(err, os.ErrNotExist) || attempt == attemptCount {
+			return err
+		}
+	}
+}
+
 func TestLostWritesAreDetected(t *testing.T) {
 	type paths struct{ store, witness, liveCopy string }
 	for name, test := range map[string]struct {
@@ -57,7 +68,7 @@ func TestLostWritesAreDetected(t *testing.T) {
 			config := makeConfig(t, peer.Consensus)
 			p := paths{filepath.Join(config.DataDirectory, "test"), filepath.Join(config.DataDirectory, witnessDirectoryName, "test"), config.DataDirectory + ".copy"}
 			syncOnce(t, config, nil)
-			syncOnce(t, config, func() { require.NoError(t, os.CopyFS(p.liveCopy, os.DirFS(p.store))) })
+			syncOnce(t, config, func() { require.NoError(t, copyOpenStore(p.liveCopy, p.store)) })
 			require.NoError(t, test.damage(p))
 			// A start that does not deal with the loss must not hide it from the next.
 			runUntilFinished(t, config, openTestStore)
