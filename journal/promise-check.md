@@ -24,6 +24,11 @@ The machine had 32 cores and a load average of 30 to 280. "Receipts" includes re
 | 0611126 | `Upgrade` from the unchanged 198a0f1, with its own checkpoint on every replica, 393 s | 353,599 | 0 | 76,719 | Passed |
 | 00863e8 with the second fix | All, seed 1, on 8 shared cores, 380 s | 224,364 | 10,479 | 164,918 | Passed |
 | d384436 | All, seed 2, 236 s | 201,095 | 5,835 | 141,891 | Passed |
+| 216374f | All, seed 5, 267 s | 158,617 | 1,235 | 100,243 | Passed |
+| 6601e2c | All, seed 5, 310 s | 202,572 | 10,595 | 147,587 | Passed |
+
+The simulator passed seeds 200,000 to 203,999 at de1cd74 and at 6601e2c. Between them, a review found and fixed a way for
+[a faulty home to hold transactions](copies.md#what-failed), which neither check had detected.
 
 Two further runs failed by errors of the driver: an invalid cache size, unrecorded setup transactions, and scenarios that deleted each
 other's routing rules.
