@@ -1,13 +1,106 @@
-# One-hour run: memory and disk through bursts, epoch changes and restarts
+# Long runs: memory and disk
 
-## Problem
+## With the state on disk and an archive
+
+### Problem
+
+With the state on disk and old blocks in an archive, memory should be flat, and disks should grow only with accounts and items.
+The longest recorded run of that design had 1,620,000 transactions.
+
+### Runs (measured)
+
+Both used `bench/soak.sh`: 25 nodes on about 6 cores, `market` at 3,000 tx/s with 300 reads/s, a new client every minute, 100,000
+accounts, 3,000,000 entries and a cache of 128 MiB. The samples are in `bench/results/soak-*`.
+
+| | First | Second |
+|---|---|---|
+| Code | `00863e8` | `9b6735f` with the change of `cfc1447`, so with both fixes below |
+| Changed constants | None | Expired nonces kept for 10 minutes, and 4,000 heights on consensus nodes |
+| Minutes, retained heights | 60, 10,000 | 30, 1,500 |
+| Manual step | In minute 17, three executors and `gateway-1` restarted with 1,500 heights, to save disk | From minute 0, `executor-3` and `gateway-1` ran without the fixes, as controls |
+| Sealed, refused, timed out | 10,189,779, 430,221, 0 | 5,344,256, 55,744, 0 |
+| Audit of 1% through the archive | Passed in 211 s | Passed in 110 s |
+
+The refusals came in minutes when other jobs raised the machine's load average to between 200 and 525. One client of the first run was
+refused during its setup and sent nothing. Every read was answered, and no node logged a warning. A fifth of the first run's transactions
+had the outcome `failed`. In 301 exported heights all were `not_owner` or `not_listed`: each client assumes the genesis owners of old items.
+
+**The hour was not flat.** The table has the greatest resident memory in MiB of each ten minutes.
+
+| Until minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| `executor-0` | 1,906 | 2,015 | 2,174 | 2,203 | 2,285 | 2,414 |
+| `gateway-0` | 932 | 1,145 | 1,636 | 1,815 | 1,940 | 1,987 |
+| Consensus nodes, collectors | 54, 53 | 52, 54 | 54, 57 | 54, 57 | 54, 56 | 56, 56 |
+| Verifiers | 89 | 91 | 100 | 101 | 102 | 105 |
+
+The verifiers' rise was not traced. Their live heap stayed at 11 to 17 MiB, under a soft limit of 90 MiB.
+
+### Free slots of the state cache
+
+`remint_state_cache_bytes` stayed at its limit, but in heap profiles the slab of leaf records grew from 41 to 82 MiB in 20 minutes, and to
+108 MiB by minute 54. A freed record was reused only for the same size. Nonce buckets grow through 16 sizes, and each size kept its peak.
+
+| Option | Assessment |
+|---|---|
+| Count free slots against the limit (reasoned) | Memory is flat, but unused sizes shrink the cache for good. |
+| Move records to compact the slab (reasoned) | A hard bound, but it needs the write lock and a traversal. |
+| **Split longer free runs, and merge adjacent ones** (`95cc377`) | Nothing changes until an eighth of the slab is free. |
+
+In a test in which every record grows through 16 sizes, the slab is 1.45 times the live records instead of 8.2. With merged runs no
+longer than one record it was 1.55 and rising. A merge of the largest default slab, 1 GiB, holds the allocator for 65 ms. In the second
+run the cache allocated 149 and 152 MiB, against 175 and 176 MiB on the controls.
+
+### Arenas of malloc
+
+The larger part was in no heap profile. Resident memory minus the Go runtime's rose from 282 to 1,284 MiB on the gateway, whose Pebble
+caches total 704 MiB, and from 233 to 741 MiB on the executor, whose caches total 460. I first took it for those caches filling.
+`/proc/PID/smaps` showed about 20 heaps of glibc's per-thread arenas. Any thread allocates a block, so each arena keeps its own peak.
+
+| Option | CPU in `BenchmarkAgedState/resale`, 8 threads, 60,000,000 entries, 256 MiB |
+|---|---|
+| `malloc_trim` on a timer | Not measured. It locks each arena for a scan, and frees only whole pages. |
+| Two arenas | 3 and 4% more. The bound is twice the caches. |
+| **One arena, and `mmap` from 2 MiB** (`cfc1447`) | 6 to 13% more in five concurrent pairs. The threshold alone cost nothing. |
+
+That benchmark misses the cache 2.9 times per transaction, and the cost on a network was not measured. In a test in which eight threads
+read in turn, a cache of 64 MiB took 177 to 186 MiB before, and less than 80 now. In the second run, in MiB outside the Go runtime:
+
+| Minute | 6 | 14 | 18 | 22 | 26 | 30 |
+|---|---|---|---|---|---|---|
+| Executor, control | 247, 326 | 308, 420 | 316, 460 | 327, 475 | 330, 543 | 331, 604 |
+| Gateway, control | 328, 381 | 373, 532 | 421, 554 | 435, 626 | 436, 669 | 427, 695 |
+
+Both are still below the sum of their caches, so they can rise to it. Consensus nodes took 79 MiB from the start of the second run,
+against 52 in the first. The cause was not investigated.
+
+### An executor's first two minutes
+
+On separate machines an executor had gone from 1.1 to 2.0 GiB within 500,000 transactions. At `00863e8` on one machine, with `drop` at
+6,000 tx/s, 6,000,000 accounts and a cache of 3 GiB, each 252,000 transactions took it from 2,174 to 3,191, 3,703 and 3,786 MiB. About
+450 MiB are the caches of chunk data and batches, 112 MiB new state, and most of the rest the allowance of 1 GiB of garbage. In the third
+part, one executor and two verifiers were paused for 75% of the time, and that executor ended at 3,811 MiB. So it is no leak.
+
+### Disks
+
+In the first run, an executor's blocks took 580 B per transaction until the first deletion, peaked at 2,193 MiB and ended at 1,189. A gateway's index stayed near 300 MiB
+from minute 20. The hour is shorter than two default limits, so the consensus stores grew to 65 MiB, and nonce buckets were never evicted. In the
+second run, a consensus node's stores stayed at 11 to 12 MiB from minute 8.
+
+### Limits
+
+No hour has run with the fixes. `DISRUPTIONS=1`, which keeps the epoch changes and restarts of the run below, has not run in its present form.
+
+## With the state in memory, through bursts, epoch changes and restarts
+
+### Problem
 
 The tests last seconds, and a network must run for years. No run had shown whether memory grows
 beyond the state, or whether the disks of collectors and verifiers level off.
 
-## Method
+### Method
 
-`bench/soak.sh` repeats the run. It used commit `a54d09d` and the `small` profile with `--work 20`,
+`bench/soak.sh` at `198a0f1` repeats the run. It used commit `a54d09d` and the `small` profile with `--work 20`,
 on a shared 32-core machine with load averages of 10 to 42.
 
 - The `drop` workload at 3,000 tx/s, in six consecutive runs of 10 minutes.
@@ -21,7 +114,7 @@ The script was written during the run, which used its functions for the changes 
 first burst came about 2 minutes late and the first change 3 minutes late. The script as a whole ran
 only with a compressed schedule of 77 s. Processes started after 1,332 s had the fix below.
 
-## Transactions (measured)
+### Transactions (measured)
 
 All 11,520,000 transactions were sealed, with no refusal, skip or timeout.
 
@@ -36,7 +129,7 @@ assumes that genesis items still have their genesis owners, which earlier runs h
 
 A restarted executor or gateway was ready after 5 to 13 s, and any other node within about 1 s.
 
-## Memory (measured)
+### Memory (measured)
 
 MiB, the maximum over a role's nodes in the 70 s before each time. The live heap is the
 garbage collector's goal divided by 1 + GOGC/100. Each row but the last ends at an epoch change.
@@ -59,7 +152,7 @@ Goroutine counts have no trend: at most 60 on a collector, 38 on a verifier, 69 
 120 on an executor and 216 on a gateway, during a burst. Open files rose from 85 to 275 on the
 executors that served the new one's backfill. They are archive tables, which Pebble limits to 1,000.
 
-## The leak
+### The leak
 
 After the first epoch change, the executors' live heap rose by about 450 MiB and stayed there. The
 heap profile had 766 MiB under `encodeChunkData`, twice the cache's bound of 384 MiB. The second
@@ -72,7 +165,7 @@ result for the readiness check. It now returns only the check and the handler (`
 The executor that joined in epoch 3 had the fix, and stayed 470 to 480 MiB below the others through
 three more changes. After the restart all four had it, and the next change released their caches.
 
-## Disk (measured)
+### Disk (measured)
 
 | Role | MiB at 665, 1,920, 2,880 and 3,600 s | Trend |
 |---|---|---|
@@ -82,7 +175,7 @@ three more changes. After the restart all four had it, and the next change relea
 | Executor | 1,072, 2,412, 3,462, 4,174 | About 350 B per transaction |
 | Gateway | 1,160, 2,718, 3,892, 4,764 | About 400 B per transaction |
 
-## Audit
+### Audit
 
 The full audit checked about 17,000 tx/s, so it needed about 11 minutes. It was stopped after 175 s
 and 19,033 heights, with no mismatch. It used 2 of the 32 cores; the cause was not investigated.
@@ -90,7 +183,7 @@ and 19,033 heights, with no mismatch. It used 2 of the 32 cores; the cause was n
 `audit --sample 0.01` passed in 50 s. It checked the seals of all 72,527 heights, executed 113,871
 transactions again and ended at the gateway's state root. `audit --recent 2000` passed too.
 
-## Limits
+### Limits
 
 - An epoch change replaces every role but the gateway's, so growth within one epoch was observed for
   at most 11 minutes. The longest process lifetime was 54 minutes.

@@ -80,8 +80,8 @@ pages with room to grow: an executor wrote 27 MB instead of 89 MB for the same 1
 
 ## Limits
 
-- Freed leaf records are reused only for the same size. If the mix of sizes shifts, their slab, about a third of the cache, can
-  keep each size's peak. That does not depend on the ledger's age, and `remint_state_cache_bytes` does not show it.
+- The slabs of branches and of leaf records each keep their own peak, which `remint_state_allocated_bytes` shows. Freed records were at
+  first reused only for the same size. [A long run](soak.md#free-slots-of-the-state-cache) showed that to be a leak.
 - Reads by anonymous clients share a gateway's cache with its commits, and can evict their pages.
 - A snapshot still transfers the whole state, also to a node that lacks only a little of it.
 
