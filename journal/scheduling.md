@@ -151,3 +151,9 @@ on the path. An executor's machine can send 360 MB/s, so the threshold rose from
 
 Sealing, aggregation, demotion and the verifier have 18 named durations, counting multiples of the report interval, against 42. The report
 table and its notifier at the executor add 5, and the executor's lease code lost 2.
+
+## The interval between misses
+
+A miss was sampled once in five report intervals, which is 4 s with 200 ms blocks. A verifier that withholds for 5 s at a time then
+rarely missed twice in a row, and `TestSilentVerifiersAreDemoted/intermittent` timed out: 6 of 12 runs had not finished after 50 s. With a
+fixed second, which is what the default block interval always had, all 12 finished in 8 to 33 s. The test is unchanged.

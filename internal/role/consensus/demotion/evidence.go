@@ -16,6 +16,8 @@ const (
 	// samples, reach failingScore.
 	missWeight   = 0.3
 	failingScore = 0.45
+	// sampleInterval does not follow the block interval, because the pauses of a machine do not.
+	sampleInterval = time.Second
 	// maxAbsenceCount bounds the consecutive results that a verifier may leave to the spare ones.
 	maxAbsenceCount = 12
 
@@ -44,7 +46,7 @@ type executorClaim struct {
 }
 
 // RecordAnswers scores the verifiers of a result that this node aggregated. It takes one sample per
-// repeat interval, so that a single pause, which fails many chunks at once, is a single miss. If the
+// sampleInterval, so that a single pause, which fails many chunks at once, is a single miss. If the
 // failure isWidespread, that miss suffices. A demotion then still needs the same finding of f+1 nodes.
 func (t *Tracker) RecordAnswers(answered, missed bitmap.Bitmap, isWidespread bool) {
 	now := t.env.Now()
@@ -53,7 +55,7 @@ func (t *Tracker) RecordAnswers(answered, missed bitmap.Bitmap, isWidespread boo
 		case t.chainState.Demoted.Has(verifier):
 		case isWidespread && missed.Has(verifier):
 			record.sampledAt, record.missScore = now, max(record.missScore, failingScore)
-		case now.Sub(record.sampledAt).Abs() >= t.repeatInterval:
+		case now.Sub(record.sampledAt).Abs() >= sampleInterval:
 			if record.sampledAt, record.missScore = now, record.missScore*(1-missWeight); missed.Has(verifier) {
 				record.missScore += missWeight
 			}
