@@ -114,7 +114,7 @@ of three alternating runs: 173, 248 and 110 ms against 63, 33 and 71 ms (136 cor
 
 ## The release on a smaller network
 
-e63bf4e ran on 136 cores in three regions, with `--work 500`. `bench/results/power-loss-small.txt` is 8,000 tx/s while 14 verifiers,
+e63bf4e ran on 136 cores in three regions, with `--work 500`. `runs/before-198a0f1/power-loss-small.txt` is 8,000 tx/s while 14 verifiers,
 5 consensus nodes, 7 collectors, 2 executors and a gateway were cut off and lost power. `total-power-loss-small.txt` is `market` with
 two copies while every machine lost power. The ledger passed a full audit and the history check.
 
@@ -131,3 +131,33 @@ instead of 7, but the mean time to a batch was a normal 26 ms, so this does not 
 
 In the run with a p99 of 981 ms, a third of the requests went to another region. That led to the search for near authors
 ([gateway.md](gateway.md#near-authors-with-few-clusters)).
+
+## After the redesign of verification
+
+These runs used `remint bench`. [runs/](runs) and `bench/results` have their timelines, statistics and audits. Figures are p50 / p99 in ms.
+
+| Network, commit | Step | Three copies | Slow tenth | Outage of a quarter |
+|---|---|---|---|---|
+| 142 cores at 6,000 tx/s, 198a0f1 (one generator's share) | 692 / 1,057, from one generator alone | 3,516, 5% refused | 1,244 / 1,899 | Worst 10 s 2,484, no refusal |
+| 150 cores at 6,000 tx/s, 5411b98 (one generator's share) | 803 / 1,352 | 717 / 1,023 | 1,296 / 2,249 | 3% refused |
+| H, c8d8890 | 470 / 773 | 473 / 561 | 685 / 1,454 | 2.7% refused, gap 1.9 s |
+| H, 265a400 | 448 / 682 | | 573 / 962 | No refusal, worst 10 s 3,568, gap 1.3 s |
+| A, de1cd74 | 466 / 685 | 488 / 657 | 636 / 1,027 | No refusal, worst 10 s 2,785, gap 0.8 s |
+
+On the small network the new code was worse without copies. Its consensus machines had 2 cores for two nodes and the tunnels, and a fifth
+of the views were skipped. I took that for saturation and went on to H, but did not confirm it. **Skipping lagging leaders may cost more than it gains
+when every node lags.** Neither small run has a finished audit.
+
+From c8d8890 to 265a400, three things changed together: the relay through workers was off below 200 MB/s, the early replacement of
+stragglers was limited to two chunks, and [light roles reserved their heap](resident-heap.md). Refusals in the outage ended when admission
+learned to tell a stall from an overload ([backpressure.md](backpressure.md)).
+
+The model predicted 397 / 433 ms for the step on A. It has no steal time, and its draw-to-approval time is about 96 ms against the real 129.
+
+In the step on A, ten stalls account for the p99: the other seconds have 500 to 660 ms. About 120 chunks were widened, no view timed out,
+one executor lagged by up to 2 s, and each executor abandoned about 8 early blocks. So the suspects are a supplier that stalls after its promise,
+which costs the aggregators' timeout of 400 ms, and views that are nullified after their proposal. A trace of each late height would separate them.
+Even without the stalls the p99 would be near 560 ms. The one known change that is large enough is in [early-draw.md](early-draw.md), and was rejected.
+
+With the costliest Byzantine mix, H sealed 37% on 265a400, and A 75% on de1cd74, where the model of H had no refusal. At most 172 of 181
+stalling verifiers were demoted, 212 chunks a second were widened, and a transaction took 43 checks. The milder mix of the earlier runs was not repeated.

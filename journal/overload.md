@@ -118,7 +118,7 @@ What failed, and what was not built:
   have to agree on working collectors, and a request's transactions would no longer be in the batch that its reply names.
 - **Dropping IDs that are already ordered** (reasoned) is too late for simultaneous copies.
 - **An earlier onset** (reasoned) would gain about 2 points, because both copies are ordered until the first refusal. But in
-  `bench/results/byzantine.txt`, waits grow from 1 to 2 s while 8,000 of 25,000 tx/s are sealed, which must be admitted.
+  `runs/before-198a0f1/byzantine.txt`, waits grow from 1 to 2 s while 8,000 of 25,000 tx/s are sealed, which must be admitted.
   The first refusal therefore still comes 3 to 5 s after the step. Each refusal is sent at once.
 
 One run's limit tripled in overload. A log of the limiter in another showed the unloaded wait rise from 0.8 to 2.5 s at

@@ -26,7 +26,7 @@ That CPU time would add about 9 minutes on 2 cores, so CI runs these steps only 
 
 ## Tests replaced with the scheduling of verification and admission
 
-A reviewer who wrote neither compared them with those of 198a0f1. The figures are from the scripted tests.
+A second reading, by a model that wrote neither, compared them with those of 198a0f1. The figures are from the scripted tests.
 
 | Released test | What was lost | Now |
 |---|---|---|
