@@ -57,10 +57,7 @@ func (d *draft) addBatch(certificate *protocol.Certificate) error {
 	if !d.allowsExpiry(header.ExpiryHeight) {
 		return fmt.Errorf("%w batch: ExpiryHeight=%d, expected %d to %d", protocol.ErrInvalid, header.ExpiryHeight, height, height+protocol.MaxBatchLifetime)
 	}
-	if err := committee.CheckBatchHeader(&header); err != nil {
-		return err
-	}
-	if err := committee.CheckHolders(certificate, &d.parent.ChainState); err != nil && !isPlaceholder(certificate) {
+	if err := d.checkCertificate(certificate); err != nil {
 		return err
 	}
 	transactions, bytes := d.orderedTransactions+uint64(header.TransactionCount), d.orderedBytes+uint64(header.ByteCount)
@@ -73,6 +70,14 @@ func (d *draft) addBatch(certificate *protocol.Certificate) error {
 	d.included[header] = struct{}{}
 	d.batchCount, d.orderedTransactions, d.orderedBytes = d.batchCount+1, transactions, bytes
 	return nil
+}
+
+// checkCertificate checks the header and, unless certificate is a placeholder, the holders.
+func (d *draft) checkCertificate(certificate *protocol.Certificate) error {
+	if isPlaceholder(certificate) {
+		return d.orderer.Committee.CheckBatchHeader(&certificate.Header)
+	}
+	return d.orderer.Committee.CheckHolders(certificate, &d.parent.ChainState)
 }
 
 func (d *draft) isDuplicate(header protocol.BatchHeader) bool {
