@@ -12,6 +12,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/tool/devnet"
+	"github.com/remint/remint/internal/tool/load"
 )
 
 // generator sends one share of the load, and checks what it was answered.
@@ -60,13 +61,13 @@ func (g *generator) getHistoryPath(p *period) string {
 
 // offerLoad runs the load of p. The first generator also measures the nodes.
 func (g *generator) offerLoad(ctx context.Context, p *period) error {
-	if err := sleepUntil(ctx, p.warmupTime.Add(-setupTime)); err != nil {
+	if err := load.SleepUntil(ctx, p.warmupTime.Add(-setupTime)); err != nil {
 		return err
 	}
 	var group errgroup.Group
 	if g.index == 0 {
 		group.Go(func() error {
-			if err := sleepUntil(ctx, p.startTime); err != nil {
+			if err := load.SleepUntil(ctx, p.startTime); err != nil {
 				return err
 			}
 			return g.runCommand(ctx, g.getResultPath("%s-stats.json", p.name), "stats", "--json", fmt.Sprint("--interval=", p.Duration))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/tool/devnet"
+	"github.com/remint/remint/internal/tool/load"
 )
 
 // throttlePeriod is one cycle of running and pausing a slow machine's processes. It is short against
@@ -15,12 +16,12 @@ const throttlePeriod = 8 * time.Millisecond
 // inject applies f, whose times count from startTime, to the nodes that network has started.
 func (f *fault) inject(ctx context.Context, network *devnet.Network, startTime time.Time) error {
 	endTime := startTime.Add(f.End)
-	if err := sleepUntil(ctx, startTime.Add(f.Start)); err != nil {
+	if err := load.SleepUntil(ctx, startTime.Add(f.Start)); err != nil {
 		return err
 	}
 	if f.Speed == 0 {
 		network.SignalNodes(f.NodeNames, syscall.SIGSTOP)
-		if err := sleepUntil(ctx, endTime); err != nil {
+		if err := load.SleepUntil(ctx, endTime); err != nil {
 			return err
 		}
 		return network.RestartNodes(f.NodeNames, f.EmptiedNames)
@@ -35,12 +36,5 @@ func (f *fault) inject(ctx context.Context, network *devnet.Network, startTime t
 		time.Sleep(time.Until(throttledAt.Add(time.Duration(float64(runningTime) / f.Speed))))
 		network.SignalNodes(f.NodeNames, syscall.SIGCONT)
 	}
-	return ctx.Err()
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	sleep, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	<-sleep.Done()
 	return ctx.Err()
 }

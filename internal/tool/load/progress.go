@@ -34,7 +34,7 @@ func (p *progress) addResult(r *request) {
 func (p *progress) display(ctx context.Context, terminal io.Writer, startTime time.Time) {
 	defer fmt.Fprint(terminal, eraseLine)
 	var previousCount, previousWait int64
-	for sleepUntil(ctx, time.Now().Add(progressPeriod)) == nil {
+	for SleepUntil(ctx, time.Now().Add(progressPeriod)) == nil {
 		answeredCount, unansweredCount, totalWait := p.answeredCount.Load(), p.unansweredCount.Load(), p.totalWait.Load()
 		newCount := answeredCount - previousCount
 		meanWait := time.Duration((totalWait - previousWait) / max(newCount, 1))

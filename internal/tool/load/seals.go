@@ -19,11 +19,11 @@ const (
 // watchSeals calls addGap, from startTime until ctx ends, with the elapsed time and the time since
 // ledger last verified a higher seal.
 func watchSeals(ctx context.Context, ledger *client.Client, startTime time.Time, addGap func(elapsed, gap time.Duration)) {
-	if sleepUntil(ctx, startTime) != nil {
+	if SleepUntil(ctx, startTime) != nil {
 		return
 	}
 	height, sealTime, probeTime := ledger.SealedHeight(), startTime, startTime
-	for sleepUntil(ctx, time.Now().Add(sealSamplePeriod)) == nil {
+	for SleepUntil(ctx, time.Now().Add(sealSamplePeriod)) == nil {
 		now := time.Now()
 		addGap(now.Sub(startTime), now.Sub(sealTime))
 		if latest := ledger.SealedHeight(); latest > height {

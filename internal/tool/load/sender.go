@@ -108,7 +108,7 @@ func (s *sender) sendBatch(ctx context.Context, b *batch) error {
 	defer func() { s.open <- b }()
 	for index := range b.requests {
 		r := &b.requests[index]
-		if err := sleepUntil(ctx, s.startTime.Add(r.dueTime)); err != nil {
+		if err := SleepUntil(ctx, s.startTime.Add(r.dueTime)); err != nil {
 			b.requests = b.requests[:index]
 			return err
 		}
@@ -132,7 +132,8 @@ func (s *sender) sendBatch(ctx context.Context, b *batch) error {
 	return nil
 }
 
-func sleepUntil(ctx context.Context, deadline time.Time) error {
+// SleepUntil returns at deadline, or with the error of ctx if that ends first.
+func SleepUntil(ctx context.Context, deadline time.Time) error {
 	if remaining := time.Until(deadline); remaining > 0 {
 		select {
 		case <-time.After(remaining):
