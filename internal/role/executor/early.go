@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 const (
@@ -57,6 +58,7 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 		early.transactionCount += min(header.TransactionCount, maxEarlyTransactions+1)
 	}
 	e.early.blocks[height] = early
+	trace.Record(e.env, trace.BlockReceived, height, "view", block.Header.View, "sender", sender)
 	e.executeNext()
 }
 
@@ -105,6 +107,7 @@ func (e *Executor) resolveEarlyBlock(pending *pendingBlock) {
 	case early == nil:
 	case early.block.Header.ComputeID() != pending.id:
 		e.metrics.abandonedBlocks.Inc()
+		trace.Record(e.env, trace.BlockAbandoned, height, "view", early.block.Header.View)
 		e.penalizeSource(early.sender)
 		if executing := e.early.executing; executing != nil && executing.block.Header.Height >= height {
 			executing.isAborted = true

@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // distantLag is the lag, in heights, above which new batches and blocks will be sealed before this
@@ -138,6 +139,7 @@ func (e *Executor) handleBatch(batch *protocol.Batch) {
 }
 
 func (e *Executor) handleDraw(r *result) {
+	trace.Record(e.env, trace.Drawn, r.getHeight())
 	e.metrics.drawTimer.Observe(e.env.Now().Sub(r.readyAt))
 	e.supplier.pushChunks(r)
 	e.env.Send(r.makeDrawNotice(), e.listNotified(r)...)

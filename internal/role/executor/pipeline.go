@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 const (
@@ -171,6 +172,7 @@ func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol
 			batches = append(batches, *batch)
 		}
 	}
+	trace.Record(e.env, trace.ExecutionStarted, block.Header.Height)
 	e.engine.Execute(*parent, block, voided, batches, func(output *execution.Output) {
 		isAborted := e.early.executing != nil && e.early.executing.isAborted
 		switch e.early.executing = nil; {
@@ -203,6 +205,7 @@ func (e *Executor) respectsEpochEnd(header *protocol.BlockHeader) bool {
 }
 
 func (e *Executor) finishExecution(r *result) {
+	trace.Record(e.env, trace.Executed, r.getHeight(), "chunk_count", len(r.output.ChunkData))
 	e.results.addResult(r)
 	if r.getHeight() > e.primary.GetNetworkHeight() {
 		e.signer.signResult(r)

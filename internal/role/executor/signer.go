@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/runtime/backoff"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 const (
@@ -78,6 +79,7 @@ func (s *signer) signResult(r *result) {
 	s.env.Persist(s.store, &batch, func() {
 		signature := s.config.Identity.NodeKey.Sign(s.config.Committee.MakeResultStatement(r.id))
 		r.signed = &protocol.SignedResult{Result: r.output.Executed.Result, Signature: signature}
+		trace.Record(s.env, trace.ResultSigned, header.Height)
 		if s.results.isLive(r) {
 			s.sendResult(r)
 			s.repeatResults()

@@ -9,6 +9,7 @@ import (
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/trace"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -63,6 +64,7 @@ func (s *supplier) promiseChunks(r *result) {
 	if len(r.output.ChunkData) > 0 && s.reports.IsUsable() {
 		promise := &protocol.SupplyPromise{Height: r.getHeight(), ResultID: r.id}
 		s.env.Send(promise, s.peers...)
+		trace.Record(s.env, trace.Promised, promise.Height)
 		s.handlePromise(s.env.Self(), promise)
 	}
 }

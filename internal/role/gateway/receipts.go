@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // receiptBufferBytes fits the receipt of a large block, so that encoding allocates once.
@@ -87,7 +88,10 @@ func addCredits(matches [][]match) {
 }
 
 func (g *Gateway) sendReceipts(sealed *replica.Sealed, matches [][]match) {
-	g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() { g.answerMatches(slices.Concat(matches...)) })
+	g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() {
+		g.answerMatches(slices.Concat(matches...))
+		trace.Record(g.env, trace.Answered, sealed.Block.Block.Header.Height)
+	})
 }
 
 // buildReceipts fills the update of each match. It runs off the loop.

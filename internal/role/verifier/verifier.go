@@ -14,6 +14,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 const (
@@ -98,6 +99,7 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 		return
 	}
 	receivedAt := v.env.Now()
+	trace.Record(v.env, trace.ChunkReceived, push.Ticket.Header.Height, "chunk", key.ChunkIndex, "supplier", sender.Index)
 	v.pushTimer.Observe(receivedAt.Sub(time.UnixMilli(int64(push.Ticket.Header.TimeMs))))
 	v.intake.checkPush(sender, push, func(isInBase bool) {
 		if v.choice.lastPusher = sender.Index; v.answers.get(key) == nil {
@@ -187,6 +189,8 @@ func (v *Verifier) runTask(t *task) {
 		cancelTimer := v.env.After(maxSyncWait, releaseSlot)
 		v.answers.add(t.key, answer, func() {
 			v.syncTimer.Observe(v.env.Now().Sub(finishedAt))
+			trace.Record(v.env, trace.ChunkAnswered, t.getHeight(), "chunk", t.key.ChunkIndex, "is_pushed", t.isPushed,
+				"queue", startedAt.Sub(t.readyAt), "verify", finishedAt.Sub(startedAt))
 			v.queue.remove(t)
 			v.env.Send(answer, listRecipients(v.config.Committee, t.getHeight(), t.substitutes, t.senders)...)
 			if t.isPushOverdue && !t.isPushed {

@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // maxUnaskedFactor times the base sample size bounds the rank of an approval that this node has not
@@ -92,6 +93,9 @@ func (a *aggregation) addApproval(approval Approval) {
 	}
 	if !chunk.hasPassed && len(chunk.received) >= a.assignment.Stages()[0].ApprovalCount && a.assignment.IsApproved(chunkIndex, chunk.approvers) {
 		chunk.hasPassed = true
+		if trace.IsEnabled(a.env) && a.countOpenChunks() == 0 {
+			trace.Record(a.env, trace.ChunksPassed, a.intake.height, "chunk", chunkIndex, "verifier", verifier)
+		}
 		a.combineApprovals()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // minPartialChunks is the least number of chunks that are verified before the last one has passed.
@@ -40,7 +41,7 @@ func (a *aggregation) combineApprovals() {
 		}
 		if verified.IsComplete() {
 			a.drawToApproved.Observe(a.getAge())
-			a.env.Logger().Debug("approved a result", "height", a.intake.height, "chunk_count", len(a.chunks), "age", a.getAge())
+			trace.Record(a.env, trace.Approved, a.intake.height)
 		}
 		if a.sealer.PublishApprovals(verified); len(invalid) > 0 {
 			a.replaceOverdue()

@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 const (
@@ -116,7 +117,7 @@ func (a *aggregation) widenChunks(maxWaveSize int) {
 		}
 	}
 	if waveSize > 0 {
-		a.env.Logger().Debug("widening chunks", "height", a.intake.height, "request_count", waveSize, "age", a.getAge(), "answer_rate", answerRate)
+		trace.Record(a.env, trace.Widened, a.intake.height, "request_count", waveSize)
 		a.wave = &wave{startedAt: a.env.Now(), size: waveSize}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 const (
@@ -49,6 +50,9 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 	c = state.addCandidate(resultID, &message.Result)
 	c.signatures = append(c.signatures, protocol.NodeSignature{Index: sender.Index, Signature: message.Signature})
 	slices.SortFunc(c.signatures, func(a, b protocol.NodeSignature) int { return cmp.Compare(a.Index, b.Index) })
+	if len(c.signatures) == s.committee.GetResultQuorum() {
+		trace.Record(s.env, trace.ResultQuorum, state.height)
+	}
 	if len(c.signatures) >= s.committee.GetResultQuorum() && !c.shared {
 		s.advanceHeights()
 		s.aggregator.StartAggregations(state.height)
@@ -199,6 +203,7 @@ func (s *Sealer) shareDraw(state *heightState, c *candidate) {
 	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeDrawStatement(c.id), func(share bls.Signature) {
 		c.drawShare = &protocol.DrawShare{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
 		s.env.Send(c.drawShare, s.executors...)
+		trace.Record(s.env, trace.DrawShared, state.height)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // recentSealCount is the number of sealed heights at which a late, wrong result still convicts.
@@ -23,6 +24,7 @@ func (s *Sealer) voteForSeal(state *heightState, c *candidate) {
 	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeSealStatement(c.id), func(share bls.Signature) {
 		c.vote = &sealVote{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
 		s.env.Send(c.vote, slices.DeleteFunc(s.listCombiners(state.height), func(id peer.ID) bool { return id == s.env.Self() })...)
+		trace.Record(s.env, trace.SealVote, state.height)
 		s.handleSealVote(s.env.Self(), c.vote)
 	})
 }
@@ -56,6 +58,7 @@ func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
 	s.commitments.HandleSealed(header)
 	delete(s.heights, state.height)
 	now := s.env.Now()
+	trace.Record(s.env, trace.Sealed, state.height)
 	observeSince(s.metrics.finalizedToSealed, state.finalizedAt, now)
 	for _, c := range state.candidates {
 		if c.id == s.sealedID {

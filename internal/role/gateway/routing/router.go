@@ -26,6 +26,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // Transaction is one transaction on its way to a block. The router retries it until Finish.
@@ -277,6 +278,7 @@ func (r *Router) matchBatch(q *request) {
 		q.revokePenalty()
 	}
 	r.orderTimer.Observe(q.orderedAt.Sub(q.arrivedAt))
+	trace.RecordAt(r.env, q.arrivedAt, trace.Arrived, q.height, "author", q.author.id.Index, "grouping", q.sentAt.Sub(q.arrivedAt))
 	r.ordered = append(r.ordered, q)
 }
 
