@@ -29,7 +29,7 @@ func (Application) DeclareOperation(transaction *protocol.Transaction, declarati
 // RunOperation implements contract.Runner.
 func (Application) RunOperation(host contract.Host, transaction *protocol.Transaction, rules protocol.RulesVersion) protocol.Code {
 	operation := DecodeOperation(transaction.Payload)
-	return operation.Kind.getDefinition().run(runContext{host, rules, transaction.Account}, operation)
+	return operation.Kind.getDefinition().run(runContext{host, rules, transaction.Account, transaction}, operation)
 }
 
 // MakeAllocatedKey implements execution.Application. counter is MakeAccountCountKey or a MakeMintedKey.
@@ -57,8 +57,9 @@ func (Application) AppendReferencedKeys(keys []state.Key, key state.Key, value [
 // runContext is the environment of one run.
 type runContext struct {
 	contract.Host
-	rules  protocol.RulesVersion
-	sender uint64
+	rules       protocol.RulesVersion
+	sender      uint64
+	transaction *protocol.Transaction
 }
 
 func (c runContext) hasAccount(account uint64) bool {

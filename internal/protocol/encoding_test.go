@@ -73,6 +73,12 @@ func restrictValue(random *rand.Rand, pointer any) {
 		if value.Kind != EndEpoch {
 			value.ChangeID = Hash{}
 		}
+	case *Transaction:
+		if value.Passkey != nil {
+			value.Passkey.PublicKey[0] = 2 | value.Passkey.PublicKey[0]&1
+			clear(value.PublicKey[:])
+			clear(value.Signature[:])
+		}
 	case *Void:
 		value.BatchIndex %= MaxBlockBatches
 	case *state.Leaf:

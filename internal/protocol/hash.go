@@ -32,6 +32,7 @@ const (
 	DomainWorkTag
 	DomainSampleSeed
 	DomainChange
+	DomainAccountKey
 )
 
 // Domains of signatures.
@@ -49,6 +50,7 @@ const (
 	DomainSeal
 	DomainDecision
 	DomainSilenceReport
+	DomainSponsorship
 )
 
 // appendDomain appends the prefix of all hashed and signed bytes. Its first byte differs from the

@@ -31,20 +31,43 @@ const (
 	LastFailureCode  Code = 99
 )
 
+// The skip codes of Rules3. contract.CheckAdmission has their precedence.
+const (
+	CodeWrongSponsorKey = LastFailureCode + 1 + iota
+	CodeSponsorCannotPay
+	CodeRecoveryPending
+	CodeRecoveryNotDue
+)
+
 var codeNames = []string{
 	"", "malformed", "bad_signature", "wrong_chain", "expired", "unknown_account", "wrong_key", "nonce_used",
 	"cannot_pay_fee", "congested",
+	CodeWrongSponsorKey: "wrong_sponsor_key", CodeSponsorCannotPay: "sponsor_cannot_pay",
+	CodeRecoveryPending: "recovery_pending", CodeRecoveryNotDue: "recovery_not_due",
 }
 
 // String returns the name of a skip code, and "unknown(N)" for a code that this package does not define.
 func (c Code) String() string { return getName(codeNames, c) }
 
 func getName[T ~uint8](names []string, value T) string {
-	if int(value) >= len(names) {
+	if int(value) >= len(names) || value > 0 && names[value] == "" {
 		return fmt.Sprintf("unknown(%d)", uint8(value))
 	}
 	return names[value]
 }
+
+// IsConditional reports whether c skips a transaction for lack of an account, an authorized key or funds,
+// which a later state may have.
+func (c Code) IsConditional() bool {
+	switch c {
+	case CodeUnknownAccount, CodeWrongKey, CodeCannotPayFee, CodeRecoveryPending, CodeRecoveryNotDue:
+		return true
+	}
+	return c.IsCausedBySponsor()
+}
+
+// IsCausedBySponsor reports whether c skips a transaction because of the state of its sponsor.
+func (c Code) IsCausedBySponsor() bool { return c == CodeWrongSponsorKey || c == CodeSponsorCannotPay }
 
 // Status is the class of an outcome.
 type Status string

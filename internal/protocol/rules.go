@@ -16,8 +16,10 @@ const (
 	// Rules2 adds expiring nonces and the bounds of BuyDrop, rejects keys of small order, and bounds
 	// dependency depth.
 	Rules2
+	// Rules3 adds sponsored fees, several keys per account, co-signed drops, raffles and issuance.
+	Rules3
 	// LatestRules is the highest version that this binary implements.
-	LatestRules = Rules2
+	LatestRules = Rules3
 )
 
 // ErrUnsupportedRules reports a genesis or an epoch whose rules this binary lacks.

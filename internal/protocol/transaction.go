@@ -5,8 +5,15 @@ import (
 	"github.com/remint/remint/internal/protocol/wire"
 )
 
-// expiringNonceFormat replaces Version in the encoding of a transaction with HasExpiringNonce.
-const expiringNonceFormat = 2
+// The formats of a transaction, besides Version. A transaction has the first one that can hold it.
+//
+//	1, 2  chainID account publicKey nonce expiry payload signature
+//	3     chainID account nonce expiry hasExpiringNonce senderKey payloadLength payload
+//	      hasSponsor [sponsorship] (signature | assertion)
+const (
+	expiringNonceFormat = 2
+	extendedFormat      = 3
+)
 
 // Transaction is the signed envelope of one operation. It is expired in a block whose time exceeds ExpiryMs.
 type Transaction struct {
@@ -15,26 +22,47 @@ type Transaction struct {
 	PublicKey eddsa.PublicKey
 	Nonce     uint64
 	ExpiryMs  uint64
-	// Payload is the operation, which only the application decodes. It extends to the signature.
+	// Payload is the operation, which only the application decodes.
 	Payload   []byte
 	Signature eddsa.Signature
 	// HasExpiringNonce lets the state drop its record of Nonce some time after ExpiryMs.
 	HasExpiringNonce bool
+	// Sponsor, if not nil, pays the fee instead of Account. In a run, it has co-signed with a key of its account.
+	Sponsor *Sponsorship
+	// Passkey, if not nil, replaces PublicKey and Signature.
+	Passkey *PasskeySignature
+}
+
+func (t *Transaction) getFormat() uint8 {
+	switch {
+	case t.Sponsor != nil || t.Passkey != nil:
+		return extendedFormat
+	case t.HasExpiringNonce:
+		return expiringNonceFormat
+	}
+	return Version
 }
 
 // Code implements wire.Coder.
 func (t *Transaction) Code(c *wire.Codec) {
-	format := uint8(Version)
-	if t.HasExpiringNonce {
-		format = expiringNonceFormat
-	}
-	if wire.Uint(c, &format); format != Version && format != expiringNonceFormat {
-		c.Reject("transaction has version %d, expected %d or %d", format, Version, expiringNonceFormat)
-	} else if c.IsDecoding() {
-		t.HasExpiringNonce = format == expiringNonceFormat
-	}
+	format := t.getFormat()
+	wire.Uint(c, &format)
 	c.Fixed(t.ChainID[:])
 	wire.Uint(c, &t.Account)
+	if format == extendedFormat {
+		t.codeExtendedFields(c)
+	} else {
+		t.codePlainFields(c, format)
+	}
+	if format != t.getFormat() {
+		c.Reject("transaction has version %d, expected %d for its fields", format, t.getFormat())
+	}
+}
+
+func (t *Transaction) codePlainFields(c *wire.Codec, format uint8) {
+	if c.IsDecoding() {
+		t.HasExpiringNonce = format == expiringNonceFormat
+	}
 	t.PublicKey.Code(c)
 	wire.Uint(c, &t.Nonce)
 	wire.Uint(c, &t.ExpiryMs)
@@ -42,27 +70,42 @@ func (t *Transaction) Code(c *wire.Codec) {
 	t.Signature.Code(c)
 }
 
+func (t *Transaction) codeExtendedFields(c *wire.Codec) {
+	wire.Uint(c, &t.Nonce)
+	wire.Uint(c, &t.ExpiryMs)
+	c.Bool(&t.HasExpiringNonce)
+	key := t.GetSenderKey()
+	if key.Code(c); c.IsDecoding() {
+		t.SetSenderKey(key)
+	}
+	c.Bytes(&t.Payload, MaxTransactionBytes)
+	// The indirect call in wire.Optional would move the Codec of every transaction to the heap.
+	hasSponsor := t.Sponsor != nil
+	if c.Bool(&hasSponsor); hasSponsor {
+		if c.IsDecoding() {
+			t.Sponsor = new(Sponsorship)
+		}
+		t.Sponsor.Code(c)
+	}
+	if t.Passkey != nil {
+		t.Passkey.Assertion.Code(c)
+	} else {
+		t.Signature.Code(c)
+	}
+}
+
 // GetEnvelopeRules returns the first version that knows the format of t. Under earlier rules t
 // is malformed.
 func (t *Transaction) GetEnvelopeRules() RulesVersion {
-	if t.HasExpiringNonce {
-		return Rules2
+	return [...]RulesVersion{Version: Rules1, expiringNonceFormat: Rules2, extendedFormat: Rules3}[t.getFormat()]
+}
+
+// GetPayer returns the account that pays the fee.
+func (t *Transaction) GetPayer() uint64 {
+	if t.Sponsor != nil {
+		return t.Sponsor.Account
 	}
-	return Rules1
-}
-
-// Sign sets PublicKey and Signature from key and returns the encoded transaction.
-func (t *Transaction) Sign(key *eddsa.PrivateKey) RawTransaction {
-	t.PublicKey = key.Public()
-	raw := RawTransaction(wire.Encode(t))
-	t.Signature = key.Sign(raw.makeStatement())
-	copy(raw[len(raw)-len(t.Signature):], t.Signature[:])
-	return raw
-}
-
-// AddSignature adds the signature of t, which was parsed from raw, to batch.
-func (t *Transaction) AddSignature(batch *eddsa.Batch, raw RawTransaction) {
-	batch.Add(t.PublicKey, raw.makeStatement(), t.Signature)
+	return t.Account
 }
 
 // RawTransaction is the bytes of a transaction as submitted and ordered. They may be malformed.
@@ -71,14 +114,9 @@ type RawTransaction []byte
 // Code implements wire.Coder.
 func (r *RawTransaction) Code(c *wire.Codec) { c.Bytes((*[]byte)(r), MaxTransactionBytes) }
 
-// ComputeID returns the transaction ID. It covers the signature, so that a copy with a forged
+// ComputeID returns the transaction ID. It covers the signatures, so that a copy with a forged
 // signature cannot produce a receipt for the genuine transaction.
 func (r RawTransaction) ComputeID() Hash { return HashBytes(DomainTransactionID, r) }
-
-func (r RawTransaction) makeStatement() []byte {
-	body := r[:len(r)-len(eddsa.Signature{})]
-	return append(appendDomain(make([]byte, 0, 8+len(body)), DomainTransaction), body...)
-}
 
 // CheckedTransaction is a transaction after the checks that need neither state nor rules.
 type CheckedTransaction struct {
@@ -102,7 +140,7 @@ func ParseTransaction(chainID ChainID, raw RawTransaction) CheckedTransaction {
 	return t.checkEnvelope(chainID, raw, err == nil)
 }
 
-// ParseLaterTransaction is ParseTransaction for the formats above expiringNonceFormat, which no rules of
+// ParseLaterTransaction is ParseTransaction for the formats above extendedFormat, which no rules of
 // this binary accept. So that older clients can describe them, they must all begin with the format, the
 // chain ID, the account, the nonce and the expiry. The rest becomes Payload.
 func ParseLaterTransaction(chainID ChainID, raw RawTransaction) CheckedTransaction {
@@ -117,7 +155,7 @@ func ParseLaterTransaction(chainID ChainID, raw RawTransaction) CheckedTransacti
 	c.Remainder(&t.Payload, 0)
 	// With a permanent nonce, an unused one would prove that the transaction never executed.
 	t.HasExpiringNonce = true
-	return t.checkEnvelope(chainID, raw, c.FinishDecoding() == nil && format > expiringNonceFormat)
+	return t.checkEnvelope(chainID, raw, c.FinishDecoding() == nil && format > extendedFormat)
 }
 
 func (t *Transaction) checkEnvelope(chainID ChainID, raw RawTransaction, isWellFormed bool) CheckedTransaction {

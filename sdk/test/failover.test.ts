@@ -312,7 +312,7 @@ test("an executed transaction whose nonce is evicted is not reported as expired"
 });
 
 test("a nonce expires unless the caller chose it or the network may run rules version 1", () => {
-  const firstGenesis = genesisText.replace('"rules_version":2,', "");
+  const firstGenesis = genesisText.replace(/"rules_version":\d+,/, "");
   const isExpiring = (options: Partial<sdk.ClientOptions>, maxPrice: bigint, signOptions?: sdk.SignOptions) =>
     new sdk.Client({ genesis: firstGenesis, gateways: ["http://127.0.0.1/0"], ...options }).signOperation(
       2,

@@ -10,7 +10,7 @@ type Access uint8
 
 // Only AccessRead and AccessWrite reveal a value.
 const (
-	// AccessDeferred allows Exists, Subtract and SetPublicKey.
+	// AccessDeferred allows Exists, Subtract, HasPublicKey and SetPublicKey.
 	AccessDeferred Access = iota
 	// AccessIncrement allows Add with an amount of 1.
 	AccessIncrement
@@ -18,7 +18,7 @@ const (
 	AccessAllocate
 	// AccessRead allows Read, Exists, IsLongerThan and HasPrefix.
 	AccessRead
-	// AccessWrite allows the calls of AccessRead, Write and Amend.
+	// AccessWrite allows the calls of AccessRead, Write, Amend, WriteAllocated and StoreTime.
 	AccessWrite
 )
 
@@ -40,6 +40,8 @@ type Declaration struct {
 	MaxPayment uint64
 	inputs     [MaxInputs]Input
 	inputCount uint8
+	// Authority selects the keys that may sign the operation.
+	Authority Authority
 }
 
 // AddInput declares key. A run passes no undeclared key to its Host, except to Credit.

@@ -8,9 +8,10 @@
 //
 //	table  id       field  sub-id       value
 //	0      0        0      0            fee pool: counter
-//	1      account  0      0            balance: counter, then the public key
+//	1      account  0      0            balance: counter, then the primary key
 //	1      account  1      nonce / 256  used nonces: bit n%8 of byte n%256/8, no trailing zero byte
 //	1      account  3      see below    a bucket of expiring nonces
+//	1      account  4      0            Keyring: the start of a recovery as a counter, then the further keys
 //
 // An absent counter is 0. No key is ever deleted.
 //

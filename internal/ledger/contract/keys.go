@@ -16,6 +16,7 @@ const (
 	fieldAccount     = 0
 	fieldNonces      = 1
 	fieldNonceBucket = 3
+	fieldKeyring     = 4
 )
 
 // MakeKey returns a state key. An application may use every table and field that this package does not.
@@ -31,6 +32,9 @@ func MakeFeePoolKey() state.Key { return MakeKey(TableGlobal, 0, fieldFeePool, 0
 
 // MakeAccountKey returns the key of an Account.
 func MakeAccountKey(account uint64) state.Key { return MakeKey(TableAccount, account, fieldAccount, 0) }
+
+// MakeKeyringKey returns the key of a Keyring.
+func MakeKeyringKey(account uint64) state.Key { return MakeKey(TableAccount, account, fieldKeyring, 0) }
 
 // MakeNonceKey returns the key of the permanent word that may hold nonce of account.
 func MakeNonceKey(account, nonce uint64) state.Key {

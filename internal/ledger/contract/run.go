@@ -41,6 +41,14 @@ type Host interface {
 	Allocate(counter state.Key, limit uint64, record []byte) bool
 	// SetPublicKey replaces the public key of the account at key and keeps its balance.
 	SetPublicKey(key state.Key, publicKey eddsa.PublicKey)
+	// HasPublicKey reports whether publicKey is that of the account at key, whose balance it does not reveal.
+	HasPublicKey(key state.Key, publicKey eddsa.PublicKey) bool
+	// WriteAllocated replaces the value of key with the index of the run's Allocate, as a counter. The run
+	// must not access key afterwards.
+	WriteAllocated(key state.Key)
+	// StoreTime sets the counter of key to the block's time in milliseconds, or to 1 if that is 0. The run
+	// must not access key afterwards.
+	StoreTime(key state.Key)
 }
 
 // Runner is the part of an application that changes the state.
@@ -95,6 +103,10 @@ func (h *observingHost) IsLongerThan(key state.Key, byteCount uint64) bool {
 
 func (h *observingHost) HasPrefix(key state.Key, prefix []byte) bool {
 	return h.observeBool(h.Host.HasPrefix(key, prefix))
+}
+
+func (h *observingHost) HasPublicKey(key state.Key, publicKey eddsa.PublicKey) bool {
+	return h.observeBool(h.Host.HasPublicKey(key, publicKey))
 }
 
 func (h *observingHost) HasTimeReached(timeMs uint64) bool {

@@ -1,9 +1,6 @@
 package contract
 
-import (
-	"github.com/remint/remint/internal/crypto/eddsa"
-	"github.com/remint/remint/internal/protocol"
-)
+import "github.com/remint/remint/internal/protocol"
 
 // DeclaredTransaction is a checked transaction whose Code also covers the payload.
 type DeclaredTransaction struct {
@@ -18,7 +15,7 @@ func DeclareTransaction(application Declarer, checked protocol.CheckedTransactio
 	return t
 }
 
-// ParseRaw replaces t with the decoding of raw. It does not check the signature, and does not allocate.
+// ParseRaw replaces t with the decoding of raw. It checks no signature, and allocates only for a sponsor or a passkey.
 func (t *DeclaredTransaction) ParseRaw(application Declarer, chainID protocol.ChainID, raw protocol.RawTransaction) {
 	t.CheckedTransaction = protocol.ParseTransaction(chainID, raw)
 	t.declareOperation(application)
@@ -36,19 +33,17 @@ func (t *DeclaredTransaction) declareOperation(application Declarer) {
 func CheckTransactions(application Declarer, chainID protocol.ChainID, transactions []protocol.RawTransaction) []DeclaredTransaction {
 	results := make([]DeclaredTransaction, len(transactions))
 	parsed := make([]*DeclaredTransaction, 0, len(transactions))
-	batch := eddsa.NewBatch(len(transactions))
+	batch := protocol.NewSignatureBatch(len(transactions))
 	for index, raw := range transactions {
 		result := &results[index]
 		if result.ParseRaw(application, chainID, raw); result.Code != protocol.CodeMalformed {
-			result.AddSignature(batch, raw)
+			batch.Add(&result.Transaction, raw)
 			parsed = append(parsed, result)
 		}
 	}
-	if allValid, valid := batch.Verify(); !allValid {
-		for index, result := range parsed {
-			if !valid[index] {
-				result.Code = protocol.CodeBadSignature
-			}
+	for index, isValid := range batch.Verify() {
+		if !isValid {
+			parsed[index].Code = protocol.CodeBadSignature
 		}
 	}
 	return results

@@ -41,19 +41,19 @@ func (t *transition) commitPrefix() bool {
 func (t *transition) admitTransaction(at position) protocol.Code {
 	c, fee := at.candidate, t.parameters.Fee
 	getValue := func(key state.Key) []byte { return t.access(t.getAdmissionSlot(c, key)).value }
+	mark := len(t.journal)
 	if code := contract.CheckAdmission(getValue, &c.DeclaredTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
 		return code
 	}
-	balance := contract.GetCounter(c.inputs[0].value) - fee
-	if c.dependencies = t.measureDependencies(at, balance); int(c.dependencies.all) >= t.parameters.CongestionLimit {
+	if c.dependencies = t.measureDependencies(at, t.journal[mark:]); int(c.dependencies.all) >= t.parameters.CongestionLimit {
 		return protocol.CodeCongested
 	}
 	setValue := func(key state.Key, value []byte) {
 		t.access(t.getAdmissionSlot(c, key)).value = t.arena.copyValue(value)
 	}
 	contract.UseNonce(getValue, setValue, t.nonceBuffer[:], &c.Transaction, t.timeMs)
-	account, feePool := t.access(c.inputs[0]), t.access(t.feePool)
-	account.value = t.arena.replaceCounter(account.value, balance)
+	payer, feePool := t.access(c.payer), t.access(t.feePool)
+	payer.value = t.arena.replaceCounter(payer.value, contract.GetCounter(payer.value)-fee)
 	feePool.value = t.arena.replaceCounter(feePool.value, contract.GetCounter(feePool.value)+fee)
 	return protocol.CodeNone
 }
@@ -102,6 +102,8 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 			target.unchangedCount = 0
 		case call.kind == callAmend:
 			target.unchangedCount++
+		case call.kind == callWriteAllocated:
+			next, target.unchangedCount = t.arena.replaceCounter(nil, allocated), 0
 		case call.kind == callAllocate && run.code == protocol.CodeNone:
 			allocated = contract.GetCounter(target.value)
 			record := t.access(t.getCandidateSlot(at.candidate, t.application.MakeAllocatedKey(call.key, allocated)))
@@ -128,7 +130,7 @@ func (t *transition) getCandidateSlot(c *candidate, key state.Key) *slot {
 
 // getAdmissionSlot is getCandidateSlot for the keys of c's admission.
 func (t *transition) getAdmissionSlot(c *candidate, key state.Key) *slot {
-	for _, declared := range [...]*slot{c.nonceBucket, c.nonceWord, c.inputs[0]} {
+	for _, declared := range [...]*slot{c.nonceBucket, c.nonceWord, c.inputs[0], c.payer, c.keyring} {
 		if declared != nil && declared.key.Equal(&key) {
 			return declared
 		}

@@ -3,6 +3,7 @@ package execution
 import (
 	"math"
 
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -24,24 +25,38 @@ func (d *keyDepth) getInChunk(chunk int32) keyDepth {
 	return *d
 }
 
-// dependencyDepth is the highest depth on which a transaction depends: through its sender's account,
-// and through all of its inputs.
+// dependencyDepth is the highest depth on which a transaction depends: through the accounts and keyrings of
+// its signers, and through those and all of its inputs.
 type dependencyDepth struct{ sender, all uint8 }
 
-// measureDependencies returns the depth for a transaction whose sender has balance after the fee.
-func (t *transition) measureDependencies(at position, balance uint64) (depth dependencyDepth) {
+// measureDependencies returns the depth of a transaction that has yet to pay its fee, and whose admission made accesses.
+func (t *transition) measureDependencies(at position, accesses []journalEntry) (depth dependencyDepth) {
 	c := at.candidate
+	for index := range accesses {
+		depth.sender = max(depth.sender, accesses[index].saved.depth.getInChunk(at.chunk).record)
+	}
+	if sender, fee := c.inputs[0], t.parameters.Fee; c.payer == sender {
+		depth.sender = max(depth.sender, sender.getFundingDepth(at.chunk, fee, c.MaxPayment))
+	} else {
+		depth.sender = max(depth.sender, sender.getFundingDepth(at.chunk, 0, c.MaxPayment), c.payer.getFundingDepth(at.chunk, fee, 0))
+	}
+	depth.all = depth.sender
 	for _, input := range c.inputs {
 		if input != nil {
 			depth.all = max(depth.all, input.depth.getInChunk(at.chunk).record)
 		}
 	}
-	account := c.inputs[0].depth.getInChunk(at.chunk)
-	if depth.sender = account.record; balance < account.credited || balance-account.credited < c.MaxPayment {
-		depth.sender = max(depth.sender, account.counter)
-	}
-	depth.all = max(depth.all, depth.sender)
 	return depth
+}
+
+// getFundingDepth returns the depth of the credits to the account s in chunk, or 0 if its other funds cover
+// fee and payment. Its balance must cover fee.
+func (s *slot) getFundingDepth(chunk int32, fee, payment uint64) uint8 {
+	depth, balance := s.depth.getInChunk(chunk), contract.GetCounter(s.value)-fee
+	if balance < depth.credited || balance-depth.credited < payment {
+		return depth.counter
+	}
+	return 0
 }
 
 // recordDepth updates target, which is accessed, for a call of the transaction that was admitted last.
@@ -52,7 +67,7 @@ func (t *transition) recordDepth(at position, call *hostCall, target *slot) {
 		if call.kind == callWrite {
 			depth.record++
 		}
-	case call.kind == callWrite || call.kind == callSetPublicKey:
+	case call.kind == callWrite || call.kind == callSetPublicKey || call.kind == callWriteAllocated || call.kind == callStoreTime:
 		depth.record = dependencies.all + 1
 	case call.kind == callAmend:
 		depth.record = max(depth.record, dependencies.sender+1)

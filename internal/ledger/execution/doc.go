@@ -31,7 +31,9 @@
 //
 // A transaction depends on the earlier ones of its chunk that created or replaced one of its inputs.
 // It also depends on those that paid its sender, unless the sender's other funds cover the fee and
-// its declared MaxPayment. Its depth is 1 more than the highest of theirs, and it is congested if
+// its declared MaxPayment. The same holds for a sponsor and the fee, so fees alone form no chain. A
+// sponsor's account, and a keyring that admission reads, count as inputs.
+// Its depth is 1 more than the highest of theirs, and it is congested if
 // that exceeds CongestionLimit. Under protocol.Rules1, only the writes to a single key count.
 //
 // # Workers

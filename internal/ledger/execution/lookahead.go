@@ -123,11 +123,9 @@ const (
 // forecastTransaction applies what is known about the transaction to the working set.
 func (t *transition) forecastTransaction(at position, strategy strategy) forecast {
 	c := at.candidate
-	switch t.admitTransaction(at) {
-	case protocol.CodeNone:
-	case protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee:
+	if code := t.admitTransaction(at); code.IsConditional() {
 		return forecastRefused
-	default:
+	} else if code != protocol.CodeNone {
 		return forecastSettled
 	}
 	result := forecastSettled

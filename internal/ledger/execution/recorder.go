@@ -91,3 +91,14 @@ func (r *recorder) Allocate(counter state.Key, limit uint64, record []byte) bool
 func (r *recorder) SetPublicKey(key state.Key, publicKey eddsa.PublicKey) {
 	r.recordCall(hostCall{kind: callSetPublicKey, key: key, value: publicKey[:]})
 }
+
+func (r *recorder) HasPublicKey(key state.Key, publicKey eddsa.PublicKey) bool {
+	return r.recordCall(hostCall{kind: callHasPublicKey, key: key, value: publicKey[:]})
+}
+
+// WriteAllocated records no value, because only the replay knows the index.
+func (r *recorder) WriteAllocated(key state.Key) {
+	r.recordCall(hostCall{kind: callWriteAllocated, key: key})
+}
+
+func (r *recorder) StoreTime(key state.Key) { r.recordCall(hostCall{kind: callStoreTime, key: key}) }

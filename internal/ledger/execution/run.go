@@ -24,6 +24,9 @@ const (
 	callAdd
 	callCredit
 	callAllocate
+	callHasPublicKey
+	callWriteAllocated
+	callStoreTime
 	callSetPublicKey
 )
 
@@ -69,8 +72,12 @@ func (h *hostCall) evaluate(value []byte, timeMs uint64, values *arena) (answer 
 		return timeMs >= h.amount, value
 	case callHasPrefix:
 		return bytes.HasPrefix(value, h.value), value
-	case callWrite, callAmend:
+	case callHasPublicKey:
+		return bytes.HasSuffix(value, h.value), value
+	case callWrite, callAmend, callWriteAllocated:
 		return true, h.value
+	case callStoreTime:
+		return true, values.replaceCounter(value, max(timeMs, 1))
 	case callSetPublicKey:
 		return true, values.joinValue(counter, h.value)
 	case callSubtract:

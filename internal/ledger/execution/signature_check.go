@@ -1,9 +1,6 @@
 package execution
 
-import (
-	"github.com/remint/remint/internal/crypto/eddsa"
-	"github.com/remint/remint/internal/protocol"
-)
+import "github.com/remint/remint/internal/protocol"
 
 // signatureCheck verifies the signatures of candidateCount consecutive candidates as one batch.
 type signatureCheck struct {
@@ -27,11 +24,11 @@ func newSignatureCheck(candidates []candidate) *signatureCheck {
 
 // verifySignatures reads only the parsed transactions, so a transition may use the candidates meanwhile.
 func (s *signatureCheck) verifySignatures() {
-	batch := eddsa.NewBatch(len(s.unchecked))
+	batch := protocol.NewSignatureBatch(len(s.unchecked))
 	for _, c := range s.unchecked {
-		c.AddSignature(batch, c.raw)
+		batch.Add(&c.Transaction, c.raw)
 	}
-	_, s.isValid = batch.Verify()
+	s.isValid = batch.Verify()
 }
 
 func (s *signatureCheck) updateCandidates() {

@@ -13,8 +13,8 @@ import (
 const (
 	// loadGroupSize is the number of slots that are loaded together, while they are in the cache.
 	loadGroupSize = 120
-	// maxDeclaredSlots covers the inputs of a transaction, its two nonce keys and the key that it allocates.
-	maxDeclaredSlots = contract.MaxInputs + 3
+	// maxDeclaredSlots covers the inputs of a transaction, its two nonce keys, its sponsor, its keyring and the key that it allocates.
+	maxDeclaredSlots = contract.MaxInputs + 5
 )
 
 // candidate is a distinct transaction of a block. All of its copies share it.
@@ -34,6 +34,8 @@ type candidate struct {
 	allocator *slot
 	// nonceBucket is that of level 0, or nil under protocol.Rules1.
 	nonceWord, nonceBucket *slot
+	// payer is the account that pays the fee. keyring is the sender's, or nil without a passkey.
+	payer, keyring *slot
 	// allocated, if not nil, is the slot that the transaction allocates if the allocationRank earlier
 	// candidates with its allocator all succeed.
 	allocated      *slot
@@ -143,6 +145,12 @@ func (t *transition) loadInputs(chunk *chunkExecution) {
 			if c.inputs[inputIndex] = loader.declareSlot(&t.table, input.Key); input.Access == contract.AccessAllocate {
 				c.allocator = c.inputs[inputIndex]
 			}
+		}
+		if c.payer = c.inputs[0]; c.Sponsor != nil {
+			c.payer = loader.declareSlot(&t.table, contract.MakeAccountKey(c.Sponsor.Account))
+		}
+		if c.Passkey != nil {
+			c.keyring = loader.declareSlot(&t.table, contract.MakeKeyringKey(c.Account))
 		}
 		if len(loader.unloaded) >= loadGroupSize {
 			loader.loadSlots(t.source)

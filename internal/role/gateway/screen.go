@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/contract"
@@ -164,8 +163,7 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 
 // isConditional reports whether the transaction could execute after one that is not sealed yet.
 func (v *verdict) isConditional() bool {
-	return !v.isNonceUsed &&
-		slices.Contains([]protocol.Code{protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee}, v.code)
+	return !v.isNonceUsed && v.code.IsConditional()
 }
 
 // isDoubtful reports whether the transaction may be skipped even if its account sends nothing else.

@@ -38,26 +38,40 @@ func (l *Ledger) summarizeEffects(kind effectKind, key state.Key) (count, depth 
 	return count, depth, amount
 }
 
-// measureDepth returns the depth of transaction, and the part of it that is due to the sender's account.
-func (l *Ledger) measureDepth(transaction *contract.DeclaredTransaction) (depth, senderDepth int) {
-	for index, input := range transaction.GetInputs() {
-		writeCount, writeDepth, _ := l.summarizeEffects(effectWrite, input.Key)
-		if l.Parameters.RulesVersion < protocol.Rules2 {
+// measureDepth returns the depth of transaction, and the part of it that is due to its signers, whose
+// records are among admissionKeys.
+func (l *Ledger) measureDepth(transaction *contract.DeclaredTransaction, admissionKeys []state.Key) (depth, senderDepth int) {
+	if l.Parameters.RulesVersion < protocol.Rules2 {
+		for _, input := range transaction.GetInputs() {
+			writeCount, _, _ := l.summarizeEffects(effectWrite, input.Key)
 			depth = max(depth, writeCount+1)
-			continue
 		}
-		_, recordDepth, _ := l.summarizeEffects(effectRecord, input.Key)
-		if depth = max(depth, writeDepth+1, recordDepth+1); index > 0 {
-			continue
-		}
-		_, creditDepth, required := l.summarizeEffects(effectCredit, input.Key)
-		for _, amount := range []uint64{l.Parameters.Fee, transaction.MaxPayment} {
+		return depth, 0
+	}
+	for _, key := range admissionKeys {
+		depth = max(depth, l.getRecordDepth(key)+1)
+	}
+	charges := map[uint64][]uint64{transaction.Account: {transaction.MaxPayment}}
+	charges[transaction.GetPayer()] = append(charges[transaction.GetPayer()], l.Parameters.Fee)
+	for account, amounts := range charges {
+		key := contract.MakeAccountKey(account)
+		_, creditDepth, required := l.summarizeEffects(effectCredit, key)
+		for _, amount := range amounts {
 			required.Add(required, new(big.Int).SetUint64(amount))
 		}
-		if !required.IsUint64() || required.Uint64() > contract.GetCounter(l.Values[input.Key]) {
+		if !required.IsUint64() || required.Uint64() > contract.GetCounter(l.Values[key]) {
 			depth = max(depth, creditDepth+1)
 		}
-		senderDepth = depth
+	}
+	senderDepth = depth
+	for _, input := range transaction.GetInputs() {
+		depth = max(depth, l.getRecordDepth(input.Key)+1)
 	}
 	return depth, senderDepth
+}
+
+func (l *Ledger) getRecordDepth(key state.Key) int {
+	_, writeDepth, _ := l.summarizeEffects(effectWrite, key)
+	_, recordDepth, _ := l.summarizeEffects(effectRecord, key)
+	return max(writeDepth, recordDepth)
 }

@@ -49,14 +49,19 @@ func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
 // ExecuteTransaction applies transaction. The digest is zero if the transaction is skipped.
 func (l *Ledger) ExecuteTransaction(transaction *contract.DeclaredTransaction) (protocol.Outcome, protocol.Hash) {
 	h := &host{ledger: l, sender: contract.MakeAccountKey(transaction.Account), changes: map[state.Key][]byte{}}
-	if code := contract.CheckAdmission(h.Read, transaction, l.TimeMs, &l.Parameters); code != protocol.CodeNone {
+	var admissionKeys []state.Key
+	readForAdmission := func(key state.Key) []byte {
+		admissionKeys = append(admissionKeys, key)
+		return h.Read(key)
+	}
+	if code := contract.CheckAdmission(readForAdmission, transaction, l.TimeMs, &l.Parameters); code != protocol.CodeNone {
 		return protocol.Outcome{Reason: code}, protocol.Hash{}
 	}
-	if h.depth, h.senderDepth = l.measureDepth(transaction); h.depth > l.Parameters.CongestionLimit {
+	if h.depth, h.senderDepth = l.measureDepth(transaction, admissionKeys); h.depth > l.Parameters.CongestionLimit {
 		return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
 	}
 	contract.UseNonce(h.Read, func(key state.Key, value []byte) { h.changes[key] = value }, nil, &transaction.Transaction, l.TimeMs)
-	h.Subtract(contract.MakeAccountKey(transaction.Account), l.Parameters.Fee)
+	h.Subtract(contract.MakeAccountKey(transaction.GetPayer()), l.Parameters.Fee)
 	h.Credit(contract.MakeFeePoolKey(), l.Parameters.Fee)
 	l.applyChanges(h.changes)
 	code, digest := contract.Run(l.application, h, &transaction.CheckedTransaction, l.Parameters.RulesVersion, l.Parameters.Work)
@@ -150,4 +155,16 @@ func (h *host) Allocate(counter state.Key, limit uint64, record []byte) bool {
 func (h *host) SetPublicKey(key state.Key, publicKey eddsa.PublicKey) {
 	h.changes[key] = contract.Account{PublicKey: publicKey, Balance: h.getCounter(key)}.Encode()
 	h.effects = append(h.effects, effect{kind: effectRecord, key: key, depth: h.depth})
+}
+
+func (h *host) HasPublicKey(key state.Key, publicKey eddsa.PublicKey) bool {
+	account, err := contract.DecodeAccount(h.Read(key))
+	return err == nil && account.PublicKey == publicKey
+}
+
+func (h *host) WriteAllocated(key state.Key) { h.Write(key, contract.EncodeCounter(h.allocated)) }
+
+func (h *host) StoreTime(key state.Key) {
+	h.setCounter(key, max(h.ledger.TimeMs, 1))
+	h.Write(key, h.Read(key))
 }
