@@ -33,6 +33,8 @@ type Change struct {
 	ShareKeys []*bls.PublicKey `json:"share_keys"`
 	// Parameters, if not nil, replaces those of the previous epoch.
 	Parameters *Parameters `json:"parameters,omitempty"`
+	// PeerProtocol, if not 0, is the one that nodes speak from this epoch on.
+	PeerProtocol uint64 `json:"peer_protocol,omitempty"`
 }
 
 // Entry is a Member, without a Cluster or ShareKey, and its role.
@@ -45,9 +47,6 @@ type Entry struct {
 func ParseChange(data []byte) (*Change, error) {
 	if len(data) > MaxChangeBytes {
 		return nil, fmt.Errorf("change has %d bytes, expected at most %d", len(data), MaxChangeBytes)
-	}
-	if err := checkNamedRules(data); err != nil {
-		return nil, err
 	}
 	var change Change
 	return &change, fileio.DecodeJSON("change", data, &change)
@@ -148,6 +147,8 @@ func (c *Committee) applyChange(change *Change, beacon bls.Signature) (*Committe
 		if next, current := max(members.Parameters.RulesVersion, Rules1), c.Parameters.RulesVersion; next < current {
 			return nil, fmt.Errorf("rules_version=%d, expected at least the current %d: earlier rules cannot read the state of later ones", next, current)
 		}
+		// A node checks an upgrade to rules that it lacks. ApplyTransition refuses to enter them.
+		members.Parameters.RulesVersion = min(members.Parameters.RulesVersion, Implemented.Rules)
 	}
 	members.Collectors, members.Consensus = c.ListNextMembers(change, peer.Collector), c.ListNextMembers(change, peer.Consensus)
 	members.Executors, members.Verifiers = c.ListNextMembers(change, peer.Executor), c.ListNextMembers(change, peer.Verifier)
@@ -166,6 +167,7 @@ func (c *Committee) applyChange(change *Change, beacon bls.Signature) (*Committe
 		return nil, err
 	}
 	next.GenesisHash, next.ChainID, next.Epoch, next.Previous = c.GenesisHash, c.ChainID, change.Epoch, c
+	next.peerProtocol = max(c.peerProtocol, change.PeerProtocol)
 	return next, nil
 }
 
@@ -193,6 +195,9 @@ func (c *Committee) CheckMembers(change *Change, chainState *ChainState) error {
 	next, err := c.applyChange(change, bls.Signature{})
 	if err != nil {
 		return err
+	}
+	if change.PeerProtocol != 0 && change.PeerProtocol < Implemented.PeerProtocol {
+		return fmt.Errorf("peer_protocol=%d, expected at least the current %d", change.PeerProtocol, Implemented.PeerProtocol)
 	}
 	violations := []error{next.checkDistinctMembers()}
 	for role := range peer.Gateway {

@@ -39,6 +39,8 @@ type Committee struct {
 	ConsensusKeys, ShareKeys, VerifierKeys []*bls.PublicKey
 	// consensusBySite lists the consensus nodes with those of each site adjacent.
 	consensusBySite []peer.ID
+	// peerProtocol is the highest that a Change has named, or 0.
+	peerProtocol uint64
 }
 
 // Identity holds the private keys of a node. VoteKey and ShareKey are nil in roles without them.

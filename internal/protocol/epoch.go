@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -48,10 +47,12 @@ func (c *Committee) ApplyTransition(transition *Transition) (*Committee, error) 
 	if err := cmp.Or(last.CheckPayloadHash(), c.VerifyRecord(&transition.Record), c.VerifyPayloadSignatures(&last.Payload)); err != nil {
 		return nil, err
 	}
+	required := c.ReadNextVersions(transition.ChangeData)
+	if err := required.Rules.checkSupported(); err != nil {
+		return nil, &UnsupportedEpochError{BaseHeight: seal.Header.Height, Previous: c, Required: required, cause: err}
+	}
 	change, err := ParseChange(transition.ChangeData)
-	if errors.Is(err, ErrUnsupportedRules) {
-		return nil, &UnsupportedEpochError{BaseHeight: seal.Header.Height, Previous: c, cause: err}
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	next, err := c.applyChange(change, seal.Signature)

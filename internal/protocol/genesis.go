@@ -96,7 +96,7 @@ func ParseGenesis(data []byte) (*Committee, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)
 	}
-	if err := checkNamedRules(data); err != nil {
+	if err := readNamedVersions(data).Rules.checkSupported(); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	var genesis Genesis

@@ -8,7 +8,7 @@ import (
 	"github.com/remint/remint/internal/protocol/wire"
 )
 
-// Version is the version of every signed and hashed format. Package transport has that of the peer protocol.
+// Version is the version of every signed and hashed format. Versions has that of the peer protocol.
 const Version = 1
 
 // Hash is a SHA-256 digest.

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 )
@@ -29,6 +28,7 @@ var ErrUnsupportedRules = errors.New("unsupported rules")
 type UnsupportedEpochError struct {
 	BaseHeight uint64
 	Previous   *Committee
+	Required   Versions
 	cause      error
 }
 
@@ -40,20 +40,8 @@ func (e *UnsupportedEpochError) Unwrap() error { return e.cause }
 func (v RulesVersion) IsZero() bool { return v <= Rules1 }
 
 func (v RulesVersion) checkSupported() error {
-	if v > LatestRules {
-		return fmt.Errorf("%w: rules_version=%d, but this binary implements versions up to %d: install a newer one", ErrUnsupportedRules, v, LatestRules)
+	if v > Implemented.Rules {
+		return fmt.Errorf("%w: rules_version=%d, but this binary implements versions up to %d: install a newer one", ErrUnsupportedRules, v, Implemented.Rules)
 	}
 	return nil
-}
-
-// checkNamedRules checks the rules version in the JSON form of a Genesis or a Change. It ignores all
-// other fields, because later versions may add some. The caller reports malformed data.
-func checkNamedRules(data []byte) error {
-	var file struct {
-		Parameters struct {
-			RulesVersion RulesVersion `json:"rules_version"`
-		} `json:"parameters"`
-	}
-	_ = json.Unmarshal(data, &file)
-	return file.Parameters.RulesVersion.checkSupported()
 }

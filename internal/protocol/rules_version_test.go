@@ -43,13 +43,30 @@ func TestChangeReplacesParametersAboveItsHeight(t *testing.T) {
 	change.Epoch++
 	for expected, alter := range map[string]func(){
 		"expected at least the current 2": func() { parameters.RulesVersion = Rules1 },
-		"install a newer one":             func() { parameters.RulesVersion = LatestRules + 1 },
+		"peer_protocol=1":                 func() { change.PeerProtocol = 1 },
 		"security_bits=0":                 func() { parameters.SecurityBits = 0 },
 	} {
-		parameters = next.Parameters
+		parameters, change.PeerProtocol = next.Parameters, 0
 		alter()
 		if err := next.CheckChange(change, &ChainState{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error=%v, expected one with %q", err, expected)
 		}
 	}
+}
+
+func TestNodeApprovesButDoesNotEnterLaterRules(t *testing.T) {
+	change, parameters := makeChange(), committee.Parameters
+	later := Versions{PeerProtocol: Implemented.PeerProtocol + 1, Rules: LatestRules + 1}
+	change.PeerProtocol = later.PeerProtocol
+	// Clients follow an epoch of any peer protocol.
+	next, err := committee.ApplyTransition(makeTransition(t, change))
+	require.NoError(t, err)
+	require.Equal(t, Versions{PeerProtocol: later.PeerProtocol, Rules: parameters.RulesVersion}, next.GetVersions())
+
+	parameters.RulesVersion, change.Parameters = later.Rules, &parameters
+	require.NoError(t, committee.CheckChange(change, &ChainState{}))
+	_, err = committee.ApplyTransition(makeTransition(t, change))
+	var unsupported *UnsupportedEpochError
+	require.ErrorAs(t, err, &unsupported)
+	require.Equal(t, later, unsupported.Required)
 }

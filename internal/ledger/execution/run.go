@@ -148,8 +148,8 @@ func makeRunEnvironment(parameters *protocol.Parameters, timeMs uint64) runEnvir
 
 // Code implements wire.Coder.
 func (e *runEnvironment) Code(c *wire.Codec) {
-	if wire.Uint(c, &e.rules); e.rules > protocol.LatestRules {
-		c.Reject("job has rules_version=%d, but this binary implements versions up to %d", e.rules, protocol.LatestRules)
+	if wire.Uint(c, &e.rules); e.rules > protocol.Implemented.Rules {
+		c.Reject("job has rules_version=%d, but this binary implements versions up to %d", e.rules, protocol.Implemented.Rules)
 	}
 	wire.Uint(c, &e.work)
 	wire.Uint(c, &e.timeMs)

@@ -44,6 +44,7 @@ type Config struct {
 	// GetDelay returns a constant delay for every frame to a peer. It emulates regions in experiments
 	// on one machine, and is nil in a deployment. See journal/transport.md.
 	GetDelay func(to peer.ID) time.Duration
+	transport.QueryHooks
 }
 
 // host implements node.Env.
@@ -107,7 +108,7 @@ func newHost(ctx context.Context, config Config, listener net.Listener) (*host, 
 	h.Transport, err = transport.New(h.ctx, transport.Config{
 		Self: config.Self, Key: config.Key, ChainID: config.ChainID,
 		Listener: listener, Peers: config.Peers, AllowAnonymous: config.AllowAnonymous, GetDelay: config.GetDelay,
-		Router: &h.Router, Receive: h.receiveMessage, Logger: config.Logger, Metrics: config.Registry,
+		Router: &h.Router, Receive: h.receiveMessage, Logger: config.Logger, Metrics: config.Registry, QueryHooks: config.QueryHooks,
 	})
 	if err != nil {
 		h.stop(err)

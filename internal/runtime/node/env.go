@@ -45,9 +45,9 @@ type Env interface {
 	// GetLink returns the state of the connection to a peer named in Connect.
 	GetLink(id peer.ID) Link
 	// BindPeer makes id name the node with key, which is dialled at address unless that is empty. It
-	// is for a role that the node's directory does not list: workers at a verifier, and verifiers at a
-	// worker. It ends the previous bindings of id and of key, and the zero key only does that. It
-	// fails if the directory lists id or key.
+	// is for peers that the node's directory does not list: workers at a verifier, verifiers at a worker,
+	// and the joining nodes of a resharing. It ends the previous bindings of id and of key, and the zero
+	// key only does that. It fails if the directory lists id or key.
 	BindPeer(id peer.ID, key [32]byte, address string) error
 
 	// After calls callback on the loop after delay, unless cancel is called first.

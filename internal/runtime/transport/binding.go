@@ -21,6 +21,7 @@ func (t *Transport) BindPeer(id peer.ID, key [32]byte, address string) error {
 	default:
 		t.unbindKey(key)
 		t.setBinding(entry)
+		t.disconnectAnonymous(key)
 	}
 	return nil
 }

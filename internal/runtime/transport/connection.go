@@ -16,6 +16,7 @@ type connection struct {
 	// incarnation identifies the peer's process.
 	incarnation   uint64
 	lane          lane
+	isQuery       bool
 	establishedAt time.Time
 	// cancelWaits interrupts the reader's backpressure. It is nil until the reader starts.
 	cancelWaits func()

@@ -47,14 +47,19 @@ func (t *Transport) UpdatePeers(peers []Peer) error {
 		if r := t.remotes[entry.ID]; r != nil {
 			r.setAddress(entry.Address)
 		}
-		// A peer that connected before it was known counts as a gateway until it connects again.
-		if r := t.anonymous[entry.Key]; r != nil {
-			r.mutex.Lock()
-			r.closeConnections()
-			r.mutex.Unlock()
-		}
+		t.disconnectAnonymous(entry.Key)
 	}
 	return nil
+}
+
+// disconnectAnonymous closes the connections that key opened before it was known, on which it counts as
+// a gateway. The caller holds the mutex.
+func (t *Transport) disconnectAnonymous(key [32]byte) {
+	if r := t.anonymous[key]; r != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.closeConnections()
+	}
 }
 
 func (t *Transport) findPeer(id peer.ID) *Peer {

@@ -9,13 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path"
 	"slices"
 	"strings"
 	"time"
-)
 
-// ProtocolVersion covers the frame format and the encodings of all messages.
-const ProtocolVersion = 3
+	"github.com/remint/remint/internal/protocol"
+)
 
 var (
 	errProtocolMismatch = errors.New("protocol version or chain ID differs")
@@ -39,16 +39,16 @@ func makeCertificate(key ed25519.PrivateKey) (tls.Certificate, error) {
 func (t *Transport) listProtocolNames() []string {
 	names := make([]string, laneCount)
 	for index, name := range laneNames {
-		names[index] = fmt.Sprintf("remint/%d/%x/%s", ProtocolVersion, t.config.ChainID, name)
+		names[index] = fmt.Sprintf("remint/%d/%x/%s", protocol.Implemented.PeerProtocol, t.config.ChainID, name)
 	}
 	return names
 }
 
-func (t *Transport) makeTLSConfig(protocolNames ...string) *tls.Config {
+func makeTLSConfig(certificate tls.Certificate, protocolNames ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion:       tls.VersionTLS13,
 		CurvePreferences: []tls.CurveID{tls.X25519},
-		Certificates:     []tls.Certificate{t.certificate},
+		Certificates:     []tls.Certificate{certificate},
 		NextProtos:       protocolNames,
 		// There is no certificate authority: the handshake proves possession of the certificate's
 		// key, which is then compared with the directory.
@@ -61,8 +61,8 @@ func (t *Transport) makeTLSConfig(protocolNames ...string) *tls.Config {
 
 // makeServerConfig refuses a client of another version or chain with an error that names both.
 func (t *Transport) makeServerConfig() *tls.Config {
-	expected := t.listProtocolNames()
-	config := t.makeTLSConfig(expected...)
+	expected := append(t.listProtocolNames(), makeQueryProtocolName(t.config.ChainID))
+	config := makeTLSConfig(t.certificate, expected...)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if offered := hello.SupportedProtos; len(offered) != 1 || !slices.Contains(expected, offered[0]) {
 			t.logWarning("inbound connection refused", "address", hello.Conn.RemoteAddr(), "error", errProtocolMismatch,
@@ -73,16 +73,20 @@ func (t *Transport) makeServerConfig() *tls.Config {
 	return config
 }
 
-// dialPeer returns an authenticated connection to entry.
+// dialPeer returns an authenticated connection of a lane to entry.
 func (t *Transport) dialPeer(entry Peer, dialled lane) (*connection, error) {
+	return dialProtocol(t.ctx, t.certificate, entry, t.listProtocolNames()[dialled])
+}
+
+// dialProtocol returns an authenticated connection to entry, with the ALPN protocol name.
+func dialProtocol(ctx context.Context, certificate tls.Certificate, entry Peer, name string) (*connection, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval, Control: AllowAddressReuse}
-	tcp, err := dialer.DialContext(t.ctx, "tcp", entry.Address)
+	tcp, err := dialer.DialContext(ctx, "tcp", entry.Address)
 	if err != nil {
 		return nil, err
 	}
-	name := t.listProtocolNames()[dialled]
 	c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}, outbound: true}
-	if err = t.completeHandshake(c, tls.Client, t.makeTLSConfig(name)); err == nil && c.key != entry.Key {
+	if err = c.completeHandshake(ctx, tls.Client, makeTLSConfig(certificate, name)); err == nil && c.key != entry.Key {
 		err = fmt.Errorf("%w %x, expected %x", errUnexpectedKey, c.key, entry.Key)
 	} else if err != nil && strings.Contains(err.Error(), "no application protocol") {
 		// Package tls does not export the type of a received alert.
@@ -111,12 +115,12 @@ func (s *handshakeSocket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// completeHandshake sets the connection's session, key, incarnation and lane. newSession is tls.Client
-// or tls.Server. The caller checks the key.
-func (t *Transport) completeHandshake(c *connection, newSession func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
+// completeHandshake sets the connection's session, key, incarnation, and lane or isQuery. newSession is
+// tls.Client or tls.Server. The caller checks the key.
+func (c *connection) completeHandshake(ctx context.Context, newSession func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
 	limited := &handshakeSocket{socket: c.socket}
 	c.tls = newSession(limited, config)
-	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	c.socket.limitRetransmissionBackoff()
 	if err := c.tls.HandshakeContext(ctx); err != nil {
@@ -124,8 +128,7 @@ func (t *Transport) completeHandshake(c *connection, newSession func(net.Conn, *
 	}
 	limited.isComplete = true
 	state := c.tls.ConnectionState()
-	laneIndex := slices.Index(t.listProtocolNames(), state.NegotiatedProtocol)
-	if laneIndex < 0 {
+	if !slices.Contains(config.NextProtos, state.NegotiatedProtocol) {
 		return fmt.Errorf("%w: negotiated %q", errProtocolMismatch, state.NegotiatedProtocol)
 	}
 	certificate := state.PeerCertificates[0]
@@ -133,7 +136,11 @@ func (t *Transport) completeHandshake(c *connection, newSession func(net.Conn, *
 	if !isEd25519 {
 		return fmt.Errorf("%w of type %T, expected Ed25519", errUnexpectedKey, certificate.PublicKey)
 	}
-	c.key, c.incarnation, c.lane = [32]byte(key), certificate.SerialNumber.Uint64(), lane(laneIndex)
-	c.establishedAt = time.Now()
+	c.key, c.incarnation, c.establishedAt = [32]byte(key), certificate.SerialNumber.Uint64(), time.Now()
+	laneIndex := slices.Index(laneNames[:], path.Base(state.NegotiatedProtocol))
+	if c.isQuery = laneIndex < 0; c.isQuery {
+		return nil
+	}
+	c.lane = lane(laneIndex)
 	return c.socket.setAcknowledgementTimeout(acknowledgementTimeouts[c.lane])
 }

@@ -139,6 +139,9 @@ func (l *link) runDialer() {
 			l.addConnection(c, func() {})
 		case errors.Is(err, errProtocolMismatch) || errors.Is(err, errUnexpectedKey):
 			l.transport.logWarning("outbound connection refused", "peer", l.remote.ID, "address", entry.Address, "error", err)
+			if notify := l.transport.config.OnProtocolMismatch; notify != nil && errors.Is(err, errProtocolMismatch) {
+				notify(l.transport.ctx, entry)
+			}
 		default:
 			l.transport.config.Logger.Debug("dial failed", "peer", l.remote.ID, "address", entry.Address, "error", err)
 		}

@@ -40,9 +40,11 @@ func (t *Transport) acceptConnections() {
 			defer release()
 			// A failure leaves the listener's own keep-alive period in effect.
 			_ = c.socket.SetKeepAlivePeriod(keepAliveInterval)
-			if err := t.completeHandshake(c, tls.Server, config); err != nil {
+			if err := c.completeHandshake(t.ctx, tls.Server, config); err != nil {
 				c.close()
 				t.config.Logger.Debug("inbound handshake failed", "address", address, "error", err)
+			} else if c.isQuery {
+				t.serveQuery(c)
 			} else if err := t.admitConnection(c, anonymous); err != nil {
 				c.close()
 				t.logWarning("inbound connection refused", "address", address, "error", err)

@@ -37,7 +37,7 @@ func expectClosed(t *testing.T, connection net.Conn) {
 func runHandshake(t *testing.T, server *testNode, connection net.Conn, keyIndex int) error {
 	certificate, err := makeCertificate(makeKey(2000 + keyIndex))
 	require.NoError(t, err)
-	config := server.makeTLSConfig(server.listProtocolNames()[controlLane])
+	config := makeTLSConfig(server.certificate, server.listProtocolNames()[controlLane])
 	config.Certificates = []tls.Certificate{certificate}
 	return tls.Client(connection, config).Handshake()
 }
@@ -104,7 +104,7 @@ func TestOversizedHandshakeIsRefused(t *testing.T) {
 	for range 512 {
 		certificate.Certificate = append(certificate.Certificate, certificate.Certificate[0])
 	}
-	clientConfig := server.makeTLSConfig(server.listProtocolNames()[controlLane])
+	clientConfig := makeTLSConfig(server.certificate, server.listProtocolNames()[controlLane])
 	clientConfig.Certificates = []tls.Certificate{certificate}
 	expectClosed(t, tls.Client(dialFrom(t, 1, config.Listener), clientConfig))
 }

@@ -6,7 +6,8 @@
 //
 // A peer is identified by the Ed25519 key of its self-signed certificate. The certificate's serial
 // number is random per process and reveals a restart. The ALPN protocol name carries the protocol
-// version, the chain ID and the lane, so no round trip follows the TLS handshake.
+// version, the chain ID and the lane, so no round trip follows the TLS handshake. A Query is the only
+// exchange between different versions.
 package transport
 
 import (
@@ -27,7 +28,7 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 )
 
-// Config configures a Transport. Listener and GetDelay are optional.
+// Config configures a Transport. Listener, GetDelay and QueryHooks are optional.
 type Config struct {
 	Self    peer.ID
 	Key     ed25519.PrivateKey
@@ -46,6 +47,15 @@ type Config struct {
 	Receive func(sender peer.ID, message node.Message, release func())
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	QueryHooks
+}
+
+// QueryHooks connect a node with those of other protocol versions. Both are called concurrently.
+type QueryHooks struct {
+	// AnswerQuery returns the answer to a Query, which may be empty. An anonymous sender is a gateway.
+	AnswerQuery func(sender peer.ID, request []byte) []byte
+	// OnProtocolMismatch follows each dial that the peer refuses for its version, and delays the next.
+	OnProtocolMismatch func(ctx context.Context, entry Peer)
 }
 
 // Transport is one node's end of the network. It is safe for concurrent use.
@@ -55,6 +65,7 @@ type Transport struct {
 	certificate tls.Certificate
 	metrics     *metrics
 	selfBudget  *semaphore.Weighted
+	answerRate  *rate.Limiter
 	warnings    rate.Sometimes
 	started     chan struct{}
 	ctx         context.Context
@@ -86,6 +97,7 @@ func New(ctx context.Context, config Config) (*Transport, error) {
 		certificate: certificate,
 		metrics:     newMetrics(config.Metrics),
 		selfBudget:  semaphore.NewWeighted(selfPendingBytes),
+		answerRate:  rate.NewLimiter(answerBytesPerSecond, maxAnswerBytes),
 		warnings:    rate.Sometimes{First: 8, Interval: 5 * time.Second},
 		started:     make(chan struct{}),
 		ctx:         ctx,
