@@ -28,10 +28,9 @@ type allocator struct {
 	freeSlots [][]int32 // The first slots of the free runs, by run size. Guarded by mutex.
 	// unmergedCount is the number of slots freed since the last merge. Guarded by mutex.
 	unmergedCount int64
-	// grow, if not nil, is called under mutex to raise capacity to at least count. It returns the new one.
-	grow     func(count int) int
-	capacity atomic.Int64
-	_        cpu.CacheLinePad
+	// grower is nil if the owner reserves the slots in advance.
+	grower *slabGrower
+	_      cpu.CacheLinePad
 }
 
 // run is size consecutive slots.
@@ -150,10 +149,8 @@ func (a *allocator) extendSlots(count int) int32 {
 	if end >= math.MaxInt32 {
 		panic(fmt.Sprintf("allocate trie node: usedCount=%d exceeds the limit %d", end, math.MaxInt32-1))
 	}
-	if a.grow != nil && end > a.capacity.Load() {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.capacity.Store(int64(a.grow(int(end))))
+	if a.grower != nil {
+		a.grower.requireSlots(end)
 	}
 	return int32(end) - int32(count)
 }

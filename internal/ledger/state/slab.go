@@ -34,7 +34,7 @@ func (s *slab[T]) grow(count int) int {
 		size := min(max(2*s.capacity, count, 1<<s.minShift), fullSize)
 		segment := make([]T, size+s.padding)
 		if size == fullSize {
-			adviseHugePages(segment)
+			populateMemory(segment)
 		}
 		index := s.capacity >> s.maxShift
 		if index == len(s.segments) {

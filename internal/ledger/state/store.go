@@ -101,10 +101,12 @@ func newCacheStore(database *Database, cacheBytes int64) *store {
 	s.hashes.fixSegments(maxSlotCount, scaleShift)
 	s.leafCounts.fixSegments(maxSlotCount, scaleShift)
 	s.records.fixSegments(maxSlotCount*recordSlotBytes, scaleShift)
-	s.branchSlots.grow = func(count int) int {
+	s.branchSlots.grower = &slabGrower{slotBytes: branchBytes, grow: func(count int) int {
 		return min(s.branches.grow(count), s.hashes.grow(count), s.leafCounts.grow(count))
-	}
-	s.recordSlots.grow = func(count int) int { return s.records.grow(count*recordSlotBytes) / recordSlotBytes }
+	}}
+	s.recordSlots.grower = &slabGrower{slotBytes: recordSlotBytes, grow: func(count int) int {
+		return s.records.grow(count*recordSlotBytes) / recordSlotBytes
+	}}
 	return s
 }
 
