@@ -20,11 +20,6 @@ func (c *Committee) MakeDrawStatement(resultID Hash) []byte {
 	return c.MakeStatement(DomainDraw, resultID)
 }
 
-// MakeApprovalStatement returns a verifier's claim that a chunk is correct.
-func (c *Committee) MakeApprovalStatement(resultID Hash, chunkIndex int) []byte {
-	return c.MakeStatement(DomainApproval, resultID, uint64(chunkIndex))
-}
-
 // MakeTagStatement returns the bytes that bind a verifier to its tag for a chunk.
 func (c *Committee) MakeTagStatement(resultID Hash, chunkIndex int, tag Hash) []byte {
 	return append(c.MakeStatement(DomainApprovalTag, resultID, uint64(chunkIndex)), tag[:]...)

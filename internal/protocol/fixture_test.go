@@ -78,10 +78,11 @@ func approveResult(result protocol.Result) protocol.ApprovedResult {
 		Draw: chaintest.SignByThreshold(committee, identities, committee.MakeDrawStatement(resultID)),
 	}
 	assignment := committee.AssignVerifiers(&result.Header, approved.Draw)
+	var approvers [][]int
 	for index := range result.Chunks {
-		approvers := assignment.GetSample(index, len(assignment.Stages())-1)[:assignment.GetBaseStage().ApprovalCount]
-		approved.Approvals = append(approved.Approvals, signByVotes(peer.Verifier, committee.MakeApprovalStatement(resultID, index), approvers...))
+		approvers = append(approvers, assignment.GetSample(index, len(assignment.Stages())-1)[:assignment.GetBaseStage().ApprovalCount])
 	}
+	approved.Approvals = chaintest.SignApprovals(committee, identities, &approved, approvers)
 	return approved
 }
 

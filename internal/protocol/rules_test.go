@@ -61,7 +61,7 @@ func TestApprovedResultNeedsBothDefences(t *testing.T) {
 	sample, approvalCount := assignment.GetSample(0, 0), assignment.Stages()[0].ApprovalCount
 	replaceApprovers := func(chunkIndex int, approvers ...int) func(*ApprovedResult) {
 		return func(a *ApprovedResult) {
-			a.Approvals[0] = signByVotes(peer.Verifier, committee.MakeApprovalStatement(resultID, chunkIndex), approvers...)
+			a.Approvals[0] = signByVotes(peer.Verifier, committee.MakeStatement(DomainApproval, resultID, uint64(chunkIndex)), approvers...)
 		}
 	}
 	checkAlterations(t, &valid, committee.VerifyApprovedResult, map[string]func(*ApprovedResult){

@@ -8,7 +8,11 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/runtime/parallel"
 )
+
+// maxPartTerms is the most shares that one core bisects.
+const maxPartTerms = 64
 
 // Aggregate sums shares, whose indexes must be distinct and not negative, without verifying them.
 // signers omits the shares that are not curve points. The caller verifies the sum.
@@ -45,7 +49,7 @@ func AggregateValid(keys []*PublicKey, message []byte, shares []Share) (aggregat
 		}
 	}
 	if len(terms) > 0 && !sum.addIfValid(terms) {
-		sum.bisectTerms(terms)
+		sum.isolateInvalid(terms)
 	}
 	slices.Sort(sum.invalid)
 	return Signature(sum.signature.Compress()), sum.signers, sum.invalid
@@ -84,6 +88,27 @@ func (s *verifiedSum) addIfValid(terms []term) bool {
 		s.signers.Set(term.index)
 	}
 	return true
+}
+
+// isolateInvalid is bisectTerms on all cores. The valid terms of the parts are checked once more together.
+func (s *verifiedSum) isolateInvalid(terms []term) {
+	parts := slices.Collect(slices.Chunk(terms, maxPartTerms))
+	if len(parts) > 1 {
+		sums := slices.Repeat([]verifiedSum{{hash: s.hash}}, len(parts))
+		parallel.ForEach(len(parts), func(index int) {
+			if !sums[index].addIfValid(parts[index]) {
+				sums[index].bisectTerms(parts[index])
+			}
+		})
+		for index := range sums {
+			s.invalid = append(s.invalid, sums[index].invalid...)
+		}
+		terms = slices.DeleteFunc(terms, func(t term) bool { return slices.Contains(s.invalid, t.index) })
+		if len(terms) == 0 || s.addIfValid(terms) {
+			return
+		}
+	}
+	s.bisectTerms(terms)
 }
 
 // bisectTerms adds the valid part of terms, for which addIfValid is known to fail.

@@ -165,6 +165,20 @@ func TestInvalidSharesAreIdentified(t *testing.T) {
 	}
 }
 
+func TestInvalidSharesAreIdentifiedInEveryPart(t *testing.T) {
+	c := newCommittee(2*maxPartTerms+1, 1)
+	for _, expected := range [][]int{{maxPartTerms}, {0, 1, maxPartTerms + 1, 2 * maxPartTerms}} {
+		shares := slices.Clone(c.shares)
+		for _, index := range expected {
+			shares[index].Signature = listInvalidSignatures(shares[index].Signature)[0]
+		}
+		aggregate, signers, invalid := AggregateValid(c.keys, testMessage, shares)
+		if !slices.Equal(invalid, expected) || signers.Count() != len(shares)-len(expected) || !VerifyAggregate(c.keys, signers, testMessage, aggregate) {
+			t.Errorf("signers=%x, invalid=%v, expected %v", signers, invalid, expected)
+		}
+	}
+}
+
 func TestAggregateValidRejectsShareOutsideSubgroup(t *testing.T) {
 	c := newCommittee(4, 3)
 	c.shares[2].Signature = listInvalidSignatures(c.shares[2].Signature)[3]

@@ -9,7 +9,7 @@ import (
 )
 
 // DelegateEvidence asks a worker whether approved passes Committee.VerifyApprovedResult, which costs
-// a pairing per chunk, and passes the answer to done in a later event. It returns false, and never
+// a few pairings, and passes the answer to done in a later event. It returns false, and never
 // calls done, if approved has no chunk or no active worker knows the epoch. The caller bounds the
 // number of unfinished calls, and approved must not change.
 func (e *Engine) DelegateEvidence(approved *protocol.ApprovedResult, done func(isValid bool)) (isDelegated bool) {

@@ -68,7 +68,12 @@ func (t *task) estimateCost(work uint64) time.Duration {
 		cost += time.Duration(work) * costs.iteration
 	}
 	if t.evidence != nil {
-		cost += time.Duration(len(t.evidence.Approvals)+fixedPairingCount) * costs.approval
+		cost += fixedPairingCount * costs.approval
+		for _, sum := range t.evidence.Approvals {
+			if len(sum.Signers) > 0 {
+				cost += costs.approval
+			}
+		}
 	}
 	return cost
 }

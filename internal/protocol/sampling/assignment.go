@@ -103,6 +103,12 @@ func (a *Assignment) GetRank(chunkIndex, verifierIndex int) int {
 // IsApproved reports whether the sample of some stage of a chunk holds that stage's ApprovalCount
 // of approvers, which is a set of verifier indexes.
 func (a *Assignment) IsApproved(chunkIndex int, approvers bitmap.Bitmap) bool {
+	_, found := a.FindSatisfiedStage(chunkIndex, approvers)
+	return found
+}
+
+// FindSatisfiedStage returns the shortest stage that makes IsApproved true.
+func (a *Assignment) FindSatisfiedStage(chunkIndex int, approvers bitmap.Bitmap) (_ Stage, found bool) {
 	offset := a.getOffset(chunkIndex)
 	rank, approvalCount, approverCount := 0, 0, approvers.Count()
 	for _, stage := range a.stages {
@@ -112,10 +118,10 @@ func (a *Assignment) IsApproved(chunkIndex int, approvers bitmap.Bitmap) bool {
 			}
 		}
 		if approvalCount >= stage.ApprovalCount {
-			return true
+			return stage, true
 		}
 	}
-	return false
+	return Stage{}, false
 }
 
 // getOffset returns the index of order at which a chunk starts. It accepts any chunkIndex.

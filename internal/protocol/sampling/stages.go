@@ -34,8 +34,9 @@ type parameters struct{ verifierCount, demotedCount, securityBits int }
 
 // stageTable is the read-only result of deriveStages. base is the first coarse stage.
 type stageTable struct {
-	stages []Stage
-	base   Stage
+	stages        []Stage
+	base          Stage
+	lapChunkCount int
 }
 
 var stageCache = struct {
@@ -73,7 +74,7 @@ func getStageTable(key parameters) stageTable {
 
 func (p parameters) deriveStages() stageTable {
 	coarse := p.deriveCoarseStages()
-	return stageTable{p.refineStages(coarse), coarse[0]}
+	return stageTable{p.refineStages(coarse), coarse[0], max((p.verifierCount-p.demotedCount)/coarse[0].SampleSize, 1)}
 }
 
 // deriveCoarseStages allows the stages 1/4, 1/4, 1/8, 1/16, ... of the total risk. These sum to less

@@ -59,11 +59,13 @@ func (s *service) GetHeight(ctx context.Context, request *connect.Request[remint
 		for _, signature := range approved.Executors {
 			response.Executors = append(response.Executors, uint32(signature.Index))
 		}
-		for chunkIndex, batches := range s.gateway.latest.Load().FindByHeight(seal.Header.Height).SplitChunks(&head.Block, seal.Header.Voided) {
+		committee := s.gateway.latest.Load().FindByHeight(seal.Header.Height)
+		approvers, _ := committee.ListApprovers(approved) // The seal does not cover the evidence, so it may be invalid.
+		for chunkIndex, batches := range committee.SplitChunks(&head.Block, seal.Header.Voided) {
 			chunk := &approved.Result.Chunks[chunkIndex]
 			summary := &remintv1.ChunkSummary{StartRoot: chunk.StartRoot[:], EndRoot: chunk.EndRoot[:], TransactionCount: countTransactions(batches)}
-			if chunkIndex < len(approved.Approvals) {
-				summary.Approvers = listMembers(approved.Approvals[chunkIndex].Signers)
+			if chunkIndex < len(approvers) {
+				summary.Approvers = listMembers(approvers[chunkIndex])
 			}
 			for _, batch := range batches {
 				summary.Authors = append(summary.Authors, uint32(batch.Author))

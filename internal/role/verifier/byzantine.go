@@ -74,7 +74,7 @@ func startApprovingAll(env node.Env, config Config, report func()) {
 	startReporter(env, config.Committee, func() protocol.VerifierReport { return protocol.VerifierReport{} })
 	approve := func(sender peer.ID, ticket *protocol.ChunkTicket) {
 		height := ticket.Header.Height
-		approval := signApproval(config, height, makeChunkKey(ticket), protocol.Hash{})
+		approval := signApproval(config, ticket, env.Self().Index, protocol.Hash{})
 		env.Send(approval, listRecipients(config.Committee, height, nil, []peer.ID{sender})...)
 		report()
 	}

@@ -162,7 +162,7 @@ func (f *fixture) listApprovalRecipients(push *protocol.ChunkPush) (recipients [
 		if !isApproval || approval.ResultID != resultID {
 			continue
 		}
-		if !bls.Verify(f.committee.VerifierKeys[verifierID.Index], f.committee.MakeApprovalStatement(resultID, 0), approval.Signature) ||
+		if !bls.Verify(f.committee.VerifierKeys[verifierID.Index], f.committee.MakeApprovalStatement(&push.Ticket, verifierID.Index), approval.Signature) ||
 			!f.committee.VerifyNodeSignature(verifierID, f.committee.MakeTagStatement(resultID, 0, approval.Tag), approval.TagSignature) ||
 			approval.Tag != protocol.ComputeTag(push.Ticket.Proof.Chunk.DataHash, verifierID.Index) || approval.Height != push.Ticket.Header.Height {
 			f.Fatalf("invalid approval %+v", approval)

@@ -212,7 +212,7 @@ func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, dat
 		v.transactions.Add(float64(len(protocol.ListTransactions(decoded.Batches))))
 	}
 	if err == nil {
-		return signApproval(v.config, ticket.Header.Height, key, protocol.ComputeTag(workDigest, self))
+		return signApproval(v.config, ticket, self, protocol.ComputeTag(workDigest, self))
 	}
 	v.challenges.Inc()
 	v.env.Logger().Warn("challenging a chunk", "height", ticket.Header.Height, "chunk", key.ChunkIndex, "error", err)
@@ -220,10 +220,11 @@ func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, dat
 	return &protocol.Challenge{Ticket: *ticket, Data: data, Challenger: protocol.NodeSignature{Index: self, Signature: signature}}
 }
 
-func signApproval(config Config, height uint64, key chunkKey, tag protocol.Hash) *protocol.Approval {
-	signature := config.Identity.VoteKey.Sign(config.Committee.MakeApprovalStatement(key.ResultID, key.ChunkIndex))
+func signApproval(config Config, ticket *protocol.ChunkTicket, self int, tag protocol.Hash) *protocol.Approval {
+	key := makeChunkKey(ticket)
+	signature := config.Identity.VoteKey.Sign(config.Committee.MakeApprovalStatement(ticket, self))
 	return &protocol.Approval{
-		Height: height, ResultID: key.ResultID, ChunkIndex: key.ChunkIndex, Signature: signature, Hint: signature.ComputeHint(), Tag: tag,
+		Height: ticket.Header.Height, ResultID: key.ResultID, ChunkIndex: key.ChunkIndex, Signature: signature, Hint: signature.ComputeHint(), Tag: tag,
 		TagSignature: config.Identity.NodeKey.Sign(config.Committee.MakeTagStatement(key.ResultID, key.ChunkIndex, tag)),
 	}
 }

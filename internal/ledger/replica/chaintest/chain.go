@@ -3,6 +3,8 @@
 package chaintest
 
 import (
+	"slices"
+
 	"time"
 
 	"github.com/remint/remint/internal/crypto/bls"
@@ -175,10 +177,11 @@ func (c *Chain) SealResult(result protocol.Result) {
 	}
 	if len(result.Chunks) > 0 {
 		approved.Draw = c.SignByThreshold(c.Committee.MakeDrawStatement(resultID))
-	}
-	for index := range result.Chunks {
-		statement := c.Committee.MakeApprovalStatement(resultID, index)
-		approved.Approvals = append(approved.Approvals, c.signByAll(peer.Verifier, c.Committee.VerifierKeys, statement))
+		var verifiers []int
+		for index := range c.Committee.Verifiers {
+			verifiers = append(verifiers, index)
+		}
+		approved.Approvals = SignApprovals(c.Committee, c.Identities, &approved, slices.Repeat([][]int{verifiers}, len(result.Chunks)))
 	}
 	c.records = append(c.records, protocol.SealRecord{Approved: approved, Signature: c.SignByThreshold(c.Committee.MakeSealStatement(resultID))})
 	for _, n := range c.Nodes {
@@ -213,4 +216,17 @@ func SignByThreshold(committee *protocol.Committee, identities map[peer.ID]proto
 	}
 	signature, _, _ := bls.CombineValid(committee.SealKey, committee.ShareKeys, len(shares), statement, shares)
 	return signature
+}
+
+// SignApprovals returns the Approvals of drawn by approvers, which holds the verifier indexes of each chunk.
+func SignApprovals(committee *protocol.Committee, identities map[peer.ID]protocol.Identity, drawn *protocol.ApprovedResult, approvers [][]int) []protocol.QuorumSignature {
+	header, shares := &drawn.Result.Header, make([][]bls.Share, len(approvers))
+	for chunkIndex, ticket := range drawn.Result.MakeTickets(drawn.Draw) {
+		for _, verifier := range approvers[chunkIndex] {
+			signature := identities[peer.ID{Role: peer.Verifier, Index: verifier}].VoteKey.Sign(committee.MakeApprovalStatement(&ticket, verifier))
+			shares[chunkIndex] = append(shares[chunkIndex], bls.Share{Index: verifier, Signature: signature})
+		}
+	}
+	sums, _ := committee.SumApprovals(header.ComputeID(), committee.AssignVerifiers(header, drawn.Draw), shares)
+	return sums
 }

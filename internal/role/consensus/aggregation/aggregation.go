@@ -19,9 +19,8 @@ type aggregation struct {
 	*Aggregator
 	intake   *intake
 	resultID protocol.Hash
-	// verified holds the executor quorum, the draw and the sums that have been verified. It is
-	// replaced and never modified.
-	verified   *protocol.ApprovedResult
+	// drawn lacks only Approvals.
+	drawn      *protocol.ApprovedResult
 	assignment *sampling.Assignment
 	tickets    []protocol.ChunkTicket
 	chunks     []chunkApprovals
@@ -47,7 +46,7 @@ type chunkApprovals struct {
 func newAggregation(aggregator *Aggregator, in *intake, drawn *protocol.ApprovedResult) *aggregation {
 	result := &drawn.Result
 	return &aggregation{
-		Aggregator: aggregator, intake: in, resultID: result.Header.ComputeID(), verified: drawn,
+		Aggregator: aggregator, intake: in, resultID: result.Header.ComputeID(), drawn: drawn,
 		assignment: aggregator.committee.AssignVerifiers(&result.Header, drawn.Draw),
 		tickets:    result.MakeTickets(drawn.Draw), chunks: make([]chunkApprovals, len(result.Chunks)),
 	}

@@ -32,7 +32,7 @@ type Sealer interface {
 	// FindAwaited returns a result that approvals could still lead to a seal, with the signatures of an
 	// executor quorum, or nil. Both are read-only, and the signatures are valid only during the event.
 	FindAwaited(height uint64, resultID protocol.Hash) (*protocol.Result, []protocol.NodeSignature)
-	// PublishApprovals receives each verified part of a result's approvals, and at last all.
+	// PublishApprovals receives a result whose approvals are verified.
 	PublishApprovals(approved *protocol.ApprovedResult)
 	// AuditTags receives the unverified tags of a sealed or refuted chunk. workDigest is zero if unknown.
 	AuditTags(ticket *protocol.ChunkTicket, workDigest protocol.Hash, approvals []Approval)
@@ -153,9 +153,7 @@ func (a *Aggregator) StartAggregations(height uint64) {
 			continue
 		}
 		if result, executors := a.sealer.FindAwaited(height, draw.ResultID); result != nil {
-			a.verifyDraw(in, draw, &protocol.ApprovedResult{
-				Result: *result, Executors: slices.Clone(executors), Draw: draw.Draw, Approvals: make([]protocol.QuorumSignature, len(result.Chunks)),
-			})
+			a.verifyDraw(in, draw, &protocol.ApprovedResult{Result: *result, Executors: slices.Clone(executors), Draw: draw.Draw})
 			return
 		}
 	}

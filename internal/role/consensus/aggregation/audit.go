@@ -12,7 +12,7 @@ func (a *Aggregator) handleWorkReveal(_ peer.ID, reveal *protocol.WorkReveal) {
 	// The order of iteration has no effect, because each aggregation is matched by itself.
 	for _, target := range a.aggregations {
 		if target.intake.height == reveal.Height && target.workDigests == nil &&
-			slices.EqualFunc(target.verified.Result.Chunks, reveal.WorkDigests, func(chunk protocol.Chunk, digest protocol.Hash) bool {
+			slices.EqualFunc(target.drawn.Result.Chunks, reveal.WorkDigests, func(chunk protocol.Chunk, digest protocol.Hash) bool {
 				return chunk.WorkHash == protocol.HashWorkDigest(digest)
 			}) {
 			target.workDigests = reveal.WorkDigests

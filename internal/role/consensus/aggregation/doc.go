@@ -5,8 +5,8 @@
 // # Normal path
 //
 // Executors choose the verifiers of each chunk at the draw (package scheduling), and these answer the
-// height's first aggregators unasked. An aggregator verifies the sums of the chunks in batches as they
-// pass a stage, and publishes each batch.
+// height's first aggregators unasked. Once every chunk has passed a stage, an aggregator verifies one sum
+// per group of approvals, and publishes the sums.
 //
 // # Failures that no report showed
 //

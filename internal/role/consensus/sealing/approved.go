@@ -8,14 +8,14 @@ import (
 // maxSenderOffers bounds the unverified approved results of one sender.
 const maxSenderOffers = 32
 
-// offer is an unverified approved result, which may be partial.
+// offer is an unverified approved result.
 type offer struct {
 	sender peer.ID
 	*approvedNotice
 }
 
 // offerQueue holds the offers of each result. The first is being verified, and the others are
-// verified only for the approvals that are still missing then.
+// verified only if it is invalid.
 type offerQueue struct {
 	waiting map[protocol.Hash][]offer
 	counts  map[peer.ID]int
@@ -24,9 +24,6 @@ type offerQueue struct {
 func (s *Sealer) handleApprovedNotice(sender peer.ID, message *approvedNotice) {
 	header := &message.Approved.Result.Header
 	resultID := header.ComputeID()
-	if len(message.Approved.Approvals) != len(message.Approved.Result.Chunks) {
-		s.markFaulty(sender, "the approval count of a result differs from its chunk count")
-	}
 	if s.faulty[sender] || s.offers.counts[sender] >= maxSenderOffers || !s.needsApprovals(header.Height, resultID) {
 		return
 	}
@@ -55,25 +52,12 @@ func (s *Sealer) verifyNextOffer(resultID protocol.Hash) {
 			s.offers.removeFirst(resultID)
 			continue
 		}
-		c := s.getHeight(height).findCandidate(resultID)
-		var verified *protocol.ApprovedResult
-		if c != nil {
-			verified = c.partial
-		}
-		// A partial offer needs a candidate that keeps it, and must not delay a later offer.
-		if !next.Approved.IsComplete() && (c == nil || len(s.offers.waiting[resultID]) > 1) {
-			s.offers.removeFirst(resultID)
-			continue
-		}
 		var err error
-		s.env.Go(func() { verified, err = s.committee.MergeApprovals(verified, &next.Approved) }, func() {
-			switch {
-			case err != nil:
+		s.env.Go(func() { err = s.committee.VerifyApprovedResult(&next.Approved) }, func() {
+			if err != nil {
 				s.markFaulty(next.sender, err.Error())
-			case verified.IsComplete():
-				s.acceptApproved(resultID, verified)
-			case c != nil:
-				c.partial = verified
+			} else {
+				s.acceptApproved(resultID, &next.Approved)
 			}
 			s.offers.removeFirst(resultID)
 			s.verifyNextOffer(resultID)

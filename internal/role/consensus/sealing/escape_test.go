@@ -2,9 +2,10 @@ package sealing
 
 import (
 	"math"
+	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/ledger/replica/chaintest"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -50,7 +51,7 @@ func TestEscapeRateMatchesCalculation(t *testing.T) {
 	escaped := make([]bool, trialCount)
 	parallel.ForEach(trialCount, func(trial int) {
 		r := makeScriptedResult(committee, &parent, block, nil, trial+1)
-		approved := &protocol.ApprovedResult{Result: r.result, Approvals: []protocol.QuorumSignature{{Signers: faulty}}}
+		approved := &protocol.ApprovedResult{Result: r.result}
 		approved.Draw = identities[peer.ID{Role: peer.Consensus}].ShareKey.Sign(committee.MakeDrawStatement(r.id))
 		// Signing is slow, so the voters' check sees the trials that an aggregator passes and every 1000th.
 		isPassed := committee.AssignVerifiers(&r.result.Header, approved.Draw).IsApproved(0, faulty)
@@ -59,12 +60,7 @@ func TestEscapeRateMatchesCalculation(t *testing.T) {
 		}
 		signature := identities[peer.ID{Role: peer.Executor}].NodeKey.Sign(committee.MakeResultStatement(r.id))
 		approved.Executors = []protocol.NodeSignature{{Signature: signature}}
-		var shares []bls.Share
-		for verifier := range faulty.All() {
-			key := identities[peer.ID{Role: peer.Verifier, Index: verifier}].VoteKey
-			shares = append(shares, bls.Share{Index: verifier, Signature: key.Sign(committee.MakeApprovalStatement(r.id, 0))})
-		}
-		approved.Approvals[0].Signature, _ = bls.Aggregate(shares)
+		approved.Approvals = chaintest.SignApprovals(committee, identities, approved, [][]int{slices.Collect(faulty.All())})
 		if escaped[trial] = committee.VerifyApprovedResult(approved) == nil; escaped[trial] != isPassed {
 			t.Errorf("trial %d: voters accept=%t, expected %t as at the aggregator", trial, escaped[trial], isPassed)
 		}

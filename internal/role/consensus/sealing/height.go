@@ -49,8 +49,6 @@ type candidate struct {
 	committedAt time.Time
 	approved    *protocol.ApprovedResult
 	approvedAt  time.Time
-	// partial holds the verified part of the approvals that peers have sent, or nil.
-	partial *protocol.ApprovedResult
 	// shared is set when its record is written, and the signatures once theirs is synced.
 	shared    bool
 	drawShare *protocol.DrawShare

@@ -10,7 +10,6 @@ import (
 const maxMessageVotes = 256
 
 // approvedNotice carries an approved result from an aggregator, or from any holder after a timeout.
-// An aggregator first sends its neighbors partial ones, which they verify while it waits for the rest.
 type approvedNotice struct {
 	Approved protocol.ApprovedResult
 }

@@ -34,14 +34,9 @@ func (s schedulerAccess) FindAwaited(height uint64, resultID protocol.Hash) (*pr
 	return &c.result, c.signatures
 }
 
-// PublishApprovals sends a partial result only to the node's neighbors, which verify it in advance.
 func (s schedulerAccess) PublishApprovals(approved *protocol.ApprovedResult) {
 	resultID := approved.Result.Header.ComputeID()
 	if !s.needsApprovals(approved.Result.Header.Height, resultID) {
-		return
-	}
-	if !approved.IsComplete() {
-		s.env.Send(&approvedNotice{Approved: *approved}, s.committee.ListNeighbors(s.env.Self())...)
 		return
 	}
 	s.env.Send(&approvedNotice{Approved: *approved}, s.peers...)

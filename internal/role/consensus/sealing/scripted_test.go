@@ -258,7 +258,7 @@ func (v *scriptedVerifiers) computeAnswer(verifier int, ticket *protocol.ChunkTi
 		signature := identity.NodeKey.Sign(committee.MakeChallengeStatement(resultID, chunkIndex))
 		return &protocol.Challenge{Ticket: *ticket, Data: data, Challenger: protocol.NodeSignature{Index: verifier, Signature: signature}}
 	}
-	tag, statement := protocol.ComputeTag(computeWorkDigest(data), verifier), committee.MakeApprovalStatement(resultID, chunkIndex)
+	tag, statement := protocol.ComputeTag(computeWorkDigest(data), verifier), committee.MakeApprovalStatement(ticket, verifier)
 	if behavior == wrongTagVerifier {
 		tag[0] ^= 1
 	}

@@ -102,7 +102,8 @@ func TestInvalidApprovedResultGetsNoVote(t *testing.T) {
 		"draw":               func(a *protocol.ApprovedResult) { a.Draw = a.Approvals[0].Signature },
 		"approval signature": func(a *protocol.ApprovedResult) { a.Approvals[0].Signature = a.Draw },
 		"approval count":     func(a *protocol.ApprovedResult) { a.Approvals[0].Signers = bitmap.New(0) },
-		"missing chunk":      func(a *protocol.ApprovedResult) { a.Approvals = a.Approvals[:1] },
+		"missing chunk":      func(a *protocol.ApprovedResult) { a.Approvals = a.Approvals[:len(a.Approvals)-1] },
+		"no chunks":          func(a *protocol.ApprovedResult) { a.Approvals, a.Result.Chunks = nil, nil },
 	} {
 		source := newTestNetwork(t, networkOptions{})
 		source.runBlocks(1, 2)

@@ -27,8 +27,12 @@ func TestWideningSealsWithThirdFaulty(t *testing.T) {
 		broken := bitmap.New(n.breakVerifiers(behavior, 181)...)
 		n.finalizeBlock(2)
 		n.waitUntilSealed()
-		for chunkIndex, approval := range n.records[1].Approved.Approvals {
-			if count := approval.Signers.Count(); count <= 26 || count >= 182 || approval.Signers.Union(broken).Count() != count+181 {
+		chunkApprovers, err := n.committee.ListApprovers(&n.records[1].Approved)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for chunkIndex, approvers := range chunkApprovers {
+			if count := approvers.Count(); count <= 26 || count >= 182 || approvers.Union(broken).Count() != count+181 {
 				t.Errorf("behavior %d: chunk %d has %d approvers, expected only honest ones of an intermediate stage", behavior, chunkIndex, count)
 			}
 		}

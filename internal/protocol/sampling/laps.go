@@ -1,0 +1,22 @@
+package sampling
+
+// CountLapChunks returns the length of a lap: the most consecutive chunks whose base samples are disjoint,
+// and at least 1. It panics on the parameters that ComputeStages rejects.
+func CountLapChunks(verifierCount, demotedCount, securityBits int) int {
+	return getStageTable(parameters{verifierCount, demotedCount, securityBits}).lapChunkCount
+}
+
+// GetGroup returns the number that a verifier signs to approve a chunk. All base samples of a lap share one
+// group, the verifiers of the next ranks share a second one, and so on.
+//
+// For each verifier, it is a reflection of the chunk indexes of each lap. It is therefore a bijection, so
+// that a signature approves exactly one chunk.
+func (a *Assignment) GetGroup(chunkIndex, verifierIndex int) int {
+	count := a.lapChunkCount
+	lapStart := chunkIndex - chunkIndex%count
+	sampleIndex := min(a.GetRank(lapStart, verifierIndex)/a.base.SampleSize, count-1)
+	return lapStart + (sampleIndex+count-chunkIndex%count)%count
+}
+
+// GetChunk is the inverse of GetGroup for one verifier.
+func (a *Assignment) GetChunk(group, verifierIndex int) int { return a.GetGroup(group, verifierIndex) }
