@@ -22,6 +22,8 @@ type Event struct {
 	Operation      Operation
 	Transaction    *Transaction
 	Receipt        *Receipt
+	// Sponsor, if not nil, is the account that co-signed the transaction and paid its fee.
+	Sponsor *uint64
 	// Sale is the gateway's unproven claim about a successful BuyItem, and otherwise nil.
 	Sale *Sale
 
@@ -68,9 +70,13 @@ func (c *Client) VerifyTransaction(transaction, proof []byte) (Event, error) {
 	if err != nil {
 		return Event{}, err
 	}
+	var sponsor *uint64
+	if parsed.Sponsor != nil {
+		sponsor = &parsed.Sponsor.Account
+	}
 	return Event{
 		Cursor: receipt.location.FormatCursor(), Account: parsed.Account, Nonce: parsed.Nonce, Operation: operation,
-		Transaction: newTransaction(transaction, &parsed), Receipt: receipt, location: receipt.location,
+		Transaction: newTransaction(transaction, &parsed), Receipt: receipt, Sponsor: sponsor, location: receipt.location,
 	}, nil
 }
 

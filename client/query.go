@@ -11,10 +11,15 @@ import (
 	"github.com/remint/remint/internal/market"
 )
 
-// Account is the state of an account.
+// Account is the state of an account. PublicKey is its primary key, if it has one. QueryKeys selects all keys.
 type Account struct {
 	Balance   uint64    `json:"balance"`
 	PublicKey PublicKey `json:"-"`
+}
+
+// KeyLink is the account to which a key is linked. The key may since have been removed from it.
+type KeyLink struct {
+	Account uint64 `json:"account"`
 }
 
 // Item is the state of an item. Price is nil unless the item is listed.
@@ -35,6 +40,8 @@ type Answer struct {
 	// Height is the sealed height at which the value holds.
 	Height      uint64
 	Account     *Account
+	Keys        *AccountKeys
+	KeyLink     *KeyLink
 	Item        *Item
 	Drop        *Drop
 	IsNonceUsed bool
@@ -57,11 +64,15 @@ type ReadTrace struct {
 	RequestTime, VerificationTime time.Duration
 }
 
-// Value returns the account, item or drop of the answer, or nil.
+// Value returns the record of the answer, or nil.
 func (a Answer) Value() any {
 	switch {
 	case a.Account != nil:
 		return a.Account
+	case a.Keys != nil:
+		return a.Keys
+	case a.KeyLink != nil:
+		return a.KeyLink
 	case a.Item != nil:
 		return a.Item
 	case a.Drop != nil:
@@ -74,6 +85,8 @@ type queryKind uint8
 
 const (
 	queryAccount queryKind = iota
+	queryKeys
+	queryKeyLink
 	queryItem
 	queryDrop
 	queryNonce
@@ -82,6 +95,7 @@ const (
 // Query selects a value, by default at the latest sealed height.
 type Query struct {
 	kind      queryKind
+	key       AccountKey
 	id, subID uint64
 	height    queryHeight
 }
@@ -94,6 +108,12 @@ type queryHeight struct {
 
 // QueryAccount selects Answer.Account.
 func QueryAccount(account uint64) Query { return Query{kind: queryAccount, id: account} }
+
+// QueryKeys selects Answer.Keys.
+func QueryKeys(account uint64) Query { return Query{kind: queryKeys, id: account} }
+
+// QueryKeyLink selects Answer.KeyLink. FindAccount also checks that key can still sign.
+func QueryKeyLink(key AccountKey) Query { return Query{kind: queryKeyLink, key: key} }
 
 // QueryItem selects Answer.Item.
 func QueryItem(drop, serial uint64) Query { return Query{kind: queryItem, id: drop, subID: serial} }
@@ -114,6 +134,10 @@ func (q Query) AtHeight(height uint64) Query {
 
 func (q Query) makeMessage() *remintv1.Query {
 	switch q.kind {
+	case queryKeys:
+		return &remintv1.Query{Target: &remintv1.Query_Keys{Keys: q.id}}
+	case queryKeyLink:
+		return &remintv1.Query{Target: &remintv1.Query_KeyLink{KeyLink: q.key.Bytes()}}
 	case queryItem:
 		return &remintv1.Query{Target: &remintv1.Query_Item{Item: &remintv1.ItemID{Drop: q.id, Serial: q.subID}}}
 	case queryDrop:
@@ -127,6 +151,10 @@ func (q Query) makeMessage() *remintv1.Query {
 // makeKeys returns the state keys of q, in the order of a gateway's proofs.
 func (q Query) makeKeys() []state.Key {
 	switch q.kind {
+	case queryKeys:
+		return []state.Key{contract.MakeAccountKey(q.id), contract.MakeKeyringKey(q.id)}
+	case queryKeyLink:
+		return []state.Key{market.MakeKeyLinkKey(q.key)}
 	case queryItem:
 		return []state.Key{market.MakeItemKey(q.id, q.subID)}
 	case queryDrop:
@@ -158,6 +186,14 @@ func (q Query) setValue(values [][]byte, answer *Answer) error {
 	case q.kind == queryAccount:
 		account, err := contract.DecodeAccount(values[0])
 		answer.Account = &Account{Balance: account.Balance, PublicKey: account.PublicKey}
+		return err
+	case q.kind == queryKeys:
+		keys, err := market.DecodeAccountKeys(values[0], values[1])
+		answer.Keys = &keys
+		return err
+	case q.kind == queryKeyLink:
+		account, err := contract.DecodeCounter(values[0])
+		answer.KeyLink = &KeyLink{account}
 		return err
 	case q.kind == queryItem:
 		item, err := market.DecodeItem(values[0])

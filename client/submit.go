@@ -31,8 +31,13 @@ func (c *Client) Submit(ctx context.Context, transaction *Transaction) (*Receipt
 // early, it signs once more with the ledger's time and the same nonce, after the proof that the first will
 // never execute. It also returns the last transaction, which is safe to pass to Submit after an error.
 func (c *Client) SubmitOperation(ctx context.Context, account uint64, key *PrivateKey, operation Operation) (*Transaction, *Receipt, error) {
+	return c.SubmitSponsored(ctx, account, key, operation, nil)
+}
+
+// SubmitSponsored is SubmitOperation for a transaction whose fee sponsor pays. With a nil sponsor, account pays.
+func (c *Client) SubmitSponsored(ctx context.Context, account uint64, key *PrivateKey, operation Operation, sponsor Sponsor) (*Transaction, *Receipt, error) {
 	startTime := time.Now()
-	transaction, err := c.Sign(account, key, operation)
+	transaction, err := c.SignSponsored(ctx, account, key, operation, c.Now().Add(DefaultLifetime), sponsor)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -43,7 +48,7 @@ func (c *Client) SubmitOperation(ctx context.Context, account uint64, key *Priva
 	if !isExpired && !errors.Is(err, ErrNonceEvicted) || elapsed > DefaultLifetime/2 {
 		return transaction, receipt, err
 	}
-	if transaction, err = c.signOperation(account, key, operation, transaction.nonce, c.Now().Add(DefaultLifetime), true); err != nil {
+	if transaction, err = c.signSponsored(ctx, account, key, operation, transaction.nonce, c.Now().Add(DefaultLifetime), sponsor); err != nil {
 		return nil, nil, err
 	}
 	receipt, err = c.Submit(ctx, transaction)
@@ -95,15 +100,15 @@ type submission struct {
 }
 
 func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
-	switch receipt.reason {
-	case protocol.CodeCongested:
+	switch reason := receipt.reason; {
+	case reason == protocol.CodeCongested:
 		s.mutex.Lock()
 		s.openCopyCount--
 		s.mutex.Unlock()
 		s.retry(g, fmt.Errorf("skipped as congested at height %d", receipt.Height), 0)
-	case protocol.CodeNonceUsed:
+	case reason == protocol.CodeNonceUsed:
 		s.searchReceipt(g, ErrNonceUsed)
-	case protocol.CodeMalformed, protocol.CodeExpired, protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeCannotPayFee:
+	case receipt.Status == StatusSkipped && reason != protocol.CodeBadSignature && reason != protocol.CodeWrongChain:
 		// The caller may hold a later receipt, of a transaction that has since funded the account.
 		if err := s.client.checkHeight(receipt.Height, s.startHeight); err != nil {
 			s.handleFailure(g, err, false, 0)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"math"
@@ -65,8 +66,10 @@ func (t *Transaction) ID() Hash { return t.id }
 func (t *Transaction) Nonce() uint64 { return t.nonce }
 
 // Expiry returns the latest block time at which the transaction can execute.
-func (t *Transaction) Expiry() time.Time {
-	return time.UnixMilli(int64(min(t.expiryMs, math.MaxInt64)))
+func (t *Transaction) Expiry() time.Time { return convertExpiry(t.expiryMs) }
+
+func convertExpiry(expiryMs uint64) time.Time {
+	return time.UnixMilli(int64(min(expiryMs, math.MaxInt64)))
 }
 
 // Bytes returns the read-only encoding, which ParseTransaction accepts.
@@ -75,12 +78,20 @@ func (t *Transaction) Bytes() []byte { return t.raw }
 // ParseTransaction returns the transaction that data encodes, without checking its signature. It
 // retains data.
 func (c *Client) ParseTransaction(data []byte) (*Transaction, error) {
-	var parsed contract.DeclaredTransaction
-	parsed.ParseRaw(market.Application{}, c.genesis.ChainID, data)
-	if parsed.Code != protocol.CodeNone {
-		return nil, fmt.Errorf("parse transaction %s of %d bytes: %s", parsed.ID, len(data), parsed.Code)
+	parsed, err := c.parseEncoding("transaction", data)
+	if err != nil {
+		return nil, err
 	}
-	return newTransaction(data, &parsed.CheckedTransaction), nil
+	return newTransaction(data, parsed), nil
+}
+
+// parseEncoding decodes a transaction of this chain and a known operation. name describes data in errors.
+func (c *Client) parseEncoding(name string, data []byte) (*protocol.CheckedTransaction, error) {
+	var parsed contract.DeclaredTransaction
+	if parsed.ParseRaw(market.Application{}, c.genesis.ChainID, data); parsed.Code != protocol.CodeNone {
+		return nil, fmt.Errorf("parse %s %s of %d bytes: %s", name, parsed.ID, len(data), parsed.Code)
+	}
+	return &parsed.CheckedTransaction, nil
 }
 
 func newTransaction(raw protocol.RawTransaction, fields *protocol.CheckedTransaction) *Transaction {
@@ -97,29 +108,38 @@ func (c *Client) Sign(account uint64, key *PrivateKey, operation Operation) (*Tr
 // SignWithExpiry is Sign with a chosen expiry. Where rules version 2 is known to apply, the nonce is an
 // expiring one: the transaction executes at most once, but takes no space in the state after NonceRetention.
 func (c *Client) SignWithExpiry(account uint64, key *PrivateKey, operation Operation, expiry time.Time) (*Transaction, error) {
-	return c.signOperation(account, key, operation, c.AllocateNonce(account), expiry, true)
+	return c.SignSponsored(context.Background(), account, key, operation, expiry, nil)
 }
 
 // SignWithNonce signs operation for account. Of all transactions with one account and nonce, at
 // most one executes, and it does so in a block whose time is at most expiry. The ledger keeps this
 // nonce forever, but it may have dropped an earlier use by Sign after NonceRetention.
 func (c *Client) SignWithNonce(account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time) (*Transaction, error) {
-	return c.signOperation(account, key, operation, nonce, expiry, false)
+	unsigned, err := c.makeUnsigned(account, operation, nonce, expiry)
+	if err != nil {
+		return nil, err
+	}
+	unsigned.HasExpiringNonce = false
+	return signTransaction(unsigned, key), nil
 }
 
-func (c *Client) signOperation(account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time, mayNonceExpire bool) (*Transaction, error) {
+// makeUnsigned returns a transaction whose nonce expires if the known rules allow that.
+func (c *Client) makeUnsigned(account uint64, operation Operation, nonce uint64, expiry time.Time) (*protocol.Transaction, error) {
 	if !operation.Kind.IsDefined() {
 		return nil, fmt.Errorf("operation has unknown Kind=%d", operation.Kind)
 	}
 	if len(operation.Metadata) > market.MaxMetadataBytes {
 		return nil, fmt.Errorf("metadata has %d bytes, expected at most %d", len(operation.Metadata), market.MaxMetadataBytes)
 	}
-	unsigned := protocol.Transaction{
+	return &protocol.Transaction{
 		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, ExpiryMs: uint64(max(expiry.UnixMilli(), 0)), Payload: operation.Encode(),
-	}
-	unsigned.HasExpiringNonce = mayNonceExpire && max(c.config.RulesVersion, c.getKnownRules(), operation.GetRequiredRules()) >= protocol.Rules2
+		HasExpiringNonce: max(c.config.RulesVersion, c.getKnownRules(), operation.GetRequiredRules()) >= protocol.Rules2,
+	}, nil
+}
+
+func signTransaction(unsigned *protocol.Transaction, key *PrivateKey) *Transaction {
 	raw := unsigned.Sign(key)
-	return newTransaction(raw, &protocol.CheckedTransaction{Transaction: unsigned, ID: raw.ComputeID()}), nil
+	return newTransaction(raw, &protocol.CheckedTransaction{Transaction: *unsigned, ID: raw.ComputeID()})
 }
 
 // AllocateNonce returns a nonce that this Client has not returned for account before. Each Client

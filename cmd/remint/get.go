@@ -12,7 +12,7 @@ import (
 	"github.com/remint/remint/client"
 )
 
-const getTargets = "account ID | item DROP SERIAL | drop ID"
+const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID"
 
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "get (" + getTargets + ")", Short: "Read one value and verify its proof"}
@@ -61,6 +61,11 @@ func newGetCommand() *cobra.Command {
 }
 
 func parseQuery(arguments []string) (client.Query, error) {
+	if len(arguments) == 2 && arguments[0] == "key" {
+		var key client.AccountKey
+		err := key.UnmarshalText([]byte(arguments[1]))
+		return client.QueryKeyLink(key), err
+	}
 	var ids []uint64
 	for _, argument := range arguments[min(1, len(arguments)):] {
 		id, err := parseID(argument)
@@ -72,6 +77,8 @@ func parseQuery(arguments []string) (client.Query, error) {
 	switch {
 	case len(ids) == 1 && arguments[0] == "account":
 		return client.QueryAccount(ids[0]), nil
+	case len(ids) == 1 && arguments[0] == "keys":
+		return client.QueryKeys(ids[0]), nil
 	case len(ids) == 2 && arguments[0] == "item":
 		return client.QueryItem(ids[0], ids[1]), nil
 	case len(ids) == 1 && arguments[0] == "drop":

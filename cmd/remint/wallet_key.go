@@ -87,39 +87,3 @@ func openUnusedWalletKey(path string) (*walletKey, error) {
 	}
 	return key, err
 }
-
-// signerFlags selects the account that signs and pays.
-type signerFlags struct {
-	keyPath                     string
-	account, developmentAccount uint64
-}
-
-func addSignerFlags(command *cobra.Command) *signerFlags {
-	s, flags := &signerFlags{}, command.Flags()
-	flags.StringVar(&s.keyPath, "key", "", "the key `FILE` that signs")
-	flags.Uint64Var(&s.account, "account", 0, "the `ID` of the key's account (default: the one in the key file)")
-	flags.Uint64Var(&s.developmentAccount, "dev-account", 0, "sign as the genesis account `ID` of a development network")
-	command.MarkFlagsMutuallyExclusive("key", "dev-account")
-	command.MarkFlagsMutuallyExclusive("account", "dev-account")
-	return s
-}
-
-func (s *signerFlags) loadSigner(session *walletSession) (account uint64, _ *client.PrivateKey, _ error) {
-	if session.Flags().Changed("dev-account") {
-		key, err := session.ledger.DeriveDevelopmentKey(s.developmentAccount)
-		return s.developmentAccount, key, err
-	}
-	if s.keyPath == "" {
-		return 0, nil, errors.New("no signer: add --key FILE, or --dev-account ID on a development network")
-	}
-	key, err := readWalletKey(s.keyPath)
-	switch {
-	case err != nil:
-		return 0, nil, err
-	case session.Flags().Changed("account"):
-		key.Account = &s.account
-	case key.Account == nil:
-		return 0, nil, fmt.Errorf("key file %s names no account: add --account ID, or register the key with `remint wallet create-account --new-key %s`", s.keyPath, s.keyPath)
-	}
-	return *key.Account, client.NewPrivateKey(key.Seed), nil
-}

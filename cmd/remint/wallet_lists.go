@@ -109,12 +109,21 @@ func formatEvent(event client.Event, isJSON bool) string {
 		if text = operation.AppendJSONFields(text); hasAllocated {
 			text = fmt.Appendf(text, `,%q:%d`, allocatedName, receipt.Allocated)
 		}
+		if event.Sponsor != nil {
+			text = fmt.Appendf(text, `,"sponsor":%d`, *event.Sponsor)
+		}
 		return string(text) + "}"
 	}
 	text := fmt.Sprintf("%s: %s account=%d", strings.TrimSpace(string(receipt.Status)+" "+receipt.Code), operation.Kind, event.Account)
 	operation.VisitFields(func(name string, value *uint64) { text += fmt.Sprintf(" %s=%d", name, *value) })
 	if operation.IsUnknown() {
 		text += fmt.Sprintf(" payload=%x", operation.Payload)
+	}
+	if event.Sponsor != nil {
+		text += fmt.Sprintf(" sponsor=%d", *event.Sponsor)
+	}
+	if operation.HasKey() {
+		text += fmt.Sprintf(" key=%s", operation.Key)
 	}
 	if operation.HasPublicKey() {
 		text += fmt.Sprintf(" public_key=%s", operation.PublicKey)

@@ -21,6 +21,7 @@ var operationFields = map[string]struct {
 	isOptional bool
 }{
 	"to":            {usage: "the recipient's account"},
+	"delay_ms":      {usage: "the time in milliseconds for which the owner can cancel a recovery, such as 259200000 for 3 days"},
 	"amount":        {usage: "the funds to move"},
 	"drop":          {usage: "the drop's ID"},
 	"serial":        {usage: "the item's serial in its drop"},
@@ -34,14 +35,26 @@ var operationFields = map[string]struct {
 
 // codeAdvice says what to do after each failure, skip or refusal.
 var codeAdvice = map[protocol.Code]string{
-	protocol.CodeWrongChain:      "check that --genesis and --gateway belong to the same network",
-	protocol.CodeExpired:         "send it again",
-	protocol.CodeUnknownAccount:  "check --account, or create the account with `remint wallet create-account`",
-	protocol.CodeWrongKey:        "use the account's current key file, which rotate-key may have replaced",
-	protocol.CodeCannotPayFee:    "fund the account with `remint wallet transfer`",
+	protocol.CodeWrongChain:     "check that --genesis and --gateway belong to the same network",
+	protocol.CodeExpired:        "send it again",
+	protocol.CodeUnknownAccount: "check --account, or create the account with `remint wallet create-account`",
+	protocol.CodeWrongKey:       "use the account's current key file, which `remint get keys ACCOUNT` must list",
+	protocol.CodeCannotPayFee:   "fund the account with `remint wallet transfer`",
+
+	protocol.CodeWrongSponsorKey:  "check the sponsor's account and key with `remint get keys ACCOUNT`",
+	protocol.CodeSponsorCannotPay: "fund the sponsor with `remint wallet transfer`",
+	protocol.CodeRecoveryPending:  "the recovery has started already; `remint get keys ACCOUNT` shows when it is due",
+	protocol.CodeRecoveryNotDue:   "run `remint wallet start-recovery`, and wait for the due time that `remint get keys ACCOUNT` shows",
+	market.CodeAccountExists:      "this key has an account already, which `remint get key PUBLIC_KEY` shows",
+	market.CodeKeyExists:          "the account has this key already; see `remint get keys ACCOUNT`",
+	market.CodeTooManyKeys:        "remove a key with `remint wallet remove-key`",
+	market.CodeUnknownKey:         "see the account's keys with `remint get keys ACCOUNT`",
+	market.CodeKeyInUse:           "sign with another key of the account, because a key cannot remove itself",
+	market.CodeNoRecovery:         "no recovery is pending, so there is nothing to cancel",
+
 	market.CodeUnknownRecipient:  "check --to with `remint get account ID`",
 	market.CodeInsufficientFunds: "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`",
-	market.CodeInvalidArgument:   "use a --supply of at least 1 and a --royalty-bps of at most 10000",
+	market.CodeInvalidArgument:   "use a --supply of at least 1, a --royalty-bps of at most 10000 and a --delay-ms from 1 to a year",
 	market.CodeDropExists:        "choose another --drop",
 	market.CodeUnknownDrop:       "check --drop and --creator with `remint get drop ID`",
 	market.CodeNotStarted:        "wait for the start time that `remint get drop ID` shows",
@@ -67,15 +80,18 @@ const clockTimeout = 5 * time.Second
 
 // walletSend is one command that sends an operation.
 type walletSend struct {
-	operation                                    client.Operation
-	signer                                       *signerFlags
-	receiptPath, newKeyPath, publicKey, metadata string
-	isSignOnly                                   bool
+	operation             client.Operation
+	signer, sponsor       *signerFlags
+	keyArgument           *keyArgumentFlags
+	receiptPath, metadata string
+	isSignOnly            bool
 }
 
 func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 	command := &cobra.Command{Use: strings.ReplaceAll(kind.String(), "_", "-"), Short: kind.GetSummary(), Args: cobra.NoArgs}
-	send, flags := &walletSend{operation: client.Operation{Kind: kind, HasMaxPrice: kind == market.BuyDrop}, signer: addSignerFlags(command)}, command.Flags()
+	send, flags := &walletSend{operation: client.Operation{Kind: kind, HasMaxPrice: kind == market.BuyDrop}}, command.Flags()
+	send.signer, send.sponsor = addSignerFlags(command, "", "signs"), addSignerFlags(command, "sponsor-", "co-signs and pays the fee")
+	send.keyArgument = addKeyArgumentFlags(command, &send.operation)
 	addReceiptFlag(command, &send.receiptPath)
 	flags.BoolVar(&send.isSignOnly, "sign-only", false, "print the signed transaction in base64, and do not send it (its expiry follows this machine's clock)")
 	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
@@ -86,11 +102,6 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 		}
 	})
 	switch {
-	case send.operation.HasPublicKey():
-		flags.StringVar(&send.newKeyPath, "new-key", "", "the new key's `FILE`, which is created if missing and then records the account")
-		flags.StringVar(&send.publicKey, "public-key", "", "the new public key in `HEX`, if its key file is elsewhere")
-		command.MarkFlagsOneRequired("new-key", "public-key")
-		command.MarkFlagsMutuallyExclusive("new-key", "public-key")
 	case kind == market.CreateDrop:
 		flags.StringVar(&send.metadata, "metadata", "", "the drop's description, at most 512 bytes of `TEXT`")
 	case kind == market.BuyDrop:
@@ -104,15 +115,19 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 }
 
 func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) error {
-	account, key, err := s.signer.loadSigner(session)
+	account, key, err := s.signer.loadSigner(ctx, session)
 	if err = cmp.Or(err, checkReceiptPath(s.receiptPath)); err != nil {
 		return err
 	}
 	if err := s.adaptToRules(ctx, session.ledger); err != nil {
 		return err
 	}
-	newKey, err := s.completeOperation()
+	sponsor, err := s.sponsor.loadSponsor(ctx, session)
 	if err != nil {
+		return err
+	}
+	s.operation.Metadata = []byte(s.metadata)
+	if err := s.keyArgument.completeOperation(key); err != nil {
 		return err
 	}
 	if !s.isSignOnly {
@@ -121,7 +136,7 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 		_, _ = session.ledger.GetStatus(statusCtx)
 		cancel()
 	}
-	transaction, err := session.ledger.Sign(account, key, s.operation)
+	transaction, err := session.ledger.SignSponsored(ctx, account, key, s.operation, session.ledger.Now().Add(client.DefaultLifetime), sponsor)
 	if err != nil {
 		return err
 	}
@@ -139,13 +154,9 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 		return err
 	}
 	err = session.printLine(formatEvent(event, session.isJSON))
-	if newKey != nil && receipt.Status == client.StatusOK {
-		if newKey.Account = &account; s.operation.Kind == market.CreateAccount {
-			newKey.Account = &receipt.Allocated
-		}
-		err = errors.Join(err, newKey.writeFile(s.newKeyPath))
-	}
-	if receipt.Status != client.StatusOK {
+	if receipt.Status == client.StatusOK {
+		err = errors.Join(err, s.keyArgument.recordAccount(event))
+	} else {
 		err = errors.Join(err, fmt.Errorf("transaction %s with %s: %s", receipt.Status, receipt.Code, getAdvice(receipt.Code)))
 	}
 	return errors.Join(err, writeReceiptFile(s.receiptPath, event))
@@ -164,6 +175,9 @@ func (s *walletSend) adaptToRules(ctx context.Context, ledger *client.Client) er
 	if err == nil && rules == protocol.Rules1 && s.operation.Kind == market.BuyDrop {
 		s.operation, err = checkPurchaseLocally(ctx, ledger, s.operation)
 	}
+	if err == nil && rules < protocol.Rules3 && (s.sponsor.isSet() || s.operation.GetRequiredRules() == protocol.Rules3) {
+		return fmt.Errorf("nothing was sent: the transaction needs rules version %d, but the network has version %d", protocol.Rules3, rules)
+	}
 	return err
 }
 
@@ -174,24 +188,6 @@ func printSignedTransaction(session *walletSession, transaction *client.Transact
 	}
 	fmt.Fprintln(session.ErrOrStderr(), "Signed transaction", transaction.ID())
 	return session.printLine(encoded)
-}
-
-// completeOperation sets the fields that are not integers, and returns the key of --new-key or nil.
-func (s *walletSend) completeOperation() (newKey *walletKey, err error) {
-	s.operation.Metadata = []byte(s.metadata)
-	switch {
-	case s.newKeyPath != "":
-		if newKey, err = openUnusedWalletKey(s.newKeyPath); err == nil {
-			s.operation.PublicKey = newKey.PublicKey
-		}
-	case s.operation.HasPublicKey():
-		if err = s.operation.PublicKey.UnmarshalText([]byte(s.publicKey)); err != nil {
-			err = fmt.Errorf("--public-key: %w: use the output of `remint wallet new-key`", err)
-		} else if !s.operation.PublicKey.IsSecure() {
-			err = fmt.Errorf("--public-key %s is not a curve point or has small order, so nobody or anybody could sign for it", s.publicKey)
-		}
-	}
-	return newKey, err
 }
 
 func explainSubmitError(err error, id client.Hash, expiry time.Time) error {

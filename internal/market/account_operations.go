@@ -44,20 +44,10 @@ var createAccountDefinition = definition{
 		c.Allocate(MakeAccountCountKey(), math.MaxUint64, contract.Account{PublicKey: o.PublicKey}.Encode())
 		return protocol.CodeNone
 	},
-	getCounterparty: func(e *Event) uint64 { return e.Outcome.Allocated },
+	getCounterparty: getNewAccount,
 }
 
-var rotateKeyDefinition = definition{
-	name: "rotate_key", summary: "Replace the signer's key",
-	layouts: []layout{{prefix: []byte{3}, fields: []string{publicKeyField}}},
-	run: func(c runContext, o Operation) protocol.Code {
-		if !isKeyAllowed(o.PublicKey, c.rules) {
-			return CodeInvalidArgument
-		}
-		c.SetPublicKey(contract.MakeAccountKey(c.sender), o.PublicKey)
-		return protocol.CodeNone
-	},
-}
+func getNewAccount(e *Event) uint64 { return e.Outcome.Allocated }
 
 func isKeyAllowed(key eddsa.PublicKey, rules protocol.RulesVersion) bool {
 	return rules < protocol.Rules2 || !key.HasSmallOrder()

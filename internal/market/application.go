@@ -20,8 +20,9 @@ func (Application) DeclareOperation(transaction *protocol.Transaction, declarati
 		return false
 	}
 	declaration.RequiredRules = max(declaration.RequiredRules, layout.rules)
-	if declare := operation.Kind.getDefinition().declare; declare != nil {
-		declare(declaration, transaction.Account, operation)
+	definition := operation.Kind.getDefinition()
+	if declaration.Authority = definition.authority; definition.declare != nil {
+		definition.declare(declaration, transaction.Account, operation)
 	}
 	return true
 }

@@ -18,15 +18,26 @@ const (
 	CodeOverMaxPrice
 )
 
+// The failure codes of operations on keys.
+const (
+	CodeAccountExists protocol.Code = 30 + iota
+	CodeKeyExists
+	CodeTooManyKeys
+	CodeUnknownKey
+	CodeKeyInUse
+	CodeNoRecovery
+)
+
 var failureNames = []string{
-	"unknown_recipient", "insufficient_funds", "invalid_argument", "drop_exists", "unknown_drop", "not_started",
+	CodeUnknownRecipient: "unknown_recipient", "insufficient_funds", "invalid_argument", "drop_exists", "unknown_drop", "not_started",
 	"sold_out", "over_limit", "unknown_item", "not_owner", "not_listed", "over_max_price",
+	CodeAccountExists: "account_exists", "key_exists", "too_many_keys", "unknown_key", "key_in_use", "no_recovery",
 }
 
 // GetCodeName is protocol.Code.String with the names of the failure codes.
 func GetCodeName(code protocol.Code) string {
-	if index := int(code) - int(protocol.FirstFailureCode); index >= 0 && index < len(failureNames) {
-		return failureNames[index]
+	if int(code) < len(failureNames) && failureNames[code] != "" {
+		return failureNames[code]
 	}
 	return code.String()
 }

@@ -21,6 +21,14 @@ const (
 	CancelListing
 	BuyItem
 	TransferItem
+	OpenAccount
+	LinkKey
+	AddKey
+	RemoveKey
+	SetRecovery
+	StartRecovery
+	CancelRecovery
+	FinishRecovery
 
 	// UnknownOperation is a payload that no layout describes. Later rules may define it.
 	UnknownOperation OperationKind = 255
@@ -36,6 +44,15 @@ var definitions = [...]*definition{
 	CancelListing: &cancelListingDefinition,
 	BuyItem:       &buyItemDefinition,
 	TransferItem:  &transferItemDefinition,
+
+	OpenAccount:    &openAccountDefinition,
+	LinkKey:        &linkKeyDefinition,
+	AddKey:         &addKeyDefinition,
+	RemoveKey:      &removeKeyDefinition,
+	SetRecovery:    &setRecoveryDefinition,
+	StartRecovery:  &startRecoveryDefinition,
+	CancelRecovery: &cancelRecoveryDefinition,
+	FinishRecovery: &finishRecoveryDefinition,
 }
 
 var (
@@ -52,6 +69,9 @@ type definition struct {
 	layouts []layout
 	// allocatedName names Outcome.Allocated, if run allocates.
 	allocatedName string
+	// authority selects the keys that may sign. managesKeys is set if run concerns the sender's keys.
+	authority   contract.Authority
+	managesKeys bool
 	// declare, if not nil, adds the inputs other than the sender's account, and sets MaxPayment.
 	declare func(d *contract.Declaration, sender uint64, o Operation)
 	// run returns the first failure code, or protocol.CodeNone. Its host calls and their order are
@@ -96,6 +116,9 @@ func (k OperationKind) GetSummary() string { return k.getDefinition().summary }
 
 // GetAllocatedName returns the JSON name of Outcome.Allocated, or "" if k allocates nothing.
 func (k OperationKind) GetAllocatedName() string { return k.getDefinition().allocatedName }
+
+// ManagesKeys reports whether k concerns the keys of its sender.
+func (k OperationKind) ManagesKeys() bool { return k.getDefinition().managesKeys }
 
 // ListOperationKinds returns the kinds that have a definition.
 func ListOperationKinds() (kinds []OperationKind) {

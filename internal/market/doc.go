@@ -14,4 +14,5 @@
 //	2      drop     0      0       Drop, in the wire encoding
 //	2      drop     1      0       number of minted items: counter
 //	2      drop     2      serial  owner (8 bytes), then the price (8 bytes) if listed
+//	255    136 bits of a key's hash  the account to which that key is linked: counter
 package market

@@ -78,6 +78,8 @@ func (o *Operation) codeFields(c *wire.Codec, l *layout) {
 		switch name {
 		case publicKeyField:
 			o.PublicKey.Code(c)
+		case keyField:
+			o.Key.Code(c)
 		case metadataField:
 			c.Bytes(&o.Metadata, MaxMetadataBytes)
 		case payloadField:

@@ -15,6 +15,8 @@ type Event struct {
 	Operation      Operation
 	Raw            protocol.RawTransaction
 	Outcome        protocol.Outcome
+	// Sponsor is nil if Account paid the fee.
+	Sponsor *protocol.Sponsorship
 	// Index is the transaction's index in its chunk.
 	Index int
 	// Sold is the item just before a successful BuyItem. Otherwise it is zero, and so not Listed.
@@ -52,7 +54,7 @@ func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
 			continue
 		}
 		envelope, _ := raw.DecodeEnvelope() // A malformed transaction is skipped, so this one decodes.
-		events = append(events, Event{Account: envelope.Account, Nonce: envelope.Nonce, Raw: raw, Outcome: outcome, Index: index})
+		events = append(events, Event{Account: envelope.Account, Nonce: envelope.Nonce, Sponsor: envelope.Sponsor, Raw: raw, Outcome: outcome, Index: index})
 		event := &events[len(events)-1]
 		event.Operation.decodePayload(envelope.Payload)
 		if complete := event.Operation.Kind.getDefinition().completeEvent; complete != nil && outcome.Reason == protocol.CodeNone {

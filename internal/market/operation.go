@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol"
 )
 
 // MaxMetadataBytes bounds the metadata of a drop.
@@ -15,6 +16,7 @@ const MaxMetadataBytes = 512
 // The names of the fields that are not integers.
 const (
 	publicKeyField = "public_key"
+	keyField       = "key"
 	metadataField  = "metadata"
 	payloadField   = "payload"
 )
@@ -31,6 +33,9 @@ type Operation struct {
 	Supply, Limit, RoyaltyBps, StartTimeMs uint64
 	// PublicKey is the new key of CreateAccount and RotateKey.
 	PublicKey eddsa.PublicKey
+	// Key is the key that another operation on keys names. DelayMs is the delay of SetRecovery.
+	Key     protocol.AccountKey
+	DelayMs uint64
 	// Metadata is the description of CreateDrop.
 	Metadata []byte
 	// Payload is the encoding of an UnknownOperation.
@@ -42,6 +47,8 @@ func (o *Operation) findInteger(name string) *uint64 {
 	switch name {
 	case "to":
 		return &o.To
+	case "delay_ms":
+		return &o.DelayMs
 	case "amount":
 		return &o.Amount
 	case "drop":
@@ -72,6 +79,9 @@ func (o Operation) IsUnknown() bool { return o.Kind == UnknownOperation }
 // HasPublicKey reports whether the layout of o has PublicKey.
 func (o *Operation) HasPublicKey() bool { return o.hasField(publicKeyField) }
 
+// HasKey reports whether the layout of o has Key.
+func (o *Operation) HasKey() bool { return o.hasField(keyField) }
+
 func (o *Operation) hasField(name string) bool { return slices.Contains(o.getLayout().fields, name) }
 
 // VisitFields calls visit with the JSON name and address of each integer field of o's layout, in
@@ -96,6 +106,8 @@ func (o *Operation) AppendJSONFields(buffer []byte) []byte {
 		switch name {
 		case publicKeyField:
 			buffer = appendHexString(buffer, o.PublicKey[:])
+		case keyField:
+			buffer = appendHexString(buffer, o.Key.Bytes())
 		case payloadField:
 			buffer = appendHexString(buffer, o.Payload)
 		case metadataField:

@@ -549,6 +549,8 @@ type Query struct {
 	//	*Query_Item
 	//	*Query_Drop
 	//	*Query_Nonce
+	//	*Query_Keys
+	//	*Query_KeyLink
 	Target        isQuery_Target `protobuf_oneof:"target"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -627,6 +629,24 @@ func (x *Query) GetNonce() *NonceID {
 	return nil
 }
 
+func (x *Query) GetKeys() uint64 {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Keys); ok {
+			return x.Keys
+		}
+	}
+	return 0
+}
+
+func (x *Query) GetKeyLink() []byte {
+	if x != nil {
+		if x, ok := x.Target.(*Query_KeyLink); ok {
+			return x.KeyLink
+		}
+	}
+	return nil
+}
+
 type isQuery_Target interface {
 	isQuery_Target()
 }
@@ -647,6 +667,16 @@ type Query_Nonce struct {
 	Nonce *NonceID `protobuf:"bytes,4,opt,name=nonce,proto3,oneof"`
 }
 
+type Query_Keys struct {
+	// The account whose keys to read.
+	Keys uint64 `protobuf:"varint,20,opt,name=keys,proto3,oneof"`
+}
+
+type Query_KeyLink struct {
+	// The public key whose account to read: 32 bytes of Ed25519, or 33 of a passkey.
+	KeyLink []byte `protobuf:"bytes,21,opt,name=key_link,json=keyLink,proto3,oneof"`
+}
+
 func (*Query_Account) isQuery_Target() {}
 
 func (*Query_Item) isQuery_Target() {}
@@ -654,6 +684,10 @@ func (*Query_Item) isQuery_Target() {}
 func (*Query_Drop) isQuery_Target() {}
 
 func (*Query_Nonce) isQuery_Target() {}
+
+func (*Query_Keys) isQuery_Target() {}
+
+func (*Query_KeyLink) isQuery_Target() {}
 
 type ItemID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -942,6 +976,8 @@ type Answer struct {
 	//	*Answer_Item
 	//	*Answer_Drop
 	//	*Answer_NonceUsed
+	//	*Answer_Keys
+	//	*Answer_LinkedAccount
 	Value         isAnswer_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1027,6 +1063,24 @@ func (x *Answer) GetNonceUsed() bool {
 	return false
 }
 
+func (x *Answer) GetKeys() *AccountKeys {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Keys); ok {
+			return x.Keys
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetLinkedAccount() uint64 {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_LinkedAccount); ok {
+			return x.LinkedAccount
+		}
+	}
+	return 0
+}
+
 type isAnswer_Value interface {
 	isAnswer_Value()
 }
@@ -1047,6 +1101,15 @@ type Answer_NonceUsed struct {
 	NonceUsed bool `protobuf:"varint,5,opt,name=nonce_used,json=nonceUsed,proto3,oneof"`
 }
 
+type Answer_Keys struct {
+	Keys *AccountKeys `protobuf:"bytes,20,opt,name=keys,proto3,oneof"`
+}
+
+type Answer_LinkedAccount struct {
+	// The key may since have been removed from this account.
+	LinkedAccount uint64 `protobuf:"varint,21,opt,name=linked_account,json=linkedAccount,proto3,oneof"`
+}
+
 func (*Answer_Account) isAnswer_Value() {}
 
 func (*Answer_Item) isAnswer_Value() {}
@@ -1055,10 +1118,15 @@ func (*Answer_Drop) isAnswer_Value() {}
 
 func (*Answer_NonceUsed) isAnswer_Value() {}
 
+func (*Answer_Keys) isAnswer_Value() {}
+
+func (*Answer_LinkedAccount) isAnswer_Value() {}
+
 type Account struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Balance       uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
-	PublicKey     []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Balance uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
+	// The primary key, or the byte 2 and 31 zero bytes if the account has none. AccountKeys has all keys.
+	PublicKey     []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1175,120 @@ func (x *Account) GetPublicKey() []byte {
 	return nil
 }
 
+type AccountKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Unset if the account has no recovery key.
+	Recovery      *Recovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountKeys) Reset() {
+	*x = AccountKeys{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountKeys) ProtoMessage() {}
+
+func (x *AccountKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountKeys.ProtoReflect.Descriptor instead.
+func (*AccountKeys) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AccountKeys) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *AccountKeys) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+type Recovery struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	DelayMs uint64                 `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// The Unix time from which the pending recovery can finish, or 0 if none is pending.
+	DueTimeMs     uint64 `protobuf:"varint,3,opt,name=due_time_ms,json=dueTimeMs,proto3" json:"due_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Recovery) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Recovery) GetDelayMs() uint64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *Recovery) GetDueTimeMs() uint64 {
+	if x != nil {
+		return x.DueTimeMs
+	}
+	return 0
+}
+
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner uint64                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1118,7 +1300,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1312,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1325,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -1176,7 +1358,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1370,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1383,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -1268,7 +1450,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1462,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1475,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 type GetStatusResponse struct {
@@ -1315,7 +1497,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1509,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1522,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -1425,7 +1607,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1619,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1632,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -1476,7 +1658,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1670,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1683,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -1521,7 +1703,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1715,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1728,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -1572,7 +1754,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1766,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1779,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -1617,7 +1799,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1811,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1824,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -1662,7 +1844,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1856,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1869,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -1731,12 +1913,14 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\vReadRequest\x12*\n" +
 	"\aqueries\x18\x01 \x03(\v2\x10.remint.v1.QueryR\aqueries\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\x98\x01\n" +
+	"\a_height\"\xcb\x01\n" +
 	"\x05Query\x12\x1a\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x12'\n" +
 	"\x04item\x18\x02 \x01(\v2\x11.remint.v1.ItemIDH\x00R\x04item\x12\x14\n" +
 	"\x04drop\x18\x03 \x01(\x04H\x00R\x04drop\x12*\n" +
-	"\x05nonce\x18\x04 \x01(\v2\x12.remint.v1.NonceIDH\x00R\x05nonceB\b\n" +
+	"\x05nonce\x18\x04 \x01(\v2\x12.remint.v1.NonceIDH\x00R\x05nonce\x12\x14\n" +
+	"\x04keys\x18\x14 \x01(\x04H\x00R\x04keys\x12\x1b\n" +
+	"\bkey_link\x18\x15 \x01(\fH\x00R\akeyLinkB\b\n" +
 	"\x06target\"4\n" +
 	"\x06ItemID\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
@@ -1755,19 +1939,28 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x13ProveLatestResponse\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\x12\x1f\n" +
 	"\vstate_proof\x18\x02 \x01(\fR\n" +
-	"stateProof\"\xc8\x01\n" +
+	"stateProof\"\x9f\x02\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12.\n" +
 	"\aaccount\x18\x02 \x01(\v2\x12.remint.v1.AccountH\x00R\aaccount\x12%\n" +
 	"\x04item\x18\x03 \x01(\v2\x0f.remint.v1.ItemH\x00R\x04item\x12%\n" +
 	"\x04drop\x18\x04 \x01(\v2\x0f.remint.v1.DropH\x00R\x04drop\x12\x1f\n" +
 	"\n" +
-	"nonce_used\x18\x05 \x01(\bH\x00R\tnonceUsedB\a\n" +
+	"nonce_used\x18\x05 \x01(\bH\x00R\tnonceUsed\x12,\n" +
+	"\x04keys\x18\x14 \x01(\v2\x16.remint.v1.AccountKeysH\x00R\x04keys\x12'\n" +
+	"\x0elinked_account\x18\x15 \x01(\x04H\x00R\rlinkedAccountB\a\n" +
 	"\x05value\"B\n" +
 	"\aAccount\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"A\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"R\n" +
+	"\vAccountKeys\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12/\n" +
+	"\brecovery\x18\x02 \x01(\v2\x13.remint.v1.RecoveryR\brecovery\"W\n" +
+	"\bRecovery\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\bdelay_ms\x18\x02 \x01(\x04R\adelayMs\x12\x1e\n" +
+	"\vdue_time_ms\x18\x03 \x01(\x04R\tdueTimeMs\"A\n" +
 	"\x04Item\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x19\n" +
 	"\x05price\x18\x02 \x01(\x04H\x00R\x05price\x88\x01\x01B\b\n" +
@@ -1838,7 +2031,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -1857,16 +2050,18 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*ProveLatestResponse)(nil),   // 14: remint.v1.ProveLatestResponse
 	(*Answer)(nil),                // 15: remint.v1.Answer
 	(*Account)(nil),               // 16: remint.v1.Account
-	(*Item)(nil),                  // 17: remint.v1.Item
-	(*Drop)(nil),                  // 18: remint.v1.Drop
-	(*GetStatusRequest)(nil),      // 19: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 20: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 21: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 22: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 23: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 24: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 25: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 26: remint.v1.GetTransitionResponse
+	(*AccountKeys)(nil),           // 17: remint.v1.AccountKeys
+	(*Recovery)(nil),              // 18: remint.v1.Recovery
+	(*Item)(nil),                  // 19: remint.v1.Item
+	(*Drop)(nil),                  // 20: remint.v1.Drop
+	(*GetStatusRequest)(nil),      // 21: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 22: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 23: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 24: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 25: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 26: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 27: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 28: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -1880,29 +2075,31 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	15, // 8: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
 	9,  // 9: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
 	16, // 10: remint.v1.Answer.account:type_name -> remint.v1.Account
-	17, // 11: remint.v1.Answer.item:type_name -> remint.v1.Item
-	18, // 12: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	0,  // 13: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
-	6,  // 14: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
-	8,  // 15: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
-	13, // 16: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	19, // 17: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	21, // 18: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	23, // 19: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	25, // 20: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 21: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	7,  // 22: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	12, // 23: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	14, // 24: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	20, // 25: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	22, // 26: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	24, // 27: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	26, // 28: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	19, // 11: remint.v1.Answer.item:type_name -> remint.v1.Item
+	20, // 12: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	17, // 13: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
+	18, // 14: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
+	0,  // 15: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
+	6,  // 16: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
+	8,  // 17: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
+	13, // 18: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
+	21, // 19: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	23, // 20: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	25, // 21: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	27, // 22: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 23: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 24: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	12, // 25: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	14, // 26: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	22, // 27: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	24, // 28: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	26, // 29: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	28, // 30: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	23, // [23:31] is the sub-list for method output_type
+	15, // [15:23] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_ledger_proto_init() }
@@ -1920,22 +2117,26 @@ func file_remint_v1_ledger_proto_init() {
 		(*Query_Item)(nil),
 		(*Query_Drop)(nil),
 		(*Query_Nonce)(nil),
+		(*Query_Keys)(nil),
+		(*Query_KeyLink)(nil),
 	}
 	file_remint_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
 		(*Answer_NonceUsed)(nil),
+		(*Answer_Keys)(nil),
+		(*Answer_LinkedAccount)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

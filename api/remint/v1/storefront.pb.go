@@ -528,10 +528,12 @@ type Event struct {
 	Cursor        string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	TransactionId []byte `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// The signed bytes, whose hash is transaction_id.
-	Transaction []byte     `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Account     uint64     `protobuf:"varint,4,opt,name=account,proto3" json:"account,omitempty"`
-	Nonce       uint64     `protobuf:"varint,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Operation   *Operation `protobuf:"bytes,6,opt,name=operation,proto3" json:"operation,omitempty"`
+	Transaction []byte `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Account     uint64 `protobuf:"varint,4,opt,name=account,proto3" json:"account,omitempty"`
+	Nonce       uint64 `protobuf:"varint,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The account that co-signed and paid the fee.
+	Sponsor   *uint64    `protobuf:"varint,20,opt,name=sponsor,proto3,oneof" json:"sponsor,omitempty"`
+	Operation *Operation `protobuf:"bytes,6,opt,name=operation,proto3" json:"operation,omitempty"`
 	// Its receipt is set if requested.
 	Outcome *SealedOutcome `protobuf:"bytes,7,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The time of the block.
@@ -607,6 +609,13 @@ func (x *Event) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Event) GetSponsor() uint64 {
+	if x != nil && x.Sponsor != nil {
+		return *x.Sponsor
+	}
+	return 0
+}
+
 func (x *Event) GetOperation() *Operation {
 	if x != nil {
 		return x.Operation
@@ -638,8 +647,7 @@ func (x *Event) GetSale() *Sale {
 // Operation has the fields that its op uses, and no others.
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// transfer, create_account, rotate_key, create_drop, buy_drop, list_item, cancel_listing,
-	// buy_item or transfer_item.
+	// The name of the operation, such as transfer or buy_drop.
 	Op          string  `protobuf:"bytes,1,opt,name=op,proto3" json:"op,omitempty"`
 	To          *uint64 `protobuf:"varint,2,opt,name=to,proto3,oneof" json:"to,omitempty"`
 	Amount      *uint64 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
@@ -652,7 +660,10 @@ type Operation struct {
 	RoyaltyBps  *uint64 `protobuf:"varint,10,opt,name=royalty_bps,json=royaltyBps,proto3,oneof" json:"royalty_bps,omitempty"`
 	StartTimeMs *uint64 `protobuf:"varint,11,opt,name=start_time_ms,json=startTimeMs,proto3,oneof" json:"start_time_ms,omitempty"`
 	PublicKey   []byte  `protobuf:"bytes,12,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Metadata    []byte  `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// 32 bytes of Ed25519, or 33 of a passkey.
+	Key      []byte  `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
+	DelayMs  *uint64 `protobuf:"varint,21,opt,name=delay_ms,json=delayMs,proto3,oneof" json:"delay_ms,omitempty"`
+	Metadata []byte  `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// The expected creator of a buy_drop.
 	Creator       *uint64 `protobuf:"varint,14,opt,name=creator,proto3,oneof" json:"creator,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -771,6 +782,20 @@ func (x *Operation) GetPublicKey() []byte {
 		return x.PublicKey
 	}
 	return nil
+}
+
+func (x *Operation) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Operation) GetDelayMs() uint64 {
+	if x != nil && x.DelayMs != nil {
+		return *x.DelayMs
+	}
+	return 0
 }
 
 func (x *Operation) GetMetadata() []byte {
@@ -1228,17 +1253,20 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x05drops\x18\x01 \x03(\x04R\x05drops\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xbe\x02\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xe9\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12 \n" +
 	"\vtransaction\x18\x03 \x01(\fR\vtransaction\x12\x18\n" +
 	"\aaccount\x18\x04 \x01(\x04R\aaccount\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x04R\x05nonce\x122\n" +
+	"\x05nonce\x18\x05 \x01(\x04R\x05nonce\x12\x1d\n" +
+	"\asponsor\x18\x14 \x01(\x04H\x00R\asponsor\x88\x01\x01\x122\n" +
 	"\toperation\x18\x06 \x01(\v2\x14.remint.v1.OperationR\toperation\x122\n" +
 	"\aoutcome\x18\a \x01(\v2\x18.remint.v1.SealedOutcomeR\aoutcome\x12\x17\n" +
 	"\atime_ms\x18\b \x01(\x04R\x06timeMs\x12#\n" +
-	"\x04sale\x18\t \x01(\v2\x0f.remint.v1.SaleR\x04sale\"\xa2\x04\n" +
+	"\x04sale\x18\t \x01(\v2\x0f.remint.v1.SaleR\x04saleB\n" +
+	"\n" +
+	"\b_sponsor\"\xe1\x04\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x13\n" +
 	"\x02to\x18\x02 \x01(\x04H\x00R\x02to\x88\x01\x01\x12\x1b\n" +
@@ -1254,10 +1282,12 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"royaltyBps\x88\x01\x01\x12'\n" +
 	"\rstart_time_ms\x18\v \x01(\x04H\tR\vstartTimeMs\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\f \x01(\fR\tpublicKey\x12\x1a\n" +
+	"public_key\x18\f \x01(\fR\tpublicKey\x12\x10\n" +
+	"\x03key\x18\x14 \x01(\fR\x03key\x12\x1e\n" +
+	"\bdelay_ms\x18\x15 \x01(\x04H\n" +
+	"R\adelayMs\x88\x01\x01\x12\x1a\n" +
 	"\bmetadata\x18\r \x01(\fR\bmetadata\x12\x1d\n" +
-	"\acreator\x18\x0e \x01(\x04H\n" +
-	"R\acreator\x88\x01\x01B\x05\n" +
+	"\acreator\x18\x0e \x01(\x04H\vR\acreator\x88\x01\x01B\x05\n" +
 	"\x03_toB\t\n" +
 	"\a_amountB\a\n" +
 	"\x05_dropB\t\n" +
@@ -1268,7 +1298,8 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\a_supplyB\b\n" +
 	"\x06_limitB\x0e\n" +
 	"\f_royalty_bpsB\x10\n" +
-	"\x0e_start_time_msB\n" +
+	"\x0e_start_time_msB\v\n" +
+	"\t_delay_msB\n" +
 	"\n" +
 	"\b_creator\"4\n" +
 	"\x04Sale\x12\x16\n" +
@@ -1381,6 +1412,7 @@ func file_remint_v1_storefront_proto_init() {
 	}
 	file_remint_v1_ledger_proto_init()
 	file_remint_v1_storefront_proto_msgTypes[1].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[8].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[9].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}

@@ -14,7 +14,7 @@ const (
 	AccessDeferred Access = iota
 	// AccessIncrement allows Add with an amount of 1.
 	AccessIncrement
-	// AccessAllocate allows Allocate. An operation has at most one such input.
+	// AccessAllocate allows Allocate and AttachRecord. An operation has at most one such input.
 	AccessAllocate
 	// AccessRead allows Read, Exists, IsLongerThan and HasPrefix.
 	AccessRead

@@ -16,7 +16,7 @@ const (
 	fieldAccount     = 0
 	fieldNonces      = 1
 	fieldNonceBucket = 3
-	fieldKeyring     = 4
+	FieldKeyring     = 4
 )
 
 // MakeKey returns a state key. An application may use every table and field that this package does not.
@@ -27,6 +27,12 @@ func MakeKey(table byte, id uint64, field byte, subID uint64) (key state.Key) {
 	return key
 }
 
+// ReplaceField returns the key with field, and the table, id and sub-id of key.
+func ReplaceField(key state.Key, field byte) state.Key {
+	key[9] = field
+	return key
+}
+
 // MakeFeePoolKey returns the key of the counter that receives every fee.
 func MakeFeePoolKey() state.Key { return MakeKey(TableGlobal, 0, fieldFeePool, 0) }
 
@@ -34,7 +40,7 @@ func MakeFeePoolKey() state.Key { return MakeKey(TableGlobal, 0, fieldFeePool, 0
 func MakeAccountKey(account uint64) state.Key { return MakeKey(TableAccount, account, fieldAccount, 0) }
 
 // MakeKeyringKey returns the key of a Keyring.
-func MakeKeyringKey(account uint64) state.Key { return MakeKey(TableAccount, account, fieldKeyring, 0) }
+func MakeKeyringKey(account uint64) state.Key { return MakeKey(TableAccount, account, FieldKeyring, 0) }
 
 // MakeNonceKey returns the key of the permanent word that may hold nonce of account.
 func MakeNonceKey(account, nonce uint64) state.Key {

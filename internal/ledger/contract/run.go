@@ -43,6 +43,8 @@ type Host interface {
 	SetPublicKey(key state.Key, publicKey eddsa.PublicKey)
 	// HasPublicKey reports whether publicKey is that of the account at key, whose balance it does not reveal.
 	HasPublicKey(key state.Key, publicKey eddsa.PublicKey) bool
+	// AttachRecord stores record beside the one that the run has allocated from counter: at its key with field.
+	AttachRecord(counter state.Key, field byte, record []byte)
 	// WriteAllocated replaces the value of key with the index of the run's Allocate, as a counter. The run
 	// must not access key afterwards.
 	WriteAllocated(key state.Key)

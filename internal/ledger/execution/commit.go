@@ -102,17 +102,24 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 			target.unchangedCount = 0
 		case call.kind == callAmend:
 			target.unchangedCount++
+		case call.kind == callAttachRecord && run.code == protocol.CodeNone:
+			key := contract.ReplaceField(t.application.MakeAllocatedKey(call.key, allocated), byte(call.amount))
+			t.storeAllocatedRecord(at, key, call.value, target)
 		case call.kind == callWriteAllocated:
 			next, target.unchangedCount = t.arena.replaceCounter(nil, allocated), 0
 		case call.kind == callAllocate && run.code == protocol.CodeNone:
 			allocated = contract.GetCounter(target.value)
-			record := t.access(t.getCandidateSlot(at.candidate, t.application.MakeAllocatedKey(call.key, allocated)))
-			// The record's key depends on every earlier allocation.
-			record.value, record.depth = call.value, keyDepth{chunk: at.chunk, record: target.depth.counter}
+			t.storeAllocatedRecord(at, t.application.MakeAllocatedKey(call.key, allocated), call.value, target)
 		}
 		target.value = next
 	}
 	return allocated, true
+}
+
+// storeAllocatedRecord stores value at key, which depends on every earlier allocation from counter.
+func (t *transition) storeAllocatedRecord(at position, key state.Key, value []byte, counter *slot) {
+	record := t.access(t.getCandidateSlot(at.candidate, key))
+	record.value, record.depth = value, keyDepth{chunk: at.chunk, record: counter.depth.counter}
 }
 
 // getCandidateSlot is getSlot without a table lookup for the keys that c declared.

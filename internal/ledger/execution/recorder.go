@@ -96,6 +96,10 @@ func (r *recorder) HasPublicKey(key state.Key, publicKey eddsa.PublicKey) bool {
 	return r.recordCall(hostCall{kind: callHasPublicKey, key: key, value: publicKey[:]})
 }
 
+func (r *recorder) AttachRecord(counter state.Key, field byte, record []byte) {
+	r.recordCall(hostCall{kind: callAttachRecord, key: counter, amount: uint64(field), value: record})
+}
+
 // WriteAllocated records no value, because only the replay knows the index.
 func (r *recorder) WriteAllocated(key state.Key) {
 	r.recordCall(hostCall{kind: callWriteAllocated, key: key})

@@ -25,6 +25,7 @@ const (
 	callCredit
 	callAllocate
 	callHasPublicKey
+	callAttachRecord
 	callWriteAllocated
 	callStoreTime
 	callSetPublicKey
@@ -54,7 +55,7 @@ func (h *hostCall) Code(c *wire.Codec) {
 	wire.Uint(c, &h.amount)
 	wire.Uint(c, &h.limit)
 	c.Bytes(&h.value, state.MaxValueBytes-contract.CounterBytes)
-	if len(h.value) == 0 && (h.kind == callWrite || h.kind == callAmend || h.kind == callAllocate) {
+	if len(h.value) == 0 && (h.kind == callWrite || h.kind == callAmend || h.kind == callAllocate || h.kind == callAttachRecord) {
 		c.Reject("host call %d stores an empty value", h.kind)
 	}
 }
@@ -76,6 +77,8 @@ func (h *hostCall) evaluate(value []byte, timeMs uint64, values *arena) (answer 
 		return bytes.HasSuffix(value, h.value), value
 	case callWrite, callAmend, callWriteAllocated:
 		return true, h.value
+	case callAttachRecord:
+		return true, value
 	case callStoreTime:
 		return true, values.replaceCounter(value, max(timeMs, 1))
 	case callSetPublicKey:

@@ -75,6 +75,9 @@ func (c *eventChunk) convertEvent(event *market.Event, update *Update) *remintv1
 		Cursor: c.getLocation(event).FormatCursor(), TransactionId: id[:], Transaction: event.Raw, Account: event.Account,
 		Nonce: event.Nonce, Operation: convertOperation(event.Operation), Outcome: convertOutcome(update), TimeMs: c.timeMs,
 	}
+	if event.Sponsor != nil {
+		message.Sponsor = &event.Sponsor.Account
+	}
 	if event.Sold.Listed {
 		message.Sale = &remintv1.Sale{Seller: event.Sold.Owner, Price: event.Sold.Price}
 	}
@@ -86,9 +89,12 @@ func convertOperation(operation market.Operation) *remintv1.Operation {
 	fields := map[string]**uint64{
 		"to": &message.To, "amount": &message.Amount, "drop": &message.Drop, "serial": &message.Serial, "price": &message.Price,
 		"max_price": &message.MaxPrice, "supply": &message.Supply, "limit": &message.Limit, "royalty_bps": &message.RoyaltyBps,
-		"start_time_ms": &message.StartTimeMs, "creator": &message.Creator,
+		"start_time_ms": &message.StartTimeMs, "creator": &message.Creator, "delay_ms": &message.DelayMs,
 	}
 	operation.VisitFields(func(name string, value *uint64) { *fields[name] = value })
+	if operation.HasKey() {
+		message.Key = operation.Key.Bytes()
+	}
 	if operation.HasPublicKey() {
 		message.PublicKey = operation.PublicKey[:]
 	}

@@ -29,8 +29,9 @@ const (
 
 // verdict is the result of screening one transaction.
 type verdict struct {
-	id      protocol.Hash
-	account uint64
+	id protocol.Hash
+	// payer is the sponsor, or else account.
+	account, payer uint64
 	// code is the skip code in the sealed state at height, or CodeNone.
 	height      uint64
 	code        protocol.Code
@@ -110,7 +111,7 @@ func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verd
 		for index := range checked {
 			transaction, v := &checked[index], &verdicts[index]
 			v.id, v.height, v.code = transaction.ID, height, contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &g.latest.Load().Parameters)
-			v.account, v.expiresSoon = transaction.Account, transaction.ExpiryMs < seal.Header.TimeMs+minLifetimeMs
+			v.account, v.payer, v.expiresSoon = transaction.Account, transaction.GetPayer(), transaction.ExpiryMs < seal.Header.TimeMs+minLifetimeMs
 			// An executed transaction may since have expired or lost its key, and those codes come first.
 			v.isNonceUsed = v.code != protocol.CodeNone && transaction.Code == protocol.CodeNone &&
 				contract.LookUpNonce(get, transaction.Account, transaction.Nonce).MayHaveExecuted(&transaction.Transaction)
@@ -146,7 +147,7 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 			case !v.isDoubtful() || g.admitDoubtful(v, s.limits, now):
 				p = &pendingTransaction{id: v.id, waiters: []waiter{w}, wasExecutable: v.code == protocol.CodeNone}
 				g.pending[v.id] = p
-				g.credits.attachSender(p, v.account)
+				g.credits.attachSigners(p, v.account, v.payer)
 				if attempt := g.startAttempt(p, raw, s.arrivedAt); v.isDoubtful() || g.credits.spendOrWait(p) {
 					attempts = append(attempts, attempt)
 				}

@@ -19,17 +19,21 @@ const (
 	maxCommonDebt    = 1024
 )
 
-// sender is an account with pending transactions.
+// sender is an account that has sent or sponsored pending transactions.
 type sender struct {
 	account      uint64
 	balance      credit.Balance
 	pendingCount int
 	// waiting holds the transactions that lack credit, and some that have ended since.
 	waiting []*pendingTransaction
+	// hasWaitingSponsored is set once a transaction that this account sponsors has waited. It does so in the
+	// queue of its own sender, so that one sender does not delay the others.
+	hasWaitingSponsored bool
 }
 
 // senderCredits keeps the skips that the gateway's clients cause within its credit at the collectors
-// (I14). A transaction spends the credit of its account, or else that of a common balance.
+// (I14). A transaction spends the credit of each account that can invalidate it, its sender and its sponsor,
+// or else that of a common balance.
 type senderCredits struct {
 	height  uint64
 	senders map[uint64]*sender
@@ -55,25 +59,43 @@ func (c *senderCredits) spendCommon(hasPriority bool) bool {
 	return c.common.Spend(c.height, 1, debtLimit)
 }
 
-// spendOwn reports whether the account of p has paid for it.
+// spendOwn reports whether the signers of p have paid for it.
 func (c *senderCredits) spendOwn(p *pendingTransaction) bool {
-	p.usesOwnCredit = p.getLimits().skips.CanSpend(c.height, 0, addressDebtLimit) && p.sender.balance.Spend(c.height, 1, senderDebtLimit)
+	p.usesOwnCredit = p.getLimits().skips.CanSpend(c.height, 0, addressDebtLimit) &&
+		(p.sponsor == nil || p.sponsor.balance.CanSpend(c.height, 1, senderDebtLimit)) && p.sender.balance.Spend(c.height, 1, senderDebtLimit)
+	if p.usesOwnCredit && p.sponsor != nil {
+		p.sponsor.balance.Add(c.height, -1)
+	}
 	return p.usesOwnCredit
 }
 
-func (c *senderCredits) attachSender(p *pendingTransaction, account uint64) {
-	if p.sender = c.senders[account]; p.sender == nil {
-		p.sender = &sender{account: account}
-		c.senders[account] = p.sender
+func (c *senderCredits) attachSigners(p *pendingTransaction, account, payer uint64) {
+	if p.sender = c.attachSender(account); payer != account {
+		p.sponsor = c.attachSender(payer)
 	}
-	p.sender.pendingCount++
+}
+
+func (c *senderCredits) attachSender(account uint64) *sender {
+	s := c.senders[account]
+	if s == nil {
+		s = &sender{account: account}
+		c.senders[account] = s
+	}
+	s.pendingCount++
+	return s
+}
+
+func (c *senderCredits) detachSigners(p *pendingTransaction) {
+	if c.detachSender(p.sender); p.sponsor != nil {
+		c.detachSender(p.sponsor)
+	}
 }
 
 // detachSender merges the balance of an account into the common one after its last transaction.
-func (c *senderCredits) detachSender(p *pendingTransaction) {
-	if p.sender.pendingCount--; p.sender.pendingCount == 0 {
-		delete(c.senders, p.sender.account)
-		c.common.Add(c.height, max(p.sender.balance.GetAmount(c.height), -float64(c.commonDebtLimit)-c.common.GetAmount(c.height)))
+func (c *senderCredits) detachSender(s *sender) {
+	if s.pendingCount--; s.pendingCount == 0 {
+		delete(c.senders, s.account)
+		c.common.Add(c.height, max(s.balance.GetAmount(c.height), -float64(c.commonDebtLimit)-c.common.GetAmount(c.height)))
 	}
 }
 
@@ -86,18 +108,40 @@ func (c *senderCredits) spendOrWait(p *pendingTransaction) bool {
 		}
 		c.rotation = append(c.rotation, s)
 	}
-	s.waiting, p.isWaiting = append(s.waiting, p), true
+	if s.waiting, p.isWaiting = append(s.waiting, p), true; p.sponsor != nil {
+		p.sponsor.hasWaitingSponsored = true
+	}
 	return false
 }
 
-// recordOutcome refunds the fee of p, or charges its skip to its address.
+// recordOutcome refunds the fee of p, or charges its skip to its address and to the signer that caused it.
 func (c *senderCredits) recordOutcome(p *pendingTransaction, code protocol.Code) {
 	if code.Status() != protocol.StatusSkipped {
-		p.sender.balance.Add(c.height, senderReward)
-		c.common.Add(c.height, commonReward)
+		c.refundFee(p)
 		p.getLimits().skips.Add(c.height, 1)
 	} else if p.usesOwnCredit {
 		p.getLimits().skips.Add(c.height, -1)
+		if p.sponsor != nil && code.IsCausedBySponsor() {
+			p.sender.balance.Add(c.height, 1)
+		} else if p.sponsor != nil {
+			p.sponsor.balance.Add(c.height, 1)
+		}
+	}
+}
+
+// refundFee adds the same net credit with and without a sponsor, who gets half of it.
+func (c *senderCredits) refundFee(p *pendingTransaction) {
+	switch {
+	case p.sponsor == nil:
+		p.sender.balance.Add(c.height, senderReward)
+		c.common.Add(c.height, commonReward)
+	case p.usesOwnCredit:
+		p.sender.balance.Add(c.height, senderReward)
+		p.sponsor.balance.Add(c.height, senderReward)
+	default:
+		p.sender.balance.Add(c.height, senderReward/2)
+		p.sponsor.balance.Add(c.height, senderReward/2)
+		c.common.Add(c.height, commonReward)
 	}
 }
 
@@ -122,10 +166,34 @@ func (c *senderCredits) takeFunded() (attempts []*routing.Transaction) {
 	return attempts
 }
 
-// refuseWaiting refuses the waiting transactions of s after a skip, because their screening is outdated.
-func (g *Gateway) refuseWaiting(s *sender) {
+// takeWaiting returns the queue of s, whose transactions the caller ends.
+func (s *sender) takeWaiting() []*pendingTransaction {
+	waiting := s.waiting
+	// One element keeps s valid in the rotation.
+	s.waiting = s.waiting[:min(len(s.waiting), 1)]
+	return waiting
+}
+
+// takeSponsored returns the queued transactions that have sponsor, which the caller ends.
+func (c *senderCredits) takeSponsored(sponsor *sender) (sponsored []*pendingTransaction) {
+	if !sponsor.hasWaitingSponsored {
+		return nil
+	}
+	sponsor.hasWaitingSponsored = false
+	for _, s := range c.rotation {
+		for _, p := range s.waiting {
+			if p.sponsor == sponsor {
+				sponsored = append(sponsored, p)
+			}
+		}
+	}
+	return sponsored
+}
+
+// refuseWaiting refuses those of queued that still wait, because a skip has shown that their screening is outdated.
+func (g *Gateway) refuseWaiting(queued []*pendingTransaction) {
 	var submissions []*submission
-	for _, p := range s.waiting {
+	for _, p := range queued {
 		if !p.isWaiting {
 			continue
 		}
@@ -136,7 +204,5 @@ func (g *Gateway) refuseWaiting(s *sender) {
 			submissions = append(submissions, w.submission)
 		}
 	}
-	// One element keeps s valid in the rotation.
-	s.waiting = s.waiting[:min(len(s.waiting), 1)]
 	g.sendUpdates(submissions...)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/wire"
 )
 
@@ -76,7 +77,7 @@ func listKeys(queries []*remintv1.Query) (keys []state.Key, keyCounts []int, err
 		previousCount := len(keys)
 		keys = appendKeys(keys, query)
 		if keyCounts[index] = len(keys) - previousCount; keyCounts[index] == 0 {
-			return nil, nil, newError(connect.CodeInvalidArgument, "query %d has no target: expected account, item, drop or nonce", index)
+			return nil, nil, newError(connect.CodeInvalidArgument, "query %d has no target, such as account or item, or its key_link is not a public key of 32 or 33 bytes", index)
 		}
 	}
 	return keys, keyCounts, nil
@@ -87,6 +88,12 @@ func appendKeys(keys []state.Key, query *remintv1.Query) []state.Key {
 	switch target := query.GetTarget().(type) {
 	case *remintv1.Query_Account:
 		return append(keys, contract.MakeAccountKey(target.Account))
+	case *remintv1.Query_Keys:
+		return append(keys, contract.MakeAccountKey(target.Keys), contract.MakeKeyringKey(target.Keys))
+	case *remintv1.Query_KeyLink:
+		if key, err := protocol.ParseAccountKey(target.KeyLink); err == nil {
+			return append(keys, market.MakeKeyLinkKey(key))
+		}
 	case *remintv1.Query_Item:
 		return append(keys, market.MakeItemKey(target.Item.GetDrop(), target.Item.GetSerial()))
 	case *remintv1.Query_Drop:
@@ -122,6 +129,14 @@ func makeAnswer(query *remintv1.Query, values []ProvenValue) (*remintv1.Answer, 
 	case *remintv1.Query_Account:
 		account, err := contract.DecodeAccount(value)
 		answer.Value = &remintv1.Answer_Account{Account: &remintv1.Account{Balance: account.Balance, PublicKey: account.PublicKey[:]}}
+		return answer, err
+	case *remintv1.Query_Keys:
+		keys, err := market.DecodeAccountKeys(value, values[1].Value)
+		answer.Value = &remintv1.Answer_Keys{Keys: convertAccountKeys(keys)}
+		return answer, err
+	case *remintv1.Query_KeyLink:
+		account, err := contract.DecodeCounter(value)
+		answer.Value = &remintv1.Answer_LinkedAccount{LinkedAccount: account}
 		return answer, err
 	case *remintv1.Query_Item:
 		item, err := market.DecodeItem(value)

@@ -68,8 +68,9 @@ type pendingTransaction struct {
 	id      protocol.Hash
 	waiters []waiter
 	attempt *routing.Transaction
-	sender  *sender
-	// isWaiting is set while the transaction lacks credit, and usesOwnCredit if its account supplied it.
+	// sponsor is nil if sender pays the fee.
+	sender, sponsor *sender
+	// isWaiting is set while the transaction lacks credit, and usesOwnCredit if its signers supplied it.
 	isWaiting, usesOwnCredit bool
 	// wasExecutable is set if the sealed state admitted the transaction, so that its account has signed it.
 	wasExecutable bool
@@ -184,14 +185,18 @@ func (g *Gateway) retainIfAwaited(p *pendingTransaction) bool {
 func (g *Gateway) removePending(p *pendingTransaction) {
 	delete(g.pending, p.id)
 	p.isWaiting = false
-	g.credits.detachSender(p)
+	g.credits.detachSigners(p)
 }
 
 // settlePending removes p, which was sealed with code.
 func (g *Gateway) settlePending(p *pendingTransaction, code protocol.Code) {
 	g.credits.recordOutcome(p, code)
-	if g.removePending(p); code.Status() == protocol.StatusSkipped && p.wasExecutable {
-		g.refuseWaiting(p.sender)
+	switch g.removePending(p); {
+	case code.Status() != protocol.StatusSkipped || !p.wasExecutable:
+	case p.sponsor != nil && code.IsCausedBySponsor():
+		g.refuseWaiting(g.credits.takeSponsored(p.sponsor))
+	default:
+		g.refuseWaiting(p.sender.takeWaiting())
 	}
 }
 

@@ -204,6 +204,11 @@ func (g *gateway) ProveLatest(_ context.Context, request *connect.Request[remint
 
 func listKeys(query *remintv1.Query) []state.Key {
 	switch target := query.GetTarget().(type) {
+	case *remintv1.Query_Keys:
+		return []state.Key{contract.MakeAccountKey(target.Keys), contract.MakeKeyringKey(target.Keys)}
+	case *remintv1.Query_KeyLink:
+		key, _ := protocol.ParseAccountKey(target.KeyLink)
+		return []state.Key{market.MakeKeyLinkKey(key)}
 	case *remintv1.Query_Item:
 		return []state.Key{market.MakeItemKey(target.Item.Drop, target.Item.Serial)}
 	case *remintv1.Query_Drop:

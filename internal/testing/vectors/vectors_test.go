@@ -7,6 +7,7 @@ import (
 	"flag"
 	"math"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,7 +27,7 @@ var update = flag.Bool("update", false, "regenerate "+vectorsPath)
 type vectorFile struct {
 	Genesis      *protocol.Genesis   `json:"genesis"`
 	GenesisHash  protocol.Hash       `json:"genesisHash"`
-	OutcomeCodes []string            `json:"outcomeCodes"`
+	OutcomeCodes map[int]string      `json:"outcomeCodes"`
 	Seals        []string            `json:"seals"`
 	Transactions []transactionVector `json:"transactions"`
 	Reads        []readVector        `json:"reads"`
@@ -118,9 +119,11 @@ func (v *vectorFile) addReads(c *chain, query string, ids []uint64, keys ...stat
 
 func generateVectors(t *testing.T) *vectorFile {
 	c := newChain(t)
-	v := &vectorFile{Genesis: &c.committee.Genesis, GenesisHash: c.committee.GenesisHash}
-	for code := range market.CodeOverMaxPrice + 1 {
-		v.OutcomeCodes = append(v.OutcomeCodes, market.GetCodeName(code))
+	v := &vectorFile{Genesis: &c.committee.Genesis, GenesisHash: c.committee.GenesisHash, OutcomeCodes: map[int]string{}}
+	for code := range math.MaxUint8 + 1 {
+		if name := market.GetCodeName(protocol.Code(code)); !strings.HasPrefix(name, "unknown(") {
+			v.OutcomeCodes[code] = name
+		}
 	}
 	for _, requests := range listBlocks(c) {
 		v.Transactions = append(v.Transactions, c.sealBlock(t, requests)...)

@@ -90,6 +90,12 @@ func appendTransaction(line []byte, transaction *protocol.CheckedTransaction, op
 	if transaction.HasExpiringNonce {
 		line = strconv.AppendUint(append(line, `,"nonce_expiry_ms":`...), transaction.ExpiryMs, 10)
 	}
+	if transaction.Sponsor != nil {
+		line = strconv.AppendUint(append(line, `,"sponsor":`...), transaction.Sponsor.Account, 10)
+	}
+	if operation.Kind.ManagesKeys() {
+		line = fmt.Appendf(line, `,"signer_key":"%s"`, transaction.GetSenderKey())
+	}
 	line = operation.AppendJSONFields(append(line, ','))
 	line = append(append(line, `,"status":"`...), code.Status()...)
 	line = append(append(line, `","code":"`...), market.GetCodeName(code)...)

@@ -14,6 +14,7 @@
 //     write's height, and
 //   - all exports agree on their common prefix.
 //
-// An export has no signatures, account keys, expiry times or chunk boundaries. A skip that depends
-// on them is accepted wherever the order of skip codes allows it, and must have no effect.
+// An export has no signatures, expiry times or chunk boundaries, and names the signing key only of
+// operations on keys. A skip that depends on them is accepted wherever the order of skip codes allows
+// it, and must have no effect.
 package history

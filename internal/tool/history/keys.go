@@ -1,8 +1,11 @@
 package history
 
 import (
+	"crypto/elliptic"
 	"encoding/hex"
 	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
 )
 
 // smallOrderCoordinates holds the y of the 8 Ed25519 points of small order, in little-endian: 0, 1, -1,
@@ -25,4 +28,20 @@ func hasSmallOrder(publicKey string) bool {
 	}
 	key[31] &^= 0x80 // The sign of x.
 	return slices.Contains(smallOrderCoordinates, hex.EncodeToString(key))
+}
+
+func isPasskey(key string) bool { return len(key) == 66 }
+
+// isSecure reports whether the hexadecimal key is a P-256 point, or an Ed25519 point that does not have small order.
+func isSecure(key string) bool {
+	data, _ := hex.DecodeString(key) // A truncated key is no point.
+	if isPasskey(key) {
+		x, _ := elliptic.UnmarshalCompressed(elliptic.P256(), data)
+		return x != nil
+	}
+	if len(data) != curve.CompressedPointSize {
+		return false
+	}
+	_, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(data))
+	return err == nil && !hasSmallOrder(key)
 }

@@ -49,6 +49,9 @@ type model struct {
 	purchaseCounts map[purchaseKey]uint64
 	// usedNonces holds the NonceExpiryMs of the latest use.
 	usedNonces map[nonceKey]uint64
+	// keySets omits the accounts that have never managed their keys.
+	keySets    map[uint64]*keySet
+	linkedKeys map[string]bool
 	// The current block's time is known to be from minTimeMs to maxTimeMs.
 	minTimeMs, maxTimeMs uint64
 	// rulesVersion and fee are those of the current block.
@@ -61,6 +64,7 @@ func newModel(genesis Genesis) *model {
 		balances: slices.Repeat([]uint64{genesisBalance}, int(genesis.AccountCount)),
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
+		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
 	for _, old := range genesis.OldDrops {
@@ -112,10 +116,15 @@ func (m *model) findSkipCode(outcome *Outcome) string {
 	if isUsed && (!mayBeEvicted || outcome.Code == "nonce_used") {
 		return "nonce_used"
 	}
-	if m.balances[outcome.Account] < m.fee {
-		return "cannot_pay_fee"
+	switch payer := outcome.getPayer(); {
+	case !m.hasAccount(payer):
+		return "wrong_sponsor_key"
+	case m.balances[payer] >= m.fee:
+		return ""
+	case outcome.Sponsor.IsSet:
+		return "sponsor_cannot_pay"
 	}
-	return ""
+	return "cannot_pay_fee"
 }
 
 // isSkipPossible reports whether code can be the first that applies, given findSkipCode's stateCode.
@@ -123,8 +132,10 @@ func isSkipPossible(code, stateCode string) bool {
 	switch code {
 	case "malformed", "bad_signature", "wrong_chain", "expired":
 		return true
-	case "wrong_key":
+	case "wrong_key", "recovery_pending", "recovery_not_due":
 		return stateCode != "unknown_account"
+	case "wrong_sponsor_key":
+		return stateCode == "" || stateCode == code || stateCode == "sponsor_cannot_pay"
 	case "congested":
 		return stateCode == ""
 	}
@@ -135,7 +146,7 @@ func isSkipPossible(code, stateCode string) bool {
 // The claimed code is consulted only where the block's time is not known well enough.
 func (m *model) executeTransaction(record *Record) string {
 	m.usedNonces[nonceKey{record.Account, record.Nonce}] = record.NonceExpiryMs
-	m.balances[record.Account] -= m.fee
+	m.balances[record.getPayer()] -= m.fee
 	m.feePool += m.fee
 	operation := &record.Operation
 	switch operation.Op {
@@ -147,8 +158,14 @@ func (m *model) executeTransaction(record *Record) string {
 		}
 		if operation.Op == "create_account" {
 			m.balances = append(m.balances, 0)
+		} else if record.SignerKey != "" {
+			return m.manageKeys(record)
 		}
 		return ""
+	case "open_account":
+		return m.openAccount(record.Key)
+	case "link_key", "add_key", "remove_key", "set_recovery", "start_recovery", "cancel_recovery", "finish_recovery":
+		return m.manageKeys(record)
 	case "create_drop":
 		return m.createDrop(operation)
 	case "buy_drop":

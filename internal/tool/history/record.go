@@ -30,6 +30,8 @@ type Operation struct {
 	Serial      uint64          `json:"serial,omitempty"`
 	MaxPrice    OptionalInteger `json:"max_price,omitzero"`
 	Creator     OptionalInteger `json:"creator,omitzero"`
+	Sponsor     OptionalInteger `json:"sponsor,omitzero"`
+	DelayMs     uint64          `json:"delay_ms,omitempty"`
 }
 
 // OptionalInteger is a field whose absence differs from 0.
@@ -67,8 +69,11 @@ type Record struct {
 	Fee          uint64 `json:"fee,omitempty"`
 	// NonceExpiryMs is the expiry of a transaction with an expiring nonce, or 0.
 	NonceExpiryMs uint64 `json:"nonce_expiry_ms,omitempty"`
-	// PublicKey is not part of Outcome, because a trace may omit it.
+	// PublicKey and Key are not part of Outcome, because a trace may omit the first and write either in upper case.
 	PublicKey string `json:"public_key,omitempty"`
+	Key       string `json:"key,omitempty"`
+	// SignerKey is the key that signed an operation on keys.
+	SignerKey string `json:"signer_key,omitempty"`
 	// AtMs and CompletedMs are on the clock of one history.
 	AtMs        float64 `json:"at_ms,omitempty"`
 	CompletedMs float64 `json:"completed_ms,omitempty"`
@@ -86,6 +91,13 @@ var digestSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
 // IsRead reports whether o is a read and not a transaction.
 func (o *Operation) IsRead() bool { return strings.HasPrefix(o.Op, "get_") }
+
+func (o *Operation) getPayer() uint64 {
+	if o.Sponsor.IsSet {
+		return o.Sponsor.Value
+	}
+	return o.Account
+}
 
 // IsExecuted reports whether the transaction consumed its nonce.
 func (o *Outcome) IsExecuted() bool { return o.Status == statusOK || o.Status == statusFailed }

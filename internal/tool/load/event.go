@@ -24,6 +24,8 @@ type event struct {
 	readName  string
 	operation client.Operation
 	copyCount int
+	// sponsor, if not nil, is the account that pays the fee.
+	sponsor *uint64
 	// hasPublicKey is set if the trace line has a public_key, which may be zero.
 	hasPublicKey bool
 	// isOutsideDrop marks the background traffic of a workload that has a hot drop.
@@ -72,6 +74,9 @@ func (e *event) appendLine(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = e.operation.AppendJSONFields(fmt.Appendf(buffer, `"account":%d,`, e.account))
+	if e.sponsor != nil {
+		buffer = fmt.Appendf(buffer, `,"sponsor":%d`, *e.sponsor)
+	}
 	if e.copyCount > 1 {
 		buffer = fmt.Appendf(buffer, `,"copies":%d`, e.copyCount)
 	}

@@ -42,22 +42,30 @@ func (r *request) isSealed() bool {
 	return !r.isRead() && (r.status == client.StatusOK || r.status == client.StatusFailed)
 }
 
-// signEvent signs the transaction e, which is sent at sendTime, with the keys that doc.go describes.
-func signEvent(ledger *client.Client, e *event, sendTime time.Time) (*client.Transaction, error) {
-	genesis, keyIndex := ledger.Genesis(), e.account
-	if e.account >= genesis.AccountCount {
-		keyIndex = createdKeyIndex
+// deriveKey returns the key of account that doc.go describes.
+func deriveKey(ledger *client.Client, account uint64) *client.PrivateKey {
+	if account >= ledger.Genesis().AccountCount {
+		account = createdKeyIndex
 	}
-	key := devkeys.DeriveAccountKey(genesis.DevelopmentSeed, keyIndex)
+	return devkeys.DeriveAccountKey(ledger.Genesis().DevelopmentSeed, account)
+}
+
+// signEvent signs the transaction e, which is sent at sendTime.
+func signEvent(ledger *client.Client, e *event, sendTime time.Time) (*client.Transaction, error) {
+	key := deriveKey(ledger, e.account)
 	if operation := &e.operation; !e.hasPublicKey {
 		switch operation.Kind {
 		case market.CreateAccount:
-			operation.PublicKey = devkeys.DeriveAccountKey(genesis.DevelopmentSeed, createdKeyIndex).Public()
+			operation.PublicKey = deriveKey(ledger, createdKeyIndex).Public()
 		case market.RotateKey:
 			operation.PublicKey = key.Public()
 		}
 	}
-	return ledger.SignWithExpiry(e.account, key, e.operation, ledger.Now().Add(time.Until(sendTime)+client.DefaultLifetime))
+	var sponsor client.Sponsor
+	if e.sponsor != nil {
+		sponsor = client.NewSponsor(*e.sponsor, deriveKey(ledger, *e.sponsor))
+	}
+	return ledger.SignSponsored(context.Background(), e.account, key, e.operation, ledger.Now().Add(time.Until(sendTime)+client.DefaultLifetime), sponsor)
 }
 
 // send starts the request, and calls onResult once the result is set.

@@ -139,6 +139,13 @@ func (p *lineParser) parseTransaction(name string, parsed *event) {
 	if parsed.hasPublicKey && operation.PublicKey.UnmarshalText([]byte(p.parseString("public_key"))) != nil {
 		p.reject("public_key", "64 hexadecimal digits")
 	}
+	if operation.HasKey() && operation.Key.UnmarshalText([]byte(p.parseString("key"))) != nil {
+		p.reject("key", "64 hexadecimal digits, or the 66 of a passkey")
+	}
+	if p.hasField("sponsor") {
+		parsed.sponsor = new(uint64)
+		p.parseInteger("sponsor", parsed.sponsor)
+	}
 	if p.hasField("metadata") {
 		if operation.Metadata = []byte(p.parseString("metadata")); len(operation.Metadata) > market.MaxMetadataBytes {
 			p.reject("metadata", fmt.Sprintf("at most %d bytes", market.MaxMetadataBytes))

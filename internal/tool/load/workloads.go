@@ -32,6 +32,7 @@ type workload struct {
 
 var workloads = map[string]*workload{
 	"drop":            {(*generator).makeUnlimitedDrops, (*generator).makeDropDayTransaction},
+	"sponsored":       {(*generator).makeUnlimitedDrops, (*generator).makeSponsoredTransaction},
 	"sell-out":        {(*generator).makeSellOutDrops, (*generator).makeDropDayTransaction},
 	"market":          {(*generator).makeUnlimitedDrops, (*generator).makeMarketTransaction},
 	"moving-hot-keys": {(*generator).makeUnlimitedDrops, (*generator).makeMovingTransaction},
@@ -67,6 +68,13 @@ func (g *generator) makeDropDayTransaction() event {
 	background := g.makeMarketTransaction()
 	background.isOutsideDrop = true
 	return background
+}
+
+// makeSponsoredTransaction lets the hot drop's creator pay every fee, from its sales.
+func (g *generator) makeSponsoredTransaction() event {
+	sponsored := g.makeDropDayTransaction()
+	sponsored.sponsor = new(g.getAccount(0))
+	return sponsored
 }
 
 // makeMovingTransaction buys from the current hot drop or pays a current hot account.

@@ -3,37 +3,48 @@ import { verifyPath } from "./merkle.js";
 import { readSeal, verifyChunk, type Seal } from "./seal.js";
 import { Reader } from "./wire.js";
 
-/** The outcome codes, indexed by their number. The codes up to congested skip a transaction. */
-export const OUTCOME_CODES = [
-  "",
-  "malformed",
-  "bad_signature",
-  "wrong_chain",
-  "expired",
-  "unknown_account",
-  "wrong_key",
-  "nonce_used",
-  "cannot_pay_fee",
-  "congested",
-  "unknown_recipient",
-  "insufficient_funds",
-  "invalid_argument",
-  "drop_exists",
-  "unknown_drop",
-  "not_started",
-  "sold_out",
-  "over_limit",
-  "unknown_item",
-  "not_owner",
-  "not_listed",
-  "over_max_price",
-] as const;
+/** The outcome codes by number. */
+export const OUTCOME_CODES = {
+  0: "",
+  1: "malformed",
+  2: "bad_signature",
+  3: "wrong_chain",
+  4: "expired",
+  5: "unknown_account",
+  6: "wrong_key",
+  7: "nonce_used",
+  8: "cannot_pay_fee",
+  9: "congested",
+  10: "unknown_recipient",
+  11: "insufficient_funds",
+  12: "invalid_argument",
+  13: "drop_exists",
+  14: "unknown_drop",
+  15: "not_started",
+  16: "sold_out",
+  17: "over_limit",
+  18: "unknown_item",
+  19: "not_owner",
+  20: "not_listed",
+  21: "over_max_price",
+  30: "account_exists",
+  31: "key_exists",
+  32: "too_many_keys",
+  33: "unknown_key",
+  34: "key_in_use",
+  35: "no_recovery",
+  100: "wrong_sponsor_key",
+  101: "sponsor_cannot_pay",
+  102: "recovery_pending",
+  103: "recovery_not_due",
+} as const;
 
-/** The codes above it are reserved for further skips. */
+/** The other codes, apart from 0, skip a transaction. */
+const FIRST_FAILURE_CODE = 10;
 const LAST_FAILURE_CODE = 99;
 
 /** A code of later rules is "unknown(N)". */
-export type OutcomeCode = (typeof OUTCOME_CODES)[number] | `unknown(${number})`;
+export type OutcomeCode = (typeof OUTCOME_CODES)[keyof typeof OUTCOME_CODES] | `unknown(${number})`;
 
 /** The outcome of one ordered copy of a transaction. */
 export interface Receipt {
@@ -66,13 +77,8 @@ export function openReceipt(proof: Uint8Array): Receipt {
     }));
     return {
       transactionId: bytesToHex(id),
-      status:
-        number === 0
-          ? "ok"
-          : number <= OUTCOME_CODES.indexOf("congested") || number > LAST_FAILURE_CODE
-            ? "skipped"
-            : "failed",
-      code: OUTCOME_CODES[number] ?? `unknown(${number})`,
+      status: number === 0 ? "ok" : number < FIRST_FAILURE_CODE || number > LAST_FAILURE_CODE ? "skipped" : "failed",
+      code: (OUTCOME_CODES as Record<number, OutcomeCode>)[number] ?? `unknown(${number})`,
       allocated,
       height: seal.height,
       chunkIndex: chunk.index,

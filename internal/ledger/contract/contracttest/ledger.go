@@ -162,6 +162,12 @@ func (h *host) HasPublicKey(key state.Key, publicKey eddsa.PublicKey) bool {
 	return err == nil && account.PublicKey == publicKey
 }
 
+func (h *host) AttachRecord(counter state.Key, field byte, record []byte) {
+	key := contract.ReplaceField(h.ledger.application.MakeAllocatedKey(counter, h.allocated), field)
+	_, depth, _ := h.ledger.summarizeEffects(effectAllocation, counter)
+	h.changes[key], h.effects = record, append(h.effects, effect{kind: effectRecord, key: key, depth: max(h.depth, depth)})
+}
+
 func (h *host) WriteAllocated(key state.Key) { h.Write(key, contract.EncodeCounter(h.allocated)) }
 
 func (h *host) StoreTime(key state.Key) {

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/ledger.proto.
  */
 export const file_remint_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCJ8CgVRdWVyeRIRCgdhY2NvdW50GAEgASgESAASIQoEaXRlbRgCIAEoCzIRLnJlbWludC52MS5JdGVtSURIABIOCgRkcm9wGAMgASgESAASIwoFbm9uY2UYBCABKAsyEi5yZW1pbnQudjEuTm9uY2VJREgAQggKBnRhcmdldCImCgZJdGVtSUQSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiQwoHTm9uY2VJRBIPCgdhY2NvdW50GAEgASgEEg0KBW5vbmNlGAIgASgEEhgKEGluY2x1ZGVfZXhwaXJpbmcYAyABKAgiQgoMUmVhZFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgdhbnN3ZXJzGAIgAygLMhEucmVtaW50LnYxLkFuc3dlciJLChJQcm92ZUxhdGVzdFJlcXVlc3QSIQoHcXVlcmllcxgBIAMoCzIQLnJlbWludC52MS5RdWVyeRISCgptaW5faGVpZ2h0GAIgASgEIjgKE1Byb3ZlTGF0ZXN0UmVzcG9uc2USDAoEc2VhbBgBIAEoDBITCgtzdGF0ZV9wcm9vZhgCIAEoDCKgAQoGQW5zd2VyEg4KBnByb29mcxgBIAMoDBIlCgdhY2NvdW50GAIgASgLMhIucmVtaW50LnYxLkFjY291bnRIABIfCgRpdGVtGAMgASgLMg8ucmVtaW50LnYxLkl0ZW1IABIfCgRkcm9wGAQgASgLMg8ucmVtaW50LnYxLkRyb3BIABIUCgpub25jZV91c2VkGAUgASgISABCBwoFdmFsdWUiLgoHQWNjb3VudBIPCgdiYWxhbmNlGAEgASgEEhIKCnB1YmxpY19rZXkYAiABKAwiMwoESXRlbRINCgVvd25lchgBIAEoBBISCgVwcmljZRgCIAEoBEgAiAEBQggKBl9wcmljZSKTAQoERHJvcBIPCgdjcmVhdG9yGAEgASgEEg4KBnN1cHBseRgCIAEoBBIOCgZtaW50ZWQYAyABKAQSDQoFcHJpY2UYBCABKAQSDQoFbGltaXQYBSABKAQSEwoLcm95YWx0eV9icHMYBiABKAQSFQoNc3RhcnRfdGltZV9tcxgHIAEoBBIQCghtZXRhZGF0YRgIIAEoDCISChBHZXRTdGF0dXNSZXF1ZXN0IoUCChFHZXRTdGF0dXNSZXNwb25zZRIUCgxnZW5lc2lzX2hhc2gYASABKAwSDQoFcmVhZHkYAiABKAgSFgoOb3JkZXJlZF9oZWlnaHQYAyABKAQSFQoNc2VhbGVkX2hlaWdodBgEIAEoBBIMCgRzZWFsGAUgASgMEhwKFG9yZGVyZWRfdHJhbnNhY3Rpb25zGAYgASgEEhsKE3NlYWxlZF90cmFuc2FjdGlvbnMYByABKAQSGwoTY29udmljdGVkX2V4ZWN1dG9ycxgIIAMoDRIbChNjb252aWN0ZWRfdmVyaWZpZXJzGAkgAygNEhkKEWRlbW90ZWRfdmVyaWZpZXJzGAogAygNIlAKE1N0cmVhbUJsb2Nrc1JlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSFgoJdG9faGVpZ2h0GAIgASgESACIAQFCDAoKX3RvX2hlaWdodCIlChRTdHJlYW1CbG9ja3NSZXNwb25zZRINCgVibG9jaxgBIAEoDCI6ChNHZXRDaHVua0RhdGFSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBITCgtjaHVua19pbmRleBgCIAEoDSIkChRHZXRDaHVua0RhdGFSZXNwb25zZRIMCgRkYXRhGAEgASgMIiUKFEdldFRyYW5zaXRpb25SZXF1ZXN0Eg0KBWVwb2NoGAEgASgEIisKFUdldFRyYW5zaXRpb25SZXNwb25zZRISCgp0cmFuc2l0aW9uGAEgASgMMuIECg1MZWRnZXJTZXJ2aWNlEj8KBlN1Ym1pdBIYLnJlbWludC52MS5TdWJtaXRSZXF1ZXN0GhkucmVtaW50LnYxLlN1Ym1pdFJlc3BvbnNlMAESSQoKR2V0UmVjZWlwdBIcLnJlbWludC52MS5HZXRSZWNlaXB0UmVxdWVzdBodLnJlbWludC52MS5HZXRSZWNlaXB0UmVzcG9uc2USNwoEUmVhZBIWLnJlbWludC52MS5SZWFkUmVxdWVzdBoXLnJlbWludC52MS5SZWFkUmVzcG9uc2USTAoLUHJvdmVMYXRlc3QSHS5yZW1pbnQudjEuUHJvdmVMYXRlc3RSZXF1ZXN0Gh4ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVzcG9uc2USRgoJR2V0U3RhdHVzEhsucmVtaW50LnYxLkdldFN0YXR1c1JlcXVlc3QaHC5yZW1pbnQudjEuR2V0U3RhdHVzUmVzcG9uc2USUQoMU3RyZWFtQmxvY2tzEh4ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1JlcXVlc3QaHy5yZW1pbnQudjEuU3RyZWFtQmxvY2tzUmVzcG9uc2UwARJPCgxHZXRDaHVua0RhdGESHi5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVxdWVzdBofLnJlbWludC52MS5HZXRDaHVua0RhdGFSZXNwb25zZRJSCg1HZXRUcmFuc2l0aW9uEh8ucmVtaW50LnYxLkdldFRyYW5zaXRpb25SZXF1ZXN0GiAucmVtaW50LnYxLkdldFRyYW5zaXRpb25SZXNwb25zZUIxWi9naXRodWIuY29tL3JlbWludC9yZW1pbnQvYXBpL3JlbWludC92MTtyZW1pbnR2MWIGcHJvdG8z");
+  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCKgAQoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIAEIICgZ0YXJnZXQiJgoGSXRlbUlEEgwKBGRyb3AYASABKAQSDgoGc2VyaWFsGAIgASgEIkMKB05vbmNlSUQSDwoHYWNjb3VudBgBIAEoBBINCgVub25jZRgCIAEoBBIYChBpbmNsdWRlX2V4cGlyaW5nGAMgASgIIkIKDFJlYWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIgoHYW5zd2VycxgCIAMoCzIRLnJlbWludC52MS5BbnN3ZXIiSwoSUHJvdmVMYXRlc3RSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEgoKbWluX2hlaWdodBgCIAEoBCI4ChNQcm92ZUxhdGVzdFJlc3BvbnNlEgwKBHNlYWwYASABKAwSEwoLc3RhdGVfcHJvb2YYAiABKAwi4gEKBkFuc3dlchIOCgZwcm9vZnMYASADKAwSJQoHYWNjb3VudBgCIAEoCzISLnJlbWludC52MS5BY2NvdW50SAASHwoEaXRlbRgDIAEoCzIPLnJlbWludC52MS5JdGVtSAASHwoEZHJvcBgEIAEoCzIPLnJlbWludC52MS5Ecm9wSAASFAoKbm9uY2VfdXNlZBgFIAEoCEgAEiYKBGtleXMYFCABKAsyFi5yZW1pbnQudjEuQWNjb3VudEtleXNIABIYCg5saW5rZWRfYWNjb3VudBgVIAEoBEgAQgcKBXZhbHVlIi4KB0FjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpwdWJsaWNfa2V5GAIgASgMIkIKC0FjY291bnRLZXlzEgwKBGtleXMYASADKAwSJQoIcmVjb3ZlcnkYAiABKAsyEy5yZW1pbnQudjEuUmVjb3ZlcnkiPgoIUmVjb3ZlcnkSCwoDa2V5GAEgASgMEhAKCGRlbGF5X21zGAIgASgEEhMKC2R1ZV90aW1lX21zGAMgASgEIjMKBEl0ZW0SDQoFb3duZXIYASABKAQSEgoFcHJpY2UYAiABKARIAIgBAUIICgZfcHJpY2UikwEKBERyb3ASDwoHY3JlYXRvchgBIAEoBBIOCgZzdXBwbHkYAiABKAQSDgoGbWludGVkGAMgASgEEg0KBXByaWNlGAQgASgEEg0KBWxpbWl0GAUgASgEEhMKC3JveWFsdHlfYnBzGAYgASgEEhUKDXN0YXJ0X3RpbWVfbXMYByABKAQSEAoIbWV0YWRhdGEYCCABKAwiEgoQR2V0U3RhdHVzUmVxdWVzdCKFAgoRR2V0U3RhdHVzUmVzcG9uc2USFAoMZ2VuZXNpc19oYXNoGAEgASgMEg0KBXJlYWR5GAIgASgIEhYKDm9yZGVyZWRfaGVpZ2h0GAMgASgEEhUKDXNlYWxlZF9oZWlnaHQYBCABKAQSDAoEc2VhbBgFIAEoDBIcChRvcmRlcmVkX3RyYW5zYWN0aW9ucxgGIAEoBBIbChNzZWFsZWRfdHJhbnNhY3Rpb25zGAcgASgEEhsKE2NvbnZpY3RlZF9leGVjdXRvcnMYCCADKA0SGwoTY29udmljdGVkX3ZlcmlmaWVycxgJIAMoDRIZChFkZW1vdGVkX3ZlcmlmaWVycxgKIAMoDSJQChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhYKCXRvX2hlaWdodBgCIAEoBEgAiAEBQgwKCl90b19oZWlnaHQiJQoUU3RyZWFtQmxvY2tzUmVzcG9uc2USDQoFYmxvY2sYASABKAwiOgoTR2V0Q2h1bmtEYXRhUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEwoLY2h1bmtfaW5kZXgYAiABKA0iJAoUR2V0Q2h1bmtEYXRhUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIlChRHZXRUcmFuc2l0aW9uUmVxdWVzdBINCgVlcG9jaBgBIAEoBCIrChVHZXRUcmFuc2l0aW9uUmVzcG9uc2USEgoKdHJhbnNpdGlvbhgBIAEoDDLiBAoNTGVkZ2VyU2VydmljZRI/CgZTdWJtaXQSGC5yZW1pbnQudjEuU3VibWl0UmVxdWVzdBoZLnJlbWludC52MS5TdWJtaXRSZXNwb25zZTABEkkKCkdldFJlY2VpcHQSHC5yZW1pbnQudjEuR2V0UmVjZWlwdFJlcXVlc3QaHS5yZW1pbnQudjEuR2V0UmVjZWlwdFJlc3BvbnNlEjcKBFJlYWQSFi5yZW1pbnQudjEuUmVhZFJlcXVlc3QaFy5yZW1pbnQudjEuUmVhZFJlc3BvbnNlEkwKC1Byb3ZlTGF0ZXN0Eh0ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVxdWVzdBoeLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlc3BvbnNlEkYKCUdldFN0YXR1cxIbLnJlbWludC52MS5HZXRTdGF0dXNSZXF1ZXN0GhwucmVtaW50LnYxLkdldFN0YXR1c1Jlc3BvbnNlElEKDFN0cmVhbUJsb2NrcxIeLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1Jlc3BvbnNlMAESTwoMR2V0Q2h1bmtEYXRhEh4ucmVtaW50LnYxLkdldENodW5rRGF0YVJlcXVlc3QaHy5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVzcG9uc2USUgoNR2V0VHJhbnNpdGlvbhIfLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVxdWVzdBogLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVzcG9uc2VCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw");
 
 /**
  * @generated from message remint.v1.SubmitRequest
@@ -278,6 +278,22 @@ export type Query = Message<"remint.v1.Query"> & {
      */
     value: NonceID;
     case: "nonce";
+  } | {
+    /**
+     * The account whose keys to read.
+     *
+     * @generated from field: uint64 keys = 20;
+     */
+    value: bigint;
+    case: "keys";
+  } | {
+    /**
+     * The public key whose account to read: 32 bytes of Ed25519, or 33 of a passkey.
+     *
+     * @generated from field: bytes key_link = 21;
+     */
+    value: Uint8Array;
+    case: "keyLink";
   } | { case: undefined; value?: undefined };
 };
 
@@ -455,6 +471,20 @@ export type Answer = Message<"remint.v1.Answer"> & {
      */
     value: boolean;
     case: "nonceUsed";
+  } | {
+    /**
+     * @generated from field: remint.v1.AccountKeys keys = 20;
+     */
+    value: AccountKeys;
+    case: "keys";
+  } | {
+    /**
+     * The key may since have been removed from this account.
+     *
+     * @generated from field: uint64 linked_account = 21;
+     */
+    value: bigint;
+    case: "linkedAccount";
   } | { case: undefined; value?: undefined };
 };
 
@@ -475,6 +505,8 @@ export type Account = Message<"remint.v1.Account"> & {
   balance: bigint;
 
   /**
+   * The primary key, or the byte 2 and 31 zero bytes if the account has none. AccountKeys has all keys.
+   *
    * @generated from field: bytes public_key = 2;
    */
   publicKey: Uint8Array;
@@ -486,6 +518,59 @@ export type Account = Message<"remint.v1.Account"> & {
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
   messageDesc(file_remint_v1_ledger, 16);
+
+/**
+ * @generated from message remint.v1.AccountKeys
+ */
+export type AccountKeys = Message<"remint.v1.AccountKeys"> & {
+  /**
+   * @generated from field: repeated bytes keys = 1;
+   */
+  keys: Uint8Array[];
+
+  /**
+   * Unset if the account has no recovery key.
+   *
+   * @generated from field: remint.v1.Recovery recovery = 2;
+   */
+  recovery?: Recovery | undefined;
+};
+
+/**
+ * Describes the message remint.v1.AccountKeys.
+ * Use `create(AccountKeysSchema)` to create a new message.
+ */
+export const AccountKeysSchema: GenMessage<AccountKeys> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 17);
+
+/**
+ * @generated from message remint.v1.Recovery
+ */
+export type Recovery = Message<"remint.v1.Recovery"> & {
+  /**
+   * @generated from field: bytes key = 1;
+   */
+  key: Uint8Array;
+
+  /**
+   * @generated from field: uint64 delay_ms = 2;
+   */
+  delayMs: bigint;
+
+  /**
+   * The Unix time from which the pending recovery can finish, or 0 if none is pending.
+   *
+   * @generated from field: uint64 due_time_ms = 3;
+   */
+  dueTimeMs: bigint;
+};
+
+/**
+ * Describes the message remint.v1.Recovery.
+ * Use `create(RecoverySchema)` to create a new message.
+ */
+export const RecoverySchema: GenMessage<Recovery> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 18);
 
 /**
  * @generated from message remint.v1.Item
@@ -509,7 +594,7 @@ export type Item = Message<"remint.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 17);
+  messageDesc(file_remint_v1_ledger, 19);
 
 /**
  * @generated from message remint.v1.Drop
@@ -561,7 +646,7 @@ export type Drop = Message<"remint.v1.Drop"> & {
  * Use `create(DropSchema)` to create a new message.
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 18);
+  messageDesc(file_remint_v1_ledger, 20);
 
 /**
  * @generated from message remint.v1.GetStatusRequest
@@ -574,7 +659,7 @@ export type GetStatusRequest = Message<"remint.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 19);
+  messageDesc(file_remint_v1_ledger, 21);
 
 /**
  * @generated from message remint.v1.GetStatusResponse
@@ -638,7 +723,7 @@ export type GetStatusResponse = Message<"remint.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 20);
+  messageDesc(file_remint_v1_ledger, 22);
 
 /**
  * @generated from message remint.v1.StreamBlocksRequest
@@ -664,7 +749,7 @@ export type StreamBlocksRequest = Message<"remint.v1.StreamBlocksRequest"> & {
  * Use `create(StreamBlocksRequestSchema)` to create a new message.
  */
 export const StreamBlocksRequestSchema: GenMessage<StreamBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 21);
+  messageDesc(file_remint_v1_ledger, 23);
 
 /**
  * @generated from message remint.v1.StreamBlocksResponse
@@ -681,7 +766,7 @@ export type StreamBlocksResponse = Message<"remint.v1.StreamBlocksResponse"> & {
  * Use `create(StreamBlocksResponseSchema)` to create a new message.
  */
 export const StreamBlocksResponseSchema: GenMessage<StreamBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 22);
+  messageDesc(file_remint_v1_ledger, 24);
 
 /**
  * @generated from message remint.v1.GetChunkDataRequest
@@ -703,7 +788,7 @@ export type GetChunkDataRequest = Message<"remint.v1.GetChunkDataRequest"> & {
  * Use `create(GetChunkDataRequestSchema)` to create a new message.
  */
 export const GetChunkDataRequestSchema: GenMessage<GetChunkDataRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 23);
+  messageDesc(file_remint_v1_ledger, 25);
 
 /**
  * @generated from message remint.v1.GetChunkDataResponse
@@ -720,7 +805,7 @@ export type GetChunkDataResponse = Message<"remint.v1.GetChunkDataResponse"> & {
  * Use `create(GetChunkDataResponseSchema)` to create a new message.
  */
 export const GetChunkDataResponseSchema: GenMessage<GetChunkDataResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 24);
+  messageDesc(file_remint_v1_ledger, 26);
 
 /**
  * @generated from message remint.v1.GetTransitionRequest
@@ -739,7 +824,7 @@ export type GetTransitionRequest = Message<"remint.v1.GetTransitionRequest"> & {
  * Use `create(GetTransitionRequestSchema)` to create a new message.
  */
 export const GetTransitionRequestSchema: GenMessage<GetTransitionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 25);
+  messageDesc(file_remint_v1_ledger, 27);
 
 /**
  * @generated from message remint.v1.GetTransitionResponse
@@ -758,7 +843,7 @@ export type GetTransitionResponse = Message<"remint.v1.GetTransitionResponse"> &
  * Use `create(GetTransitionResponseSchema)` to create a new message.
  */
 export const GetTransitionResponseSchema: GenMessage<GetTransitionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 26);
+  messageDesc(file_remint_v1_ledger, 28);
 
 /**
  * LedgerService is the client API of a gateway. A gateway is untrusted: fields named receipt,

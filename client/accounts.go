@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// Everything in this file needs rules version 3.
+
+type (
+	// AccountKey is an Ed25519 key or a passkey. Its text has 64 or 66 hexadecimal digits, as in the TypeScript SDK.
+	AccountKey = protocol.AccountKey
+	// AccountKeys is who can sign for an account.
+	AccountKeys = market.AccountKeys
+	// Recovery is an account's recovery key, and the state of its recovery.
+	Recovery = market.Recovery
+)
+
+// ErrNoAccount reports a proof that a key is linked to no account for which it can sign.
+var ErrNoAccount = errors.New("the key finds no account")
+
+// MakeAccountKey returns the AccountKey of an Ed25519 key.
+func MakeAccountKey(key PublicKey) AccountKey { return protocol.MakeAccountKey(key) }
+
+// OpenAccount creates an account whose only key is key, and links key to it. Receipt.Allocated is its ID. It
+// fails with account_exists if key is linked already.
+func OpenAccount(key AccountKey) Operation { return Operation{Kind: market.OpenAccount, Key: key} }
+
+// LinkKey lets FindAccount find the signing account by key, which must be the key that signs.
+func LinkKey(key AccountKey) Operation { return Operation{Kind: market.LinkKey, Key: key} }
+
+// AddKey lets key sign for the signing account, with the same authority as its other keys.
+func AddKey(key AccountKey) Operation { return Operation{Kind: market.AddKey, Key: key} }
+
+// RemoveKey removes the recovery key, or any key of the signing account but the one that signs.
+func RemoveKey(key AccountKey) Operation { return Operation{Kind: market.RemoveKey, Key: key} }
+
+// SetRecovery replaces the recovery key, and cancels a pending recovery. delay is from 1 ms to a year.
+func SetRecovery(key AccountKey, delay time.Duration) Operation {
+	return Operation{Kind: market.SetRecovery, Key: key, DelayMs: uint64(max(delay.Milliseconds(), 0))}
+}
+
+// StartRecovery starts the delay. The recovery key signs it.
+func StartRecovery() Operation { return Operation{Kind: market.StartRecovery} }
+
+// CancelRecovery ends the pending recovery. The recovery key can start another.
+func CancelRecovery() Operation { return Operation{Kind: market.CancelRecovery} }
+
+// FinishRecovery replaces all keys but the recovery key with key. The recovery key signs it after the delay.
+func FinishRecovery(key AccountKey) Operation {
+	return Operation{Kind: market.FinishRecovery, Key: key}
+}
+
+// FindAccount returns the account to which key is linked, after a proof that key can still sign for it.
+// Otherwise it fails with ErrNoAccount, or like Read.
+func (c *Client) FindAccount(ctx context.Context, key AccountKey) (uint64, error) {
+	link, err := c.Read(ctx, QueryKeyLink(key))
+	if err != nil {
+		return 0, err
+	}
+	if link.KeyLink == nil {
+		return 0, fmt.Errorf("%w: key %s is not linked at height %d", ErrNoAccount, key, link.Height)
+	}
+	account := link.KeyLink.Account
+	answer, err := c.Read(ctx, QueryKeys(account))
+	if err != nil {
+		return 0, err
+	}
+	if answer.Keys == nil || !slices.Contains(answer.Keys.Keys, key) {
+		return 0, fmt.Errorf("%w: key %s was removed from account %d", ErrNoAccount, key, account)
+	}
+	return account, nil
+}
+
+// FindOrOpenAccount returns the account of newKey, and opens it at the expense of payer if there is none. It is
+// safe to repeat after any error, and to call concurrently: a key never opens a second account.
+func (c *Client) FindOrOpenAccount(ctx context.Context, payer uint64, payerKey *PrivateKey, newKey AccountKey) (uint64, error) {
+	if !newKey.IsSecure() {
+		return 0, fmt.Errorf("newKey=%s is not a curve point or has small order", newKey)
+	}
+	link, err := c.Read(ctx, QueryKeyLink(newKey))
+	if err != nil {
+		return 0, err
+	}
+	if link.KeyLink == nil {
+		switch _, receipt, err := c.SubmitOperation(ctx, payer, payerKey, OpenAccount(newKey)); {
+		case err != nil:
+			return 0, err
+		case receipt.Status == StatusOK:
+			return receipt.Allocated, nil
+		case receipt.reason != market.CodeAccountExists:
+			return 0, fmt.Errorf("open_account of payer=%d %s with %s", payer, receipt.Status, receipt.Code)
+		}
+	}
+	return c.FindAccount(ctx, newKey)
+}

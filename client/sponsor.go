@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+// Sponsor returns the result of request.Approve, possibly from another machine, or the reason for which it
+// does not pay. Sponsors need rules version 3.
+type Sponsor func(ctx context.Context, request *SponsorshipRequest) (sponsorship []byte, err error)
+
+// NewSponsor returns a Sponsor that pays for every request from account, which has key.
+func NewSponsor(account uint64, key *PrivateKey) Sponsor {
+	return func(_ context.Context, request *SponsorshipRequest) ([]byte, error) {
+		return request.Approve(account, key), nil
+	}
+}
+
+// SponsorshipRequest is a transaction that nobody has signed yet, so it does not prove who made it. Its
+// fields are read-only.
+type SponsorshipRequest struct {
+	Account, Nonce uint64
+	// Key is the only key that can complete the transaction.
+	Key       AccountKey
+	Expiry    time.Time
+	Operation Operation
+
+	unsigned protocol.Transaction
+}
+
+func newSponsorshipRequest(unsigned *protocol.Transaction) *SponsorshipRequest {
+	return &SponsorshipRequest{
+		Account: unsigned.Account, Nonce: unsigned.Nonce, Key: unsigned.GetSenderKey(), Expiry: convertExpiry(unsigned.ExpiryMs),
+		Operation: market.DecodeOperation(unsigned.Payload), unsigned: *unsigned,
+	}
+}
+
+// Bytes returns the encoding that ParseSponsorshipRequest accepts, in this package and in the TypeScript SDK.
+func (r *SponsorshipRequest) Bytes() []byte { return wire.Encode(&r.unsigned) }
+
+// ParseSponsorshipRequest returns the request that data encodes. It retains data.
+func (c *Client) ParseSponsorshipRequest(data []byte) (*SponsorshipRequest, error) {
+	parsed, err := c.parseEncoding("sponsorship request", data)
+	if err != nil {
+		return nil, err
+	}
+	return newSponsorshipRequest(&parsed.Transaction), nil
+}
+
+// Approve returns the sponsorship by which account, which has key, co-signs the transaction and pays its fee.
+// It is valid for no other transaction, so it costs at most one fee, until r.Expiry.
+func (r *SponsorshipRequest) Approve(account uint64, key *PrivateKey) []byte {
+	sponsored := r.unsigned
+	sponsored.SignAsSponsor(account, key)
+	return wire.Encode(sponsored.Sponsor)
+}
+
+// SignSponsored is SignWithExpiry for a transaction whose fee sponsor pays. With a nil sponsor, account pays.
+func (c *Client) SignSponsored(ctx context.Context, account uint64, key *PrivateKey, operation Operation, expiry time.Time, sponsor Sponsor) (*Transaction, error) {
+	return c.signSponsored(ctx, account, key, operation, c.AllocateNonce(account), expiry, sponsor)
+}
+
+func (c *Client) signSponsored(ctx context.Context, account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time, sponsor Sponsor) (*Transaction, error) {
+	unsigned, err := c.makeUnsigned(account, operation, nonce, expiry)
+	if err != nil {
+		return nil, err
+	}
+	if sponsor != nil {
+		unsigned.HasExpiringNonce, unsigned.PublicKey, unsigned.Sponsor = true, key.Public(), new(protocol.Sponsorship)
+		sponsorship, err := sponsor(ctx, newSponsorshipRequest(unsigned))
+		if unsigned.Sponsor = new(protocol.Sponsorship); err == nil {
+			err = wire.Decode(sponsorship, unsigned.Sponsor)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("get a sponsorship for %s of account %d: %w", operation.Kind, account, err)
+		}
+	}
+	return signTransaction(unsigned, key), nil
+}

@@ -1,0 +1,63 @@
+package market
+
+import (
+	"math"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const tableKeyLink = 255
+
+// MakeKeyLinkKey returns the state key of the counter that holds the account to which key is linked.
+//
+// Only a signature of key can link it to an account that another key controls. So whoever acts first
+// cannot lead the holder of key to somebody else's account.
+func MakeKeyLinkKey(key protocol.AccountKey) state.Key {
+	hash, linkKey := protocol.HashBytes(protocol.DomainAccountKey, key[:]), state.Key{tableKeyLink}
+	copy(linkKey[1:], hash[:])
+	return linkKey
+}
+
+var openAccountDefinition = definition{
+	name: "open_account", summary: "Create the one account of a key or passkey, which that key then finds",
+	layouts:       []layout{{prefix: []byte{20}, fields: []string{keyField}, rules: protocol.Rules3}},
+	allocatedName: "new_account",
+	declare: func(d *contract.Declaration, _ uint64, o Operation) {
+		d.AddInput(MakeKeyLinkKey(o.Key), contract.AccessWrite)
+		d.AddInput(MakeAccountCountKey(), contract.AccessAllocate)
+	},
+	run: func(c runContext, o Operation) protocol.Code {
+		linkKey := MakeKeyLinkKey(o.Key)
+		switch {
+		case !o.Key.IsSecure():
+			return CodeInvalidArgument
+		case c.Exists(linkKey):
+			return CodeAccountExists
+		case o.Key.IsPasskey():
+			c.Allocate(MakeAccountCountKey(), math.MaxUint64, contract.Account{PublicKey: contract.NoPrimaryKey}.Encode())
+			c.AttachRecord(MakeAccountCountKey(), contract.FieldKeyring, contract.Keyring{Keys: []protocol.AccountKey{o.Key}}.Encode())
+		default:
+			c.Allocate(MakeAccountCountKey(), math.MaxUint64, contract.Account{PublicKey: o.Key.GetEd25519()}.Encode())
+		}
+		c.WriteAllocated(linkKey)
+		return protocol.CodeNone
+	},
+	getCounterparty: getNewAccount,
+}
+
+var linkKeyDefinition = definition{
+	name: "link_key", summary: "Let the signer's key find the signer's account", managesKeys: true,
+	layouts: []layout{{prefix: []byte{21}, fields: []string{keyField}, rules: protocol.Rules3}},
+	declare: func(d *contract.Declaration, _ uint64, o Operation) {
+		d.AddInput(MakeKeyLinkKey(o.Key), contract.AccessWrite)
+	},
+	run: func(c runContext, o Operation) protocol.Code {
+		if o.Key != c.transaction.GetSenderKey() {
+			return CodeInvalidArgument
+		}
+		c.Write(MakeKeyLinkKey(o.Key), contract.EncodeCounter(c.sender))
+		return protocol.CodeNone
+	},
+}

@@ -1,0 +1,99 @@
+package market
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/protocol"
+)
+
+var rotateKeyDefinition = definition{
+	name: "rotate_key", summary: "Replace the signer's key", managesKeys: true,
+	layouts: []layout{{prefix: []byte{3}, fields: []string{publicKeyField}}},
+	declare: declareKeyring,
+	run: func(c runContext, o Operation) protocol.Code {
+		if !isKeyAllowed(o.PublicKey, c.rules) {
+			return CodeInvalidArgument
+		}
+		if c.rules >= protocol.Rules3 {
+			keyring, oldKey, newKey := c.readKeyring(), c.transaction.GetSenderKey(), protocol.MakeAccountKey(o.PublicKey)
+			if newKey != oldKey && c.hasKey(keyring, newKey) {
+				return CodeKeyExists
+			}
+			if index := slices.Index(keyring.Keys, oldKey); index >= 0 {
+				keyring.Keys[index] = newKey
+				c.writeKeyring(keyring)
+				return protocol.CodeNone
+			}
+		}
+		c.setPrimaryKey(o.PublicKey)
+		return protocol.CodeNone
+	},
+}
+
+var addKeyDefinition = definition{
+	name: "add_key", summary: "Let a further key or passkey sign for the account", managesKeys: true,
+	layouts: []layout{{prefix: []byte{22}, fields: []string{keyField}, rules: protocol.Rules3}},
+	declare: declareKeyring,
+	run: func(c runContext, o Operation) protocol.Code {
+		keyring := c.readKeyring()
+		switch {
+		case !o.Key.IsSecure():
+			return CodeInvalidArgument
+		case c.hasKey(keyring, o.Key):
+			return CodeKeyExists
+		case len(keyring.Keys) == contract.MaxKeyringKeys:
+			return CodeTooManyKeys
+		}
+		keyring.Keys = append(keyring.Keys, o.Key)
+		c.writeKeyring(keyring)
+		return protocol.CodeNone
+	},
+}
+
+// A key cannot remove itself, so an account always keeps one that has just signed.
+var removeKeyDefinition = definition{
+	name: "remove_key", summary: "Remove another key of the account, or its recovery key", managesKeys: true,
+	layouts: []layout{{prefix: []byte{23}, fields: []string{keyField}, rules: protocol.Rules3}},
+	declare: declareKeyring,
+	run: func(c runContext, o Operation) protocol.Code {
+		switch keyring := c.readKeyring(); {
+		case o.Key == c.transaction.GetSenderKey():
+			return CodeKeyInUse
+		case keyring.HasRecoveryKey(o.Key):
+			c.writeKeyring(contract.Keyring{Keys: keyring.Keys})
+		case keyring.HasKey(o.Key):
+			keyring.Keys = slices.DeleteFunc(keyring.Keys, func(key protocol.AccountKey) bool { return key == o.Key })
+			c.writeKeyring(keyring)
+		case c.isPrimaryKey(o.Key):
+			c.setPrimaryKey(contract.NoPrimaryKey)
+		default:
+			return CodeUnknownKey
+		}
+		return protocol.CodeNone
+	},
+}
+
+func declareKeyring(d *contract.Declaration, sender uint64, _ Operation) {
+	d.AddInput(contract.MakeKeyringKey(sender), contract.AccessWrite)
+}
+
+func (c runContext) readKeyring() contract.Keyring { return contract.ReadKeyring(c.Read, c.sender) }
+
+func (c runContext) writeKeyring(keyring contract.Keyring) {
+	c.Write(contract.MakeKeyringKey(c.sender), keyring.Encode())
+}
+
+func (c runContext) setPrimaryKey(key eddsa.PublicKey) {
+	c.SetPublicKey(contract.MakeAccountKey(c.sender), key)
+}
+
+func (c runContext) isPrimaryKey(key protocol.AccountKey) bool {
+	return !key.IsPasskey() && key.GetEd25519() != contract.NoPrimaryKey && c.HasPublicKey(contract.MakeAccountKey(c.sender), key.GetEd25519())
+}
+
+// hasKey reports whether key has any role in the sender's account, which has keyring. No key gets two.
+func (c runContext) hasKey(keyring contract.Keyring, key protocol.AccountKey) bool {
+	return keyring.HasKey(key) || keyring.HasRecoveryKey(key) || c.isPrimaryKey(key)
+}

@@ -1,0 +1,157 @@
+package history
+
+import "slices"
+
+const (
+	maxAddedKeys       = 8
+	maxRecoveryDelayMs = 365 * 24 * 3600 * 1000
+	// noPrimaryKey is the value by which the ledger marks the absence of a primary key.
+	noPrimaryKey = "0200000000000000000000000000000000000000000000000000000000000000"
+)
+
+// keySet is the keys of an account, in hexadecimal.
+type keySet struct {
+	// primary and recovery are empty if the account has no such key.
+	primary, recovery string
+	added             []string
+	delayMs           uint64
+	// dueTimeMs is the time from which the pending recovery can finish, or 0.
+	dueTimeMs uint64
+}
+
+func (k *keySet) isOwner(key string) bool { return key == k.primary || slices.Contains(k.added, key) }
+
+func (k *keySet) replaceOwners(key string) {
+	if k.primary, k.added = key, nil; isPasskey(key) {
+		k.primary, k.added = "", []string{key}
+	}
+}
+
+// findSkipCode returns the code that skips record because of the key that signed it, or "".
+func (k *keySet) findSkipCode(record *Record) string {
+	isRecovery := record.Op == "start_recovery" || record.Op == "finish_recovery"
+	switch {
+	case isRecovery && record.SignerKey != k.recovery, !isRecovery && !k.isOwner(record.SignerKey):
+		return "wrong_key"
+	case record.Op == "start_recovery" && k.dueTimeMs != 0:
+		return "recovery_pending"
+	case record.Op == "finish_recovery" && (k.dueTimeMs == 0 || record.TimeMs < k.dueTimeMs):
+		return "recovery_not_due"
+	}
+	return ""
+}
+
+func (m *model) openAccount(key string) string {
+	switch {
+	case !isSecure(key):
+		return "invalid_argument"
+	case m.linkedKeys[key]:
+		return "account_exists"
+	}
+	keys := new(keySet)
+	keys.replaceOwners(key)
+	m.keySets[uint64(len(m.balances))], m.linkedKeys[key], m.balances = keys, true, append(m.balances, 0)
+	return ""
+}
+
+// manageKeys applies an operation on the sender's keys. The first one of an account reveals its primary key.
+func (m *model) manageKeys(record *Record) string {
+	if m.keySets[record.Account] == nil {
+		m.keySets[record.Account] = &keySet{primary: record.SignerKey}
+	}
+	keys := m.keySets[record.Account]
+	if code := keys.findSkipCode(record); code != "" {
+		return code
+	}
+	switch record.Op {
+	case "link_key":
+		if record.Key != record.SignerKey {
+			return "invalid_argument"
+		}
+		m.linkedKeys[record.Key] = true
+		return ""
+	case "rotate_key":
+		return keys.rotateKey(record.SignerKey, record.PublicKey)
+	case "add_key":
+		return keys.addKey(record.Key)
+	case "remove_key":
+		return keys.removeKey(record.SignerKey, record.Key)
+	case "set_recovery":
+		return keys.setRecovery(record.Key, record.DelayMs)
+	}
+	return keys.advanceRecovery(record)
+}
+
+func (k *keySet) rotateKey(oldKey, newKey string) string {
+	switch index := slices.Index(k.added, oldKey); {
+	case newKey != oldKey && (k.isOwner(newKey) || newKey == k.recovery):
+		return "key_exists"
+	case index >= 0:
+		k.added[index] = newKey
+	case newKey == noPrimaryKey:
+		k.primary = ""
+	default:
+		k.primary = newKey
+	}
+	return ""
+}
+
+func (k *keySet) addKey(key string) string {
+	switch {
+	case !isSecure(key):
+		return "invalid_argument"
+	case k.isOwner(key) || key == k.recovery:
+		return "key_exists"
+	case len(k.added) == maxAddedKeys:
+		return "too_many_keys"
+	}
+	k.added = append(k.added, key)
+	return ""
+}
+
+func (k *keySet) removeKey(signerKey, key string) string {
+	switch index := slices.Index(k.added, key); {
+	case key == signerKey:
+		return "key_in_use"
+	case key == k.recovery:
+		k.recovery, k.dueTimeMs = "", 0
+	case key == k.primary:
+		k.primary = ""
+	case index >= 0:
+		k.added = slices.Delete(k.added, index, index+1)
+	default:
+		return "unknown_key"
+	}
+	return ""
+}
+
+func (k *keySet) setRecovery(key string, delayMs uint64) string {
+	switch {
+	case !isSecure(key) || delayMs < 1 || delayMs > maxRecoveryDelayMs:
+		return "invalid_argument"
+	case k.isOwner(key):
+		return "key_exists"
+	}
+	k.recovery, k.delayMs, k.dueTimeMs = key, delayMs, 0
+	return ""
+}
+
+// advanceRecovery applies start_recovery, cancel_recovery or finish_recovery.
+func (k *keySet) advanceRecovery(record *Record) string {
+	switch {
+	case record.Op == "start_recovery":
+		k.dueTimeMs = record.TimeMs + k.delayMs
+	case k.dueTimeMs == 0:
+		return "no_recovery"
+	case record.Op == "cancel_recovery":
+		k.dueTimeMs = 0
+	case !isSecure(record.Key):
+		return "invalid_argument"
+	case record.Key == k.recovery:
+		return "key_exists"
+	default:
+		k.dueTimeMs = 0
+		k.replaceOwners(record.Key)
+	}
+	return ""
+}
