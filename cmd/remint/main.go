@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage: true, SilenceErrors: true,
 	}
 	root.AddCommand(
-		newDemoCommand(), newDevnetCommand(), newNetworkCommand(), newNodeCommand(), newWorkerCommand(), newStatsCommand(), newBenchCommand(), newVersionCommand(),
+		newDemoCommand(), newDevnetCommand(), newNetworkCommand(), newNodeCommand(), newWorkerCommand(), newStatsCommand(), newBenchCommand(), newTraceCommand(), newVersionCommand(),
 		newKeygenCommand(), newGenesisCommand(), newMembershipCommand(),
 		newWalletCommand(), newLoadCommand(), newGetCommand(), newStatusCommand(), newExportCommand(), newAuditCommand(), newCheckCommand(),
 	)

@@ -18,6 +18,7 @@ func newNodeFlags(options *launch.Options) *pflag.FlagSet {
 	flags.BoolVar(&options.Profiling, "pprof", false, "serve /debug/pprof/ on the monitor address, to loopback clients")
 	flags.TextVar(&options.LogLevel, "log-level", options.LogLevel, "debug, info, warn or error")
 	flags.BoolVar(&options.LogJSON, "log-json", false, "log one JSON object per line")
+	flags.StringVar(&options.TraceDirectory, "trace-dir", "", "record the stages of each height in a file in this `DIRECTORY`, for remint trace")
 	flags.DurationVar(&options.Emulation.RoundTrip, "emulate-round-trip", 0, "delay messages as if the nodes were in three regions this far apart")
 	flags.Uint32Var(&options.StateCacheMebibytes, "state-cache-mib", 0, "the state cache of an executor or a gateway, unless config.json sets it (default: by the available memory)")
 	return flags

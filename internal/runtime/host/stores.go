@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/runtime/storage/pebblestore"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 const lockFileName = "node.lock"
@@ -110,9 +112,13 @@ func (h *host) Persist(store storage.Store, batch *storage.Batch, durable func()
 // runSyncs syncs s until no batch waits. The batches applied during one sync share the next.
 func (h *host) runSyncs(s *openStore) {
 	for callbacks := s.takeWaiting(); len(callbacks) > 0; callbacks = s.takeWaiting() {
+		startedAt := time.Now()
 		if err := s.Sync(); err != nil {
 			h.Fail(fmt.Errorf("sync store %q: %w", s.name, err))
 			return
+		}
+		if duration := time.Since(startedAt); duration >= trace.MinIncidentDuration {
+			trace.RecordAt(h, startedAt, trace.SlowSync, 0, "store", s.name, "duration", duration)
 		}
 		for _, callback := range callbacks {
 			h.loop.push(highPriority, callback)

@@ -27,6 +27,9 @@ type Options struct {
 	LogLevel  slog.Level
 	LogJSON   bool
 	Emulation Emulation
+	// TraceDirectory, if not empty, gets a trace file, which explains late heights. It is off by default because
+	// the file grows without bound. Set it for benchmarks; see journal/height-trace.md.
+	TraceDirectory string
 	// IntactNodeCount is that of consensus.Config.
 	IntactNodeCount int
 	// StateCacheMebibytes applies if the configuration has no state_cache_mib. 0 selects the default.
@@ -102,6 +105,11 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
 
 	group, ctx := errgroup.WithContext(ctx)
+	if options.TraceDirectory != "" {
+		if hostConfig.Logger, err = startTrace(ctx, group, hostConfig.Logger, options.TraceDirectory, directory.Path); err != nil {
+			return err
+		}
+	}
 	if config.MonitorListen != "" {
 		handler := newMonitorHandler(hostConfig.Registry, running, options.Profiling)
 		group.Go(func() error { return serveMonitor(ctx, config.MonitorListen, handler, hostConfig.Logger) })

@@ -1,6 +1,6 @@
 // Package trace records when each height passes each stage of the pipeline, for `remint trace`.
 //
-// An event is a log record below the debug level, so it costs one call unless the logger has a Handler.
+// An event is a log record below the debug level, so it costs one call unless the logger has a Writer.
 package trace
 
 import (
@@ -11,6 +11,8 @@ import (
 
 // Level is the log level of events.
 const Level = slog.LevelDebug - 4
+
+const heightKey = "height"
 
 // Kind names what an event records.
 type Kind string
@@ -73,14 +75,14 @@ func Record(source Source, kind Kind, height uint64, details ...any) {
 // RecordAt is Record for an event at eventTime.
 func RecordAt(source Source, eventTime time.Time, kind Kind, height uint64, details ...any) {
 	if IsEnabled(source) {
-		// The writer of a Handler keeps its first error.
+		// The handler of a Writer returns no error.
 		_ = source.Logger().Handler().Handle(context.Background(), makeRecord(eventTime, kind, height, details...))
 	}
 }
 
 func makeRecord(eventTime time.Time, kind Kind, height uint64, details ...any) slog.Record {
 	record := slog.NewRecord(eventTime, Level, string(kind), 0)
-	record.AddAttrs(slog.Uint64("height", height))
+	record.AddAttrs(slog.Uint64(heightKey, height))
 	record.Add(details...)
 	return record
 }

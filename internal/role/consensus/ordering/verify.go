@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // sealKey identifies a seal together with its signature.
@@ -63,6 +64,7 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 			done(err)
 			return
 		}
+		trace.Record(o.env, trace.CertificateMissing, block.Header.Height, "author", waiting.batches[len(waiting.batches)-1].Author)
 		onWaiting()
 		o.awaitCertificates(waiting)
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/role/consensus/chain"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // maxPendingBlocks bounds the blocks of closed views that wait for their ancestors in a catch-up.
@@ -66,6 +67,13 @@ func (s *blockStore) addBlock(id protocol.Hash, block *protocol.Block) *pendingB
 	return s.pending[id]
 }
 
+// traceBlock records an event of the block with id, if that is pending.
+func (s *blockStore) traceBlock(kind trace.Kind, id protocol.Hash) {
+	if pending := s.pending[id]; pending != nil {
+		trace.Record(s.env, kind, pending.Header.Height)
+	}
+}
+
 // listBranch returns the blocks from the child of the tip to the block with id. If the branch is
 // not complete, missing is the highest unknown block, or zero if the branch conflicts with the tip.
 func (s *blockStore) listBranch(id protocol.Hash) (branch []*protocol.Block, missing protocol.Hash, complete bool) {
@@ -114,6 +122,7 @@ func (s *blockStore) commitBlocks() {
 	}
 	for pending := s.pending[s.views.finalized.BlockID]; pending != nil; pending = s.pending[pending.Header.Parent] {
 		s.finalizationTimer.Observe(s.env.Now().Sub(pending.arrivedAt))
+		trace.Record(s.env, trace.Finalized, pending.Header.Height)
 	}
 	s.appendBlocks(branch, s.views.finalized.Quorum)
 }

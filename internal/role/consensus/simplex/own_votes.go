@@ -6,6 +6,7 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // maxFinalizeHold is how long a Finalize vote may wait to share a message with the next vote.
@@ -122,6 +123,9 @@ func (v *localVoter) persistVotes(votes []hintedVote) {
 		v.sendVotes(votes)
 		for _, vote := range votes {
 			v.addOwnVote(vote.Vote)
+			if vote.Kind == Notarize {
+				v.blocks.traceBlock(trace.NotarizeVote, vote.BlockID)
+			}
 			if pending := v.blocks.pending[vote.BlockID]; vote.Kind == Finalize && pending != nil && v.OnFinalizeVote != nil {
 				v.OnFinalizeVote(pending.Block)
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 const (
@@ -87,7 +88,7 @@ func (e *Engine) skipLeaders() {
 			!slices.ContainsFunc(e.views.getRound(ahead).proposals, func(p *pendingProposal) bool { return p.accepted })
 		// If more than f nodes cannot vote Notarize, their Nullify votes end the view without a timeout.
 		if isSkipped || e.rejoin.record.mayHaveForgotten(Notarize, ahead) {
-			e.voter.castVote(Ballot{Kind: Nullify, View: ahead})
+			e.voteToNullify(ahead, "skipped")
 		}
 		e.nullifyIfFailing(ahead)
 	}
@@ -155,11 +156,21 @@ func (e *Engine) nullifyIfFailing(view uint64) {
 		return
 	}
 	switch {
-	case r.failed || r.voters[Nullify].Count() > e.getFaultBound():
-		e.voter.castVote(Ballot{Kind: Nullify, View: view})
+	case r.failed:
+		e.voteToNullify(view, "failed")
+	case r.voters[Nullify].Count() > e.getFaultBound():
+		e.voteToNullify(view, "joined")
 	case r.countDissenters() > e.getFaultBound():
 		e.failView(view)
 	}
+}
+
+// voteToNullify casts the Nullify vote of view. The trace has it at the height that the view's block would have.
+func (e *Engine) voteToNullify(view uint64, reason string) {
+	if tip := e.Chain.GetTip(); e.views.getRound(view).cast[Nullify] == nil {
+		trace.Record(e.env, trace.NullifyVote, tip.Height+view-tip.View, "view", view, "leader", e.schedule.GetLeader(view), "reason", reason)
+	}
+	e.voter.castVote(Ballot{Kind: Nullify, View: view})
 }
 
 // countDissenters returns the number of Notarize votes for other blocks than this node's or, if it

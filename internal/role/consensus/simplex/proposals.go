@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // maxViewProposals admits an optimistic proposal and its replacement.
@@ -44,6 +45,7 @@ func (e *Engine) addProposal(proposal *Proposal) {
 		e.failView(header.View)
 		return
 	}
+	trace.Record(e.env, trace.ProposalReceived, header.Height)
 	r.proposals = append(r.proposals, &pendingProposal{pendingBlock: e.blocks.addBlock(id, &block), parentView: proposal.ParentView, batchCertificates: proposal.BatchCertificates})
 }
 
@@ -68,6 +70,7 @@ func (e *Engine) verifyProposal(c *pendingProposal) {
 	}
 	finish := func(err error) {
 		c.verified = c.verified || err == nil
+		trace.Record(e.env, trace.ProposalVerified, c.Header.Height)
 		if c.valid = err == nil; !c.valid && c.Header.View > e.views.finalized.View {
 			e.env.Logger().Debug("invalid proposal", "view", c.Header.View, "error", err)
 			e.failView(c.Header.View)
@@ -193,6 +196,7 @@ func (e *Engine) proposeBlock() {
 	header.PayloadHash = block.Payload.ComputeHash()
 	proposal := &Proposal{Block: *block, ParentView: parent.View, BatchCertificates: batchCertificates}
 	e.env.Send(proposal, e.others...)
+	trace.Record(e.env, trace.Proposed, header.Height, "view", view, "batch_count", len(batchCertificates))
 	e.addProposal(proposal)
 	e.verifyProposals()
 }

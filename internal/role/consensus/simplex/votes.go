@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // tally collects the unverified votes for one ballot.
@@ -89,6 +90,7 @@ func (e *Engine) addCertificate(certificate *Certificate) {
 	putBallotRecord(&batch, certificateTable, certificate.Ballot, certificate)
 	switch certificate.Kind {
 	case Notarize:
+		e.blocks.traceBlock(trace.Notarized, certificate.BlockID)
 		e.pacemaker.recordNotarization(e.views.getRound(certificate.View), e.env.Now())
 		e.voter.castVote(Ballot{Kind: Finalize, View: certificate.View, BlockID: certificate.BlockID})
 	case Nullify:
