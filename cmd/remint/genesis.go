@@ -37,6 +37,7 @@ func newInitCommand(shared *string) *cobra.Command {
 	flags := command.Flags()
 	addParameterFlags(flags, &terms.Parameters)
 	flags.Uint64Var(&terms.Parameters.Fee, "fee", terms.Parameters.Fee, "the fee of a transaction")
+	addPayoutFlag(flags, &terms.PayoutAccounts)
 	flags.StringVar(&terms.Network, "network", "", "the `NAME` of the network")
 	flags.IntVar(&terms.ClusterSize, "cluster-size", 7, "least collectors in a cluster")
 	accountsPath := flags.String("accounts", "", "a CSV `FILE` with the columns account, public_key and balance")
@@ -70,6 +71,7 @@ func printRoster(output io.Writer, opened *ceremony.Ceremony) {
 	for role := range peer.Gateway {
 		fmt.Fprintf(output, "%-11s %d nodes\n", role, len(roster.ListRegistrations(role)))
 	}
+	printPayoutAccounts(output, roster.PayoutAccounts)
 }
 
 // addOperatorAction makes command run action on a node's directory and the ceremony that its

@@ -54,6 +54,7 @@ func newShowCommand() *cobra.Command {
 			}
 		}
 		printParameters(command.OutOrStdout(), committee.Parameters, committee.Parameters)
+		printPayoutAccounts(command.OutOrStdout(), committee.PayoutAccounts)
 		return nil
 	})
 	return command
@@ -93,6 +94,7 @@ func newProposeCommand() *cobra.Command {
 	leaving := command.Flags().StringSlice("leave", nil, "the `NAME` or node key of a member, as in `show` (repeatable)")
 	command.Flags().IntVar(&terms.ClusterSize, "cluster-size", 0, "least collectors in a cluster (default: as in the smallest one)")
 	addParameterChangeFlags(command.Flags())
+	addPayoutFlag(command.Flags(), &terms.PayoutAccounts)
 	setCommitteeAction(command, func(ledger *client.Client, committee *protocol.Committee) error {
 		status, err := ledger.GetStatus(command.Context())
 		if err != nil {
@@ -149,6 +151,7 @@ func printProposal(output io.Writer, proposal *ceremony.Proposal) error {
 	if change.Parameters != nil {
 		printParameters(output, *change.Parameters, committee.Parameters)
 	}
+	printPayoutAccounts(output, change.PayoutAccounts)
 	if proposal.ApprovalErr != nil {
 		fmt.Fprintf(output, "warning     approve refuses this proposal: %s\n", proposal.ApprovalErr)
 	}

@@ -17,6 +17,7 @@ func newParameterFlags(parameters *protocol.Parameters) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("parameters", pflag.ContinueOnError)
 	addParameterFlags(flags, parameters)
 	flags.Uint64Var(&parameters.Fee, "fee", parameters.Fee, "the fee of a transaction")
+	flags.Uint64Var(&parameters.GenesisSupply, "genesis-supply", 0, "the sum of the balances at height 0, if the genesis file does not state it")
 	return flags
 }
 
@@ -48,9 +49,12 @@ func applyParameterFlags(flags *pflag.FlagSet, current protocol.Parameters) (_ *
 // differ from previous.
 func printParameters(output io.Writer, parameters, previous protocol.Parameters) {
 	values, previousValues := reflect.ValueOf(parameters), reflect.ValueOf(previous)
-	for index := range values.NumField() {
-		name, _, _ := strings.Cut(values.Type().Field(index).Tag.Get("json"), ",")
-		if value, previousValue := values.Field(index), previousValues.Field(index); value.Equal(previousValue) {
+	for _, field := range reflect.VisibleFields(values.Type()) {
+		if field.Anonymous {
+			continue
+		}
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		if value, previousValue := values.FieldByIndex(field.Index), previousValues.FieldByIndex(field.Index); value.Equal(previousValue) {
 			fmt.Fprintf(output, "%-22s %v\n", name, value)
 		} else {
 			fmt.Fprintf(output, "%-22s %v, CHANGED from %v\n", name, value, previousValue)

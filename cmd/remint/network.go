@@ -30,6 +30,7 @@ func addParameterFlags(flags *pflag.FlagSet, parameters *protocol.Parameters) {
 	flags.Uint64Var(&parameters.WindowTransactions, "window-transactions", parameters.WindowTransactions, "most ordered, unsealed transactions")
 	flags.Uint64Var(&parameters.WindowBytes, "window-bytes", parameters.WindowBytes, "most ordered, unsealed bytes")
 	flags.Uint64Var(&parameters.BlockIntervalMs, "block-interval-ms", parameters.BlockIntervalMs, "least time between blocks")
+	addMoneyFlags(flags, &parameters.Money)
 }
 
 // addSpecFlags adds the flags that `devnet` and `network generate` share.

@@ -38,7 +38,7 @@ var createAccountDefinition = definition{
 		d.AddInput(MakeAccountCountKey(), contract.AccessAllocate)
 	},
 	run: func(c runContext, o Operation) protocol.Code {
-		if !isKeyAllowed(o.PublicKey, c.rules) {
+		if !isKeyAllowed(o.PublicKey, c.Rules) {
 			return CodeInvalidArgument
 		}
 		c.Allocate(MakeAccountCountKey(), math.MaxUint64, contract.Account{PublicKey: o.PublicKey}.Encode())

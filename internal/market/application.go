@@ -28,9 +28,9 @@ func (Application) DeclareOperation(transaction *protocol.Transaction, declarati
 }
 
 // RunOperation implements contract.Runner.
-func (Application) RunOperation(host contract.Host, transaction *protocol.Transaction, rules protocol.RulesVersion) protocol.Code {
+func (Application) RunOperation(host contract.Host, transaction *protocol.Transaction, environment contract.Environment) protocol.Code {
 	operation := DecodeOperation(transaction.Payload)
-	return operation.Kind.getDefinition().run(runContext{host, rules, transaction.Account, transaction}, operation)
+	return operation.Kind.getDefinition().run(runContext{host, environment, transaction.Account, transaction}, operation)
 }
 
 // MakeAllocatedKey implements execution.Application. counter is MakeAccountCountKey or a MakeMintedKey.
@@ -58,7 +58,7 @@ func (Application) AppendReferencedKeys(keys []state.Key, key state.Key, value [
 // runContext is the environment of one run.
 type runContext struct {
 	contract.Host
-	rules       protocol.RulesVersion
+	contract.Environment
 	sender      uint64
 	transaction *protocol.Transaction
 }

@@ -21,6 +21,8 @@ type Genesis struct {
 	// IsDevelopment adds the sold-out drop 0, whose item a belongs to account a, and the entries of Aging.
 	IsDevelopment bool
 	Aging         Aging
+	// Supply, if not 0, is the expected sum of the balances.
+	Supply uint64
 }
 
 // MakeGenesis returns the genesis in which account a is accounts[a].
@@ -74,7 +76,7 @@ func (g Genesis) EmitSections(emit func(state.Section) bool) error {
 	if g.AccountCount == 0 {
 		return errors.New("genesis has 0 accounts, expected at least 1")
 	}
-	emitter, supply := sectionEmitter{emit: emit}, new(totalSupply)
+	emitter, supply := sectionEmitter{emit: emit}, &totalSupply{expected: g.Supply, remainingCount: g.AccountCount}
 	emitter.emitRanges(g.AccountCount, func(add addFunc, start, end uint64) error {
 		accounts := make([]contract.Account, end-start)
 		if err := g.ReadAccounts(start, accounts); err != nil {
@@ -98,8 +100,8 @@ func (g Genesis) EmitSections(emit func(state.Section) bool) error {
 
 // totalSupply sums the balances of concurrent sections.
 type totalSupply struct {
-	mutex sync.Mutex
-	total uint64
+	mutex                           sync.Mutex
+	total, expected, remainingCount uint64
 }
 
 func (s *totalSupply) addBalances(first uint64, accounts []contract.Account) error {
@@ -111,6 +113,9 @@ func (s *totalSupply) addBalances(first uint64, accounts []contract.Account) err
 			return fmt.Errorf("genesis: Balance=%d of account %d raises the total supply above 64 bits", account.Balance, first+uint64(index))
 		}
 		s.total = total
+	}
+	if s.remainingCount -= uint64(len(accounts)); s.remainingCount == 0 && s.expected != 0 && s.total != s.expected {
+		return fmt.Errorf("genesis_supply=%d, but the genesis balances sum to %d", s.expected, s.total)
 	}
 	return nil
 }

@@ -13,10 +13,10 @@ var rotateKeyDefinition = definition{
 	layouts: []layout{{prefix: []byte{3}, fields: []string{publicKeyField}}},
 	declare: declareKeyring,
 	run: func(c runContext, o Operation) protocol.Code {
-		if !isKeyAllowed(o.PublicKey, c.rules) {
+		if !isKeyAllowed(o.PublicKey, c.Rules) {
 			return CodeInvalidArgument
 		}
-		if c.rules >= protocol.Rules3 {
+		if c.Rules >= protocol.Rules3 {
 			keyring, oldKey, newKey := c.readKeyring(), c.transaction.GetSenderKey(), protocol.MakeAccountKey(o.PublicKey)
 			if newKey != oldKey && c.hasKey(keyring, newKey) {
 				return CodeKeyExists

@@ -33,6 +33,8 @@ type Change struct {
 	ShareKeys []*bls.PublicKey `json:"share_keys"`
 	// Parameters, if not nil, replaces those of the previous epoch.
 	Parameters *Parameters `json:"parameters,omitempty"`
+	// PayoutAccounts adds to and overrides those of the previous epoch.
+	PayoutAccounts PayoutAccounts `json:"payout_accounts,omitempty"`
 	// PeerProtocol, if not 0, is the one that nodes speak from this epoch on.
 	PeerProtocol uint64 `json:"peer_protocol,omitempty"`
 }
@@ -142,6 +144,7 @@ func (c *Committee) applyChange(change *Change, beacon bls.Signature) (*Committe
 		return nil, err
 	}
 	members := c.Genesis
+	members.PayoutAccounts = c.PayoutAccounts.applyChange(change)
 	if change.Parameters != nil {
 		members.Parameters = *change.Parameters
 		if next, current := max(members.Parameters.RulesVersion, Rules1), c.Parameters.RulesVersion; next < current {

@@ -57,7 +57,7 @@ func NewCommittee(genesis *Genesis) (*Committee, error) {
 	if genesis.SealKey == nil {
 		return nil, errors.New("genesis has no seal_key")
 	}
-	if err := genesis.Parameters.validate(); err != nil {
+	if err := cmp.Or(genesis.Parameters.validate(), genesis.validateMoney()); err != nil {
 		return nil, fmt.Errorf("genesis parameters: %w", err)
 	}
 	c := &Committee{Genesis: *genesis}
@@ -78,6 +78,9 @@ func NewCommittee(genesis *Genesis) (*Committee, error) {
 				return nil, fmt.Errorf("genesis: %s: %w", id, err)
 			}
 		}
+	}
+	if err := c.validatePayoutAccounts(); err != nil {
+		return nil, err
 	}
 	c.consensusBySite = peer.ListIDs(peer.Consensus, len(c.Consensus))
 	slices.SortStableFunc(c.consensusBySite, func(a, b peer.ID) int { return cmp.Compare(c.Consensus[a.Index].Site, c.Consensus[b.Index].Site) })

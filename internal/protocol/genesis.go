@@ -42,6 +42,7 @@ type Parameters struct {
 	BlockIntervalMs uint64 `json:"block_interval_ms"`
 	// ClockSkewMs is how far a block's time may be ahead of a voter's clock.
 	ClockSkewMs uint64 `json:"clock_skew_ms"`
+	Money
 }
 
 // GetDefaultParameters returns the parameters of the reference network.
@@ -88,6 +89,8 @@ type Genesis struct {
 	Consensus  []Member       `json:"consensus"`
 	Executors  []Member       `json:"executors"`
 	Verifiers  []Member       `json:"verifiers"`
+
+	PayoutAccounts PayoutAccounts `json:"payout_accounts,omitempty"`
 }
 
 // ParseGenesis decodes and validates a genesis file.
@@ -158,6 +161,10 @@ func (g *Genesis) computeHash() Hash {
 		}
 		if p.RulesVersion > Rules1 {
 			wire.Uint(c, &p.RulesVersion)
+		}
+		if g.hasMoney() {
+			p.Money.Code(c)
+			g.encodePayoutAccounts(c)
 		}
 	}))
 }

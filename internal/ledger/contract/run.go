@@ -51,26 +51,42 @@ type Host interface {
 	// StoreTime sets the counter of key to the block's time in milliseconds, or to 1 if that is 0. The run
 	// must not access key afterwards.
 	StoreTime(key state.Key)
+	// WriteHeight replaces the value of key by a counter with the block's height, which the contract does not learn.
+	WriteHeight(key state.Key)
+}
+
+// Environment is what a run takes from its epoch.
+type Environment struct {
+	Rules protocol.RulesVersion
+	Work  uint64
+	Money protocol.Money
+	// Seals verifies the seals of all epochs.
+	Seals interface{ VerifySeal(*protocol.Seal) error }
+}
+
+// MakeEnvironment returns the environment of an epoch with parameters, on the chain of committee.
+func MakeEnvironment(committee *protocol.Committee, parameters *protocol.Parameters) Environment {
+	return Environment{parameters.RulesVersion, parameters.Work, parameters.Money, committee}
 }
 
 // Runner is the part of an application that changes the state.
 type Runner interface {
 	// RunOperation executes the well-formed payload of transaction through host, with at most MaxHostCalls
 	// calls. It returns protocol.CodeNone, or a code from protocol.FirstFailureCode to LastFailureCode.
-	RunOperation(host Host, transaction *protocol.Transaction, rules protocol.RulesVersion) protocol.Code
+	RunOperation(host Host, transaction *protocol.Transaction, environment Environment) protocol.Code
 }
 
 // MaxHostCalls bounds the calls of one run. It is part of the worker protocol.
 const MaxHostCalls = 16
 
 // Run executes the operation of an admitted transaction and returns CodeNone or a failure code.
-// digest is the result of work iterations of SHA-256, which stand for a virtual machine, from a
+// digest is the result of environment.Work iterations of SHA-256, which stand for a virtual machine, from a
 // seed that covers the transaction ID and everything that the operation observed.
-func Run(application Runner, host Host, transaction *protocol.CheckedTransaction, rules protocol.RulesVersion, work uint64) (code protocol.Code, digest protocol.Hash) {
+func Run(application Runner, host Host, transaction *protocol.CheckedTransaction, environment Environment) (code protocol.Code, digest protocol.Hash) {
 	observer := &observingHost{Host: host, seed: append(make([]byte, 0, 96), transaction.ID[:]...)}
-	code = application.RunOperation(observer, &transaction.Transaction, rules)
+	code = application.RunOperation(observer, &transaction.Transaction, environment)
 	digest = sha256.Sum256(observer.seed)
-	for range work {
+	for range environment.Work {
 		digest = sha256.Sum256(digest[:])
 	}
 	return code, digest

@@ -47,7 +47,7 @@ func (registers) DeclareOperation(transaction *protocol.Transaction, declaration
 	return true
 }
 
-func (registers) RunOperation(host contract.Host, transaction *protocol.Transaction, _ protocol.RulesVersion) protocol.Code {
+func (registers) RunOperation(host contract.Host, transaction *protocol.Transaction, _ contract.Environment) protocol.Code {
 	kind, key, argument := transaction.Payload[0], makeByteKey(registerTable, transaction.Payload[1]), transaction.Payload[2]
 	switch otherKey := makeByteKey(registerTable, argument); {
 	case kind == 's':
@@ -77,7 +77,7 @@ type countingRegisters struct {
 	runCount atomic.Int64
 }
 
-func (r *countingRegisters) RunOperation(host contract.Host, transaction *protocol.Transaction, rules protocol.RulesVersion) protocol.Code {
+func (r *countingRegisters) RunOperation(host contract.Host, transaction *protocol.Transaction, rules contract.Environment) protocol.Code {
 	r.runCount.Add(1)
 	return r.registers.RunOperation(host, transaction, rules)
 }

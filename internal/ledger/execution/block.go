@@ -67,7 +67,7 @@ func (b *blockInput) parseChunks(checkSignatures bool) []*chunkExecution {
 }
 
 func (b *blockInput) startTransition(chunks []*chunkExecution, trie *state.Trie) *transition {
-	return newTransition(b.application, &b.committee.Parameters, b.block.Header.Height, b.block.Header.TimeMs, chunks, trie.GetMany)
+	return newTransition(b.application, b.committee, b.block.Header.Height, b.block.Header.TimeMs, chunks, trie.GetMany)
 }
 
 // applySummaries writes the chunks to trie and assembles the output.

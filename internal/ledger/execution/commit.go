@@ -12,6 +12,9 @@ func (t *transition) commitPrefix() bool {
 	for ; t.committedCount < len(t.positions); t.committedCount++ {
 		next := t.positions[t.committedCount]
 		c, chunk := next.candidate, t.chunks[next.chunk]
+		if len(chunk.outcomes) == 0 {
+			t.payOperators()
+		}
 		if !c.isChecked {
 			return false
 		}
@@ -35,6 +38,13 @@ func (t *transition) commitPrefix() bool {
 		}
 	}
 	return true
+}
+
+// payOperators commits the result of contract.PayOperators. It is idempotent.
+func (t *transition) payOperators() {
+	getValue := func(key state.Key) []byte { return t.access(t.getSlot(key)).value }
+	contract.PayOperators(getValue, func(key state.Key, value []byte) { t.access(t.getSlot(key)).value = value }, t.committee)
+	t.commitJournal()
 }
 
 // admitTransaction returns the code that skips the transaction, or charges its nonce and fee.
@@ -107,6 +117,8 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 			t.storeAllocatedRecord(at, key, call.value, target)
 		case call.kind == callWriteAllocated:
 			next, target.unchangedCount = t.arena.replaceCounter(nil, allocated), 0
+		case call.kind == callWriteHeight:
+			next, target.unchangedCount = t.arena.replaceCounter(nil, t.height), 0
 		case call.kind == callAllocate && run.code == protocol.CodeNone:
 			allocated = contract.GetCounter(target.value)
 			t.storeAllocatedRecord(at, t.application.MakeAllocatedKey(call.key, allocated), call.value, target)

@@ -82,7 +82,7 @@ func (d *localDriver) serveRequests() {
 			d.changed.Signal()
 		}
 		d.mutex.Unlock()
-		run := runContract(t.application, &next.candidate.DeclaredTransaction, &next.inputs, makeRunEnvironment(t.parameters, t.timeMs))
+		run := runContract(t.application, &next.candidate.DeclaredTransaction, &next.inputs, makeRunEnvironment(t.committee, t.parameters, t.timeMs))
 		d.mutex.Lock()
 		if t.acceptResult(next.candidate, taskResult{run: run}); len(d.requests) == 0 {
 			d.advanceTransition()

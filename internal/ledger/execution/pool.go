@@ -98,7 +98,7 @@ func (p *pool) getTinyRoundCost() time.Duration {
 }
 
 func (p *pool) newJob(tasks []task, priority priority, timeMs uint64) *pooledJob {
-	job := Job{priority: priority, epoch: p.committee.Epoch, environment: makeRunEnvironment(p.parameters, timeMs), tasks: tasks}
+	job := Job{priority: priority, epoch: p.committee.Epoch, environment: makeRunEnvironment(p.committee, p.parameters, timeMs), tasks: tasks}
 	return &pooledJob{Job: job, cost: estimateTotalCost(tasks, p.parameters.Work)}
 }
 

@@ -106,3 +106,7 @@ func (r *recorder) WriteAllocated(key state.Key) {
 }
 
 func (r *recorder) StoreTime(key state.Key) { r.recordCall(hostCall{kind: callStoreTime, key: key}) }
+
+func (r *recorder) WriteHeight(key state.Key) {
+	r.recordCall(hostCall{kind: callWriteHeight, key: key})
+}

@@ -160,6 +160,6 @@ func (w *remoteWorker) measureDelay(job *remoteJob, now time.Time) {
 // The job names the rules, so a worker that lacks them never answers.
 func (p *pool) probeWorker(worker *remoteWorker, interval time.Duration) {
 	p.nextJobID++
-	p.env.Send(&Job{id: p.nextJobID, environment: makeRunEnvironment(p.parameters, 0)}, worker.id)
+	p.env.Send(&Job{id: p.nextJobID, environment: makeRunEnvironment(p.committee, p.parameters, 0)}, worker.id)
 	worker.cancelProbe = p.env.After(interval, func() { p.probeWorker(worker, backoff.ComputeDelay(interval, 1, maxProbeInterval)) })
 }

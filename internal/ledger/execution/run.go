@@ -28,6 +28,7 @@ const (
 	callAttachRecord
 	callWriteAllocated
 	callStoreTime
+	callWriteHeight
 	callSetPublicKey
 )
 
@@ -75,7 +76,7 @@ func (h *hostCall) evaluate(value []byte, timeMs uint64, values *arena) (answer 
 		return bytes.HasPrefix(value, h.value), value
 	case callHasPublicKey:
 		return bytes.HasSuffix(value, h.value), value
-	case callWrite, callAmend, callWriteAllocated:
+	case callWrite, callAmend, callWriteAllocated, callWriteHeight:
 		return true, h.value
 	case callAttachRecord:
 		return true, value
@@ -141,27 +142,28 @@ type inputValues [contract.MaxInputs][]byte
 // runEnvironment is what a run takes from its block and epoch. Each Job carries one, so that a run
 // never depends on the epoch that its worker has reached.
 type runEnvironment struct {
-	rules        protocol.RulesVersion
-	work, timeMs uint64
+	contract.Environment
+	timeMs uint64
 }
 
-func makeRunEnvironment(parameters *protocol.Parameters, timeMs uint64) runEnvironment {
-	return runEnvironment{parameters.RulesVersion, parameters.Work, timeMs}
+func makeRunEnvironment(committee *protocol.Committee, parameters *protocol.Parameters, timeMs uint64) runEnvironment {
+	return runEnvironment{contract.MakeEnvironment(committee, parameters), timeMs}
 }
 
-// Code implements wire.Coder.
+// Code implements wire.Coder. The receiver supplies Seals.
 func (e *runEnvironment) Code(c *wire.Codec) {
-	if wire.Uint(c, &e.rules); e.rules > protocol.Implemented.Rules {
-		c.Reject("job has rules_version=%d, but this binary implements versions up to %d", e.rules, protocol.Implemented.Rules)
+	if wire.Uint(c, &e.Rules); e.Rules > protocol.Implemented.Rules {
+		c.Reject("job has rules_version=%d, but this binary implements versions up to %d", e.Rules, protocol.Implemented.Rules)
 	}
-	wire.Uint(c, &e.work)
+	wire.Uint(c, &e.Work)
+	e.Money.Code(c)
 	wire.Uint(c, &e.timeMs)
 }
 
 // runContract runs transaction, with the full work, on inputs.
 func runContract(application Application, transaction *contract.DeclaredTransaction, inputs *inputValues, environment runEnvironment) *contractRun {
 	host := &recorder{inputs: transaction.GetInputs(), values: *inputs, timeMs: environment.timeMs, calls: make([]hostCall, 0, 7)}
-	code, digest := contract.Run(application, host, &transaction.CheckedTransaction, environment.rules, environment.work)
+	code, digest := contract.Run(application, host, &transaction.CheckedTransaction, environment.Environment)
 	meter.Count(meter.ContractRun, 1)
 	return &contractRun{calls: host.calls, code: code, digest: digest}
 }

@@ -109,7 +109,7 @@ func (r *Runner) startCheck(running *runningJob) {
 func (r *Runner) startSlice(running *runningJob) {
 	job, start, cost := running.job, running.startedCount, time.Duration(0)
 	for ; cost < sliceCosts[job.priority] && running.startedCount < len(job.tasks); running.startedCount++ {
-		cost += job.tasks[running.startedCount].estimateCost(job.environment.work)
+		cost += job.tasks[running.startedCount].estimateCost(job.environment.Work)
 	}
 	end, startedAt := running.startedCount, r.env.Now()
 	r.busyCount++
@@ -143,6 +143,8 @@ func (r *runningJob) checkSignatures() {
 
 func (r *runningJob) runTasks(start, end int) {
 	tasks, results := r.job.tasks[start:end], r.result.results[start:end]
+	environment := r.job.environment
+	environment.Seals = r.committee
 	var transaction contract.DeclaredTransaction
 	for index := range tasks {
 		if evidence := tasks[index].evidence; evidence != nil && r.committee.VerifyApprovedResult(evidence) != nil {
@@ -153,7 +155,7 @@ func (r *runningJob) runTasks(start, end int) {
 		}
 		transaction.ParseRaw(r.application, r.committee.ChainID, tasks[index].raw)
 		if results[index].code = transaction.Code; transaction.Code == protocol.CodeNone {
-			results[index].run = runContract(r.application, &transaction, &tasks[index].inputs, r.job.environment)
+			results[index].run = runContract(r.application, &transaction, &tasks[index].inputs, environment)
 		}
 	}
 }

@@ -120,7 +120,7 @@ func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) (
 	t.chunks[0].parseCandidates(config.Application, config.Committee.ChainID, batch.Transactions)
 	prefetchChunks(config, t.chunks)
 	config.State.Read(func(trie *state.Trie) {
-		t.reset(config.Application, &config.Committee.Parameters, 0, timeMs, t.chunks, trie.GetMany)
+		t.reset(config.Application, config.Committee, 0, timeMs, t.chunks, trie.GetMany)
 		speculations = t.makeSpeculations()
 	})
 	return speculations

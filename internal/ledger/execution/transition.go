@@ -60,6 +60,7 @@ type position struct {
 type transition struct {
 	workingSet
 	application    Application
+	committee      *protocol.Committee
 	parameters     *protocol.Parameters
 	height, timeMs uint64
 	chunks         []*chunkExecution
@@ -75,15 +76,15 @@ type transition struct {
 
 // newTransition returns the transition of chunks. source must stay valid for all later calls, or be
 // replaced by an equal one.
-func newTransition(application Application, parameters *protocol.Parameters, height, timeMs uint64, chunks []*chunkExecution, source leafSource) *transition {
+func newTransition(application Application, committee *protocol.Committee, height, timeMs uint64, chunks []*chunkExecution, source leafSource) *transition {
 	t := new(transition)
-	t.reset(application, parameters, height, timeMs, chunks, source)
+	t.reset(application, committee, height, timeMs, chunks, source)
 	return t
 }
 
 // reset makes t equal to the result of newTransition. It reuses the memory of the slots and the
 // maps, but not that of values, which may still be referenced.
-func (t *transition) reset(application Application, parameters *protocol.Parameters, height, timeMs uint64, chunks []*chunkExecution, source leafSource) {
+func (t *transition) reset(application Application, committee *protocol.Committee, height, timeMs uint64, chunks []*chunkExecution, source leafSource) {
 	count := 0
 	for _, chunk := range chunks {
 		count += len(chunk.candidates)
@@ -93,7 +94,7 @@ func (t *transition) reset(application Application, parameters *protocol.Paramet
 	}
 	*t = transition{
 		workingSet:  workingSet{source: source, table: t.table, loader: t.loader, journal: t.journal[:0], accessed: t.accessed[:0]},
-		application: application, parameters: parameters, height: height, timeMs: timeMs, chunks: chunks,
+		application: application, committee: committee, parameters: &committee.Parameters, height: height, timeMs: timeMs, chunks: chunks,
 		positions: slices.Grow(t.positions[:0], count), candidates: t.candidates,
 	}
 	t.table.reset(maxDeclaredSlots * count)

@@ -67,7 +67,7 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	defer partial.Release()
 	// A key that the proof lacks reads as absent, because a prefetch or a guess may name a key that
 	// the chunk never accesses. ApplyStep rejects the chunk below if it did access one.
-	t.reset(application, &committee.Parameters, header.Height, header.TimeMs, t.chunks, partial.GetMany)
+	t.reset(application, committee, header.Height, header.TimeMs, t.chunks, partial.GetMany)
 	driver.commitTransition(t)
 	summary := execution.summarize(header.Height)
 	proof, endRoot, err := partial.ApplyStep(summary.step)

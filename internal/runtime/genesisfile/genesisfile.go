@@ -41,7 +41,7 @@ var ErrNoAccountsFile = errors.New("no path is set")
 // used. With an empty path, it derives the accounts of a development network.
 func MakeSource(path string, genesis *protocol.Genesis) state.Source {
 	return func(emit func(state.Section) bool) (err error) {
-		content := market.Genesis{AccountCount: genesis.AccountCount, ReadAccounts: makeDerivingReader(genesis), IsDevelopment: genesis.Development}
+		content := market.Genesis{AccountCount: genesis.AccountCount, ReadAccounts: makeDerivingReader(genesis), IsDevelopment: genesis.Development, Supply: genesis.Parameters.GenesisSupply}
 		if path != "" {
 			content.AccountCount, content.ReadAccounts, err = openAccounts(path)
 		} else if !genesis.Development {

@@ -30,7 +30,8 @@ type ProposalTerms struct {
 	ClusterSize int               `json:"cluster_size"`
 	Leaving     []eddsa.PublicKey `json:"leaving"`
 	// Parameters, if not nil, replaces those of the current epoch.
-	Parameters *protocol.Parameters `json:"parameters,omitempty"`
+	Parameters     *protocol.Parameters    `json:"parameters,omitempty"`
+	PayoutAccounts protocol.PayoutAccounts `json:"payout_accounts,omitempty"`
 	// The convicted indexes are unproven. Each consensus node checks the change against its own chain.
 	ConvictedExecutors []uint32 `json:"convicted_executors"`
 	ConvictedVerifiers []uint32 `json:"convicted_verifiers"`
@@ -112,6 +113,7 @@ func (t *ProposalTerms) makeChange(committee *protocol.Committee) (change protoc
 	}
 	change = protocol.Change{
 		Version: protocol.Version, GenesisHash: t.GenesisHash, Epoch: t.Epoch, Leaving: t.Leaving, ClusterSize: t.ClusterSize, Parameters: t.Parameters,
+		PayoutAccounts: t.PayoutAccounts,
 	}
 	registrations := map[eddsa.PublicKey]Registration{}
 	for _, registration := range t.Registrations {

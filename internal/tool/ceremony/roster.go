@@ -18,7 +18,8 @@ type Terms struct {
 	TimeMs     uint64              `json:"time_ms"`
 	Parameters protocol.Parameters `json:"parameters"`
 	// ClusterSize is the least size of a cluster. Remaining collectors are spread over the clusters.
-	ClusterSize int `json:"cluster_size"`
+	ClusterSize    int                     `json:"cluster_size"`
+	PayoutAccounts protocol.PayoutAccounts `json:"payout_accounts,omitempty"`
 }
 
 // Roster is everything in a genesis that is fixed before the key generation.
@@ -83,7 +84,7 @@ func (r *Roster) makeGenesis(key *dkg.Key, beacon bls.Signature) (*protocol.Comm
 	}
 	genesis := &protocol.Genesis{
 		Version: protocol.Version, Name: r.Network, TimeMs: r.TimeMs, Parameters: r.Parameters,
-		AccountCount: r.AccountCount, StateRoot: r.StateRoot, SealKey: key.GroupKey,
+		AccountCount: r.AccountCount, StateRoot: r.StateRoot, SealKey: key.GroupKey, PayoutAccounts: r.PayoutAccounts,
 		Collectors: listMembers(peer.Collector), Consensus: listMembers(peer.Consensus),
 		Executors: listMembers(peer.Executor), Verifiers: listMembers(peer.Verifier),
 	}

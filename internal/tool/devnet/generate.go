@@ -134,6 +134,9 @@ func planNetwork(directory string, spec Spec) (*protocol.Genesis, []*plannedNode
 	genesis.DevelopmentSeed = sha256.Sum256([]byte("remint development accounts"))
 	genesis.Parameters, genesis.AccountCount, genesis.TimeMs = spec.Parameters, spec.AccountCount, uint64(time.Now().UnixMilli())
 	genesis.AgedEntryCount = spec.AgedEntryCount
+	if spec.Parameters.RulesVersion >= protocol.Rules3 {
+		genesis.Parameters.GenesisSupply = spec.AccountCount * devkeys.AccountBalance
+	}
 
 	var nodes []*plannedNode
 	portCounts := map[*Host]int{}

@@ -29,6 +29,8 @@ export interface Genesis {
   readonly rulesVersion: number;
   readonly fee: bigint;
   readonly accountCount: bigint;
+  /** The sum of the balances at height 0, or 0 if the file does not state it. */
+  readonly supply: bigint;
   readonly stateRoot: string;
   /** The threshold key of the consensus nodes. */
   readonly sealKey: string;
@@ -61,6 +63,25 @@ function encodeMember(value: unknown): Uint8Array {
   );
 }
 
+function encodeOptionalAccount(name: string, value: unknown): Uint8Array {
+  return value === undefined ? Uint8Array.of(0) : Uint8Array.of(1, ...encodeVarint(convertUint64(name, value)));
+}
+
+/** Encodes the parameters of money and the payout accounts, which the hash covers only if one is set. */
+function encodeMoney(file: JsonObject, parameters: JsonObject, supply: bigint): Uint8Array {
+  const payoutAccounts = convertObject("payout_accounts", file.payout_accounts ?? {});
+  const encoding = concatBytes(
+    encodeVarint(supply),
+    encodeOptionalAccount("issuer", parameters.issuer),
+    encodeVarint(convertUint64("marketplace_fee_bps", parameters.marketplace_fee_bps ?? 0)),
+    encodeOptionalAccount("marketplace_account", parameters.marketplace_account),
+    ...ROLES.flatMap((role) => file[role] as JsonObject[]).map((member) =>
+      encodeOptionalAccount("payout_accounts", payoutAccounts[convertText("node_key", member.node_key)]),
+    ),
+  );
+  return encoding.some((byte) => byte > 0) ? encoding : new Uint8Array();
+}
+
 function convertGenesis(file: JsonObject): Genesis {
   if (file.version !== FORMAT_VERSION)
     throw new RangeError(`version=${String(file.version)}, expected ${FORMAT_VERSION}`);
@@ -69,6 +90,7 @@ function convertGenesis(file: JsonObject): Genesis {
   const name = convertText("name", file.name);
   const timeMs = convertUint64("time_ms", file.time_ms);
   const accountCount = convertUint64("account_count", file.account_count);
+  const supply = convertUint64("genesis_supply", BigInt(convertText("genesis_supply", parameters.genesis_supply)));
   const isDevelopment = file.development === true;
   const seed = decodeHex("development_seed", file.development_seed ?? "00".repeat(HASH_BYTES), HASH_BYTES);
   const stateRoot = decodeHex("state_root", file.state_root, HASH_BYTES);
@@ -91,6 +113,7 @@ function convertGenesis(file: JsonObject): Genesis {
       return concatBytes(encodeVarint(members.length), ...members.map(encodeMember));
     }),
     ...(rulesVersion > 1 ? [encodeVarint(rulesVersion)] : []),
+    encodeMoney(file, parameters, supply),
   );
   return {
     name,
@@ -100,6 +123,7 @@ function convertGenesis(file: JsonObject): Genesis {
     rulesVersion,
     fee: convertUint64("fee", parameters.fee ?? 0),
     accountCount,
+    supply,
     stateRoot: bytesToHex(stateRoot),
     sealKey: bytesToHex(sealKey),
     developmentSeed: isDevelopment ? bytesToHex(seed) : undefined,

@@ -18,7 +18,9 @@ import (
 type Ledger struct {
 	Values     map[state.Key][]byte
 	Parameters protocol.Parameters
-	TimeMs     uint64
+	// Committee verifies seals and names the operators. It may be nil in epoch 0 if no operation has a seal.
+	Committee      *protocol.Committee
+	Height, TimeMs uint64
 	// Changes holds the Values that the current chunk has stored.
 	Changes     map[state.Key][]byte
 	effects     []effect
@@ -35,10 +37,13 @@ func NewLedger(application execution.Application, trie *state.Trie, parameters p
 	return l
 }
 
-// StartChunk clears Changes, and the dependencies that count towards congestion.
+// StartChunk clears Changes, and the dependencies that count towards congestion. It then pays the operators.
 func (l *Ledger) StartChunk() {
 	clear(l.Changes)
-	l.effects = nil
+	if l.effects = nil; l.Committee != nil {
+		getValue := func(key state.Key) []byte { return l.Values[key] }
+		contract.PayOperators(getValue, func(key state.Key, value []byte) { l.Values[key], l.Changes[key] = value, value }, l.Committee)
+	}
 }
 
 func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
@@ -64,7 +69,7 @@ func (l *Ledger) ExecuteTransaction(transaction *contract.DeclaredTransaction) (
 	h.Subtract(contract.MakeAccountKey(transaction.GetPayer()), l.Parameters.Fee)
 	h.Credit(contract.MakeFeePoolKey(), l.Parameters.Fee)
 	l.applyChanges(h.changes)
-	code, digest := contract.Run(l.application, h, &transaction.CheckedTransaction, l.Parameters.RulesVersion, l.Parameters.Work)
+	code, digest := contract.Run(l.application, h, &transaction.CheckedTransaction, contract.MakeEnvironment(l.Committee, &l.Parameters))
 	if code != protocol.CodeNone {
 		return protocol.Outcome{Reason: code}, digest
 	}
@@ -174,3 +179,5 @@ func (h *host) StoreTime(key state.Key) {
 	h.setCounter(key, max(h.ledger.TimeMs, 1))
 	h.Write(key, h.Read(key))
 }
+
+func (h *host) WriteHeight(key state.Key) { h.Write(key, contract.EncodeCounter(h.ledger.Height)) }

@@ -201,7 +201,8 @@ func (c *checker) recordSealed(id protocol.Hash) {
 	case header.Height > c.getSealedHeight():
 		c.sealed = append(c.sealed, id)
 		c.counts["sealed height"]++
-		c.reference.ledger.Parameters = c.committee.FindByHeight(header.Height).Parameters
+		committee := c.committee.FindByHeight(header.Height)
+		c.reference.ledger.Committee, c.reference.ledger.Parameters = committee, committee.Parameters
 		c.err = c.reference.checkResult(result, &c.results[header.Parent].Header, c.blocks[header.BlockID], c.batches)
 	case c.sealed[header.Height] != id:
 		c.reportViolation("fork: results %s and %s are sealed at height %d", c.sealed[header.Height], id, header.Height)

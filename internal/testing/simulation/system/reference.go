@@ -63,7 +63,7 @@ func (r *reference) checkResult(result *protocol.Result, parent *protocol.Result
 }
 
 func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []protocol.RawTransaction) (protocol.Chunk, error) {
-	r.ledger.TimeMs = header.TimeMs
+	r.ledger.Height, r.ledger.TimeMs = header.Height, header.TimeMs
 	r.ledger.StartChunk()
 	var outcomeLeaves, digests []protocol.Hash
 	for _, transaction := range contract.CheckTransactions(market.Application{}, r.committee.ChainID, transactions) {
