@@ -36,6 +36,7 @@ type Machine struct {
 	costs     *Costs
 	coreCount int
 	speed     float64
+	lostShare float64
 
 	jobs        []job
 	threadCount int
@@ -72,9 +73,13 @@ func (m *Machine) SetSpeed(speed float64) {
 	m.scheduleCompletion()
 }
 
+// SetLostShare sets the share of each core's time that the nodes neither get nor are charged for. It is
+// called before they start.
+func (m *Machine) SetLostShare(share float64) { m.lostShare = share }
+
 // getThreadSpeed returns the speed of each of threadCount runnable threads.
 func (m *Machine) getThreadSpeed(threadCount int) float64 {
-	return m.speed * float64(m.coreCount) / float64(max(threadCount, m.coreCount))
+	return m.speed * (1 - m.lostShare) * float64(m.coreCount) / float64(max(threadCount, m.coreCount))
 }
 
 func (m *Machine) updateService() {

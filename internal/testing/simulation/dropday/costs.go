@@ -44,8 +44,8 @@ func makeCosts(work int) *simulation.Costs {
 			return computeWork(role, counts, time.Duration(work)*iterationCost)
 		},
 		CountBytes: countBytes,
-		PerMessage: 25 * time.Microsecond, PerEvent: 4 * time.Microsecond, PerKilobyte: 4400 * time.Nanosecond,
-		MachineBitsPerSecond: 2.9e9, ConnectionBitsPerSecond: 0.4e9, MessageInterval: 50 * time.Microsecond,
+		PerMessage: 45 * time.Microsecond, PerEvent: 8 * time.Microsecond, PerKilobyte: 4400 * time.Nanosecond,
+		MachineBitsPerSecond: 2.9e9, ConnectionBitsPerSecond: 0.4e9, MessageInterval: 70 * time.Microsecond,
 	}
 }
 

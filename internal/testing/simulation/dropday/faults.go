@@ -15,11 +15,16 @@ import (
 )
 
 const (
-	// Every machine stalls now and then, as virtual machines do. The three values are assumptions.
-	meanStallInterval, meanStallDuration = 5 * time.Second, 12 * time.Millisecond
+	// Every machine stalls now and then, as virtual machines do.
+	meanStallInterval, meanStallDuration = 500 * time.Millisecond, 6 * time.Millisecond
 	stallSpeed                           = 1.0 / 16
+	// It also pauses, and more often with the heap of an executor or a gateway.
+	meanPauseInterval, meanReplicaPauseInterval = 600 * time.Second, 100 * time.Second
+	minPauseDuration, maxPauseDuration          = 50 * time.Millisecond, 250 * time.Millisecond
 
-	slowSpeed = 0.25
+	// slowSpeed is below a quarter because "remint bench" slows a machine by stopping its processes
+	// for 6 ms in every 8, which also delays each timer, sync and message.
+	slowSpeed = 0.22
 	// linkTimeout is the time that the transport takes to find a silent peer.
 	linkTimeout = time.Second
 )
@@ -29,6 +34,7 @@ var scenarios = map[string]func(n *network, period time.Duration){
 	"healthy": func(*network, time.Duration) {},
 	"slow":    (*network).slowMachines,
 	"outage":  (*network).scheduleOutage,
+	"pauses":  func(n *network, _ time.Duration) { n.pauseRoles(peer.Executor, peer.Consensus, peer.Verifier) },
 }
 
 func (n *network) drawExponential(mean time.Duration) time.Duration {
@@ -40,6 +46,32 @@ func (n *network) scheduleStall(m *machine) {
 		n.reduceSpeed(m, stallSpeed, n.drawExponential(meanStallDuration))
 		n.scheduleStall(m)
 	})
+}
+
+func (n *network) schedulePause(m *machine) {
+	meanInterval := meanPauseInterval
+	if role := m.members[0].ID().Role; role == peer.Executor || role == peer.Gateway {
+		meanInterval = meanReplicaPauseInterval
+	}
+	n.world.After(n.drawExponential(meanInterval), func() {
+		n.pauseMachine(m, minPauseDuration+time.Duration(n.world.Random().Int64N(int64(maxPauseDuration-minPauseDuration))))
+		n.schedulePause(m)
+	})
+}
+
+func (n *network) pauseMachine(m *machine, duration time.Duration) {
+	n.reduceSpeed(m, stallSpeed, duration)
+	for _, paused := range m.members {
+		paused.Pause()
+		n.world.After(duration, paused.Resume)
+	}
+}
+
+// pauseRoles pauses one machine in the middle of each second, taking it from roles in turn.
+func (n *network) pauseRoles(roles ...peer.Role) {
+	machines := n.machines[roles[0]]
+	n.world.After(time.Second/2, func() { n.pauseMachine(machines[n.world.Random().IntN(len(machines))], maxPauseDuration) })
+	n.world.After(time.Second, func() { n.pauseRoles(slices.Concat(roles[1:], roles[:1])...) })
 }
 
 func (n *network) reduceSpeed(m *machine, factor float64, duration time.Duration) {

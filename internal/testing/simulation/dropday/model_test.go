@@ -21,7 +21,7 @@ var (
 func init() {
 	flag.Uint64Var(&flagConfig.Seed, "seed", 1, "seed of the machines, faults and load")
 	flag.StringVar(&flagConfig.Network, "network", "", "A, H or small")
-	flag.StringVar(&flagConfig.Scenario, "scenario", "healthy", "healthy, slow (a changing tenth at quarter speed) or outage (a quarter is silent and returns)")
+	flag.StringVar(&flagConfig.Scenario, "scenario", "healthy", "healthy, slow (a changing tenth at quarter speed), outage (a quarter is silent and returns) or pauses (one machine each second)")
 	flag.StringVar(&flagConfig.Byzantine, "byzantine", "", "ROLE:BEHAVIOR:COUNT,...")
 	flag.IntVar(&flagConfig.Rate, "rate", 25_000, "transactions per second")
 	flag.IntVar(&flagConfig.CopyCount, "copies", 1, "gateways that get each transaction")

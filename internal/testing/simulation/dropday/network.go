@@ -4,6 +4,7 @@ package dropday
 
 import (
 	"encoding/binary"
+	"math"
 	"strconv"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	wideAreaDelay        = 39 * time.Millisecond
 	// The contract takes 0.76 to 1.4 times its mean on the reference machines.
 	minSlowness, slownessRange = 0.78, 0.62
+	// Other tenants and the kernel take 6 to 24% of a machine, and mostly near the lower end.
+	minLostShare, lostShareRange = 0.06, 0.18
 )
 
 // layout is the shape of a network.
@@ -122,6 +125,7 @@ func (n *network) assignMachines(shape layout, genesis *protocol.Genesis) {
 			}
 			fraction := n.world.Random().Float64()
 			m.multiplySpeed(1 / (minSlowness + slownessRange*fraction*fraction))
+			m.SetLostShare(minLostShare + lostShareRange*math.Pow(n.world.Random().Float64(), 3))
 			n.machines[role] = append(n.machines[role], m)
 		}
 		registered := genesis.GetMembers(role)

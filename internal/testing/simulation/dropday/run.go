@@ -32,7 +32,7 @@ const (
 // Config describes one run.
 type Config struct {
 	Seed uint64
-	// Network is A, H or small, and Scenario is healthy, slow or outage.
+	// Network is A, H or small, and Scenario is healthy, slow, outage or pauses.
 	Network, Scenario string
 	// Byzantine is a list of ROLE:BEHAVIOR:COUNT, separated by commas.
 	Byzantine string
@@ -57,7 +57,7 @@ func Run(config Config) (*Report, error) {
 	credit.ConfigureModel(scale)
 	execution.ConfigureModel(coreCount, scale, shape.work)
 	world := simulation.NewWorld(config.Seed, simulation.Options{
-		Network: simulation.Network{Delay: time.Millisecond, Jitter: time.Millisecond}, MaxSyncDelay: 3500 * time.Microsecond, Logger: config.Logger,
+		Network: simulation.Network{Delay: time.Millisecond, Jitter: 3 * time.Millisecond}, MaxSyncDelay: 3500 * time.Microsecond, Logger: config.Logger,
 	})
 	behaviors, err := drawBehaviors(config.Byzantine, shape.size, world.Random())
 	if err != nil {
@@ -69,6 +69,7 @@ func Run(config Config) (*Report, error) {
 	}
 	for _, m := range slices.Concat(n.machines[:]...) {
 		n.scheduleStall(m)
+		n.schedulePause(m)
 	}
 	world.RunFor(idleDuration)
 	g := startGenerator(n, config.CopyCount)
