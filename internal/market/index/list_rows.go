@@ -61,12 +61,32 @@ func (x *Index) buildLists(build listBuild) (listBuild, error) {
 	if build.isComplete = len(entries) <= buildPageEntries; !build.isComplete {
 		entries, build.nextKey = entries[:buildPageEntries], entries[buildPageEntries].Key
 	}
+	return build, x.storeListRows(entries, build)
+}
+
+// buildGenesisLists completes the lists at height 0 without a scan. A genesis has rows only for its first drop.
+func (x *Index) buildGenesisLists() error {
+	if x.sealedHeight > 0 || x.indexedHeight > 0 || x.build.isComplete {
+		return nil
+	}
+	entries, err := x.ledger.ListEntries(market.MakeDropKey(0), 1)
+	if errors.Is(err, replica.ErrIncomplete) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	x.build = listBuild{isComplete: true}
+	return x.storeListRows(entries, x.build)
+}
+
+// storeListRows stores the rows of entries together with build, the progress after them.
+func (x *Index) storeListRows(entries []state.Entry, build listBuild) error {
 	var rows storage.Batch
 	for _, entry := range entries {
 		addListChange(&rows, entry.Key, nil, entry.Leaf.Value)
 	}
 	rows.Set([]byte{buildTable}, wire.Encode(&build))
-	return build, x.store.Apply(&rows)
+	return x.store.Apply(&rows)
 }
 
 func addListChanges(rows *storage.Batch, block *protocol.SealedBlock) {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 const ownerCount, itemCount = 5, 3 * buildPageEntries
@@ -117,4 +119,21 @@ func TestListsAreNotBuiltFromAStateBelowTheIndexedHeight(t *testing.T) {
 	f.index.Add(later.blocks[0])
 	f.flushIndex()
 	f.checkLists()
+}
+
+func TestGenesisListsNeedNoScan(t *testing.T) {
+	f := newFixture(t)
+	f.ledger.entries = map[state.Key][]byte{market.MakeDropKey(0): market.Drop{Supply: itemCount}.Encode()}
+	for serial := range uint64(itemCount) {
+		f.ledger.entries[market.MakeItemKey(0, serial)] = market.Item{Owner: serial}.Encode()
+	}
+	var batch storage.Batch
+	clearLists(&batch)
+	require.NoError(t, errors.Join(f.index.store.Apply(&batch), f.index.store.Sync()))
+	previous := f.index
+	f.node.Restart()
+	f.world.RunUntil(func() bool { return f.index != previous }, time.Second)
+	drops, err := f.index.OpenLists().ListDrops(0, 2)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{0}, drops)
 }
