@@ -18,12 +18,7 @@ type Changes struct {
 }
 
 // CountBytes returns the size of the keys and values.
-func (c *Changes) CountBytes() (byteCount int) {
-	for _, operation := range c.batch.Operations {
-		byteCount += len(operation.Key) + len(operation.Value)
-	}
-	return byteCount
-}
+func (c *Changes) CountBytes() int { return c.batch.CountBytes() }
 
 // CaptureNext continues the sweep, a pass over the changed pages in key order, by about pageCount pages.
 // When it reports isFinished, the sweep's Changes hold every write from before its first capture, and the

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,8 +15,8 @@ import (
 const (
 	// SectionEntries is a suitable number of entries for a Section.
 	SectionEntries = 1 << 14
-	// importTableBytes is the size of the batches that Import ingests.
-	importTableBytes = 32 << 20
+	// importBatchBytes is the size of the batches that Import ingests. It holds two at a time.
+	importBatchBytes = 128 << 20
 )
 
 // Section passes consecutive entries of a state to add, which copies them. Sections run concurrently.
@@ -35,18 +35,22 @@ func ComputeRoot(source Source) (merkle.Hash, error) {
 // Import is ComputeRoot that also replaces the state in pages. A crash leaves the previous state, or one
 // for which Open returns ErrNoState. The new state is durable after the next sync.
 func Import(pages storage.Store, source Source) (merkle.Hash, error) {
+	return importInBatches(pages, source, importBatchBytes)
+}
+
+func importInBatches(pages storage.Store, source Source, batchBytes int) (merkle.Hash, error) {
 	if err := deletePages(pages); err != nil {
 		return merkle.Hash{}, err
 	}
-	writer := tableWriter{pages: pages}
+	writer := pageIngester{pages: pages, batchBytes: batchBytes}
 	top, err := reduceSource(source, writer.addPages)
 	if err != nil {
-		return merkle.Hash{}, err
+		return merkle.Hash{}, cmp.Or(writer.background.Wait(), err)
 	}
 	var encoder recordEncoder
 	encoder.appendRecord(pageID{}, top)
 	writer.late.Set([]byte{rootTable}, encoder.data)
-	return computeTopHash(top), writer.flush()
+	return computeTopHash(top), cmp.Or(writer.startWrite(), writer.background.Wait())
 }
 
 // deletePages durably deletes the state in pages, if there is any.
@@ -229,41 +233,4 @@ func (r *reducer) closePage(start, end int, hash merkle.Hash, top summary) {
 	}
 	r.items[start] = item{id: id, summary: top, hash: hash}
 	r.keptCount = start + 1 + copy(r.items[start+1:], r.items[end:r.keptCount])
-}
-
-// tableWriter ingests pages that arrive nearly in key order, in tables that do not overlap.
-type tableWriter struct {
-	pages storage.Store
-	// table holds the pages above lastKey, the end of the previous table, and late the others.
-	table, late storage.Batch
-	lastKey     []byte
-	byteCount   int
-}
-
-func (w *tableWriter) addPages(pages []storage.Operation) error {
-	for _, page := range pages {
-		if w.byteCount += len(page.Value); bytes.Compare(page.Key, w.lastKey) > 0 {
-			w.table.Set(page.Key, page.Value)
-		} else {
-			w.late.Set(page.Key, page.Value)
-		}
-	}
-	if w.byteCount < importTableBytes {
-		return nil
-	}
-	return w.flush()
-}
-
-func (w *tableWriter) flush() error {
-	operations := w.table.Operations
-	slices.SortFunc(operations, func(a, b storage.Operation) int { return bytes.Compare(a.Key, b.Key) })
-	if len(operations) > 0 {
-		w.lastKey = slices.Clone(operations[len(operations)-1].Key)
-	}
-	err := w.pages.Ingest(&w.table)
-	if err == nil {
-		err = w.pages.Apply(&w.late)
-	}
-	w.table, w.late, w.byteCount = storage.Batch{}, storage.Batch{}, 0
-	return err
 }

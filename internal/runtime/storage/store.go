@@ -32,7 +32,7 @@ const (
 	Index
 	// Spool suits a few MB/s of large values that expire in key order, and uses 8 to 28 MiB.
 	Spool
-	// Pages suits point reads and appends of values of about 1 KiB under random keys, and uses 384 MiB.
+	// Pages suits point reads and appends of values of about 1 KiB under random keys, and uses up to 384 MiB.
 	Pages
 )
 
@@ -55,6 +55,14 @@ type Operation struct {
 
 // Batch is a list of changes. It references the caller's slices until Apply returns.
 type Batch struct{ Operations []Operation }
+
+// CountBytes returns the size of the keys and values.
+func (b *Batch) CountBytes() (byteCount int) {
+	for _, operation := range b.Operations {
+		byteCount += len(operation.Key) + len(operation.Value)
+	}
+	return byteCount
+}
 
 // Set stores value under key.
 func (b *Batch) Set(key, value []byte) {

@@ -9,11 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/remint/remint/internal/runtime/parallel"
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
-// ingestFileName is the table that Ingest is writing. The next call overwrites one that a crash has left.
-const ingestFileName = "ingest.tmp"
+// ingestTableBytes is the approximate size of the tables that Ingest writes concurrently.
+const ingestTableBytes = 32 * mebibyte
 
 // Ingest implements storage.Store. Calls must not be concurrent.
 func (p *Pebble) Ingest(batch *storage.Batch) error {
@@ -24,10 +25,17 @@ func (p *Pebble) Ingest(batch *storage.Batch) error {
 	if len(batch.Operations) == 0 {
 		return nil
 	}
-	path := p.options.FS.PathJoin(p.reporter.directory, ingestFileName)
-	err := p.writeTable(path, batch)
+	operations := batch.Operations
+	tableCount := min(max(batch.CountBytes()/ingestTableBytes, 1), len(operations))
+	paths, errs := make([]string, tableCount), make([]error, tableCount)
+	parallel.ForEach(tableCount, func(index int) {
+		// A later call overwrites the files that a crash has left.
+		paths[index] = p.options.FS.PathJoin(p.reporter.directory, fmt.Sprintf("ingest-%d.tmp", index))
+		errs[index] = p.writeTable(paths[index], operations[index*len(operations)/tableCount:(index+1)*len(operations)/tableCount])
+	})
+	err := errors.Join(errs...)
 	if err == nil {
-		err = p.db.Ingest(context.Background(), []string{path})
+		err = p.db.Ingest(context.Background(), paths)
 	}
 	if err != nil {
 		return p.reporter.reportError(fmt.Errorf("ingest %d keys: %w", len(batch.Operations), err))
@@ -35,7 +43,7 @@ func (p *Pebble) Ingest(batch *storage.Batch) error {
 	return nil
 }
 
-func (p *Pebble) writeTable(path string, batch *storage.Batch) error {
+func (p *Pebble) writeTable(path string, operations []storage.Operation) error {
 	// Create unlinks an existing file, which may be a hard link to a table of the store.
 	file, err := p.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -43,8 +51,8 @@ func (p *Pebble) writeTable(path string, batch *storage.Batch) error {
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: p.options.BytesPerSync})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.options.MakeWriterOptions(len(p.options.Levels)-1, p.db.TableFormat()))
-	for index := 0; index < len(batch.Operations) && err == nil; index++ {
-		err = writer.Set(batch.Operations[index].Key, batch.Operations[index].Value)
+	for index := 0; index < len(operations) && err == nil; index++ {
+		err = writer.Set(operations[index].Key, operations[index].Value)
 	}
 	return errors.Join(err, writer.Close())
 }

@@ -137,11 +137,7 @@ func (p *Pebble) Apply(batch *storage.Batch) error {
 	}
 	defer p.open.RUnlock()
 	const operationOverheadBytes = 16
-	size := operationOverheadBytes
-	for _, operation := range batch.Operations {
-		size += len(operation.Key) + len(operation.Value) + operationOverheadBytes
-	}
-	encoded := p.db.NewBatchWithSize(size)
+	encoded := p.db.NewBatchWithSize(batch.CountBytes() + (len(batch.Operations)+1)*operationOverheadBytes)
 	for _, operation := range batch.Operations {
 		if err := addOperation(encoded, operation); err != nil {
 			return errors.Join(err, encoded.Close())
