@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/resources"
 )
 
 const (
@@ -55,7 +56,7 @@ func newChunkServer(env node.Env, committee *protocol.Committee, primary *replic
 	c := &chunkServer{
 		env: env, primary: primary, results: results,
 		limiter: replica.NewLimiterWithBurst(env, pullRate, max(pullRate/2, minPullBurstBytes)),
-		waiting: map[uint64]*waitingList{}, cache: cache.NewFIFO[protocol.Hash, [][]byte](maxCachedBytes),
+		waiting: map[uint64]*waitingList{}, cache: cache.NewFIFO[protocol.Hash, [][]byte](int(resources.ScaleToMemory(maxCachedBytes))),
 		pullCounter: node.NewCounter(env, "remint_executor_pulled_bytes_total", "Chunk data sent on request."),
 	}
 	node.Handle(env, c.handleRequest, peer.Verifier, peer.Gateway)

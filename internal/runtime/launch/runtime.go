@@ -45,6 +45,7 @@ var runtimeBudgets = [peer.RoleCount]runtimeBudget{
 // configureRuntime applies the budget of role, except where the environment sets a value.
 func configureRuntime(role peer.Role) {
 	budget := runtimeBudgets[role]
+	budget.maxGarbageBytes = uint64(resources.ScaleToMemory(int64(budget.maxGarbageBytes)))
 	if budget.maxProcs != 0 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(budget.maxProcs, runtime.GOMAXPROCS(0)))
 	}

@@ -32,7 +32,7 @@ func makeOptions(profile storage.Profile) *pebble.Options {
 		options.MemTableSize, options.CacheSize = mebibyte, 4*mebibyte
 		options.MaxManifestFileSize = mebibyte
 	case storage.Bulk:
-		options.MemTableSize, options.CacheSize = 16*mebibyte, 64*mebibyte
+		setScaledSizes(options, 16*mebibyte, 64*mebibyte)
 		options.TargetFileSizes[0] = 16 * mebibyte
 		options.LBaseMaxBytes = 512 * mebibyte
 		options.Levels[0].BlockSize = 32 << 10
@@ -50,7 +50,7 @@ func makeOptions(profile storage.Profile) *pebble.Options {
 		options.FlushDelayDeleteRange = time.Minute
 		separateLargeValues(options)
 	case storage.Pages:
-		options.MemTableSize, options.CacheSize = 32*mebibyte, 384*mebibyte
+		setScaledSizes(options, 32*mebibyte, 384*mebibyte)
 		options.TargetFileSizes = [...]int64{16 * mebibyte, 16 * mebibyte, 16 * mebibyte, 32 * mebibyte, 32 * mebibyte, 64 * mebibyte, 64 * mebibyte}
 		options.LBaseMaxBytes = 1024 * mebibyte
 		options.L0CompactionThreshold = 8
@@ -61,7 +61,7 @@ func makeOptions(profile storage.Profile) *pebble.Options {
 		// A read then costs one block only in the levels that have a part of the value.
 		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	case storage.Index:
-		options.MemTableSize, options.CacheSize = 32*mebibyte, 256*mebibyte
+		setScaledSizes(options, 32*mebibyte, 256*mebibyte)
 		options.TargetFileSizes[0] = 8 * mebibyte
 		options.LBaseMaxBytes = 256 * mebibyte
 		options.L0CompactionThreshold = 8
@@ -72,6 +72,11 @@ func makeOptions(profile storage.Profile) *pebble.Options {
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	return options
+}
+
+// setScaledSizes sets the sizes of the memtable and the cache, which shrink in a small machine or container.
+func setScaledSizes(options *pebble.Options, memtableBytes, cacheBytes int64) {
+	options.MemTableSize, options.CacheSize = uint64(resources.ScaleToMemory(memtableBytes)), resources.ScaleToMemory(cacheBytes)
 }
 
 // separateLargeValues keeps large values in blob files, which compactions do not rewrite. With

@@ -9,6 +9,8 @@ const (
 	minDefaultCacheBytes, maxDefaultCacheBytes = 128 << 20, 3 << 30
 	// reservedBytes is for the stores and queues of a node. The cache gets half of the rest, and garbage the other.
 	reservedBytes = 1536 << 20
+	// fullMemoryBytes is the memory from which every default has its full size.
+	fullMemoryBytes = reservedBytes + 2*maxDefaultCacheBytes
 )
 
 // GetStateCacheBytes returns the cache size of each of processCount processes that share the memory of this
@@ -19,4 +21,12 @@ func GetStateCacheBytes(processCount int) int64 {
 
 func computeStateCacheBytes(memoryBytes int64) int64 {
 	return min(max((memoryBytes-reservedBytes)/2, minDefaultCacheBytes), maxDefaultCacheBytes)
+}
+
+// ScaleToMemory returns the size of a further cache or buffer of an executor or a gateway: fullBytes with
+// fullMemoryBytes in this machine or container, and proportionally less below, down to a quarter.
+func ScaleToMemory(fullBytes int64) int64 { return scaleBytes(fullBytes, GetMemoryBytes()) }
+
+func scaleBytes(fullBytes, memoryBytes int64) int64 {
+	return max(fullBytes*(min(memoryBytes, fullMemoryBytes)/mebibyte)/(fullMemoryBytes/mebibyte), fullBytes/4)
 }

@@ -12,3 +12,11 @@ func TestDefaultFollowsMemory(t *testing.T) {
 		t.Errorf("GetStateCacheBytes is %d for one process and %d for many, expected at least and exactly %d", alone, shared, minDefaultCacheBytes)
 	}
 }
+
+func TestOtherCachesFollowMemory(t *testing.T) {
+	for memoryMebibytes, expected := range map[int64]int64{512: 96, 2048: 102, 4096: 204, 8192: 384, 1 << 30: 384} {
+		if actual := scaleBytes(384<<20, memoryMebibytes<<20) >> 20; actual != expected {
+			t.Errorf("%d MiB of memory scale 384 MiB to %d, expected %d", memoryMebibytes, actual, expected)
+		}
+	}
+}
