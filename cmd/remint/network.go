@@ -16,7 +16,7 @@ import (
 
 func newNetworkCommand() *cobra.Command {
 	command := &cobra.Command{Use: "network", Short: "Generate and run a development network on several machines"}
-	command.AddCommand(newGenerateCommand(), newStartCommand())
+	command.AddCommand(newGenerateCommand(), newImportCommand(), newStartCommand())
 	return command
 }
 
@@ -78,10 +78,14 @@ func addHostsFlags(command *cobra.Command) (readSpec func() (devnet.Spec, error)
 	}
 }
 
-// generateNetwork returns as soon as ctx ends. The process then exits, and a later call starts over.
 func generateNetwork(ctx context.Context, directory string, spec devnet.Spec) error {
+	return runUntilCanceled(ctx, func() error { return devnet.Generate(directory, spec) })
+}
+
+// runUntilCanceled returns as soon as ctx ends. The process then exits, and a later call starts over.
+func runUntilCanceled(ctx context.Context, run func() error) error {
 	result := make(chan error, 1)
-	go func() { result <- devnet.Generate(directory, spec) }()
+	go func() { result <- run() }()
 	select {
 	case err := <-result:
 		return err
@@ -98,11 +102,28 @@ func ignoreInterruption(ctx context.Context, err error) error {
 	return err
 }
 
+// addMachineFlags adds the flags that select one machine's part of a generated network.
+func addMachineFlags(command *cobra.Command) (directory, host *string) {
+	directory = addDirectoryFlag(command, "this machine's copy of the generated directory")
+	host = command.Flags().String("host", "", "this machine's address in the hosts file")
+	requireFlags(command, "host")
+	return directory, host
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "import --dir DIRECTORY --host ADDRESS", Short: "Write an aged genesis state to one machine's disk, ahead of its start", Args: cobra.NoArgs,
+	}
+	directory, host := addMachineFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runUntilCanceled(command.Context(), func() error { return devnet.ImportGenesis(*directory, *host) })
+	}
+	return command
+}
+
 func newStartCommand() *cobra.Command {
 	command := &cobra.Command{Use: "start --dir DIRECTORY --host ADDRESS", Short: "Run all nodes of one machine", Args: cobra.NoArgs}
-	directory := addDirectoryFlag(command, "this machine's copy of the generated directory")
-	host := command.Flags().String("host", "", "this machine's address in the hosts file")
-	requireFlags(command, "host")
+	directory, host := addMachineFlags(command)
 	runNodes := addRunFlags(command)
 	command.RunE = func(*cobra.Command, []string) error { return runNodes(*directory, *host) }
 	return command

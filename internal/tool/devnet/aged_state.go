@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -13,6 +14,29 @@ import (
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/runtime/storage/pebblestore"
 )
+
+// ImportGenesis does for the executors and gateways of host what Start would do first. It needs no other host.
+func ImportGenesis(directory, host string) error {
+	manifest, err := ReadManifest(directory)
+	if err != nil {
+		return err
+	}
+	paths := manifest.listStatePaths(directory, host)
+	if len(paths) == 0 {
+		return fmt.Errorf("%s has no executor or gateway on host %q", filepath.Join(directory, manifestName), host)
+	}
+	return prepareGenesisState(directory, paths)
+}
+
+// listStatePaths returns the directories of the executors and gateways of host, or of all if it is empty.
+func (m *Manifest) listStatePaths(directory, host string) (paths []string) {
+	for _, entry := range m.Nodes {
+		if entry.Role.HasState() && (host == "" || entry.Host == host) {
+			paths = append(paths, getNodePath(directory, entry.Name))
+		}
+	}
+	return paths
+}
 
 // prepareGenesisState provides what the new executors and gateways in nodePaths need to start.
 func prepareGenesisState(directory string, nodePaths []string) error {
@@ -36,7 +60,7 @@ func prepareGenesisState(directory string, nodePaths []string) error {
 			dataPaths = append(dataPaths, path)
 		}
 	}
-	if committee.AgedEntryCount == 0 || len(dataPaths) < 2 {
+	if committee.AgedEntryCount == 0 || len(dataPaths) == 0 {
 		return nil
 	}
 	return shareAgedState(filepath.Join(directory, "import.tmp"), accountsPath, &committee.Genesis, dataPaths)

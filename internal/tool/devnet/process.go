@@ -131,12 +131,7 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 // prepareStateNodes runs prepareGenesisState for the nodes of host, unless ctx ends first. It returns their
 // flags, which divide the memory among them.
 func (n *Network) prepareStateNodes(ctx context.Context, directory, host string) (flags []string, err error) {
-	var paths []string
-	for _, entry := range n.Manifest.Nodes {
-		if entry.Role.HasState() && (host == "" || entry.Host == host) {
-			paths = append(paths, getNodePath(directory, entry.Name))
-		}
-	}
+	paths := n.Manifest.listStatePaths(directory, host)
 	if len(paths) > 1 {
 		flags = []string{fmt.Sprint("--state-cache-mib=", resources.GetStateCacheBytes(len(paths))>>20)}
 	}
