@@ -1,44 +1,91 @@
 #!/usr/bin/env bash
-# Runs the drop workload on a network on this machine, usually with --entries. It prints the load summary and
-# the CPU and memory by role, an executor's restart and catch-up after a kill, and the saturated rate.
+# Runs the drop workload on a network on this machine, usually with --entries. Executors and gateways start with
+# empty caches, within the limits of limit-resources.sh. Each phase prints its results, and the CPU and memory by role.
 #
-# Usage: aged-ledger.sh REMINT_BINARY RATE SECONDS SATURATING_RATE [DEVNET_FLAG...]
-# With DROP_PAGE_CACHE=1, the kernel's cached copy of the state's files is dropped every second.
+# Usage: aged-ledger.sh REMINT_BINARY 'PHASE...' [DEVNET_FLAG...]
+#   load,RATE,SECONDS      a step to RATE
+#   restart,RATE,SECONDS   kills an executor, runs the load, and times the executor's restart and catch-up
+#   snapshot,RATE,SECONDS  restarts that executor with an empty disk during the load, and times its snapshot
+# Nodes get the flags that are written as --NAME=VALUE.
 set -euo pipefail
-remint=$1 rate=$2 duration_seconds=$3 saturating_rate=$4
-shift 4
+remint=$1 phases=$2
+shift 2
+mapfile -t node_flags < <(printf '%s\n' "$@" | grep =)
+declare -A pids
 
-source "$(dirname "$0")/start-devnet.sh"
-node=$network/nodes/executor-1
-monitor=http://$(sed -n 's/.*"monitor_listen": "\([^"]*\)".*/\1/p' "$node/config.json")
-echo "ready after $SECONDS s, with a state of $(du -sm "$node/data/checkpoint" | cut -f1) MiB"
+get_monitor_url() { echo "http://$(jq -r .monitor_listen "$network/nodes/$1/config.json")"; }
+get_time_ms() { date +%s%3N; }
+wait_for_page() { timeout 900 sh -c "until curl -sf -o /dev/null $(get_monitor_url "$1")/$2; do sleep 0.05; done"; }
 
-while [ -n "${DROP_PAGE_CACHE:-}" ] && sleep 1; do
-  # Nodes share tables through hard links, and compactions delete some meanwhile.
-  find "$network"/nodes/*/data/checkpoint -name '*.sst' -printf '%i %p\n' 2>/dev/null | sort -uk1,1 | cut -d' ' -f2- |
-    xargs -I{} dd if={} iflag=nocache count=0 2>/dev/null || true
-done &
+run_load() {
+  "$remint" load --dir "$network" --workload "${WORKLOAD:-drop}" --json --rate "$1" --duration "$2"s "${@:3}" | tail -1 |
+    grep -oE '"(refused_count|timeout_count|sealed_per_second|p50_ms|p99_ms)":[a-z0-9]*' | xargs
+}
 
-run_load() { "$remint" load --dir "$network" --workload "${WORKLOAD:-drop}" --json "$@" | tail -1 | grep -oE '"(failed_count|refused_count|timeout_count|sealed_per_second|p50_ms|p99_ms)":[a-z0-9]*' | xargs; }
-print_stats() { "$remint" stats --dir "$network" --interval "$1"s | sed '/^$/,$d' | grep -E '^ *(executor|gateway) '; }
-wait_for_page() { timeout 120 sh -c "until curl -sf -o /dev/null $monitor/$1; do sleep 0.02; done"; }
+start_node() {
+  (limit_resources "$1" && exec "$remint" node --dir "$network/nodes/$1" "${node_flags[@]}" >>"$network/nodes/$1/node.log" 2>&1) &
+  pids[$1]=$!
+}
 
-(sleep 7 && print_stats $((duration_seconds - 4))) &
-run_load --warmup 5s --warmup-rate $((rate / 8)) --rate "$rate" --duration "$duration_seconds"s
-wait $!
-curl -s "$monitor/metrics" | awk '/^remint_state_/ { sub("remint_state_", ""); printf "%s=%.4g ", $1, $2 } END { print "" }'
+kill_node() {
+  kill -KILL "${pids[$1]}"
+  tail --pid "${pids[$1]}" --sleep-interval 0.1 -f /dev/null
+} 2>/dev/null
 
-kill -KILL "$(tr -d ' \n' <"$network/cluster.json" | sed -E 's/.*"name":"executor-1"[^}]*"pid":([0-9]+).*/\1/')"
-run_load --rate "$rate" --duration 10s >/dev/null
-start_ms=$(date +%s%3N)
-"$remint" node --dir "$node" $(printf '%s\n' "$@" | grep -e '^--state-cache-mib=') >>"$node/node.log" 2>&1 &
-wait_for_page startupz
-started_ms=$(date +%s%3N)
-wait_for_page readyz
-echo "restart in $((started_ms - start_ms)) ms, then catch-up of $((10 * rate)) transactions in $(($(date +%s%3N) - started_ms)) ms"
-
-if [ "$saturating_rate" -gt 0 ]; then
-  (sleep 7 && print_stats 12) &
-  run_load --warmup 5s --rate "$saturating_rate" --duration 15s
+measure_load() {
+  (sleep 7 && "$remint" stats --dir "$network" --interval $(($2 - 4))s | sed '/^$/,$d' | grep -E '^ *(executor|gateway) ') &
+  run_load "$1" "$2" --warmup 5s --warmup-rate 3000
   wait $!
-fi
+  curl -s "$(get_monitor_url executor-1)/metrics" | awk '/^remint_state_/ { sub("remint_state_", ""); printf "%s=%.4g ", $1, $2 } END { print "" }'
+}
+
+# restart_executor starts executor-1, and prints the time until it has restored its state and from then until it is ready.
+restart_executor() {
+  local start_ms restored_ms
+  start_ms=$(get_time_ms)
+  start_node executor-1
+  wait_for_page executor-1 startupz
+  restored_ms=$(get_time_ms)
+  wait_for_page executor-1 readyz
+  echo "started in $((restored_ms - start_ms)) ms, and ready $(($(get_time_ms) - restored_ms)) ms later"
+}
+
+measure_restart() {
+  kill_node executor-1
+  run_load "$1" "$2"
+  restart_executor
+}
+
+measure_snapshot() {
+  local node=$network/nodes/executor-1 load_pid
+  kill_node executor-1
+  rm -r "$node/data"
+  sed -i 's/^{/{"prefer_snapshot": true,/' "$node/config.json"
+  run_load "$1" "$2" &
+  load_pid=$!
+  restart_executor
+  grep snapshot "$node/node.log"
+  grep VmHWM "/proc/${pids[executor-1]}/status"
+  wait $load_pid
+}
+
+source "$(dirname "$0")/limit-resources.sh"
+source "$(dirname "$0")/start-devnet.sh"
+trap 'stop_devnet; remove_cgroups' EXIT
+echo "ready after $SECONDS s, with a state of $(du -sm "$network/nodes/executor-1/data/checkpoint" | cut -f1) MiB"
+
+while read -r name pid; do
+  pids[$name]=$pid
+  kill_node "$name"
+done < <(jq -r '.nodes[] | select(.role | IN("executor", "gateway")) | "\(.name) \(.pid)"' "$network/cluster.json")
+# This drops the kernel's cache of the imported tables, which the nodes share through hard links.
+find "$network/nodes/executor-1/data/checkpoint" -name '*.sst' -exec dd if={} iflag=nocache count=0 status=none \;
+for name in "${!pids[@]}"; do start_node "$name"; done
+for name in "${!pids[@]}"; do wait_for_page "$name" readyz; done
+sleep "${PRELOAD_SECONDS:-15}"
+
+for phase in $phases; do
+  echo "== $phase"
+  IFS=, read -r name rate seconds <<<"$phase"
+  "measure_$name" "$rate" "$seconds"
+done

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the market workload with reads at 3,000 tx/s on a new `small` network with an external archive, from a new
 # client every minute, and audits it. The state is three times the cache from the start, and nodes retain about
-# 17 minutes of blocks. OUTPUT_DIRECTORY receives samples.tsv, with each node's memory and store sizes every minute,
+# 2 minutes of blocks. OUTPUT_DIRECTORY receives samples.tsv, with each node's memory and store sizes every minute,
 # the raw metrics, load.jsonl, events.log, warnings.log and audit.txt. The network's data is deleted at the end.
 #
 # Usage: soak.sh REMINT_BINARY OUTPUT_DIRECTORY [MINUTES [BASE_PORT]]
@@ -28,13 +28,13 @@ wait_until() {
 configure_storage() {
   local config=net/nodes/$1/config.json
   jq --arg directory "$PWD/net/archive" '. + if .role | IN("executor", "gateway")
-    then {archive: {directory: $directory}, retained_heights: 10000, state_cache_mib: 128} else {} end' "$config" >"$config.new"
+    then {archive: {directory: $directory}, retained_heights: 3000, state_cache_mib: 128} else {} end' "$config" >"$config.new"
   mv "$config.new" "$config"
 }
 
 start_network() {
   : >devnet.log
-  "$remint" devnet --dir net --profile small --work 20 --entries 3000000 --block-interval-ms 100 \
+  "$remint" devnet --dir net --profile small --work 20 --entries 3000000 --block-interval-ms 40 \
     --base-port "$base_port" --pprof >>devnet.log 2>&1 &
   wait_until grep -q ^ready devnet.log
 }

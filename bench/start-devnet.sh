@@ -3,7 +3,12 @@
 directory=$(mktemp -d)
 network=$directory/network
 "$remint" devnet --dir "$network" "$@" >"$directory/output" &
-trap 'kill $(jobs -p); wait; rm -rf "$directory"' EXIT
+stop_devnet() {
+  kill $(jobs -p) || true
+  wait
+  rm -rf "$directory"
+}
+trap stop_devnet EXIT
 until grep -q ^ready "$directory/output"; do
   kill -0 $!
   sleep 0.2
