@@ -5,9 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
-	"net"
-	"net/http"
 	"strings"
 	"sync/atomic"
 
@@ -40,16 +37,15 @@ type Players struct {
 // NewPlayers returns players of the gateways in config, with which ledger was made. Like browsers, they use
 // HTTP/2 over TLS unless isHTTP1 is set, and HTTP/1.1 otherwise.
 func NewPlayers(ledger *client.Client, config client.Config, isHTTP1 bool) *Players {
-	transport := &http.Transport{
-		Protocols: new(http.Protocols), DialContext: dialWithoutTimeWait, DisableCompression: true,
-		TLSClientConfig: &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS12},
+	protocols := []string{"h2", "http/1.1"}
+	if isHTTP1 {
+		protocols = protocols[1:]
 	}
-	transport.Protocols.SetHTTP1(true)
-	transport.Protocols.SetHTTP2(!isHTTP1)
 	p := &Players{ledger: ledger, preferredCount: min(cmp.Or(config.PreferredCount, client.MaxGateways), len(config.Gateways))}
+	httpClient := singleUseClient{&tls.Config{RootCAs: config.RootCAs, NextProtos: protocols, MinVersion: tls.VersionTLS12}}
 	for _, url := range config.Gateways {
 		p.gateways = append(p.gateways, connect.NewClient[remintv1.SubmitRequest, remintv1.SubmitResponse](
-			singleUseClient{transport}, strings.TrimRight(url, "/")+remintv1connect.LedgerServiceSubmitProcedure,
+			httpClient, strings.TrimRight(url, "/")+remintv1connect.LedgerServiceSubmitProcedure,
 			connect.WithReadMaxBytes(maxUpdateBytes), connect.WithAcceptCompression("gzip", nil, nil)))
 	}
 	return p
@@ -125,39 +121,4 @@ func (p *Players) requestUpdate(ctx context.Context, gatewayIndex int, transacti
 		return nil, cmp.Or(stream.Err(), errors.New("the stream ended without an update"))
 	}
 	return updates[0], nil
-}
-
-// singleUseClient opens a connection for each request, and closes it with the response body.
-type singleUseClient struct{ transport *http.Transport }
-
-// Do implements connect.HTTPClient.
-func (c singleUseClient) Do(request *http.Request) (*http.Response, error) {
-	url := request.URL
-	connection, err := c.transport.NewClientConn(request.Context(), url.Scheme, net.JoinHostPort(url.Hostname(), url.Port()))
-	if err != nil {
-		return nil, err
-	}
-	response, err := connection.RoundTrip(request)
-	if err != nil {
-		return nil, errors.Join(err, connection.Close())
-	}
-	response.Body = closingBody{response.Body, connection}
-	return response, nil
-}
-
-type closingBody struct {
-	io.ReadCloser
-	connection io.Closer
-}
-
-func (b closingBody) Close() error { return errors.Join(b.ReadCloser.Close(), b.connection.Close()) }
-
-// dialWithoutTimeWait returns a socket that closes with a reset. TIME_WAIT would hold each of the 28,000
-// ephemeral ports for 60 s, which allows 470 connections per second to one gateway.
-func dialWithoutTimeWait(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
-	if err == nil {
-		_ = socket.(*net.TCPConn).SetLinger(0) // It fails only if the socket is already reset.
-	}
-	return socket, err
 }
