@@ -177,7 +177,11 @@ func (p *pool) startQueuedJob(job *pooledJob) bool {
 // hasLocalSpace allows one job beyond localWorkPerCore, which keeps the cores busy during the
 // signature check of the next one.
 func (p *pool) hasLocalSpace(isSpeculative bool) bool {
-	return p.local.estimateDuration(-maxJobCost, isSpeculative) < localWorkPerCore
+	jobCost := maxJobCost
+	if isSpeculative {
+		jobCost = maxSpeculativeJobCost
+	}
+	return p.local.estimateDuration(-jobCost, isSpeculative) < localWorkPerCore
 }
 
 // copyAwaitedJob gives idle local cores the remote job for which the current block will wait longest,

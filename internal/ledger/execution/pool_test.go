@@ -1,8 +1,11 @@
 package execution
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -103,6 +106,15 @@ func TestIdleLocalCoresCopyOnlyAwaitedJob(t *testing.T) {
 		if f.world.RunFor(time.Second); f.answeredCount != tasksPerJob {
 			t.Errorf("isBlockWaiting=%t: answeredCount=%d, expected %d", isBlockWaiting, f.answeredCount, tasksPerJob)
 		}
+	}
+}
+
+func TestBacklogOccupiesLocalCoresWithoutCopies(t *testing.T) {
+	f := newPoolFixture(0, 1)
+	f.backlogCount, f.isBlockWaiting = 200*tasksPerJob, true
+	for f.dispatchJobs(); f.backlogCount > 20*tasksPerJob; f.world.RunFor(time.Millisecond) {
+		require.GreaterOrEqual(t, f.runner.CountJobs(), 2, "local jobs at backlogCount=%d", f.backlogCount)
+		require.False(t, slices.ContainsFunc(f.workers[0].jobs, func(job *remoteJob) bool { return job.isLocal }), "a remote job also runs locally")
 	}
 }
 
