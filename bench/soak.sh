@@ -52,46 +52,33 @@ stop_node() {
   wait_until has_exited "$pid"
 }
 
-run_operator_step() {
-  for name in "${@:2}"; do
-    "$remint" membership "$1" --shared "$shared" --proposal "$proposal" --dir "net/nodes/$name"
-  done
-}
-
 # change_epoch EPOCH [ROLE] replaces the first node of ROLE. Without ROLE, the change is empty.
 change_epoch() {
-  local epoch=$1 role=${2:-} shared=net/change-$1 joining=${2:-}-epoch$1 port=$((base_port + 100 + 2 * $1))
-  local proposal leaving member name approvers
+  local epoch=$1 role=${2:-} joining=${2:-}-epoch$1 port=$((base_port + 100 + 2 * $1))
+  local proposal leaving member name approvers join_pid
   mapfile -t approvers < <(list_nodes consensus)
-  mkdir -p "$shared/registrations"
   if [[ $role ]]; then
     leaving=$role-0
     # Collector indexes change with each epoch, so the address identifies the member.
     member=$("$remint" membership show --dir net | grep -F "$(jq .listen "net/nodes/$leaving/config.json")" | cut -d' ' -f1)
     "$remint" keygen --dir "net/nodes/$joining" --network devnet --role "$role" --address "127.0.0.1:$port" --monitor-listen "127.0.0.1:$((port + 1))"
-    cp "net/nodes/$joining/registration.json" "$shared/registrations/$joining.json"
   fi
-  if [[ $role == consensus ]]; then
-    for name in "${approvers[@]:1}"; do
-      "$remint" membership register --dir "net/nodes/$name"
-      cp "net/nodes/$name/registration.json" "$shared/registrations/$name.json"
-    done
-  fi
-  proposal=$("$remint" membership propose --dir net --shared "$shared" ${role:+--leave "$member"} | awk 'NR == 1 { print $2 }')
-  if [[ $role == consensus ]]; then
-    for _ in 1 2 3 4; do
-      run_operator_step contribute "${approvers[@]}" "$joining"
-      "$remint" membership close --shared "$shared"
-    done
-    run_operator_step join "${approvers[@]:1}"
-  fi
+  proposal=$("$remint" membership propose --dir "net/nodes/${approvers[0]}" \
+    ${role:+--leave "$member" --registration "net/nodes/$joining/registration.json"} | awk 'NR == 1 { print $2 }')
   if [[ $role ]]; then
-    "$remint" membership join --shared "$shared" --proposal "$proposal" --dir "net/nodes/$joining" --accounts net/accounts.bin
+    # The join of a consensus node ends only after the approvals, when the node has its share.
+    "$remint" membership join --dir "net/nodes/$joining" --genesis net/genesis.json --gateway "$(jq -r '.gateways | join(",")' net/cluster.json)" &
+    join_pid=$!
+  fi
+  log_event "approving epoch $epoch ${role:+with $joining}"
+  for name in "${approvers[@]:1}"; do
+    "$remint" membership approve --dir "net/nodes/$name" --proposal "$proposal"
+  done
+  if [[ $role ]]; then
+    wait "$join_pid"
     configure_storage "$joining"
     start_node "$joining"
   fi
-  log_event "approving epoch $epoch ${role:+with $joining}"
-  run_operator_step approve "${approvers[@]}"
   for name in $(list_nodes); do wait_until has_epoch "$name" "$epoch"; done
   if [[ $role ]]; then
     wait_until is_ready "$joining"

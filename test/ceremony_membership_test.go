@@ -5,7 +5,6 @@ package test
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -91,9 +90,7 @@ func TestReplaceNodeOfEachRoleAfterCeremony(t *testing.T) {
 	c := &changingNetwork{network: launch.network, nextPort: launch.lastPort, networkName: ceremonyNetwork, clientFlags: launch.getClientFlags()}
 	c.beginChange()
 	joining := []string{c.createNode("collector"), c.createNode("consensus"), c.createNode("executor"), c.createNode("verifier")}
-	for _, name := range current[1:] {
-		c.publishRegistration(name) // The registration from the launch.
-	}
+	c.proposer = current[1]
 	// The names of the members follow the genesis file, and not the names of the directories.
 	leavingMembers := []string{"collector-0", "consensus-0", "executor-0", "verifier-0"}
 	var leaving []string
@@ -101,13 +98,11 @@ func TestReplaceNodeOfEachRoleAfterCeremony(t *testing.T) {
 		leaving = append(leaving, launch.findDirectory(member))
 	}
 	c.proposeChange("--leave", strings.Join(leavingMembers, ","))
-	c.runResharing(append(slices.Clone(current), joining[1])...)
-	for _, name := range joining {
-		runCommand(t, "membership", "join", "--shared", c.getSharedPath(), "--proposal", c.proposalID,
-			"--dir", c.getPath("nodes", name), "--accounts", c.getPath("shared", "accounts.bin"))
-	}
+	c.runOperatorStep("join", joining[0], joining[2], joining[3])
+	// The consensus node gets its share from `remint node` as well as from join.
+	c.startJoin(joining[1]).kill()
 	c.startNodes(joining...)
-	c.runOperatorStep("approve", current[1:]...)
+	c.runOperatorStep("approve", current[2:]...)
 	c.waitForEpoch(c.listNodes("collector", "consensus", "executor", "verifier", "gateway")...)
 	c.killNodes(leaving...)
 	c.waitForIncrease("remint_executor_transactions_total", joining[2])

@@ -62,12 +62,17 @@ var buildBinary = sync.OnceValue(func() error {
 			return err
 		}
 	}
-	build := exec.Command("go", slices.Concat([]string{"build"}, buildFlags, []string{"-tags", strings.Join(buildTags, ","), "-o", binaryPath, "../cmd/remint"})...)
+	return compileBinary(binaryPath)
+})
+
+func compileBinary(outputPath string, extraTags ...string) error {
+	tags := strings.Join(slices.Concat(buildTags, extraTags), ",")
+	build := exec.Command("go", slices.Concat([]string{"build"}, buildFlags, []string{"-tags", tags, "-o", outputPath, "../cmd/remint"})...)
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build remint: %w\n%s", err, output)
 	}
 	return nil
-})
+}
 
 // reserveResources makes t parallel, and waits for requestedSlots and a block of ports.
 func reserveResources(t *testing.T, requestedSlots int64) (directory string, basePort int) {

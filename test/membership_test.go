@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,10 @@ type changingNetwork struct {
 	// epoch is that of the latest proposal, and proposalID its ID.
 	epoch      int
 	proposalID string
+	// proposer is the consensus node whose operator proposes. The default is the first.
+	proposer string
+	// registrationFlags names the registrations since beginChange.
+	registrationFlags []string
 }
 
 func startChangingNetwork(t *testing.T, faults ...fault) *changingNetwork {
@@ -45,16 +50,10 @@ func (c *changingNetwork) takeAddress() string {
 	return fmt.Sprintf("127.0.0.1:%d", c.nextPort)
 }
 
-func (c *changingNetwork) getSharedPath() string { return c.getPath(fmt.Sprintf("change-%d", c.epoch)) }
-
-func (c *changingNetwork) beginChange() {
-	c.epoch++
-	require.NoError(c.T, os.MkdirAll(c.getSharedPath()+"/registrations", 0o700))
-}
+func (c *changingNetwork) beginChange() { c.epoch, c.registrationFlags = c.epoch+1, nil }
 
 func (c *changingNetwork) publishRegistration(name string) {
-	registration := readFile(c.T, c.getPath("nodes", name, "registration.json"))
-	require.NoError(c.T, os.WriteFile(c.getSharedPath()+"/registrations/"+name+".json", registration, 0o600))
+	c.registrationFlags = append(c.registrationFlags, "--registration", c.getPath("nodes", name, "registration.json"))
 }
 
 // createNode makes the keys of a joining node, and returns its name.
@@ -67,18 +66,22 @@ func (c *changingNetwork) createNode(role string) string {
 }
 
 func (c *changingNetwork) makeProposeArguments(flags []string) []string {
-	clientFlags := c.clientFlags
-	if clientFlags == nil {
-		clientFlags = []string{"--dir", c.directory}
-	}
-	return slices.Concat([]string{"membership", "propose", "--shared", c.getSharedPath()}, clientFlags, flags)
+	proposer := cmp.Or(c.proposer, c.listNodes("consensus")[0])
+	return slices.Concat([]string{"membership", "propose", "--dir", c.getPath("nodes", proposer)}, c.registrationFlags, flags)
 }
 
+// proposeChange waits until the proposer has heard that enough nodes have the versions in flags.
 func (c *changingNetwork) proposeChange(flags ...string) string {
 	c.Helper()
-	output := string(runCommand(c.T, c.makeProposeArguments(flags)...))
-	c.proposalID = strings.Fields(output)[1]
-	return output
+	var output []byte
+	var err error
+	c.waitUntil("enough nodes are ready", func() bool {
+		output, err = tryCommand(c.Context(), c.makeProposeArguments(flags)...)
+		return err == nil || !strings.Contains(err.Error(), "too few nodes have a binary")
+	})
+	require.NoError(c.T, err)
+	c.proposalID = strings.Fields(string(output))[1]
+	return string(output)
 }
 
 func (c *changingNetwork) requireRefusedProposal(expected string, flags ...string) {
@@ -86,20 +89,42 @@ func (c *changingNetwork) requireRefusedProposal(expected string, flags ...strin
 	c.requireRefusal(expected, c.makeProposeArguments(flags)...)
 }
 
-func (c *changingNetwork) runOperatorStep(step string, names ...string) {
-	c.Helper()
-	for _, name := range names {
-		runCommand(c.T, "membership", step, "--shared", c.getSharedPath(), "--proposal", c.proposalID, "--dir", c.getPath("nodes", name))
+func (c *changingNetwork) makeStepArguments(step, name string) []string {
+	arguments := []string{"membership", step, "--dir", c.getPath("nodes", name)}
+	switch {
+	case step == "approve":
+		return append(arguments, "--proposal", c.proposalID)
+	case step != "join":
+		return arguments
+	case c.clientFlags == nil:
+		return append(arguments, "--genesis", c.getPath("genesis.json"), "--gateway", c.Gateways[0])
+	default:
+		return slices.Concat(arguments, c.clientFlags, []string{"--accounts", c.getPath("shared", "accounts.bin")})
 	}
 }
 
-// runResharing runs all four rounds with the current and joining consensus nodes in names.
-func (c *changingNetwork) runResharing(names ...string) {
+// runOperatorStep runs a membership command for each of names, and returns the last output.
+func (c *changingNetwork) runOperatorStep(step string, names ...string) (output string) {
 	c.Helper()
-	for range 4 {
-		c.runOperatorStep("contribute", names...)
-		runCommand(c.T, "membership", "close", "--shared", c.getSharedPath())
+	for _, name := range names {
+		output = string(runCommand(c.T, c.makeStepArguments(step, name)...))
 	}
+	return output
+}
+
+// startJoin returns the join command of a consensus node, once that waits for its share.
+func (c *changingNetwork) startJoin(name string) *process {
+	c.Helper()
+	require.NoError(c.T, os.RemoveAll(c.getLogPath(name)))
+	join := startProcess(c.T, newCommand(c.Context(), c.makeStepArguments("join", name)...), c.getLogPath(name))
+	c.waitUntil("join waits for the share", func() bool { return join.hasExited() || c.countLogLines("waiting for another epoch", name) > 0 })
+	return join
+}
+
+// waitForTally waits until `membership show`, on the node with name, prints expected.
+func (c *changingNetwork) waitForTally(name, expected string) {
+	c.Helper()
+	c.waitUntil("show prints "+expected, func() bool { return strings.Contains(c.runOperatorStep("show", name), expected) })
 }
 
 func (c *changingNetwork) waitForEpoch(names ...string) {
@@ -123,36 +148,54 @@ func TestReplaceNodeOfEachRoleUnderLoad(t *testing.T) {
 	c := startChangingNetwork(t)
 	leaving := []string{"collector-0", "consensus-0", "executor-0", "verifier-0"}
 	current := listNames("consensus", 4)
-	oldShare := c.getShareKey("consensus-1")
+	oldShare, oldKeys := c.getShareKey("consensus-1"), readFile(t, c.getPath("nodes", "consensus-1", "keys.json"))
 
 	c.beginChange()
 	c.requireRefusedProposal("3 executor nodes would tolerate no fault", "--leave", "executor-0")
 	c.requireRefusedProposal(`leave="verifier-99"`, "--leave", "verifier-99")
 	joining := []string{c.createNode("collector"), c.createNode("consensus"), c.createNode("executor"), c.createNode("verifier")}
-	c.requireRefusedProposal("needs a registration", "--leave", strings.Join(leaving, ","))
-	for _, name := range current[1:] {
-		runCommand(t, "membership", "register", "--dir", c.getPath("nodes", name))
-		c.publishRegistration(name)
-	}
+	c.requireRefusal("nor a pending proposal", c.makeStepArguments("join", joining[0])...)
+	c.proposer = current[1]
 	c.proposeChange("--leave", strings.Join(leaving, ","))
-	c.runResharing(append(slices.Clone(current), joining[1])...)
-	c.runOperatorStep("join", joining...)
-	c.startNodes(joining...)
+	c.runOperatorStep("approve", current[0])
+	c.waitForTally(current[3], "approvals   2 of 4 (3 required); missing: consensus-2 consensus-3")
+	c.runOperatorStep("withdraw", current[0])
+	for _, name := range current {
+		c.waitForTally(name, "approvals   1 of 4")
+	}
+	c.runOperatorStep("join", joining[0], joining[2], joining[3])
+	c.startNodes(joining[0], joining[2], joining[3])
+	interrupted := c.startJoin(joining[1])
+	if interrupted.sendSignal(syscall.SIGTERM); interrupted.waitForExit(t) == 0 || c.countLogLines("has no key share yet", joining[1]) == 0 {
+		t.Fatalf("the interrupted join printed %s, expected a failure without a share", readFile(t, c.getLogPath(joining[1])))
+	}
+	join := c.startJoin(joining[1])
 
-	c.runOperatorStep("approve", current[1:3]...)
-	c.waitUntil("two nodes have voted", func() bool { return c.countLogLines("kind=end_epoch", current...) == 2 })
+	c.runOperatorStep("approve", current[2])
+	c.waitForTally(current[3], "deals       0 of 4")
 	c.requireSealing()
-	if epochSum := c.sumMetric("remint_epoch", current...); epochSum > 0 {
-		t.Fatalf("remint_epoch sums to %v after 2 approvals, expected 0 below the quorum of 3", epochSum)
+	if epochSum := c.sumMetric("remint_epoch", current...); epochSum > 0 || c.countLogLines("kind=end_epoch", current...) > 0 || join.hasExited() {
+		t.Fatalf("remint_epoch sums to %v after 2 approvals, expected 0, no vote and a waiting join below the quorum of 3", epochSum)
 	}
 	c.runOperatorStep("approve", current[3])
+	require.Zero(t, join.waitForExit(t))
+	c.startNodes(joining[1])
 	c.waitForEpoch(slices.DeleteFunc(c.listNodes(), func(name string) bool { return strings.HasPrefix(name, "worker") })...)
 	c.waitUntilReady(joining...)
 	c.requireSealing()
 	if share := c.getShareKey("consensus-1"); share == oldShare || share == nil || c.getShareKey("consensus-0") != nil {
 		t.Error("expected a new share_key on consensus-1 and none on consensus-0")
 	}
+	require.Zero(t, c.countLogLines("kind=end_epoch", current[0]), "votes of the node whose operator withdrew")
+	require.Contains(t, c.runOperatorStep("approve", current[2]), "already taken effect")
 	c.killNodes(leaving...)
+
+	// A node with keys from before the resharing recovers its share from the others.
+	c.killNodes("consensus-1")
+	require.NoError(t, os.WriteFile(c.getPath("nodes", "consensus-1", "keys.json"), oldKeys, 0o600))
+	require.NoError(t, os.RemoveAll(c.getPath("nodes", "consensus-1", "changes")))
+	c.runOperatorStep("join", "consensus-1")
+	c.startNodes("consensus-1")
 
 	// A verifier moves, and two nodes miss the change. One of them also loses its epochs and its data.
 	c.killNodes("verifier-1", "executor-1", "gateway-1")

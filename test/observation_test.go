@@ -25,6 +25,8 @@ type networkStatus struct {
 	ConvictedExecutors  []int `json:"convicted_executors"`
 	ConvictedVerifiers  []int `json:"convicted_verifiers"`
 	DemotedVerifiers    []int `json:"demoted_verifiers"`
+
+	Upgrades []upgradeReadiness `json:"upgrades"`
 }
 
 func (n *network) tryStatus(flags ...string) (networkStatus, error) {

@@ -77,14 +77,14 @@ func (n *network) checkSafety() checkReport {
 		}
 		n.waitForStatus(name+" catches up", func(own networkStatus) bool { return own.SealedHeight >= status.SealedHeight }, "--gateway", url)
 		exportPath := n.getPath(name + ".jsonl")
-		export := runCommand(n.T, "export", "--dir", n.directory, "--gateway", url, "--to", strconv.Itoa(status.SealedHeight))
+		export := n.runClientCommand("export", "--dir", n.directory, "--gateway", url, "--to", strconv.Itoa(status.SealedHeight))
 		require.NoError(n.T, os.WriteFile(exportPath, export, 0o600))
 		arguments = append(arguments, "--export", exportPath)
 	}
 	for _, l := range n.loads {
 		arguments = append(arguments, "--history", l.historyPath)
 	}
-	report := decodeJSON[checkReport](n.T, runCommand(n.T, arguments...))
+	report := decodeJSON[checkReport](n.T, n.runClientCommand(arguments...))
 	audited := decodeJSON[struct {
 		ReexecutedCount int `json:"reexecuted_count"`
 	}](n.T, n.runClientCommand("audit", "--dir", n.directory, "--json"))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -22,15 +23,31 @@ type connection struct {
 
 // addConnectionFlags adds the flags that select the network and configure the client.
 func addConnectionFlags(command *cobra.Command) *connection {
-	c, flags := &connection{}, command.Flags()
-	flags.StringVar(&c.directory, "dir", "", "the network's `DIRECTORY`, which supplies the genesis file and the gateways")
-	flags.StringVar(&c.genesisPath, "genesis", "", "the genesis `FILE`, instead of the one in --dir")
-	flags.StringSliceVar(&c.config.Gateways, "gateway", nil, "a gateway's `URL`, instead of those in --dir (repeatable)")
+	c, flags := addGatewayFlags(command), command.Flags()
+	flags.StringVar(&c.directory, "dir", "", "the network's `DIRECTORY`, which supplies the defaults of --genesis, --gateway and --ca-file")
 	flags.IntVar(&c.config.PreferredCount, "prefer", 0, "use only the first `N` gateways until they fail (default: all)")
 	flags.DurationVar(&c.config.MaxStaleness, "max-staleness", client.DefaultMaxStaleness, "greatest age of a seal that counts as the latest")
 	flags.BoolVar(&c.config.TrustLocalClock, "trust-clock", false, "measure --max-staleness by this machine's clock even if all gateways disagree with it")
-	flags.StringVar(&c.caPath, "ca-file", "", "a PEM `FILE` with the authorities of https gateways (default: ca.pem in --dir, or the system's)")
 	return c
+}
+
+// addGatewayFlags adds the flags that select a network without its directory.
+func addGatewayFlags(command *cobra.Command) *connection {
+	c, flags := &connection{}, command.Flags()
+	flags.StringVar(&c.genesisPath, "genesis", "", "the genesis `FILE`")
+	flags.StringSliceVar(&c.config.Gateways, "gateway", nil, "a gateway's `URL` (repeatable)")
+	flags.StringVar(&c.caPath, "ca-file", "", "a PEM `FILE` with the authorities of https gateways, instead of the system's")
+	return c
+}
+
+// fetchCommittee returns the latest epoch that a gateway proves.
+func (c *connection) fetchCommittee(ctx context.Context) (*client.Committee, error) {
+	ledger, err := c.openClient()
+	if err != nil {
+		return nil, err
+	}
+	defer ledger.Close()
+	return ledger.GetCommittee(ctx)
 }
 
 // setClientAction adds the connection flags to command, and makes it run action with an open client.

@@ -131,13 +131,13 @@ func newJoinCommand(shared *string) *cobra.Command {
 
 func newCloseCommand(shared *string) *cobra.Command {
 	command := &cobra.Command{Use: "close --shared DIRECTORY", Short: "Close the open round; the last one gives genesis.json", Args: cobra.NoArgs}
-	allowsAbsent := addAllowAbsentFlag(command)
+	allowsAbsent := command.Flags().Bool("allow-absent", false, "close although up to f consensus nodes have no valid message")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		opened, err := ceremony.Open(*shared)
 		if err != nil {
 			return err
 		}
-		if err := closeRound(command.OutOrStdout(), &opened.Rounds, *allowsAbsent, opened.CloseRound); err != nil {
+		if err := closeRound(command.OutOrStdout(), opened, *allowsAbsent); err != nil {
 			return err
 		}
 		return printProgress(command.OutOrStdout(), opened)
@@ -145,21 +145,17 @@ func newCloseCommand(shared *string) *cobra.Command {
 	return command
 }
 
-func addAllowAbsentFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("allow-absent", false, "close although up to f consensus nodes have no valid message")
-}
-
-// closeRound passes the valid messages of the open round to recordMessages.
-func closeRound(output io.Writer, rounds *ceremony.Rounds, allowsAbsent bool, recordMessages func([]dkg.Message) error) error {
-	round := rounds.Session.Round()
-	messages, faults := rounds.CollectMessages()
+// closeRound closes the open round with its valid messages.
+func closeRound(output io.Writer, opened *ceremony.Ceremony, allowsAbsent bool) error {
+	round := opened.Session.Round()
+	messages, faults := opened.CollectMessages()
 	if len(faults) > 0 && !allowsAbsent {
 		return fmt.Errorf("the %s round lacks valid messages; wait for them, or pass --allow-absent:\n%w", round, errors.Join(faults...))
 	}
 	for _, fault := range faults {
 		fmt.Fprintln(output, "absent:", fault)
 	}
-	if err := recordMessages(messages); err != nil {
+	if err := opened.CloseRound(messages); err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "closed the %s round with %d messages\n", round, len(messages))

@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newDemoCommand(), newDevnetCommand(), newNetworkCommand(), newNodeCommand(), newWorkerCommand(), newStatsCommand(), newBenchCommand(), newTraceCommand(), newVersionCommand(),
-		newKeygenCommand(), newGenesisCommand(), newMembershipCommand(),
+		newKeygenCommand(), newGenesisCommand(), newMembershipCommand(), newStageCommand(),
 		newWalletCommand(), newLoadCommand(), newGetCommand(), newStatusCommand(), newExportCommand(), newAuditCommand(), newCheckCommand(),
 	)
 	for _, command := range root.Commands() {

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/runtime/launch"
 	"github.com/remint/remint/internal/runtime/nodedir"
 	"github.com/remint/remint/internal/runtime/roles"
+	"github.com/remint/remint/internal/runtime/upgrade"
 )
 
 // newNodeFlags returns the flags of `remint node` that the network commands pass on to each node.
@@ -43,6 +44,9 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 	}
 	addBehaviorFlag(command, &options)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := upgrade.ExecuteActive(command.Context(), *path); err != nil {
+			return err
+		}
 		directory, err := nodedir.Load(*path)
 		if err != nil {
 			return err

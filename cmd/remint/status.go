@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -8,18 +9,29 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/runtime/membership"
+)
+
+const (
+	// readinessTimeout keeps status prompt where gateways or consensus nodes are unreachable.
+	readinessTimeout = 2 * time.Second
+	maxStatusNames   = 5
 )
 
 func newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Print the ordered and sealed heights", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "status", Short: "Print the ordered and sealed heights, and the readiness for an upgrade", Args: cobra.NoArgs}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	setClientAction(command, func(ledger *client.Client) error {
 		status, err := ledger.GetStatus(command.Context())
 		if err != nil {
 			return err
 		}
+		upgrades, upgradeErr := fetchUpgrades(command.Context(), ledger)
 		if *isJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(status)
+			return json.NewEncoder(command.OutOrStdout()).Encode(struct {
+				*client.NetworkStatus
+				Upgrades []membership.Readiness `json:"upgrades"`
+			}{status, upgrades})
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
 			"gateway     %s (ready: %t)\nordered     height %d, %d transactions\nsealed      height %d, %d transactions, %s ago\n"+
@@ -27,7 +39,24 @@ func newStatusCommand() *cobra.Command {
 			status.Gateway, status.IsReady, status.OrderedHeight, status.OrderedTransactions,
 			status.SealedHeight, status.SealedTransactions, ledger.Now().Sub(status.SealedTime).Round(time.Millisecond),
 			status.StateRoot, status.ConvictedExecutors, status.ConvictedVerifiers, status.DemotedVerifiers)
+		if printUpgrades(command.OutOrStdout(), upgrades, maxStatusNames); upgradeErr != nil {
+			fmt.Fprintln(command.OutOrStdout(), "upgrade     unknown:", upgradeErr)
+		}
 		return err
 	})
 	return command
+}
+
+func fetchUpgrades(ctx context.Context, ledger *client.Client) ([]membership.Readiness, error) {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	committee, err := ledger.GetCommittee(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report, err := membership.NewClient(committee).FetchReport(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return report.ListUpgrades(), nil
 }

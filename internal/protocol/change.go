@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -59,14 +58,15 @@ func MakeEndDecision(changeData []byte) Decision {
 	return Decision{Kind: EndEpoch, ChangeID: HashBytes(DomainChange, changeData)}
 }
 
-func findKey(members []Member, nodeKey eddsa.PublicKey) int {
+// FindKey returns the index of the member with nodeKey, or -1.
+func FindKey(members []Member, nodeKey eddsa.PublicKey) int {
 	return slices.IndexFunc(members, func(member Member) bool { return member.NodeKey == nodeKey })
 }
 
 // FindMember returns the ID of the node with nodeKey.
 func (c *Committee) FindMember(nodeKey eddsa.PublicKey) (id peer.ID, found bool) {
 	for role := range peer.Gateway {
-		if index := findKey(c.GetMembers(role), nodeKey); index >= 0 {
+		if index := FindKey(c.GetMembers(role), nodeKey); index >= 0 {
 			return peer.ID{Role: role, Index: index}, true
 		}
 	}
@@ -82,7 +82,7 @@ func (c *Committee) ListNextMembers(change *Change, role peer.Role) []Member {
 		if entry.Role != role {
 			continue
 		}
-		if index := findKey(members, entry.NodeKey); index >= 0 {
+		if index := FindKey(members, entry.NodeKey); index >= 0 {
 			members[index].Address, members[index].Site = entry.Address, entry.Site
 		} else if index = slices.IndexFunc(members, isLeaving); index >= 0 {
 			members[index] = entry.Member
@@ -190,11 +190,6 @@ func AssignClusters(collectors []Member, clusterSize int, beacon bls.Signature) 
 
 // CheckChange returns nil if a consensus node may approve change while the chain has chainState.
 func (c *Committee) CheckChange(change *Change, chainState *ChainState) error {
-	return cmp.Or(c.CheckMembers(change, chainState), c.CheckMoves(change, chainState))
-}
-
-// CheckMembers is CheckChange without the fault bound on new addresses.
-func (c *Committee) CheckMembers(change *Change, chainState *ChainState) error {
 	next, err := c.applyChange(change, bls.Signature{})
 	if err != nil {
 		return err
@@ -204,7 +199,7 @@ func (c *Committee) CheckMembers(change *Change, chainState *ChainState) error {
 	}
 	violations := []error{next.checkDistinctMembers()}
 	for role := range peer.Gateway {
-		violations = append(violations, c.checkFaultBound(role, next.GetMembers(role), chainState.GetConvicted(role), 0))
+		violations = append(violations, c.checkFaultBound(role, next.GetMembers(role), chainState.GetConvicted(role)))
 	}
 	return errors.Join(violations...)
 }

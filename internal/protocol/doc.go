@@ -3,5 +3,5 @@
 // describes how they fit together.
 //
 // Message types are numbered by owner: 1-63 this package, 64-95 ordering, 96-127 sealing,
-// 128-143 workers, 144-159 replica synchronization, 160-175 epochs.
+// 128-143 workers, 144-159 replica synchronization, 160-175 epochs and membership.
 package protocol

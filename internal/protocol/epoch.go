@@ -91,7 +91,7 @@ func (c *Committee) MakeFirstBlock() *Block {
 			if !last.ChainState.GetConvicted(role).Has(index) {
 				continue
 			}
-			if nextIndex := findKey(c.GetMembers(role), member.NodeKey); nextIndex >= 0 {
+			if nextIndex := FindKey(c.GetMembers(role), member.NodeKey); nextIndex >= 0 {
 				convicted.Set(nextIndex)
 			}
 		}
@@ -121,6 +121,17 @@ func (c *Committee) FindByEpoch(epoch uint64) *Committee {
 		c = c.Previous
 	}
 	return c
+}
+
+// FindLatestResharing returns the first committee with the ShareKeys of c, or nil if that is the genesis.
+func (c *Committee) FindLatestResharing() *Committee {
+	for ; c.Previous != nil; c = c.Previous {
+		// A change without a resharing keeps the pointers.
+		if !slices.Equal(c.ShareKeys, c.Previous.ShareKeys) {
+			return c
+		}
+	}
+	return nil
 }
 
 // VerifyRecord checks the seal and the evidence of a record of this epoch or an earlier one.

@@ -1,39 +1,25 @@
 package protocol
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-// CheckMoves repeats the fault bounds of CheckMembers with the nodes that get a new address. Such a
-// node is unreachable until its operator has moved it, so it counts against f.
-func (c *Committee) CheckMoves(change *Change, chainState *ChainState) (err error) {
-	for role := range peer.Gateway {
-		members, next, movingCount := c.GetMembers(role), c.ListNextMembers(change, role), 0
-		for _, member := range next {
-			if index := findKey(members, member.NodeKey); index >= 0 && members[index].Address != member.Address {
+// checkFaultBound checks that role works through the change to the members next. A leaving node takes its data
+// away, a joining one has none yet, and one with a new address is unreachable until its operator has moved it.
+// So all three count against f.
+func (c *Committee) checkFaultBound(role peer.Role, next []Member, convicted bitmap.Bitmap) error {
+	stayingCount, leavingCount, movingCount := 0, 0, 0
+	for index, member := range c.GetMembers(role) {
+		switch nextIndex := FindKey(next, member.NodeKey); {
+		case nextIndex >= 0 && convicted.Has(index):
+			return fmt.Errorf("%s is convicted and must leave", peer.ID{Role: role, Index: index})
+		case nextIndex >= 0:
+			if stayingCount++; next[nextIndex].Address != member.Address {
 				movingCount++
 			}
-		}
-		err = errors.Join(err, c.checkFaultBound(role, next, chainState.GetConvicted(role), movingCount))
-	}
-	return err
-}
-
-// checkFaultBound checks that role works through the change to the members next, of which movingCount
-// get a new address. A leaving node takes its data away and a joining one has none yet, so both count
-// against f.
-func (c *Committee) checkFaultBound(role peer.Role, next []Member, convicted bitmap.Bitmap, movingCount int) error {
-	stayingCount, leavingCount := 0, 0
-	for index, member := range c.GetMembers(role) {
-		switch isStaying := findKey(next, member.NodeKey) >= 0; {
-		case isStaying && convicted.Has(index):
-			return fmt.Errorf("%s is convicted and must leave", peer.ID{Role: role, Index: index})
-		case isStaying:
-			stayingCount++
 		case !convicted.Has(index):
 			leavingCount++
 		}

@@ -22,6 +22,14 @@ func (v Versions) Covers(required Versions) bool {
 	return v.PeerProtocol >= required.PeerProtocol && v.Rules >= required.Rules
 }
 
+// CheckImplemented returns an error unless this binary covers v.
+func (v Versions) CheckImplemented() error {
+	if !Implemented.Covers(v) {
+		return fmt.Errorf("the network requires %s, but this binary has %s: stage or install a newer one", v, Implemented)
+	}
+	return nil
+}
+
 func (v Versions) String() string {
 	if v.PeerProtocol == 0 {
 		return fmt.Sprintf("rules version %d", v.Rules)
@@ -45,6 +53,11 @@ func readNamedVersions(data []byte) Versions {
 // GetVersions returns what the epoch requires of a node's binary.
 func (c *Committee) GetVersions() Versions {
 	return Versions{PeerProtocol: c.peerProtocol, Rules: c.Parameters.RulesVersion}
+}
+
+// GetRunningVersions returns what a node with this binary uses in the epoch.
+func (c *Committee) GetRunningVersions() Versions {
+	return Versions{PeerProtocol: Implemented.PeerProtocol, Rules: c.Parameters.RulesVersion}
 }
 
 // ReadNextVersions returns what the epoch after the Change with the JSON form changeData requires.

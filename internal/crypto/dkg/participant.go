@@ -13,7 +13,6 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/eddsa"
-	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/parallel"
 )
@@ -28,41 +27,34 @@ func DeriveEncryptionKey(nodeKey *eddsa.PrivateKey) *bls.PrivateKey {
 }
 
 // derivePolynomial returns the same polynomial in every round, so a dealer keeps no secret state.
-func (s *Session) derivePolynomial(identity protocol.Identity) *share.PriPoly {
-	var constant kyber.Scalar
-	if s.config.Previous != nil {
-		constant = importElement(suite.Scalar(), identity.ShareKey)
-	}
-	seed := deriveSecret(identity.NodeKey, "polynomial/"+s.config.ID.String())
-	return share.NewPriPoly(suite, s.getThreshold(), constant, suite.XOF(seed[:]))
+func (s *Session) derivePolynomial(nodeKey *eddsa.PrivateKey) *share.PriPoly {
+	seed := deriveSecret(nodeKey, "polynomial/"+s.config.ID.String())
+	return share.NewPriPoly(suite, s.getThreshold(), nil, suite.XOF(seed[:]))
 }
 
-// MakeMessage returns the message of identity for the open round. The dealers of a resharing pass
-// their current share as identity.ShareKey.
-func (s *Session) MakeMessage(identity protocol.Identity) (Message, error) {
-	sender := slices.Index(s.ListSenders(), identity.NodeKey.Public())
+// MakeMessage returns the message of the node with nodeKey for the open round.
+func (s *Session) MakeMessage(nodeKey *eddsa.PrivateKey) (Message, error) {
+	sender := slices.Index(s.ListSenders(), nodeKey.Public())
 	switch {
 	case s.round == Finished:
 		return Message{}, errFinished
 	case sender < 0:
-		return Message{}, fmt.Errorf("node key %s is not a sender of the %s round", identity.NodeKey.Public(), s.round)
-	case s.config.Previous != nil && (s.round == Deal || s.round == Justify) && identity.ShareKey == nil:
-		return Message{}, fmt.Errorf("dealer %d has no ShareKey to reshare", sender)
+		return Message{}, fmt.Errorf("node key %s is not a sender of the %s round", nodeKey.Public(), s.round)
 	}
-	makePayload := [...]func(protocol.Identity, int) (payload, error){s.makeDeal, s.makeComplaint, s.makeJustification, s.makeConfirmation}[s.round]
-	content, err := makePayload(identity, sender)
+	makePayload := [...]func(*eddsa.PrivateKey, int) (payload, error){s.makeDeal, s.makeComplaint, s.makeJustification, s.makeConfirmation}[s.round]
+	content, err := makePayload(nodeKey, sender)
 	if err != nil {
 		return Message{}, err
 	}
-	return s.signMessage(identity.NodeKey, sender, wire.Encode(content)), nil
+	return s.signMessage(nodeKey, sender, wire.Encode(content)), nil
 }
 
 func (s *Session) signMessage(nodeKey *eddsa.PrivateKey, sender int, encoded []byte) Message {
 	return Message{Version: formatVersion, Sender: sender, Payload: encoded, Signature: nodeKey.Sign(s.makeStatement("message", encoded))}
 }
 
-func (s *Session) makeDeal(identity protocol.Identity, dealer int) (payload, error) {
-	return s.dealPolynomial(s.derivePolynomial(identity), dealer)
+func (s *Session) makeDeal(nodeKey *eddsa.PrivateKey, dealer int) (payload, error) {
+	return s.dealPolynomial(s.derivePolynomial(nodeKey), dealer)
 }
 
 func (s *Session) dealPolynomial(polynomial *share.PriPoly, dealer int) (_ payload, err error) {
@@ -105,9 +97,9 @@ func (s *Session) openValues(nodeKey *eddsa.PrivateKey, holder int) ([]kyber.Sca
 	return values, valueErrors
 }
 
-func (s *Session) makeComplaint(identity protocol.Identity, holder int) (payload, error) {
+func (s *Session) makeComplaint(nodeKey *eddsa.PrivateKey, holder int) (payload, error) {
 	content := &complaint{}
-	_, valueErrors := s.openValues(identity.NodeKey, holder)
+	_, valueErrors := s.openValues(nodeKey, holder)
 	for dealer, err := range valueErrors {
 		if err != nil {
 			content.dealers.Set(dealer)
@@ -116,16 +108,16 @@ func (s *Session) makeComplaint(identity protocol.Identity, holder int) (payload
 	return content, nil
 }
 
-func (s *Session) makeJustification(identity protocol.Identity, dealer int) (payload, error) {
-	polynomial, content := s.derivePolynomial(identity), &justification{}
+func (s *Session) makeJustification(nodeKey *eddsa.PrivateKey, dealer int) (payload, error) {
+	polynomial, content := s.derivePolynomial(nodeKey), &justification{}
 	for _, holder := range s.listComplainers(dealer) {
 		content.values = append(content.values, scalarBytes(encodeElement(polynomial.Eval(holder).V)))
 	}
 	return content, nil
 }
 
-func (s *Session) makeConfirmation(identity protocol.Identity, _ int) (payload, error) {
-	shareKey, err := s.RecoverShare(identity.NodeKey)
+func (s *Session) makeConfirmation(nodeKey *eddsa.PrivateKey, _ int) (payload, error) {
+	shareKey, err := s.RecoverShare(nodeKey)
 	if err != nil {
 		return nil, err
 	}
@@ -147,15 +139,8 @@ func (s *Session) RecoverShare(nodeKey *eddsa.PrivateKey) (_ *bls.PrivateKey, er
 		return nil, fmt.Errorf("holder %d has no share, because the complain round closed without its complaint: %w", holder, err)
 	}
 	combined := suite.Scalar().Zero()
-	var terms []*share.PriShare
 	for _, dealer := range s.ListQualified() {
-		terms = append(terms, &share.PriShare{I: dealer, V: values[dealer]})
 		combined.Add(combined, values[dealer])
-	}
-	if s.config.Previous != nil {
-		if combined, err = share.RecoverSecret(suite, terms, computeQuorum(len(values)), len(values)); err != nil {
-			return nil, err
-		}
 	}
 	return exportKey[bls.PrivateKey](combined)
 }

@@ -1,7 +1,6 @@
 package dkg
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"strconv"
@@ -56,9 +55,6 @@ func (d *deal) check(s *Session, dealer int) error {
 		if err := points[degree].UnmarshalBinary(d.commitments[degree][:]); err != nil {
 			return fmt.Errorf("commitment %d is not in G2: %w", degree, err)
 		}
-	}
-	if previous := s.config.Previous; previous != nil && !bytes.Equal(d.commitments[0][:], previous.ShareKeys[dealer].Bytes()) {
-		return errors.New("commitment 0 is not the dealer's share key")
 	}
 	if err := schnorr.Verify(suite, points[0], s.makeProofStatement(dealer), d.proof); err != nil {
 		return fmt.Errorf("proof of the constant term: %w", err)
@@ -159,12 +155,8 @@ func (s *Session) applyJustifications(payloads []payload) error {
 		deals[dealer] = &qualified
 		qualifiedCount++
 	}
-	// One correct dealer keeps a new key secret, but only a threshold of shares defines an old one.
-	requiredCount := peer.ComputeFaultBound(len(s.dealers)) + 1
-	if s.config.Previous != nil {
-		requiredCount = computeQuorum(len(s.dealers))
-	}
-	if qualifiedCount < requiredCount {
+	// One correct dealer keeps the key secret.
+	if requiredCount := peer.ComputeFaultBound(len(s.holders)) + 1; qualifiedCount < requiredCount {
 		return fmt.Errorf("%d dealers are qualified, expected at least %d", qualifiedCount, requiredCount)
 	}
 	key, err := s.computeKey(deals)
@@ -174,38 +166,26 @@ func (s *Session) applyJustifications(payloads []payload) error {
 	return err
 }
 
-// combineCommitments returns one commitment of the new polynomial: the sum over deals or, in a
-// resharing, their interpolation at 0. RecoverShare combines the private values likewise.
-func (s *Session) combineCommitments(deals []*deal, degree int) (kyber.Point, error) {
+// sumCommitments returns one commitment of the group's polynomial.
+func sumCommitments(deals []*deal, degree int) kyber.Point {
 	sum := suite.Point().Null()
-	var terms []*share.PubShare
-	for dealer, deal := range deals {
+	for _, deal := range deals {
 		if deal != nil {
 			_, commitments := deal.polynomial.Info()
-			terms = append(terms, &share.PubShare{I: dealer, V: commitments[degree]})
 			sum.Add(sum, commitments[degree])
 		}
 	}
-	if s.config.Previous == nil {
-		return sum, nil
-	}
-	return share.RecoverCommit(suite, terms, computeQuorum(len(deals)), len(deals))
+	return sum
 }
 
 func (s *Session) computeKey(deals []*deal) (*Key, error) {
 	commitments, stepErrors := make([]kyber.Point, s.getThreshold()), make([]error, len(s.holders))
-	parallel.ForEach(len(commitments), func(degree int) { commitments[degree], stepErrors[degree] = s.combineCommitments(deals, degree) })
-	if err := errors.Join(stepErrors...); err != nil {
-		return nil, err
-	}
+	parallel.ForEach(len(commitments), func(degree int) { commitments[degree] = sumCommitments(deals, degree) })
 	groupKey, err := exportKey[bls.PublicKey](commitments[0])
 	if err != nil {
 		return nil, err
 	}
-	if previous := s.config.Previous; previous != nil && !bytes.Equal(groupKey.Bytes(), previous.GroupKey.Bytes()) {
-		return nil, errors.New("the previous ShareKeys do not interpolate to the previous GroupKey")
-	}
-	key := &Key{GroupKey: groupKey, NodeKeys: s.holders, ShareKeys: make([]*bls.PublicKey, len(s.holders))}
+	key := &Key{GroupKey: groupKey, ShareKeys: make([]*bls.PublicKey, len(s.holders))}
 	polynomial := share.NewPubPoly(suite, nil, commitments)
 	parallel.ForEach(len(s.holders), func(holder int) {
 		shareKey := polynomial.Eval(holder).V

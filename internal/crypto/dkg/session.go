@@ -1,10 +1,11 @@
-// Package dkg creates or reshares the threshold key of the consensus nodes, without I/O.
+// Package dkg creates the threshold key of the consensus nodes in a Session, and passes it on to other
+// nodes in a Resharing. It does no I/O.
 //
-// The protocol is Pedersen's distributed key generation on the secret sharing, ECIES and Schnorr
+// A Session is Pedersen's distributed key generation on the secret sharing, ECIES and Schnorr
 // signatures of drand/kyber. It has four rounds:
 //
 //  1. Deal. Each dealer commits to a polynomial, proves that it knows the constant term, and
-//     encrypts one value for each holder. In a resharing, the constant term is its current share.
+//     encrypts one value for each holder.
 //  2. Complain. Each holder names the dealers whose value does not match the commitments.
 //  3. Justify. Each dealer reveals the disputed values. One that does not, or that has more than f
 //     complaints, is disqualified. The remaining deals define the key and the shares.
@@ -60,19 +61,16 @@ type Holder struct {
 // Key is the public part of a threshold key.
 type Key struct {
 	GroupKey *bls.PublicKey
-	// NodeKeys and ShareKeys are indexed by holder.
-	NodeKeys  []eddsa.PublicKey
+	// ShareKeys is indexed by holder.
 	ShareKeys []*bls.PublicKey
 }
 
 // Config describes a session. All participants and observers use the same one.
 type Config struct {
-	// ID must never be used with other Holders or another Previous: dealers derive their
-	// polynomials from it.
-	ID      protocol.Hash
+	// ID must never be used with other Holders: dealers derive their polynomials from it.
+	ID protocol.Hash
+	// Holders are also the dealers.
 	Holders []Holder
-	// Previous, if set, is reshared: its holders are the dealers, and the group key stays the same.
-	Previous *Key
 }
 
 // Message is the signed contribution of one participant to one round.
@@ -84,12 +82,12 @@ type Message struct {
 	Signature eddsa.Signature `json:"signature"`
 }
 
-// Session is the public state of one key generation or resharing.
+// Session is the public state of one key generation.
 type Session struct {
-	config           Config
-	dealers, holders []eddsa.PublicKey
-	round            Round
-	transcriptHash   protocol.Hash
+	config         Config
+	holders        []eddsa.PublicKey
+	round          Round
+	transcriptHash protocol.Hash
 	// deals is indexed by dealer. It is nil for an absent or disqualified dealer.
 	deals  []*deal
 	key    *Key
@@ -105,16 +103,10 @@ func NewSession(config Config) (*Session, error) {
 		}
 		s.holders = append(s.holders, holder.NodeKey)
 	}
-	s.dealers = s.holders
-	if previous := config.Previous; previous != nil {
-		if s.dealers = previous.NodeKeys; previous.GroupKey == nil || len(previous.ShareKeys) != len(s.dealers) || slices.Contains(previous.ShareKeys, nil) {
-			return nil, errors.New("the previous key needs a GroupKey and one share key per node key")
-		}
+	if len(s.holders) == 0 {
+		return nil, errors.New("session has 0 holders, expected at least 1")
 	}
-	if len(s.holders) == 0 || len(s.dealers) == 0 {
-		return nil, fmt.Errorf("session has %d dealers and %d holders, expected at least 1 of each", len(s.dealers), len(s.holders))
-	}
-	s.deals = make([]*deal, len(s.dealers))
+	s.deals = make([]*deal, len(s.holders))
 	return s, nil
 }
 
@@ -132,13 +124,8 @@ func (s *Session) Key() *Key { return s.key }
 // Beacon returns the group's signature on the transcript of a finished session.
 func (s *Session) Beacon() bls.Signature { return s.beacon }
 
-// ListSenders returns the node keys of those who send in the open round.
-func (s *Session) ListSenders() []eddsa.PublicKey {
-	if s.round == Deal || s.round == Justify {
-		return s.dealers
-	}
-	return s.holders
-}
+// ListSenders returns the node keys of the participants.
+func (s *Session) ListSenders() []eddsa.PublicKey { return s.holders }
 
 // ListQualified returns the indexes of the dealers whose deals count.
 func (s *Session) ListQualified() (dealers []int) {

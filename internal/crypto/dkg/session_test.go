@@ -21,20 +21,20 @@ import (
 // fault alters the payload of a sender. It returns nil to send nothing.
 type fault func(round Round, content payload) payload
 
-// fixture holds the identities of all nodes, by node key.
+// fixture holds the private keys of all nodes.
 type fixture struct {
 	testing.TB
-	identities map[eddsa.PublicKey]protocol.Identity
+	nodeKeys map[eddsa.PublicKey]*eddsa.PrivateKey
 }
 
-func newFixture(t testing.TB) *fixture { return &fixture{t, map[eddsa.PublicKey]protocol.Identity{}} }
+func newFixture(t testing.TB) *fixture { return &fixture{t, map[eddsa.PublicKey]*eddsa.PrivateKey{}} }
 
 // startSession makes the nodes with numbers the holders.
-func (f *fixture) startSession(id byte, previous *Key, numbers ...byte) *Session {
-	config := Config{ID: protocol.Hash{id}, Previous: previous}
+func (f *fixture) startSession(id byte, numbers ...byte) *Session {
+	config := Config{ID: protocol.Hash{id}}
 	for _, number := range numbers {
 		nodeKey := eddsa.NewPrivateKey([32]byte{number})
-		f.identities[nodeKey.Public()] = protocol.Identity{NodeKey: nodeKey, ShareKey: f.identities[nodeKey.Public()].ShareKey}
+		f.nodeKeys[nodeKey.Public()] = nodeKey
 		config.Holders = append(config.Holders, Holder{NodeKey: nodeKey.Public(), EncryptionKey: DeriveEncryptionKey(nodeKey).Public()})
 	}
 	s, err := NewSession(config)
@@ -43,7 +43,7 @@ func (f *fixture) startSession(id byte, previous *Key, numbers ...byte) *Session
 }
 
 func (f *fixture) makeMessage(s *Session, sender int) Message {
-	message, err := s.MakeMessage(f.identities[s.ListSenders()[sender]])
+	message, err := s.MakeMessage(f.nodeKeys[s.ListSenders()[sender]])
 	require.NoError(f, err)
 	return message
 }
@@ -51,7 +51,7 @@ func (f *fixture) makeMessage(s *Session, sender int) Message {
 // collectMessages returns the valid messages of the open round. faults is keyed by node number.
 func (f *fixture) collectMessages(s *Session, faults map[byte]fault) (messages []Message) {
 	for sender, key := range s.ListSenders() {
-		nodeKey, message := f.identities[key].NodeKey, f.makeMessage(s, sender)
+		nodeKey, message := f.nodeKeys[key], f.makeMessage(s, sender)
 		content, err := s.openMessage(message)
 		require.NoError(f, err)
 		if alter := faults[nodeKey.Seed()[0]]; alter != nil {
@@ -67,30 +67,37 @@ func (f *fixture) collectMessages(s *Session, faults map[byte]fault) (messages [
 	return messages
 }
 
-// finishSession closes all rounds, installs the shares, and checks that exactly a threshold of them signs.
+// finishSession closes all rounds and checks the shares.
 func (f *fixture) finishSession(s *Session, faults map[byte]fault) *Key {
 	for s.round != Finished {
 		require.NoError(f, s.CloseRound(f.collectMessages(s, faults)))
 	}
-	key, message, threshold := s.Key(), []byte("seal"), s.getThreshold()
-	var shares []bls.Share
-	for holder, publicKey := range key.NodeKeys {
-		nodeKey := f.identities[publicKey].NodeKey
-		shareKey, err := s.RecoverShare(nodeKey)
+	var shareKeys []*bls.PrivateKey
+	for _, publicKey := range s.holders {
+		shareKey, err := s.RecoverShare(f.nodeKeys[publicKey])
 		require.NoError(f, err)
-		f.identities[publicKey] = protocol.Identity{NodeKey: nodeKey, ShareKey: shareKey}
+		shareKeys = append(shareKeys, shareKey)
+	}
+	checkThreshold(f, s.Key(), shareKeys)
+	return s.Key()
+}
+
+// checkThreshold checks that exactly a quorum of shareKeys signs for key.
+func checkThreshold(t testing.TB, key *Key, shareKeys []*bls.PrivateKey) {
+	message, threshold := []byte("seal"), computeQuorum(len(shareKeys))
+	var shares []bls.Share
+	for holder, shareKey := range shareKeys {
 		shares = append(shares, bls.Share{Index: holder, Signature: shareKey.Sign(message)})
 	}
 	for first := 0; first+threshold <= len(shares); first++ {
 		signature, _, _ := bls.CombineValid(key.GroupKey, key.ShareKeys, threshold, message, slices.Clone(shares[first:first+threshold]))
 		if !bls.Verify(key.GroupKey, message, signature) {
-			f.Fatalf("the %d shares from index %d do not sign", threshold, first)
+			t.Fatalf("the %d shares from index %d do not sign", threshold, first)
 		}
 	}
 	if _, isValid, _ := bls.CombineValid(key.GroupKey, key.ShareKeys, threshold-1, message, shares); isValid {
-		f.Fatalf("%d shares sign, expected a threshold of %d", threshold-1, threshold)
+		t.Fatalf("%d shares sign, expected a threshold of %d", threshold-1, threshold)
 	}
-	return key
 }
 
 func sendNothing(Round, payload) payload { return nil }
@@ -145,7 +152,7 @@ func TestGenerationWithFaultyNodes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t)
-			s := f.startSession(1, nil, 0, 1, 2, 3, 4, 5, 6)
+			s := f.startSession(1, 0, 1, 2, 3, 4, 5, 6)
 			f.finishSession(s, map[byte]fault{0: test.fault, 1: test.fault})
 			if !slices.Equal(s.ListQualified(), test.qualified) {
 				t.Fatalf("qualified dealers %v, expected %v", s.ListQualified(), test.qualified)
@@ -154,29 +161,9 @@ func TestGenerationWithFaultyNodes(t *testing.T) {
 	}
 }
 
-func TestResharingKeepsGroupKey(t *testing.T) {
-	f := newFixture(t)
-	first := f.finishSession(f.startSession(1, nil, 0, 1, 2, 3), nil)
-	// Nodes 0 and 1 leave. Node 1 must justify its deal, because node 0 is absent.
-	second := f.finishSession(f.startSession(2, first, 8, 7, 6, 5, 4, 3, 2), map[byte]fault{0: sendNothing, 8: complainAbout(1, 2, 3), 7: sendNothing})
-	// Node 8 deals a secret that is not its share.
-	identity := f.identities[second.NodeKeys[0]]
-	f.identities[second.NodeKeys[0]] = protocol.Identity{NodeKey: identity.NodeKey, ShareKey: bls.NewPrivateKey([32]byte{1})}
-	s := f.startSession(3, second, 2, 9, 4, 5)
-	require.ErrorContains(f, s.CheckMessage(f.makeMessage(s, 0)), "not the dealer's share key")
-	f.identities[second.NodeKeys[0]] = identity
-	third := f.finishSession(s, map[byte]fault{8: corruptValues(1, 2), 7: sendNothing})
-	if !bytes.Equal(first.GroupKey.Bytes(), second.GroupKey.Bytes()) || !bytes.Equal(first.GroupKey.Bytes(), third.GroupKey.Bytes()) {
-		t.Fatal("the group key changed")
-	}
-	if bytes.Equal(first.ShareKeys[2].Bytes(), third.ShareKeys[2].Bytes()) {
-		t.Fatal("share 2 is unchanged")
-	}
-}
-
 func TestRoundNeedsQuorumOfThisTranscript(t *testing.T) {
 	f := newFixture(t)
-	s, fork, other := f.startSession(1, nil, 0, 1, 2, 3), f.startSession(1, nil, 0, 1, 2, 3), f.startSession(2, nil, 0, 1, 2, 3)
+	s, fork, other := f.startSession(1, 0, 1, 2, 3), f.startSession(1, 0, 1, 2, 3), f.startSession(2, 0, 1, 2, 3)
 	deals := f.collectMessages(s, nil)
 	require.ErrorContains(f, s.CloseRound(deals[:2]), "2 valid messages, expected 3")
 	require.ErrorContains(f, s.CloseRound([]Message{deals[0], deals[1], deals[1]}), "ascending")
@@ -188,19 +175,19 @@ func TestRoundNeedsQuorumOfThisTranscript(t *testing.T) {
 
 func TestHolderWithOmittedComplaintDoesNotConfirm(t *testing.T) {
 	f := newFixture(t)
-	s := f.startSession(1, nil, 0, 1, 2, 3)
+	s := f.startSession(1, 0, 1, 2, 3)
 	for s.round != Confirm {
 		require.NoError(f, s.CloseRound(f.collectMessages(s, map[byte]fault{0: corruptValues(3), 3: sendNothing})))
 	}
-	_, err := s.MakeMessage(f.identities[s.holders[3]])
+	_, err := s.MakeMessage(f.nodeKeys[s.holders[3]])
 	require.ErrorContains(f, err, "holder 3 has no share")
 }
 
 // TestAgreementWithKyber runs node 0 with kyber's own Pedersen DKG, and the others with a Session.
 func TestAgreementWithKyber(t *testing.T) {
 	f := newFixture(t)
-	s := f.startSession(1, nil, 0, 1, 2, 3)
-	nodeKey := f.identities[s.holders[0]].NodeKey
+	s := f.startSession(1, 0, 1, 2, 3)
+	nodeKey := f.nodeKeys[s.holders[0]]
 	config := &kyberdkg.Config{
 		Suite: suite, Longterm: importElement(suite.Scalar(), DeriveEncryptionKey(nodeKey)),
 		Threshold: s.getThreshold(), Nonce: s.config.ID[:], Auth: schnorr.NewScheme(suite),
@@ -237,14 +224,14 @@ func FuzzSignedPayload(f *testing.F) {
 	var sessions []*Session
 	var closedRounds [][]Message
 	for round := range Finished {
-		s := setup.startSession(1, nil, 0, 1, 2, 3)
+		s := setup.startSession(1, 0, 1, 2, 3)
 		for _, messages := range closedRounds {
 			require.NoError(setup, s.CloseRound(messages))
 		}
 		sessions, closedRounds = append(sessions, s), append(closedRounds, setup.collectMessages(s, map[byte]fault{0: corruptValues(1)}))
 		f.Add(uint8(round), closedRounds[round][0].Payload)
 	}
-	nodeKey := setup.identities[sessions[0].holders[0]].NodeKey
+	nodeKey := setup.nodeKeys[sessions[0].holders[0]]
 	f.Fuzz(func(t *testing.T, round uint8, encoded []byte) {
 		s := sessions[int(round)%len(sessions)]
 		content, err := s.openMessage(s.signMessage(nodeKey, 0, encoded))
@@ -257,22 +244,22 @@ func FuzzSignedPayload(f *testing.F) {
 // A dealer that sees the other deals first can make its own share zero, with a valid deal.
 func TestZeroShareDoesNotAbortGeneration(t *testing.T) {
 	f := newFixture(t)
-	s := f.startSession(1, nil, 0, 1, 2, 3)
-	deals, faulty := f.collectMessages(s, nil), f.identities[s.holders[0]]
+	s := f.startSession(1, 0, 1, 2, 3)
+	deals, faulty := f.collectMessages(s, nil), f.nodeKeys[s.holders[0]]
 	ownShare := suite.Scalar().Zero()
-	for _, key := range s.dealers {
-		ownShare.Add(ownShare, s.derivePolynomial(f.identities[key]).Eval(0).V)
+	for _, key := range s.holders {
+		ownShare.Add(ownShare, s.derivePolynomial(f.nodeKeys[key]).Eval(0).V)
 	}
 	coefficients := s.derivePolynomial(faulty).Coefficients()
 	coefficients[1].Sub(coefficients[1], ownShare) // Share 0 is at x = 1.
 	content, err := s.dealPolynomial(share.CoefficientsToPriPoly(suite, coefficients), 0)
 	require.NoError(f, err)
-	deals[0] = s.signMessage(faulty.NodeKey, 0, wire.Encode(content))
+	deals[0] = s.signMessage(faulty, 0, wire.Encode(content))
 	require.NoError(f, s.CloseRound(deals))
 	for s.round != Confirm {
 		require.NoError(f, s.CloseRound(f.collectMessages(s, nil)))
 	}
-	_, err = s.RecoverShare(faulty.NodeKey)
+	_, err = s.RecoverShare(faulty)
 	require.ErrorContains(f, err, "zero")
 	require.NoError(f, s.CloseRound([]Message{f.makeMessage(s, 1), f.makeMessage(s, 2), f.makeMessage(s, 3)}))
 }

@@ -24,7 +24,7 @@ const (
 	maxSenderBufferedBytes = 4 << 20
 	// minBufferedCost makes the bounds on bytes also bound the number of messages.
 	minBufferedCost = 4 << 10
-	// maxSubscribers bounds the subscribers that are remembered for announceEpoch.
+	// maxSubscribers bounds the subscribers that are remembered for announceTransition.
 	maxSubscribers  = 1024
 	waitLogInterval = time.Minute
 )
@@ -87,7 +87,7 @@ func (s *Supervisor) handleEnvelope(sender peer.ID, envelope *Envelope) {
 			s.recordSubscriber(sender)
 		}
 		s.scope.deliverMessage(sender, envelope.Message)
-	case sender.Role == peer.Worker || s.isSuspended:
+	case sender.Role == peer.Worker || s.suspensionErr != nil:
 	case envelope.Epoch < epoch:
 		s.sendTransition(sender, envelope.Epoch)
 	default:
@@ -124,20 +124,33 @@ func (s *Supervisor) deliverBuffered() {
 	}
 }
 
-// sendLimited sends message, which concerns epoch, unless recipient has just been sent the same.
-func (s *Supervisor) sendLimited(message node.Message, epoch uint64, recipient peer.ID) {
+// admitSend records that recipient is sent message, which concerns epoch, unless it has just been sent the same.
+func (s *Supervisor) admitSend(message node.Message, epoch uint64, recipient peer.ID) bool {
 	recent, key := &s.exchange.recentSends[recipient.Role], sendKey{message.Spec().Type, epoch}
 	sent := (*recent)[recipient]
 	if recipient == s.env.Self() || slices.Contains(sent, key) || len(sent) >= maxPeerSends ||
 		recipient.Role == peer.Gateway && len(sent) == 0 && len(*recent) >= maxGatewayRecipients {
-		return
+		return false
 	}
 	if *recent == nil {
 		*recent = map[peer.ID][]sendKey{}
 		s.env.After(repeatInterval, func() { *recent = nil })
 	}
 	(*recent)[recipient] = append(sent, key)
-	s.env.Send(message, recipient)
+	return true
+}
+
+// sendLimited sends message, which concerns epoch, to the recipients that admitSend allows.
+func (s *Supervisor) sendLimited(message node.Message, epoch uint64, recipients ...peer.ID) {
+	var admitted []peer.ID
+	for _, recipient := range recipients {
+		if s.admitSend(message, epoch, recipient) {
+			admitted = append(admitted, recipient)
+		}
+	}
+	if len(admitted) > 0 {
+		s.env.Send(message, admitted...)
+	}
 }
 
 func (s *Supervisor) requestTransition(recipient peer.ID) {
@@ -151,9 +164,9 @@ func (s *Supervisor) sendTransition(recipient peer.ID, epoch uint64) {
 	}
 }
 
-// announceEpoch pushes the latest transition where connections are open already: from consensus nodes
-// to each other and their subscribers, and from executors to verifiers. It adds the joining nodes.
-func (s *Supervisor) announceEpoch(previous *scope) {
+// announceTransition pushes the transition that ends previous where connections are open already: from consensus
+// nodes to each other and their subscribers, and from executors to verifiers. It adds the joining nodes.
+func (s *Supervisor) announceTransition(previous *scope, transition *protocol.Transition) (recipientCount int) {
 	var recipients []peer.ID
 	switch s.env.Self().Role {
 	case peer.Consensus:
@@ -167,32 +180,40 @@ func (s *Supervisor) announceEpoch(previous *scope) {
 		recipients = previous.processIDs[peer.Verifier]
 	}
 	s.exchange.subscribers = nil
-	for _, recipient := range recipients {
-		s.sendTransition(recipient, previous.epoch)
-	}
+	s.sendLimited(&transitionNotice{Epoch: previous.epoch, Transition: *transition}, previous.epoch, recipients...)
+	return len(recipients)
+}
+
+func (s *Supervisor) awaitsEndOf(epoch uint64) bool {
+	return epoch == s.Committee.Epoch && !s.isSaving && s.suspensionErr == nil
 }
 
 // handleNotice verifies one transition at a time for each sender, so a forgery delays no other.
 func (s *Supervisor) handleNotice(sender peer.ID, notice *transitionNotice) {
 	current := s.Committee
-	if notice.Epoch != current.Epoch || s.isSaving || s.isSuspended || s.exchange.isChecking[sender] {
+	if !s.awaitsEndOf(notice.Epoch) || s.exchange.isChecking[sender] {
 		return
 	}
 	s.exchange.isChecking[sender] = true
 	var next *protocol.Committee
+	var required protocol.Versions
 	var err error
-	s.env.Go(func() { next, err = current.ApplyTransition(&notice.Transition) }, func() {
-		if errors.Is(err, protocol.ErrUnsupportedRules) {
-			s.suspendRole(err)
-			return
-		}
-		if err != nil {
+	s.env.Go(func() {
+		next, err = current.ApplyTransition(&notice.Transition)
+		required = current.ReadNextVersions(notice.Transition.ChangeData)
+	}, func() {
+		if err != nil && !errors.Is(err, protocol.ErrUnsupportedRules) {
 			node.BlamePeer(s.env, sender, err)
 			s.env.After(waitLogInterval, func() { delete(s.exchange.isChecking, sender) })
 			return
 		}
-		if delete(s.exchange.isChecking, sender); s.Committee == current && !s.isSaving {
+		if delete(s.exchange.isChecking, sender); !s.awaitsEndOf(notice.Epoch) {
+			return
+		}
+		if protocol.Implemented.Covers(required) {
 			s.enterEpoch(next, sender)
+		} else {
+			s.suspendRole(required, &notice.Transition)
 		}
 	})
 }

@@ -9,11 +9,12 @@
 // request for the next transition, and is buffered meanwhile. A node therefore learns of any number
 // of epochs from its ordinary traffic. A node that is not a member polls the consensus nodes.
 //
-// If the next epoch has rules that the binary lacks, the role stops for the life of the process (I16).
-// The transition is not saved, because this binary cannot tell which keys it makes obsolete.
+// If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
+// The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported.
 package epoch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -31,6 +32,8 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// drainInterval is how often the work of a stopped role is counted.
 	drainInterval = time.Millisecond
+	// announcementDelay lets a transition leave before the process is replaced. A peer that misses it asks later.
+	announcementDelay = 200 * time.Millisecond
 )
 
 // Host is what a Supervisor needs from its process, beyond node.Env.
@@ -52,6 +55,8 @@ type Config struct {
 	Host      Host
 	// StartRole constructs the role for an epoch in which the node is a member or a gateway.
 	StartRole func(env node.Env, committee *protocol.Committee, identity protocol.Identity) error
+	// OnUnsupported, if not nil, gets the verified transition into an epoch whose versions the binary lacks.
+	OnUnsupported func(epoch uint64, required protocol.Versions, transition *protocol.Transition)
 }
 
 // Supervisor follows the epochs for one node. Its methods may be called only from the loop.
@@ -64,29 +69,33 @@ type Supervisor struct {
 	// stopped holds the scopes of earlier epochs that may still have work.
 	stopped  []*scope
 	isSaving bool
-	// isSuspended is true once the next epoch has proved to need a newer binary.
-	isSuspended bool
-	cancelRetry func()
-	exchange    exchange
+	// suspensionErr is set once the next epoch has proved to need a newer binary.
+	suspensionErr error
+	cancelRetry   func()
+	exchange      exchange
 
-	epochGauge, rulesGauge, suspendedGauge prometheus.Gauge
+	epochGauge, rulesGauge prometheus.Gauge
 }
 
 // NewSupervisor returns a supervisor that has no role until Start.
 func NewSupervisor(env node.Env, config Config) *Supervisor {
 	s := &Supervisor{
 		env: env, Config: config, cancelRetry: func() {},
-		epochGauge:     node.NewGauge(env, "remint_epoch", "The latest epoch that this node knows."),
-		rulesGauge:     node.NewGauge(env, "remint_rules_version", "The rules version of the latest epoch that this node knows."),
-		suspendedGauge: node.NewGauge(env, "remint_rules_unsupported", "1 if the node has no role because its binary lacks the next epoch's rules."),
+		epochGauge: node.NewGauge(env, "remint_epoch", "The latest epoch that this node knows."),
+		rulesGauge: node.NewGauge(env, "remint_rules_version", "The rules version of the latest epoch that this node knows."),
 	}
 	s.startExchange()
 	s.createScope()
 	return s
 }
 
-// IsRunning reports whether the role runs in the latest known epoch.
-func (s *Supervisor) IsRunning() bool { return s.isRunning }
+// CheckRunning returns nil if the role runs in the latest known epoch, or the reason why it does not.
+func (s *Supervisor) CheckRunning() error {
+	if s.isRunning {
+		return nil
+	}
+	return cmp.Or(s.suspensionErr, errors.New("the role is not running in the current epoch"))
+}
 
 func (s *Supervisor) createScope() {
 	s.scope = &scope{
@@ -165,9 +174,10 @@ func (s *Supervisor) retryStart(delay time.Duration) {
 	})
 }
 
-// SubmitTransition takes the transition that the node's own role has assembled.
-func (s *Supervisor) SubmitTransition(transition *protocol.Transition) {
-	s.handleNotice(s.env.Self(), &transitionNotice{Epoch: s.Committee.Epoch, Transition: *transition})
+// SubmitTransition takes a transition that ends epoch and did not arrive in a message. source is this node,
+// if its role has assembled the transition, or a peer that speaks another protocol.
+func (s *Supervisor) SubmitTransition(source peer.ID, epoch uint64, transition *protocol.Transition) {
+	s.handleNotice(source, &transitionNotice{Epoch: epoch, Transition: *transition})
 }
 
 // enterEpoch saves next, which follows Committee, and then replaces the role.
@@ -183,24 +193,23 @@ func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
 		previous := s.scope
 		s.Committee, s.isSaving = next, false
 		s.replaceScope()
-		s.announceEpoch(previous)
+		s.announceTransition(previous, next.Transition)
 		s.requestTransition(source)
 		s.retryStart(0)
 	})
 }
 
-// suspendRole stops the role for good, and keeps logging reason.
-func (s *Supervisor) suspendRole(reason error) {
-	if s.isSuspended {
-		return
-	}
-	s.isSuspended = true
+// suspendRole stops the role for good, because the epoch after transition needs the versions required.
+func (s *Supervisor) suspendRole(required protocol.Versions, transition *protocol.Transition) {
+	previous := s.scope
+	s.suspensionErr = required.CheckImplemented()
 	s.cancelRetry()
 	s.replaceScope()
-	s.suspendedGauge.Set(1)
-	logReason := func() {
-		s.env.Logger().Error("this node signs nothing until it is upgraded", "epoch", s.Committee.Epoch+1, "reason", reason)
+	delay := time.Duration(0)
+	if s.announceTransition(previous, transition) > 0 {
+		delay = announcementDelay
 	}
-	logReason()
-	node.Repeat(s.env, waitLogInterval, logReason)
+	if s.OnUnsupported != nil {
+		s.env.After(delay, func() { s.OnUnsupported(s.Committee.Epoch+1, required, transition) })
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -47,10 +49,16 @@ func makeTransition(committee *protocol.Committee, changeData []byte) *protocol.
 	return &protocol.Transition{ChangeData: changeData, Block: block, Record: makeRecord(committee, &block.Header)}
 }
 
+func encodeEmptyChange(committee *protocol.Committee, peerProtocol uint64) []byte {
+	changeData, _ := json.Marshal(protocol.Change{
+		Version: protocol.Version, GenesisHash: committee.GenesisHash, Epoch: committee.Epoch + 1, ClusterSize: 1, PeerProtocol: peerProtocol,
+	})
+	return changeData
+}
+
 // endEpoch returns the epoch after committee, with the same members.
 func endEpoch(t *testing.T, committee *protocol.Committee) *protocol.Committee {
-	changeData, _ := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: committee.GenesisHash, Epoch: committee.Epoch + 1, ClusterSize: 1})
-	next, err := committee.ApplyTransition(makeTransition(committee, changeData))
+	next, err := committee.ApplyTransition(makeTransition(committee, encodeEmptyChange(committee, 0)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,6 +69,7 @@ func endEpoch(t *testing.T, committee *protocol.Committee) *protocol.Committee {
 type testNode struct {
 	*Supervisor
 	startedEpochs, receivedEpochs []uint64
+	unsupportedVersions           []protocol.Versions
 }
 
 func (*testNode) AddMembers(committee *protocol.Committee) (ids [peer.Gateway][]peer.ID) {
@@ -95,7 +104,12 @@ func startNode(t *testing.T, world *simulation.World, id, target peer.ID, commit
 		return nil
 	}
 	world.AddNode(id, func(env node.Env) error {
-		n.Supervisor = NewSupervisor(env, Config{Committee: committee, NodeKey: identities[id].NodeKey.Public(), Host: n, StartRole: startRole})
+		n.Supervisor = NewSupervisor(env, Config{
+			Committee: committee, NodeKey: identities[id].NodeKey.Public(), Host: n, StartRole: startRole,
+			OnUnsupported: func(_ uint64, required protocol.Versions, _ *protocol.Transition) {
+				n.unsupportedVersions = append(n.unsupportedVersions, required)
+			},
+		})
 		return n.Start()
 	})
 	return n
@@ -119,7 +133,7 @@ func TestLateNodeLearnsEpochsInEitherDirection(t *testing.T) {
 		})
 		informed, late := startNode(t, world, consensusID, verifierID, latest), startNode(t, world, verifierID, consensusID, first)
 		world.RunFor(time.Second)
-		if received := slices.Concat(informed.receivedEpochs, late.receivedEpochs); world.Err() != nil || !late.IsRunning() || late.Committee.Epoch != 3 || len(received) == 0 {
+		if received := slices.Concat(informed.receivedEpochs, late.receivedEpochs); world.Err() != nil || late.CheckRunning() != nil || late.Committee.Epoch != 3 || len(received) == 0 {
 			t.Errorf("%s silent: error=%v, startedEpochs=%v and received=%v, expected messages in epoch 3", silentID, world.Err(), late.startedEpochs, received)
 		}
 	}
@@ -142,25 +156,40 @@ func TestForgedTransitionDelaysNoOther(t *testing.T) {
 	}
 }
 
-func TestNodeWithoutTheNextRulesSendsNothing(t *testing.T) {
+func TestNodeWithoutTheNextVersionsSendsNothing(t *testing.T) {
+	first, laterProtocol := makeFirstEpoch(t), protocol.Implemented.PeerProtocol+1
+	for expected, changeData := range map[protocol.Versions][]byte{
+		{Rules: protocol.LatestRules + 1}:                                   fmt.Appendf(nil, `{"version":9,"parameters":{"new_parameter":1,"rules_version":%d}}`, protocol.LatestRules+1),
+		{PeerProtocol: laterProtocol, Rules: first.Parameters.RulesVersion}: encodeEmptyChange(first, laterProtocol),
+	} {
+		world, genuine := simulation.NewWorld(1, simulation.Options{}), makeTransition(first, changeData)
+		forged := *genuine
+		forged.Record.Signature = bls.Signature{}
+		n := startNode(t, world, verifierID, consensusID, first)
+		world.AddNode(executorID, nil).Env().Send(&transitionNotice{Transition: forged}, verifierID)
+		if world.RunFor(time.Second); n.CheckRunning() != nil {
+			t.Fatal("a forged transition stopped the role")
+		}
+		world.AddNode(peer.ID{Role: peer.Collector}, nil).Env().Send(&transitionNotice{Transition: *genuine}, verifierID)
+		world.RunFor(time.Second)
+		world.SetFilter(func(sender, _ peer.ID, message node.Message) bool {
+			t.Errorf("%s sent %T, expected no message", sender, message)
+			return false
+		})
+		if world.RunFor(3 * waitLogInterval); world.Err() != nil || !slices.Equal(n.startedEpochs, []uint64{0}) {
+			t.Errorf("error=%v and startedEpochs=%v, expected a live process without a role", world.Err(), n.startedEpochs)
+		}
+		require.ErrorContains(t, n.CheckRunning(), "requires "+expected.String())
+		require.Equal(t, []protocol.Versions{expected}, n.unsupportedVersions)
+	}
+}
+
+func TestUnsupportedTransitionIsPassedOnBeforeTheSwitch(t *testing.T) {
 	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
-	genuine := makeTransition(first, fmt.Appendf(nil, `{"version":9,"parameters":{"new_parameter":1,"rules_version":%d}}`, protocol.LatestRules+1))
-	forged := *genuine
-	forged.Record.Signature = bls.Signature{}
-	n := startNode(t, world, verifierID, consensusID, first)
-	world.AddNode(executorID, nil).Env().Send(&transitionNotice{Transition: forged}, verifierID)
-	if world.RunFor(time.Second); !n.IsRunning() {
-		t.Fatal("a forged transition stopped the role")
-	}
-	world.AddNode(peer.ID{Role: peer.Collector}, nil).Env().Send(&transitionNotice{Transition: *genuine}, verifierID)
-	world.RunFor(time.Second)
-	world.SetFilter(func(sender, _ peer.ID, message node.Message) bool {
-		t.Errorf("%s sent %T, expected no message", sender, message)
-		return false
-	})
-	if world.RunFor(3 * waitLogInterval); world.Err() != nil || n.IsRunning() || !slices.Equal(n.startedEpochs, []uint64{0}) {
-		t.Errorf("error=%v, IsRunning=%t and startedEpochs=%v, expected a live process without a role", world.Err(), n.IsRunning(), n.startedEpochs)
-	}
+	executor, verifier := startNode(t, world, executorID, consensusID, first), startNode(t, world, verifierID, consensusID, first)
+	executor.SubmitTransition(consensusID, 0, makeTransition(first, encodeEmptyChange(first, protocol.Implemented.PeerProtocol+1)))
+	require.True(t, world.RunUntil(func() bool { return len(executor.unsupportedVersions) > 0 }, time.Second))
+	require.Equal(t, executor.unsupportedVersions, verifier.unsupportedVersions)
 }
 
 func TestFaultyThirdDoesNotExcludeTransitionRequests(t *testing.T) {

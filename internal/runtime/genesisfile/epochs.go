@@ -41,12 +41,20 @@ func SaveEpochs(directory string, committee *protocol.Committee) error {
 	if committee.Epoch == 0 {
 		return nil
 	}
-	path := getTransitionPath(directory, committee.Epoch)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(getTransitionPath(directory, committee.Epoch)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), SaveEpochs(directory, committee.Previous)); err != nil {
+	if err := SaveEpochs(directory, committee.Previous); err != nil {
 		return err
 	}
-	return errors.Join(fileio.WriteAtomically(path, wire.Encode(committee.Transition), 0o644), fileio.SyncDirectory(directory))
+	return SaveTransition(directory, committee.Epoch, committee.Transition)
+}
+
+// SaveTransition durably writes the verified transition into epoch. directory must have the earlier ones.
+func SaveTransition(directory string, epoch uint64, transition *protocol.Transition) error {
+	path := getTransitionPath(directory, epoch)
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	return errors.Join(fileio.WriteAtomically(path, wire.Encode(transition), 0o644), fileio.SyncDirectory(directory))
 }

@@ -41,19 +41,24 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// ListenAndServe serves on address until ctx ends.
-func ListenAndServe(ctx context.Context, address string, config Config) error {
+// Listen opens a listener for Serve with config.
+func Listen(ctx context.Context, address string, config *Config) (net.Listener, error) {
 	// The timeouts of the server detect dead clients, and TCP keep-alive would cost 4 system calls per connection.
 	tcp, err := (&net.ListenConfig{KeepAlive: -1, Control: limitUnsentBytes}).Listen(context.WithoutCancel(ctx), "tcp", address)
-	if err == nil {
-		// Without TLS, a client with Nagle's algorithm would wait between its first header and body.
-		if config.CertificateFile != "" {
-			delayAcknowledgments(tcp)
-		}
-		err = serveListener(ctx, tcp, config)
-	}
 	if err != nil {
-		return fmt.Errorf("serve HTTP on %s: %w", address, err)
+		return nil, fmt.Errorf("serve HTTP on %s: %w", address, err)
+	}
+	// Without TLS, a client with Nagle's algorithm would wait between its first header and body.
+	if config.CertificateFile != "" {
+		delayAcknowledgments(tcp)
+	}
+	return tcp, nil
+}
+
+// Serve serves on tcp until ctx ends, and closes it.
+func Serve(ctx context.Context, tcp net.Listener, config Config) error {
+	if err := serveListener(ctx, tcp, config); err != nil {
+		return fmt.Errorf("serve HTTP on %s: %w", tcp.Addr(), err)
 	}
 	return nil
 }

@@ -1,11 +1,23 @@
 package launch
 
 import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/httpserver"
 	"github.com/remint/remint/internal/runtime/nodedir"
 	"github.com/remint/remint/internal/runtime/resources"
+	"github.com/remint/remint/internal/runtime/upgrade"
+)
+
+const (
+	// maxClientHold is how long an upgraded gateway lets its clients wait for it, before it refuses them.
+	maxClientHold         = 10 * time.Second
+	readinessPollInterval = 20 * time.Millisecond
 )
 
 // planAPI returns the listener of a gateway, without its Handler, Logger and Metrics, and the budget of its
@@ -32,4 +44,27 @@ func planAPI(directory *nodedir.Directory, committee *protocol.Committee) (serve
 		ServesHTTP2: true, MaxConnections: budget.ConnectionCount, MaxLargeInputs: budget.LargeInputCount, TrustedProxies: proxies,
 		CertificateFile: directory.ResolvePath(config.TLSCertificateFile), KeyFile: directory.ResolvePath(config.TLSKeyFile),
 	}, budget, err
+}
+
+// startAPI serves a gateway's clients in group. After an upgrade they wait in the accept queue of the
+// inherited listener until the gateway is ready, because all gateways restart at once and would refuse them.
+func (n *runningNode) startAPI(ctx context.Context, group *errgroup.Group, address string, config httpserver.Config) error {
+	listener, err := upgrade.ImportListener()
+	isInherited := listener != nil
+	if err == nil && !isInherited {
+		listener, err = httpserver.Listen(ctx, address, &config)
+	}
+	if err != nil {
+		return err
+	}
+	n.apiListener = listener
+	group.Go(func() error {
+		holdContext, cancel := context.WithTimeout(ctx, maxClientHold)
+		defer cancel()
+		for isInherited && n.checkReady(holdContext) != nil && holdContext.Err() == nil {
+			time.Sleep(readinessPollInterval)
+		}
+		return httpserver.Serve(ctx, listener, config)
+	})
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/host"
+	"github.com/remint/remint/internal/runtime/membership"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/nodedir"
 	"github.com/remint/remint/internal/runtime/transport"
@@ -55,6 +56,8 @@ type epochHost struct {
 	*nodedir.Directory
 	registry *registry
 	env      node.Env
+	// observers get each result of AddMembers.
+	observers []func(*protocol.Committee, membership.ProcessIDs)
 }
 
 // AddMembers implements epoch.Host.
@@ -62,6 +65,9 @@ func (h *epochHost) AddMembers(committee *protocol.Committee) [peer.Gateway][]pe
 	ids := h.registry.setMembers(committee)
 	if err := h.env.(host.Directory).UpdatePeers(h.registry.peers); err != nil {
 		h.env.Fail(err)
+	}
+	for _, observe := range h.observers {
+		observe(committee, ids)
 	}
 	return ids
 }

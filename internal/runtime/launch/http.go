@@ -21,9 +21,14 @@ import (
 // serveMonitor serves handler on address until ctx ends. Without HTTP/2, the limit on connections also
 // bounds the requests.
 func serveMonitor(ctx context.Context, address string, handler http.Handler, logger *slog.Logger) error {
-	return httpserver.ListenAndServe(ctx, address, httpserver.Config{
+	config := httpserver.Config{
 		Handler: handler, Logger: logger, MaxConnections: resources.GetDescriptorLimit().CountMonitorConnections(), MaxLargeInputs: 4,
-	})
+	}
+	listener, err := httpserver.Listen(ctx, address, &config)
+	if err != nil {
+		return err
+	}
+	return httpserver.Serve(ctx, listener, config)
 }
 
 // newMetricsHandler renders at most maxScrapeCount pages at a time, and sends each afterwards, so that

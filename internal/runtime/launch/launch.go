@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/host"
 	"github.com/remint/remint/internal/runtime/httpserver"
@@ -36,12 +37,6 @@ type Options struct {
 	StateCacheMebibytes uint32
 	// Start constructs the role. It is roles.Start, except in Byzantine test builds.
 	Start func(env node.Env, config roles.Config) (roles.Running, error)
-}
-
-// runningNode is the role after its constructor has returned.
-type runningNode struct {
-	env  node.Env
-	role roles.Running
 }
 
 // Run runs the node in directory until ctx ends or the node fails. The process must then exit,
@@ -71,7 +66,7 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	}
 	config := &directory.Config
 	configureRuntime(config.Role)
-	committee, err := directory.LoadCommittee()
+	committee, err := loadSupportedCommittee(ctx, directory)
 	if err != nil {
 		return err
 	}
@@ -90,7 +85,9 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	if roleConfig.State.CacheBytes, err = selectCacheBytes(config, &options); err != nil {
 		return err
 	}
-	epochs := &epochHost{Directory: directory, registry: newRegistry(committee)}
+	epochs, queries := &epochHost{Directory: directory, registry: newRegistry(committee)}, &queryService{key: hostConfig.Key, running: running}
+	epochs.observers = append(epochs.observers, queries.enterEpoch)
+	hostConfig.AnswerQuery, hostConfig.OnProtocolMismatch = queries.answerQuery, queries.handleMismatch
 	if config.Role < peer.Gateway {
 		hostConfig.Self = epochs.registry.getID(config.Role, directory.Identity.NodeKey.Public())
 	}
@@ -126,16 +123,18 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 				}
 			}
 			epochs.env = env
-			role, err := roles.Supervise(env, roleConfig, epochs, options.Start)
+			started, err := startNode(ctx, epochs, roleConfig, options.Start)
 			if err != nil {
 				return err
 			}
-			if role.Handler != nil {
-				api.Handler, api.Logger, api.Metrics = role.Handler, hostConfig.Logger, hostConfig.Registry
-				group.Go(func() error { return httpserver.ListenAndServe(ctx, config.Listen, api) })
+			if started.role.Handler != nil {
+				api.Handler, api.Logger, api.Metrics = started.role.Handler, hostConfig.Logger, hostConfig.Registry
+				if err := started.startAPI(ctx, group, config.Listen, api); err != nil {
+					return err
+				}
 			}
-			running.Store(&runningNode{env: env, role: role})
-			env.Logger().Info("started", "listen", config.Listen, "genesis", committee.GenesisHash.String())
+			running.Store(started)
+			env.Logger().Info("started", "listen", config.Listen, "genesis", committee.GenesisHash.String(), "peer_protocol", protocol.Implemented.PeerProtocol)
 			return nil
 		})
 	})

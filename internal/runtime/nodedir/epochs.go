@@ -1,27 +1,15 @@
 package nodedir
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/fileio"
 	"github.com/remint/remint/internal/runtime/genesisfile"
-)
-
-const (
-	// changesName holds each approved change as EPOCH-ID.json, and each new share as EPOCH-ID.share.
-	changesName  = "changes"
-	changeSuffix = ".json"
-	shareSuffix  = ".share"
 )
 
 var errNoShare = errors.New("no share_key")
@@ -50,47 +38,14 @@ func (d *Directory) IsExpectedIn(committee *protocol.Committee) bool {
 	return d.Config.Epoch > 0 || committee.HasEverIncluded(nodeKey)
 }
 
-// writeChangeFile durably writes one file of the change with the JSON form changeData, which starts
-// epoch. The name begins with the epoch, so that SaveCommittee can tell which files are obsolete.
-func (d *Directory) writeChangeFile(epoch uint64, changeData []byte, suffix string, content []byte) error {
-	path := d.ResolvePath(changesName)
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	name := fmt.Sprintf("%d-%s%s", epoch, protocol.MakeEndDecision(changeData).ChangeID, suffix)
-	return errors.Join(fileio.WriteAtomically(filepath.Join(path, name), content, 0o600), fileio.SyncDirectory(d.Path))
-}
-
-// ApproveChange makes the consensus node vote for the change that starts epoch.
-func (d *Directory) ApproveChange(epoch uint64, changeData []byte) error {
-	return d.writeChangeFile(epoch, changeData, changeSuffix, changeData)
-}
-
 // AddShare keeps shareKey until the node enters epoch.
-func (d *Directory) AddShare(epoch uint64, changeData []byte, shareKey *bls.PrivateKey) error {
+func (d *Directory) AddShare(epoch uint64, shareKey *bls.PrivateKey) error {
 	text, err := json.Marshal(shareFile{Version: formatVersion, ShareKey: shareKey})
 	if err != nil {
 		return err
 	}
-	return d.writeChangeFile(epoch, changeData, shareSuffix, text)
+	return d.writeChangeFile(fmt.Sprintf("%d-%x%s", epoch, sha256.Sum256(shareKey.Public().Bytes()), shareSuffix), text)
 }
-
-// readChangeFiles returns the content of the readable files with suffix. It is safe for concurrent use.
-func (d *Directory) readChangeFiles(suffix string) (contents [][]byte) {
-	entries, _ := os.ReadDir(d.ResolvePath(changesName)) // The directory exists only after a change.
-	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), suffix) {
-			continue
-		}
-		if content, err := os.ReadFile(filepath.Join(d.ResolvePath(changesName), entry.Name())); err == nil {
-			contents = append(contents, content)
-		}
-	}
-	return contents
-}
-
-// ListChanges returns the JSON form of each approved change. It is safe for concurrent use.
-func (d *Directory) ListChanges() [][]byte { return d.readChangeFiles(changeSuffix) }
 
 // LoadIdentity returns the keys of the node in committee. A consensus node's share is in keys.json,
 // or was added by AddShare.
@@ -108,7 +63,7 @@ func (d *Directory) LoadIdentity(committee *protocol.Committee) (protocol.Identi
 	}
 	identity.ShareKey = stored.Identity.ShareKey
 	// A share of another version is an error other than errNoShare, so that SaveCommittee does not delete it.
-	missingErr := fmt.Errorf("%w of %s in epoch %d: run `remint membership join`", errNoShare, id, committee.Epoch)
+	missingErr := fmt.Errorf("%w of %s in epoch %d: the running node requests it from the others", errNoShare, id, committee.Epoch)
 	for _, text := range addedShares {
 		var share shareFile
 		decodeErr := json.Unmarshal(text, &share)
@@ -126,7 +81,7 @@ func (d *Directory) LoadIdentity(committee *protocol.Committee) (protocol.Identi
 }
 
 // SaveCommittee records the epoch of committee. It then puts the node's share of that epoch, or none,
-// in keys.json, and deletes the changes and shares up to that epoch. It is idempotent.
+// in keys.json, and deletes the obsolete files of changes. It is idempotent.
 func (d *Directory) SaveCommittee(committee *protocol.Committee) error {
 	if err := genesisfile.SaveEpochs(d.Path, committee); err != nil {
 		return err
@@ -147,15 +102,5 @@ func (d *Directory) SaveCommittee(committee *protocol.Committee) error {
 	if err := stored.Write(); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(d.ResolvePath(changesName))
-	for _, entry := range entries {
-		prefix, _, _ := strings.Cut(entry.Name(), "-")
-		if epoch, parseErr := strconv.ParseUint(prefix, 10, 64); parseErr == nil && epoch <= committee.Epoch {
-			err = errors.Join(err, os.Remove(filepath.Join(d.ResolvePath(changesName), entry.Name())))
-		}
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return d.deleteObsoleteChanges(committee)
 }

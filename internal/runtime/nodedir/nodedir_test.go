@@ -87,13 +87,15 @@ func TestShareFileHasAVersion(t *testing.T) {
 	d, other := writeDirectory(t)
 	committee, err := d.LoadGenesis()
 	require.NoError(t, err)
-	require.NoError(t, d.AddShare(0, nil, d.Identity.ShareKey))
+	require.NoError(t, d.AddShare(0, d.Identity.ShareKey))
 	d.Identity.ShareKey = other.ShareKey
 	require.NoError(t, d.Write())
 	_, err = d.LoadIdentity(committee)
 	require.NoError(t, err)
 
-	require.NoError(t, d.writeChangeFile(0, nil, shareSuffix, []byte(`{"version": 2, "share_key": "another encoding"}`)))
+	names, err := os.ReadDir(d.ResolvePath(changesName))
+	require.NoError(t, err)
+	require.NoError(t, d.writeChangeFile(names[0].Name(), []byte(`{"version": 2, "share_key": "another encoding"}`)))
 	require.ErrorContains(t, d.SaveCommittee(committee), "has version 2, expected 1")
 	if shareCount := len(d.readChangeFiles(shareSuffix)); shareCount != 1 {
 		t.Errorf("%d share files remain, expected 1", shareCount)

@@ -1,12 +1,11 @@
 package roles
 
 import (
-	"errors"
-
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus"
 	"github.com/remint/remint/internal/runtime/epoch"
 	"github.com/remint/remint/internal/runtime/node"
 )
@@ -28,7 +27,7 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 	}
 	var current Running
 	supervisor := epoch.NewSupervisor(env, epoch.Config{
-		Committee: config.Committee, NodeKey: nodeKey, Host: host,
+		Committee: config.Committee, NodeKey: nodeKey, Host: host, OnUnsupported: config.OnUnsupportedEpoch,
 		StartRole: func(epochEnv node.Env, committee *protocol.Committee, identity protocol.Identity) (err error) {
 			if role, isContinuing := current.Role.(epochRole); isContinuing {
 				role.EnterEpoch(epochEnv, committee)
@@ -39,18 +38,25 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 			return err
 		},
 	})
-	config.processEnv, config.memory, config.onTransition = env, &replica.Memory{}, supervisor.SubmitTransition
+	config.processEnv, config.memory = env, &replica.Memory{}
+	config.onTransition = func(transition *protocol.Transition) {
+		supervisor.SubmitTransition(env.Self(), supervisor.Committee.Epoch, transition)
+	}
 	config.History.WorkEnv = env
 	if err := supervisor.Start(); err != nil {
 		return Running{}, err
 	}
 	checkReady := func() error {
-		if !supervisor.IsRunning() {
-			return errors.New("the role is not running in the current epoch")
-		} else if current.CheckReady == nil {
-			return nil
+		if err := supervisor.CheckRunning(); err != nil || current.CheckReady == nil {
+			return err
 		}
 		return current.CheckReady()
 	}
-	return Running{CheckReady: checkReady, Handler: current.Handler}, nil
+	getChainState := func() *protocol.ChainState {
+		if role, isConsensus := current.Role.(*consensus.Node); isConsensus && supervisor.CheckRunning() == nil {
+			return &role.GetStatus().Tip.ChainState
+		}
+		return nil
+	}
+	return Running{CheckReady: checkReady, Handler: current.Handler, GetChainState: getChainState, SubmitTransition: supervisor.SubmitTransition}, nil
 }

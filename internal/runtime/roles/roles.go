@@ -34,6 +34,9 @@ type Config struct {
 	WorkerKeys []eddsa.PublicKey
 	// ListChanges is that of consensus.Config, and requires Supervise.
 	ListChanges func() [][]byte
+	// OnUnsupportedEpoch is the OnUnsupported of epoch.Config, and OnUnsupportedRules that of worker.Config.
+	OnUnsupportedEpoch func(epoch uint64, required protocol.Versions, transition *protocol.Transition)
+	OnUnsupportedRules func(required protocol.Versions)
 	// ClientBudget is that of gateway.Config.
 	ClientBudget resources.ClientBudget
 	// IntactNodeCount is that of consensus.Config.
@@ -53,6 +56,13 @@ type Running struct {
 	CheckReady func() error
 	// Handler is a gateway's client API.
 	Handler http.Handler
+
+	// Supervise sets the functions below, except for a worker. They run on the event loop.
+
+	// GetChainState returns that of a running consensus role's finalized tip, and otherwise nil.
+	GetChainState func() *protocol.ChainState
+	// SubmitTransition is that of epoch.Supervisor.
+	SubmitTransition func(source peer.ID, epoch uint64, transition *protocol.Transition)
 }
 
 func (c Config) forCollector() collector.Config {
@@ -95,7 +105,7 @@ func Start(env node.Env, config Config) (Running, error) {
 	case peer.Gateway:
 		return describeRole(gateway.Start(env, config.forGateway()))
 	case peer.Worker:
-		return describeRole(worker.Start(env, worker.Config{Application: application, Committee: config.Committee}))
+		return describeRole(worker.Start(env, worker.Config{Application: application, Committee: config.Committee, OnUnsupportedRules: config.OnUnsupportedRules}))
 	default:
 		return Running{}, fmt.Errorf("unknown role %s", role)
 	}

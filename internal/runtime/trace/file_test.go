@@ -51,8 +51,8 @@ func compressText(t *testing.T, text string) *bytes.Buffer {
 
 func TestReadFileNamesTheDefect(t *testing.T) {
 	for text, expected := range map[string]string{
-		"remint trace 2\n":                 "the first line",
-		fileHeader + "1\tnode\n":           "has 2 fields",
+		"remint trace 2\n":                  "the first line",
+		fileHeader + "1\tnode\n":            "has 2 fields",
 		fileHeader + "1\tnode\tkind\tx\t\n": "invalid syntax",
 	} {
 		path := filepath.Join(t.TempDir(), "test"+FileSuffix)

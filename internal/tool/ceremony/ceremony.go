@@ -1,6 +1,6 @@
-// Package ceremony launches a network, and prepares changes of its members (see Proposal), without a
-// trusted party. Operators exchange signed files
-// through a shared directory, which is untrusted and holds no secret:
+// Package ceremony launches a network, and makes and checks the proposals that change it, without a trusted
+// party. For the launch, operators exchange signed files through a shared directory,
+// which is untrusted and holds no secret:
 //
 //	registrations/*.json        one per node, from its operator
 //	roster.json, accounts.bin   nodes, parameters and accounts; the roster's SHA-256 is the ceremony ID
@@ -73,9 +73,9 @@ func readRegistrations(path string) (registrations []Registration, sources []str
 		if entry.Name()[0] == '.' {
 			continue
 		}
-		var registration Registration
 		source := filepath.Join(registrationsPath, entry.Name())
-		if _, err := readSharedFile(source, maxNodeFileBytes, &registration); err != nil {
+		registration, err := ReadRegistration(source)
+		if err != nil {
 			return nil, nil, err
 		}
 		registrations, sources = append(registrations, registration), append(sources, source)

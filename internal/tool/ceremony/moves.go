@@ -1,11 +1,13 @@
 package ceremony
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/fileio"
 	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
@@ -53,4 +55,35 @@ func checkLocations(committee *protocol.Committee, registrations []Registration)
 		}
 	}
 	return nil
+}
+
+// Register writes a new registration of a current member, and returns its path. An empty address or
+// site stays as it is. epoch is that of the proposal, or 0 for the one after the node's latest.
+func Register(node *nodedir.Directory, address, site string, epoch uint64) (string, error) {
+	committee, err := node.LoadCommittee()
+	if err != nil {
+		return "", err
+	}
+	id, isMember := committee.FindMember(node.Identity.NodeKey.Public())
+	if !isMember {
+		return "", fmt.Errorf("%s is not a member of epoch %d", node.Path, committee.Epoch)
+	}
+	switch epoch = cmp.Or(epoch, committee.Epoch+1); {
+	case epoch <= committee.Epoch:
+		return "", fmt.Errorf("epoch=%d, expected more than the node's epoch %d", epoch, committee.Epoch)
+	case epoch > committee.Epoch+1 && address == "":
+		return "", fmt.Errorf("epoch=%d needs an explicit address, because %s knows only its address of epoch %d", epoch, node.Path, committee.Epoch)
+	case address != "":
+		if err := nodedir.CheckAddress(address); err != nil {
+			return "", err
+		}
+	}
+	member := committee.GetMembers(id.Role)[id.Index]
+	registration, err := signRegistration(node.Identity, NodeSpec{
+		Network: committee.Name, Role: id.Role, Address: cmp.Or(address, member.Address), Site: cmp.Or(site, member.Site),
+	}, epoch)
+	if err != nil {
+		return "", err
+	}
+	return node.ResolvePath(RegistrationName), fileio.WriteJSON(node.ResolvePath(RegistrationName), registration, 0o644)
 }

@@ -3,7 +3,7 @@
 package ceremony
 
 import (
-	"fmt"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,17 +13,22 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/runtime/membership"
 	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
-// storedPath holds files that commit 198a0f1 wrote, and is never regenerated. After launch/, the proposal
-// move/ moved two of four consensus nodes into epoch 1. move-back/ has the launch registration of one.
+// storedPath holds files that commit 198a0f1 wrote, and is never regenerated. After launch/, the registrations
+// in move/ moved two of four consensus nodes into epoch 1. move-back/ has that epoch and one launch registration.
 const storedPath = "testdata/format-1"
 
-func openStoredProposal(t *testing.T, name string) *Proposal {
-	proposal, err := OpenProposal(filepath.Join(storedPath, name))
+func loadStoredEpoch(t *testing.T) *protocol.Committee {
+	path := filepath.Join(storedPath, "move-back")
+	genesis, err := genesisfile.Load(filepath.Join(path, genesisfile.GenesisName))
 	require.NoError(t, err)
-	return proposal
+	committee, err := genesisfile.LoadEpochs(path, genesis)
+	require.NoError(t, err)
+	return committee
 }
 
 func copyStoredNode(t *testing.T, role peer.Role) *nodedir.Directory {
@@ -40,12 +45,9 @@ func readRegistration(t *testing.T, path ...string) (registration Registration) 
 }
 
 func proposeRegistrations(t *testing.T, committee *protocol.Committee, registrations ...Registration) error {
-	shared := t.TempDir()
-	require.NoError(t, os.Mkdir(filepath.Join(shared, registrationsName), 0o700))
-	for index, registration := range registrations {
-		require.NoError(t, fileio.WriteJSON(filepath.Join(shared, registrationsName, fmt.Sprint(index)), registration, 0o600))
-	}
-	_, err := Propose(shared, committee, ProposalTerms{})
+	proposal, err := MakeProposal(committee, &protocol.ChainState{}, ProposalTerms{Registrations: registrations})
+	require.NoError(t, err)
+	_, err = CheckProposal(proposal, committee, &protocol.ChainState{})
 	return err
 }
 
@@ -57,25 +59,43 @@ func TestStoredFilesVerify(t *testing.T) {
 	for role := range peer.RoleCount {
 		require.NoError(t, copyStoredNode(t, role).Validate())
 	}
-	move := openStoredProposal(t, "move")
-	require.ErrorContains(t, move.ApprovalErr, "2 move, expected at most f=1")
-	require.NoError(t, move.Join(copyStoredNode(t, peer.Consensus), ""))
-	changeData, err := move.EncodeChange()
-	if expected := openStoredProposal(t, "move-back").Committee.Transition.ChangeData; err != nil || string(changeData) != string(expected) {
-		t.Errorf("EncodeChange = %s, %v, expected %s", changeData, err, expected)
-	}
+	committee, moves := loadStoredEpoch(t), readStoredMoves(t, "move")
+	require.ErrorContains(t, proposeRegistrations(t, committee.Previous, moves...), "2 move, expected at most f=1")
+	proposal, err := MakeProposal(committee.Previous, &protocol.ChainState{}, ProposalTerms{Registrations: moves})
+	require.NoError(t, err)
+	require.Equal(t, string(committee.Transition.ChangeData), string(proposal.ChangeData))
+	require.True(t, membership.HasTakenEffect(committee, proposal.ComputeID()))
+	proposal.Reshares = true
+	require.False(t, membership.HasTakenEffect(committee, proposal.ComputeID()))
 }
 
-func TestApproveRefusesASupersededRegistration(t *testing.T) {
-	node := copyStoredNode(t, peer.Consensus)
-	require.ErrorContains(t, openStoredProposal(t, "move-back").Approve(node), "is superseded")
-	if changes := node.ListChanges(); len(changes) > 0 {
-		t.Errorf("the node stores %d changes, expected none", len(changes))
+func readStoredMoves(t *testing.T, name string) []Registration {
+	registrations, _, err := readRegistrations(filepath.Join(storedPath, name))
+	require.NoError(t, err)
+	return registrations
+}
+
+func TestSupersededRegistrationIsRefused(t *testing.T) {
+	require.ErrorContains(t, proposeRegistrations(t, loadStoredEpoch(t), readStoredMoves(t, "move-back")...), "is superseded")
+}
+
+// The ID does not cover the registrations, so any node could replace them.
+func TestEveryEntryNeedsItsRegistration(t *testing.T) {
+	committee, moves := loadStoredEpoch(t).Previous, readStoredMoves(t, "move")
+	proposal, err := MakeProposal(committee, &protocol.ChainState{}, ProposalTerms{Registrations: moves[:1]})
+	require.NoError(t, err)
+	require.NoError(t, checkRegistrations(proposal, committee))
+	unsigned := moves[0]
+	unsigned.Signature[0] ^= 1
+	for _, registrations := range [][]Registration{nil, moves, moves[1:], {unsigned}} {
+		proposal.Registrations, err = json.Marshal(registrations)
+		require.NoError(t, err)
+		require.Error(t, checkRegistrations(proposal, committee))
 	}
 }
 
 func TestRegistrationMovesAMemberOnlyIntoItsEpoch(t *testing.T) {
-	node, committee := copyStoredNode(t, peer.Consensus), openStoredProposal(t, "move-back").Committee
+	node, committee := copyStoredNode(t, peer.Consensus), loadStoredEpoch(t)
 	signMove := func(address string, epoch uint64) Registration {
 		registration, err := signRegistration(node.Identity, NodeSpec{Network: committee.Name, Role: peer.Consensus, Address: address}, epoch)
 		require.NoError(t, err)

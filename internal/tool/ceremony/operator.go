@@ -33,7 +33,7 @@ func (c *Ceremony) Contribute(node *nodedir.Directory) (string, error) {
 	if err := c.checkNode(node); err != nil {
 		return "", err
 	}
-	return c.publishMessage(node, node.Identity)
+	return c.publishMessage(node)
 }
 
 // Join gives node what it needs to run: the genesis that the finished ceremony defines, the

@@ -16,7 +16,7 @@ import (
 	"github.com/remint/remint/internal/runtime/parallel"
 )
 
-// Rounds is a key generation or a resharing whose messages are files in a shared directory.
+// Rounds is a key generation whose messages are files in a shared directory.
 type Rounds struct {
 	ID      protocol.Hash
 	Session *dkg.Session
@@ -85,11 +85,6 @@ func (r *Rounds) readMessage(sender int) (message dkg.Message, err error) {
 	return message, r.Session.CheckMessage(message)
 }
 
-// CloseRound closes the open round with messages from CollectMessages.
-func (r *Rounds) CloseRound(messages []dkg.Message) error {
-	return r.closeRound(messages, func() error { return nil })
-}
-
 // closeRound calls writeOutcome before it records the last round.
 func (r *Rounds) closeRound(messages []dkg.Message, writeOutcome func() error) error {
 	if r.Session.Round() == dkg.Finished {
@@ -107,13 +102,13 @@ func (r *Rounds) closeRound(messages []dkg.Message, writeOutcome func() error) e
 	return fileio.WriteJSON(closedPath, messages, 0o644)
 }
 
-// publishMessage writes the message of identity for the open round, which node records first.
-func (r *Rounds) publishMessage(node *nodedir.Directory, identity protocol.Identity) (string, error) {
+// publishMessage writes the message of node for the open round, which it records first.
+func (r *Rounds) publishMessage(node *nodedir.Directory) (string, error) {
 	var message dkg.Message
 	recordPath := node.ResolvePath(fmt.Sprintf("ceremony-%s-%s.json", r.ID, r.Session.Round()))
 	err := fileio.ReadJSON(recordPath, &message)
 	if errors.Is(err, fs.ErrNotExist) {
-		if message, err = r.Session.MakeMessage(identity); err == nil {
+		if message, err = r.Session.MakeMessage(node.Identity.NodeKey); err == nil {
 			err = fileio.WriteJSON(recordPath, message, 0o600)
 		}
 	}

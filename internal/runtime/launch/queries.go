@@ -1,0 +1,75 @@
+package launch
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"sync"
+	"sync/atomic"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/membership"
+	"github.com/remint/remint/internal/runtime/transport"
+)
+
+// queryService implements transport.QueryHooks, which run off the loop.
+type queryService struct {
+	key     ed25519.PrivateKey
+	running *atomic.Pointer[runningNode]
+	// committee is the latest that the node has entered.
+	committee atomic.Pointer[protocol.Committee]
+	// encodedTransitions maps an epoch to the bytes that all answers for it share.
+	encodedTransitions sync.Map
+}
+
+func (q *queryService) enterEpoch(committee *protocol.Committee, _ membership.ProcessIDs) {
+	q.committee.Store(committee)
+}
+
+func (q *queryService) answerQuery(sender peer.ID, data []byte) []byte {
+	var request membership.Request
+	switch n := q.running.Load(); {
+	case n == nil || json.Unmarshal(data, &request) != nil:
+	case n.isWorker:
+		if sender.Role == peer.Executor && !protocol.Implemented.Covers(request.Required) {
+			n.env.Post(func() { n.upgradeWorker(request.Required) })
+		}
+	case request.TransitionEpoch > 0:
+		return q.encodeTransition(request.TransitionEpoch)
+	case n.agent != nil:
+		return n.agent.AnswerRequest(&request)
+	}
+	return nil
+}
+
+func (q *queryService) encodeTransition(epoch uint64) []byte {
+	committee := q.committee.Load()
+	if epoch > committee.Epoch {
+		return nil
+	}
+	encoded, isKnown := q.encodedTransitions.Load(epoch)
+	if !isKnown {
+		encoded, _ = q.encodedTransitions.LoadOrStore(epoch, wire.Encode(committee.FindByEpoch(epoch).Transition))
+	}
+	return encoded.([]byte)
+}
+
+// handleMismatch asks a peer of another protocol version for the next transition, which exists if this node
+// is the late one. A worker never dials its executor, so the executor tells it which versions it needs.
+func (q *queryService) handleMismatch(ctx context.Context, entry transport.Peer) {
+	n, committee := q.running.Load(), q.committee.Load()
+	if n == nil || n.isWorker {
+		return
+	}
+	request := membership.Request{TransitionEpoch: committee.Epoch + 1}
+	if entry.ID.Role == peer.Worker {
+		request = membership.Request{Required: committee.GetRunningVersions()}
+	}
+	var transition protocol.Transition
+	// After a failure, the next refused dial repeats the request.
+	if answer, err := request.Send(ctx, q.key, committee.GenesisHash, entry); err == nil && wire.Decode(answer, &transition) == nil {
+		n.env.Post(func() { n.role.SubmitTransition(entry.ID, committee.Epoch, &transition) })
+	}
+}

@@ -1,0 +1,97 @@
+package ceremony
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/runtime/membership"
+	"github.com/remint/remint/internal/runtime/nodedir"
+	"github.com/remint/remint/internal/runtime/transport"
+)
+
+// A running node reads an approval within a second, so publicationTimeout only ends the wait for a stuck one.
+const (
+	publicationTimeout      = time.Minute
+	publicationPollInterval = 50 * time.Millisecond
+)
+
+// Approver acts for the operator of a consensus node, on that node's machine.
+type Approver struct {
+	// Client has the node's latest saved epoch, and asks this node first.
+	*membership.Client
+	node *nodedir.Directory
+}
+
+// OpenApprover loads the consensus node at path.
+func OpenApprover(path string) (*Approver, error) {
+	node, err := nodedir.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	client, isVoter, err := OpenLocalClient(node)
+	if err == nil && !isVoter {
+		err = fmt.Errorf("%s is not a consensus node of epoch %d, so it has no vote", path, client.Committee.Epoch)
+	}
+	return &Approver{Client: client, node: node}, err
+}
+
+// OpenLocalClient returns a client of the latest epoch that node has saved. If node is one of its consensus
+// nodes, isVoter is true and the client asks it first, at its local address.
+func OpenLocalClient(node *nodedir.Directory) (client *membership.Client, isVoter bool, err error) {
+	committee, err := node.LoadCommittee()
+	if err != nil {
+		return nil, false, err
+	}
+	client = membership.NewClient(committee)
+	offset := slices.IndexFunc(client.Nodes, func(entry transport.Peer) bool { return entry.Key == node.Identity.NodeKey.Public() })
+	if offset >= 0 {
+		client.Nodes[0], client.Nodes[offset] = client.Nodes[offset], client.Nodes[0]
+		client.Nodes[0].Address = node.Config.Listen
+	}
+	return client, offset >= 0, nil
+}
+
+// HasTakenEffect reports whether the node has entered the epoch of the proposal with id by now.
+func (a *Approver) HasTakenEffect(id protocol.Hash) bool {
+	committee, err := genesisfile.LoadEpochs(a.node.Path, a.Committee)
+	return err == nil && membership.HasTakenEffect(committee, id)
+}
+
+// Approve replaces the operator's approval with proposal, which CheckProposal has accepted. It returns the
+// node's tally once that includes the approval, or nil if the node does not run or has left the epoch.
+func (a *Approver) Approve(ctx context.Context, proposal *membership.Proposal) (*membership.Tally, error) {
+	if err := a.node.WriteApproval(a.Committee.Epoch+1, wire.Encode(proposal)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
+	defer cancel()
+	for own := (membership.Client{Committee: a.Committee, Nodes: a.Nodes[:1]}); ctx.Err() == nil; time.Sleep(publicationPollInterval) {
+		if report, err := own.FetchReport(ctx); err == nil {
+			if tally := report.FindTally(proposal.ComputeID()); tally != nil && !slices.Contains(tally.Approvals.Missing, report.Reporter) {
+				return tally, nil
+			}
+		} else if latest, _ := genesisfile.LoadEpochs(a.node.Path, a.Committee); latest != a.Committee || errors.Is(err, syscall.ECONNREFUSED) {
+			return nil, nil
+		}
+	}
+	return nil, fmt.Errorf("the approval is stored, but the node has not published it, so read its log: %w", ctx.Err())
+}
+
+// Withdraw deletes the operator's approval.
+func (a *Approver) Withdraw() error {
+	err := a.node.DeleteApproval(a.Committee.Epoch + 1)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s approves no proposal for epoch %d", a.node.Path, a.Committee.Epoch+1)
+	} else if err == nil && len(a.node.ListChanges()) > 0 {
+		return errors.New("the approval is deleted, but the node has already voted, and a vote cannot be withdrawn")
+	}
+	return err
+}
