@@ -17,12 +17,15 @@ func TestBenchInjectsFaultsAndChecksTheLedger(t *testing.T) {
 	hostsPath, resultDirectory := filepath.Join(directory, "hosts"), filepath.Join(directory, "results")
 	require.NoError(t, os.WriteFile(hostsPath, []byte("127.0.0.1 collector=4 consensus=4 executor=4 verifier=4 gateway=1"), 0o600))
 	runCommand(t, "bench", "--hosts", hostsPath, "--dir", directory, "--results", resultDirectory, "--base-port", strconv.Itoa(basePort),
-		"--cluster-size=4", "--accounts=1000", "--work=10", "--block-interval-ms=200", "--rate=50", "--warmup=1s", "--duration=3s", "slow", "outage")
-	if check := string(readFile(t, filepath.Join(resultDirectory, "check-0.txt"))); !strings.Contains(check, "400 confirmed outcomes and 0 reads: 0 violations") {
-		t.Errorf("the history check printed %q, expected 400 confirmed outcomes and no violation", check)
+		"--cluster-size=4", "--accounts=1000", "--work=10", "--block-interval-ms=200", "--rate=50", "--warmup=1s", "--duration=3s", "slow", "outage", "epoch")
+	if check := string(readFile(t, filepath.Join(resultDirectory, "check-0.txt"))); !strings.Contains(check, "600 confirmed outcomes and 0 reads: 0 violations") {
+		t.Errorf("the history check printed %q, expected 600 confirmed outcomes and no violation", check)
 	}
 	if audit := string(readFile(t, filepath.Join(resultDirectory, "audit.txt"))); !strings.HasPrefix(audit, "audit passed") {
 		t.Errorf("the audit printed %q", audit)
+	}
+	if samples := decodeJSON[[]struct{ Epoch int }](t, readFile(t, filepath.Join(resultDirectory, "3-epoch-change.json"))); samples[len(samples)-1].Epoch != 1 {
+		t.Errorf("the change has the samples %v, expected the last in epoch 1", samples)
 	}
 	stats := decodeJSON[map[string]struct {
 		DownCount int `json:"down_count"`

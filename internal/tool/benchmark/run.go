@@ -7,10 +7,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/fileio"
 	"github.com/remint/remint/internal/tool/devnet"
 )
@@ -49,6 +51,8 @@ type period struct {
 	name                  string
 	warmupTime, startTime time.Time
 	faults                []fault
+	// approvers holds the consensus nodes if the scenario changes the epoch. The first proposes.
+	approvers []devnet.NodeEntry
 }
 
 func (c *Config) schedulePeriods(manifest *devnet.Manifest) (periods []period) {
@@ -56,6 +60,9 @@ func (c *Config) schedulePeriods(manifest *devnet.Manifest) (periods []period) {
 	for index, scenario := range c.Scenarios {
 		p := period{Scenario: scenario, name: fmt.Sprintf("%d-%s", index+1, scenario.Name), warmupTime: nextTime.Add(setupTime)}
 		p.startTime, p.faults = p.warmupTime.Add(c.Warmup), scenario.listFaults(machines, rand.New(rand.NewPCG(c.Seed, uint64(index))))
+		if scenario.changesEpoch {
+			p.approvers = slices.DeleteFunc(slices.Clone(manifest.Nodes), func(node devnet.NodeEntry) bool { return node.Role != peer.Consensus })
+		}
 		periods, nextTime = append(periods, p), p.startTime.Add(p.Duration)
 	}
 	return periods
@@ -106,8 +113,16 @@ func runPeriods(ctx context.Context, config *Config, periods []period, network *
 				group.Go(func() error { return f.inject(ctx, network, p.startTime) })
 			}
 		}
+		for index, node := range p.approvers {
+			if config.Start.Host == "" || config.Start.Host == node.Host {
+				group.Go(func() error { return config.runOperator(ctx, &p, node.Name, index == 0) })
+			}
+		}
 		if g == nil {
 			continue
+		}
+		if p.changesEpoch && g.index == 0 {
+			group.Go(func() error { return config.recordChange(ctx, &p) })
 		}
 		group.Go(func() error { return g.offerLoad(ctx, &p) })
 		if g.index == 0 && len(p.faults) > 0 {

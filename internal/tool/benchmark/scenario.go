@@ -14,8 +14,9 @@ type Scenario struct {
 	// Duration excludes the warm-up.
 	Duration time.Duration
 	// loadFlags override the common flags of `remint load`.
-	loadFlags  []string
-	planFaults faultPlanner
+	loadFlags    []string
+	planFaults   faultPlanner
+	changesEpoch bool
 }
 
 var scenarios = map[string]Scenario{
@@ -25,6 +26,7 @@ var scenarios = map[string]Scenario{
 	"slow":    {planFaults: planSlowTenths},
 	"mixed":   {planFaults: planMixedSpeeds},
 	"outage":  {planFaults: planOutage},
+	"epoch":   {changesEpoch: true},
 }
 
 // ListScenarioNames returns the names that ParseScenario accepts.

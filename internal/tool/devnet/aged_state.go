@@ -32,7 +32,7 @@ func ImportGenesis(directory, host string) error {
 func (m *Manifest) listStatePaths(directory, host string) (paths []string) {
 	for _, entry := range m.Nodes {
 		if entry.Role.HasState() && (host == "" || entry.Host == host) {
-			paths = append(paths, getNodePath(directory, entry.Name))
+			paths = append(paths, GetNodePath(directory, entry.Name))
 		}
 	}
 	return paths

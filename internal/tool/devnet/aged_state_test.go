@@ -18,7 +18,7 @@ func TestImportGenesisWritesOnlyTheStatesOfItsHost(t *testing.T) {
 	manifest, err := ReadManifest(directory)
 	require.NoError(t, err)
 	for _, entry := range manifest.Nodes {
-		isImported := !isAbsent(filepath.Join(getNodePath(directory, entry.Name), "data", replica.StateStoreName))
+		isImported := !isAbsent(filepath.Join(GetNodePath(directory, entry.Name), "data", replica.StateStoreName))
 		require.Equal(t, entry.Role.HasState() && entry.Host == "a", isImported, entry.Name)
 	}
 }

@@ -181,7 +181,7 @@ func newPlannedNode(directory string, id peer.ID, host *Host) *plannedNode {
 		config.AccountsFile = filepath.Join("..", "..", genesisfile.AccountsName)
 	}
 	return &plannedNode{
-		directory: nodedir.Directory{Path: getNodePath(directory, id.String()), Config: config},
+		directory: nodedir.Directory{Path: GetNodePath(directory, id.String()), Config: config},
 		entry:     NodeEntry{Name: id.String(), Role: id.Role, Host: host.Address},
 		host:      host,
 	}

@@ -34,7 +34,7 @@ func TestGeneratedNodesHaveDistinctPortsAndMatchingKeys(t *testing.T) {
 	}
 	addresses := map[string]bool{}
 	for _, entry := range manifest.Nodes {
-		node, err := nodedir.Load(getNodePath(directory, entry.Name))
+		node, err := nodedir.Load(GetNodePath(directory, entry.Name))
 		require.NoError(t, err)
 		_, err = node.LoadGenesis()
 		require.NoError(t, err)
@@ -81,6 +81,6 @@ func TestGenerateRepeatsOnlyAnInterruptedCall(t *testing.T) {
 	require.NoError(t, Generate(directory, makeSpec(t)))
 
 	require.NoError(t, os.Remove(manifestPath))
-	require.NoError(t, os.Mkdir(filepath.Join(getNodePath(directory, "executor-0"), "data"), 0o700))
+	require.NoError(t, os.Mkdir(filepath.Join(GetNodePath(directory, "executor-0"), "data"), 0o700))
 	require.ErrorContains(t, Generate(directory, makeSpec(t)), "already holds a network")
 }

@@ -60,4 +60,5 @@ func (m *Manifest) write(directory string) error {
 	return fileio.WriteJSON(filepath.Join(directory, manifestName), m, 0o644)
 }
 
-func getNodePath(directory, name string) string { return filepath.Join(directory, "nodes", name) }
+// GetNodePath returns the directory of the node with name in the network in directory.
+func GetNodePath(directory, name string) string { return filepath.Join(directory, "nodes", name) }

@@ -36,7 +36,7 @@ func TestOnlyOversubscriptionLimitsThreads(t *testing.T) {
 		for _, started := range network.processes {
 			<-started.exited
 		}
-		if actual, err := os.ReadFile(filepath.Join(getNodePath(directory, entry.Name), "max_procs")); err != nil || string(actual) != test.expected {
+		if actual, err := os.ReadFile(filepath.Join(GetNodePath(directory, entry.Name), "max_procs")); err != nil || string(actual) != test.expected {
 			t.Errorf("%+v: GOMAXPROCS=%q and error %v", test, actual, err)
 		}
 	}

@@ -103,7 +103,7 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 			return fmt.Errorf("a node already answers at %s, the address of %s: stop it, or generate a network in a new directory with another --base-port",
 				entry.Monitor, entry.Name)
 		}
-		entry.Dir = getNodePath(directory, entry.Name)
+		entry.Dir = GetNodePath(directory, entry.Name)
 		arguments := []string{"node", "--dir", entry.Dir}
 		if entry.Role.HasState() {
 			arguments = append(arguments, stateFlags...)
