@@ -86,3 +86,12 @@ deletions, and a separate file would need its own atomic write.
 ## Simulator (measured)
 
 One virtual second of 8 nodes, with 6,400 messages and 800 synced writes, takes 5.1 ms.
+
+## Frames and slow handshakes
+
+A frame used to expire after 2 s without a connection, even while the first handshake was still running. A starved node thus lost
+its first messages to live peers, and the package's tests failed once in CI under the race detector. With 24 copies of those tests on
+4 cores, 18 tests failed that way. The short limit now applies only after a dial has failed. Until then a frame waits as long as it would on a
+connection.
+Under the same starvation, one test in 72 runs of the package still lost a frame, in a simultaneous dial that took about 7 s. The likely
+cause is the 5 s for which a replaced connection is read. Every protocol repeats what it needs, so that limit stays.

@@ -75,8 +75,8 @@ const (
 	handshakeTimeout = 10 * time.Second
 	minDialBackoff   = 50 * time.Millisecond
 	maxDialBackoff   = time.Second
-	// maxUnconnectedAge and maxQueuedAge are how long a frame waits for a connection, and in all.
-	maxUnconnectedAge = 2 * time.Second
+	// maxUnreachableAge and maxQueuedAge are how long a frame waits after a failed dial, and otherwise.
+	maxUnreachableAge = 2 * time.Second
 	maxQueuedAge      = 15 * time.Second
 	// drainTimeout bounds the life of a connection that has been replaced.
 	drainTimeout = 5 * time.Second

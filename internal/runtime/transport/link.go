@@ -30,6 +30,8 @@ type link struct {
 	// used is true once either side has needed the lane, which a persistent peer then keeps open.
 	used    bool
 	dialing bool
+	// isUnreachable is true from a failed dial until the next connection.
+	isUnreachable bool
 	// backoff is the delay before the next dial.
 	backoff time.Duration
 }
@@ -66,8 +68,8 @@ func (l *link) enqueueFrame(frame []byte, now time.Time) bool {
 
 func (l *link) expireFrames(now time.Time) {
 	maxAge := maxQueuedAge
-	if l.active == nil {
-		maxAge = maxUnconnectedAge
+	if l.isUnreachable {
+		maxAge = maxUnreachableAge
 	}
 	for {
 		expired := l.queue.popBatch(now.Add(-maxAge))
@@ -134,17 +136,26 @@ func (l *link) runDialer() {
 			continue
 		}
 		c, err := l.transport.dialPeer(entry, l.lane)
-		switch {
-		case err == nil:
-			l.addConnection(c, func() {})
-		case errors.Is(err, errProtocolMismatch) || errors.Is(err, errUnexpectedKey):
-			l.transport.logWarning("outbound connection refused", "peer", l.remote.ID, "address", entry.Address, "error", err)
-			if notify := l.transport.config.OnProtocolMismatch; notify != nil && errors.Is(err, errProtocolMismatch) {
-				notify(l.transport.ctx, entry)
-			}
-		default:
-			l.transport.config.Logger.Debug("dial failed", "peer", l.remote.ID, "address", entry.Address, "error", err)
+		if err != nil {
+			l.handleFailedDial(entry, err)
+			continue
 		}
+		l.addConnection(c, func() {})
+	}
+}
+
+// handleFailedDial takes the mutex and records that the dial to entry failed with err.
+func (l *link) handleFailedDial(entry Peer, err error) {
+	l.remote.mutex.Lock()
+	l.isUnreachable = l.active == nil
+	l.remote.mutex.Unlock()
+	if !errors.Is(err, errProtocolMismatch) && !errors.Is(err, errUnexpectedKey) {
+		l.transport.config.Logger.Debug("dial failed", "peer", l.remote.ID, "address", entry.Address, "error", err)
+		return
+	}
+	l.transport.logWarning("outbound connection refused", "peer", l.remote.ID, "address", entry.Address, "error", err)
+	if notify := l.transport.config.OnProtocolMismatch; notify != nil && errors.Is(err, errProtocolMismatch) {
+		notify(l.transport.ctx, entry)
 	}
 }
 
@@ -223,7 +234,7 @@ func (l *link) selectActive(c *connection) {
 			return
 		}
 	}
-	l.active = c
+	l.active, l.isUnreachable = c, false
 	if previous != nil {
 		l.retireConnection(previous)
 	}

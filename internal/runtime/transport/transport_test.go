@@ -165,7 +165,7 @@ func TestStaleFramesExpireAndConnectRedials(t *testing.T) {
 	first := startNode(t, configs[0])
 	first.Connect(secondID)
 	first.sendText(controlSpec, "stale", secondID)
-	for startedAt := time.Now(); time.Since(startedAt) <= maxUnconnectedAge; {
+	for startedAt := time.Now(); time.Since(startedAt) <= maxUnreachableAge; {
 		if refused, err := listener.Accept(); err == nil {
 			_ = refused.Close()
 		}
@@ -174,6 +174,15 @@ func TestStaleFramesExpireAndConnectRedials(t *testing.T) {
 	waitUntil(t, "the link is up", func() bool { return first.GetLink(secondID).Up })
 	first.sendText(controlSpec, "fresh", secondID)
 	second.expectText(t, "fresh")
+}
+
+func TestFramesOutlastASlowHandshake(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, 2)
+	startNode(t, configs[0]).sendText(controlSpec, "delayed", secondID)
+	// The kernel accepts the connection, and the handshake waits for the node.
+	time.Sleep(maxUnreachableAge)
+	startNode(t, configs[1]).expectText(t, "delayed")
 }
 
 func TestUnreleasedMessagesBlockOnlyTheirLane(t *testing.T) {
