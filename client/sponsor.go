@@ -49,6 +49,9 @@ func (c *Client) ParseSponsorshipRequest(data []byte) (*SponsorshipRequest, erro
 	if err != nil {
 		return nil, err
 	}
+	if parsed.Sponsor == nil {
+		return nil, fmt.Errorf("parse sponsorship request %s: it has no field for a sponsor", parsed.ID)
+	}
 	return newSponsorshipRequest(&parsed.Transaction), nil
 }
 

@@ -1,9 +1,10 @@
-import { ExpiredError, NonceEvictedError, StaleAnswerError } from "./errors.js";
+import { ExpiredError, KeyRemovedError, NonceEvictedError, StaleAnswerError } from "./errors.js";
 import { Session, type CallOptions, type NetworkOptions } from "./network/session.js";
 import { fetchReceipt, Submission } from "./network/submission.js";
 import { NonceAllocator } from "./nonces.js";
 import { parseGenesis, type Genesis } from "./protocol/genesis.js";
-import type { PrivateKey } from "./protocol/key.js";
+import { isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
+import { queryKeyLink, queryKeys, type AccountKeys } from "./protocol/keyring.js";
 import { getRequiredRules, type Operation } from "./protocol/operation.js";
 import {
   queryAccount,
@@ -16,7 +17,8 @@ import {
 } from "./protocol/query.js";
 import type { Receipt } from "./protocol/receipt.js";
 import type { Seal } from "./protocol/seal.js";
-import { signTransaction, type Transaction } from "./protocol/transaction.js";
+import { signTransactionAsync, type Sponsor } from "./protocol/signing.js";
+import { signTransaction, type Transaction, type UnsignedTransaction } from "./protocol/transaction.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 import { Storefront } from "./storefront.js";
 import type { Answer, Verifier } from "./verifier.js";
@@ -37,7 +39,12 @@ export interface SignOptions {
   expiryMs?: Uint64;
 }
 
-export interface SubmitOptions extends CallOptions {
+export interface SponsorOptions {
+  /** Co-signs and pays the fee. By default the account pays. */
+  sponsor?: Sponsor | undefined;
+}
+
+export interface SubmitOptions extends CallOptions, SponsorOptions {
   /** Receives each transaction before it is sent. After an error, pass the last one to submitTransaction. */
   onSigned?: (transaction: Transaction) => unknown;
 }
@@ -94,7 +101,7 @@ export class Client {
    */
   async submitOperation(
     account: Uint64,
-    key: PrivateKey,
+    signer: Signer,
     operation: Operation,
     options: SubmitOptions = {},
   ): Promise<Receipt> {
@@ -103,7 +110,7 @@ export class Client {
       return this.submitTransaction(transaction, options);
     };
     const [startTimeMs, startDateMs] = [performance.now(), Date.now()];
-    const first = this.signOperation(account, key, operation);
+    const first = await this.signOperationAsync(account, signer, operation, { sponsor: options.sponsor });
     try {
       return await submit(first);
     } catch (error) {
@@ -111,20 +118,38 @@ export class Client {
       const elapsedMs = Math.max(performance.now() - startTimeMs, Date.now() - startDateMs);
       if (!(error instanceof ExpiredError || error instanceof NonceEvictedError) || elapsedMs > DEFAULT_LIFETIME_MS / 2)
         throw error;
-      return submit(signTransaction(this.genesis, key, { ...first, expiryMs: this.getTime() + DEFAULT_LIFETIME_MS }));
+      const renewed = { ...first, expiryMs: this.getTime() + DEFAULT_LIFETIME_MS };
+      return submit(await signTransactionAsync(this.genesis, signer, renewed, options.sponsor));
     }
   }
 
   /** Signs operation for account, without network access. Each call yields a transaction that can execute. */
   signOperation(account: Uint64, key: PrivateKey, operation: Operation, options: SignOptions = {}): Transaction {
-    const nonce = options.nonce ?? this.nonces.allocateNonce(convertUint64("account", account));
-    return signTransaction(this.genesis, key, {
+    return signTransaction(this.genesis, key, this.makeUnsigned(account, operation, options));
+  }
+
+  /** signOperation for any Signer, and with an optional sponsor. */
+  async signOperationAsync(
+    account: Uint64,
+    signer: Signer,
+    operation: Operation,
+    options: SignOptions & SponsorOptions = {},
+  ): Promise<Transaction> {
+    const minRules = options.sponsor || isPasskey(signer.publicKey) ? 3 : 1;
+    const unsigned = this.makeUnsigned(account, operation, options, minRules);
+    return signTransactionAsync(this.genesis, signer, unsigned, options.sponsor);
+  }
+
+  /** minRules is the rules version that the signatures need. */
+  private makeUnsigned(account: Uint64, operation: Operation, options: SignOptions, minRules = 1): UnsignedTransaction {
+    const rules = Math.max(this.rulesVersion, getRequiredRules(operation), minRules);
+    return {
       account,
-      nonce,
-      hasExpiringNonce: options.nonce === undefined && Math.max(this.rulesVersion, getRequiredRules(operation)) >= 2,
+      nonce: options.nonce ?? this.nonces.allocateNonce(convertUint64("account", account)),
+      hasExpiringNonce: options.nonce === undefined && rules >= 2,
       expiryMs: options.expiryMs ?? this.getTime() + DEFAULT_LIFETIME_MS,
       operation,
-    });
+    };
   }
 
   /**
@@ -163,6 +188,39 @@ export class Client {
 
   async getAccount(account: Uint64, options?: ReadOptions): Promise<Answer<Account | null>> {
     return this.readValue(queryAccount(account), options);
+  }
+
+  async getKeys(account: Uint64, options?: ReadOptions): Promise<Answer<AccountKeys | null>> {
+    return this.readValue(queryKeys(account), options);
+  }
+
+  /** Returns the account to which publicKey is linked and for which it can still sign, or null. Both are proven. */
+  async findAccount(publicKey: string, options?: ReadOptions): Promise<bigint | null> {
+    const { value: account } = await this.readValue(queryKeyLink(publicKey), options);
+    if (account === null) return null;
+    const { value } = await this.getKeys(account, options);
+    return value?.keys.includes(publicKey.toLowerCase()) ? account : null;
+  }
+
+  /**
+   * Returns the account of publicKey, and opens it at the expense of payer if there is none. It is safe to repeat
+   * after any error, and to call concurrently: a key never opens a second account. It may throw KeyRemovedError.
+   */
+  async findOrOpenAccount(
+    payer: Uint64,
+    signer: Signer,
+    publicKey: string,
+    options: CallOptions = {},
+  ): Promise<bigint> {
+    if ((await this.readValue(queryKeyLink(publicKey), options)).value === null) {
+      const receipt = await this.submitOperation(payer, signer, { op: "open_account", key: publicKey }, options);
+      if (receipt.status === "ok") return receipt.allocated;
+      if (receipt.code !== "account_exists")
+        throw new RangeError(`open_account failed with ${receipt.code} for publicKey=${publicKey}`);
+    }
+    const account = await this.findAccount(publicKey, options);
+    if (account === null) throw new KeyRemovedError(`key ${publicKey} was removed from its account`);
+    return account;
   }
 
   async getItem(drop: Uint64, serial: Uint64, options?: ReadOptions): Promise<Answer<Item | null>> {

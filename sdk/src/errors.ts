@@ -44,14 +44,21 @@ export class NonceUsedError extends RemintError {
 }
 
 /**
- * A proof that the transaction had not executed at height, and that its account could not send it.
- * A copy may still execute until the expiry if the account changes.
+ * A proof that the transaction had not executed at height, and that its signers could not send it.
+ * A copy may still execute until the expiry if their accounts change.
  */
 export class RefusalError extends RemintError {
   override name = "RefusalError";
 
   constructor(
-    readonly code: "unknown_account" | "wrong_key" | "cannot_pay_fee",
+    readonly code:
+      | "unknown_account"
+      | "wrong_key"
+      | "cannot_pay_fee"
+      | "wrong_sponsor_key"
+      | "sponsor_cannot_pay"
+      | "recovery_pending"
+      | "recovery_not_due",
     readonly height: bigint,
     reason: string,
   ) {
@@ -62,4 +69,9 @@ export class RefusalError extends RemintError {
 /** Returns the message of a thrown value. */
 export function describeError(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
+}
+
+/** A key has been removed from the account to which it is linked, and cannot open another. */
+export class KeyRemovedError extends RemintError {
+  override name = "KeyRemovedError";
 }

@@ -4,11 +4,13 @@ export {
   type NetworkStatus,
   type ReadOptions,
   type SignOptions,
+  type SponsorOptions,
   type SubmitOptions,
 } from "./client.js";
 export {
   ExpiredError,
   InvalidProofError,
+  KeyRemovedError,
   NonceEvictedError,
   NonceUsedError,
   NotFoundError,
@@ -20,8 +22,10 @@ export {
 } from "./errors.js";
 export type { LedgerEvent } from "./network/events.js";
 export type { CallOptions } from "./network/session.js";
+export { Passkey, type PasskeyCreationOptions, type PasskeyDescriptor, type PasskeyScope } from "./passkey.js";
 export { parseGenesis, type Genesis } from "./protocol/genesis.js";
-export { deriveDevelopmentKey, PrivateKey } from "./protocol/key.js";
+export { createWebCryptoSigner, deriveDevelopmentKey, PrivateKey, type Signer } from "./protocol/key.js";
+export { queryKeyLink, queryKeys, type AccountKeys, type Recovery } from "./protocol/keyring.js";
 export { queryNonce } from "./protocol/nonce.js";
 export { ANY_PRICE, type Operation, type UnknownOperation } from "./protocol/operation.js";
 export {
@@ -35,6 +39,13 @@ export {
 } from "./protocol/query.js";
 export type { OutcomeCode, Receipt } from "./protocol/receipt.js";
 export type { Seal } from "./protocol/seal.js";
+export {
+  approveSponsorship,
+  parseSponsorshipRequest,
+  signTransactionAsync,
+  type Sponsor,
+  type SponsorshipRequest,
+} from "./protocol/signing.js";
 export {
   parseTransaction,
   signTransaction,

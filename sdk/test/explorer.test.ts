@@ -2,14 +2,13 @@ import { build } from "esbuild";
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { chromium } from "playwright-core";
 import { deriveDevelopmentKey, ExpiredError } from "../src/index.js";
-import { FORGING_GATEWAY, runCommand, startDevnet, submitOperation, TIMEOUT_MS, waitUntilIndexed } from "./devnet.js";
+import { launchBrowser } from "./browser.js";
+import { FORGING_GATEWAY, startDevnet, submitOperation, TIMEOUT_MS, waitUntilIndexed } from "./devnet.js";
 import { requireValue } from "./vectors.js";
 
 const METADATA = '<img src="x" onerror="document.title=1"><script>document.title=2</script>';
-const executablePath = process.env.CHROMIUM ?? (await runCommand("which", ["chromium"])).stdout.trim();
-const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+const browser = await launchBrowser();
 after(() => browser.close());
 const devnet = await startDevnet("--byzantine", "verifier:false-challenge:1");
 after(() => devnet.stopNetwork());

@@ -49,7 +49,7 @@ function scriptSubmissions(getUpdate: () => Update): Script {
       read: ({ queries }) => ({
         height: 3n,
         answers: queries.map(({ target }) => ({
-          proofs: target.case === "nonce" ? findProofs("nonce", 2, 300) : findProofs("account", 2),
+          proofs: target.case === "nonce" ? findProofs("nonce", 2, 300) : findProofs(requireValue(target.case), 2),
         })),
       }),
       getReceipt: () => ({ outcome }),

@@ -9,7 +9,13 @@ import { OUTCOME_CODES } from "../src/protocol/receipt.js";
 import { verifyStateProof } from "../src/protocol/state.js";
 import { genesis, genesisText, requireValue, vectors } from "./vectors.js";
 
-const QUERIES = { account: sdk.queryAccount, item: sdk.queryItem, drop: sdk.queryDrop, nonce: sdk.queryNonce };
+const QUERIES = {
+  account: sdk.queryAccount,
+  keys: sdk.queryKeys,
+  item: sdk.queryItem,
+  drop: sdk.queryDrop,
+  nonce: sdk.queryNonce,
+};
 const verifier = new sdk.Verifier(genesis);
 
 /** Yields proof with one flipped bit in each byte, with each shorter length, and with a trailing byte. */

@@ -5,7 +5,7 @@ import { parseGenesis } from "../src/index.js";
 interface Vectors {
   genesis: object;
   genesisHash: string;
-  outcomeCodes: string[];
+  outcomeCodes: Record<number, string>;
   seals: string[];
   transactions: {
     account: string;
@@ -25,7 +25,7 @@ interface Vectors {
     allocated: number;
   }[];
   reads: {
-    query: "account" | "item" | "drop" | "nonce";
+    query: "account" | "keys" | "item" | "drop" | "nonce";
     ids: [number, number];
     proofs: string[];
     values: (string[] | null)[];

@@ -22,7 +22,7 @@ import (
 
 const vectorsPath = "../../../sdk/testdata/vectors.json"
 
-var update = flag.Bool("update", false, "regenerate "+vectorsPath)
+var update = flag.Bool("update", false, "regenerate the files in sdk/testdata")
 
 type vectorFile struct {
 	Genesis      *protocol.Genesis   `json:"genesis"`
@@ -134,6 +134,7 @@ func generateVectors(t *testing.T) *vectorFile {
 	for _, account := range []uint64{2, 7, 8, 99} {
 		v.addReads(c, "account", []uint64{account}, contract.MakeAccountKey(account))
 	}
+	v.addReads(c, "keys", []uint64{2}, contract.MakeAccountKey(2), contract.MakeKeyringKey(2))
 	for _, serial := range []uint64{0, 2} {
 		v.addReads(c, "item", []uint64{7, serial}, market.MakeItemKey(7, serial))
 	}
@@ -153,16 +154,19 @@ func generateVectors(t *testing.T) *vectorFile {
 	return v
 }
 
-func TestVectorsAreCurrent(t *testing.T) {
-	expected, err := json.MarshalIndent(generateVectors(t), "", "  ")
+func TestVectorsAreCurrent(t *testing.T) { checkFile(t, vectorsPath, generateVectors(t)) }
+
+// checkFile requires that the file at path holds vectors.
+func checkFile(t *testing.T, path string, vectors any) {
+	expected, err := json.MarshalIndent(vectors, "", "  ")
 	require.NoError(t, err)
 	expected = append(expected, '\n')
 	if *update {
-		require.NoError(t, os.WriteFile(vectorsPath, expected, 0o644))
+		require.NoError(t, os.WriteFile(path, expected, 0o644))
 	}
-	actual, err := os.ReadFile(vectorsPath)
+	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
 	if !bytes.Equal(actual, expected) {
-		t.Fatalf("%s is out of date: run `go test ./internal/testing/vectors -update`, then `npm test` in sdk", vectorsPath)
+		t.Fatalf("%s is out of date: run `go test ./internal/testing/vectors -update`, then `npm test` in sdk", path)
 	}
 }

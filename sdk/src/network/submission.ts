@@ -1,19 +1,11 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import {
-  ExpiredError,
-  InvalidProofError,
-  NonceEvictedError,
-  NonceUsedError,
-  NotFoundError,
-  RefusalError,
-} from "../errors.js";
+import { ExpiredError, InvalidProofError, NonceEvictedError, NonceUsedError, NotFoundError } from "../errors.js";
 import { queryNonceStatus } from "../protocol/nonce.js";
-import { queryAccount, type Account } from "../protocol/query.js";
 import type { Receipt } from "../protocol/receipt.js";
 import type { Transaction } from "../protocol/transaction.js";
-import type { Answer } from "../verifier.js";
 import type { Gateway } from "./gateway.js";
+import { RefusalProver } from "./refusal.js";
 import type { Session } from "./session.js";
 import { computeRetryDelay, MAX_RETRY_DELAY_MS, waitForDelay, waitForFirst, type Deadline } from "./timing.js";
 
@@ -46,16 +38,15 @@ export class Submission {
   private readonly startTimeMs = performance.now();
   private lookupCount = 0;
   private isNonceUsed = false;
-  /** The height of the last verified receipt with cannot_pay_fee. */
-  private unpaidHeight = 0n;
-  /** The first read of the account that showed its present balance. */
-  private balanceRead: Answer<Account | null> | undefined;
+  private readonly refusals: RefusalProver;
 
   constructor(
     private readonly session: Session,
     private readonly deadline: Deadline,
     private readonly transaction: Transaction,
-  ) {}
+  ) {
+    this.refusals = new RefusalProver(session, deadline, transaction);
+  }
 
   async waitForReceipt(): Promise<Receipt> {
     const { session, deadline, attempts } = this;
@@ -128,8 +119,8 @@ export class Submission {
     if (attempt) {
       isRefused = "code" in attempt && !TEMPORARY_CODES.includes(attempt.code);
       const error = "code" in attempt ? new Error(`answered with code ${attempt.code}`) : attempt.error;
-      if ("code" in attempt && attempt.code === "cannot_pay_fee")
-        this.unpaidHeight = attempt.skippedHeight ?? this.unpaidHeight;
+      if ("code" in attempt && attempt.skippedHeight !== undefined)
+        this.refusals.recordSkip(attempt.code, attempt.skippedHeight);
       const isCongested = "code" in attempt && attempt.code === "congested";
       this.deadline.lastFailure = isCongested ? error : attempt.gateway.recordFailure(error);
     }
@@ -153,10 +144,10 @@ export class Submission {
     }
   }
 
-  /** Reads the nonce after the account, so that an unused nonce shows that this transaction did not change the account. */
+  /** Reads the nonce after the accounts, so that an unused nonce shows that this transaction did not change them. */
   private async checkState(): Promise<Receipt | undefined> {
     const { session, deadline, transaction } = this;
-    const account = await session.readValue(deadline, queryAccount(transaction.account));
+    const refusal = await this.refusals.findRefusal();
     const nonce = await session.readValue(deadline, queryNonceStatus(transaction.account, transaction.nonce));
     this.isNonceUsed ||= nonce.value.isUsed;
     if (this.isNonceUsed || (transaction.hasExpiringNonce && transaction.expiryMs < nonce.value.horizonMs)) {
@@ -169,28 +160,7 @@ export class Submission {
       );
     }
     // A copy that another gateway still holds can execute after an unsealed transaction that funds the account.
-    if (this.attempts.size === 0) this.checkAccount(account);
+    if (refusal && this.attempts.size === 0) throw refusal;
     return undefined;
-  }
-
-  private checkAccount(answer: Answer<Account | null>): void {
-    const { value, height } = answer;
-    const { account, publicKey } = this.transaction;
-    if (!value) throw new RefusalError("unknown_account", height, `account ${account} does not exist`);
-    if (value.publicKey !== publicKey) {
-      throw new RefusalError(
-        "wrong_key",
-        height,
-        `account ${account} has public key ${value.publicKey}, but the signer has ${publicKey}`,
-      );
-    }
-    // An epoch can change the fee, so the proof is a copy that was skipped between two reads of one balance.
-    if (this.balanceRead?.value?.balance !== value.balance) this.balanceRead = answer;
-    if (this.unpaidHeight > this.balanceRead.height || (value.balance === 0n && this.session.verifier.genesis.fee > 0n))
-      throw new RefusalError(
-        "cannot_pay_fee",
-        height,
-        `account ${account} has balance ${value.balance}, which is below the fee`,
-      );
   }
 }

@@ -9,8 +9,10 @@ const DOMAINS = {
   blockHeader: 6,
   blockPayload: 7,
   resultHeader: 8,
+  accountKey: 14,
   transaction: 64,
   seal: 74,
+  sponsorship: 77,
 } as const;
 
 type Domain = keyof typeof DOMAINS;

@@ -1,6 +1,6 @@
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
-import { PUBLIC_KEY_BYTES } from "./key.js";
+import { encodeAccountKey, PUBLIC_KEY_BYTES, readAccountKey } from "./key.js";
 import { convertUint64, decodeHex, encodeBytes, encodeVarint, Reader, type Uint64 } from "./wire.js";
 
 const MAX_METADATA_BYTES = 512;
@@ -11,11 +11,19 @@ const MAX_METADATA_BYTES = 512;
  */
 export const ANY_PRICE = 2n ** 64n - 1n;
 
-/** The action of a transaction, with integers of type N. publicKey is hexadecimal. */
+/** The action of a transaction, with integers of type N. publicKey is an Ed25519 key, and key may also be a passkey. */
 export type Operation<N = Uint64> =
   | { op: "transfer"; to: N; amount: N }
   | { op: "create_account"; publicKey: string }
   | { op: "rotate_key"; publicKey: string }
+  | { op: "open_account"; key: string }
+  | { op: "link_key"; key: string }
+  | { op: "add_key"; key: string }
+  | { op: "remove_key"; key: string }
+  | { op: "set_recovery"; key: string; delayMs: N }
+  | { op: "start_recovery" }
+  | { op: "cancel_recovery" }
+  | { op: "finish_recovery"; key: string }
   | { op: "create_drop"; drop: N; supply: N; price: N; limit?: N; royaltyBps?: N; startTimeMs?: N; metadata?: string }
   | { op: "buy_drop"; drop: N; maxPrice: N; creator?: N }
   | { op: "list_item"; drop: N; serial: N; price: N }
@@ -55,6 +63,14 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   transfer: { layouts: [{ prefix: [1], fields: ["to", "amount"] }], counterparty: "to" },
   create_account: { layouts: [{ prefix: [2], fields: ["publicKey"] }], counterparty: "allocated" },
   rotate_key: { layouts: [{ prefix: [3], fields: ["publicKey"] }] },
+  open_account: { layouts: [{ prefix: [20], fields: ["key"], rules: 3 }], counterparty: "allocated" },
+  link_key: { layouts: [{ prefix: [21], fields: ["key"], rules: 3 }] },
+  add_key: { layouts: [{ prefix: [22], fields: ["key"], rules: 3 }] },
+  remove_key: { layouts: [{ prefix: [23], fields: ["key"], rules: 3 }] },
+  set_recovery: { layouts: [{ prefix: [24], fields: ["key", "delayMs"], rules: 3 }] },
+  start_recovery: { layouts: [{ prefix: [25], fields: [], rules: 3 }] },
+  cancel_recovery: { layouts: [{ prefix: [26], fields: [], rules: 3 }] },
+  finish_recovery: { layouts: [{ prefix: [27], fields: ["key"], rules: 3 }] },
   create_drop: {
     layouts: [{ prefix: [4], fields: ["drop", "supply", "price", "limit", "royaltyBps", "startTimeMs", "metadata"] }],
     defaults: { limit: 0, royaltyBps: 0, startTimeMs: 0, metadata: "" },
@@ -88,6 +104,7 @@ const LAYOUTS = Object.entries(DEFINITIONS).flatMap(([op, { layouts, implied }])
 );
 
 function encodeField(name: string, value: unknown): Uint8Array {
+  if (name === "key") return encodeAccountKey(name, value);
   if (name === "publicKey") return decodeHex(name, value, PUBLIC_KEY_BYTES);
   if (name !== "metadata") return encodeVarint(convertUint64(name, value));
   if (typeof value !== "string") throw new TypeError(`metadata has type ${typeof value}, expected string`);
@@ -130,6 +147,7 @@ export function readMetadata(reader: Reader): string {
 }
 
 function readField(reader: Reader, name: string): string | bigint {
+  if (name === "key") return readAccountKey(reader);
   if (name === "publicKey") return bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES));
   return name === "metadata" ? readMetadata(reader) : reader.readVarint();
 }

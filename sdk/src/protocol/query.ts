@@ -13,6 +13,7 @@ export const FIELDS = { record: 0, nonces: 1, nonceBucket: 3, minted: 1, item: 2
 
 export interface Account {
   readonly balance: bigint;
+  /** The primary key, if the account has one. queryKeys selects all keys. */
   readonly publicKey: string;
 }
 
@@ -48,7 +49,7 @@ export function makeKey(table: number, id: bigint, field: number, subId = 0n): U
   return concatBytes(Uint8Array.of(table), encodeBigEndian(id), Uint8Array.of(field), encodeBigEndian(subId));
 }
 
-function decodeRecord<T>(format: string, value: Uint8Array, read: (reader: Reader) => T): T | null {
+export function decodeRecord<T>(format: string, value: Uint8Array, read: (reader: Reader) => T): T | null {
   try {
     return value.length === 0 ? null : Reader.decodeAll(format, value, read);
   } catch (cause) {

@@ -71,6 +71,10 @@ export class Reader {
     return [read(), this.data.subarray(start, this.offset)];
   }
 
+  getConsumedBytes(): Uint8Array {
+    return this.data.subarray(0, this.offset);
+  }
+
   hasInput(): boolean {
     return this.offset < this.data.length;
   }

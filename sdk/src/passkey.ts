@@ -1,0 +1,125 @@
+import { p256 } from "@noble/curves/nist.js";
+import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import {
+  computeChallenge,
+  convertSignature,
+  encodeAssertion,
+  getSignedData,
+  type Assertion,
+} from "./protocol/assertion.js";
+import { encodeAccountKey, isPasskey, type Signer } from "./protocol/key.js";
+
+/** The COSE number of ECDSA with P-256 and SHA-256. */
+const ES256 = -7;
+const UNCOMPRESSED_POINT_BYTES = 65;
+
+export interface PasskeyScope {
+  /** The domain whose pages may use the passkey. The default is that of the page. */
+  rpId?: string | undefined;
+}
+
+export interface PasskeyCreationOptions extends PasskeyScope {
+  /** The names of the storefront and of the player, which the browser shows. */
+  rpName: string;
+  userName: string;
+}
+
+/** What a page stores to use a passkey again. None of it is secret. Both strings are hexadecimal. */
+export interface PasskeyDescriptor extends PasskeyScope {
+  credentialId: string;
+  publicKey: string;
+}
+
+/** Returns the browser's WebAuthn interface. */
+function getCredentials(): CredentialsContainer {
+  if (!("PublicKeyCredential" in globalThis))
+    throw new TypeError("passkeys need a browser with WebAuthn, on a page from HTTPS or localhost");
+  return navigator.credentials;
+}
+
+/** Prompts the player to sign message with the passkey credentialId, or with any passkey of rpId. */
+async function requestAssertion(
+  message: Uint8Array,
+  rpId: string | undefined,
+  credentialId?: string,
+): Promise<Assertion & { credentialId: string }> {
+  const credential = (await getCredentials().get({
+    publicKey: {
+      ...(rpId && { rpId }),
+      challenge: Uint8Array.from(computeChallenge(message)),
+      allowCredentials: credentialId ? [{ type: "public-key", id: Uint8Array.from(hexToBytes(credentialId)) }] : [],
+      userVerification: "required",
+    },
+  })) as PublicKeyCredential;
+  const response = credential.response as AuthenticatorAssertionResponse;
+  return {
+    credentialId: bytesToHex(new Uint8Array(credential.rawId)),
+    authenticatorData: new Uint8Array(response.authenticatorData),
+    clientData: new Uint8Array(response.clientDataJSON),
+    signature: convertSignature(new Uint8Array(response.signature)),
+  };
+}
+
+/** Returns the two public keys for which the signature of assertion is valid. */
+function listCandidateKeys(assertion: Assertion): string[] {
+  return [0, 1].map((recoveryBit) =>
+    bytesToHex(p256.recoverPublicKey(Uint8Array.of(recoveryBit, ...assertion.signature), getSignedData(assertion))),
+  );
+}
+
+/**
+ * A WebAuthn credential, whose private key stays in the player's authenticator. It needs a browser and rules version 3.
+ * Each signature prompts the player, and throws the browser's NotAllowedError if the player declines.
+ */
+export class Passkey implements Signer, PasskeyDescriptor {
+  readonly credentialId: string;
+  readonly publicKey: string;
+  readonly rpId: string | undefined;
+
+  /** descriptor may be the JSON form of a Passkey. */
+  constructor({ credentialId, publicKey, rpId }: PasskeyDescriptor) {
+    if (!credentialId || !isPasskey(publicKey))
+      throw new RangeError(`credentialId=${credentialId} and publicKey=${publicKey}, expected those of a Passkey`);
+    this.credentialId = credentialId;
+    this.publicKey = bytesToHex(encodeAccountKey("publicKey", publicKey));
+    this.rpId = rpId;
+  }
+
+  /** Prompts the player to create a passkey. It never replaces an existing one. */
+  static async create({ rpId, rpName, userName }: PasskeyCreationOptions): Promise<Passkey> {
+    const credential = (await getCredentials().create({
+      publicKey: {
+        rp: { name: rpName, ...(rpId && { id: rpId }) },
+        // An authenticator overwrites the passkey of a known user ID, which would lose its account.
+        user: { id: Uint8Array.from(randomBytes()), name: userName, displayName: userName },
+        challenge: Uint8Array.from(randomBytes()),
+        pubKeyCredParams: [{ type: "public-key", alg: ES256 }],
+        authenticatorSelection: { residentKey: "required", userVerification: "required" },
+      },
+    })) as PublicKeyCredential;
+    const keyInfo = (credential.response as AuthenticatorAttestationResponse).getPublicKey();
+    if (!keyInfo) throw new TypeError("the browser returned no public key for the new passkey");
+    const point = p256.Point.fromBytes(new Uint8Array(keyInfo).subarray(-UNCOMPRESSED_POINT_BYTES));
+    return new Passkey({
+      credentialId: bytesToHex(new Uint8Array(credential.rawId)),
+      publicKey: point.toHex(true),
+      rpId,
+    });
+  }
+
+  /**
+   * Returns the passkey that the player selects, on a device without its descriptor. It prompts twice, because
+   * WebAuthn reveals a public key only at creation, and one signature leaves two candidates.
+   */
+  static async discover({ rpId }: PasskeyScope = {}): Promise<Passkey> {
+    const first = await requestAssertion(randomBytes(), rpId);
+    const candidates = listCandidateKeys(await requestAssertion(randomBytes(), rpId, first.credentialId));
+    const publicKey = listCandidateKeys(first).find((key) => candidates.includes(key));
+    if (!publicKey) throw new TypeError(`the signatures of credential ${first.credentialId} have no common P-256 key`);
+    return new Passkey({ credentialId: first.credentialId, publicKey, rpId });
+  }
+
+  async signMessage(message: Uint8Array): Promise<Uint8Array> {
+    return encodeAssertion(message, await requestAssertion(message, this.rpId, this.credentialId));
+  }
+}
