@@ -77,7 +77,10 @@ func formatBlock(genesis *protocol.Committee, parameters *protocol.Parameters, b
 			if code == protocol.CodeMalformed { // It may be well formed under later rules.
 				transaction.Transaction, operation = protocol.Transaction{}, market.Operation{}
 			}
-			lines = appendTransaction(append(lines, prefix...), &transaction, &operation, code)
+			if lines = append(lines, prefix...); operation.Kind.ManagesKeys() && (parameters == nil || parameters.RulesVersion >= protocol.Rules3) {
+				lines = fmt.Appendf(lines, `,"signer_key":"%s"`, transaction.GetSenderKey())
+			}
+			lines = appendTransaction(lines, &transaction, &operation, code)
 		}
 	}
 	return lines
@@ -92,9 +95,6 @@ func appendTransaction(line []byte, transaction *protocol.CheckedTransaction, op
 	}
 	if transaction.Sponsor != nil {
 		line = strconv.AppendUint(append(line, `,"sponsor":`...), transaction.Sponsor.Account, 10)
-	}
-	if operation.Kind.ManagesKeys() {
-		line = fmt.Appendf(line, `,"signer_key":"%s"`, transaction.GetSenderKey())
 	}
 	line = operation.AppendJSONFields(append(line, ','))
 	line = append(append(line, `,"status":"`...), code.Status()...)
