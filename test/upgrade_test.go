@@ -3,15 +3,19 @@
 package test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 // buildNextRelease returns a binary with the next peer protocol and rules version.
@@ -54,6 +58,26 @@ func (n *network) waitForUpgrade(isReady bool, missingExecutors ...string) {
 	})
 }
 
+// startDialing connects to the first gateway in a loop. The result stops that, and returns the first error.
+func (n *network) startDialing() (stopDialing func() error) {
+	ctx, cancel := context.WithCancel(n.Context())
+	var group errgroup.Group
+	group.Go(func() error {
+		for ; ctx.Err() == nil; time.Sleep(pollInterval / 4) {
+			connection, err := net.Dial("tcp", strings.TrimPrefix(n.Gateways[0], "http://"))
+			if err != nil {
+				return err
+			}
+			_ = connection.Close() // Nothing was sent on it.
+		}
+		return nil
+	})
+	return func() error {
+		cancel()
+		return group.Wait()
+	}
+}
+
 func excludeNames(names []string, excluded ...string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
 }
@@ -81,11 +105,13 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	c.waitForUpgrade(true, "executor-3")
 
 	c.killNodes(append(absent, absentAndUnstaged)...)
+	stopDialing := c.startDialing()
 	c.proposeChange(flags...)
 	c.runOperatorStep("approve", "consensus-1", "consensus-3")
 	c.waitForEpoch(punctual...)
 	c.requireActiveBinary(punctual...)
 	c.requireSealing()
+	require.NoError(t, stopDialing())
 
 	// Each of these starts from the path of the old binary.
 	c.killNodes("gateway-1", "collector-0")

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -54,12 +55,14 @@ type exchange struct {
 	subscribers []peer.ID
 	// isChecking holds the senders whose transition is being verified.
 	isChecking map[peer.ID]bool
-	waitLog    rate.Sometimes
+	// checkedDigests holds the hashes of those transitions. Every consensus node sends one, and most are equal.
+	checkedDigests map[protocol.Hash]bool
+	waitLog        rate.Sometimes
 }
 
 func (s *Supervisor) startExchange() {
 	s.exchange.senderBufferedBytes, s.exchange.isChecking = map[peer.ID]int{}, map[peer.ID]bool{}
-	s.exchange.waitLog.Interval = waitLogInterval
+	s.exchange.checkedDigests, s.exchange.waitLog.Interval = map[protocol.Hash]bool{}, waitLogInterval
 	node.Handle(s.env, func(sender peer.ID, request *transitionRequest) { s.sendTransition(sender, request.Epoch) },
 		peer.Collector, peer.Consensus, peer.Executor, peer.Verifier, peer.Gateway)
 	node.Handle(s.env, s.handleNotice, peer.Collector, peer.Consensus, peer.Executor, peer.Verifier)
@@ -194,7 +197,11 @@ func (s *Supervisor) handleNotice(sender peer.ID, notice *transitionNotice) {
 	if !s.awaitsEndOf(notice.Epoch) || s.exchange.isChecking[sender] {
 		return
 	}
-	s.exchange.isChecking[sender] = true
+	digest := protocol.Hash(sha256.Sum256(wire.Encode(notice)))
+	if s.exchange.checkedDigests[digest] {
+		return
+	}
+	s.exchange.isChecking[sender], s.exchange.checkedDigests[digest] = true, true
 	var next *protocol.Committee
 	var required protocol.Versions
 	var err error
@@ -202,7 +209,7 @@ func (s *Supervisor) handleNotice(sender peer.ID, notice *transitionNotice) {
 		next, err = current.ApplyTransition(&notice.Transition)
 		required = current.ReadNextVersions(notice.Transition.ChangeData)
 	}, func() {
-		if err != nil && !errors.Is(err, protocol.ErrUnsupportedRules) {
+		if delete(s.exchange.checkedDigests, digest); err != nil && !errors.Is(err, protocol.ErrUnsupportedRules) {
 			node.BlamePeer(s.env, sender, err)
 			s.env.After(waitLogInterval, func() { delete(s.exchange.isChecking, sender) })
 			return

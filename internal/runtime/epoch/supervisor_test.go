@@ -156,6 +156,30 @@ func TestForgedTransitionDelaysNoOther(t *testing.T) {
 	}
 }
 
+// countingEnv counts the work that leaves the loop.
+type countingEnv struct {
+	node.Env
+	workCount int
+}
+
+func (e *countingEnv) Go(work, done func()) {
+	e.workCount++
+	e.Env.Go(work, done)
+}
+
+func TestCopiesOfATransitionAreVerifiedOnce(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	n, transition := startNode(t, world, verifierID, consensusID, first), endEpoch(t, first).Transition
+	env := &countingEnv{Env: n.env}
+	n.env = env
+	for _, source := range peer.ListIDs(peer.Consensus, 64) {
+		n.SubmitTransition(source, 0, transition)
+	}
+	require.Equal(t, 1, env.workCount)
+	world.RunFor(time.Second)
+	require.Equal(t, []uint64{0, 1}, n.startedEpochs)
+}
+
 func TestNodeWithoutTheNextVersionsSendsNothing(t *testing.T) {
 	first, laterProtocol := makeFirstEpoch(t), protocol.Implemented.PeerProtocol+1
 	for expected, changeData := range map[protocol.Versions][]byte{

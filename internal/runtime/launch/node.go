@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -21,6 +22,8 @@ type runningNode struct {
 	role     roles.Running
 	isWorker bool
 	switcher *upgrade.Switcher
+	// isSuspended is true once the node has a transition that it cannot enter.
+	isSuspended atomic.Bool
 	// agent is nil except on a consensus node, and apiListener except on a gateway.
 	agent       *membership.Agent
 	apiListener net.Listener
@@ -53,6 +56,7 @@ func startNode(ctx context.Context, epochs *epochHost, config roles.Config, star
 	n.switcher = upgrade.StartSwitcher(ctx, env, directory.Path, announce)
 	config.OnUnsupportedRules = n.upgradeWorker
 	config.OnUnsupportedEpoch = func(epoch uint64, required protocol.Versions, transition *protocol.Transition) {
+		n.isSuspended.Store(true)
 		// The transition is saved only with a binary that can load it, and which then erases the obsolete keys.
 		n.switcher.RequireVersions(required, func() error {
 			if err := genesisfile.SaveTransition(directory.Path, epoch, transition); err != nil || n.apiListener == nil {

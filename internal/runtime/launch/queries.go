@@ -60,7 +60,7 @@ func (q *queryService) encodeTransition(epoch uint64) []byte {
 // is the late one. A worker never dials its executor, so the executor tells it which versions it needs.
 func (q *queryService) handleMismatch(ctx context.Context, entry transport.Peer) {
 	n, committee := q.running.Load(), q.committee.Load()
-	if n == nil || n.isWorker {
+	if n == nil || n.isWorker || n.isSuspended.Load() {
 		return
 	}
 	request := membership.Request{TransitionEpoch: committee.Epoch + 1}
