@@ -90,7 +90,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	}
 	n.engine, err = simplex.Start(env, simplex.Config{
 		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
-		Application: n.orderer, OnAccepted: n.feed.pushVotedBlock, OnFinalizeVote: n.sealer.HandleFinalizeVote,
+		Application: n.orderer, OnAccepted: n.handleAccepted, OnFinalizeVote: n.sealer.HandleFinalizeVote,
 		OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
 		CheckEpochUnsealed: func(done func(bool)) { checkEpochUnsealed(env, config.Committee, done) },
 	})
@@ -116,6 +116,11 @@ func (n *Node) handleReady(abstainThroughHeight uint64) {
 	if n.membership.config.ListChanges != nil {
 		n.membership.pollChanges()
 	}
+}
+
+func (n *Node) handleAccepted(block *protocol.Block) {
+	n.feed.pushVotedBlock(block)
+	n.sealer.HandleAccepted(block)
 }
 
 func (n *Node) handleFinalized(blocks []*protocol.Block) {

@@ -15,6 +15,9 @@ type heightState struct {
 	height      uint64
 	block       *protocol.Block // Nil until loadBlock.
 	finalizedAt time.Time       // Zero if the block was finalized before the state existed.
+	// acceptedID is the ID of the latest block that this node votes to notarize.
+	acceptedID       protocol.Hash
+	hasPreparedShare bool
 	// votedBlock is the latest block that has this node's synced Finalize vote, or nil.
 	votedBlock *protocol.Block
 	// finalVoided is the voided set, once the tip's ChainState has pruned it.
@@ -51,6 +54,7 @@ type candidate struct {
 	approvedAt  time.Time
 	// shared is set when its record is written, and the signatures once theirs is synced.
 	shared    bool
+	prepared  *preparedShare
 	drawShare *protocol.DrawShare
 	vote      *sealVote
 	// voteSigning means that this process has started to sign the vote.

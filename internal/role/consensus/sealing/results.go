@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/safety"
 	"github.com/remint/remint/internal/runtime/trace"
 )
 
@@ -55,6 +56,7 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 	}
 	if len(c.signatures) >= s.committee.GetResultQuorum() && !c.shared {
 		s.advanceHeights()
+		s.prepareShare(state)
 		s.aggregator.StartAggregations(state.height)
 	}
 }
@@ -195,15 +197,26 @@ func (s *Sealer) shareDraw(state *heightState, c *candidate) {
 	if c.shared || len(c.result.Chunks) == 0 {
 		return
 	}
-	record := s.commitments.SpendAttempts(s.getChain(), &c.result.Header, c.signatures)
-	if c.shared = record != nil; !c.shared {
-		return
+	sendShare := func(share *protocol.DrawShare) {
+		c.drawShare = share
+		s.env.Send(share, s.executors...)
+		trace.Record(s.env, trace.DrawShared, state.height)
 	}
+	// A conviction or an abstention may have come since the share was prepared.
+	if c.prepared != nil && s.commitments.SpendAttempts(s.getChain(), &c.result.Header, c.prepared.signatures) != nil {
+		c.shared = true
+		sendShare(c.prepared.share)
+	} else if record := s.commitments.SpendAttempts(s.getChain(), &c.result.Header, c.signatures); record != nil {
+		c.shared = true
+		s.signDraw(state, c, record, sendShare)
+	}
+}
+
+// signDraw calls done with the draw share of c once record is synced.
+func (s *Sealer) signDraw(state *heightState, c *candidate, record *safety.AttemptRecord, done func(*protocol.DrawShare)) {
 	batch := s.makeHeightBatch(state, kindAttempt, c.id, record)
 	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeDrawStatement(c.id), func(share bls.Signature) {
-		c.drawShare = &protocol.DrawShare{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
-		s.env.Send(c.drawShare, s.executors...)
-		trace.Record(s.env, trace.DrawShared, state.height)
+		done(&protocol.DrawShare{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()})
 	})
 }
 

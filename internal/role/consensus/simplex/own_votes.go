@@ -120,14 +120,17 @@ func (v *localVoter) persistVotes(votes []hintedVote) {
 		}
 	}
 	v.env.Persist(v.Store, &batch, func() {
+		// The few draw shares would otherwise wait behind a message to every node.
+		for _, vote := range votes {
+			if pending := v.blocks.pending[vote.BlockID]; vote.Kind == Finalize && pending != nil && v.OnFinalizeVote != nil {
+				v.OnFinalizeVote(pending.Block)
+			}
+		}
 		v.sendVotes(votes)
 		for _, vote := range votes {
 			v.addOwnVote(vote.Vote)
 			if vote.Kind == Notarize {
 				v.blocks.traceBlock(trace.NotarizeVote, vote.BlockID)
-			}
-			if pending := v.blocks.pending[vote.BlockID]; vote.Kind == Finalize && pending != nil && v.OnFinalizeVote != nil {
-				v.OnFinalizeVote(pending.Block)
 			}
 		}
 		v.signVotes()
