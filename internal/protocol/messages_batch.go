@@ -106,8 +106,21 @@ func (m *AvailabilityVote) Code(c *wire.Codec) {
 	m.Signature.Code(c)
 }
 
-// BatchAnnouncement tells the consensus nodes of an author's site about a batch that it has just offered,
-// so that their leader can propose it while the votes of the distant holders are on their way.
+// AnnouncementViews is the number of views before its own at which a leader sends an AnnouncementRequest,
+// and the number of block intervals for which that lasts.
+const AnnouncementViews = 4
+
+// AnnouncementRequest asks an author for the BatchAnnouncement of each new batch.
+type AnnouncementRequest struct{}
+
+// Spec implements node.Message.
+func (*AnnouncementRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 14} }
+
+// Code implements wire.Coder.
+func (*AnnouncementRequest) Code(*wire.Codec) {}
+
+// BatchAnnouncement tells an upcoming leader that every site will soon have the certificate of a batch, so
+// that it can propose the batch while the votes of the holders are on their way.
 type BatchAnnouncement struct {
 	Header BatchHeader
 }
@@ -119,7 +132,7 @@ func (*BatchAnnouncement) Spec() wire.MessageSpec { return wire.MessageSpec{Type
 func (m *BatchAnnouncement) Code(c *wire.Codec) { m.Header.Code(c) }
 
 // CertificateNotice carries a certificate from its author to every consensus node, or from an
-// assembler to those of its site.
+// assembler to those of its site and perhaps of the author's.
 type CertificateNotice struct {
 	Certificate Certificate
 }

@@ -18,11 +18,29 @@ const (
 	maxHolderAssemblies = 256
 )
 
-// listNearConsensus returns the consensus nodes that share the site of the collector with index.
-func listNearConsensus(committee *protocol.Committee, index int) []peer.ID {
-	return slices.DeleteFunc(committee.ListIDs(peer.Consensus), func(id peer.ID) bool {
-		return committee.Consensus[id.Index].Site != committee.Collectors[index].Site
-	})
+// splitConsensusNodes returns the consensus nodes that share the site of the collector with index, and the others.
+func splitConsensusNodes(committee *protocol.Committee, index int) (near, distant []peer.ID) {
+	for _, id := range committee.ListIDs(peer.Consensus) {
+		if committee.Consensus[id.Index].Site == committee.Collectors[index].Site {
+			near = append(near, id)
+		} else {
+			distant = append(distant, id)
+		}
+	}
+	return near, distant
+}
+
+// listAssemblyRecipients returns the consensus nodes of the collector's site. The assembler of the cluster's
+// first other site adds those of the author's, whose votes would otherwise wait through any pause of the author.
+func (c *Collector) listAssemblyRecipients(author int) []peer.ID {
+	members, cluster, self := c.committee.Collectors, c.committee.GetCluster(author), c.env.Self().Index
+	recipients, _ := splitConsensusNodes(c.committee, self)
+	first := slices.IndexFunc(cluster, func(index int) bool { return members[index].Site != members[author].Site })
+	if first < 0 || members[cluster[first]].Site != members[self].Site {
+		return recipients
+	}
+	nearAuthor, _ := splitConsensusNodes(c.committee, author)
+	return append(recipients, nearAuthor...)
 }
 
 // selectAssemblers returns the first reachable member of the cluster in each other site that is distant.
@@ -53,7 +71,7 @@ func (c *Collector) joinAssembly(voter peer.ID, header protocol.BatchHeader) *ta
 	}
 	c.assemblyCounts[voter]++
 	c.assemblies[header] = &tally{header: header, onCertificate: func(certificate *protocol.Certificate) {
-		c.env.Send(&protocol.CertificateNotice{Certificate: *certificate}, c.nearConsensus...)
+		c.env.Send(&protocol.CertificateNotice{Certificate: *certificate}, c.listAssemblyRecipients(header.Author)...)
 	}}
 	c.env.After(assemblyLifetime, func() {
 		delete(c.assemblies, header)

@@ -51,7 +51,7 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 	c.certifications[fingerprint] = state
 	c.sendOffer(state, 1)
 	if len(state.offer.Assemblers) > 0 {
-		c.env.Send(&protocol.BatchAnnouncement{Header: batch.Header}, c.nearConsensus...)
+		c.announcer.announceBatch(batch.Header, c.certifyDuration)
 	}
 	c.openSettlement(batch.Header, fingerprint, submissions)
 	for _, s := range submissions {
@@ -100,7 +100,7 @@ func (c *Collector) publishCertificate(state *certification, certificate *protoc
 	if c.certifications[state.fingerprint] != state {
 		return
 	}
-	c.env.Send(&protocol.CertificateNotice{Certificate: *certificate}, c.committee.ListIDs(peer.Consensus)...)
+	c.env.Send(&protocol.CertificateNotice{Certificate: *certificate}, c.consensusNodes...)
 	if state.certificate == nil {
 		duration := c.env.Now().Sub(state.startedAt)
 		c.recordDuration(duration)

@@ -69,8 +69,9 @@ type Collector struct {
 	// holder has started.
 	assemblies     map[protocol.BatchHeader]*tally
 	assemblyCounts map[peer.ID]int
-	// nearConsensus holds the consensus nodes of the collector's site.
-	nearConsensus []peer.ID
+	// consensusNodes has those of the collector's site first, because no assembler precedes the author there.
+	consensusNodes []peer.ID
+	announcer      *announcer
 
 	metrics metrics
 }
@@ -90,7 +91,8 @@ func Start(env node.Env, config Config) (*Collector, error) {
 		certifications: map[protocol.Hash]*certification{},
 		assemblies:     map[protocol.BatchHeader]*tally{},
 		assemblyCounts: map[peer.ID]int{},
-		nearConsensus:  listNearConsensus(config.Committee, env.Self().Index),
+		consensusNodes: slices.Concat(splitConsensusNodes(config.Committee, env.Self().Index)),
+		announcer:      startAnnouncer(env, config.Committee),
 		metrics: metrics{
 			transactions:        node.NewCounter(env, "remint_collector_transactions_total", "Transactions put in a batch."),
 			invalidTransactions: node.NewCounter(env, "remint_collector_invalid_transactions_total", "Transactions dropped as invalid."),

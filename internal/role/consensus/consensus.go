@@ -91,7 +91,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	n.engine, err = simplex.Start(env, simplex.Config{
 		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
 		Application: n.orderer, OnAccepted: n.handleAccepted, OnFinalizeVote: n.sealer.HandleFinalizeVote,
-		OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
+		OnUpcomingTurn: n.orderer.RequestAnnouncements, OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
 		CheckEpochUnsealed: func(done func(bool)) { checkEpochUnsealed(env, config.Committee, done) },
 	})
 	if err != nil {

@@ -8,53 +8,58 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-// maxAuthorAnnouncements bounds the uncertified batches that are remembered for one author.
-const maxAuthorAnnouncements = 16
+const (
+	// maxAuthorAnnouncements bounds the announcements that are remembered for one author.
+	maxAuthorAnnouncements = 16
+	// activeHeights is the number of heights for which an author counts as active after an ordered batch.
+	activeHeights = 32
+)
 
 type announcement struct {
 	header    protocol.BatchHeader
 	arrivedAt time.Time
 }
 
-// announcer is an author's batches that await their certificates, oldest first.
+// announcer is an author as a source of announcements.
 type announcer struct {
+	// announcements holds the latest ones, oldest first.
 	announcements []announcement
-	// delay estimates the time from an announcement to its verified certificate. It rises faster than it falls.
-	delay time.Duration
+	// The author is asked for announcements while the tip is below inactiveHeight.
+	inactiveHeight uint64
+}
+
+// RequestAnnouncements is called when the node will soon build a block. It does nothing if all collectors share a site.
+func (o *Orderer) RequestAnnouncements() {
+	members, tipHeight := o.Committee.Collectors, o.Chain.GetTip().Height
+	if !o.failures.hasCredit(tipHeight) || !slices.ContainsFunc(members, func(member protocol.Member) bool { return member.Site != members[0].Site }) {
+		return
+	}
+	var authors []peer.ID
+	for index := range o.announcers {
+		if tipHeight < o.announcers[index].inactiveHeight {
+			authors = append(authors, peer.ID{Role: peer.Collector, Index: index})
+		}
+	}
+	o.env.Send(&protocol.AnnouncementRequest{}, authors...)
 }
 
 func (o *Orderer) handleAnnouncement(sender peer.ID, message *protocol.BatchAnnouncement) {
-	if header := message.Header; header.Author == sender.Index && o.Committee.CheckBatchHeader(&header) == nil && o.pool.admits(header) {
+	if header := message.Header; header.Author == sender.Index && o.Committee.CheckBatchHeader(&header) == nil {
 		a := &o.announcers[sender.Index]
 		a.announcements = append(a.announcements[max(len(a.announcements)+1-maxAuthorAnnouncements, 0):], announcement{header, o.env.Now()})
 	}
 }
 
-func (a *announcer) recordCertificate(header protocol.BatchHeader, now time.Time) {
-	index := slices.IndexFunc(a.announcements, func(other announcement) bool { return other.header == header })
-	if index < 0 {
-		return
-	}
-	if sample := now.Sub(a.announcements[index].arrivedAt); sample > a.delay {
-		a.delay = sample
-	} else {
-		a.delay -= (a.delay - sample) / 2
-	}
-	a.announcements = slices.Delete(a.announcements, index, index+1)
-}
-
-// listImminentBatches returns the announced batches whose certificates will probably reach every voter
-// no later than a proposal that is sent now. A certificate takes a round trip in its author's site and
-// half of one elsewhere, and no vote is needed before the proposal has reached the other sites.
+// listImminentBatches returns the announced batches that lack a certificate, unless that is overdue.
 func (o *Orderer) listImminentBatches() (headers []protocol.BatchHeader) {
-	now := o.env.Now()
-	if now.Before(o.anticipationResumesAt) {
+	now, tipHeight := o.env.Now(), o.Chain.GetTip().Height
+	if !o.failures.hasCredit(tipHeight) {
 		return nil
 	}
 	var imminent []announcement
 	for _, a := range o.announcers {
 		for _, next := range a.announcements {
-			if remaining := a.delay - now.Sub(next.arrivedAt); remaining >= 0 && remaining <= min(a.delay/2, o.getBlockInterval()) {
+			if now.Sub(next.arrivedAt) <= o.getBlockInterval() && o.pool.admits(next.header) {
 				imminent = append(imminent, next)
 			}
 		}

@@ -19,8 +19,6 @@
 package ordering
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/ledger/credit"
@@ -62,9 +60,9 @@ type Orderer struct {
 	pool  pool
 	pacer burstPacer
 	// announcers is indexed by author.
-	announcers            []announcer
-	waitingBlocks         []*waitingBlock
-	anticipationResumesAt time.Time
+	announcers    []announcer
+	waitingBlocks []*waitingBlock
+	failures      failureBudget
 	// anticipating is the last verified proposal that has a placeholder.
 	anticipating     protocol.BlockHeader
 	lateCertificates prometheus.Counter
@@ -90,6 +88,7 @@ func New(env node.Env, config Config) (*Orderer, error) {
 		proposalTimer:    node.NewStageTimer(env, "certificate_to_proposal"), chainStateGauges: newChainStateGauges(env),
 	}
 	tipHeight := config.Chain.GetTip().Height
+	o.failures.creditHeight = tipHeight
 	for height := tipHeight - min(tipHeight-config.Committee.GetBaseHeight(), protocol.MaxBatchLifetime); height <= tipHeight; height++ {
 		block, err := config.Chain.GetBlock(height)
 		if err != nil {
@@ -116,6 +115,7 @@ func (o *Orderer) HandleFinalized(block *protocol.Block) {
 		}
 		o.ordered[header.ExpiryHeight][header] = struct{}{}
 		o.pool.markOrdered(header)
+		o.announcers[header.Author].inactiveHeight = block.Header.Height + activeHeights
 		o.pacer.recordBatch(block.Header.Height, &header)
 	}
 	height, chainState := block.Header.Height, &block.Header.ChainState

@@ -2,7 +2,6 @@ package ordering
 
 import (
 	"slices"
-	"time"
 
 	"github.com/remint/remint/internal/protocol"
 )
@@ -10,11 +9,8 @@ import (
 const (
 	// maxWaitingBlocks covers the proposals of all the views that the engine verifies ahead.
 	maxWaitingBlocks = 32
-	// A node that waits maxWaitIntervals block intervals for a certificate, or sees a proposal with a placeholder
-	// fail, proposes only certified batches for anticipationPause,
-	// so all faulty authors together can fail one view in that time.
-	maxWaitIntervals  = 2
-	anticipationPause = 20 * time.Second
+	// A certificate is late if a proposal waits maxWaitIntervals block intervals for it.
+	maxWaitIntervals = 2
 )
 
 // waitingBlock is a proposal that is valid once the pool has a certificate for each of batches.
@@ -29,17 +25,17 @@ func (o *Orderer) awaitCertificates(block *waitingBlock) {
 	o.env.After(maxWaitIntervals*o.getBlockInterval(), func() {
 		if len(block.batches) > 0 {
 			o.lateCertificates.Inc()
-			o.anticipationResumesAt = o.env.Now().Add(anticipationPause)
+			o.failures.chargeBlock(block.parent.Height+1, o.Chain.GetTip().Height)
 		}
 	})
 	o.releaseWaitingBlocks()
 }
 
-// detectFailedAnticipation pauses the anticipation if a child of parent replaces a proposal with a placeholder.
+// detectFailedAnticipation charges the budget if a child of parent replaces a proposal with a placeholder.
 // An author that sends its certificates to less than a quorum makes none of those nodes wait.
 func (o *Orderer) detectFailedAnticipation(parent *protocol.BlockHeader) {
 	if parent.Height < o.anticipating.Height {
-		o.anticipationResumesAt = o.env.Now().Add(anticipationPause)
+		o.failures.chargeBlock(o.anticipating.Height, o.Chain.GetTip().Height)
 	}
 }
 

@@ -50,6 +50,8 @@ type Config struct {
 	OnAccepted func(block *protocol.Block)
 	// OnFinalizeVote, if not nil, is called when the node's Finalize vote for a known block is synced.
 	OnFinalizeVote func(block *protocol.Block)
+	// OnUpcomingTurn, if not nil, is called once for each view that the node leads, protocol.AnnouncementViews before it.
+	OnUpcomingTurn func()
 	// OnFinalized is called after blocks were appended to Chain.
 	OnFinalized func(blocks []*protocol.Block)
 	// OnReady is called once, when the node has rejoined and caught up. abstainThroughHeight is 0
@@ -98,6 +100,8 @@ type Engine struct {
 	phase phase
 	// readyView is the view that the tip must reach before OnReady.
 	readyView uint64
+	// upcomingView is the last view for which OnUpcomingTurn was called.
+	upcomingView uint64
 
 	views      *viewTable
 	blocks     *blockStore

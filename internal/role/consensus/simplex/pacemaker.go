@@ -76,6 +76,7 @@ func (e *Engine) enterView() {
 	}
 	e.views.current = view
 	e.skipLeaders()
+	e.reportUpcomingTurn()
 	e.viewTimer.set(e.env, e.pacemaker.getTimeout()-e.pacemaker.idleInterval, e.checkLeader)
 }
 

@@ -154,6 +154,19 @@ func (e *Engine) acceptProposal(c *pendingProposal) {
 	}
 }
 
+// reportUpcomingTurn calls OnUpcomingTurn if it is due. The views that the node skips take no time.
+func (e *Engine) reportUpcomingTurn() {
+	for view, distance := e.views.current, 0; distance <= protocol.AnnouncementViews && e.OnUpcomingTurn != nil; view++ {
+		if e.schedule.GetLeader(view) == e.self && view > e.upcomingView {
+			e.upcomingView = view
+			e.OnUpcomingTurn()
+		}
+		if r := e.views.rounds[view]; r == nil || r.cast[Nullify] == nil {
+			distance++
+		}
+	}
+}
+
 // findProposalSlot returns the view that this node should propose in now, and the parent. In the
 // current view it extends the highest notarized block. In the next view that is not nullified, it
 // optimistically extends the block that it has just voted for.
