@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// minAssemblerRoundTrip is the round trip below which a site gains too little to pay for the copies
-	// of the votes.
-	minAssemblerRoundTrip = 10 * time.Millisecond
 	// assemblyLifetime is how long an assembler keeps the votes for a batch.
 	assemblyLifetime = time.Second
 	// maxHolderAssemblies bounds the assemblies that began with a vote of one holder.
@@ -41,23 +38,6 @@ func (c *Collector) listAssemblyRecipients(author int) []peer.ID {
 	}
 	nearAuthor, _ := splitConsensusNodes(c.committee, author)
 	return append(recipients, nearAuthor...)
-}
-
-// selectAssemblers returns the first reachable member of the cluster in each other site that is distant.
-// The choice is stable, so that the connections of the holders to an assembler are reused.
-func (c *Collector) selectAssemblers() (assemblers []int) {
-	self := c.env.Self().Index
-	coveredSites := []string{c.committee.Collectors[self].Site}
-	for _, index := range c.committee.GetCluster(self) {
-		site := c.committee.Collectors[index].Site
-		if len(assemblers) == protocol.MaxAssemblers || slices.Contains(coveredSites, site) {
-			continue
-		}
-		if link := c.env.GetLink(peer.ID{Role: peer.Collector, Index: index}); link.Up && link.RoundTrip >= minAssemblerRoundTrip {
-			assemblers, coveredSites = append(assemblers, index), append(coveredSites, site)
-		}
-	}
-	return assemblers
 }
 
 // joinAssembly returns the tally for header, another author's batch that voter has signed. It returns

@@ -40,7 +40,7 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 	fingerprint := batch.Header.ComputeFingerprint()
 	state := &certification{
 		fingerprint: fingerprint, startedAt: c.env.Now(),
-		offer: &protocol.BatchOffer{Batch: batch, Assemblers: c.selectAssemblers()}, submissions: submissions,
+		offer: &protocol.BatchOffer{Batch: batch, Assemblers: c.assemblers.selectAssemblers()}, submissions: submissions,
 	}
 	state.tally = tally{header: batch.Header, onCertificate: func(certificate *protocol.Certificate) { c.publishCertificate(state, certificate) }}
 	// A resubmission can yield the same batch. It starts again, on behalf of both requests.

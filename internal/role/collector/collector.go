@@ -72,6 +72,7 @@ type Collector struct {
 	// consensusNodes has those of the collector's site first, because no assembler precedes the author there.
 	consensusNodes []peer.ID
 	announcer      *announcer
+	assemblers     *assemblerChoice
 
 	metrics metrics
 }
@@ -93,6 +94,7 @@ func Start(env node.Env, config Config) (*Collector, error) {
 		assemblyCounts: map[peer.ID]int{},
 		consensusNodes: slices.Concat(splitConsensusNodes(config.Committee, env.Self().Index)),
 		announcer:      startAnnouncer(env, config.Committee),
+		assemblers:     newAssemblerChoice(env, config.Committee),
 		metrics: metrics{
 			transactions:        node.NewCounter(env, "remint_collector_transactions_total", "Transactions put in a batch."),
 			invalidTransactions: node.NewCounter(env, "remint_collector_invalid_transactions_total", "Transactions dropped as invalid."),

@@ -43,6 +43,9 @@ func (c *Collector) handleVote(sender peer.ID, message *protocol.AvailabilityVot
 		state = c.joinAssembly(sender, message.Header)
 	} else if own := c.certifications[message.Header.ComputeFingerprint()]; own != nil {
 		state = &own.tally
+		if sender.Role == peer.Collector {
+			c.assemblers.recordVote(sender, c.env.Now().Sub(own.startedAt))
+		}
 	}
 	if state == nil || state.hasVoted(sender) {
 		return
