@@ -18,7 +18,7 @@ func newTraceCommand() *cobra.Command {
 	flags.Uint64Var(&options.LastHeight, "to", 0, "the last `HEIGHT` to cover (default: the highest)")
 	flags.DurationVar(&options.MaxWait, "max-wait", 0, "a height with a longer wait is late (default: the slowest tenth are)")
 	flags.UintVar(&options.DelayCount, "delays", 10, "the `COUNT` of delays to explain in detail")
-	height := flags.Uint64("events", 0, "print every event of this `HEIGHT` instead; 0 has the pauses and slow syncs")
+	height := flags.Uint64("events", 0, "print every event of this `HEIGHT` instead; 0 has the pauses, slow syncs and Nullify votes")
 	command.RunE = func(command *cobra.Command, directories []string) error {
 		loaded, err := timeline.Load(directories...)
 		if err != nil {

@@ -43,7 +43,7 @@ const (
 	Answered         Kind = "answered"
 )
 
-// The incidents, which may explain a late height. Those with height 0 belong to a process.
+// The incidents, which may explain a late height. Those of a process or a view have height 0.
 const (
 	CertificateMissing Kind = "certificate_missing"
 	NullifyVote        Kind = "nullify_vote"

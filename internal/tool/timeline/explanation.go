@@ -40,9 +40,10 @@ func (t *Timeline) writeDelay(output io.Writer, d *delay) {
 		startMs, endMs = endMs, originMs
 	}
 	writeLine("waited for", awaited)
-	for _, kind := range []trace.Kind{trace.CertificateMissing, trace.NullifyVote, trace.BlockAbandoned, trace.Widened} {
+	for _, kind := range []trace.Kind{trace.CertificateMissing, trace.BlockAbandoned, trace.Widened} {
 		writeLine(string(kind), t.listEvents(d.height, kind))
 	}
+	writeLine(string(trace.NullifyVote), t.listNullifyVotes(d.height))
 	for _, kind := range []trace.Kind{trace.ProcessPaused, trace.SlowSync} {
 		writeLine(string(kind), t.listIncidents(kind, startMs, endMs, awaited))
 	}
@@ -68,19 +69,31 @@ func (t *Timeline) listIncidents(kind trace.Kind, startMs, endMs int64, awaited 
 	var ofAwaited, others []trace.Event
 	for _, event := range t.events[0] {
 		switch {
-		case event.Kind != kind || event.TimeMs > endMs || event.TimeMs+getDurationMs(event) < startMs:
+		case event.Kind != kind || event.TimeMs > endMs || event.TimeMs+getNumber(event, "duration") < startMs:
 		case slices.ContainsFunc(awaited, func(other trace.Event) bool { return other.Node == event.Node }):
 			ofAwaited = append(ofAwaited, event)
 		default:
 			others = append(others, event)
 		}
 	}
-	slices.SortStableFunc(others, func(a, b trace.Event) int { return cmp.Compare(getDurationMs(b), getDurationMs(a)) })
+	slices.SortStableFunc(others, func(a, b trace.Event) int { return cmp.Compare(getNumber(b, "duration"), getNumber(a, "duration")) })
 	return append(ofAwaited, others...)
 }
 
-// getDurationMs returns 0 for an event without a duration.
-func getDurationMs(event trace.Event) int64 {
-	durationMs, _ := strconv.ParseInt(event.GetDetail("duration"), 10, 64)
-	return durationMs
+// listNullifyVotes returns those of the views after the previous height's, up to that of height.
+func (t *Timeline) listNullifyVotes(height uint64) []trace.Event {
+	parents, proposals := t.listEvents(height-1, trace.Proposed), t.listEvents(height, trace.Proposed)
+	if len(parents) == 0 || len(proposals) == 0 {
+		return nil
+	}
+	parentView, lastView := getNumber(getQuantile(parents, last), "view"), getNumber(getQuantile(proposals, last), "view")
+	return slices.DeleteFunc(t.listEvents(0, trace.NullifyVote), func(vote trace.Event) bool {
+		return getNumber(vote, "view") <= parentView || getNumber(vote, "view") > lastView
+	})
+}
+
+// getNumber returns the detail of event with key, or 0 if that is not a number.
+func getNumber(event trace.Event, key string) int64 {
+	number, _ := strconv.ParseInt(event.GetDetail(key), 10, 64)
+	return number
 }

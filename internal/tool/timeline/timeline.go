@@ -66,7 +66,7 @@ type step struct {
 
 // Timeline holds the events of a network.
 type Timeline struct {
-	// events holds the events of each height in order of time. Height 0 has those of processes.
+	// events holds the events of each height in order of time. Height 0 has those of processes and views.
 	events  map[uint64][]trace.Event
 	timesMs map[point]int64
 	steps   map[point]step

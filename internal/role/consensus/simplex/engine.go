@@ -102,6 +102,8 @@ type Engine struct {
 	readyView uint64
 	// upcomingView is the last view for which OnUpcomingTurn was called.
 	upcomingView uint64
+	// judgedView is the last view for which skipLeaders has judged the leader.
+	judgedView uint64
 
 	views      *viewTable
 	blocks     *blockStore

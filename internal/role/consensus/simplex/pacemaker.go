@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/trace"
 )
 
@@ -22,6 +23,9 @@ const (
 	// resendInterval has no backoff, which would delay the end of a partition. A repeat costs less than
 	// the views that it stands in for.
 	resendInterval = 250 * time.Millisecond
+	// skipDistance is the number of views before its own at which a leader is judged. The nullification then forms
+	// when the next leader can first propose.
+	skipDistance = 2
 	// maxRetryDelay bounds the backoff of repeated requests.
 	maxRetryDelay = 500 * time.Millisecond
 )
@@ -31,24 +35,38 @@ type pacemaker struct {
 	blockInterval, idleInterval time.Duration
 	// latency estimates the time from this node's Notarize vote to the notarization.
 	latency time.Duration
-	// timeoutCount counts the views that timed out since the last finalization.
-	timeoutCount int
+	// timeoutCount counts the views that timed out since the last finalization, and proposedTimeoutCount
+	// those of them whose proposal came before or after the timeout.
+	timeoutCount, proposedTimeoutCount int
+	faultBound                         int
 	// isStalled is true if a view has timed out since the highest notarization.
 	isStalled bool
 }
 
 func newPacemaker(committee *protocol.Committee) *pacemaker {
 	interval := time.Duration(committee.Parameters.BlockIntervalMs) * time.Millisecond
-	return &pacemaker{blockInterval: interval, idleInterval: max(idleBlockIntervals*interval, minIdleInterval), latency: 4 * minLatency}
+	return &pacemaker{
+		blockInterval: interval, idleInterval: max(idleBlockIntervals*interval, minIdleInterval), latency: 4 * minLatency,
+		faultBound: committee.GetFaultBound(peer.Consensus),
+	}
 }
 
 func (p *pacemaker) getBaseTimeout() time.Duration { return p.idleInterval + latencyFactor*p.latency }
 
-// getTimeout backs off from the second consecutive timeout, since one usually means a crashed leader.
-func (p *pacemaker) getTimeout() time.Duration {
-	base := p.getBaseTimeout()
-	timeout := float64(base) * math.Pow(backoffFactor, float64(max(p.timeoutCount-1, 0)))
-	return max(base, time.Duration(min(timeout, float64(maxViewTimeout))))
+// getTimeout returns the time for a view that has a proposal.
+func (p *pacemaker) getTimeout() time.Duration { return p.applyBackoff(p.getBaseTimeout()) }
+
+// getProposalTimeout returns the time for the proposal of a leader that has work. It enters the view
+// within one voting round of this node, and its proposal takes another.
+func (p *pacemaker) getProposalTimeout() time.Duration {
+	return p.applyBackoff(max(2*p.latency, latencyFactor*minLatency))
+}
+
+// applyBackoff lengthens timeout once the timeouts have proved too short: two views with a proposal timed
+// out, or more views than faulty leaders explain. Leaders that never propose therefore cause no backoff.
+func (p *pacemaker) applyBackoff(timeout time.Duration) time.Duration {
+	exponent := max(p.proposedTimeoutCount-1, p.timeoutCount-max(p.faultBound, 1), 0)
+	return max(timeout, time.Duration(min(float64(timeout)*math.Pow(backoffFactor, float64(exponent)), float64(maxViewTimeout))))
 }
 
 // recordNotarization updates the estimate, which rises faster than it falls. A view that timed out
@@ -77,35 +95,45 @@ func (e *Engine) enterView() {
 	e.views.current = view
 	e.skipLeaders()
 	e.reportUpcomingTurn()
-	e.viewTimer.set(e.env, e.pacemaker.getTimeout()-e.pacemaker.idleInterval, e.checkLeader)
+	e.viewTimer.set(e.env, e.pacemaker.getProposalTimeout(), e.checkLeader)
 }
 
-// skipLeaders votes Nullify in each view of the lookahead that is not expected to succeed in time.
+// skipLeaders votes Nullify in each view of the lookahead that is not expected to succeed in time. It judges a
+// leader once, at the last moment at which the nullification delays nothing. An earlier vote would skip a leader
+// that has recovered by its turn, and a later one could cross its proposal.
 func (e *Engine) skipLeaders() {
-	skipped := e.reputation.listSkippedLeaders()
+	skipped, distance := e.reputation.listSkippedLeaders(), 0
 	for ahead := e.views.current; ahead <= e.views.current+nullifyLookahead; ahead++ {
-		// An accepted proposal is in time, and nullifying its view would discard its early execution.
-		isSkipped := skipped.Has(e.schedule.GetLeader(ahead)) &&
-			!slices.ContainsFunc(e.views.getRound(ahead).proposals, func(p *pendingProposal) bool { return p.accepted })
+		r, isSkipped := e.views.getRound(ahead), false
+		if ahead > e.judgedView && distance <= skipDistance {
+			e.judgedView = ahead
+			// An accepted proposal is in time, and nullifying its view would discard its early execution.
+			isSkipped = skipped.Has(e.schedule.GetLeader(ahead)) && !slices.ContainsFunc(r.proposals, func(p *pendingProposal) bool { return p.accepted })
+		}
 		// If more than f nodes cannot vote Notarize, their Nullify votes end the view without a timeout.
 		if isSkipped || e.rejoin.record.mayHaveForgotten(Notarize, ahead) {
 			e.voteToNullify(ahead, "skipped")
 		}
-		e.nullifyIfFailing(ahead)
+		if e.nullifyIfFailing(ahead); r.cast[Nullify] == nil {
+			distance++
+		}
 	}
 }
 
-// checkLeader grants more time only to a leader that has proposed, or has voted since the
-// highest notarization. Any other has probably crashed, which its link shows only a second later.
+// checkLeader is called when the proposal is overdue. It grants more time only to a leader that has proposed, or
+// has voted since the highest notarization. Any other has probably crashed, which its link shows only a second later.
 func (e *Engine) checkLeader() {
-	switch leader := e.schedule.GetLeader(e.views.current); {
-	case len(e.views.getRound(e.views.current).proposals) > 0:
-		e.viewTimer.set(e.env, e.pacemaker.idleInterval, e.handleTimeout)
-	case leader == e.self || e.peers.states[leader].view > e.views.notarized.View || e.views.notarized.View == 0:
-		e.viewTimer.set(e.env, e.getMaxProposalDelay(e.views.notarized.BlockID), e.handleTimeout)
-	default:
-		e.handleTimeout()
+	leader, delay := e.schedule.GetLeader(e.views.current), time.Duration(0)
+	if leader == e.self || e.peers.states[leader].view > e.views.notarized.View || e.views.notarized.View == 0 {
+		delay = e.getMaxProposalDelay(e.views.notarized.BlockID)
 	}
+	e.viewTimer.set(e.env, delay, func() {
+		if len(e.views.getRound(e.views.current).proposals) == 0 {
+			e.handleTimeout()
+		} else {
+			e.viewTimer.set(e.env, e.pacemaker.getTimeout()-e.pacemaker.getProposalTimeout()-delay, e.handleTimeout)
+		}
+	})
 }
 
 // getMaxProposalDelay returns how long a leader without work waits after the block with parentID. After a
@@ -122,10 +150,15 @@ func (e *Engine) handleTimeout() {
 	e.env.Logger().Debug("view timed out", "view", e.views.current, "leader", e.schedule.GetLeader(e.views.current))
 	e.pacemaker.isStalled = true
 	e.pacemaker.timeoutCount++
-	if e.views.getRound(e.views.current).cast[Nullify] != nil {
+	r := e.views.getRound(e.views.current)
+	if r.hasTimedOut = true; len(r.proposals) > 0 {
+		e.pacemaker.proposedTimeoutCount++
+	}
+	if r.cast[Nullify] != nil {
 		e.voter.resendVotes()
 	} else {
 		e.failView(e.views.current)
+		e.judgedView = e.views.current // The next leaders may have failed with this one.
 		e.skipLeaders()
 		e.voter.signVotes()
 	}
@@ -166,10 +199,9 @@ func (e *Engine) nullifyIfFailing(view uint64) {
 	}
 }
 
-// voteToNullify casts the Nullify vote of view. The trace has it at the height that the view's block would have.
 func (e *Engine) voteToNullify(view uint64, reason string) {
-	if tip := e.Chain.GetTip(); e.views.getRound(view).cast[Nullify] == nil {
-		trace.Record(e.env, trace.NullifyVote, tip.Height+view-tip.View, "view", view, "leader", e.schedule.GetLeader(view), "reason", reason)
+	if e.views.getRound(view).cast[Nullify] == nil {
+		trace.Record(e.env, trace.NullifyVote, 0, "view", view, "leader", e.schedule.GetLeader(view), "reason", reason)
 	}
 	e.voter.castVote(Ballot{Kind: Nullify, View: view})
 }

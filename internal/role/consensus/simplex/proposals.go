@@ -45,6 +45,9 @@ func (e *Engine) addProposal(proposal *Proposal) {
 		e.failView(header.View)
 		return
 	}
+	if r.hasTimedOut && len(r.proposals) == 0 {
+		e.pacemaker.proposedTimeoutCount++
+	}
 	trace.Record(e.env, trace.ProposalReceived, header.Height)
 	r.proposals = append(r.proposals, &pendingProposal{pendingBlock: e.blocks.addBlock(id, &block), parentView: proposal.ParentView, batchCertificates: proposal.BatchCertificates})
 }
@@ -136,7 +139,7 @@ func (e *Engine) voteForProposal() {
 // acceptNextProposal accepts the valid proposal that the node will vote for once the block of its
 // current vote is notarized. A proposal with any other view or parent may never be justified.
 func (e *Engine) acceptNextProposal() {
-	view, parentID, found := e.views.findNextSlot()
+	view, parentID, found := e.views.findNextSlot(e.getFaultBound())
 	if !found {
 		return
 	}
@@ -175,7 +178,7 @@ func (e *Engine) findProposalSlot() (view uint64, parent protocol.Hash, found bo
 	if e.schedule.GetLeader(e.views.current) == e.self && current.cast[Notarize] == nil && e.views.needsProposal(current, e.views.notarized.BlockID) {
 		return e.views.current, e.views.notarized.BlockID, true
 	}
-	view, parent, found = e.views.findNextSlot()
+	view, parent, found = e.views.findNextSlot(e.getFaultBound())
 	return view, parent, found && e.schedule.GetLeader(view) == e.self && len(e.views.getRound(view).proposals) == 0
 }
 

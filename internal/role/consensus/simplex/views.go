@@ -38,7 +38,7 @@ type round struct {
 	// proposals holds at most two of the leader's proposals, which have different parents.
 	proposals []*pendingProposal
 	// failed is true once the leader misbehaved or timed out.
-	failed bool
+	failed, hasTimedOut bool
 }
 
 func newViewTable(committee *protocol.Committee) *viewTable {
@@ -139,11 +139,11 @@ func (v *viewTable) checkJustification(c *pendingProposal) (justified bool, miss
 	return true, 0
 }
 
-// findNextSlot returns the next view that is not nullified, and the block that the node voted for in
-// the current one. found is false without that vote, or after its Nullify vote in either view.
-func (v *viewTable) findNextSlot() (view uint64, parent protocol.Hash, found bool) {
+// findNextSlot returns the next view that is not nullified, and the block that the node voted for in the current
+// one. found is false without that vote, if the current view is failing, or after the node's Nullify vote in the next.
+func (v *viewTable) findNextSlot(faultBound int) (view uint64, parent protocol.Hash, found bool) {
 	current := v.getRound(v.current)
-	if current.cast[Notarize] == nil || current.cast[Nullify] != nil {
+	if current.cast[Notarize] == nil || current.failed || current.voters[Nullify].Count() > faultBound {
 		return 0, parent, false
 	}
 	view = v.skipNullified(v.current + 1)
