@@ -60,13 +60,39 @@ func TestAssemblerSendsOneValidCertificateToItsSite(t *testing.T) {
 			recipients = append(recipients, to.Index)
 		}
 	})
-	header := f.offerForeignBatch(1)
-	if f.requireIdle(); len(f.certificates) != 1 || f.certificates[0].Header != header || !slices.Equal(recipients, []int{0, siteCount}) {
-		t.Fatalf("%d certificates went to %v, expected the offered batch's to nodes 0 and %d", len(f.certificates), recipients, siteCount)
+	// The collector's site is the cluster's first, so it also notifies node 1 in the author's site.
+	header, expected := f.offerForeignBatch(1), []int{0, siteCount, 1}
+	if f.requireIdle(); len(f.certificates) != 1 || f.certificates[0].Header != header || !slices.Equal(recipients, expected) {
+		t.Fatalf("%d certificates went to %v, expected the offered batch's to %v", len(f.certificates), recipients, expected)
 	}
 	if err := f.committee.CheckHolders(&f.certificates[0], &protocol.ChainState{}); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAuthorReplacesASlowAssembler(t *testing.T) {
+	f := newFixture(t)
+	f.world.SetNetwork(simulation.Network{Delay: minAssemblerRoundTrip})
+	member := f.nodes[peer.ID{Role: peer.Collector, Index: 1}]
+	sendBatches := func(count int, isLate bool, expected ...int) {
+		for range count {
+			if isLate {
+				member.Pause()
+			}
+			f.sendRequest(0, f.makeTransactions(1))
+			f.runFor(60 * time.Millisecond)
+			member.Resume()
+			f.runFor(60 * time.Millisecond)
+		}
+		if actual := f.collector.assemblers.selectAssemblers(); !slices.Equal(actual, expected) {
+			t.Fatalf("after %d batches with isLate=%t: assemblers=%v, expected %v", count, isLate, actual, expected)
+		}
+	}
+	sendBatches(maxLateVotes-1, true, 1, 2)
+	sendBatches(1, false, 1, 2)
+	sendBatches(maxLateVotes-1, true, 1, 2)
+	sendBatches(1, true, 2, 4)
+	sendBatches(maxLateVotes, false, 2, 4)
 }
 
 func TestFloodingHolderDoesNotDisplaceAssemblies(t *testing.T) {

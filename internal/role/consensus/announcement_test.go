@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -83,25 +84,34 @@ func TestFalseAnnouncementsAreNeverOrderedAndFailOneView(t *testing.T) {
 
 // The leaders that get every certificate never wait for one, but their proposals lack a quorum.
 func TestCertificatesForAMinorityFailOneView(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 1, networkOptions{size: makeSize(4)})
-	n.requireProgress()
-	views, minority := n.recordPlaceholders(), n.committee.ListIDs(peer.Consensus)[:2]
-	for range 600 {
-		certificate := n.makeCertificate(n.tipHeight + protocol.MaxBatchLifetime/2)
-		env := n.collectors[certificate.Header.Author].Env()
-		env.Send(&protocol.BatchAnnouncement{Header: certificate.Header}, minority...)
-		n.After(certificationDelay, func() { env.Send(&protocol.CertificateNotice{Certificate: certificate}, minority...) })
-		n.RunFor(10 * time.Millisecond)
-	}
-	n.RunFor(2 * time.Second)
-	failedViews := map[uint64]bool{}
-	for header, view := range views {
-		if height := n.orderedAt[header]; height == 0 || n.blocks[height].Header.View != view {
-			failedViews[view] = true
+	forEachSeed(t, 2, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, seed, networkOptions{size: makeSize(4)})
+		n.requireProgress()
+		failedViews, minority := map[uint64]bool{}, n.committee.ListIDs(peer.Consensus)[:2]
+		n.AddObserver(func(_, _ peer.ID, message node.Message) {
+			if proposal, isProposal := message.(*simplex.Proposal); isProposal {
+				failedViews[proposal.Block.Header.View] = true
+			}
+		})
+		for range 600 {
+			certificate := n.makeCertificate(n.tipHeight + protocol.MaxBatchLifetime/2)
+			env := n.collectors[certificate.Header.Author].Env()
+			env.Send(&protocol.BatchAnnouncement{Header: certificate.Header}, minority...)
+			n.After(certificationDelay, func() { env.Send(&protocol.CertificateNotice{Certificate: certificate}, minority...) })
+			n.RunFor(10 * time.Millisecond)
 		}
-	}
-	if len(failedViews) != 1 {
-		t.Errorf("views %v failed with an announced batch, expected one view", failedViews)
-	}
+		n.RunFor(2 * time.Second)
+		// A proposal on top of the failed one is replaced within its view, which does not fail.
+		for _, block := range n.blocks {
+			delete(failedViews, block.Header.View)
+		}
+		// If the leader has the next view too, the same Nullify message skips that one.
+		schedule := simplex.NewLeaderSchedule(n.committee)
+		maps.DeleteFunc(failedViews, func(view uint64, _ bool) bool {
+			return view > n.blocks[n.tipHeight].Header.View || failedViews[view-1] && schedule.GetLeader(view-1) == schedule.GetLeader(view)
+		})
+		if len(failedViews) != 1 {
+			t.Errorf("views %v have a proposal and no block, expected one view", failedViews)
+		}
+	})
 }

@@ -1,6 +1,8 @@
 package simplex
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/crypto/bls"
@@ -75,21 +77,20 @@ type localNode struct {
 	env node.Env
 	Config
 	self int
-	// others lists the nodes of other sites first, because messages to them are on the critical path.
-	others []peer.ID
+	// others is distant, the nodes of other sites, and then near. Messages to the former are on the critical path.
+	others, distant, near []peer.ID
 }
 
 func newLocalNode(env node.Env, config Config) *localNode {
 	n := &localNode{env: env, Config: config, self: env.Self().Index}
-	var near []peer.ID
 	for _, id := range config.Committee.ListIDs(peer.Consensus) {
 		if members := config.Committee.Consensus; members[id.Index].Site != members[n.self].Site {
-			n.others = append(n.others, id)
+			n.distant = append(n.distant, id)
 		} else if id.Index != n.self {
-			near = append(near, id)
+			n.near = append(n.near, id)
 		}
 	}
-	n.others = append(n.others, near...)
+	n.others = slices.Concat(n.distant, n.near)
 	return n
 }
 

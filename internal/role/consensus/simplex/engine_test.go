@@ -106,9 +106,14 @@ func (f *fixture) signBallot(ballot Ballot) (shares []bls.Share) {
 	return shares
 }
 
-func (f *fixture) sendQuorum(ballot Ballot) {
+func (f *fixture) sendQuorum(ballot Ballot) { f.sendVotes(ballot, -1) }
+
+// sendVotes sends the votes of the peers other than the one with silentIndex.
+func (f *fixture) sendVotes(ballot Ballot, silentIndex int) {
 	for _, share := range f.signBallot(ballot) {
-		f.peers[share.Index].Send(&Votes{View: ballot.View, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+		if share.Index != silentIndex {
+			f.peers[share.Index].Send(&Votes{View: ballot.View, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+		}
 	}
 	f.RunFor(50 * time.Millisecond)
 }

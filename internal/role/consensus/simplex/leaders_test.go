@@ -4,39 +4,66 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol"
 )
 
-func TestLeaderIsSkippedAfterMissingTwoNotarizations(t *testing.T) {
-	f := newFixture(t)
-	laggingIndex := f.engine.schedule.GetLeader(0)
-	countSkips := func() (count int) {
-		for _, vote := range f.sentVotes {
-			if vote.Kind != Nullify {
-				continue
-			}
-			if count++; f.engine.schedule.GetLeader(vote.View) != laggingIndex {
-				t.Fatalf("voted Nullify in view %d, whose leader does not lag", vote.View)
-			}
-		}
-		return count
-	}
-	parent := f.engine.Chain.GetTip()
-	for _, isSkipExpected := range []bool{false, true} {
-		proposal := f.makeProposal(parent)
-		proposal.Block.Header.TimeMs = uint64(f.Now().UnixMilli())
+// finalizeView gets a block of the current view finalized, without the votes of the peer with silentIndex.
+func (f *fixture) finalizeView(t *testing.T, silentIndex int) {
+	view := f.engine.views.current
+	if f.engine.schedule.GetLeader(view) != f.engine.self {
+		proposal := f.makeProposal(f.engine.Chain.GetTip())
+		proposal.Block.Header.View, proposal.Block.Header.TimeMs = view, uint64(f.Now().UnixMilli())
 		f.sendProposal(proposal)
-		parent = &proposal.Block.Header
-		ballot := Ballot{Kind: Notarize, View: parent.View, BlockID: parent.ComputeID()}
-		for _, share := range f.signBallot(ballot) {
-			if share.Index != laggingIndex {
-				f.peers[share.Index].Send(&Votes{View: ballot.View, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
-			}
-		}
-		if f.RunFor(50 * time.Millisecond); (countSkips() > 0) != isSkipExpected {
-			t.Errorf("after the notarization of view %d: sentVotes=%v, but isSkipExpected=%t", parent.View, f.sentVotes, isSkipExpected)
-		}
 	}
+	require.True(t, f.RunUntil(func() bool { return f.hasSent(Notarize, view) }, time.Second))
+	blockID := f.engine.views.getRound(view).proposals[0].id
+	f.sendVotes(Ballot{Kind: Notarize, View: view, BlockID: blockID}, silentIndex)
+	f.sendVotes(Ballot{Kind: Finalize, View: view, BlockID: blockID}, silentIndex)
+}
+
+func TestLeaderIsSkippedOnlyIfItLagsWhenItIsJudged(t *testing.T) {
+	// The leader misses its votes from firstDistance to lastDistance views before its own.
+	for name, test := range map[string]struct {
+		firstDistance, lastDistance uint64
+		isSkipExpected              bool
+	}{
+		"two missed votes":   {skipDistance + 2, skipDistance + 1, true},
+		"one missed vote":    {skipDistance + 1, skipDistance + 1, false},
+		"recovered before":   {skipDistance + 3, skipDistance + 2, false},
+		"lagging afterwards": {skipDistance + 1, 1, false},
+	} {
+		f, leaderView := newFixture(t), uint64(0)
+		// Find a view whose leader has no other turn in the views that it misses.
+		for lastViews := map[int]uint64{}; leaderView-lastViews[f.engine.schedule.GetLeader(leaderView)] <= skipDistance+3; leaderView++ {
+			lastViews[f.engine.schedule.GetLeader(leaderView)], lastViews[f.engine.self] = leaderView, leaderView
+		}
+		for view := uint64(1); view < leaderView; view++ {
+			silentIndex := -1
+			if view >= leaderView-test.firstDistance && view <= leaderView-test.lastDistance {
+				silentIndex = f.engine.schedule.GetLeader(leaderView)
+			}
+			f.finalizeView(t, silentIndex)
+			require.False(t, f.hasSent(Nullify, view), name)
+		}
+		require.Equal(t, test.isSkipExpected, f.hasSent(Nullify, leaderView), name)
+	}
+}
+
+func TestOnlyLateProposalsOrMoreThanFTimeoutsCauseBackoff(t *testing.T) {
+	for _, test := range []struct {
+		timeoutCount, proposedTimeoutCount int
+		expected                           time.Duration
+	}{{21, 0, 100}, {22, 0, 150}, {2, 1, 100}, {2, 2, 150}} {
+		p := pacemaker{faultBound: 21, timeoutCount: test.timeoutCount, proposedTimeoutCount: test.proposedTimeoutCount}
+		require.Equal(t, test.expected, p.applyBackoff(100), "%+v", test)
+	}
+	f := newFixture(t)
+	require.True(t, f.RunUntil(func() bool { return f.hasSent(Nullify, 1) }, time.Minute))
+	require.Zero(t, f.engine.pacemaker.proposedTimeoutCount)
+	f.sendProposal(f.makeProposal(f.engine.Chain.GetTip()))
+	require.Equal(t, 1, f.engine.pacemaker.proposedTimeoutCount)
 }
 
 func TestNoIdleIntervalFollowsABlockWithBatches(t *testing.T) {
@@ -47,7 +74,7 @@ func TestNoIdleIntervalFollowsABlockWithBatches(t *testing.T) {
 	f.sendProposal(proposal)
 	f.peers[f.engine.schedule.GetLeader(2)].Send(&Votes{View: 2}, f.subject.ID())
 	f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: proposal.Block.Header.ComputeID()})
-	if f.RunFor(f.engine.pacemaker.getTimeout() - minIdleInterval + f.engine.pacemaker.blockInterval); !f.hasSent(Nullify, 2) {
+	if f.RunFor(f.engine.pacemaker.getProposalTimeout() + f.engine.pacemaker.blockInterval); !f.hasSent(Nullify, 2) {
 		t.Errorf("sentVotes=%v, expected Nullify in view 2", f.sentVotes)
 	}
 }

@@ -9,8 +9,12 @@ import (
 	"github.com/remint/remint/internal/runtime/trace"
 )
 
-// maxFinalizeHold is how long a Finalize vote may wait to share a message with the next vote.
-const maxFinalizeHold = 12 * time.Millisecond
+const (
+	// maxFinalizeHold is how long a Finalize vote may wait to share a message with the next vote.
+	maxFinalizeHold = 12 * time.Millisecond
+	// A vote goes to the node's own site after 1/nearDelayDivisor of the shortest round trip to another.
+	nearDelayDivisor = 5
+)
 
 // localVoter casts, signs, syncs and sends the votes of this node, in that order.
 type localVoter struct {
@@ -156,7 +160,28 @@ func (v *localVoter) flushVotes() {
 	v.holdTimer.stop()
 	message := v.outgoing
 	message.View, v.outgoing = v.views.current, Votes{}
-	v.env.Send(&message, v.others...)
+	delay := v.getNearDelay()
+	if delay == 0 {
+		v.env.Send(&message, v.others...)
+		return
+	}
+	v.env.Send(&message, v.distant...)
+	v.env.After(delay, func() { v.env.Send(&message, v.near...) })
+}
+
+// getNearDelay returns how long a vote waits before it goes to the node's own site. That site cannot complete
+// a quorum before the distant votes arrive, and its messages would meanwhile compete with the urgent ones.
+func (v *localVoter) getNearDelay() time.Duration {
+	var roundTrips []time.Duration
+	for _, id := range v.distant {
+		if link := v.env.GetLink(id); link.Up {
+			roundTrips = append(roundTrips, link.RoundTrip)
+		}
+	}
+	if len(roundTrips) == 0 || len(v.near)+1 >= v.Committee.GetQuorum() {
+		return 0
+	}
+	return (slices.Min(roundTrips) / nearDelayDivisor).Truncate(time.Millisecond)
 }
 
 func (v *localVoter) addOwnVote(vote Vote) {

@@ -9,7 +9,7 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 )
 
-// Views 1 and 2 are both notarized and nullified. The subject and the leader of view 5 hold opposite
+// Views 1 and 2 are both notarized and nullified. The subject and the leader of a later view hold opposite
 // certificates for them, and no other peer answers requests.
 func TestSplitCertificatesInTwoViews(t *testing.T) {
 	for name, parentView := range map[string]uint64{"older parent": 1, "newer parent": 2} {
@@ -30,23 +30,25 @@ func TestSplitCertificatesInTwoViews(t *testing.T) {
 				leaderCertificates = append(leaderCertificates, certificate)
 				f.sendQuorum(ownBallot)
 			}
-			f.sendQuorum(Ballot{Kind: Nullify, View: 3})
-			f.sendQuorum(Ballot{Kind: Nullify, View: 4})
+			lastView := uint64(3)
+			for ; lastView < 5 || f.engine.schedule.GetLeader(lastView) == f.engine.self; lastView++ {
+				f.sendQuorum(Ballot{Kind: Nullify, View: lastView})
+			}
 
-			leader, parent := f.peers[f.engine.schedule.GetLeader(5)], proposals[parentView].Block
+			leader, parent := f.peers[f.engine.schedule.GetLeader(lastView)], proposals[parentView].Block
 			node.Handle(leader, func(sender peer.ID, _ *certificateRequest) {
 				leader.Send(&certificateReply{leaderCertificates}, sender)
 			}, peer.Consensus)
 			node.Handle(leader, func(sender peer.ID, _ *fetchRequest) { leader.Send(&fetchReply{parent}, sender) }, peer.Consensus)
 			proposal := f.makeProposal(&parent.Header)
-			proposal.Block.Header.View = 5
+			proposal.Block.Header.View = lastView
 			f.sendProposal(proposal)
-			if !f.RunUntil(func() bool { return f.hasSent(Notarize, 5) }, time.Minute) {
-				t.Fatalf("view=%d, expected a Notarize vote in view 5", f.engine.views.current)
+			if !f.RunUntil(func() bool { return f.hasSent(Notarize, lastView) }, time.Minute) {
+				t.Fatalf("view=%d, expected a Notarize vote in view %d", f.engine.views.current, lastView)
 			}
 			blockID := proposal.Block.Header.ComputeID()
-			if f.sendQuorum(Ballot{Kind: Finalize, View: 5, BlockID: blockID}); f.engine.Chain.GetTipID() != blockID {
-				t.Fatalf("the tip is in view %d, expected 5", f.engine.Chain.GetTip().View)
+			if f.sendQuorum(Ballot{Kind: Finalize, View: lastView, BlockID: blockID}); f.engine.Chain.GetTipID() != blockID {
+				t.Fatalf("the tip is in view %d, expected %d", f.engine.Chain.GetTip().View, lastView)
 			}
 		})
 	}
