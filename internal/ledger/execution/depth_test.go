@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/contract/contracttest"
 	"github.com/remint/remint/internal/ledger/execution"
@@ -26,10 +27,18 @@ func newChainBuilder(t reporter, parameters p.Parameters, accountCount int) *cha
 	return &chainBuilder{scenario: s, ledger: s.newReference(t).ledger}
 }
 
-// addTransaction repeats a congested transaction until it executes, so that a chain continues in the next chunk.
-func (b *chainBuilder) addTransaction(sender uint64, operation market.Operation) (outcome p.Outcome) {
+func (b *chainBuilder) addTransaction(sender uint64, operation market.Operation) p.Outcome {
+	return b.addSigned(sender, keys[0], nil, operation)
+}
+
+// addSigned repeats a congested transaction until it executes, so that a chain continues in the next chunk.
+// sponsor may be nil.
+func (b *chainBuilder) addSigned(sender uint64, key *eddsa.PrivateKey, sponsor *uint64, operation market.Operation) (outcome p.Outcome) {
 	transaction := p.Transaction{ChainID: b.committee.ChainID, Account: sender, Nonce: uint64(len(b.transactions)), ExpiryMs: 2 * startTimeMs, Payload: operation.Encode()}
-	raw := transaction.Sign(keys[0])
+	if transaction.PublicKey = key.Public(); sponsor != nil {
+		transaction.SignAsSponsor(*sponsor, keys[0])
+	}
+	raw := transaction.Sign(key)
 	for outcome.Reason = p.CodeCongested; outcome.Reason == p.CodeCongested; b.transactions = append(b.transactions, raw) {
 		if len(b.transactions)%p.MaxBatchTransactions == 0 {
 			b.ledger.StartChunk()

@@ -66,7 +66,7 @@ func (c *client) submitNew() {
 			ChainID: c.committee.ChainID, Account: c.lastNonce.account, Nonce: c.lastNonce.nonce, ExpiryMs: math.MaxUint64, Payload: c.drawOperation().Encode(),
 			HasExpiringNonce: c.lastNonce.account > 0 || index%2 == 0,
 		}
-		group[index] = &submission{raw: transaction.Sign(c.keys[transaction.Account]), nonce: c.lastNonce}
+		group[index] = &submission{raw: c.signTransaction(&transaction), nonce: c.lastNonce}
 	}
 	c.pendingCount += len(group)
 	c.submitGroup(group)

@@ -1,0 +1,72 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/testing/ledgertest"
+)
+
+const storefront = 1
+
+func openStorefront(t *testing.T) (*client.Client, *client.PrivateKey) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	key, err := c.DeriveDevelopmentKey(storefront)
+	require.NoError(t, err)
+	return c, key
+}
+
+func TestConcurrentCallsOpenOneAccount(t *testing.T) {
+	c, storefrontKey := openStorefront(t)
+	ctx, key := makeContext(t), client.MakeAccountKey(client.GenerateKey().Public())
+	_, err := c.FindAccount(ctx, key)
+	require.ErrorIs(t, err, client.ErrNoAccount)
+	var calls errgroup.Group
+	var accounts [6]uint64
+	for index := range accounts {
+		calls.Go(func() (err error) {
+			accounts[index], err = c.FindOrOpenAccount(ctx, storefront, storefrontKey, key)
+			return err
+		})
+	}
+	require.NoError(t, calls.Wait())
+	for _, account := range accounts {
+		require.EqualValues(t, ledgertest.AccountCount, account)
+	}
+	_, err = c.FindOrOpenAccount(ctx, storefront, storefrontKey, client.AccountKey{})
+	require.ErrorContains(t, err, "small order")
+}
+
+func TestRemoteSponsorPaysForAPlayerWithoutFunds(t *testing.T) {
+	c, storefrontKey := openStorefront(t)
+	ctx, playerKey, errDeclined := makeContext(t), client.GenerateKey(), errors.New("declined")
+	player, err := c.FindOrOpenAccount(ctx, storefront, storefrontKey, client.MakeAccountKey(playerKey.Public()))
+	require.NoError(t, err)
+	sponsor := func(_ context.Context, sent *client.SponsorshipRequest) ([]byte, error) {
+		received, err := c.ParseSponsorshipRequest(sent.Bytes())
+		if err != nil || received.Account != player || received.Operation.Amount > 0 {
+			return nil, errors.Join(err, errDeclined)
+		}
+		return received.Approve(storefront, storefrontKey), nil
+	}
+	_, _, err = c.SubmitSponsored(ctx, player, playerKey, client.Transfer(2, 1), sponsor)
+	require.ErrorIs(t, err, errDeclined)
+
+	transaction, receipt, err := c.SubmitSponsored(ctx, player, playerKey, client.RotateKey(client.GenerateKey().Public()), sponsor)
+	require.NoError(t, err)
+	event, err := c.VerifyTransaction(transaction.Bytes(), receipt.Proof)
+	require.NoError(t, err)
+	require.Equal(t, new(uint64(storefront)), event.Sponsor)
+	checkBalance(t, c, player, 0)
+	checkBalance(t, c, storefront, 999_998)
+	_, err = c.FindOrOpenAccount(ctx, storefront, storefrontKey, client.MakeAccountKey(playerKey.Public()))
+	require.ErrorContains(t, err, "was removed")
+	_, err = c.ParseSponsorshipRequest(signOperation(t, c, 2, client.Transfer(3, 1)).Bytes())
+	require.ErrorContains(t, err, "no field for a sponsor")
+}

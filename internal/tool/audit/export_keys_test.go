@@ -1,0 +1,59 @@
+package audit
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/contract/contracttest"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/keytraffic"
+	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/tool/history"
+)
+
+func exportKeyTraffic(t *testing.T, seed uint64) (export []byte) {
+	key, committee := client.NewPrivateKey([32]byte{}), &protocol.Committee{Genesis: protocol.Genesis{Parameters: protocol.GetDefaultParameters()}}
+	committee.Parameters.Work = 1
+	trie, err := market.BuildGenesisState(slices.Repeat([]contract.Account{{PublicKey: key.Public(), Balance: devkeys.AccountBalance}}, 2), true)
+	require.NoError(t, err)
+	generator := keytraffic.NewGenerator(seed, committee.ChainID, contracttest.NewLedger(market.Application{}, trie, committee.Parameters), key)
+	for height := uint64(1); height <= 50; height++ {
+		header := protocol.BlockHeader{Height: height, TimeMs: 100 * height}
+		transactions, outcomes := generator.GenerateChunk(header.TimeMs, 12)
+		effects := protocol.ChunkEffects{Batches: []protocol.Batch{protocol.NewBatch(0, height, transactions)}, Outcomes: outcomes}
+		export = append(export, formatBlock(committee, &committee.Parameters, &client.SealedBlock{Block: protocol.Block{Header: header}, Effects: []protocol.ChunkEffects{effects}})...)
+	}
+	return export
+}
+
+func checkKeyExport(t *testing.T, export []byte) *history.Report {
+	path := filepath.Join(t.TempDir(), "export.jsonl")
+	require.NoError(t, os.WriteFile(path, export, 0o600))
+	report, err := history.Check(history.Genesis{AccountCount: 2, RulesVersion: 3, Fee: 1}, []string{path}, nil)
+	require.NoError(t, err)
+	return report
+}
+
+func TestKeyTrafficMatchesTheModel(t *testing.T) {
+	var exports [][]byte
+	for seed := range uint64(16) {
+		exports = append(exports, exportKeyTraffic(t, seed))
+		report := checkKeyExport(t, exports[seed])
+		require.Zero(t, report.ViolationCount, "seed=%d: %+v", seed, report)
+	}
+	for _, code := range keytraffic.Codes {
+		outcome := []byte(`"status":"` + string(code.Status()) + `","code":"` + market.GetCodeName(code) + `"`)
+		isDetected := slices.ContainsFunc(exports, func(export []byte) bool {
+			return checkKeyExport(t, bytes.ReplaceAll(export, outcome, []byte(`"status":"ok"`))).ViolationCount > 0
+		})
+		require.True(t, isDetected, "no export has %s, or the model accepts a success in its place", outcome)
+	}
+}
