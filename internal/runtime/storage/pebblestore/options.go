@@ -60,6 +60,8 @@ func makeOptions(profile storage.Profile) *pebble.Options {
 		options.FlushDelayDeleteRange = 10 * time.Second
 		// A read then costs one block only in the levels that have a part of the value.
 		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+		// Most tables then have one level of index, which is used often enough to stay cached.
+		options.Levels[0].IndexBlockSize = 256 << 10
 	case storage.Index:
 		setScaledSizes(options, 32*mebibyte, 256*mebibyte)
 		options.TargetFileSizes[0] = 8 * mebibyte
