@@ -36,6 +36,7 @@ type application struct {
 func newApplication(spec *networkSpec, publish func(*blockReport)) (*application, error) {
 	genesis := protocol.Genesis{DevelopmentSeed: accountSeed, AccountCount: spec.AccountCount, Parameters: protocol.GetDefaultParameters()}
 	genesis.Parameters.Work = spec.Work
+	genesis.Verifiers = make([]protocol.Member, 1) // A block then has the fewest chunks.
 	trie, err := market.BuildGenesisState(genesisfile.DeriveAccounts(&genesis), true)
 	return &application{committee: &protocol.Committee{Genesis: genesis, ChainID: chainID}, trie: trie, publish: publish}, err
 }

@@ -42,6 +42,8 @@ func HashWrites(writes []Write) []Hash {
 
 // ChunkData is all that a verifier needs to execute a chunk.
 type ChunkData struct {
+	Trim Trim
+	// Batches are whole, because a header commits to one hash of all transactions.
 	Batches []Batch
 	// Proof is the multiproof, against StartRoot, of every key that the chunk reads or writes.
 	Proof []byte
@@ -49,12 +51,15 @@ type ChunkData struct {
 
 // Code implements wire.Coder.
 func (d *ChunkData) Code(c *wire.Codec) {
+	d.Trim.Code(c)
 	wire.List(c, &d.Batches, MaxBatchTransactions)
 	c.Bytes(&d.Proof, MaxChunkDataBytes)
 }
 
 // ChunkEffects is what a replica needs to apply a chunk without executing it.
 type ChunkEffects struct {
+	Trim Trim
+	// Batches have only the chunk's transactions. JoinBatches restores whole ones.
 	Batches []Batch
 	// Outcomes has one element per transaction of Batches, in order.
 	Outcomes []Outcome
@@ -64,6 +69,7 @@ type ChunkEffects struct {
 
 // Code implements wire.Coder.
 func (e *ChunkEffects) Code(c *wire.Codec) {
+	e.Trim.Code(c)
 	wire.List(c, &e.Batches, MaxBatchTransactions)
 	wire.List(c, &e.Outcomes, MaxBatchTransactions)
 	wire.List(c, &e.Writes, maxChunkWrites)
@@ -78,17 +84,27 @@ func ListTransactions(batches []Batch) []RawTransaction {
 	return transactions
 }
 
-// CheckBatches checks that batches are the ones of the chunk.
-func (k *Chunk) CheckBatches(batches []Batch) error {
-	headers := make([]BatchHeader, len(batches))
-	for index := range batches {
-		if err := batches[index].CheckContent(); err != nil {
-			return err
-		}
-		headers[index] = batches[index].Header
-	}
-	if HashBatchList(headers) != k.BatchesHash {
+// CheckData checks that the Trim and Batches of data are those of the chunk.
+func (k *Chunk) CheckData(data *ChunkData) error {
+	return k.checkBatches(data.Trim, data.Batches, false)
+}
+
+// checkBatches checks the headers and sizes of batches, and the content of whole ones.
+func (k *Chunk) checkBatches(trim Trim, batches []Batch, areCut bool) error {
+	chunkRange := NewChunkRange(trim, batches)
+	if chunkRange.ComputeHash() != k.BatchesHash {
 		return newInvalidError("batches: they do not match BatchesHash")
+	}
+	for index := range batches {
+		batch, count := &batches[index], chunkRange.countInBatch(index)
+		if count < 1 || areCut && len(batch.Transactions) != count {
+			return newInvalidError("batch %d of a chunk: %d transactions, of which the range covers %d", index, len(batch.Transactions), count)
+		}
+		if !areCut || count == batch.Header.TransactionCount {
+			if err := batch.CheckContent(); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -99,9 +115,10 @@ type CheckedEffects struct {
 	OutcomeTree    *merkle.Tree
 }
 
-// CheckEffects checks effects against the commitments of the chunk.
+// CheckEffects checks effects against the commitments of the chunk. OutcomesRoot authenticates the transactions
+// of a cut batch, because an ID covers every byte.
 func (k *Chunk) CheckEffects(effects *ChunkEffects) (CheckedEffects, error) {
-	if err := k.CheckBatches(effects.Batches); err != nil {
+	if err := k.checkBatches(effects.Trim, effects.Batches, true); err != nil {
 		return CheckedEffects{}, err
 	}
 	transactions := ListTransactions(effects.Batches)

@@ -114,7 +114,7 @@ func makeSample() *sample {
 		batch := protocol.NewBatch(chunkIndex, 200, transactions)
 		effects.Batches, outcomeTree = []protocol.Batch{batch}, merkle.NewTree(leaves)
 		chunks = append(chunks, protocol.Chunk{
-			BatchesHash: protocol.HashBatchList([]protocol.BatchHeader{batch.Header}), StartRoot: startRoot, EndRoot: endRoot,
+			BatchesHash: protocol.ChunkRange{Headers: []protocol.BatchHeader{batch.Header}}.ComputeHash(), StartRoot: startRoot, EndRoot: endRoot,
 			OutcomesRoot: outcomeTree.Root(), WritesRoot: writeTree.Root(),
 		})
 		s.Block.Payload.Batches, s.Effects, startRoot = append(s.Block.Payload.Batches, batch.Header), append(s.Effects, effects), endRoot

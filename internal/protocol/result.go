@@ -46,9 +46,9 @@ func (c *Committee) MakeGenesisResult() ResultHeader {
 	return NewResult(&ResultHeader{StateRoot: c.StateRoot}, &c.MakeGenesisBlock().Header, nil, nil).Header
 }
 
-// Chunk commits to the execution of a run of whole batches. A verifier checks every field.
+// Chunk commits to the execution of consecutive transactions of a block. A verifier checks every field.
 type Chunk struct {
-	// BatchesHash is HashBatchList of the chunk's batch headers.
+	// BatchesHash is the hash of the chunk's ChunkRange.
 	BatchesHash        Hash
 	StartRoot, EndRoot Hash
 	// OutcomesRoot and WritesRoot are the Merkle roots of HashOutcome and HashWrite leaves.
@@ -68,11 +68,6 @@ func (k *Chunk) Code(c *wire.Codec) {
 
 // ComputeLeaf returns the chunk's leaf of ChunksRoot.
 func (k *Chunk) ComputeLeaf() Hash { return merkle.HashLeaf(wire.Encode(k)) }
-
-// HashBatchList returns the BatchesHash of a chunk with headers.
-func HashBatchList(headers []BatchHeader) Hash {
-	return HashValue(DomainBatchList, wire.Func(func(c *wire.Codec) { wire.List(c, &headers, MaxBlockBatches) }))
-}
 
 // HashWorkDigest returns the WorkHash of a chunk with workDigest.
 func HashWorkDigest(workDigest Hash) Hash { return HashBytes(DomainWorkDigest, workDigest[:]) }
@@ -122,24 +117,6 @@ func (r *Result) CheckChunksRoot() error {
 	return nil
 }
 
-// SplitChunks returns the batch headers of each chunk of block: the longest runs of batches that
-// are not voided and hold at most ChunkTransactions.
-func (c *Committee) SplitChunks(block *Block, voided bitmap.Bitmap) [][]BatchHeader {
-	var chunks [][]BatchHeader
-	freeCount := 0
-	for index, header := range block.Payload.Batches {
-		if voided.Has(index) {
-			continue
-		}
-		if len(chunks) == 0 || header.TransactionCount > freeCount {
-			chunks, freeCount = append(chunks, nil), c.Parameters.ChunkTransactions
-		}
-		chunks[len(chunks)-1] = append(chunks[len(chunks)-1], header)
-		freeCount -= header.TransactionCount
-	}
-	return chunks
-}
-
 // CheckResult checks all that is checkable without execution: the chunks of result cover block
 // less result's Voided, their roots chain from parent, and the header follows from them. The
 // caller checks Voided against the chain.
@@ -149,13 +126,13 @@ func (c *Committee) CheckResult(result *Result, parent *ResultHeader, block *Blo
 	if parent.Height+1 != height || expected.Header.ComputeID() != result.Header.ComputeID() {
 		return newInvalidError("result at height %d: the header does not follow from the parent, block and chunks", height)
 	}
-	chunkBatches := c.SplitChunks(block, result.Header.Voided)
-	if len(result.Chunks) != len(chunkBatches) {
-		return newInvalidError("result at height %d: %d chunks, expected %d", height, len(result.Chunks), len(chunkBatches))
+	ranges := c.SplitChunks(block, result.Header.Voided)
+	if len(result.Chunks) != len(ranges) {
+		return newInvalidError("result at height %d: %d chunks, expected %d", height, len(result.Chunks), len(ranges))
 	}
 	root := parent.StateRoot
 	for index, chunk := range result.Chunks {
-		if chunk.StartRoot != root || chunk.BatchesHash != HashBatchList(chunkBatches[index]) {
+		if chunk.StartRoot != root || chunk.BatchesHash != ranges[index].ComputeHash() {
 			return newInvalidError("result at height %d: chunk %d has the wrong StartRoot or batches", height, index)
 		}
 		root = chunk.EndRoot

@@ -100,15 +100,15 @@ func TestResultMustCoverBlockAndChainRoots(t *testing.T) {
 	})
 }
 
-func TestChunksAreLongestRunsOfLiveBatches(t *testing.T) {
+func TestRules1ChunksAreLongestRunsOfLiveBatches(t *testing.T) {
 	var block Block
 	for _, count := range []int{1, 3, 2, 4, 2, 1} {
 		block.Payload.Batches = append(block.Payload.Batches, BatchHeader{TransactionCount: count})
 	}
 	var counts [][]int
-	for _, headers := range committee.SplitChunks(&block, bitmap.New(3)) {
+	for _, chunkRange := range committee.SplitChunks(&block, bitmap.New(3)) {
 		counts = append(counts, nil)
-		for _, header := range headers {
+		for _, header := range chunkRange.Headers {
 			counts[len(counts)-1] = append(counts[len(counts)-1], header.TransactionCount)
 		}
 	}

@@ -109,17 +109,18 @@ func (h *Holder) SettleBlock(height uint64, effects []protocol.ChunkEffects) {
 		return
 	}
 	h.credits.settledHeight = height
-	for _, chunk := range effects {
-		outcomes := chunk.Outcomes
-		for index := range chunk.Batches {
-			header := &chunk.Batches[index].Header
-			fingerprint := header.ComputeFingerprint()
-			codes := h.credits.settleBatch(header.Author, fingerprint, outcomes[:header.TransactionCount])
-			outcomes = outcomes[header.TransactionCount:]
-			// An executor that catches up on old blocks holds none of their batches.
-			if h.store.has(fingerprint) {
-				h.env.Send(&protocol.BatchOutcomes{Fingerprint: fingerprint, Codes: codes}, peer.ID{Role: peer.Collector, Index: header.Author})
-			}
+	var outcomes []protocol.Outcome
+	for index := range effects {
+		outcomes = append(outcomes, effects[index].Outcomes...)
+	}
+	for _, batch := range protocol.JoinBatches(effects) {
+		header := &batch.Header
+		fingerprint := header.ComputeFingerprint()
+		codes := h.credits.settleBatch(header.Author, fingerprint, outcomes[:header.TransactionCount])
+		outcomes = outcomes[header.TransactionCount:]
+		// An executor that catches up on old blocks holds none of their batches.
+		if h.store.has(fingerprint) {
+			h.env.Send(&protocol.BatchOutcomes{Fingerprint: fingerprint, Codes: codes}, peer.ID{Role: peer.Collector, Index: header.Author})
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"fmt"
 	"runtime"
 
 	"github.com/remint/remint/internal/ledger/state"
@@ -50,18 +49,10 @@ func (b *blockInput) executeTransition(t *transition, trie *state.Trie, threadCo
 
 // parseChunks splits the batches into chunks and parses them on all cores.
 func (b *blockInput) parseChunks(checkSignatures bool) []*chunkExecution {
-	chunkHeaders := b.committee.SplitChunks(b.block, b.voided)
-	offsets := make([]int, len(chunkHeaders)+1)
-	for index, headers := range chunkHeaders {
-		offsets[index+1] = offsets[index] + len(headers)
-	}
-	if expected := offsets[len(chunkHeaders)]; len(b.batches) != expected {
-		panic(fmt.Sprintf("execute block %d: len(batches)=%d, expected %d", b.block.Header.Height, len(b.batches), expected))
-	}
-	chunks := make([]*chunkExecution, len(chunkHeaders))
+	ranges := b.committee.SplitChunks(b.block, b.voided)
+	batches, chunks := protocol.DistributeBatches(ranges, b.batches), make([]*chunkExecution, len(ranges))
 	parallel.ForEach(len(chunks), func(index int) {
-		start, end := offsets[index], offsets[index+1]
-		chunks[index] = newChunkExecution(b.application, b.committee.ChainID, b.batches[start:end:end], checkSignatures)
+		chunks[index] = newChunkExecution(b.application, b.committee.ChainID, ranges[index].Trim, batches[index], checkSignatures)
 	})
 	return chunks
 }
@@ -85,7 +76,7 @@ func (b *blockInput) applySummaries(trie *state.Trie, summaries []chunkSummary) 
 	root := trie.Root()
 	output.ChunkData = make([][]byte, len(chunks))
 	endRoots := trie.ApplySteps(steps, func(index int, proof []byte) {
-		output.ChunkData[index] = encodeChunkData(summaries[index].effects.Batches, proof)
+		output.ChunkData[index] = encodeChunkData(summaries[index].effects.Trim, summaries[index].wholeBatches, proof)
 		chunks[index].DataHash = protocol.HashChunkData(output.ChunkData[index])
 	})
 	for index := range chunks {
@@ -95,11 +86,11 @@ func (b *blockInput) applySummaries(trie *state.Trie, summaries []chunkSummary) 
 	return output
 }
 
-func encodeChunkData(batches []protocol.Batch, proof []byte) []byte {
+func encodeChunkData(trim protocol.Trim, batches []protocol.Batch, proof []byte) []byte {
 	const framingBytes = 64 // More than a batch header or a length prefix.
 	size := len(proof) + framingBytes
 	for index := range batches {
 		size += framingBytes + batches[index].Header.ByteCount + 2*len(batches[index].Transactions)
 	}
-	return wire.Append(make([]byte, 0, size), &protocol.ChunkData{Batches: batches, Proof: proof})
+	return wire.Append(make([]byte, 0, size), &protocol.ChunkData{Trim: trim, Batches: batches, Proof: proof})
 }

@@ -12,19 +12,20 @@ import (
 
 // chunkExecution is the input of one chunk and what a transition makes of it.
 type chunkExecution struct {
-	batches    []protocol.Batch
-	candidates []candidate
-	loader     slotLoader
-	outcomes   []protocol.Outcome
-	digests    []protocol.Hash
+	trim         protocol.Trim
+	wholeBatches []protocol.Batch
+	candidates   []candidate
+	loader       slotLoader
+	outcomes     []protocol.Outcome
+	digests      []protocol.Hash
 	// accesses is the result of workingSet.closeChunk.
 	accesses []protocol.Write
 }
 
-// newChunkExecution parses the transactions of batches. With checkSignatures it also verifies them.
-func newChunkExecution(application Application, chainID protocol.ChainID, batches []protocol.Batch, checkSignatures bool) *chunkExecution {
+// newChunkExecution parses the transactions that trim leaves of batches. With checkSignatures it also verifies them.
+func newChunkExecution(application Application, chainID protocol.ChainID, trim protocol.Trim, batches []protocol.Batch, checkSignatures bool) *chunkExecution {
 	chunk := new(chunkExecution)
-	if chunk.reset(application, chainID, batches); checkSignatures {
+	if chunk.reset(application, chainID, trim, batches); checkSignatures {
 		check := newSignatureCheck(chunk.candidates)
 		check.verifySignatures()
 		check.updateCandidates()
@@ -33,10 +34,11 @@ func newChunkExecution(application Application, chainID protocol.ChainID, batche
 }
 
 // reset makes e the unexecuted chunk of batches, with unchecked candidates. It reuses the memory of e.
-func (e *chunkExecution) reset(application Application, chainID protocol.ChainID, batches []protocol.Batch) {
-	e.parseCandidates(application, chainID, protocol.ListTransactions(batches))
+func (e *chunkExecution) reset(application Application, chainID protocol.ChainID, trim protocol.Trim, batches []protocol.Batch) {
+	e.parseCandidates(application, chainID, protocol.ListTransactions(trim.CutBatches(batches)))
 	count := len(e.candidates)
-	e.batches, e.outcomes, e.digests, e.accesses = batches, slices.Grow(e.outcomes[:0], count), slices.Grow(e.digests[:0], count), nil
+	e.trim, e.wholeBatches = trim, batches
+	e.outcomes, e.digests, e.accesses = slices.Grow(e.outcomes[:0], count), slices.Grow(e.digests[:0], count), nil
 }
 
 // parseCandidates replaces the candidates, in their memory, with the unchecked transactions.
@@ -53,29 +55,27 @@ func (e *chunkExecution) parseCandidates(application Application, chainID protoc
 // chunkSummary is everything about an executed chunk that needs no Merkle trie.
 type chunkSummary struct {
 	// chunk lacks StartRoot, EndRoot and DataHash.
-	chunk      protocol.Chunk
-	effects    protocol.ChunkEffects
-	step       state.Step
-	workDigest protocol.Hash
+	chunk        protocol.Chunk
+	effects      protocol.ChunkEffects
+	wholeBatches []protocol.Batch
+	step         state.Step
+	workDigest   protocol.Hash
 }
 
 // summarize sorts and hashes the committed chunk, whose block has height.
 func (e *chunkExecution) summarize(height uint64) chunkSummary {
 	summary := chunkSummary{
-		effects:    protocol.ChunkEffects{Batches: e.batches, Outcomes: e.outcomes},
-		workDigest: merkle.ComputeRoot(e.digests),
+		effects:      protocol.ChunkEffects{Trim: e.trim, Batches: e.trim.CutBatches(e.wholeBatches), Outcomes: e.outcomes},
+		wholeBatches: e.wholeBatches,
+		workDigest:   merkle.ComputeRoot(e.digests),
 	}
 	summary.step, summary.effects.Writes = sortAccesses(e.accesses, height)
-	headers := make([]protocol.BatchHeader, len(e.batches))
-	for index := range e.batches {
-		headers[index] = e.batches[index].Header
-	}
 	leaves := make([]protocol.Hash, len(e.outcomes))
 	for index, outcome := range e.outcomes {
 		leaves[index] = protocol.HashOutcome(e.candidates[index].ID, outcome)
 	}
 	summary.chunk = protocol.Chunk{
-		BatchesHash:  protocol.HashBatchList(headers),
+		BatchesHash:  protocol.NewChunkRange(e.trim, e.wholeBatches).ComputeHash(),
 		OutcomesRoot: merkle.ComputeRoot(leaves),
 		WritesRoot:   merkle.ComputeRoot(protocol.HashWrites(summary.effects.Writes)),
 		WorkHash:     protocol.HashWorkDigest(summary.workDigest),

@@ -35,7 +35,7 @@ type reporter interface {
 }
 
 func newCommittee(parameters protocol.Parameters) *protocol.Committee {
-	genesis := protocol.Genesis{Parameters: parameters, Collectors: make([]protocol.Member, collectorCount)}
+	genesis := protocol.Genesis{Parameters: parameters, Collectors: make([]protocol.Member, collectorCount), Verifiers: make([]protocol.Member, 1)}
 	return &protocol.Committee{Genesis: genesis, ChainID: protocol.ChainID{1}}
 }
 
@@ -113,6 +113,7 @@ func generateScenario(seed uint64) *scenario {
 	s := &scenario{accountCount: 2 + random.IntN(6), balance: 5 << random.IntN(8), committee: newCommittee(protocol.Parameters{
 		RulesVersion: protocol.Rules1 + protocol.RulesVersion(min(seed%3, 1)), Work: 2, Fee: 1, ChunkTransactions: 8 << random.IntN(4), CongestionLimit: 1 + random.IntN(4),
 	})}
+	s.committee.Verifiers, s.committee.Parameters.SecurityBits = make([]protocol.Member, 1+seed%2*545), 30
 	var history []protocol.RawTransaction
 	for height := range uint64(4) {
 		start := len(history)
@@ -178,20 +179,20 @@ func (s *scenario) newReference(t reporter) *reference {
 
 // checkOutput executes next and compares the outcomes, work digest and end root of each chunk.
 func (r *reference) checkOutput(t reporter, next testBlock, output *execution.Output) {
-	batches, height := next.batches, next.block.Header.Height
+	transactions, height := protocol.ListTransactions(next.batches), next.block.Header.Height
 	r.ledger.TimeMs = next.block.Header.TimeMs
-	for index, headers := range r.committee.SplitChunks(next.block, nil) {
+	for index, chunkRange := range r.committee.SplitChunks(next.block, nil) {
 		before := maps.Clone(r.ledger.Values)
 		r.ledger.StartChunk()
 		var outcomes []protocol.Outcome
 		var digests []protocol.Hash
-		for _, transaction := range contract.CheckTransactions(r.getApplication(), r.committee.ChainID, protocol.ListTransactions(batches[:len(headers)])) {
+		for _, transaction := range contract.CheckTransactions(r.getApplication(), r.committee.ChainID, transactions[:chunkRange.CountTransactions()]) {
 			outcome, digest := r.ledger.ExecuteTransaction(&transaction)
 			if outcomes = append(outcomes, outcome); outcome.Reason.Status() != protocol.StatusSkipped {
 				digests = append(digests, digest)
 			}
 		}
-		batches = batches[len(headers):]
+		transactions = transactions[len(outcomes):]
 		for key, value := range r.ledger.Values {
 			if !bytes.Equal(value, before[key]) {
 				r.trie.Update([]state.Entry{{Key: key, Leaf: state.Leaf{Value: value, Height: height}}})

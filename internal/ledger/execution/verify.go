@@ -53,7 +53,7 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	t := reusableTransitions.Get().(*transition)
 	defer reusableTransitions.Put(t)
 	execution := t.chunks[0]
-	execution.reset(application, committee.ChainID, decoded.Batches)
+	execution.reset(application, committee.ChainID, decoded.Trim, decoded.Batches)
 	driver := newLocalDriver(min(runtime.GOMAXPROCS(0), maxVerifyThreads))
 	var checking sync.WaitGroup
 	defer checking.Wait()
@@ -96,14 +96,11 @@ func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data 
 	if err := wire.Decode(data, &decoded); err != nil {
 		return nil, err
 	}
-	count := 0
-	for index := range decoded.Batches {
-		count += len(decoded.Batches[index].Transactions)
-	}
+	count := protocol.NewChunkRange(decoded.Trim, decoded.Batches).CountTransactions()
 	if limit := committee.Parameters.ChunkTransactions; count < 1 || count > limit {
 		return nil, fmt.Errorf("%d transactions, expected 1 to %d", count, limit)
 	}
-	return &decoded, chunk.CheckBatches(decoded.Batches)
+	return &decoded, chunk.CheckData(&decoded)
 }
 
 // compareChunks compares the fields that execution yields. The caller checks the others, its inputs.

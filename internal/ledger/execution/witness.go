@@ -11,9 +11,7 @@ import (
 // has checked that the chunks cover the block and match their effects.
 func BuildChunkData(application Application, committee *protocol.Committee, trie *state.Trie, parent *protocol.ResultHeader, sealed *protocol.SealedBlock) [][]byte {
 	input := &blockInput{application: application, committee: committee, parent: *parent, block: &sealed.Block, voided: sealed.Record.Approved.Result.Header.Voided}
-	for index := range sealed.Effects {
-		input.batches = append(input.batches, sealed.Effects[index].Batches...)
-	}
+	input.batches = protocol.JoinBatches(sealed.Effects)
 	chunks := input.parseChunks(false)
 	for chunkIndex, chunk := range chunks {
 		for index, outcome := range sealed.Effects[chunkIndex].Outcomes {

@@ -71,7 +71,7 @@ func (w workload) executeChunk(trie *state.Trie, height uint64, header protocol.
 	startRoot := trie.Root()
 	trie.Update(entries)
 	return protocol.Chunk{
-		BatchesHash: protocol.HashBatchList([]protocol.BatchHeader{header}), StartRoot: startRoot, EndRoot: trie.Root(),
+		BatchesHash: protocol.ChunkRange{Headers: []protocol.BatchHeader{header}}.ComputeHash(), StartRoot: startRoot, EndRoot: trie.Root(),
 		OutcomesRoot: merkle.ComputeRoot(outcomeLeaves), WritesRoot: merkle.ComputeRoot(protocol.HashWrites(effects.Writes)),
 	}, effects
 }

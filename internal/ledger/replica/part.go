@@ -38,7 +38,10 @@ func encodeEffects(effects *protocol.ChunkEffects) []byte {
 func EstimateEffectsBytes(effects *protocol.ChunkEffects) int {
 	byteCount := 16 + 12*len(effects.Outcomes)
 	for index := range effects.Batches {
-		byteCount += 64 + effects.Batches[index].Header.ByteCount
+		byteCount += 64
+		for _, transaction := range effects.Batches[index].Transactions {
+			byteCount += len(transaction)
+		}
 	}
 	for index := range effects.Writes {
 		byteCount += 32 + len(effects.Writes[index].Old.Value) + len(effects.Writes[index].Value)

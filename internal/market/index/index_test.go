@@ -87,7 +87,7 @@ func (a *testLedger) appendBlock(t *testing.T) *replica.Sealed {
 			effects.Writes = []protocol.Write{{Key: hotKey, Old: old, Value: []byte{1}}}
 		}
 		chunk := protocol.Chunk{
-			BatchesHash:  protocol.HashBatchList([]protocol.BatchHeader{batch.Header}),
+			BatchesHash:  protocol.ChunkRange{Headers: []protocol.BatchHeader{batch.Header}}.ComputeHash(),
 			OutcomesRoot: merkle.ComputeRoot([]protocol.Hash{protocol.HashOutcome(makeTransaction(height).ComputeID(), outcome)}),
 			WritesRoot:   merkle.ComputeRoot(protocol.HashWrites(effects.Writes)),
 		}

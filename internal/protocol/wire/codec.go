@@ -163,6 +163,18 @@ func (c *Codec) Bool(value *bool) {
 	}
 }
 
+// Marker codes the byte marker if isPresent, and nothing otherwise. It returns whether the encoding has it.
+// Whatever may follow an absent marker must start with another byte.
+func (c *Codec) Marker(marker byte, isPresent bool) bool {
+	if c.decoding {
+		isPresent = len(c.buffer) > 0 && c.buffer[0] == marker
+	}
+	if isPresent {
+		c.Fixed([]byte{marker})
+	}
+	return isPresent
+}
+
 // codeLength codes a length. Each element takes at least one byte, which bounds a decoded length.
 func (c *Codec) codeLength(length, maxLength int) int {
 	Uint(c, &length)

@@ -65,7 +65,7 @@ func newNetwork(t *testing.T, starts ...func(node.Env, Config) error) *network {
 	var err error
 	if n.trie, err = state.BuildTrie(emitGenesis); err == nil {
 		n.chain, err = chaintest.New(n.world, func(genesis *protocol.Genesis) {
-			genesis.StateRoot, genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = n.trie.Root(), 10, 4
+			genesis.StateRoot, genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = n.trie.Root(), 10, 3
 		})
 	}
 	if err != nil {

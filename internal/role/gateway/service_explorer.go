@@ -61,13 +61,13 @@ func (s *service) GetHeight(ctx context.Context, request *connect.Request[remint
 		}
 		committee := s.gateway.latest.Load().FindByHeight(seal.Header.Height)
 		approvers, _ := committee.ListApprovers(approved) // The seal does not cover the evidence, so it may be invalid.
-		for chunkIndex, batches := range committee.SplitChunks(&head.Block, seal.Header.Voided) {
+		for chunkIndex, chunkRange := range committee.SplitChunks(&head.Block, seal.Header.Voided) {
 			chunk := &approved.Result.Chunks[chunkIndex]
-			summary := &remintv1.ChunkSummary{StartRoot: chunk.StartRoot[:], EndRoot: chunk.EndRoot[:], TransactionCount: countTransactions(batches)}
+			summary := &remintv1.ChunkSummary{StartRoot: chunk.StartRoot[:], EndRoot: chunk.EndRoot[:], TransactionCount: uint32(chunkRange.CountTransactions())}
 			if chunkIndex < len(approvers) {
 				summary.Approvers = listMembers(approvers[chunkIndex])
 			}
-			for _, batch := range batches {
+			for _, batch := range chunkRange.Headers {
 				summary.Authors = append(summary.Authors, uint32(batch.Author))
 			}
 			response.Chunks = append(response.Chunks, summary)

@@ -209,7 +209,7 @@ func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, dat
 	workDigest, err := v.verifyChunk(v.config.Application, committee, &ticket.Header, &ticket.Proof.Chunk, data)
 	v.chunks.Inc()
 	if decoded := new(protocol.ChunkData); wire.Decode(data, decoded) == nil {
-		v.transactions.Add(float64(len(protocol.ListTransactions(decoded.Batches))))
+		v.transactions.Add(float64(max(protocol.NewChunkRange(decoded.Trim, decoded.Batches).CountTransactions(), 0)))
 	}
 	if err == nil {
 		return signApproval(v.config, ticket, self, protocol.ComputeTag(workDigest, self))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/trace"
 )
 
 // combineApprovals verifies and publishes the sums of the approvals, if every chunk has passed.
@@ -18,7 +19,7 @@ func (a *aggregation) combineApprovals() {
 	a.env.Go(func() { approved.Approvals, invalid = a.committee.SumApprovals(a.resultID, a.assignment, shares) }, func() {
 		if a.isCombining = false; len(invalid) == 0 {
 			a.drawToApproved.Observe(a.getAge())
-			a.env.Logger().Debug("approved a result", "height", a.intake.height, "chunk_count", len(a.chunks), "age", a.getAge())
+			trace.Record(a.env, trace.Approved, a.intake.height)
 			a.sealer.PublishApprovals(&approved)
 			return
 		}

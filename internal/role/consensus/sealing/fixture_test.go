@@ -59,6 +59,7 @@ func dealCommittee(t testing.TB, options networkOptions) (*protocol.Committee, m
 		Clusters: 1, ClusterSize: 4, Consensus: cmp.Or(options.consensusCount, 4),
 		Executors: cmp.Or(options.executorCount, 4), Verifiers: cmp.Or(options.verifierCount, 13),
 	})
+	genesis.Parameters.ChunkTransactions = 1 // Each batch is one chunk.
 	genesis.Parameters.SecurityBits = cmp.Or(options.securityBits, genesis.Parameters.SecurityBits)
 	genesis.Parameters.BlockIntervalMs = cmp.Or(options.blockIntervalMs, genesis.Parameters.BlockIntervalMs)
 	committee, err := protocol.NewCommittee(genesis)
@@ -198,8 +199,7 @@ func selectPayload(leader *Sealer, parent *protocol.BlockHeader) protocol.Payloa
 }
 
 func makeTestBatch(height uint64, index int) protocol.Batch {
-	transactions := slices.Repeat([]protocol.RawTransaction{{byte(index)}}, protocol.MaxBatchTransactions)
-	return protocol.NewBatch(0, height, transactions)
+	return protocol.NewBatch(0, height, []protocol.RawTransaction{{byte(index)}})
 }
 
 // runBlocks finalizes blockCount blocks, blockInterval apart.

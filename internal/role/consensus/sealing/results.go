@@ -62,13 +62,13 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 }
 
 // isPlausible bounds the memory of results that nothing has checked: result must be near the tip,
-// or be of the finalized block and have at most one chunk per batch.
+// or be of the finalized block and have no more chunks than that yields.
 func (s *Sealer) isPlausible(state *heightState, result *protocol.Result) bool {
 	if state.height > s.tip.Height {
 		return state.height-s.tip.Height <= maxResultLead
 	}
 	block := s.loadBlock(state)
-	return block != nil && result.Header.BlockID == block.Header.ComputeID() && len(result.Chunks) <= len(block.Payload.Batches)
+	return block != nil && result.Header.BlockID == block.Header.ComputeID() && len(result.Chunks) <= len(s.committee.SplitChunks(block, result.Header.Voided))
 }
 
 // dropAbandoned removes the results of other blocks than the finalized one with blockID. Honest

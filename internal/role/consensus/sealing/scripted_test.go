@@ -48,14 +48,14 @@ func makeScriptedResult(committee *protocol.Committee, parent *protocol.ResultHe
 	r := &scriptedResult{}
 	var chunks []protocol.Chunk
 	root := parent.StateRoot
-	for index, batches := range committee.SplitChunks(block, voided) {
+	for index, chunkRange := range committee.SplitChunks(block, voided) {
 		data := fmt.Appendf([]byte{0}, "%s %d %d", root, block.Header.Height, variant)
 		if index == 0 && variant != 0 {
 			data[0] = 1
 		}
 		dataHash := protocol.HashChunkData(data)
 		chunks = append(chunks, protocol.Chunk{
-			BatchesHash: protocol.HashBatchList(batches), StartRoot: root, EndRoot: dataHash,
+			BatchesHash: chunkRange.ComputeHash(), StartRoot: root, EndRoot: dataHash,
 			WorkHash: protocol.HashWorkDigest(computeWorkDigest(data)), DataHash: dataHash,
 		})
 		r.data, root = append(r.data, data), dataHash

@@ -41,16 +41,16 @@ func (r *reference) checkResult(result *protocol.Result, parent *protocol.Result
 	batches map[protocol.BatchHeader]*protocol.Batch,
 ) error {
 	var chunks []protocol.Chunk
-	for index, headers := range r.committee.SplitChunks(block, result.Header.Voided) {
+	for index, chunkRange := range r.ledger.Committee.SplitChunks(block, result.Header.Voided) {
 		var transactions []protocol.RawTransaction
-		for _, header := range headers {
+		for _, header := range chunkRange.Headers {
 			transactions = append(transactions, batches[header].Transactions...)
 		}
-		chunk, err := r.executeChunk(&block.Header, transactions)
+		chunk, err := r.executeChunk(&block.Header, transactions[chunkRange.Trim.Leading:len(transactions)-int(chunkRange.Trim.Trailing)])
 		if err != nil {
 			return err
 		}
-		if chunk.BatchesHash = protocol.HashBatchList(headers); index < len(result.Chunks) {
+		if chunk.BatchesHash = chunkRange.ComputeHash(); index < len(result.Chunks) {
 			chunk.DataHash = result.Chunks[index].DataHash
 		}
 		chunks = append(chunks, chunk)

@@ -1,0 +1,165 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+// trimMarker starts the encoding of a Trim. No length of a chunk's list of batches starts with it.
+const trimMarker = 0xff
+
+// Trim counts the transactions of a chunk's batches that belong to other chunks: Leading ones of the first
+// batch, and Trailing ones of the last. It is zero under Rules1.
+type Trim struct{ Leading, Trailing uint8 }
+
+// Code implements wire.Coder. The zero value has no bytes, so a list of batches must follow.
+func (t *Trim) Code(c *wire.Codec) {
+	if !c.Marker(trimMarker, *t != Trim{}) {
+		return
+	}
+	wire.Uint(c, &t.Leading)
+	if wire.Uint(c, &t.Trailing); *t == (Trim{}) {
+		c.Reject("a zero trim is encoded")
+	}
+}
+
+// CutBatches returns batches, which are whole, with only the chunk's transactions. The headers do not change.
+func (t Trim) CutBatches(batches []Batch) []Batch {
+	cut := slices.Clone(batches)
+	first, last := &cut[0], &cut[len(cut)-1]
+	last.Transactions = slices.Clip(last.Transactions[:len(last.Transactions)-int(t.Trailing)])
+	first.Transactions = first.Transactions[t.Leading:]
+	return cut
+}
+
+// ChunkRange identifies the transactions of a chunk.
+type ChunkRange struct {
+	Trim    Trim
+	Headers []BatchHeader
+}
+
+// NewChunkRange returns the range of a chunk with batches, which may be whole or cut.
+func NewChunkRange(trim Trim, batches []Batch) ChunkRange {
+	headers := make([]BatchHeader, len(batches))
+	for index := range batches {
+		headers[index] = batches[index].Header
+	}
+	return ChunkRange{trim, headers}
+}
+
+// ComputeHash returns the BatchesHash of the chunk.
+func (r ChunkRange) ComputeHash() Hash {
+	return HashValue(DomainBatchList, wire.Func(func(c *wire.Codec) {
+		r.Trim.Code(c)
+		wire.List(c, &r.Headers, MaxBatchTransactions)
+	}))
+}
+
+// CountTransactions returns the number of transactions of the chunk.
+func (r ChunkRange) CountTransactions() (count int) {
+	for index := range r.Headers {
+		count += r.countInBatch(index)
+	}
+	return count
+}
+
+// countInBatch returns the number of the chunk's transactions in the batch at index of Headers.
+func (r ChunkRange) countInBatch(index int) int {
+	count := r.Headers[index].TransactionCount
+	if index == 0 {
+		count -= int(r.Trim.Leading)
+	}
+	if index == len(r.Headers)-1 {
+		count -= int(r.Trim.Trailing)
+	}
+	return count
+}
+
+// SplitChunks returns the range of each chunk of block. Together they cover the batches that are not voided.
+func (c *Committee) SplitChunks(block *Block, voided bitmap.Bitmap) []ChunkRange {
+	headers := make([]BatchHeader, 0, len(block.Payload.Batches))
+	for index, header := range block.Payload.Batches {
+		if !voided.Has(index) {
+			headers = append(headers, header)
+		}
+	}
+	if c.Parameters.RulesVersion < Rules2 {
+		return splitBetweenBatches(headers, c.Parameters.ChunkTransactions)
+	}
+	transactionCount := ChunkRange{Headers: headers}.CountTransactions()
+	return splitEvenly(headers, transactionCount, c.chooseChunkCount(transactionCount, block.Header.ChainState.Demoted))
+}
+
+// chooseChunkCount returns the least count that fills whole laps, so that all active verifiers have equal work.
+// It returns fewer where chunks would be less than half full, because each has a fixed cost and may hold a
+// chain of CongestionLimit transactions.
+func (c *Committee) chooseChunkCount(transactionCount int, demoted bitmap.Bitmap) int {
+	maxSize := c.Parameters.ChunkTransactions
+	lapLength := sampling.CountLapChunks(len(c.Verifiers), demoted.Count(), c.Parameters.SecurityBits)
+	minCount, maxCount := divideRoundingUp(transactionCount, maxSize), min(transactionCount/divideRoundingUp(maxSize, 2), MaxBlockBatches)
+	return max(minCount, min(divideRoundingUp(minCount, lapLength)*lapLength, maxCount))
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+
+// splitEvenly returns chunkCount ranges whose sizes differ by at most 1. headers hold transactionCount transactions.
+func splitEvenly(headers []BatchHeader, transactionCount, chunkCount int) []ChunkRange {
+	ranges, leading := make([]ChunkRange, chunkCount), 0
+	for index := range ranges {
+		size := (index+1)*transactionCount/chunkCount - index*transactionCount/chunkCount
+		batchCount, trailing := 0, -leading-size
+		for ; trailing < 0; batchCount++ {
+			trailing += headers[batchCount].TransactionCount
+		}
+		ranges[index] = ChunkRange{Trim{uint8(leading), uint8(trailing)}, headers[:batchCount:batchCount]}
+		if leading = 0; trailing > 0 {
+			batchCount--
+			leading = headers[batchCount].TransactionCount - trailing
+		}
+		headers = headers[batchCount:]
+	}
+	return ranges
+}
+
+// splitBetweenBatches returns the longest runs of whole batches with at most maxSize transactions.
+func splitBetweenBatches(headers []BatchHeader, maxSize int) (ranges []ChunkRange) {
+	freeCount := 0
+	for _, header := range headers {
+		if len(ranges) == 0 || header.TransactionCount > freeCount {
+			ranges, freeCount = append(ranges, ChunkRange{}), maxSize
+		}
+		last := &ranges[len(ranges)-1]
+		last.Headers = append(last.Headers, header)
+		freeCount -= header.TransactionCount
+	}
+	return ranges
+}
+
+// DistributeBatches returns the whole batches of each of ranges, which cover batches.
+func DistributeBatches(ranges []ChunkRange, batches []Batch) [][]Batch {
+	distributed := make([][]Batch, len(ranges))
+	for index, r := range ranges {
+		count := len(r.Headers)
+		if distributed[index] = batches[:count:count]; r.Trim.Trailing > 0 {
+			count--
+		}
+		batches = batches[count:]
+	}
+	return distributed
+}
+
+// JoinBatches returns the whole batches of the block whose chunks have the checked effects.
+func JoinBatches(effects []ChunkEffects) (batches []Batch) {
+	for index := range effects {
+		added := effects[index].Batches
+		if effects[index].Trim.Leading > 0 && len(batches) > 0 {
+			last := &batches[len(batches)-1]
+			last.Transactions, added = slices.Concat(last.Transactions, added[0].Transactions), added[1:]
+		}
+		batches = append(batches, added...)
+	}
+	return batches
+}
