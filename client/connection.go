@@ -27,6 +27,7 @@ type connection struct {
 	transport            *transport
 	service, bulkService remintv1connect.LedgerServiceClient
 	storefront           remintv1connect.StorefrontServiceClient
+	explorer             remintv1connect.ExplorerServiceClient
 }
 
 func newConnection(g *gateway) *connection {
@@ -40,6 +41,7 @@ func newConnection(g *gateway) *connection {
 		gateway: g, transport: transport,
 		service:     remintv1connect.NewLedgerServiceClient(httpClient, g.address, makeOptions(maxResponseBytes)),
 		bulkService: remintv1connect.NewLedgerServiceClient(httpClient, g.address, makeOptions(maxBlockBytes)),
+		explorer:    remintv1connect.NewExplorerServiceClient(httpClient, g.address, makeOptions(maxResponseBytes)),
 		storefront:  remintv1connect.NewStorefrontServiceClient(httpClient, g.address, makeOptions(maxResponseBytes)),
 	}
 }

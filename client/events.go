@@ -12,7 +12,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// Event is an executed transaction. Its Receipt proves every field except Sale. After the network has
+// Event is an executed transaction. Its Receipt proves every field except the amounts. After the network has
 // activated later rules than this package has, Operation.IsUnknown may be true. That such an event
 // matches a filter is only the gateway's claim.
 type Event struct {
@@ -24,25 +24,17 @@ type Event struct {
 	Receipt        *Receipt
 	// Sponsor, if not nil, is the account that co-signed the transaction and paid its fee.
 	Sponsor *uint64
-	// Sale is the gateway's unproven claim about a successful BuyItem, and otherwise nil.
-	Sale *Sale
+	// Sale and Escrow are nil unless the operation succeeded and paid a price. VerifyTransaction sets neither.
+	Sale   *Sale
+	Escrow *Escrow
+	// AmountsProof is the encoding from which VerifyAmounts derives them.
+	AmountsProof []byte
 
 	location protocol.Location
 }
 
-// Sale is the seller and the price of a BuyItem.
-type Sale struct {
-	Seller uint64 `json:"seller"`
-	Price  uint64 `json:"price"`
-}
-
 // EventFilter selects events. Its zero value selects all.
-type EventFilter struct {
-	// Account selects the transactions that ListTransactions returns for it.
-	Account *uint64
-	// Drop selects the operations on a drop and its items.
-	Drop *uint64
-}
+type EventFilter = market.EventFilter
 
 // GetTransaction returns an executed transaction, and fails like GetReceipt.
 func (c *Client) GetTransaction(ctx context.Context, transactionID Hash) (Event, error) {
@@ -85,15 +77,10 @@ func (c *Client) verifyEvent(message *remintv1.Event, filter EventFilter) (Event
 	if err != nil {
 		return event, err
 	}
-	claim := market.Event{
-		Account: event.Account, Operation: event.Operation,
-		Outcome: protocol.Outcome{Reason: event.Receipt.reason, Allocated: event.Receipt.Allocated},
+	if err := c.completeAmounts(&event, message); err != nil {
+		return Event{}, err
 	}
-	if event.Operation.Kind == market.BuyItem && event.Receipt.Status == StatusOK {
-		event.Sale = &Sale{Seller: message.Sale.GetSeller(), Price: message.Sale.GetPrice()}
-		claim.Sold = market.Item{Owner: event.Sale.Seller}
-	}
-	if event.Receipt.Status == StatusSkipped || !claim.MatchesFilter(filter.Account, filter.Drop) {
+	if event.Receipt.Status == StatusSkipped || !event.convertToMarket().MatchesFilter(filter) {
 		return Event{}, newProofError("transaction %s was skipped or does not match the filter", event.Transaction.id)
 	}
 	return event, nil
@@ -144,7 +131,7 @@ type eventStream struct {
 func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
 	watchdog := startWatchdog(ctx, s.client.getArchiveTimeout())
 	monitor := newStreamMonitor(g, watchdog)
-	request := &remintv1.StreamEventsRequest{Cursor: s.last.FormatCursor(), Account: s.filter.Account, Drop: s.filter.Drop, WithReceipts: true}
+	request := &remintv1.StreamEventsRequest{Cursor: s.last.FormatCursor(), Account: s.filter.Account, Drop: s.filter.Drop, WithReceipts: true, WithEarnings: s.filter.WithEarnings}
 	responses, err := g.storefront.StreamEvents(watchdog.ctx, connect.NewRequest(request))
 	if err != nil {
 		return watchdog.stop(err)

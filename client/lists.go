@@ -8,6 +8,7 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/market"
 )
 
 // PageRequest selects part of a list. Its zero value is the first 50 rows.
@@ -71,18 +72,52 @@ func (c *Client) ListDrops(ctx context.Context, page PageRequest) (Page[uint64],
 }
 
 // ListTransactions returns, newest first, the executed transactions that account sent, and the
-// successful ones that created it, paid it, gave it an item or bought its item.
+// successful ones that created it, paid it, gave it an item, bought its item or settled its entry.
 func (c *Client) ListTransactions(ctx context.Context, account uint64, page PageRequest) (Page[Event], error) {
-	request := &remintv1.ListTransactionsRequest{Account: account, Page: page.makeMessage(), WithReceipts: true}
+	return c.listHistory(ctx, EventFilter{Account: &account}, page)
+}
+
+// ListTransactionsAndEarnings is ListTransactions with the sales that paid account as a drop's creator or as the marketplace.
+func (c *Client) ListTransactionsAndEarnings(ctx context.Context, account uint64, page PageRequest) (Page[Event], error) {
+	return c.listHistory(ctx, EventFilter{Account: &account, WithEarnings: true}, page)
+}
+
+func (c *Client) listHistory(ctx context.Context, filter EventFilter, page PageRequest) (Page[Event], error) {
+	request := &remintv1.ListTransactionsRequest{Account: *filter.Account, Page: page.makeMessage(), WithReceipts: true, WithEarnings: filter.WithEarnings}
 	return requestPage(ctx, c, storefront.ListTransactions, request, func(response *remintv1.ListTransactionsResponse) (Page[Event], error) {
-		rows, err := c.verifyEvents(response.Events, EventFilter{Account: &account})
-		for index := 1; err == nil && index < len(rows); index++ {
-			if !rows[index].location.IsBefore(rows[index-1].location) {
-				err = newProofError("event %s follows %s, expected descending order", rows[index].Cursor, rows[index-1].Cursor)
+		return c.verifyEventPage(response, filter)
+	})
+}
+
+// ListItemHistory returns, newest first, the successful transactions that minted or changed an item.
+func (c *Client) ListItemHistory(ctx context.Context, drop, serial uint64, page PageRequest) (Page[Event], error) {
+	request := &remintv1.ListItemHistoryRequest{Drop: drop, Serial: serial, Page: page.makeMessage(), WithReceipts: true}
+	return requestPage(ctx, c, storefront.ListItemHistory, request, func(response *remintv1.ListItemHistoryResponse) (Page[Event], error) {
+		verified, err := c.verifyEventPage(response, EventFilter{})
+		for _, event := range verified.Rows {
+			if !event.convertToMarket().ChangesItem(market.ItemID{Drop: drop, Serial: serial}) {
+				err = newProofError("event %s does not change item %d of drop %d", event.Cursor, serial, drop)
 			}
 		}
-		return Page[Event]{Rows: rows, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight}, err
+		return verified, err
 	})
+}
+
+// eventResponse is a ListTransactionsResponse or a ListItemHistoryResponse.
+type eventResponse interface {
+	GetEvents() []*remintv1.Event
+	GetNextCursor() string
+	GetIndexedHeight() uint64
+}
+
+func (c *Client) verifyEventPage(response eventResponse, filter EventFilter) (Page[Event], error) {
+	rows, err := c.verifyEvents(response.GetEvents(), filter)
+	for index := 1; err == nil && index < len(rows); index++ {
+		if !rows[index].location.IsBefore(rows[index-1].location) {
+			err = newProofError("event %s follows %s, expected descending order", rows[index].Cursor, rows[index-1].Cursor)
+		}
+	}
+	return Page[Event]{Rows: rows, NextCursor: response.GetNextCursor(), IndexedHeight: response.GetIndexedHeight()}, err
 }
 
 type storefront = remintv1connect.StorefrontServiceClient

@@ -33,15 +33,30 @@ type DropTerms struct {
 	// StartTimeMs is the Unix time from which the drop sells.
 	StartTimeMs uint64 `json:"start_time_ms,omitempty"`
 	Metadata    string `json:"metadata,omitempty"`
+	// Cosigner, if not nil, is the account that must send or sponsor each purchase or entry.
+	Cosigner *uint64 `json:"cosigner,omitempty"`
 }
 
 // CreateDrop creates a drop under the unused ID drop.
 func CreateDrop(drop uint64, terms DropTerms) Operation {
-	return Operation{
+	operation := Operation{
 		Kind: market.CreateDrop, Drop: drop, Supply: terms.Supply, Price: terms.Price, Limit: terms.Limit,
 		RoyaltyBps: terms.RoyaltyBps, StartTimeMs: terms.StartTimeMs, Metadata: []byte(terms.Metadata),
 	}
+	if terms.Cosigner != nil {
+		operation.HasCosigner, operation.Cosigner = true, *terms.Cosigner
+	}
+	return operation
 }
+
+// PauseDrop suspends the purchases or entries of the sender's drop. Resales continue.
+func PauseDrop(drop uint64) Operation { return Operation{Kind: market.PauseDrop, Drop: drop} }
+
+// ResumeDrop undoes PauseDrop.
+func ResumeDrop(drop uint64) Operation { return Operation{Kind: market.ResumeDrop, Drop: drop} }
+
+// EndDrop is a PauseDrop for good. It cancels a raffle that is not closed yet, so that every entry can be refunded.
+func EndDrop(drop uint64) Operation { return Operation{Kind: market.EndDrop, Drop: drop} }
 
 // AnyPrice is the only maxPrice of BuyDrop that rules version 1 accepts. Whoever creates a drop sets
 // its price, so use AnyPrice only after a Read has shown the drop, whose terms never change.

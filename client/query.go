@@ -33,7 +33,17 @@ type Drop struct {
 	Creator uint64 `json:"creator"`
 	Minted  uint64 `json:"minted"`
 	DropTerms
+	// EndTimeMs is 0 unless the drop is a raffle.
+	EndTimeMs uint64            `json:"end_time_ms,omitempty"`
+	Status    market.DropStatus `json:"status,omitzero"`
 }
+
+// The values of Drop.Status.
+const (
+	DropActive = market.DropActive
+	DropPaused = market.DropPaused
+	DropEnded  = market.DropEnded
+)
 
 // Answer is a verified value. Only the field of the Query's kind is set, and nil is a proven absence.
 type Answer struct {
@@ -44,6 +54,10 @@ type Answer struct {
 	KeyLink     *KeyLink
 	Item        *Item
 	Drop        *Drop
+	Raffle      *Raffle
+	Entry       *Entry
+	Funds       *Funds
+	Payment     *Payment
 	IsNonceUsed bool
 	Trace       ReadTrace
 
@@ -77,6 +91,14 @@ func (a Answer) Value() any {
 		return a.Item
 	case a.Drop != nil:
 		return a.Drop
+	case a.Raffle != nil:
+		return a.Raffle
+	case a.Entry != nil:
+		return a.Entry
+	case a.Funds != nil:
+		return a.Funds
+	case a.Payment != nil:
+		return a.Payment
 	}
 	return nil
 }
@@ -90,6 +112,10 @@ const (
 	queryItem
 	queryDrop
 	queryNonce
+	queryRaffle
+	queryEntry
+	queryFunds
+	queryPayment
 )
 
 // Query selects a value, by default at the latest sealed height.
@@ -97,6 +123,7 @@ type Query struct {
 	kind      queryKind
 	key       AccountKey
 	id, subID uint64
+	reference string
 	height    queryHeight
 }
 
@@ -142,6 +169,14 @@ func (q Query) makeMessage() *remintv1.Query {
 		return &remintv1.Query{Target: &remintv1.Query_Item{Item: &remintv1.ItemID{Drop: q.id, Serial: q.subID}}}
 	case queryDrop:
 		return &remintv1.Query{Target: &remintv1.Query_Drop{Drop: q.id}}
+	case queryRaffle:
+		return &remintv1.Query{Target: &remintv1.Query_Raffle{Raffle: q.id}}
+	case queryEntry:
+		return &remintv1.Query{Target: &remintv1.Query_Entry{Entry: &remintv1.EntryID{Drop: q.id, Entry: q.subID}}}
+	case queryFunds:
+		return &remintv1.Query{Target: &remintv1.Query_Funds{Funds: true}}
+	case queryPayment:
+		return &remintv1.Query{Target: &remintv1.Query_Payment{Payment: q.reference}}
 	case queryNonce:
 		return &remintv1.Query{Target: &remintv1.Query_Nonce{Nonce: &remintv1.NonceID{Account: q.id, Nonce: q.subID, IncludeExpiring: true}}}
 	}
@@ -159,6 +194,14 @@ func (q Query) makeKeys() []state.Key {
 		return []state.Key{market.MakeItemKey(q.id, q.subID)}
 	case queryDrop:
 		return []state.Key{market.MakeDropKey(q.id), market.MakeMintedKey(q.id)}
+	case queryRaffle:
+		return market.ListRaffleKeys(q.id)
+	case queryEntry:
+		return []state.Key{market.MakeEntryKey(q.id, q.subID)}
+	case queryFunds:
+		return market.ListFundsKeys()
+	case queryPayment:
+		return []state.Key{market.MakePaymentKey(q.reference)}
 	case queryNonce:
 		return contract.AppendNonceKeys(nil, q.id, q.subID)
 	}
@@ -167,22 +210,37 @@ func (q Query) makeKeys() []state.Key {
 
 // decodeValues returns answer with the value of q, from the proven values of makeKeys. With
 // ErrUnknownRecord, its only error, it returns answer unchanged.
-func (q Query) decodeValues(values [][]byte, answer Answer) (Answer, error) {
+func (q Query) decodeValues(genesis *Genesis, values [][]byte, answer Answer) (Answer, error) {
 	decoded := answer
-	if err := q.setValue(values, &decoded); err != nil {
+	if err := q.setValue(genesis, values, &decoded); err != nil {
 		return answer, fmt.Errorf("%w: %w", ErrUnknownRecord, err)
 	}
 	return decoded, nil
 }
 
-func (q Query) setValue(values [][]byte, answer *Answer) error {
+func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error {
 	switch {
 	case q.kind == queryNonce:
 		status := contract.DecodeNonceStatus(values, q.subID)
 		answer.IsNonceUsed, answer.nonceHorizonMs = status.IsUsed, status.HorizonMs
 		return nil
+	case q.kind == queryFunds:
+		answer.Funds = new(market.DecodeFunds(values, genesis.Parameters.GenesisSupply))
+		return nil
 	case len(values[0]) == 0:
 		return nil
+	case q.kind == queryRaffle:
+		raffle, err := market.DecodeRaffle(values)
+		answer.Raffle = raffle
+		return err
+	case q.kind == queryEntry:
+		entry, err := market.DecodeEntry(values[0])
+		answer.Entry = &entry
+		return err
+	case q.kind == queryPayment:
+		payment, err := market.DecodePayment(values[0])
+		answer.Payment = &payment
+		return err
 	case q.kind == queryAccount:
 		account, err := contract.DecodeAccount(values[0])
 		answer.Account = &Account{Balance: account.Balance, PublicKey: account.PublicKey}
@@ -204,9 +262,9 @@ func (q Query) setValue(values [][]byte, answer *Answer) error {
 	}
 	drop, dropErr := market.DecodeDrop(values[0])
 	minted, mintedErr := contract.DecodeCounter(values[1])
-	answer.Drop = &Drop{Creator: drop.Creator, Minted: minted, DropTerms: DropTerms{
+	answer.Drop = &Drop{Creator: drop.Creator, Minted: minted, EndTimeMs: drop.EndTimeMs, Status: drop.Status, DropTerms: DropTerms{
 		Supply: drop.Supply, Price: drop.Price, Limit: drop.Limit, RoyaltyBps: drop.RoyaltyBps,
-		StartTimeMs: drop.StartTimeMs, Metadata: string(drop.Metadata),
+		StartTimeMs: drop.StartTimeMs, Metadata: string(drop.Metadata), Cosigner: drop.Cosigner.GetPointer(),
 	}}
 	return errors.Join(dropErr, mintedErr)
 }

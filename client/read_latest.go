@@ -51,14 +51,14 @@ func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
 		values = append(values, leaf.Value)
 	}
 	answer = Answer{Height: p.header.Height, sealedTime: time.UnixMilli(int64(p.header.TimeMs))}
-	return r.query.decodeValues(values, answer)
+	return r.query.decodeValues(r.client.genesis, values, answer)
 }
 
 // verifyRecentSeal returns the header of an encoded seal, unless it is older than Config.MaxStaleness.
 func (c *Client) verifyRecentSeal(data []byte) (*protocol.ResultHeader, error) {
-	header, err := c.verifyEncodedSeal(data)
+	seal, err := c.verifyEncodedSeal(data)
 	if err != nil {
 		return nil, err
 	}
-	return header, c.checkAge(c.ctx, time.UnixMilli(int64(header.TimeMs)))
+	return &seal.Header, c.checkAge(c.ctx, time.UnixMilli(int64(seal.Header.TimeMs)))
 }

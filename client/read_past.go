@@ -64,5 +64,5 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 			answer.sealedTime = time.UnixMilli(int64(header.TimeMs))
 		}
 	}
-	return query.decodeValues(values, answer)
+	return query.decodeValues(c.genesis, values, answer)
 }

@@ -31,7 +31,7 @@ type Receipt struct {
 	// Code is the reason for a failure or skip, such as "sold_out". It is empty for StatusOK,
 	// and "unknown(N)" for a code of later rules.
 	Code string
-	// Allocated is the serial of a successful BuyDrop or the account of a CreateAccount.
+	// Allocated is the serial of a successful BuyDrop, the new account, the entry of an EnterRaffle or the number of a resale.
 	Allocated uint64
 	// Height and Time are those of the block that ordered the transaction.
 	Height uint64

@@ -26,12 +26,12 @@ func (c *Client) verifySeal(seal *protocol.Seal) error {
 	return verify()
 }
 
-func (c *Client) verifyEncodedSeal(data []byte) (*protocol.ResultHeader, error) {
+func (c *Client) verifyEncodedSeal(data []byte) (*protocol.Seal, error) {
 	var seal protocol.Seal
 	if err := wire.Decode(data, &seal); err != nil {
 		return nil, newProofError("seal: %w", err)
 	}
-	return &seal.Header, c.verifySeal(&seal)
+	return &seal, c.verifySeal(&seal)
 }
 
 func (c *Client) makeSealVerifier(seal protocol.Seal) func() error {

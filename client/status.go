@@ -125,10 +125,11 @@ func (g *connection) requestStatus(ctx context.Context, timeout time.Duration) (
 	if !bytes.Equal(message.GetGenesisHash(), c.genesis.GenesisHash[:]) {
 		return nil, newProofError("it serves the network with genesis hash %.32x, expected %s", message.GetGenesisHash(), c.genesis.GenesisHash)
 	}
-	header, err := c.verifyEncodedSeal(message.GetSeal())
+	seal, err := c.verifyEncodedSeal(message.GetSeal())
 	if err != nil {
 		return nil, err
 	}
+	header := &seal.Header
 	sealedTime := time.UnixMilli(int64(header.TimeMs)).UTC()
 	return &NetworkStatus{
 		Gateway: g.address, IsReady: message.GetReady(),

@@ -125,11 +125,8 @@ func (c *Client) SignWithNonce(account uint64, key *PrivateKey, operation Operat
 
 // makeUnsigned returns a transaction whose nonce expires if the known rules allow that.
 func (c *Client) makeUnsigned(account uint64, operation Operation, nonce uint64, expiry time.Time) (*protocol.Transaction, error) {
-	if !operation.Kind.IsDefined() {
-		return nil, fmt.Errorf("operation has unknown Kind=%d", operation.Kind)
-	}
-	if len(operation.Metadata) > market.MaxMetadataBytes {
-		return nil, fmt.Errorf("metadata has %d bytes, expected at most %d", len(operation.Metadata), market.MaxMetadataBytes)
+	if err := operation.Validate(); err != nil {
+		return nil, err
 	}
 	return &protocol.Transaction{
 		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, ExpiryMs: uint64(max(expiry.UnixMilli(), 0)), Payload: operation.Encode(),

@@ -12,7 +12,7 @@ import (
 	"github.com/remint/remint/client"
 )
 
-const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID"
+const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID | raffle DROP | entry DROP INDEX | funds | payment REFERENCE"
 
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "get (" + getTargets + ")", Short: "Read one value and verify its proof"}
@@ -66,15 +66,18 @@ func parseQuery(arguments []string) (client.Query, error) {
 		err := key.UnmarshalText([]byte(arguments[1]))
 		return client.QueryKeyLink(key), err
 	}
-	var ids []uint64
-	for _, argument := range arguments[min(1, len(arguments)):] {
-		id, err := parseID(argument)
-		if err != nil {
-			return client.Query{}, err
-		}
-		ids = append(ids, id)
+	if len(arguments) == 2 && arguments[0] == "payment" {
+		return client.QueryPayment(arguments[1]), nil
 	}
-	switch {
+	switch ids, err := parseIDs(arguments[min(1, len(arguments)):]); {
+	case err != nil:
+		return client.Query{}, err
+	case len(arguments) == 1 && arguments[0] == "funds":
+		return client.QueryFunds(), nil
+	case len(ids) == 1 && arguments[0] == "raffle":
+		return client.QueryRaffle(ids[0]), nil
+	case len(ids) == 2 && arguments[0] == "entry":
+		return client.QueryEntry(ids[0], ids[1]), nil
 	case len(ids) == 1 && arguments[0] == "account":
 		return client.QueryAccount(ids[0]), nil
 	case len(ids) == 1 && arguments[0] == "keys":

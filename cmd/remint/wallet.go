@@ -21,9 +21,11 @@ func newWalletCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		newWalletKeyCommand(), newWalletLookupCommand(), newWalletVerifyCommand(), newWalletEventsCommand(),
-		newWalletListCommand("items ACCOUNT", "List the items of an account", (*client.Client).ListItems, formatItemRow),
-		newWalletListCommand("listings DROP", "List a drop's offers by price", (*client.Client).ListListings, formatItemRow),
-		newWalletListCommand("history ACCOUNT", "List an account's transactions, newest first", (*client.Client).ListTransactions, formatEvent),
+		newWalletListCommand("items ACCOUNT", "List the items of an account", adaptList((*client.Client).ListItems), formatItemRow),
+		newWalletListCommand("listings DROP", "List a drop's offers by price", adaptList((*client.Client).ListListings), formatItemRow),
+		newWalletListCommand("history ACCOUNT", "List an account's transactions and earnings, newest first", adaptList((*client.Client).ListTransactionsAndEarnings), formatEvent),
+		newWalletListCommand("item-history DROP SERIAL", "List the changes of an item, newest first", listItemHistory, formatEvent),
+		newWalletSettleCommand(), newWalletWinnersCommand(),
 	)
 	for _, kind := range market.ListOperationKinds() {
 		command.AddCommand(newWalletSendCommand(kind))
@@ -70,4 +72,12 @@ func parseID(argument string) (uint64, error) {
 		return 0, fmt.Errorf("argument %q, expected an unsigned 64-bit integer", argument)
 	}
 	return id, nil
+}
+
+func parseIDs(arguments []string) (ids []uint64, err error) {
+	ids = make([]uint64, len(arguments))
+	for index := 0; err == nil && index < len(ids); index++ {
+		ids[index], err = parseID(arguments[index])
+	}
+	return ids, err
 }

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"strings"
 	"time"
 
@@ -13,50 +15,100 @@ import (
 	"github.com/remint/remint/client"
 )
 
-// newWalletListCommand returns a command that prints the rows of list for the ID in its argument.
-func newWalletListCommand[T any](use, summary string, list func(*client.Client, context.Context, uint64, client.PageRequest) (client.Page[T], error), format func(row T, isJSON bool) string) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
-	var request client.PageRequest
-	command.Flags().StringVar(&request.Cursor, "cursor", "", "continue at the `CURSOR` that the previous page printed")
-	command.Flags().Uint32Var(&request.Limit, "limit", 50, "the rows of a page, at most 256")
-	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, arguments []string) error {
-		id, err := parseID(arguments[0])
+const (
+	maxPageRows = 256
+	pageTimeout = 30 * time.Second
+)
+
+// pageSource returns a page of the list that ids select.
+type pageSource[T any] func(ctx context.Context, ledger *client.Client, ids []uint64, request client.PageRequest) (client.Page[T], error)
+
+func adaptList[T any](list func(*client.Client, context.Context, uint64, client.PageRequest) (client.Page[T], error)) pageSource[T] {
+	return func(ctx context.Context, ledger *client.Client, ids []uint64, request client.PageRequest) (client.Page[T], error) {
+		return list(ledger, ctx, ids[0], request)
+	}
+}
+
+func listItemHistory(ctx context.Context, ledger *client.Client, ids []uint64, request client.PageRequest) (client.Page[client.Event], error) {
+	return ledger.ListItemHistory(ctx, ids[0], ids[1], request)
+}
+
+// newWalletListCommand returns a command that prints the rows of all pages. Each word of use after the first is an ID.
+func newWalletListCommand[T any](use, summary string, getPage pageSource[T], format func(row T, isJSON bool) string) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(strings.Count(use, " "))}
+	cursor := command.Flags().String("cursor", "", "continue at the `CURSOR` that an earlier command printed")
+	limit := command.Flags().Uint64("limit", 0, "stop after this many rows (default: all)")
+	setWalletAction(command, 0, func(ctx context.Context, session *walletSession, arguments []string) error {
+		ids, err := parseIDs(arguments)
 		if err != nil {
 			return err
 		}
-		// The highest seal of all gateways becomes the least height of the page.
+		// The highest seal of all gateways becomes the least height of the pages.
 		if _, err := session.ledger.GetStatus(ctx); err != nil {
 			return err
 		}
-		page, err := list(session.ledger, ctx, id, request)
-		if err != nil {
-			return err
-		}
-		for _, row := range page.Rows {
-			if err := session.printLine(format(row, session.isJSON)); err != nil {
+		progress := listProgress{cursor: *cursor, limit: cmp.Or(*limit, math.MaxUint64)}
+		defer progress.printSummary(session.ErrOrStderr())
+		for !progress.isFinished() {
+			pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
+			page, err := getPage(pageCtx, session.ledger, ids, progress.makeRequest())
+			cancel()
+			for index := 0; err == nil && index < len(page.Rows); index++ {
+				err = session.printLine(format(page.Rows[index], session.isJSON))
+			}
+			if err != nil {
 				return err
 			}
-		}
-		fmt.Fprintf(session.ErrOrStderr(), "Verified rows: %d. Indexed height: %d.\n", len(page.Rows), page.IndexedHeight)
-		if page.UnknownCount > 0 {
-			fmt.Fprintf(session.ErrOrStderr(), "Rows of an unknown kind: %d. Install a newer remint to see them.\n", page.UnknownCount)
-		}
-		if page.NextCursor != "" {
-			fmt.Fprintf(session.ErrOrStderr(), "For the next page, add --cursor %q\n", page.NextCursor)
+			progress.addPage(len(page.Rows), page.UnknownCount, page.IndexedHeight, page.NextCursor)
 		}
 		return nil
 	})
 	return command
 }
 
+// listProgress counts the pages of one list command. indexedHeight is that of the first.
+type listProgress struct {
+	cursor                         string
+	limit, rowCount, indexedHeight uint64
+	pageCount, unknownCount        int
+}
+
+func (p *listProgress) isFinished() bool {
+	return p.pageCount > 0 && p.cursor == "" || p.rowCount >= p.limit
+}
+
+func (p *listProgress) makeRequest() client.PageRequest {
+	return client.PageRequest{Cursor: p.cursor, Limit: uint32(min(p.limit-p.rowCount, maxPageRows))}
+}
+
+func (p *listProgress) addPage(rowCount, unknownCount int, indexedHeight uint64, nextCursor string) {
+	if p.pageCount++; p.pageCount == 1 {
+		p.indexedHeight = indexedHeight
+	}
+	p.cursor, p.rowCount, p.unknownCount = nextCursor, p.rowCount+uint64(rowCount), p.unknownCount+unknownCount
+}
+
+func (p *listProgress) printSummary(output io.Writer) {
+	if p.pageCount == 0 {
+		return
+	}
+	fmt.Fprintf(output, "Verified rows: %d. Indexed height: %d.\n", p.rowCount, p.indexedHeight)
+	if p.unknownCount > 0 {
+		fmt.Fprintf(output, "Rows of an unknown kind: %d. Install a newer remint to see them.\n", p.unknownCount)
+	}
+	if p.cursor != "" {
+		fmt.Fprintf(output, "For the next page, add --cursor %q\n", p.cursor)
+	}
+}
+
 func newWalletEventsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "events", Short: "Follow executed transactions and verify each", Args: cobra.NoArgs}
 	cursor := command.Flags().String("cursor", "", "start after this `CURSOR`; 0 is the beginning (default: now)")
-	account := command.Flags().Uint64("account", 0, "only the transactions that involve this account")
+	account := command.Flags().Uint64("account", 0, "only the transactions that involve or pay this account")
 	drop := command.Flags().Uint64("drop", 0, "only the operations on this drop and its items")
 	maxCount := command.Flags().Uint64("count", 0, "stop after this many events (default: never)")
 	setWalletAction(command, 0, func(ctx context.Context, session *walletSession, _ []string) error {
-		var filter client.EventFilter
+		filter := client.EventFilter{WithEarnings: true}
 		if command.Flags().Changed("account") {
 			filter.Account = account
 		}
@@ -85,54 +137,4 @@ func newWalletEventsCommand() *cobra.Command {
 		return err
 	})
 	return command
-}
-
-func formatItemRow(row client.ItemRow, isJSON bool) string {
-	if isJSON {
-		text, _ := json.Marshal(row) // Encoding integers cannot fail.
-		return string(text)
-	}
-	text := fmt.Sprintf("drop=%d serial=%d owner=%d", row.Drop, row.Serial, row.Owner)
-	if row.Price != nil {
-		text += fmt.Sprintf(" price=%d", *row.Price)
-	}
-	return text
-}
-
-func formatEvent(event client.Event, isJSON bool) string {
-	receipt, operation := event.Receipt, &event.Operation
-	allocatedName := operation.Kind.GetAllocatedName()
-	hasAllocated := allocatedName != "" && receipt.Status == client.StatusOK
-	if isJSON {
-		text := fmt.Appendf(nil, `{"id":"%s","status":%q,"code":%q,"height":%d,"time_ms":%d,"cursor":%q,"account":%d,"nonce":%d,`,
-			receipt.TransactionID, receipt.Status, receipt.Code, receipt.Height, receipt.Time.UnixMilli(), event.Cursor, event.Account, event.Nonce)
-		if text = operation.AppendJSONFields(text); hasAllocated {
-			text = fmt.Appendf(text, `,%q:%d`, allocatedName, receipt.Allocated)
-		}
-		if event.Sponsor != nil {
-			text = fmt.Appendf(text, `,"sponsor":%d`, *event.Sponsor)
-		}
-		return string(text) + "}"
-	}
-	text := fmt.Sprintf("%s: %s account=%d", strings.TrimSpace(string(receipt.Status)+" "+receipt.Code), operation.Kind, event.Account)
-	operation.VisitFields(func(name string, value *uint64) { text += fmt.Sprintf(" %s=%d", name, *value) })
-	if operation.IsUnknown() {
-		text += fmt.Sprintf(" payload=%x", operation.Payload)
-	}
-	if event.Sponsor != nil {
-		text += fmt.Sprintf(" sponsor=%d", *event.Sponsor)
-	}
-	if operation.HasKey() {
-		text += fmt.Sprintf(" key=%s", operation.Key)
-	}
-	if operation.HasPublicKey() {
-		text += fmt.Sprintf(" public_key=%s", operation.PublicKey)
-	}
-	if len(operation.Metadata) > 0 {
-		text += fmt.Sprintf(" metadata=%q", operation.Metadata)
-	}
-	if hasAllocated {
-		text += fmt.Sprintf(" %s=%d", allocatedName, receipt.Allocated)
-	}
-	return fmt.Sprintf("%s height=%d cursor=%s id=%s", text, receipt.Height, event.Cursor, receipt.TransactionID)
 }

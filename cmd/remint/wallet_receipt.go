@@ -16,13 +16,18 @@ import (
 	"github.com/remint/remint/internal/runtime/genesisfile"
 )
 
-const receiptFileVersion = 1
+// A receipt file has amountsFileVersion if it has Amounts.
+const (
+	plainFileVersion   = 1
+	amountsFileVersion = 2
+)
 
 // receiptFile holds only what is verified, so that no edited field can mislead a reader.
 type receiptFile struct {
 	Version     int    `json:"version"`
 	Transaction []byte `json:"transaction"`
 	Receipt     []byte `json:"receipt"`
+	Amounts     []byte `json:"amounts,omitempty"`
 }
 
 func addReceiptFlag(command *cobra.Command, path *string) {
@@ -47,7 +52,11 @@ func checkReceiptPath(path string) error {
 func writeReceiptFile(path string, event client.Event) error {
 	err := checkReceiptPath(path)
 	if err == nil && path != "" {
-		err = fileio.WriteJSON(path, receiptFile{receiptFileVersion, event.Transaction.Bytes(), event.Receipt.Proof}, 0o644)
+		saved := receiptFile{plainFileVersion, event.Transaction.Bytes(), event.Receipt.Proof, event.AmountsProof}
+		if saved.Amounts != nil {
+			saved.Version = amountsFileVersion
+		}
+		err = fileio.WriteJSON(path, saved, 0o644)
 	}
 	if err != nil {
 		return fmt.Errorf("save the receipt: %w; fetch it again with `remint wallet lookup %s --receipt FILE`", err, event.Transaction.ID())
@@ -106,10 +115,13 @@ func verifyReceiptFile(genesisPath, path string) (event client.Event, err error)
 	if err := fileio.ReadJSON(path, &saved); err != nil {
 		return event, fmt.Errorf("%w: expected a file that --receipt saved", err)
 	}
-	if saved.Version != receiptFileVersion {
-		return event, fmt.Errorf("receipt file %s has version=%d, expected %d", path, saved.Version, receiptFileVersion)
+	if saved.Version != plainFileVersion && saved.Version != amountsFileVersion {
+		return event, fmt.Errorf("receipt file %s has version=%d, expected %d or %d", path, saved.Version, plainFileVersion, amountsFileVersion)
 	}
-	if event, err = ledger.VerifyTransaction(saved.Transaction, saved.Receipt); err != nil {
+	if event, err = ledger.VerifyTransaction(saved.Transaction, saved.Receipt); err == nil && saved.Version == amountsFileVersion {
+		err = ledger.VerifyAmounts(&event, saved.Amounts)
+	}
+	if err != nil {
 		return event, fmt.Errorf("%s: %w: the file was altered, or %s belongs to another network", path, err, genesisPath)
 	}
 	return event, nil

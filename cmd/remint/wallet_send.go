@@ -27,6 +27,8 @@ var operationFields = map[string]struct {
 	"serial":        {usage: "the item's serial in its drop"},
 	"price":         {usage: "the price of one item"},
 	"max_price":     {usage: "the highest price to accept"},
+	"end_time_ms":   {usage: "the Unix time in milliseconds at which the entries end"},
+	"entry":         {usage: "the entry's index in its raffle"},
 	"supply":        {usage: "the number of items"},
 	"limit":         {"the purchases per account (default: no limit)", true},
 	"royalty_bps":   {"the creator's share of each resale, in units of 0.01%", true},
@@ -54,16 +56,34 @@ var codeAdvice = map[protocol.Code]string{
 
 	market.CodeUnknownRecipient:  "check --to with `remint get account ID`",
 	market.CodeInsufficientFunds: "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`",
-	market.CodeInvalidArgument:   "use a --supply of at least 1, a --royalty-bps of at most 10000 and a --delay-ms from 1 to a year",
-	market.CodeDropExists:        "choose another --drop",
-	market.CodeUnknownDrop:       "check --drop and --creator with `remint get drop ID`",
-	market.CodeNotStarted:        "wait for the start time that `remint get drop ID` shows",
-	market.CodeSoldOut:           "look for a resale with `remint wallet listings DROP`",
-	market.CodeOverLimit:         "this account has reached the drop's limit; look for a resale with `remint wallet listings DROP`",
-	market.CodeUnknownItem:       "check --drop and --serial with `remint get item DROP SERIAL`",
-	market.CodeNotOwner:          "see the account's items with `remint wallet items ACCOUNT`",
-	market.CodeNotListed:         "see the current offers with `remint wallet listings DROP`",
-	market.CodeOverMaxPrice:      "see the price with `remint get drop ID` or `remint get item DROP SERIAL`, and raise --max-price if you accept it",
+	market.CodeInvalidArgument: "use a --supply of at least 1, a --royalty-bps of at most 10000, a --delay-ms from 1 to a year, " +
+		"an --end-time-ms in the future and at most 30 days after the start, an --amount of at least 1 and a --reference that is not empty",
+	market.CodeDropExists:   "choose another --drop",
+	market.CodeUnknownDrop:  "check --drop and --creator with `remint get drop ID`",
+	market.CodeNotStarted:   "wait for the start time that `remint get drop ID` shows",
+	market.CodeSoldOut:      "look for a resale with `remint wallet listings DROP`",
+	market.CodeOverLimit:    "this account has reached the drop's limit; look for a resale with `remint wallet listings DROP`",
+	market.CodeUnknownItem:  "check --drop and --serial with `remint get item DROP SERIAL`",
+	market.CodeNotOwner:     "see the account's items with `remint wallet items ACCOUNT`",
+	market.CodeNotListed:    "see the current offers with `remint wallet listings DROP`",
+	market.CodeOverMaxPrice: "see the price with `remint get drop ID` or `remint get item DROP SERIAL`, and raise --max-price if you accept it",
+
+	market.CodeNotCreator:       "sign as the creator that `remint get drop ID` shows",
+	market.CodeDropPaused:       "wait until the creator resumes the drop",
+	market.CodeDropEnded:        "the creator has ended the drop; `remint wallet settle-raffle` refunds the entries of a raffle",
+	market.CodeCosignerRequired: "go through the drop's storefront, or sign with the cosigner that `remint get drop ID` shows as --sponsor-key",
+	market.CodeWrongDropKind:    "use `remint wallet enter-raffle` for a raffle, and `remint wallet buy-drop` for any other drop",
+	market.CodeRaffleOpen:       "wait for the end time that `remint get raffle DROP` shows",
+	market.CodeRaffleClosed:     "the raffle can only be settled now, with `remint wallet settle-raffle`",
+	market.CodeAlreadyDrawn:     "see the result with `remint wallet winners DROP`",
+	market.CodeWrongSeal:        "use the seal of the close_height that `remint get raffle DROP` shows",
+	market.CodeNotDrawn:         "draw and settle it with `remint wallet settle-raffle`",
+	market.CodeUnknownEntry:     "check --entry with `remint get entry DROP INDEX`",
+	market.CodeAlreadySettled:   "see the result with `remint get entry DROP INDEX`",
+	market.CodeWrongSettlement:  "let `remint wallet settle-raffle --entry INDEX` compute the result",
+	market.CodeNotIssuer:        "sign as the issuer that `remint membership show` prints",
+	market.CodeReferenceUsed:    "this transaction moved no funds; see the earlier one with `remint get payment REFERENCE`",
+	market.CodeSupplyOutOfRange: "compare --amount with the supply that `remint get funds` shows",
 }
 
 func getAdvice(codeName string) string {
@@ -101,14 +121,18 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 			requireFlags(command, flagName)
 		}
 	})
-	switch {
-	case kind == market.CreateDrop:
+	switch kind {
+	case market.Issue, market.Redeem:
+		flags.StringVar(&send.operation.Reference, "reference", "", "the payment's unique ID, at most 128 bytes of `TEXT`")
+		requireFlags(command, "reference")
+	case market.CreateDrop, market.CreateRaffle:
+		flags.Uint64Var(&send.operation.Cosigner, "cosigner", 0, "the account that must sponsor each purchase or entry (default: none)")
 		flags.StringVar(&send.metadata, "metadata", "", "the drop's description, at most 512 bytes of `TEXT`")
-	case kind == market.BuyDrop:
+	case market.BuyDrop, market.EnterRaffle:
 		flags.Uint64Var(&send.operation.Creator, "creator", 0, "the account that must have created the drop (default: any)")
 	}
 	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, _ []string) error {
-		send.operation.HasCreator = flags.Changed("creator")
+		send.operation.HasCreator, send.operation.HasCosigner = flags.Changed("creator"), flags.Changed("cosigner")
 		return send.sendOperation(ctx, session)
 	})
 	return command
@@ -126,7 +150,11 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if err != nil {
 		return err
 	}
-	s.operation.Metadata = []byte(s.metadata)
+	if s.operation.Metadata = []byte(s.metadata); s.operation.Kind == market.DrawRaffle {
+		if s.operation, err = makeDraw(ctx, session.ledger, s.operation.Drop); err != nil {
+			return err
+		}
+	}
 	if err := s.keyArgument.completeOperation(key); err != nil {
 		return err
 	}
@@ -143,6 +171,10 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if s.isSignOnly {
 		return printSignedTransaction(session, transaction)
 	}
+	return s.submitTransaction(ctx, session, transaction)
+}
+
+func (s *walletSend) submitTransaction(ctx context.Context, session *walletSession, transaction *client.Transaction) error {
 	// The ID is printed first, so that it survives an interruption.
 	fmt.Fprintln(session.ErrOrStderr(), "Sending transaction", transaction.ID())
 	receipt, err := session.ledger.Submit(ctx, transaction)
@@ -152,6 +184,14 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	event, err := session.ledger.VerifyTransaction(transaction.Bytes(), receipt.Proof)
 	if err != nil {
 		return err
+	}
+	if event.HasProvableAmounts() {
+		// The outcome is proven already, so a failure here must not look like that of the purchase.
+		if complete, err := session.ledger.GetTransaction(ctx, transaction.ID()); err == nil {
+			event = complete
+		} else {
+			fmt.Fprintf(session.ErrOrStderr(), "The proof of the amounts is missing: %v. Fetch it with `remint wallet lookup %s`.\n", err, transaction.ID())
+		}
 	}
 	err = session.printLine(formatEvent(event, session.isJSON))
 	if receipt.Status == client.StatusOK {

@@ -33,12 +33,17 @@ func (Application) RunOperation(host contract.Host, transaction *protocol.Transa
 	return operation.Kind.getDefinition().run(runContext{host, environment, transaction.Account, transaction}, operation)
 }
 
-// MakeAllocatedKey implements execution.Application. counter is MakeAccountCountKey or a MakeMintedKey.
+// MakeAllocatedKey implements execution.Application.
 func (Application) MakeAllocatedKey(counter state.Key, index uint64) state.Key {
-	if counter == MakeAccountCountKey() {
-		return contract.MakeAccountKey(index)
+	switch drop := binary.BigEndian.Uint64(counter[1:]); counter {
+	case MakeMintedKey(drop):
+		return MakeItemKey(drop, index)
+	case makeEntryCountKey(drop):
+		return MakeEntryKey(drop, index)
+	case makeResaleNumberKey():
+		return makeResaleKey(index)
 	}
-	return MakeItemKey(binary.BigEndian.Uint64(counter[1:]), index)
+	return contract.MakeAccountKey(index)
 }
 
 // AppendReferencedKeys implements execution.Application.
@@ -65,6 +70,12 @@ type runContext struct {
 
 func (c runContext) hasAccount(account uint64) bool {
 	return c.Exists(contract.MakeAccountKey(account))
+}
+
+// isSignedBy reports whether account is set, and is the sender or the sponsor.
+func (c runContext) isSignedBy(account protocol.OptionalAccount) bool {
+	sponsor := c.transaction.Sponsor
+	return account.IsSet && (account.ID == c.sender || sponsor != nil && account.ID == sponsor.Account)
 }
 
 func (c runContext) chargeSender(amount uint64) bool {

@@ -29,6 +29,17 @@ const (
 	StartRecovery
 	CancelRecovery
 	FinishRecovery
+	PauseDrop
+	ResumeDrop
+	EndDrop
+	CreateRaffle
+	EnterRaffle
+	CloseRaffle
+	DrawRaffle
+	AwardEntry
+	RefundEntry
+	Issue
+	Redeem
 
 	// UnknownOperation is a payload that no layout describes. Later rules may define it.
 	UnknownOperation OperationKind = 255
@@ -53,6 +64,18 @@ var definitions = [...]*definition{
 	StartRecovery:  &startRecoveryDefinition,
 	CancelRecovery: &cancelRecoveryDefinition,
 	FinishRecovery: &finishRecoveryDefinition,
+
+	PauseDrop:    &pauseDropDefinition,
+	ResumeDrop:   &resumeDropDefinition,
+	EndDrop:      &endDropDefinition,
+	CreateRaffle: &createRaffleDefinition,
+	EnterRaffle:  &enterRaffleDefinition,
+	CloseRaffle:  &closeRaffleDefinition,
+	DrawRaffle:   &drawRaffleDefinition,
+	AwardEntry:   &awardEntryDefinition,
+	RefundEntry:  &refundEntryDefinition,
+	Issue:        &issueDefinition,
+	Redeem:       &redeemDefinition,
 }
 
 var (
@@ -77,8 +100,8 @@ type definition struct {
 	// run returns the first failure code, or protocol.CodeNone. Its host calls and their order are
 	// part of the rules, because they decide the work digest and the chunk's proof.
 	run func(c runContext, o Operation) protocol.Code
-	// completeEvent, if not nil, adds to the event of a success what only its chunk shows.
-	completeEvent func(e *Event, chunk *chunkHistory)
+	// amounts is nil unless a success pays a price.
+	amounts *amountRecord
 	// getCounterparty, if not nil, returns the other account whose history has the event of a success.
 	getCounterparty func(e *Event) uint64
 }

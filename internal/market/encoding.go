@@ -2,6 +2,7 @@ package market
 
 import (
 	"bytes"
+	"unicode/utf8"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/wire"
@@ -82,6 +83,14 @@ func (o *Operation) codeFields(c *wire.Codec, l *layout) {
 			o.Key.Code(c)
 		case metadataField:
 			c.Bytes(&o.Metadata, MaxMetadataBytes)
+		case sealField:
+			c.Bytes(&o.Seal, maxSealBytes)
+		case referenceField:
+			reference := []byte(o.Reference)
+			if c.Bytes(&reference, maxReferenceBytes); !utf8.Valid(reference) {
+				c.Reject("reference is not valid UTF-8")
+			}
+			o.Reference = string(reference)
 		case payloadField:
 			c.Remainder(&o.Payload, 0)
 		default:

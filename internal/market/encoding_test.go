@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
@@ -30,6 +31,12 @@ func listSamples(seed uint64) (samples []Operation) {
 		}
 		if operation.hasField(metadataField) {
 			operation.Metadata = bytes.Repeat([]byte{0xff}, 1+random.IntN(MaxMetadataBytes))
+		}
+		if operation.hasField(sealField) {
+			operation.Seal = make([]byte, 1+random.IntN(maxSealBytes))
+		}
+		if operation.hasField(referenceField) {
+			operation.Reference = strings.Repeat("é", random.IntN(maxReferenceBytes/2+1))
 		}
 		samples = append(samples, operation)
 	}

@@ -19,8 +19,8 @@ type Event struct {
 	Sponsor *protocol.Sponsorship
 	// Index is the transaction's index in its chunk.
 	Index int
-	// Sold is the item just before a successful BuyItem. Otherwise it is zero, and so not Listed.
-	Sold Item
+	// Sale is zero for NoAmounts. With UnprovenAmounts it has only Buyer, Seller and Price.
+	Sale Sale
 }
 
 func (e *Event) getItemID() ItemID { return ItemID{e.Operation.Drop, e.Operation.Serial} }
@@ -44,7 +44,23 @@ func (h *chunkHistory) findListing(id ItemID) Item {
 	return item
 }
 
-// AppendEvents appends the events of a sealed chunk to events. They alias effects.
+// completeEvent sets the amounts that the chunk shows of e, its next event.
+func (h *chunkHistory) completeEvent(e *Event) {
+	switch key, source := e.LocateAmounts(); {
+	case source == AmountsInWrite:
+		if index, found := protocol.SearchWrites(h.writes, key); found {
+			_ = e.ApplyAmounts(h.writes[index].Value) // Sealed records are valid.
+		}
+	case source == UnprovenAmounts:
+		listing := h.findListing(e.getItemID())
+		e.Sale = Sale{Buyer: e.Account, Seller: listing.Owner, Price: listing.Price}
+	case e.Operation.Kind == ListItem && e.Outcome.Reason == protocol.CodeNone:
+		h.listings[e.getItemID()] = Item{Owner: e.Account, Listed: true, Price: e.Operation.Price}
+	}
+}
+
+// AppendEvents appends the events of a sealed chunk to events. They alias effects. Those with AmountsInDrop
+// lack their Sale.
 func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
 	events = slices.Grow(events, len(effects.Outcomes))
 	chunk := &chunkHistory{writes: effects.Writes, listings: map[ItemID]Item{}}
@@ -57,9 +73,7 @@ func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
 		events = append(events, Event{Account: envelope.Account, Nonce: envelope.Nonce, Sponsor: envelope.Sponsor, Raw: raw, Outcome: outcome, Index: index})
 		event := &events[len(events)-1]
 		event.Operation.decodePayload(envelope.Payload)
-		if complete := event.Operation.Kind.getDefinition().completeEvent; complete != nil && outcome.Reason == protocol.CodeNone {
-			complete(event, chunk)
-		}
+		chunk.completeEvent(event)
 	}
 	return events
 }
@@ -73,14 +87,35 @@ func (e *Event) GetCounterparty() uint64 {
 	return e.Account
 }
 
-// MatchesFilter reports whether e belongs to the history of account, and operates on drop or one of
-// its items. A nil argument matches every event, and an UnknownOperation matches every argument.
-func (e *Event) MatchesFilter(account, drop *uint64) bool {
+// EventFilter selects events. Its zero value selects all.
+type EventFilter struct {
+	// Account selects the transactions that it sent, and those of which it is the counterparty.
+	Account *uint64
+	// WithEarnings adds to those the sales that paid Account as a creator or as the marketplace.
+	WithEarnings bool
+	// Drop selects the operations on a drop and its items.
+	Drop *uint64
+}
+
+// MatchesFilter reports whether filter selects e. An UnknownOperation matches every filter.
+func (e *Event) MatchesFilter(filter EventFilter) bool {
 	if e.Operation.IsUnknown() {
 		return true
 	}
-	if account != nil && e.Account != *account && e.GetCounterparty() != *account {
+	if account := filter.Account; account != nil && e.Account != *account && e.GetCounterparty() != *account &&
+		(!filter.WithEarnings || e.IsEscrow() || e.Sale.SumEarnings(*account) == 0) {
 		return false
 	}
-	return drop == nil || e.Operation.Drop == *drop && e.Operation.hasField("drop")
+	return filter.Drop == nil || e.Operation.Drop == *filter.Drop && e.Operation.hasField("drop")
+}
+
+// ChangesItem reports whether e succeeded and minted or changed item. An UnknownOperation may change any.
+func (e *Event) ChangesItem(item ItemID) bool {
+	switch {
+	case e.Outcome.Reason != protocol.CodeNone:
+		return false
+	case e.Operation.Kind == BuyDrop:
+		return item == ItemID{e.Operation.Drop, e.Outcome.Allocated}
+	}
+	return e.Operation.IsUnknown() || item == e.getItemID() && e.Operation.hasField("serial")
 }

@@ -1,8 +1,6 @@
 package market
 
 import (
-	"math/bits"
-
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
@@ -20,9 +18,6 @@ var listItemDefinition = definition{
 		}
 		return protocol.CodeNone
 	}),
-	completeEvent: func(e *Event, chunk *chunkHistory) {
-		chunk.listings[e.getItemID()] = Item{Owner: e.Account, Listed: true, Price: e.Operation.Price}
-	},
 }
 
 var cancelListingDefinition = definition{
@@ -61,11 +56,12 @@ var buyItemDefinition = definition{
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declareItem(d, sender, o)
 		d.AddInput(MakeDropKey(o.Drop), contract.AccessRead)
+		d.AddInput(makeResaleNumberKey(), contract.AccessAllocate)
 		d.MaxPayment = o.MaxPrice
 	},
 	run:             buyItem,
-	completeEvent:   func(e *Event, chunk *chunkHistory) { e.Sold = chunk.findListing(e.getItemID()) },
-	getCounterparty: func(e *Event) uint64 { return e.Sold.Owner },
+	amounts:         &amountRecord{locate: locateResale, decode: decodeResale},
+	getCounterparty: func(e *Event) uint64 { return e.Sale.Seller },
 }
 
 func buyItem(c runContext, o Operation) protocol.Code {
@@ -90,11 +86,13 @@ func buyItem(c runContext, o Operation) protocol.Code {
 	if err != nil { // Only a forged start state has an item without its drop.
 		return CodeUnknownItem
 	}
-	// The quotient fits in 64 bits because RoyaltyBps is at most maxRoyaltyBps.
-	high, low := bits.Mul64(item.Price, drop.RoyaltyBps)
-	royalty, _ := bits.Div64(high, low, maxRoyaltyBps)
-	c.payAccount(drop.Creator, royalty)
-	c.payAccount(item.Owner, item.Price-royalty)
+	sale := c.makeResale(item, &drop)
+	for _, share := range sale.listShares() {
+		c.payAccount(share.account, share.amount)
+	}
+	if c.Rules >= protocol.Rules3 {
+		c.logResale(sale)
+	}
 	c.Write(key, Item{Owner: c.sender}.Encode())
 	return protocol.CodeNone
 }

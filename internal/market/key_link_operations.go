@@ -15,9 +15,7 @@ const tableKeyLink = 255
 // Only a signature of key can link it to an account that another key controls. So whoever acts first
 // cannot lead the holder of key to somebody else's account.
 func MakeKeyLinkKey(key protocol.AccountKey) state.Key {
-	hash, linkKey := protocol.HashBytes(protocol.DomainAccountKey, key[:]), state.Key{tableKeyLink}
-	copy(linkKey[1:], hash[:])
-	return linkKey
+	return makeHashedKey(tableKeyLink, protocol.DomainAccountKey, key[:])
 }
 
 var openAccountDefinition = definition{

@@ -3,21 +3,30 @@ package market
 import (
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
 )
 
-// MaxMetadataBytes bounds the metadata of a drop.
-const MaxMetadataBytes = 512
+const (
+	// MaxMetadataBytes bounds the metadata of a drop.
+	MaxMetadataBytes  = 512
+	maxReferenceBytes = 128
+	// maxSealBytes admits a seal with the longest bitmaps.
+	maxSealBytes = 800
+)
 
 // The names of the fields that are not integers.
 const (
 	publicKeyField = "public_key"
 	keyField       = "key"
 	metadataField  = "metadata"
+	referenceField = "reference"
+	sealField      = "seal"
 	payloadField   = "payload"
 )
 
@@ -26,7 +35,7 @@ type Operation struct {
 	Kind OperationKind
 	// HasMaxPrice makes a BuyDrop fail above MaxPrice. With it, HasCreator makes a BuyDrop fail
 	// unless Creator has created the drop.
-	HasMaxPrice, HasCreator                bool
+	HasMaxPrice, HasCreator, HasCosigner   bool
 	Creator                                uint64
 	To, Amount, Drop, Serial               uint64
 	Price, MaxPrice                        uint64
@@ -38,6 +47,12 @@ type Operation struct {
 	DelayMs uint64
 	// Metadata is the description of CreateDrop.
 	Metadata []byte
+	// With HasCosigner, a CreateDrop or CreateRaffle requires the signature of Cosigner on each purchase or entry.
+	Cosigner, EndTimeMs, Entry uint64
+	// Seal is the encoded protocol.Seal of DrawRaffle.
+	Seal []byte
+	// Reference identifies the payment of Issue and Redeem outside the ledger.
+	Reference string
 	// Payload is the encoding of an UnknownOperation.
 	Payload []byte
 }
@@ -67,8 +82,29 @@ func (o *Operation) findInteger(name string) *uint64 {
 		return &o.RoyaltyBps
 	case "start_time_ms":
 		return &o.StartTimeMs
+	case "cosigner":
+		return &o.Cosigner
+	case "end_time_ms":
+		return &o.EndTimeMs
+	case "entry":
+		return &o.Entry
 	case "creator":
 		return &o.Creator
+	}
+	return nil
+}
+
+// Validate returns an error if the encoding of o would be malformed.
+func (o *Operation) Validate() error {
+	switch {
+	case !o.Kind.IsDefined():
+		return fmt.Errorf("operation has unknown Kind=%d", o.Kind)
+	case len(o.Metadata) > MaxMetadataBytes:
+		return fmt.Errorf("metadata has %d bytes, expected at most %d", len(o.Metadata), MaxMetadataBytes)
+	case len(o.Seal) > maxSealBytes:
+		return fmt.Errorf("seal has %d bytes, expected at most %d", len(o.Seal), maxSealBytes)
+	case len(o.Reference) > maxReferenceBytes || !utf8.ValidString(o.Reference):
+		return fmt.Errorf("reference has %d bytes, expected valid UTF-8 of at most %d", len(o.Reference), maxReferenceBytes)
 	}
 	return nil
 }
@@ -111,8 +147,11 @@ func (o *Operation) AppendJSONFields(buffer []byte) []byte {
 		case payloadField:
 			buffer = appendHexString(buffer, o.Payload)
 		case metadataField:
-			text, _ := json.Marshal(string(o.Metadata)) // Encoding a string cannot fail.
-			buffer = append(buffer, text...)
+			buffer = appendJSONString(buffer, string(o.Metadata))
+		case referenceField:
+			buffer = appendJSONString(buffer, o.Reference)
+		case sealField:
+			buffer = appendHexString(buffer, o.Seal)
 		default:
 			buffer = strconv.AppendUint(buffer, *o.findInteger(name), 10)
 		}
@@ -122,4 +161,9 @@ func (o *Operation) AppendJSONFields(buffer []byte) []byte {
 
 func appendHexString(buffer, data []byte) []byte {
 	return append(hex.AppendEncode(append(buffer, '"'), data), '"')
+}
+
+func appendJSONString(buffer []byte, text string) []byte {
+	encoded, _ := json.Marshal(text) // Encoding a string cannot fail.
+	return append(buffer, encoded...)
 }

@@ -3,6 +3,7 @@ package market_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"maps"
 	"math"
 	"testing"
@@ -128,6 +129,13 @@ func TestFailureOrder(t *testing.T) {
 func TestEffects(t *testing.T) {
 	newKey := eddsa.PublicKey{9}
 	encodeUnlisted := func(owner uint64) []byte { return market.Item{Owner: owner}.Encode() }
+	resaleNumberKey, firstResaleKey := contract.MakeKey(0, 0, 3, 0), contract.MakeKey(0, 0, 4, 1)
+	encodeResale := func(sender, price uint64) (value []byte) {
+		for _, field := range []uint64{sender, seller, price, creator, price / 4, 0, 0, 0, nowMs} {
+			value = binary.AppendUvarint(value, field)
+		}
+		return value
+	}
 	for name, test := range map[string]struct {
 		sender    uint64
 		operation market.Operation
@@ -152,14 +160,16 @@ func TestEffects(t *testing.T) {
 			values{itemKey(openDrop, listedItem): market.Item{Owner: seller, Listed: true, Price: 7}.Encode()}},
 		"cancel_listing": {seller, market.Operation{Kind: market.CancelListing, Drop: openDrop, Serial: listedItem}, 0,
 			values{itemKey(openDrop, listedItem): encodeUnlisted(seller)}},
-		"buy_item rounds the royalty down": {buyer, market.Operation{Kind: market.BuyItem, Drop: openDrop, Serial: listedItem, MaxPrice: 500}, 0, values{
+		"buy_item rounds the royalty down": {buyer, market.Operation{Kind: market.BuyItem, Drop: openDrop, Serial: listedItem, MaxPrice: 500}, 1, values{
 			accountKey(buyer): encodeAccount(0), accountKey(creator): encodeAccount(124), accountKey(seller): encodeAccount(175),
-			itemKey(openDrop, listedItem): encodeUnlisted(buyer)}},
-		"buy_item by the owner": {seller, market.Operation{Kind: market.BuyItem, Drop: openDrop, Serial: listedItem, MaxPrice: 99}, 0, values{
-			accountKey(creator): encodeAccount(124), accountKey(seller): encodeAccount(75), itemKey(openDrop, listedItem): encodeUnlisted(seller)}},
-		"buy_item with a 128-bit product": {richBuyer, market.Operation{Kind: market.BuyItem, Drop: openDrop, Serial: expensiveItem, MaxPrice: math.MaxUint64}, 0, values{
+			itemKey(openDrop, listedItem): encodeUnlisted(buyer), resaleNumberKey: contract.EncodeCounter(2), firstResaleKey: encodeResale(buyer, 99)}},
+		"buy_item by the owner": {seller, market.Operation{Kind: market.BuyItem, Drop: openDrop, Serial: listedItem, MaxPrice: 99}, 1, values{
+			accountKey(creator): encodeAccount(124), accountKey(seller): encodeAccount(75), itemKey(openDrop, listedItem): encodeUnlisted(seller),
+			resaleNumberKey: contract.EncodeCounter(2), firstResaleKey: encodeResale(seller, 99)}},
+		"buy_item with a 128-bit product": {richBuyer, market.Operation{Kind: market.BuyItem, Drop: openDrop, Serial: expensiveItem, MaxPrice: math.MaxUint64}, 1, values{
 			accountKey(richBuyer): encodeAccount(0), accountKey(creator): encodeAccount(100 + highPrice/4),
-			accountKey(seller): encodeAccount(100 + highPrice - highPrice/4), itemKey(openDrop, expensiveItem): encodeUnlisted(richBuyer)}},
+			accountKey(seller): encodeAccount(100 + highPrice - highPrice/4), itemKey(openDrop, expensiveItem): encodeUnlisted(richBuyer),
+			resaleNumberKey: contract.EncodeCounter(2), firstResaleKey: encodeResale(richBuyer, highPrice)}},
 		"transfer_item unlists": {seller, market.Operation{Kind: market.TransferItem, Drop: openDrop, Serial: listedItem, To: buyer}, 0,
 			values{itemKey(openDrop, listedItem): encodeUnlisted(buyer)}},
 	} {

@@ -42,34 +42,10 @@ func DecodeItem(value []byte) (Item, error) {
 	return Item{}, fmt.Errorf("%w: item has %d bytes, expected %d or %d", contract.ErrInvalidRecord, len(value), unlistedItemBytes, listedItemBytes)
 }
 
-// Drop is the record of a MakeDropKey. It never changes. A Limit of 0 means no limit per account.
-type Drop struct {
-	Creator, Supply, Price, Limit, RoyaltyBps, StartTimeMs uint64
-	Metadata                                               []byte
-}
-
-// Code implements wire.Coder.
-func (d *Drop) Code(c *wire.Codec) {
-	for _, field := range [...]*uint64{&d.Creator, &d.Supply, &d.Price, &d.Limit, &d.RoyaltyBps, &d.StartTimeMs} {
-		wire.Uint(c, field)
+// decodeRecord decodes value, which has the wire encoding of a T. name describes it in errors.
+func decodeRecord[T any, P wire.Pointer[T]](name string, value []byte) (record T, _ error) {
+	if err := wire.Decode(value, P(&record)); err != nil {
+		return *new(T), fmt.Errorf("%w: %s: %w", contract.ErrInvalidRecord, name, err)
 	}
-	if d.RoyaltyBps > maxRoyaltyBps {
-		c.Reject("RoyaltyBps=%d exceeds %d", d.RoyaltyBps, maxRoyaltyBps)
-	}
-	c.Bytes(&d.Metadata, MaxMetadataBytes)
-}
-
-// maxRoyaltyBps is a royalty of the whole price.
-const maxRoyaltyBps = 10_000
-
-// Encode returns the state value of d.
-func (d Drop) Encode() []byte { return wire.Encode(&d) }
-
-// DecodeDrop is the inverse of Drop.Encode. Metadata aliases value.
-func DecodeDrop(value []byte) (Drop, error) {
-	var drop Drop
-	if err := wire.Decode(value, &drop); err != nil {
-		return Drop{}, fmt.Errorf("%w: drop: %w", contract.ErrInvalidRecord, err)
-	}
-	return drop, nil
+	return record, nil
 }

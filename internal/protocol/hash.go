@@ -33,6 +33,9 @@ const (
 	DomainSampleSeed
 	DomainChange
 	DomainAccountKey
+	DomainRaffleSeed
+	DomainRaffleShuffle
+	DomainPaymentReference
 )
 
 // Domains of signatures.

@@ -56,6 +56,14 @@ type OptionalAccount struct {
 // MakeOptionalAccount returns the OptionalAccount that is set to id.
 func MakeOptionalAccount(id uint64) OptionalAccount { return OptionalAccount{id, true} }
 
+// GetPointer returns the ID, or nil unless IsSet.
+func (a OptionalAccount) GetPointer() *uint64 {
+	if !a.IsSet {
+		return nil
+	}
+	return new(a.ID)
+}
+
 // Code implements wire.Coder.
 func (a *OptionalAccount) Code(c *wire.Codec) {
 	if c.Bool(&a.IsSet); a.IsSet {

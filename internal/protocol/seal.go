@@ -128,6 +128,15 @@ func (p *ValueProof) GetValue(key state.Key, height uint64) ([]byte, error) {
 	return leaf.Value, nil
 }
 
+// GetWrittenValue returns the value that the chunk of location wrote to key. The caller verifies p.Seal.
+func (p *ValueProof) GetWrittenValue(key state.Key, location Location) ([]byte, error) {
+	if p.NextWrite == nil || p.Seal.Header.Height != location.Height || p.NextWrite.Chunk.Path.Index != location.ChunkIndex {
+		return nil, newInvalidError("value proof: expected a write of chunk %d at height %d", location.ChunkIndex, location.Height)
+	}
+	_, _, err := p.getLeaf(key)
+	return p.NextWrite.Write.Value, err
+}
+
 // getLeaf returns the proven leaf and the first height for which it is not proven.
 func (p *ValueProof) getLeaf(key state.Key) (leaf state.Leaf, limit uint64, err error) {
 	header, next := &p.Seal.Header, p.NextWrite

@@ -1,10 +1,12 @@
-import { ExpiredError, KeyRemovedError, NonceEvictedError, StaleAnswerError } from "./errors.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { ExpiredError, InvalidProofError, KeyRemovedError, NonceEvictedError, StaleAnswerError } from "./errors.js";
 import { Session, type CallOptions, type NetworkOptions } from "./network/session.js";
 import { fetchReceipt, Submission } from "./network/submission.js";
 import { NonceAllocator } from "./nonces.js";
 import { parseGenesis, type Genesis } from "./protocol/genesis.js";
 import { isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
 import { queryKeyLink, queryKeys, type AccountKeys } from "./protocol/keyring.js";
+import { queryFunds, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 import { getRequiredRules, type Operation } from "./protocol/operation.js";
 import {
   queryAccount,
@@ -15,6 +17,7 @@ import {
   type Item,
   type Query,
 } from "./protocol/query.js";
+import { computeSeed, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 import type { Receipt } from "./protocol/receipt.js";
 import type { Seal } from "./protocol/seal.js";
 import { signTransactionAsync, type Sponsor } from "./protocol/signing.js";
@@ -229,6 +232,42 @@ export class Client {
 
   async getDrop(drop: Uint64, options?: ReadOptions): Promise<Answer<Drop | null>> {
     return this.readValue(queryDrop(drop), options);
+  }
+
+  async getFunds(options?: ReadOptions): Promise<Answer<Funds>> {
+    return this.readValue(queryFunds(this.genesis), options);
+  }
+
+  async getPayment(reference: string, options?: ReadOptions): Promise<Answer<Payment | null>> {
+    return this.readValue(queryPayment(reference), options);
+  }
+
+  async getEntry(drop: Uint64, entry: Uint64, options?: ReadOptions): Promise<Answer<Entry | null>> {
+    return this.readValue(queryEntry(drop, entry), options);
+  }
+
+  /** For a drawn raffle, it also checks that the seed follows from the seal of the close, as the ledger has. */
+  async getRaffle(drop: Uint64, options?: ReadOptions): Promise<Answer<Raffle | null>> {
+    const answer = await this.readValue(queryRaffle(drop), options);
+    const raffle = answer.value;
+    if (!raffle?.seed) return answer;
+    const expected = computeSeed(raffle.drop, await this.getSeal(raffle.closeHeight ?? 0n, options));
+    if (raffle.seed !== expected)
+      throw new InvalidProofError(`raffle ${drop} has seed ${raffle.seed}, expected ${expected}`);
+    return answer;
+  }
+
+  /** Returns the verified seal of height, with the hexadecimal encoding that draw_raffle takes. */
+  async getSeal(height: Uint64, options: CallOptions = {}): Promise<Seal & { encoding: string }> {
+    const request = { height: convertUint64("height", height) };
+    return this.session.runCall(options, (deadline) =>
+      this.session.requestWithFailover(deadline, async (gateway, signal) => {
+        const response = await gateway.explorer.getHeight(request, { signal });
+        const seal = this.verifier.verifySeal(response.seal);
+        if (seal.height === request.height) return { ...seal, encoding: bytesToHex(response.seal) };
+        throw new InvalidProofError(`the seal has height ${seal.height}, expected ${height}`);
+      }),
+    );
   }
 
   /** Returns the status of the first gateway that is ready and has a recent seal. */

@@ -23,9 +23,11 @@ export {
 export type { LedgerEvent } from "./network/events.js";
 export type { CallOptions } from "./network/session.js";
 export { Passkey, type PasskeyCreationOptions, type PasskeyDescriptor, type PasskeyScope } from "./passkey.js";
+export { sumEarnings, type Amounts, type Escrow, type Sale } from "./protocol/amounts.js";
 export { parseGenesis, type Genesis } from "./protocol/genesis.js";
 export { createWebCryptoSigner, deriveDevelopmentKey, PrivateKey, type Signer } from "./protocol/key.js";
 export { queryKeyLink, queryKeys, type AccountKeys, type Recovery } from "./protocol/keyring.js";
+export { queryFunds, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 export { queryNonce } from "./protocol/nonce.js";
 export { ANY_PRICE, type Operation, type UnknownOperation } from "./protocol/operation.js";
 export {
@@ -37,6 +39,7 @@ export {
   type Item,
   type Query,
 } from "./protocol/query.js";
+export { findSerial, findWinner, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 export type { OutcomeCode, Receipt } from "./protocol/receipt.js";
 export type { Seal } from "./protocol/seal.js";
 export {
@@ -53,5 +56,6 @@ export {
   type UnsignedTransaction,
 } from "./protocol/transaction.js";
 export type { Uint64 } from "./protocol/wire.js";
-export type { ItemRow, Page, PageOptions, Storefront, StreamOptions } from "./storefront.js";
+export { Settler } from "./settler.js";
+export type { EarningsOptions, ItemRow, Page, PageOptions, Storefront, StreamOptions } from "./storefront.js";
 export { Verifier, type Answer } from "./verifier.js";

@@ -1,6 +1,13 @@
 import { InvalidProofError, UnknownRecordError } from "./errors.js";
-import type { ItemRow as ItemRowMessage } from "./generated/remint/v1/storefront_pb.js";
-import { followEvents, parseCursor, verifyEvent, type LedgerEvent } from "./network/events.js";
+import type { Event as EventMessage, ItemRow as ItemRowMessage } from "./generated/remint/v1/storefront_pb.js";
+import {
+  changesItem,
+  followEvents,
+  parseCursor,
+  verifyEvent,
+  type EventFilter,
+  type LedgerEvent,
+} from "./network/events.js";
 import { parseProgress, type Progress } from "./network/freshness.js";
 import type { Gateway } from "./network/gateway.js";
 import type { CallOptions, Session } from "./network/session.js";
@@ -34,7 +41,12 @@ export interface ItemRow extends Item {
   readonly height: bigint;
 }
 
-export interface StreamOptions {
+export interface EarningsOptions {
+  /** Also selects the sales that paid the account as a drop's creator or as the marketplace. */
+  withEarnings?: boolean;
+}
+
+export interface StreamOptions extends EarningsOptions {
   /** The cursor of the last processed event, or a height: "0" precedes every event. The default is the latest height. */
   cursor?: string | undefined;
   /** Selects the transactions that involve this account. */
@@ -101,15 +113,23 @@ export class Storefront {
   }
 
   /** Returns the executed transactions that involve account, newest first. */
-  async listTransactions(account: Uint64, options: PageOptions = {}): Promise<Page<LedgerEvent>> {
-    const filter = { account: convertUint64("account", account), drop: undefined };
+  async listTransactions(account: Uint64, options: PageOptions & EarningsOptions = {}): Promise<Page<LedgerEvent>> {
+    const request = { account: convertUint64("account", account), withEarnings: options.withEarnings ?? false };
     return this.requestPage(options, async (gateway, page, call) => {
-      const response = await gateway.storefront.listTransactions(
-        { account: filter.account, page, withReceipts: true },
-        call,
-      );
-      const events = response.events.map((message) => verifyEvent(this.session.verifier, message, filter));
-      checkOrder(events.map((event) => -parseCursor(event.cursor)));
+      const response = await gateway.storefront.listTransactions({ ...request, page, withReceipts: true }, call);
+      return [response, this.verifyHistory(response.events, { ...request, drop: undefined })];
+    });
+  }
+
+  /** Returns the successful transactions that minted or changed an item, newest first. */
+  async listItemHistory(drop: Uint64, serial: Uint64, options: PageOptions = {}): Promise<Page<LedgerEvent>> {
+    const item = { drop: convertUint64("drop", drop), serial: convertUint64("serial", serial) };
+    return this.requestPage(options, async (gateway, page, call) => {
+      const response = await gateway.storefront.listItemHistory({ ...item, page, withReceipts: true }, call);
+      const events = this.verifyHistory(response.events);
+      const unrelated = events.find((event) => !changesItem(event, item.drop, item.serial));
+      if (unrelated)
+        throw new InvalidProofError(`event ${unrelated.cursor} does not change item ${serial} of drop ${drop}`);
       return [response, events];
     });
   }
@@ -135,6 +155,7 @@ export class Storefront {
     const filter = {
       account: account === undefined ? undefined : convertUint64("account", account),
       drop: drop === undefined ? undefined : convertUint64("drop", drop),
+      withEarnings: options.withEarnings ?? false,
     };
     this.session.checkStreamSupport();
     const cursor = options.cursor ?? String(await this.getSealedHeight({ signal }));
@@ -167,6 +188,12 @@ export class Storefront {
         };
       }),
     );
+  }
+
+  private verifyHistory(messages: EventMessage[], filter?: EventFilter): LedgerEvent[] {
+    const events = messages.map((message) => verifyEvent(this.session.verifier, message, filter));
+    checkOrder(events.map((event) => -parseCursor(event.cursor)));
+    return events;
   }
 
   /** getSortKey returns undefined for a row that does not belong to the list. */

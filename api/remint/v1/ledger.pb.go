@@ -273,7 +273,7 @@ type SealedOutcome struct {
 	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Code   string `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
-	// The serial of a buy_drop or the account of a create_account.
+	// The serial of a buy_drop, the new account, the entry of an enter_raffle or the number of a resale.
 	Allocated     uint64 `protobuf:"varint,5,opt,name=allocated,proto3" json:"allocated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -551,6 +551,10 @@ type Query struct {
 	//	*Query_Nonce
 	//	*Query_Keys
 	//	*Query_KeyLink
+	//	*Query_Raffle
+	//	*Query_Entry
+	//	*Query_Funds
+	//	*Query_Payment
 	Target        isQuery_Target `protobuf_oneof:"target"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -647,6 +651,42 @@ func (x *Query) GetKeyLink() []byte {
 	return nil
 }
 
+func (x *Query) GetRaffle() uint64 {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Raffle); ok {
+			return x.Raffle
+		}
+	}
+	return 0
+}
+
+func (x *Query) GetEntry() *EntryID {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Entry); ok {
+			return x.Entry
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetFunds() bool {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Funds); ok {
+			return x.Funds
+		}
+	}
+	return false
+}
+
+func (x *Query) GetPayment() string {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Payment); ok {
+			return x.Payment
+		}
+	}
+	return ""
+}
+
 type isQuery_Target interface {
 	isQuery_Target()
 }
@@ -677,6 +717,25 @@ type Query_KeyLink struct {
 	KeyLink []byte `protobuf:"bytes,21,opt,name=key_link,json=keyLink,proto3,oneof"`
 }
 
+type Query_Raffle struct {
+	// The drop whose raffle to read.
+	Raffle uint64 `protobuf:"varint,30,opt,name=raffle,proto3,oneof"`
+}
+
+type Query_Entry struct {
+	Entry *EntryID `protobuf:"bytes,31,opt,name=entry,proto3,oneof"`
+}
+
+type Query_Funds struct {
+	// The total supply and the fee pool. The value is ignored.
+	Funds bool `protobuf:"varint,32,opt,name=funds,proto3,oneof"`
+}
+
+type Query_Payment struct {
+	// The reference of an issue or a redemption.
+	Payment string `protobuf:"bytes,33,opt,name=payment,proto3,oneof"`
+}
+
 func (*Query_Account) isQuery_Target() {}
 
 func (*Query_Item) isQuery_Target() {}
@@ -688,6 +747,14 @@ func (*Query_Nonce) isQuery_Target() {}
 func (*Query_Keys) isQuery_Target() {}
 
 func (*Query_KeyLink) isQuery_Target() {}
+
+func (*Query_Raffle) isQuery_Target() {}
+
+func (*Query_Entry) isQuery_Target() {}
+
+func (*Query_Funds) isQuery_Target() {}
+
+func (*Query_Payment) isQuery_Target() {}
 
 type ItemID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -741,6 +808,58 @@ func (x *ItemID) GetSerial() uint64 {
 	return 0
 }
 
+type EntryID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	Entry         uint64                 `protobuf:"varint,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryID) Reset() {
+	*x = EntryID{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryID) ProtoMessage() {}
+
+func (x *EntryID) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
+func (*EntryID) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *EntryID) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *EntryID) GetEntry() uint64 {
+	if x != nil {
+		return x.Entry
+	}
+	return 0
+}
+
 type NonceID struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -754,7 +873,7 @@ type NonceID struct {
 
 func (x *NonceID) Reset() {
 	*x = NonceID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[11]
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +885,7 @@ func (x *NonceID) String() string {
 func (*NonceID) ProtoMessage() {}
 
 func (x *NonceID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[11]
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +898,7 @@ func (x *NonceID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceID.ProtoReflect.Descriptor instead.
 func (*NonceID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NonceID) GetAccount() uint64 {
@@ -813,7 +932,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +944,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +957,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResponse) GetHeight() uint64 {
@@ -867,7 +986,7 @@ type ProveLatestRequest struct {
 
 func (x *ProveLatestRequest) Reset() {
 	*x = ProveLatestRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +998,7 @@ func (x *ProveLatestRequest) String() string {
 func (*ProveLatestRequest) ProtoMessage() {}
 
 func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1011,7 @@ func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestRequest.ProtoReflect.Descriptor instead.
 func (*ProveLatestRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProveLatestRequest) GetQueries() []*Query {
@@ -922,7 +1041,7 @@ type ProveLatestResponse struct {
 
 func (x *ProveLatestResponse) Reset() {
 	*x = ProveLatestResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1053,7 @@ func (x *ProveLatestResponse) String() string {
 func (*ProveLatestResponse) ProtoMessage() {}
 
 func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1066,7 @@ func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestResponse.ProtoReflect.Descriptor instead.
 func (*ProveLatestResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProveLatestResponse) GetSeal() []byte {
@@ -978,6 +1097,10 @@ type Answer struct {
 	//	*Answer_NonceUsed
 	//	*Answer_Keys
 	//	*Answer_LinkedAccount
+	//	*Answer_Raffle
+	//	*Answer_Entry
+	//	*Answer_Funds
+	//	*Answer_Payment
 	Value         isAnswer_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -985,7 +1108,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1120,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1133,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetProofs() [][]byte {
@@ -1081,6 +1204,42 @@ func (x *Answer) GetLinkedAccount() uint64 {
 	return 0
 }
 
+func (x *Answer) GetRaffle() *Raffle {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Raffle); ok {
+			return x.Raffle
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetEntry() *Entry {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Entry); ok {
+			return x.Entry
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetFunds() *Funds {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Funds); ok {
+			return x.Funds
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetPayment() *Payment {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Payment); ok {
+			return x.Payment
+		}
+	}
+	return nil
+}
+
 type isAnswer_Value interface {
 	isAnswer_Value()
 }
@@ -1110,6 +1269,22 @@ type Answer_LinkedAccount struct {
 	LinkedAccount uint64 `protobuf:"varint,21,opt,name=linked_account,json=linkedAccount,proto3,oneof"`
 }
 
+type Answer_Raffle struct {
+	Raffle *Raffle `protobuf:"bytes,30,opt,name=raffle,proto3,oneof"`
+}
+
+type Answer_Entry struct {
+	Entry *Entry `protobuf:"bytes,31,opt,name=entry,proto3,oneof"`
+}
+
+type Answer_Funds struct {
+	Funds *Funds `protobuf:"bytes,32,opt,name=funds,proto3,oneof"`
+}
+
+type Answer_Payment struct {
+	Payment *Payment `protobuf:"bytes,33,opt,name=payment,proto3,oneof"`
+}
+
 func (*Answer_Account) isAnswer_Value() {}
 
 func (*Answer_Item) isAnswer_Value() {}
@@ -1122,6 +1297,14 @@ func (*Answer_Keys) isAnswer_Value() {}
 
 func (*Answer_LinkedAccount) isAnswer_Value() {}
 
+func (*Answer_Raffle) isAnswer_Value() {}
+
+func (*Answer_Entry) isAnswer_Value() {}
+
+func (*Answer_Funds) isAnswer_Value() {}
+
+func (*Answer_Payment) isAnswer_Value() {}
+
 type Account struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Balance uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
@@ -1133,7 +1316,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1328,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1341,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Account) GetBalance() uint64 {
@@ -1186,7 +1369,7 @@ type AccountKeys struct {
 
 func (x *AccountKeys) Reset() {
 	*x = AccountKeys{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1381,7 @@ func (x *AccountKeys) String() string {
 func (*AccountKeys) ProtoMessage() {}
 
 func (x *AccountKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1394,7 @@ func (x *AccountKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountKeys.ProtoReflect.Descriptor instead.
 func (*AccountKeys) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccountKeys) GetKeys() [][]byte {
@@ -1240,7 +1423,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1435,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1448,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recovery) GetKey() []byte {
@@ -1300,7 +1483,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1495,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1508,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -1343,22 +1526,28 @@ func (x *Item) GetPrice() uint64 {
 }
 
 type Drop struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Creator       uint64                 `protobuf:"varint,1,opt,name=creator,proto3" json:"creator,omitempty"`
-	Supply        uint64                 `protobuf:"varint,2,opt,name=supply,proto3" json:"supply,omitempty"`
-	Minted        uint64                 `protobuf:"varint,3,opt,name=minted,proto3" json:"minted,omitempty"`
-	Price         uint64                 `protobuf:"varint,4,opt,name=price,proto3" json:"price,omitempty"`
-	Limit         uint64                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	RoyaltyBps    uint64                 `protobuf:"varint,6,opt,name=royalty_bps,json=royaltyBps,proto3" json:"royalty_bps,omitempty"`
-	StartTimeMs   uint64                 `protobuf:"varint,7,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
-	Metadata      []byte                 `protobuf:"bytes,8,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Creator     uint64                 `protobuf:"varint,1,opt,name=creator,proto3" json:"creator,omitempty"`
+	Supply      uint64                 `protobuf:"varint,2,opt,name=supply,proto3" json:"supply,omitempty"`
+	Minted      uint64                 `protobuf:"varint,3,opt,name=minted,proto3" json:"minted,omitempty"`
+	Price       uint64                 `protobuf:"varint,4,opt,name=price,proto3" json:"price,omitempty"`
+	Limit       uint64                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	RoyaltyBps  uint64                 `protobuf:"varint,6,opt,name=royalty_bps,json=royaltyBps,proto3" json:"royalty_bps,omitempty"`
+	StartTimeMs uint64                 `protobuf:"varint,7,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	Metadata    []byte                 `protobuf:"bytes,8,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// active, paused or ended.
+	Status string `protobuf:"bytes,9,opt,name=status,proto3" json:"status,omitempty"`
+	// The account that must send or sponsor each purchase or entry.
+	Cosigner *uint64 `protobuf:"varint,10,opt,name=cosigner,proto3,oneof" json:"cosigner,omitempty"`
+	// The end of a raffle's entries, or 0 for any other drop.
+	EndTimeMs     uint64 `protobuf:"varint,11,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1559,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1572,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -1442,6 +1631,296 @@ func (x *Drop) GetMetadata() []byte {
 	return nil
 }
 
+func (x *Drop) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *Drop) GetCosigner() uint64 {
+	if x != nil && x.Cosigner != nil {
+		return *x.Cosigner
+	}
+	return 0
+}
+
+func (x *Drop) GetEndTimeMs() uint64 {
+	if x != nil {
+		return x.EndTimeMs
+	}
+	return 0
+}
+
+type Raffle struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Supply       uint64                 `protobuf:"varint,1,opt,name=supply,proto3" json:"supply,omitempty"`
+	EndTimeMs    uint64                 `protobuf:"varint,2,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	Canceled     bool                   `protobuf:"varint,3,opt,name=canceled,proto3" json:"canceled,omitempty"`
+	EntryCount   uint64                 `protobuf:"varint,4,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	SettledCount uint64                 `protobuf:"varint,5,opt,name=settled_count,json=settledCount,proto3" json:"settled_count,omitempty"`
+	// The price of all entries that are not settled.
+	Escrow uint64 `protobuf:"varint,6,opt,name=escrow,proto3" json:"escrow,omitempty"`
+	// The height whose seal gives the seed, or 0 until the raffle is closed.
+	CloseHeight uint64 `protobuf:"varint,7,opt,name=close_height,json=closeHeight,proto3" json:"close_height,omitempty"`
+	// Empty until the raffle is drawn.
+	Seed          []byte `protobuf:"bytes,8,opt,name=seed,proto3" json:"seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Raffle) Reset() {
+	*x = Raffle{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Raffle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Raffle) ProtoMessage() {}
+
+func (x *Raffle) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Raffle.ProtoReflect.Descriptor instead.
+func (*Raffle) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Raffle) GetSupply() uint64 {
+	if x != nil {
+		return x.Supply
+	}
+	return 0
+}
+
+func (x *Raffle) GetEndTimeMs() uint64 {
+	if x != nil {
+		return x.EndTimeMs
+	}
+	return 0
+}
+
+func (x *Raffle) GetCanceled() bool {
+	if x != nil {
+		return x.Canceled
+	}
+	return false
+}
+
+func (x *Raffle) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *Raffle) GetSettledCount() uint64 {
+	if x != nil {
+		return x.SettledCount
+	}
+	return 0
+}
+
+func (x *Raffle) GetEscrow() uint64 {
+	if x != nil {
+		return x.Escrow
+	}
+	return 0
+}
+
+func (x *Raffle) GetCloseHeight() uint64 {
+	if x != nil {
+		return x.CloseHeight
+	}
+	return 0
+}
+
+func (x *Raffle) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+type Entry struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// pending, awarded or refunded.
+	Status        string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry) Reset() {
+	*x = Entry{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry) ProtoMessage() {}
+
+func (x *Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Entry) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Entry) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+type Funds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the genesis file does not state its supply, this is unset until the first issue or redemption.
+	Supply        *uint64 `protobuf:"varint,1,opt,name=supply,proto3,oneof" json:"supply,omitempty"`
+	FeePool       uint64  `protobuf:"varint,2,opt,name=fee_pool,json=feePool,proto3" json:"fee_pool,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Funds) Reset() {
+	*x = Funds{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Funds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Funds) ProtoMessage() {}
+
+func (x *Funds) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Funds.ProtoReflect.Descriptor instead.
+func (*Funds) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Funds) GetSupply() uint64 {
+	if x != nil && x.Supply != nil {
+		return *x.Supply
+	}
+	return 0
+}
+
+func (x *Funds) GetFeePool() uint64 {
+	if x != nil {
+		return x.FeePool
+	}
+	return 0
+}
+
+type Payment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Redemption    bool                   `protobuf:"varint,1,opt,name=redemption,proto3" json:"redemption,omitempty"`
+	Account       uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Payment) Reset() {
+	*x = Payment{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Payment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Payment) ProtoMessage() {}
+
+func (x *Payment) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Payment.ProtoReflect.Descriptor instead.
+func (*Payment) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Payment) GetRedemption() bool {
+	if x != nil {
+		return x.Redemption
+	}
+	return false
+}
+
+func (x *Payment) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Payment) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1450,7 +1929,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1941,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1954,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 type GetStatusResponse struct {
@@ -1497,7 +1976,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1988,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +2001,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -1607,7 +2086,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +2098,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +2111,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -1658,7 +2137,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +2149,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +2162,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -1703,7 +2182,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +2194,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +2207,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -1754,7 +2233,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +2245,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +2258,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -1799,7 +2278,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +2290,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +2303,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -1844,7 +2323,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2335,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2348,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -1913,18 +2392,25 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\vReadRequest\x12*\n" +
 	"\aqueries\x18\x01 \x03(\v2\x10.remint.v1.QueryR\aqueries\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\xcb\x01\n" +
+	"\a_height\"\xc5\x02\n" +
 	"\x05Query\x12\x1a\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x12'\n" +
 	"\x04item\x18\x02 \x01(\v2\x11.remint.v1.ItemIDH\x00R\x04item\x12\x14\n" +
 	"\x04drop\x18\x03 \x01(\x04H\x00R\x04drop\x12*\n" +
 	"\x05nonce\x18\x04 \x01(\v2\x12.remint.v1.NonceIDH\x00R\x05nonce\x12\x14\n" +
 	"\x04keys\x18\x14 \x01(\x04H\x00R\x04keys\x12\x1b\n" +
-	"\bkey_link\x18\x15 \x01(\fH\x00R\akeyLinkB\b\n" +
+	"\bkey_link\x18\x15 \x01(\fH\x00R\akeyLink\x12\x18\n" +
+	"\x06raffle\x18\x1e \x01(\x04H\x00R\x06raffle\x12*\n" +
+	"\x05entry\x18\x1f \x01(\v2\x12.remint.v1.EntryIDH\x00R\x05entry\x12\x16\n" +
+	"\x05funds\x18  \x01(\bH\x00R\x05funds\x12\x1a\n" +
+	"\apayment\x18! \x01(\tH\x00R\apaymentB\b\n" +
 	"\x06target\"4\n" +
 	"\x06ItemID\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"d\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"3\n" +
+	"\aEntryID\x12\x12\n" +
+	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x14\n" +
+	"\x05entry\x18\x02 \x01(\x04R\x05entry\"d\n" +
 	"\aNonceID\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12)\n" +
@@ -1939,7 +2425,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x13ProveLatestResponse\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\x12\x1f\n" +
 	"\vstate_proof\x18\x02 \x01(\fR\n" +
-	"stateProof\"\x9f\x02\n" +
+	"stateProof\"\xd0\x03\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12.\n" +
 	"\aaccount\x18\x02 \x01(\v2\x12.remint.v1.AccountH\x00R\aaccount\x12%\n" +
@@ -1948,7 +2434,11 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"nonce_used\x18\x05 \x01(\bH\x00R\tnonceUsed\x12,\n" +
 	"\x04keys\x18\x14 \x01(\v2\x16.remint.v1.AccountKeysH\x00R\x04keys\x12'\n" +
-	"\x0elinked_account\x18\x15 \x01(\x04H\x00R\rlinkedAccountB\a\n" +
+	"\x0elinked_account\x18\x15 \x01(\x04H\x00R\rlinkedAccount\x12+\n" +
+	"\x06raffle\x18\x1e \x01(\v2\x11.remint.v1.RaffleH\x00R\x06raffle\x12(\n" +
+	"\x05entry\x18\x1f \x01(\v2\x10.remint.v1.EntryH\x00R\x05entry\x12(\n" +
+	"\x05funds\x18  \x01(\v2\x10.remint.v1.FundsH\x00R\x05funds\x12.\n" +
+	"\apayment\x18! \x01(\v2\x12.remint.v1.PaymentH\x00R\apaymentB\a\n" +
 	"\x05value\"B\n" +
 	"\aAccount\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x1d\n" +
@@ -1964,7 +2454,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x04Item\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x19\n" +
 	"\x05price\x18\x02 \x01(\x04H\x00R\x05price\x88\x01\x01B\b\n" +
-	"\x06_price\"\xdd\x01\n" +
+	"\x06_price\"\xc3\x02\n" +
 	"\x04Drop\x12\x18\n" +
 	"\acreator\x18\x01 \x01(\x04R\acreator\x12\x16\n" +
 	"\x06supply\x18\x02 \x01(\x04R\x06supply\x12\x16\n" +
@@ -1974,7 +2464,35 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\vroyalty_bps\x18\x06 \x01(\x04R\n" +
 	"royaltyBps\x12\"\n" +
 	"\rstart_time_ms\x18\a \x01(\x04R\vstartTimeMs\x12\x1a\n" +
-	"\bmetadata\x18\b \x01(\fR\bmetadata\"\x12\n" +
+	"\bmetadata\x18\b \x01(\fR\bmetadata\x12\x16\n" +
+	"\x06status\x18\t \x01(\tR\x06status\x12\x1f\n" +
+	"\bcosigner\x18\n" +
+	" \x01(\x04H\x00R\bcosigner\x88\x01\x01\x12\x1e\n" +
+	"\vend_time_ms\x18\v \x01(\x04R\tendTimeMsB\v\n" +
+	"\t_cosigner\"\xf1\x01\n" +
+	"\x06Raffle\x12\x16\n" +
+	"\x06supply\x18\x01 \x01(\x04R\x06supply\x12\x1e\n" +
+	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\x12\x1a\n" +
+	"\bcanceled\x18\x03 \x01(\bR\bcanceled\x12\x1f\n" +
+	"\ventry_count\x18\x04 \x01(\x04R\n" +
+	"entryCount\x12#\n" +
+	"\rsettled_count\x18\x05 \x01(\x04R\fsettledCount\x12\x16\n" +
+	"\x06escrow\x18\x06 \x01(\x04R\x06escrow\x12!\n" +
+	"\fclose_height\x18\a \x01(\x04R\vcloseHeight\x12\x12\n" +
+	"\x04seed\x18\b \x01(\fR\x04seed\"9\n" +
+	"\x05Entry\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06status\x18\x02 \x01(\tR\x06status\"J\n" +
+	"\x05Funds\x12\x1b\n" +
+	"\x06supply\x18\x01 \x01(\x04H\x00R\x06supply\x88\x01\x01\x12\x19\n" +
+	"\bfee_pool\x18\x02 \x01(\x04R\afeePoolB\t\n" +
+	"\a_supply\"[\n" +
+	"\aPayment\x12\x1e\n" +
+	"\n" +
+	"redemption\x18\x01 \x01(\bR\n" +
+	"redemption\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\"\x12\n" +
 	"\x10GetStatusRequest\"\x9f\x03\n" +
 	"\x11GetStatusResponse\x12!\n" +
 	"\fgenesis_hash\x18\x01 \x01(\fR\vgenesisHash\x12\x14\n" +
@@ -2031,7 +2549,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -2044,24 +2562,29 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*ReadRequest)(nil),           // 8: remint.v1.ReadRequest
 	(*Query)(nil),                 // 9: remint.v1.Query
 	(*ItemID)(nil),                // 10: remint.v1.ItemID
-	(*NonceID)(nil),               // 11: remint.v1.NonceID
-	(*ReadResponse)(nil),          // 12: remint.v1.ReadResponse
-	(*ProveLatestRequest)(nil),    // 13: remint.v1.ProveLatestRequest
-	(*ProveLatestResponse)(nil),   // 14: remint.v1.ProveLatestResponse
-	(*Answer)(nil),                // 15: remint.v1.Answer
-	(*Account)(nil),               // 16: remint.v1.Account
-	(*AccountKeys)(nil),           // 17: remint.v1.AccountKeys
-	(*Recovery)(nil),              // 18: remint.v1.Recovery
-	(*Item)(nil),                  // 19: remint.v1.Item
-	(*Drop)(nil),                  // 20: remint.v1.Drop
-	(*GetStatusRequest)(nil),      // 21: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 22: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 23: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 24: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 25: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 26: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 27: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 28: remint.v1.GetTransitionResponse
+	(*EntryID)(nil),               // 11: remint.v1.EntryID
+	(*NonceID)(nil),               // 12: remint.v1.NonceID
+	(*ReadResponse)(nil),          // 13: remint.v1.ReadResponse
+	(*ProveLatestRequest)(nil),    // 14: remint.v1.ProveLatestRequest
+	(*ProveLatestResponse)(nil),   // 15: remint.v1.ProveLatestResponse
+	(*Answer)(nil),                // 16: remint.v1.Answer
+	(*Account)(nil),               // 17: remint.v1.Account
+	(*AccountKeys)(nil),           // 18: remint.v1.AccountKeys
+	(*Recovery)(nil),              // 19: remint.v1.Recovery
+	(*Item)(nil),                  // 20: remint.v1.Item
+	(*Drop)(nil),                  // 21: remint.v1.Drop
+	(*Raffle)(nil),                // 22: remint.v1.Raffle
+	(*Entry)(nil),                 // 23: remint.v1.Entry
+	(*Funds)(nil),                 // 24: remint.v1.Funds
+	(*Payment)(nil),               // 25: remint.v1.Payment
+	(*GetStatusRequest)(nil),      // 26: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 27: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 28: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 29: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 30: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 31: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 32: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 33: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -2071,35 +2594,40 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	4,  // 4: remint.v1.GetReceiptResponse.outcome:type_name -> remint.v1.SealedOutcome
 	9,  // 5: remint.v1.ReadRequest.queries:type_name -> remint.v1.Query
 	10, // 6: remint.v1.Query.item:type_name -> remint.v1.ItemID
-	11, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
-	15, // 8: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
-	9,  // 9: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
-	16, // 10: remint.v1.Answer.account:type_name -> remint.v1.Account
-	19, // 11: remint.v1.Answer.item:type_name -> remint.v1.Item
-	20, // 12: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	17, // 13: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
-	18, // 14: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
-	0,  // 15: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
-	6,  // 16: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
-	8,  // 17: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
-	13, // 18: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	21, // 19: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	23, // 20: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	25, // 21: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	27, // 22: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 23: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	7,  // 24: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	12, // 25: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	14, // 26: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	22, // 27: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	24, // 28: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	26, // 29: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	28, // 30: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	23, // [23:31] is the sub-list for method output_type
-	15, // [15:23] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
+	11, // 8: remint.v1.Query.entry:type_name -> remint.v1.EntryID
+	16, // 9: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
+	9,  // 10: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
+	17, // 11: remint.v1.Answer.account:type_name -> remint.v1.Account
+	20, // 12: remint.v1.Answer.item:type_name -> remint.v1.Item
+	21, // 13: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	18, // 14: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
+	22, // 15: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
+	23, // 16: remint.v1.Answer.entry:type_name -> remint.v1.Entry
+	24, // 17: remint.v1.Answer.funds:type_name -> remint.v1.Funds
+	25, // 18: remint.v1.Answer.payment:type_name -> remint.v1.Payment
+	19, // 19: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
+	0,  // 20: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
+	6,  // 21: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
+	8,  // 22: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
+	14, // 23: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
+	26, // 24: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	28, // 25: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	30, // 26: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	32, // 27: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 28: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 29: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	13, // 30: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	15, // 31: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	27, // 32: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	29, // 33: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	31, // 34: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	33, // 35: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	28, // [28:36] is the sub-list for method output_type
+	20, // [20:28] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_ledger_proto_init() }
@@ -2119,24 +2647,34 @@ func file_remint_v1_ledger_proto_init() {
 		(*Query_Nonce)(nil),
 		(*Query_Keys)(nil),
 		(*Query_KeyLink)(nil),
+		(*Query_Raffle)(nil),
+		(*Query_Entry)(nil),
+		(*Query_Funds)(nil),
+		(*Query_Payment)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
 		(*Answer_NonceUsed)(nil),
 		(*Answer_Keys)(nil),
 		(*Answer_LinkedAccount)(nil),
+		(*Answer_Raffle)(nil),
+		(*Answer_Entry)(nil),
+		(*Answer_Funds)(nil),
+		(*Answer_Payment)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -520,7 +520,7 @@ func (x *ListDropsResponse) GetIndexedHeight() uint64 {
 }
 
 // Event is an executed (ok or failed) transaction. The receipt in outcome proves every field
-// except sale.
+// except sale and escrow, which amounts_proof proves.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "HEIGHT.CHUNK.INDEX" in decimal: the sealed height, the chunk's index in it and the
@@ -538,8 +538,12 @@ type Event struct {
 	Outcome *SealedOutcome `protobuf:"bytes,7,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The time of the block.
 	TimeMs uint64 `protobuf:"varint,8,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// Set for a successful buy_item.
-	Sale          *Sale `protobuf:"bytes,9,opt,name=sale,proto3" json:"sale,omitempty"`
+	// Set for a successful buy_drop, buy_item or award_entry.
+	Sale *Sale `protobuf:"bytes,9,opt,name=sale,proto3" json:"sale,omitempty"`
+	// Set for a successful enter_raffle or refund_entry.
+	Escrow *Escrow `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
+	// A value proof, which is set with the receipt. A buy_item under rules before version 3 has none.
+	AmountsProof  []byte `protobuf:"bytes,31,opt,name=amounts_proof,json=amountsProof,proto3" json:"amounts_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +648,20 @@ func (x *Event) GetSale() *Sale {
 	return nil
 }
 
+func (x *Event) GetEscrow() *Escrow {
+	if x != nil {
+		return x.Escrow
+	}
+	return nil
+}
+
+func (x *Event) GetAmountsProof() []byte {
+	if x != nil {
+		return x.AmountsProof
+	}
+	return nil
+}
+
 // Operation has the fields that its op uses, and no others.
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -666,6 +684,11 @@ type Operation struct {
 	Metadata []byte  `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// The expected creator of a buy_drop.
 	Creator       *uint64 `protobuf:"varint,14,opt,name=creator,proto3,oneof" json:"creator,omitempty"`
+	Cosigner      *uint64 `protobuf:"varint,30,opt,name=cosigner,proto3,oneof" json:"cosigner,omitempty"`
+	EndTimeMs     *uint64 `protobuf:"varint,31,opt,name=end_time_ms,json=endTimeMs,proto3,oneof" json:"end_time_ms,omitempty"`
+	Entry         *uint64 `protobuf:"varint,32,opt,name=entry,proto3,oneof" json:"entry,omitempty"`
+	Seal          []byte  `protobuf:"bytes,33,opt,name=seal,proto3" json:"seal,omitempty"`
+	Reference     string  `protobuf:"bytes,34,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,13 +835,55 @@ func (x *Operation) GetCreator() uint64 {
 	return 0
 }
 
-// Sale is indexed, not proven.
+func (x *Operation) GetCosigner() uint64 {
+	if x != nil && x.Cosigner != nil {
+		return *x.Cosigner
+	}
+	return 0
+}
+
+func (x *Operation) GetEndTimeMs() uint64 {
+	if x != nil && x.EndTimeMs != nil {
+		return *x.EndTimeMs
+	}
+	return 0
+}
+
+func (x *Operation) GetEntry() uint64 {
+	if x != nil && x.Entry != nil {
+		return *x.Entry
+	}
+	return 0
+}
+
+func (x *Operation) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *Operation) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+// The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
+// A buy_item under rules before version 3 has only buyer, seller and price.
 type Sale struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seller        uint64                 `protobuf:"varint,1,opt,name=seller,proto3" json:"seller,omitempty"`
-	Price         uint64                 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Seller  uint64                 `protobuf:"varint,1,opt,name=seller,proto3" json:"seller,omitempty"`
+	Price   uint64                 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
+	Buyer   uint64                 `protobuf:"varint,3,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	Creator uint64                 `protobuf:"varint,4,opt,name=creator,proto3" json:"creator,omitempty"`
+	Royalty uint64                 `protobuf:"varint,5,opt,name=royalty,proto3" json:"royalty,omitempty"`
+	// The account that gets marketplace_fee.
+	Marketplace    uint64 `protobuf:"varint,6,opt,name=marketplace,proto3" json:"marketplace,omitempty"`
+	MarketplaceFee uint64 `protobuf:"varint,7,opt,name=marketplace_fee,json=marketplaceFee,proto3" json:"marketplace_fee,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Sale) Reset() {
@@ -865,20 +930,110 @@ func (x *Sale) GetPrice() uint64 {
 	return 0
 }
 
-// A transaction involves its sender and, if it is ok, its recipient, the seller of its item or the
-// account that it created. It does not involve a drop's creator, who can follow the drop's events.
-type ListTransactionsRequest struct {
+func (x *Sale) GetBuyer() uint64 {
+	if x != nil {
+		return x.Buyer
+	}
+	return 0
+}
+
+func (x *Sale) GetCreator() uint64 {
+	if x != nil {
+		return x.Creator
+	}
+	return 0
+}
+
+func (x *Sale) GetRoyalty() uint64 {
+	if x != nil {
+		return x.Royalty
+	}
+	return 0
+}
+
+func (x *Sale) GetMarketplace() uint64 {
+	if x != nil {
+		return x.Marketplace
+	}
+	return 0
+}
+
+func (x *Sale) GetMarketplaceFee() uint64 {
+	if x != nil {
+		return x.MarketplaceFee
+	}
+	return 0
+}
+
+// Escrow is the amount that an entry took from an account, or that a refund returned to it.
+type Escrow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	Page          *Page                  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
-	WithReceipts  bool                   `protobuf:"varint,3,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Escrow) Reset() {
+	*x = Escrow{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Escrow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Escrow) ProtoMessage() {}
+
+func (x *Escrow) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
+func (*Escrow) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Escrow) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Escrow) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+// A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
+// account that it created, the owner of the entry that it settled or the issuer that co-signed its redemption.
+type ListTransactionsRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Account      uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Page         *Page                  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	WithReceipts bool                   `protobuf:"varint,3,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	// Also list the sales that paid the account as a drop's creator or as the marketplace.
+	WithEarnings  bool `protobuf:"varint,4,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	mi := &file_remint_v1_storefront_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1045,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	mi := &file_remint_v1_storefront_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1058,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{11}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListTransactionsRequest) GetAccount() uint64 {
@@ -927,6 +1082,13 @@ func (x *ListTransactionsRequest) GetWithReceipts() bool {
 	return false
 }
 
+func (x *ListTransactionsRequest) GetWithEarnings() bool {
+	if x != nil {
+		return x.WithEarnings
+	}
+	return false
+}
+
 type ListTransactionsResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Events     []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -939,7 +1101,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1113,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1126,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListTransactionsResponse) GetEvents() []*Event {
@@ -988,6 +1150,135 @@ func (x *ListTransactionsResponse) GetIndexedHeight() uint64 {
 	return 0
 }
 
+type ListItemHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Page          *Page                  `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	WithReceipts  bool                   `protobuf:"varint,4,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListItemHistoryRequest) Reset() {
+	*x = ListItemHistoryRequest{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListItemHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListItemHistoryRequest) ProtoMessage() {}
+
+func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListItemHistoryRequest.ProtoReflect.Descriptor instead.
+func (*ListItemHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListItemHistoryRequest) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *ListItemHistoryRequest) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *ListItemHistoryRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListItemHistoryRequest) GetWithReceipts() bool {
+	if x != nil {
+		return x.WithReceipts
+	}
+	return false
+}
+
+type ListItemHistoryResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Events     []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	NextCursor string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// Transactions above this height are missing.
+	IndexedHeight uint64 `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListItemHistoryResponse) Reset() {
+	*x = ListItemHistoryResponse{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListItemHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListItemHistoryResponse) ProtoMessage() {}
+
+func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListItemHistoryResponse.ProtoReflect.Descriptor instead.
+func (*ListItemHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListItemHistoryResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ListItemHistoryResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *ListItemHistoryResponse) GetIndexedHeight() uint64 {
+	if x != nil {
+		return x.IndexedHeight
+	}
+	return 0
+}
+
 type GetTransactionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
@@ -997,7 +1288,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1300,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1313,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetTransactionRequest) GetTransactionId() []byte {
@@ -1041,7 +1332,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1344,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1357,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetTransactionResponse) GetEvent() *Event {
@@ -1084,15 +1375,17 @@ type StreamEventsRequest struct {
 	// If set, only the transactions that involve this account, as in ListTransactions.
 	Account *uint64 `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// If set, only the operations on this drop or its items.
-	Drop          *uint64 `protobuf:"varint,3,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
-	WithReceipts  bool    `protobuf:"varint,4,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	Drop         *uint64 `protobuf:"varint,3,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
+	WithReceipts bool    `protobuf:"varint,4,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	// As in ListTransactions.
+	WithEarnings  bool `protobuf:"varint,5,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1397,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1410,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamEventsRequest) GetCursor() string {
@@ -1148,6 +1441,13 @@ func (x *StreamEventsRequest) GetWithReceipts() bool {
 	return false
 }
 
+func (x *StreamEventsRequest) GetWithEarnings() bool {
+	if x != nil {
+		return x.WithEarnings
+	}
+	return false
+}
+
 // The first response is sent at once, and later ones at least once a second, also without events.
 type StreamEventsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1161,7 +1461,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1473,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1486,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*Event {
@@ -1253,7 +1553,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x05drops\x18\x01 \x03(\x04R\x05drops\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xe9\x02\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xb9\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12 \n" +
@@ -1264,9 +1564,11 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\toperation\x18\x06 \x01(\v2\x14.remint.v1.OperationR\toperation\x122\n" +
 	"\aoutcome\x18\a \x01(\v2\x18.remint.v1.SealedOutcomeR\aoutcome\x12\x17\n" +
 	"\atime_ms\x18\b \x01(\x04R\x06timeMs\x12#\n" +
-	"\x04sale\x18\t \x01(\v2\x0f.remint.v1.SaleR\x04saleB\n" +
+	"\x04sale\x18\t \x01(\v2\x0f.remint.v1.SaleR\x04sale\x12)\n" +
+	"\x06escrow\x18\x1e \x01(\v2\x11.remint.v1.EscrowR\x06escrow\x12#\n" +
+	"\ramounts_proof\x18\x1f \x01(\fR\famountsProofB\n" +
 	"\n" +
-	"\b_sponsor\"\xe1\x04\n" +
+	"\b_sponsor\"\x9b\x06\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x13\n" +
 	"\x02to\x18\x02 \x01(\x04H\x00R\x02to\x88\x01\x01\x12\x1b\n" +
@@ -1287,7 +1589,12 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x15 \x01(\x04H\n" +
 	"R\adelayMs\x88\x01\x01\x12\x1a\n" +
 	"\bmetadata\x18\r \x01(\fR\bmetadata\x12\x1d\n" +
-	"\acreator\x18\x0e \x01(\x04H\vR\acreator\x88\x01\x01B\x05\n" +
+	"\acreator\x18\x0e \x01(\x04H\vR\acreator\x88\x01\x01\x12\x1f\n" +
+	"\bcosigner\x18\x1e \x01(\x04H\fR\bcosigner\x88\x01\x01\x12#\n" +
+	"\vend_time_ms\x18\x1f \x01(\x04H\rR\tendTimeMs\x88\x01\x01\x12\x19\n" +
+	"\x05entry\x18  \x01(\x04H\x0eR\x05entry\x88\x01\x01\x12\x12\n" +
+	"\x04seal\x18! \x01(\fR\x04seal\x12\x1c\n" +
+	"\treference\x18\" \x01(\tR\treferenceB\x05\n" +
 	"\x03_toB\t\n" +
 	"\a_amountB\a\n" +
 	"\x05_dropB\t\n" +
@@ -1301,15 +1608,37 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x0e_start_time_msB\v\n" +
 	"\t_delay_msB\n" +
 	"\n" +
-	"\b_creator\"4\n" +
+	"\b_creatorB\v\n" +
+	"\t_cosignerB\x0e\n" +
+	"\f_end_time_msB\b\n" +
+	"\x06_entry\"\xc9\x01\n" +
 	"\x04Sale\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\x04R\x06seller\x12\x14\n" +
-	"\x05price\x18\x02 \x01(\x04R\x05price\"}\n" +
+	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x14\n" +
+	"\x05buyer\x18\x03 \x01(\x04R\x05buyer\x12\x18\n" +
+	"\acreator\x18\x04 \x01(\x04R\acreator\x12\x18\n" +
+	"\aroyalty\x18\x05 \x01(\x04R\aroyalty\x12 \n" +
+	"\vmarketplace\x18\x06 \x01(\x04R\vmarketplace\x12'\n" +
+	"\x0fmarketplace_fee\x18\a \x01(\x04R\x0emarketplaceFee\":\n" +
+	"\x06Escrow\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xa2\x01\n" +
 	"\x17ListTransactionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12#\n" +
-	"\rwith_receipts\x18\x03 \x01(\bR\fwithReceipts\"\x8c\x01\n" +
+	"\rwith_receipts\x18\x03 \x01(\bR\fwithReceipts\x12#\n" +
+	"\rwith_earnings\x18\x04 \x01(\bR\fwithEarnings\"\x8c\x01\n" +
 	"\x18ListTransactionsResponse\x12(\n" +
+	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\x12%\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\x8e\x01\n" +
+	"\x16ListItemHistoryRequest\x12\x12\n" +
+	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12#\n" +
+	"\x04page\x18\x03 \x01(\v2\x0f.remint.v1.PageR\x04page\x12#\n" +
+	"\rwith_receipts\x18\x04 \x01(\bR\fwithReceipts\"\x8b\x01\n" +
+	"\x17ListItemHistoryResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
@@ -1317,24 +1646,26 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x15GetTransactionRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"@\n" +
 	"\x16GetTransactionResponse\x12&\n" +
-	"\x05event\x18\x01 \x01(\v2\x10.remint.v1.EventR\x05event\"\x9f\x01\n" +
+	"\x05event\x18\x01 \x01(\v2\x10.remint.v1.EventR\x05event\"\xc4\x01\n" +
 	"\x13StreamEventsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x17\n" +
 	"\x04drop\x18\x03 \x01(\x04H\x01R\x04drop\x88\x01\x01\x12#\n" +
-	"\rwith_receipts\x18\x04 \x01(\bR\fwithReceiptsB\n" +
+	"\rwith_receipts\x18\x04 \x01(\bR\fwithReceipts\x12#\n" +
+	"\rwith_earnings\x18\x05 \x01(\bR\fwithEarningsB\n" +
 	"\n" +
 	"\b_accountB\a\n" +
 	"\x05_drop\"\x89\x01\n" +
 	"\x14StreamEventsResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12/\n" +
-	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress2\xfb\x03\n" +
+	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress2\xd5\x04\n" +
 	"\x11StorefrontService\x12F\n" +
 	"\tListItems\x12\x1b.remint.v1.ListItemsRequest\x1a\x1c.remint.v1.ListItemsResponse\x12O\n" +
 	"\fListListings\x12\x1e.remint.v1.ListListingsRequest\x1a\x1f.remint.v1.ListListingsResponse\x12F\n" +
 	"\tListDrops\x12\x1b.remint.v1.ListDropsRequest\x1a\x1c.remint.v1.ListDropsResponse\x12[\n" +
-	"\x10ListTransactions\x12\".remint.v1.ListTransactionsRequest\x1a#.remint.v1.ListTransactionsResponse\x12U\n" +
+	"\x10ListTransactions\x12\".remint.v1.ListTransactionsRequest\x1a#.remint.v1.ListTransactionsResponse\x12X\n" +
+	"\x0fListItemHistory\x12!.remint.v1.ListItemHistoryRequest\x1a\".remint.v1.ListItemHistoryResponse\x12U\n" +
 	"\x0eGetTransaction\x12 .remint.v1.GetTransactionRequest\x1a!.remint.v1.GetTransactionResponse\x12Q\n" +
 	"\fStreamEvents\x12\x1e.remint.v1.StreamEventsRequest\x1a\x1f.remint.v1.StreamEventsResponse0\x01B1Z/github.com/remint/remint/api/remint/v1;remintv1b\x06proto3"
 
@@ -1350,7 +1681,7 @@ func file_remint_v1_storefront_proto_rawDescGZIP() []byte {
 	return file_remint_v1_storefront_proto_rawDescData
 }
 
-var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Page)(nil),                     // 0: remint.v1.Page
 	(*ItemRow)(nil),                  // 1: remint.v1.ItemRow
@@ -1363,14 +1694,17 @@ var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Event)(nil),                    // 8: remint.v1.Event
 	(*Operation)(nil),                // 9: remint.v1.Operation
 	(*Sale)(nil),                     // 10: remint.v1.Sale
-	(*ListTransactionsRequest)(nil),  // 11: remint.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 12: remint.v1.ListTransactionsResponse
-	(*GetTransactionRequest)(nil),    // 13: remint.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),   // 14: remint.v1.GetTransactionResponse
-	(*StreamEventsRequest)(nil),      // 15: remint.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),     // 16: remint.v1.StreamEventsResponse
-	(*SealedOutcome)(nil),            // 17: remint.v1.SealedOutcome
-	(*Progress)(nil),                 // 18: remint.v1.Progress
+	(*Escrow)(nil),                   // 11: remint.v1.Escrow
+	(*ListTransactionsRequest)(nil),  // 12: remint.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 13: remint.v1.ListTransactionsResponse
+	(*ListItemHistoryRequest)(nil),   // 14: remint.v1.ListItemHistoryRequest
+	(*ListItemHistoryResponse)(nil),  // 15: remint.v1.ListItemHistoryResponse
+	(*GetTransactionRequest)(nil),    // 16: remint.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),   // 17: remint.v1.GetTransactionResponse
+	(*StreamEventsRequest)(nil),      // 18: remint.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),     // 19: remint.v1.StreamEventsResponse
+	(*SealedOutcome)(nil),            // 20: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 21: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
@@ -1379,30 +1713,35 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	1,  // 3: remint.v1.ListListingsResponse.items:type_name -> remint.v1.ItemRow
 	0,  // 4: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
 	9,  // 5: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	17, // 6: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	20, // 6: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
 	10, // 7: remint.v1.Event.sale:type_name -> remint.v1.Sale
-	0,  // 8: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
-	8,  // 9: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	8,  // 10: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	8,  // 11: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	18, // 12: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 13: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	4,  // 14: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	6,  // 15: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	11, // 16: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	13, // 17: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	15, // 18: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	3,  // 19: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	5,  // 20: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	7,  // 21: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	12, // 22: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	14, // 23: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	16, // 24: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	19, // [19:25] is the sub-list for method output_type
-	13, // [13:19] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 8: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
+	0,  // 9: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
+	8,  // 10: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
+	0,  // 11: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
+	8,  // 12: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	8,  // 13: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	8,  // 14: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	21, // 15: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 16: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	4,  // 17: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	6,  // 18: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	12, // 19: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	14, // 20: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	16, // 21: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	18, // 22: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	3,  // 23: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	5,  // 24: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	7,  // 25: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	13, // 26: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	15, // 27: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	17, // 28: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	19, // 29: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
@@ -1414,14 +1753,14 @@ func file_remint_v1_storefront_proto_init() {
 	file_remint_v1_storefront_proto_msgTypes[1].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[8].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[9].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[15].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_storefront_proto_rawDesc), len(file_remint_v1_storefront_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,7 +10,7 @@ type Access uint8
 
 // Only AccessRead and AccessWrite reveal a value.
 const (
-	// AccessDeferred allows Exists, Subtract, HasPublicKey and SetPublicKey.
+	// AccessDeferred allows Exists, Add, Subtract, HasPublicKey and SetPublicKey.
 	AccessDeferred Access = iota
 	// AccessIncrement allows Add with an amount of 1.
 	AccessIncrement
@@ -18,7 +18,7 @@ const (
 	AccessAllocate
 	// AccessRead allows Read, Exists, IsLongerThan and HasPrefix.
 	AccessRead
-	// AccessWrite allows the calls of AccessRead, Write, Amend, WriteAllocated and StoreTime.
+	// AccessWrite allows the calls of AccessRead, Write, Amend, WriteAllocated, WriteHeight and StoreTime.
 	AccessWrite
 )
 

@@ -34,7 +34,7 @@ type Host interface {
 	Subtract(key state.Key, amount uint64) bool
 	// Add raises the counter of key by amount, unless it would exceed limit.
 	Add(key state.Key, amount, limit uint64) bool
-	// Credit raises the counter of key by funds that Subtract has removed, which cannot overflow.
+	// Credit raises the counter of key by an amount that cannot overflow it, such as funds that Subtract has removed.
 	Credit(key state.Key, amount uint64)
 	// Allocate increments counter, unless it has reached limit, and stores record at the application's
 	// MakeAllocatedKey of its previous value. That index goes to the outcome, not to the contract.

@@ -50,7 +50,7 @@ func TestPostingsMoveToTheArchive(t *testing.T) {
 	f.ledger.remote = nil
 	f.flushIndex()
 	f.checkView(maxSegmentHeights + 10)
-	locations, err := f.index.OpenLists().ListHistory(0, protocol.MakeEndLocation(protocol.MaxLocationHeight), 1<<20)
+	locations, err := listLocations(f.index.OpenLists(), 1<<20)
 	isDescending := slices.IsSortedFunc(locations, func(a, b protocol.Location) int { return int(b.Height) - int(a.Height) })
 	if err != nil || len(locations) != maxSegmentHeights+10 || !isDescending {
 		t.Errorf("%d locations and error %v, expected one per height in descending order", len(locations), err)
@@ -70,7 +70,7 @@ func TestUnverifiedIndexProvesPresenceButNotAbsence(t *testing.T) {
 			t.Errorf("transaction %d has found=%t and error %v, expected error %v", height, found, err, expected)
 		}
 	}
-	if locations, err := f.index.OpenLists().ListHistory(0, protocol.MakeEndLocation(protocol.MaxLocationHeight), 50); len(locations) != 10 || !errors.Is(err, replica.ErrNotRetained) {
+	if locations, err := listLocations(f.index.OpenLists(), 50); len(locations) != 10 || !errors.Is(err, replica.ErrNotRetained) {
 		t.Errorf("%d locations and error %v, expected the 10 local ones and ErrNotRetained", len(locations), err)
 	}
 }

@@ -3,7 +3,9 @@ package index
 import (
 	"encoding/binary"
 
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/storage"
@@ -34,6 +36,23 @@ func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
 		w.addHistory(event.Account, location)
 		if counterparty := event.GetCounterparty(); counterparty != event.Account {
 			w.addHistory(counterparty, location)
+		}
+	}
+	location.Index = 0
+	w.addUnchangedSponsors(effects.Writes, location)
+}
+
+// addUnchangedSponsors adds a write for each sponsor of the chunk at location whose earnings may have exactly
+// offset its fees, so that Lists.ListWrites finds those earnings.
+func (w *postingWriter) addUnchangedSponsors(writes []protocol.Write, location protocol.Location) {
+	var previous state.Key
+	for offset := range w.events {
+		if sponsor := w.events[offset].Sponsor; sponsor != nil && contract.MakeAccountKey(sponsor.Account) != previous {
+			key := contract.MakeAccountKey(sponsor.Account)
+			if _, isWritten := protocol.SearchWrites(writes, key); !isWritten {
+				w.addPosting(writePostings, key[:], location)
+			}
+			previous = key
 		}
 	}
 }

@@ -102,6 +102,15 @@ func (a *testLedger) appendBlock(t *testing.T) *replica.Sealed {
 	return sealed
 }
 
+// listLocations returns the newest limit locations of the history of account 0.
+func listLocations(lists Lists, limit int) (locations []protocol.Location, _ error) {
+	list := lists.ListHistory(0, protocol.MakeEndLocation(protocol.MaxLocationHeight), limit)
+	for _, span := range list.Spans {
+		locations = append(locations, span.First)
+	}
+	return locations, list.Err
+}
+
 type fixture struct {
 	*testing.T
 	world  *simulation.World
@@ -202,7 +211,7 @@ func TestLookupsSpanSegmentsAndRestarts(t *testing.T) {
 	lists := f.index.OpenLists()
 	f.storeSegment()
 	// The undecodable transactions of testLedger count for account 0.
-	locations, err := lists.ListHistory(0, protocol.MakeEndLocation(protocol.MaxLocationHeight), 1<<20)
+	locations, err := listLocations(lists, 1<<20)
 	if err != nil || uint64(len(locations)) != lists.Height || locations[0].Height != lists.Height {
 		t.Fatalf("%d locations after the segment was stored, expected %d; error: %v", len(locations), lists.Height, err)
 	}

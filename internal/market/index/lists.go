@@ -7,7 +7,6 @@ import (
 
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
@@ -72,20 +71,6 @@ func (l Lists) ListListings(drop uint64, first Listing, limit int) ([]Listing, e
 // ListDrops returns the first limit drops from first on.
 func (l Lists) ListDrops(first uint64, limit int) ([]uint64, error) {
 	return listRows(l, storage.MakeKey(dropTable, first), []byte{dropTable + 1}, limit, func(key []byte) uint64 { return getKeyNumber(key, 0) })
-}
-
-// ListHistory returns, newest first, at most limit locations up to newest that may involve account.
-// The caller checks each with Event.MatchesFilter. With an error, it returns those above the heights
-// that it could not search.
-func (l Lists) ListHistory(account uint64, newest protocol.Location, limit int) (locations []protocol.Location, err error) {
-	query := postingQuery{table: historyPostings, key: makeAccountKey(account), heights: heights.Range{First: 1, Last: min(newest.Height, l.Height)}, isNewestFirst: true}
-	_, err = l.findPosting(query, func(location protocol.Location) (bool, error) {
-		if !newest.IsBefore(location) {
-			locations = append(locations, location)
-		}
-		return len(locations) == limit, nil
-	})
-	return locations, err
 }
 
 // ListDecisionHeights returns, newest first, at most limit heights up to newest that have decisions.

@@ -29,8 +29,12 @@ func (s *service) loadEvents(location protocol.Location) (*eventChunk, error) {
 		if err != nil {
 			return nil, err
 		}
+		events := market.AppendEvents(nil, effects)
+		if err := s.applyDropTerms(events); err != nil {
+			return nil, err
+		}
 		return &eventChunk{
-			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: market.AppendEvents(nil, effects),
+			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events,
 			getProver: sync.OnceValues(func() (*sealedChunk, error) {
 				chunk := newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
 				return chunk, s.gateway.checkStoredChunk(chunk, location)
@@ -54,22 +58,33 @@ func (s *service) listEvents(messages []*remintv1.Event, location protocol.Locat
 		if !isSelected(chunk.getLocation(event), event) {
 			continue
 		}
-		update := Update{Outcome: event.Outcome, Height: location.Height}
-		if withReceipts {
-			prover, err := chunk.getProver()
-			if err != nil {
-				return nil, err
-			}
-			if update = prover.makeUpdate(event.Index); s.gateway.alterUpdate != nil {
-				s.gateway.alterUpdate(&update)
-			}
+		message, err := s.convertEvent(chunk, event, withReceipts)
+		if err != nil {
+			return nil, err
 		}
-		messages = append(messages, chunk.convertEvent(event, &update))
+		messages = append(messages, message)
 	}
 	return messages, nil
 }
 
-func (c *eventChunk) convertEvent(event *market.Event, update *Update) *remintv1.Event {
+func (s *service) convertEvent(chunk *eventChunk, event *market.Event, withProofs bool) (*remintv1.Event, error) {
+	if !withProofs {
+		return chunk.makeMessage(event, &Update{Outcome: event.Outcome, Height: chunk.location.Height}), nil
+	}
+	prover, err := chunk.getProver()
+	if err != nil {
+		return nil, err
+	}
+	update := prover.makeUpdate(event.Index)
+	if s.gateway.alterUpdate != nil {
+		s.gateway.alterUpdate(&update)
+	}
+	message := chunk.makeMessage(event, &update)
+	message.AmountsProof, err = s.proveAmounts(prover, event)
+	return message, err
+}
+
+func (c *eventChunk) makeMessage(event *market.Event, update *Update) *remintv1.Event {
 	id := event.Raw.ComputeID()
 	message := &remintv1.Event{
 		Cursor: c.getLocation(event).FormatCursor(), TransactionId: id[:], Transaction: event.Raw, Account: event.Account,
@@ -78,18 +93,17 @@ func (c *eventChunk) convertEvent(event *market.Event, update *Update) *remintv1
 	if event.Sponsor != nil {
 		message.Sponsor = &event.Sponsor.Account
 	}
-	if event.Sold.Listed {
-		message.Sale = &remintv1.Sale{Seller: event.Sold.Owner, Price: event.Sold.Price}
-	}
+	message.Sale, message.Escrow = convertAmounts(event)
 	return message
 }
 
 func convertOperation(operation market.Operation) *remintv1.Operation {
-	message := &remintv1.Operation{Op: operation.Kind.String(), Metadata: operation.Metadata}
+	message := &remintv1.Operation{Op: operation.Kind.String(), Metadata: operation.Metadata, Seal: operation.Seal, Reference: operation.Reference}
 	fields := map[string]**uint64{
 		"to": &message.To, "amount": &message.Amount, "drop": &message.Drop, "serial": &message.Serial, "price": &message.Price,
 		"max_price": &message.MaxPrice, "supply": &message.Supply, "limit": &message.Limit, "royalty_bps": &message.RoyaltyBps,
 		"start_time_ms": &message.StartTimeMs, "creator": &message.Creator, "delay_ms": &message.DelayMs,
+		"cosigner": &message.Cosigner, "end_time_ms": &message.EndTimeMs, "entry": &message.Entry,
 	}
 	operation.VisitFields(func(name string, value *uint64) { *fields[name] = value })
 	if operation.HasKey() {

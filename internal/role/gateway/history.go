@@ -3,12 +3,11 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"slices"
 
-	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 )
 
 // maxCachedChunks bounds the memory of one proofFinder.
@@ -141,14 +140,7 @@ func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, 
 	if !found {
 		return ProvenValue{}, fmt.Errorf("the index has no write of key %x above height %d", key, height)
 	}
-	if chunk.writeTree == nil {
-		chunk.writeTree = merkle.NewTree(protocol.HashWrites(chunk.effects.Writes))
-	}
-	next := &protocol.WriteProof{Chunk: chunk.proof, Write: chunk.effects.Writes[writeIndex], Path: chunk.writeTree.Prove(writeIndex)}
-	return ProvenValue{
-		Value: append([]byte(nil), next.Write.Old.Value...),
-		Proof: wire.Encode(&protocol.ValueProof{Seal: chunk.seal, NextWrite: next}),
-	}, nil
+	return ProvenValue{Value: slices.Clone(chunk.effects.Writes[writeIndex].Old.Value), Proof: chunk.proveWrite(writeIndex)}, nil
 }
 
 // checkStoredChunk sets chunk.checked. It stops the node if the archived effects at location differ from

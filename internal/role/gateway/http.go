@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway/explorer"
 	"github.com/remint/remint/internal/runtime/cache"
@@ -32,6 +33,7 @@ type service struct {
 	// The values of these caches load on first use.
 	chunks      *cache.Generational[protocol.Location, func() (*eventChunk, error)]
 	chunkCounts *cache.Generational[uint64, func() (int, error)]
+	drops       *cache.Generational[state.Key, func() (ProvenValue, error)]
 	pipeline    pipelineMonitor
 }
 
@@ -44,6 +46,7 @@ func (g *Gateway) Handler() http.Handler {
 		slots:       newWorkSlots(),
 		chunks:      cache.NewGenerational[protocol.Location, func() (*eventChunk, error)](chunkGenerationSize),
 		chunkCounts: cache.NewGenerational[uint64, func() (int, error)](chunkGenerationSize),
+		drops:       cache.NewGenerational[state.Key, func() (ProvenValue, error)](dropGenerationSize),
 	}
 	// Proofs are hashes, which compression would spend CPU on without shrinking.
 	uncompressed, smallRequests := connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxQueryBytes)

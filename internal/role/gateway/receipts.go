@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/replica"
@@ -142,16 +143,23 @@ type sealedChunk struct {
 	seal    protocol.Seal
 	proof   protocol.ChunkProof
 	effects *protocol.ChunkEffects
-	// checked is needed for receipts and writeTree for value proofs. Each is set on first use.
-	checked   protocol.CheckedEffects
-	writeTree *merkle.Tree
+	// checked is needed for receipts, and is set on first use.
+	checked      protocol.CheckedEffects
+	getWriteTree func() *merkle.Tree
 }
 
 func newSealedChunk(record *protocol.SealRecord, chunkTree *merkle.Tree, chunkIndex int, effects *protocol.ChunkEffects) *sealedChunk {
 	return &sealedChunk{
 		seal: record.GetSeal(), effects: effects,
-		proof: protocol.ChunkProof{Chunk: record.Approved.Result.Chunks[chunkIndex], Path: chunkTree.Prove(chunkIndex)},
+		proof:        protocol.ChunkProof{Chunk: record.Approved.Result.Chunks[chunkIndex], Path: chunkTree.Prove(chunkIndex)},
+		getWriteTree: sync.OnceValue(func() *merkle.Tree { return merkle.NewTree(protocol.HashWrites(effects.Writes)) }),
 	}
+}
+
+// proveWrite returns the value proof of the write at index.
+func (c *sealedChunk) proveWrite(index int) []byte {
+	write := &protocol.WriteProof{Chunk: c.proof, Write: c.effects.Writes[index], Path: c.getWriteTree().Prove(index)}
+	return wire.Encode(&protocol.ValueProof{Seal: c.seal, NextWrite: write})
 }
 
 // makeUpdate returns the receipt of the transaction at index.

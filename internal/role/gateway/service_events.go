@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/cache"
 )
@@ -20,32 +18,6 @@ const (
 	maxResponseEvents = 512
 	maxResponseChunks = 32
 )
-
-func (s *service) ListTransactions(ctx context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
-	message := request.Msg
-	newest, cursorErr := parseLocation(message.Page.GetCursor(), protocol.MaxLocationHeight)
-	limit, limitErr := getPageLimit(message.Page)
-	if err := cmp.Or(cursorErr, limitErr); err != nil {
-		return nil, err
-	}
-	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
-		response := &remintv1.ListTransactionsResponse{IndexedHeight: lists.Height}
-		locations, err := lists.ListHistory(message.Account, newest, limit+1)
-		locations, response.NextCursor = splitPage(locations, limit, protocol.Location.FormatCursor)
-		// The page ends above the heights that could not be searched, and the next page reports them.
-		if err != nil && len(locations) > 0 {
-			response.NextCursor, err = protocol.UnpackLocation(locations[len(locations)-1].Pack()-1).FormatCursor(), nil
-		}
-		for _, expected := range locations {
-			if err == nil {
-				response.Events, err = s.listEvents(response.Events, expected, message.WithReceipts, func(location protocol.Location, event *market.Event) bool {
-					return location == expected && event.MatchesFilter(&message.Account, nil)
-				})
-			}
-		}
-		return response, err
-	})
-}
 
 func (s *service) GetTransaction(ctx context.Context, request *connect.Request[remintv1.GetTransactionRequest]) (*connect.Response[remintv1.GetTransactionResponse], error) {
 	id, err := parseTransactionID(request.Msg.TransactionId)
@@ -120,8 +92,9 @@ func getNextChunk(cursor protocol.Location) protocol.Location {
 func (s *service) readEvents(request *remintv1.StreamEventsRequest, cursor protocol.Location) (messages []*remintv1.Event, _ protocol.Location, err error) {
 	next := getNextChunk(cursor)
 	chunkCount, err := s.countChunks(next.Height)
+	filter := market.EventFilter{Account: request.Account, WithEarnings: request.WithEarnings, Drop: request.Drop}
 	isSelected := func(location protocol.Location, event *market.Event) bool {
-		return cursor.IsBefore(location) && event.MatchesFilter(request.Account, request.Drop)
+		return cursor.IsBefore(location) && event.MatchesFilter(filter)
 	}
 	for firstIndex := next.ChunkIndex; err == nil && next.ChunkIndex < chunkCount; next.ChunkIndex++ {
 		if len(messages) >= maxResponseEvents || next.ChunkIndex-firstIndex == maxResponseChunks {

@@ -115,11 +115,14 @@ func TestListsFollowTheMarket(t *testing.T) {
 	history := collectPages(t, ctx, ledger.ListTransactions, 2)
 	var sales []client.Sale
 	for _, event := range history {
-		if event.Sale != nil {
+		if event.Operation.Kind == market.BuyItem {
 			sales = append(sales, *event.Sale)
 		}
 	}
-	if expected := []client.Sale{{Seller: 2, Price: 25}, {Seller: 2, Price: 40}}; len(history) != len(transactions)-2 || !slices.Equal(sales, expected) {
+	makeSale := func(price uint64) client.Sale {
+		return client.Sale{Sale: market.Sale{Buyer: 3, Seller: 2, Price: price, Creator: 1}, IsProven: true}
+	}
+	if expected := []client.Sale{makeSale(25), makeSale(40)}; len(history) != len(transactions)-2 || !slices.Equal(sales, expected) {
 		t.Errorf("%d transactions with sales %v, expected %d with %v", len(history), sales, len(transactions)-2, expected)
 	}
 	if event, err := ledger.GetTransaction(ctx, transactions[9].ComputeID()); err != nil || event.Account != 4 || event.Receipt.Code != "sold_out" {

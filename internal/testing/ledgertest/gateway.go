@@ -81,6 +81,7 @@ func (l *Ledger) NewHandler(faults Faults) http.Handler {
 
 type gateway struct {
 	remintv1connect.UnimplementedLedgerServiceHandler
+	remintv1connect.UnimplementedStorefrontServiceHandler
 	ledger *Ledger
 	faults Faults
 

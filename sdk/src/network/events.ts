@@ -1,5 +1,6 @@
-import { InvalidProofError, StaleAnswerError } from "../errors.js";
+import { InvalidProofError, StaleAnswerError, UnknownRecordError } from "../errors.js";
 import type { Event as EventMessage } from "../generated/remint/v1/storefront_pb.js";
+import { locateAmounts, makeFirstSale, sumEarnings, type Amounts } from "../protocol/amounts.js";
 import { DEFINITIONS, type Operation, type UnknownOperation } from "../protocol/operation.js";
 import type { Receipt } from "../protocol/receipt.js";
 import { describeTransaction, type Transaction } from "../protocol/transaction.js";
@@ -8,48 +9,78 @@ import { ARCHIVE_TIMEOUT_FACTOR } from "./gateway.js";
 import type { Session } from "./session.js";
 import { computeRetryDelay, waitForDelay } from "./timing.js";
 
-/** An executed transaction. Every field except sale is proven. */
-export interface LedgerEvent {
+/** An executed transaction. Every field is proven, except a sale whose isProven is false. */
+export interface LedgerEvent extends Amounts {
   /** The position "HEIGHT.CHUNK.INDEX", after which streamEvents can resume on any gateway. */
   readonly cursor: string;
   readonly transaction: Transaction<Operation<bigint> | UnknownOperation>;
   readonly receipt: Receipt;
-  /** The gateway's claim about a successful buy_item. */
-  readonly sale: { seller: bigint; price: bigint } | undefined;
+  /** The encoding that Verifier.verifyAmounts accepts. */
+  readonly amountsProof?: Uint8Array;
 }
 
 export interface EventFilter {
   account: bigint | undefined;
   drop: bigint | undefined;
+  withEarnings: boolean;
 }
 
-/** Reports whether event may match filter. The seller of an item is taken from the gateway's claim. */
-function matchesFilter({ transaction, receipt, sale }: LedgerEvent, { account, drop }: EventFilter): boolean {
-  const { operation } = transaction;
+function matchesFilter({ transaction, receipt, sale, escrow }: LedgerEvent, filter: EventFilter): boolean {
+  const [{ operation }, { account, drop }] = [transaction, filter];
   if (operation.op === "unknown") return true;
   if (drop !== undefined && !("drop" in operation && operation.drop === drop)) return false;
   if (account === undefined || transaction.account === account) return true;
   if (receipt.status !== "ok") return false;
+  if (filter.withEarnings && sale && sumEarnings(sale, account) > 0n) return true;
   const { counterparty } = DEFINITIONS[operation.op];
   const accounts = {
     to: "to" in operation ? operation.to : undefined,
     allocated: receipt.allocated,
     seller: sale?.seller,
+    buyer: sale?.buyer ?? escrow?.account,
+    sponsor: transaction.sponsor?.account,
   };
   return counterparty !== undefined && accounts[counterparty] === account;
 }
 
-/** Derives an event from the signed bytes and the receipt in message, and checks it against filter. */
+/** Reports whether event succeeded and minted or changed the item. An unknown operation may change any. */
+export function changesItem(
+  { transaction: { operation }, receipt }: LedgerEvent,
+  drop: bigint,
+  serial: bigint,
+): boolean {
+  if (receipt.status !== "ok") return false;
+  if (operation.op === "buy_drop") return operation.drop === drop && receipt.allocated === serial;
+  return (
+    operation.op === "unknown" || ("serial" in operation && operation.drop === drop && operation.serial === serial)
+  );
+}
+
+/** Returns event with the amounts that message proves or, where no proof can exist, claims. */
+function addAmounts(verifier: Verifier, event: LedgerEvent, message: EventMessage | undefined): LedgerEvent {
+  const { transaction, receipt } = event;
+  const { amountsProof = new Uint8Array(), sale: claim } = message ?? {};
+  const record = locateAmounts(transaction, receipt);
+  if (!record && claim && receipt.status === "ok" && transaction.operation.op === "buy_item") {
+    const sale = makeFirstSale(transaction.account, 0n, claim.price);
+    return { ...event, sale: { ...sale, seller: claim.seller, isProven: false } };
+  }
+  const mayPredateProofs = amountsProof.length === 0 && verifier.genesis.rulesVersion < 3;
+  if (!record || (mayPredateProofs && !record.isWritten)) return event;
+  try {
+    return { ...event, ...verifier.verifyAmounts(transaction, receipt, amountsProof), amountsProof };
+  } catch (error) {
+    if (!(error instanceof UnknownRecordError)) throw error;
+    return event;
+  }
+}
+
+/** Derives an event from the signed bytes and the proofs in message, and checks it against filter. */
 export function verifyEvent(verifier: Verifier, message: EventMessage | undefined, filter?: EventFilter): LedgerEvent {
   const transaction = describeTransaction(message?.transaction ?? new Uint8Array());
   const receipt = verifier.verifyReceipt(transaction.id, message?.outcome?.receipt ?? new Uint8Array());
-  const sale = message?.sale && { seller: message.sale.seller, price: message.sale.price };
-  const event = {
-    cursor: `${receipt.height}.${receipt.chunkIndex}.${receipt.transactionIndex}`,
-    transaction,
-    receipt,
-    sale,
-  };
+  const cursor = `${receipt.height}.${receipt.chunkIndex}.${receipt.transactionIndex}`;
+  const event = addAmounts(verifier, { cursor, transaction, receipt }, message);
   if (receipt.status === "skipped" || (filter && !matchesFilter(event, filter))) {
     throw new InvalidProofError(`event ${event.cursor} was skipped or does not match the filter`);
   }

@@ -1,5 +1,6 @@
 import { Code, ConnectError, createClient, type Client, type Transport } from "@connectrpc/connect";
 import { describeError, InvalidProofError } from "../errors.js";
+import { ExplorerService } from "../generated/remint/v1/explorer_pb.js";
 import { LedgerService, type TransactionUpdate } from "../generated/remint/v1/ledger_pb.js";
 import { StorefrontService } from "../generated/remint/v1/storefront_pb.js";
 import type { Query } from "../protocol/query.js";
@@ -50,6 +51,7 @@ interface UnverifiedAnswer {
 /** One untrusted endpoint with its request queues and health. It verifies nothing. */
 export class Gateway {
   readonly ledger: Client<typeof LedgerService>;
+  readonly explorer: Client<typeof ExplorerService>;
   readonly storefront: Client<typeof StorefrontService>;
   readonly submissions = new Batcher<Uint8Array, UnverifiedUpdate>(MAX_SUBMIT_REQUESTS, (entries) =>
     this.sendSubmissions(entries),
@@ -68,6 +70,7 @@ export class Gateway {
   ) {
     transport ??= createGatewayTransport(url, () => performance.now() < this.reconnectUntilMs);
     this.ledger = createClient(LedgerService, transport);
+    this.explorer = createClient(ExplorerService, transport);
     this.storefront = createClient(StorefrontService, transport);
   }
 

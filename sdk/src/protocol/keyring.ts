@@ -2,13 +2,12 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { hashInDomain } from "./hash.js";
 import { encodeAccountKey, readAccountKey } from "./key.js";
-import { ACCOUNT_TABLE, decodeRecord, makeKey, queryAccount, type Query } from "./query.js";
+import { ACCOUNT_TABLE, decodeRecord, makeHashedKey, makeKey, queryAccount, type Query } from "./query.js";
 import { convertUint64, type Reader, type Uint64 } from "./wire.js";
 
 const KEYRING_FIELD = 4;
 const MAX_KEYRING_KEYS = 8;
 const KEY_LINK_TABLE = 255;
-const KEY_LINK_HASH_BYTES = 17;
 /** The Account.publicKey of an account without a primary key. */
 const NO_PRIMARY_KEY = "02".padEnd(64, "0");
 
@@ -55,7 +54,7 @@ export function queryKeyLink(publicKey: string): Query<bigint | null> {
   const hash = hashInDomain("accountKey", encodeAccountKey("publicKey", publicKey));
   return {
     message: { target: { case: "keyLink", value: hexToBytes(publicKey) } },
-    keys: [Uint8Array.of(KEY_LINK_TABLE, ...hash.subarray(0, KEY_LINK_HASH_BYTES))],
+    keys: [makeHashedKey(KEY_LINK_TABLE, hash)],
     decodeValues: (value) => decodeRecord("key link", value, (reader) => reader.readBigEndian()),
   };
 }

@@ -3,13 +3,26 @@ import { InvalidProofError } from "../errors.js";
 import { encodeAccountKey, PUBLIC_KEY_BYTES, readAccountKey } from "./key.js";
 import { convertUint64, decodeHex, encodeBytes, encodeVarint, Reader, type Uint64 } from "./wire.js";
 
-const MAX_METADATA_BYTES = 512;
+const MAX_TEXT_BYTES = { metadata: 512, reference: 128 };
+const MAX_SEAL_BYTES = 800;
 
 /**
  * The only maxPrice of buy_drop that rules version 1 accepts. Whoever creates a drop sets its price, so use
  * ANY_PRICE only after a read has shown the drop, whose terms never change.
  */
 export const ANY_PRICE = 2n ** 64n - 1n;
+
+interface DropTerms<N> {
+  drop: N;
+  supply: N;
+  price: N;
+  limit?: N;
+  royaltyBps?: N;
+  startTimeMs?: N;
+  metadata?: string;
+  /** The account that must send or sponsor each purchase or entry. */
+  cosigner?: N;
+}
 
 /** The action of a transaction, with integers of type N. publicKey is an Ed25519 key, and key may also be a passkey. */
 export type Operation<N = Uint64> =
@@ -24,12 +37,23 @@ export type Operation<N = Uint64> =
   | { op: "start_recovery" }
   | { op: "cancel_recovery" }
   | { op: "finish_recovery"; key: string }
-  | { op: "create_drop"; drop: N; supply: N; price: N; limit?: N; royaltyBps?: N; startTimeMs?: N; metadata?: string }
+  | ({ op: "create_drop" } & DropTerms<N>)
   | { op: "buy_drop"; drop: N; maxPrice: N; creator?: N }
   | { op: "list_item"; drop: N; serial: N; price: N }
   | { op: "cancel_listing"; drop: N; serial: N }
   | { op: "buy_item"; drop: N; serial: N; maxPrice: N }
-  | { op: "transfer_item"; drop: N; serial: N; to: N };
+  | { op: "transfer_item"; drop: N; serial: N; to: N }
+  | { op: "pause_drop"; drop: N }
+  | { op: "resume_drop"; drop: N }
+  | { op: "end_drop"; drop: N }
+  | ({ op: "create_raffle"; endTimeMs: N } & DropTerms<N>)
+  | { op: "enter_raffle"; drop: N; maxPrice: N; creator?: N }
+  | { op: "close_raffle"; drop: N }
+  | { op: "draw_raffle"; drop: N; seal: string }
+  | { op: "award_entry"; drop: N; entry: N; serial: N }
+  | { op: "refund_entry"; drop: N; entry: N }
+  | { op: "issue"; to: N; amount: N; reference: string }
+  | { op: "redeem"; amount: N; reference: string };
 
 /** An operation that this version cannot decode, because later rules define it. payload is hexadecimal. */
 export interface UnknownOperation {
@@ -56,8 +80,21 @@ interface Definition {
   /** The decoded values of the fields that a layout omits. */
   implied?: Values;
   /** The other account whose history has the event of a success. */
-  counterparty?: "to" | "allocated" | "seller";
+  counterparty?: "to" | "allocated" | "seller" | "buyer" | "sponsor";
 }
+
+const DROP_FIELDS = ["drop", "supply", "price", "limit", "royaltyBps", "startTimeMs", "metadata"];
+
+/** Returns the definition of an operation that creates a drop, with a second layout that adds the cosigner. */
+function defineCreation(layout: Layout, cosignedPrefix: number[]): Definition {
+  const selects = ({ cosigner }: Values) => cosigner !== undefined;
+  return {
+    layouts: [layout, { prefix: cosignedPrefix, fields: [...layout.fields, "cosigner"], rules: 3, selects }],
+    defaults: { limit: 0, royaltyBps: 0, startTimeMs: 0, metadata: "" },
+  };
+}
+
+const hasCreator = ({ creator }: Values) => creator !== undefined;
 
 export const DEFINITIONS: Record<Operation["op"], Definition> = {
   transfer: { layouts: [{ prefix: [1], fields: ["to", "amount"] }], counterparty: "to" },
@@ -71,10 +108,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   start_recovery: { layouts: [{ prefix: [25], fields: [], rules: 3 }] },
   cancel_recovery: { layouts: [{ prefix: [26], fields: [], rules: 3 }] },
   finish_recovery: { layouts: [{ prefix: [27], fields: ["key"], rules: 3 }] },
-  create_drop: {
-    layouts: [{ prefix: [4], fields: ["drop", "supply", "price", "limit", "royaltyBps", "startTimeMs", "metadata"] }],
-    defaults: { limit: 0, royaltyBps: 0, startTimeMs: 0, metadata: "" },
-  },
+  create_drop: defineCreation({ prefix: [4], fields: DROP_FIELDS }, [40]),
   buy_drop: {
     layouts: [
       { prefix: [5], fields: ["drop"] },
@@ -88,7 +122,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
         prefix: [10, 1],
         fields: ["drop", "maxPrice", "creator"],
         rules: 2,
-        selects: ({ creator }) => creator !== undefined,
+        selects: hasCreator,
       },
     ],
     implied: { maxPrice: ANY_PRICE },
@@ -97,22 +131,44 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   cancel_listing: { layouts: [{ prefix: [7], fields: ["drop", "serial"] }] },
   buy_item: { layouts: [{ prefix: [8], fields: ["drop", "serial", "maxPrice"] }], counterparty: "seller" },
   transfer_item: { layouts: [{ prefix: [9], fields: ["drop", "serial", "to"] }], counterparty: "to" },
+  pause_drop: { layouts: [{ prefix: [42], fields: ["drop"], rules: 3 }] },
+  resume_drop: { layouts: [{ prefix: [43], fields: ["drop"], rules: 3 }] },
+  end_drop: { layouts: [{ prefix: [44], fields: ["drop"], rules: 3 }] },
+  create_raffle: defineCreation({ prefix: [41, 0], fields: [...DROP_FIELDS, "endTimeMs"], rules: 3 }, [41, 1]),
+  enter_raffle: {
+    layouts: [
+      { prefix: [45, 0], fields: ["drop", "maxPrice"], rules: 3 },
+      { prefix: [45, 1], fields: ["drop", "maxPrice", "creator"], rules: 3, selects: hasCreator },
+    ],
+  },
+  close_raffle: { layouts: [{ prefix: [46], fields: ["drop"], rules: 3 }] },
+  draw_raffle: { layouts: [{ prefix: [47], fields: ["drop", "seal"], rules: 3 }] },
+  award_entry: { layouts: [{ prefix: [48], fields: ["drop", "entry", "serial"], rules: 3 }], counterparty: "buyer" },
+  refund_entry: { layouts: [{ prefix: [49], fields: ["drop", "entry"], rules: 3 }], counterparty: "buyer" },
+  issue: { layouts: [{ prefix: [50], fields: ["to", "amount", "reference"], rules: 3 }], counterparty: "to" },
+  redeem: { layouts: [{ prefix: [51], fields: ["amount", "reference"], rules: 3 }], counterparty: "sponsor" },
 };
 
 const LAYOUTS = Object.entries(DEFINITIONS).flatMap(([op, { layouts, implied }]) =>
   layouts.map((layout) => ({ ...layout, op, implied })),
 );
 
+/** Returns the UTF-8 bytes of the text field name. */
+export function convertText(name: keyof typeof MAX_TEXT_BYTES, value: unknown): Uint8Array {
+  if (typeof value !== "string") throw new TypeError(`${name} has type ${typeof value}, expected string`);
+  const bytes = utf8ToBytes(value);
+  if (bytes.length > MAX_TEXT_BYTES[name]) {
+    throw new RangeError(`${name} has ${bytes.length} bytes, expected at most ${MAX_TEXT_BYTES[name]}`);
+  }
+  return bytes;
+}
+
 function encodeField(name: string, value: unknown): Uint8Array {
   if (name === "key") return encodeAccountKey(name, value);
   if (name === "publicKey") return decodeHex(name, value, PUBLIC_KEY_BYTES);
-  if (name !== "metadata") return encodeVarint(convertUint64(name, value));
-  if (typeof value !== "string") throw new TypeError(`metadata has type ${typeof value}, expected string`);
-  const bytes = utf8ToBytes(value);
-  if (bytes.length > MAX_METADATA_BYTES) {
-    throw new RangeError(`metadata has ${bytes.length} bytes, expected at most ${MAX_METADATA_BYTES}`);
-  }
-  return encodeBytes(bytes);
+  if (name === "metadata" || name === "reference") return encodeBytes(convertText(name, value));
+  if (name === "seal") return encodeBytes(decodeHex(name, value, Math.min(String(value).length >> 1, MAX_SEAL_BYTES)));
+  return encodeVarint(convertUint64(name, value));
 }
 
 /** Throws on an unknown field, so that a misspelt optional field does not silently take its default. */
@@ -133,7 +189,7 @@ export function getRequiredRules(operation: Operation): number {
 
 export function encodeOperation(operation: Operation): Uint8Array {
   const { prefix, fields } = selectLayout(operation);
-  const values: Values = operation;
+  const values: Values = { ...operation };
   const { defaults } = DEFINITIONS[operation.op];
   return concatBytes(
     Uint8Array.from(prefix),
@@ -141,15 +197,16 @@ export function encodeOperation(operation: Operation): Uint8Array {
   );
 }
 
-/** Reads a drop's metadata as text, in which invalid UTF-8 is replaced. */
-export function readMetadata(reader: Reader): string {
-  return new TextDecoder("utf-8", { ignoreBOM: true }).decode(reader.readBytes(MAX_METADATA_BYTES));
+/** Reads the text field name, in which invalid UTF-8 is replaced. */
+export function readText(reader: Reader, name: keyof typeof MAX_TEXT_BYTES): string {
+  return new TextDecoder("utf-8", { ignoreBOM: true }).decode(reader.readBytes(MAX_TEXT_BYTES[name]));
 }
 
 function readField(reader: Reader, name: string): string | bigint {
   if (name === "key") return readAccountKey(reader);
   if (name === "publicKey") return bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES));
-  return name === "metadata" ? readMetadata(reader) : reader.readVarint();
+  if (name === "seal") return bytesToHex(reader.readBytes(MAX_SEAL_BYTES));
+  return name === "metadata" || name === "reference" ? readText(reader, name) : reader.readVarint();
 }
 
 /** Returns an UnknownOperation if no layout describes payload. */

@@ -4,11 +4,13 @@ import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { UnknownRecordError } from "../errors.js";
 import type { QuerySchema } from "../generated/remint/v1/ledger_pb.js";
 import { PUBLIC_KEY_BYTES } from "./key.js";
-import { readMetadata } from "./operation.js";
+import { readText } from "./operation.js";
+import { KEY_BYTES } from "./state.js";
 import { convertUint64, encodeBigEndian, Reader, type Uint64 } from "./wire.js";
 
+export const GLOBAL_TABLE = 0;
 export const ACCOUNT_TABLE = 1;
-const DROP_TABLE = 2;
+export const DROP_TABLE = 2;
 export const FIELDS = { record: 0, nonces: 1, nonceBucket: 3, minted: 1, item: 2 };
 
 export interface Account {
@@ -34,6 +36,12 @@ export interface Drop {
   /** Untrusted text from the creator. Never insert it as HTML. */
   readonly metadata: string;
   readonly minted: bigint;
+  /** Absent while the creator lets the drop sell. */
+  readonly status?: "paused" | "ended";
+  /** The account that must send or sponsor each purchase or entry. */
+  readonly cosigner?: bigint;
+  /** Only a raffle has an end time. */
+  readonly endTimeMs?: bigint;
 }
 
 /** Selects a value of type T. */
@@ -47,6 +55,10 @@ export interface Query<T> {
 
 export function makeKey(table: number, id: bigint, field: number, subId = 0n): Uint8Array {
   return concatBytes(Uint8Array.of(table), encodeBigEndian(id), Uint8Array.of(field), encodeBigEndian(subId));
+}
+
+export function makeHashedKey(table: number, hash: Uint8Array): Uint8Array {
+  return concatBytes(Uint8Array.of(table), hash).subarray(0, KEY_BYTES);
 }
 
 export function decodeRecord<T>(format: string, value: Uint8Array, read: (reader: Reader) => T): T | null {
@@ -94,21 +106,41 @@ export function queryItem(drop: Uint64, serial: Uint64): Query<Item | null> {
   };
 }
 
+export function decodeCounter(value: Uint8Array): bigint {
+  return decodeRecord("counter", value, (reader) => reader.readBigEndian()) ?? 0n;
+}
+
+/** seed is that of a drawn raffle. */
+export function decodeDrop(value: Uint8Array): { terms: Omit<Drop, "minted">; seed?: string } | null {
+  return decodeRecord("drop", value, (reader) => {
+    const basicTerms = {
+      creator: reader.readVarint(),
+      supply: reader.readVarint(),
+      price: reader.readVarint(),
+      limit: reader.readVarint(),
+      royaltyBps: reader.readVarint(),
+      startTimeMs: reader.readVarint(),
+      metadata: readText(reader, "metadata"),
+    };
+    if (!reader.hasInput()) return { terms: basicTerms };
+    const status = reader.readChoice([undefined, "paused", "ended"] as const);
+    const restriction = reader.readNumber(1) === 1 && { cosigner: reader.readVarint() };
+    const endTimeMs = reader.readVarint();
+    const terms = { ...basicTerms, ...(status && { status }), ...restriction, ...(endTimeMs > 0n && { endTimeMs }) };
+    if (reader.readNumber(1) === 0) return { terms };
+    reader.readVarint(); // The number of entries.
+    return { terms, seed: bytesToHex(reader.readHash()) };
+  });
+}
+
 export function queryDrop(drop: Uint64): Query<Drop | null> {
   const id = convertUint64("drop", drop);
   return {
     message: { target: { case: "drop", value: id } },
     keys: [makeKey(DROP_TABLE, id, FIELDS.record), makeKey(DROP_TABLE, id, FIELDS.minted)],
-    decodeValues: (value, counter) =>
-      decodeRecord("drop", value, (reader) => ({
-        creator: reader.readVarint(),
-        supply: reader.readVarint(),
-        price: reader.readVarint(),
-        limit: reader.readVarint(),
-        royaltyBps: reader.readVarint(),
-        startTimeMs: reader.readVarint(),
-        metadata: readMetadata(reader),
-        minted: decodeRecord("counter", counter, (counterReader) => counterReader.readBigEndian()) ?? 0n,
-      })),
+    decodeValues(value, counter) {
+      const record = decodeDrop(value);
+      return record && { ...record.terms, minted: decodeCounter(counter) };
+    },
   };
 }

@@ -33,6 +33,22 @@ export const OUTCOME_CODES = {
   33: "unknown_key",
   34: "key_in_use",
   35: "no_recovery",
+  50: "not_creator",
+  51: "drop_paused",
+  52: "drop_ended",
+  53: "cosigner_required",
+  54: "wrong_drop_kind",
+  55: "raffle_open",
+  56: "raffle_closed",
+  57: "already_drawn",
+  58: "wrong_seal",
+  59: "not_drawn",
+  60: "unknown_entry",
+  61: "already_settled",
+  62: "wrong_settlement",
+  63: "not_issuer",
+  64: "reference_used",
+  65: "supply_out_of_range",
   100: "wrong_sponsor_key",
   101: "sponsor_cannot_pay",
   102: "recovery_pending",
@@ -53,7 +69,7 @@ export interface Receipt {
   readonly status: "ok" | "failed" | "skipped";
   /** The reason for a failure or skip. It is empty for status ok. */
   readonly code: OutcomeCode;
-  /** The serial of a successful buy_drop or the account of a create_account, and otherwise 0. */
+  /** The serial of a buy_drop, the new account, the entry of an enter_raffle or the number of a resale. Otherwise 0. */
   readonly allocated: bigint;
   readonly height: bigint;
   readonly chunkIndex: number;

@@ -8,21 +8,37 @@ import { Reader } from "./wire.js";
 
 const MAX_STATE_PROOF_BYTES = 16 << 10;
 
-/** Reads the proof of a write to key in the result of seal, and returns the leaf that it replaced. */
-function verifyWrite(reader: Reader, seal: Seal, key: Uint8Array): Leaf {
+interface ValueProof {
+  seal: Seal;
+  /** The leaf in the sealed state, or the one that write replaced. */
+  leaf: Leaf;
+  write?: { chunkIndex: number; value: Uint8Array };
+}
+
+/** Reads the proof of a write to key in the result of seal. */
+function verifyWrite(reader: Reader, seal: Seal, key: Uint8Array): ValueProof {
   const chunk = verifyChunk(reader, seal);
-  const [oldLeaf, write] = reader.captureBytes(() => {
+  const [{ leaf, value }, write] = reader.captureBytes(() => {
     const writtenKey = reader.readFixed(KEY_BYTES);
     if (!equalBytes(writtenKey, key)) {
       throw new InvalidProofError(`the write proof has key ${bytesToHex(writtenKey)}, expected ${bytesToHex(key)}`);
     }
-    const value = reader.readBytes(MAX_VALUE_BYTES);
-    const leaf = value.length > 0 ? { value, height: reader.readVarint() } : ABSENT_LEAF;
-    reader.readBytes(MAX_VALUE_BYTES); // The new value.
-    return leaf;
+    const oldValue = reader.readBytes(MAX_VALUE_BYTES);
+    const oldLeaf = oldValue.length > 0 ? { value: oldValue, height: reader.readVarint() } : ABSENT_LEAF;
+    return { leaf: oldLeaf, value: reader.readBytes(MAX_VALUE_BYTES) };
   });
   verifyPath(reader, "write", write, chunk.writesRoot);
-  return oldLeaf;
+  return { seal, leaf, write: { chunkIndex: chunk.index, value } };
+}
+
+/** Decodes the proof of key and checks its Merkle paths. The caller verifies the seal. */
+export function readValueProof(proof: Uint8Array, key: Uint8Array): ValueProof {
+  return Reader.decodeAll("value proof", proof, (reader) => {
+    reader.readVersion();
+    const seal = readSeal(reader);
+    if (reader.readNumber(1) === 1) return verifyWrite(reader, seal, key);
+    return { seal, leaf: verifyStateProof(hexToBytes(seal.stateRoot), reader.readBytes(MAX_STATE_PROOF_BYTES), key) };
+  });
 }
 
 /**
@@ -30,17 +46,10 @@ function verifyWrite(reader: Reader, seal: Seal, key: Uint8Array): Leaf {
  * state, or the leaf that a later write replaced. The caller verifies the seal.
  */
 export function openValueProof(proof: Uint8Array, key: Uint8Array, height: bigint): { value: Uint8Array; seal: Seal } {
-  return Reader.decodeAll("value proof", proof, (reader) => {
-    reader.readVersion();
-    const seal = readSeal(reader);
-    const isWrite = reader.readNumber(1) === 1;
-    const leaf = isWrite
-      ? verifyWrite(reader, seal, key)
-      : verifyStateProof(hexToBytes(seal.stateRoot), reader.readBytes(MAX_STATE_PROOF_BYTES), key);
-    const lastHeight = isWrite ? seal.height - 1n : seal.height;
-    if (height < leaf.height || height > lastHeight) {
-      throw new InvalidProofError(`the value proof covers heights ${leaf.height} to ${lastHeight}, expected ${height}`);
-    }
-    return { value: leaf.value, seal };
-  });
+  const { seal, leaf, write } = readValueProof(proof, key);
+  const lastHeight = write ? seal.height - 1n : seal.height;
+  if (height < leaf.height || height > lastHeight) {
+    throw new InvalidProofError(`the value proof covers heights ${leaf.height} to ${lastHeight}, expected ${height}`);
+  }
+  return { value: leaf.value, seal };
 }

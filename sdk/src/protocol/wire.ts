@@ -117,6 +117,11 @@ export class Reader {
     return value <= limit ? Number(value) : this.rejectInput(`integer ${value} exceeds ${limit}`);
   }
 
+  /** Reads an index into choices. */
+  readChoice<T>(choices: readonly T[]): T {
+    return choices[this.readNumber(choices.length - 1)] as T;
+  }
+
   readBytes(maxLength: number): Uint8Array {
     return this.readFixed(this.readNumber(maxLength));
   }

@@ -45,6 +45,9 @@ const (
 	// StorefrontServiceListTransactionsProcedure is the fully-qualified name of the StorefrontService's
 	// ListTransactions RPC.
 	StorefrontServiceListTransactionsProcedure = "/remint.v1.StorefrontService/ListTransactions"
+	// StorefrontServiceListItemHistoryProcedure is the fully-qualified name of the StorefrontService's
+	// ListItemHistory RPC.
+	StorefrontServiceListItemHistoryProcedure = "/remint.v1.StorefrontService/ListItemHistory"
 	// StorefrontServiceGetTransactionProcedure is the fully-qualified name of the StorefrontService's
 	// GetTransaction RPC.
 	StorefrontServiceGetTransactionProcedure = "/remint.v1.StorefrontService/GetTransaction"
@@ -63,6 +66,8 @@ type StorefrontServiceClient interface {
 	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
 	// ListTransactions returns the executed transactions that involve an account, newest first.
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
+	// ListItemHistory returns the successful transactions that minted or changed an item, newest first.
+	ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error)
 	// GetTransaction returns an executed transaction with its receipt, or fails with not_found.
 	GetTransaction(context.Context, *connect.Request[v1.GetTransactionRequest]) (*connect.Response[v1.GetTransactionResponse], error)
 	// StreamEvents streams executed transactions in ledger order, and then follows new seals.
@@ -104,6 +109,12 @@ func NewStorefrontServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(storefrontServiceMethods.ByName("ListTransactions")),
 			connect.WithClientOptions(opts...),
 		),
+		listItemHistory: connect.NewClient[v1.ListItemHistoryRequest, v1.ListItemHistoryResponse](
+			httpClient,
+			baseURL+StorefrontServiceListItemHistoryProcedure,
+			connect.WithSchema(storefrontServiceMethods.ByName("ListItemHistory")),
+			connect.WithClientOptions(opts...),
+		),
 		getTransaction: connect.NewClient[v1.GetTransactionRequest, v1.GetTransactionResponse](
 			httpClient,
 			baseURL+StorefrontServiceGetTransactionProcedure,
@@ -125,6 +136,7 @@ type storefrontServiceClient struct {
 	listListings     *connect.Client[v1.ListListingsRequest, v1.ListListingsResponse]
 	listDrops        *connect.Client[v1.ListDropsRequest, v1.ListDropsResponse]
 	listTransactions *connect.Client[v1.ListTransactionsRequest, v1.ListTransactionsResponse]
+	listItemHistory  *connect.Client[v1.ListItemHistoryRequest, v1.ListItemHistoryResponse]
 	getTransaction   *connect.Client[v1.GetTransactionRequest, v1.GetTransactionResponse]
 	streamEvents     *connect.Client[v1.StreamEventsRequest, v1.StreamEventsResponse]
 }
@@ -149,6 +161,11 @@ func (c *storefrontServiceClient) ListTransactions(ctx context.Context, req *con
 	return c.listTransactions.CallUnary(ctx, req)
 }
 
+// ListItemHistory calls remint.v1.StorefrontService.ListItemHistory.
+func (c *storefrontServiceClient) ListItemHistory(ctx context.Context, req *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error) {
+	return c.listItemHistory.CallUnary(ctx, req)
+}
+
 // GetTransaction calls remint.v1.StorefrontService.GetTransaction.
 func (c *storefrontServiceClient) GetTransaction(ctx context.Context, req *connect.Request[v1.GetTransactionRequest]) (*connect.Response[v1.GetTransactionResponse], error) {
 	return c.getTransaction.CallUnary(ctx, req)
@@ -169,6 +186,8 @@ type StorefrontServiceHandler interface {
 	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
 	// ListTransactions returns the executed transactions that involve an account, newest first.
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
+	// ListItemHistory returns the successful transactions that minted or changed an item, newest first.
+	ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error)
 	// GetTransaction returns an executed transaction with its receipt, or fails with not_found.
 	GetTransaction(context.Context, *connect.Request[v1.GetTransactionRequest]) (*connect.Response[v1.GetTransactionResponse], error)
 	// StreamEvents streams executed transactions in ledger order, and then follows new seals.
@@ -206,6 +225,12 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 		connect.WithSchema(storefrontServiceMethods.ByName("ListTransactions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storefrontServiceListItemHistoryHandler := connect.NewUnaryHandler(
+		StorefrontServiceListItemHistoryProcedure,
+		svc.ListItemHistory,
+		connect.WithSchema(storefrontServiceMethods.ByName("ListItemHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storefrontServiceGetTransactionHandler := connect.NewUnaryHandler(
 		StorefrontServiceGetTransactionProcedure,
 		svc.GetTransaction,
@@ -228,6 +253,8 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 			storefrontServiceListDropsHandler.ServeHTTP(w, r)
 		case StorefrontServiceListTransactionsProcedure:
 			storefrontServiceListTransactionsHandler.ServeHTTP(w, r)
+		case StorefrontServiceListItemHistoryProcedure:
+			storefrontServiceListItemHistoryHandler.ServeHTTP(w, r)
 		case StorefrontServiceGetTransactionProcedure:
 			storefrontServiceGetTransactionHandler.ServeHTTP(w, r)
 		case StorefrontServiceStreamEventsProcedure:
@@ -255,6 +282,10 @@ func (UnimplementedStorefrontServiceHandler) ListDrops(context.Context, *connect
 
 func (UnimplementedStorefrontServiceHandler) ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListTransactions is not implemented"))
+}
+
+func (UnimplementedStorefrontServiceHandler) ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListItemHistory is not implemented"))
 }
 
 func (UnimplementedStorefrontServiceHandler) GetTransaction(context.Context, *connect.Request[v1.GetTransactionRequest]) (*connect.Response[v1.GetTransactionResponse], error) {

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/ledger.proto.
  */
 export const file_remint_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCKgAQoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIAEIICgZ0YXJnZXQiJgoGSXRlbUlEEgwKBGRyb3AYASABKAQSDgoGc2VyaWFsGAIgASgEIkMKB05vbmNlSUQSDwoHYWNjb3VudBgBIAEoBBINCgVub25jZRgCIAEoBBIYChBpbmNsdWRlX2V4cGlyaW5nGAMgASgIIkIKDFJlYWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIgoHYW5zd2VycxgCIAMoCzIRLnJlbWludC52MS5BbnN3ZXIiSwoSUHJvdmVMYXRlc3RSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEgoKbWluX2hlaWdodBgCIAEoBCI4ChNQcm92ZUxhdGVzdFJlc3BvbnNlEgwKBHNlYWwYASABKAwSEwoLc3RhdGVfcHJvb2YYAiABKAwi4gEKBkFuc3dlchIOCgZwcm9vZnMYASADKAwSJQoHYWNjb3VudBgCIAEoCzISLnJlbWludC52MS5BY2NvdW50SAASHwoEaXRlbRgDIAEoCzIPLnJlbWludC52MS5JdGVtSAASHwoEZHJvcBgEIAEoCzIPLnJlbWludC52MS5Ecm9wSAASFAoKbm9uY2VfdXNlZBgFIAEoCEgAEiYKBGtleXMYFCABKAsyFi5yZW1pbnQudjEuQWNjb3VudEtleXNIABIYCg5saW5rZWRfYWNjb3VudBgVIAEoBEgAQgcKBXZhbHVlIi4KB0FjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpwdWJsaWNfa2V5GAIgASgMIkIKC0FjY291bnRLZXlzEgwKBGtleXMYASADKAwSJQoIcmVjb3ZlcnkYAiABKAsyEy5yZW1pbnQudjEuUmVjb3ZlcnkiPgoIUmVjb3ZlcnkSCwoDa2V5GAEgASgMEhAKCGRlbGF5X21zGAIgASgEEhMKC2R1ZV90aW1lX21zGAMgASgEIjMKBEl0ZW0SDQoFb3duZXIYASABKAQSEgoFcHJpY2UYAiABKARIAIgBAUIICgZfcHJpY2UikwEKBERyb3ASDwoHY3JlYXRvchgBIAEoBBIOCgZzdXBwbHkYAiABKAQSDgoGbWludGVkGAMgASgEEg0KBXByaWNlGAQgASgEEg0KBWxpbWl0GAUgASgEEhMKC3JveWFsdHlfYnBzGAYgASgEEhUKDXN0YXJ0X3RpbWVfbXMYByABKAQSEAoIbWV0YWRhdGEYCCABKAwiEgoQR2V0U3RhdHVzUmVxdWVzdCKFAgoRR2V0U3RhdHVzUmVzcG9uc2USFAoMZ2VuZXNpc19oYXNoGAEgASgMEg0KBXJlYWR5GAIgASgIEhYKDm9yZGVyZWRfaGVpZ2h0GAMgASgEEhUKDXNlYWxlZF9oZWlnaHQYBCABKAQSDAoEc2VhbBgFIAEoDBIcChRvcmRlcmVkX3RyYW5zYWN0aW9ucxgGIAEoBBIbChNzZWFsZWRfdHJhbnNhY3Rpb25zGAcgASgEEhsKE2NvbnZpY3RlZF9leGVjdXRvcnMYCCADKA0SGwoTY29udmljdGVkX3ZlcmlmaWVycxgJIAMoDRIZChFkZW1vdGVkX3ZlcmlmaWVycxgKIAMoDSJQChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhYKCXRvX2hlaWdodBgCIAEoBEgAiAEBQgwKCl90b19oZWlnaHQiJQoUU3RyZWFtQmxvY2tzUmVzcG9uc2USDQoFYmxvY2sYASABKAwiOgoTR2V0Q2h1bmtEYXRhUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEwoLY2h1bmtfaW5kZXgYAiABKA0iJAoUR2V0Q2h1bmtEYXRhUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIlChRHZXRUcmFuc2l0aW9uUmVxdWVzdBINCgVlcG9jaBgBIAEoBCIrChVHZXRUcmFuc2l0aW9uUmVzcG9uc2USEgoKdHJhbnNpdGlvbhgBIAEoDDLiBAoNTGVkZ2VyU2VydmljZRI/CgZTdWJtaXQSGC5yZW1pbnQudjEuU3VibWl0UmVxdWVzdBoZLnJlbWludC52MS5TdWJtaXRSZXNwb25zZTABEkkKCkdldFJlY2VpcHQSHC5yZW1pbnQudjEuR2V0UmVjZWlwdFJlcXVlc3QaHS5yZW1pbnQudjEuR2V0UmVjZWlwdFJlc3BvbnNlEjcKBFJlYWQSFi5yZW1pbnQudjEuUmVhZFJlcXVlc3QaFy5yZW1pbnQudjEuUmVhZFJlc3BvbnNlEkwKC1Byb3ZlTGF0ZXN0Eh0ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVxdWVzdBoeLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlc3BvbnNlEkYKCUdldFN0YXR1cxIbLnJlbWludC52MS5HZXRTdGF0dXNSZXF1ZXN0GhwucmVtaW50LnYxLkdldFN0YXR1c1Jlc3BvbnNlElEKDFN0cmVhbUJsb2NrcxIeLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1Jlc3BvbnNlMAESTwoMR2V0Q2h1bmtEYXRhEh4ucmVtaW50LnYxLkdldENodW5rRGF0YVJlcXVlc3QaHy5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVzcG9uc2USUgoNR2V0VHJhbnNpdGlvbhIfLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVxdWVzdBogLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVzcG9uc2VCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw");
+  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCL7AQoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIQCgZyYWZmbGUYHiABKARIABIjCgVlbnRyeRgfIAEoCzISLnJlbWludC52MS5FbnRyeUlESAASDwoFZnVuZHMYICABKAhIABIRCgdwYXltZW50GCEgASgJSABCCAoGdGFyZ2V0IiYKBkl0ZW1JRBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBCImCgdFbnRyeUlEEgwKBGRyb3AYASABKAQSDQoFZW50cnkYAiABKAQiQwoHTm9uY2VJRBIPCgdhY2NvdW50GAEgASgEEg0KBW5vbmNlGAIgASgEEhgKEGluY2x1ZGVfZXhwaXJpbmcYAyABKAgiQgoMUmVhZFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgdhbnN3ZXJzGAIgAygLMhEucmVtaW50LnYxLkFuc3dlciJLChJQcm92ZUxhdGVzdFJlcXVlc3QSIQoHcXVlcmllcxgBIAMoCzIQLnJlbWludC52MS5RdWVyeRISCgptaW5faGVpZ2h0GAIgASgEIjgKE1Byb3ZlTGF0ZXN0UmVzcG9uc2USDAoEc2VhbBgBIAEoDBITCgtzdGF0ZV9wcm9vZhgCIAEoDCL0AgoGQW5zd2VyEg4KBnByb29mcxgBIAMoDBIlCgdhY2NvdW50GAIgASgLMhIucmVtaW50LnYxLkFjY291bnRIABIfCgRpdGVtGAMgASgLMg8ucmVtaW50LnYxLkl0ZW1IABIfCgRkcm9wGAQgASgLMg8ucmVtaW50LnYxLkRyb3BIABIUCgpub25jZV91c2VkGAUgASgISAASJgoEa2V5cxgUIAEoCzIWLnJlbWludC52MS5BY2NvdW50S2V5c0gAEhgKDmxpbmtlZF9hY2NvdW50GBUgASgESAASIwoGcmFmZmxlGB4gASgLMhEucmVtaW50LnYxLlJhZmZsZUgAEiEKBWVudHJ5GB8gASgLMhAucmVtaW50LnYxLkVudHJ5SAASIQoFZnVuZHMYICABKAsyEC5yZW1pbnQudjEuRnVuZHNIABIlCgdwYXltZW50GCEgASgLMhIucmVtaW50LnYxLlBheW1lbnRIAEIHCgV2YWx1ZSIuCgdBY2NvdW50Eg8KB2JhbGFuY2UYASABKAQSEgoKcHVibGljX2tleRgCIAEoDCJCCgtBY2NvdW50S2V5cxIMCgRrZXlzGAEgAygMEiUKCHJlY292ZXJ5GAIgASgLMhMucmVtaW50LnYxLlJlY292ZXJ5Ij4KCFJlY292ZXJ5EgsKA2tleRgBIAEoDBIQCghkZWxheV9tcxgCIAEoBBITCgtkdWVfdGltZV9tcxgDIAEoBCIzCgRJdGVtEg0KBW93bmVyGAEgASgEEhIKBXByaWNlGAIgASgESACIAQFCCAoGX3ByaWNlItwBCgREcm9wEg8KB2NyZWF0b3IYASABKAQSDgoGc3VwcGx5GAIgASgEEg4KBm1pbnRlZBgDIAEoBBINCgVwcmljZRgEIAEoBBINCgVsaW1pdBgFIAEoBBITCgtyb3lhbHR5X2JwcxgGIAEoBBIVCg1zdGFydF90aW1lX21zGAcgASgEEhAKCG1ldGFkYXRhGAggASgMEg4KBnN0YXR1cxgJIAEoCRIVCghjb3NpZ25lchgKIAEoBEgAiAEBEhMKC2VuZF90aW1lX21zGAsgASgEQgsKCV9jb3NpZ25lciKfAQoGUmFmZmxlEg4KBnN1cHBseRgBIAEoBBITCgtlbmRfdGltZV9tcxgCIAEoBBIQCghjYW5jZWxlZBgDIAEoCBITCgtlbnRyeV9jb3VudBgEIAEoBBIVCg1zZXR0bGVkX2NvdW50GAUgASgEEg4KBmVzY3JvdxgGIAEoBBIUCgxjbG9zZV9oZWlnaHQYByABKAQSDAoEc2VlZBgIIAEoDCIoCgVFbnRyeRIPCgdhY2NvdW50GAEgASgEEg4KBnN0YXR1cxgCIAEoCSI5CgVGdW5kcxITCgZzdXBwbHkYASABKARIAIgBARIQCghmZWVfcG9vbBgCIAEoBEIJCgdfc3VwcGx5Ij4KB1BheW1lbnQSEgoKcmVkZW1wdGlvbhgBIAEoCBIPCgdhY2NvdW50GAIgASgEEg4KBmFtb3VudBgDIAEoBCISChBHZXRTdGF0dXNSZXF1ZXN0IoUCChFHZXRTdGF0dXNSZXNwb25zZRIUCgxnZW5lc2lzX2hhc2gYASABKAwSDQoFcmVhZHkYAiABKAgSFgoOb3JkZXJlZF9oZWlnaHQYAyABKAQSFQoNc2VhbGVkX2hlaWdodBgEIAEoBBIMCgRzZWFsGAUgASgMEhwKFG9yZGVyZWRfdHJhbnNhY3Rpb25zGAYgASgEEhsKE3NlYWxlZF90cmFuc2FjdGlvbnMYByABKAQSGwoTY29udmljdGVkX2V4ZWN1dG9ycxgIIAMoDRIbChNjb252aWN0ZWRfdmVyaWZpZXJzGAkgAygNEhkKEWRlbW90ZWRfdmVyaWZpZXJzGAogAygNIlAKE1N0cmVhbUJsb2Nrc1JlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSFgoJdG9faGVpZ2h0GAIgASgESACIAQFCDAoKX3RvX2hlaWdodCIlChRTdHJlYW1CbG9ja3NSZXNwb25zZRINCgVibG9jaxgBIAEoDCI6ChNHZXRDaHVua0RhdGFSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBITCgtjaHVua19pbmRleBgCIAEoDSIkChRHZXRDaHVua0RhdGFSZXNwb25zZRIMCgRkYXRhGAEgASgMIiUKFEdldFRyYW5zaXRpb25SZXF1ZXN0Eg0KBWVwb2NoGAEgASgEIisKFUdldFRyYW5zaXRpb25SZXNwb25zZRISCgp0cmFuc2l0aW9uGAEgASgMMuIECg1MZWRnZXJTZXJ2aWNlEj8KBlN1Ym1pdBIYLnJlbWludC52MS5TdWJtaXRSZXF1ZXN0GhkucmVtaW50LnYxLlN1Ym1pdFJlc3BvbnNlMAESSQoKR2V0UmVjZWlwdBIcLnJlbWludC52MS5HZXRSZWNlaXB0UmVxdWVzdBodLnJlbWludC52MS5HZXRSZWNlaXB0UmVzcG9uc2USNwoEUmVhZBIWLnJlbWludC52MS5SZWFkUmVxdWVzdBoXLnJlbWludC52MS5SZWFkUmVzcG9uc2USTAoLUHJvdmVMYXRlc3QSHS5yZW1pbnQudjEuUHJvdmVMYXRlc3RSZXF1ZXN0Gh4ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVzcG9uc2USRgoJR2V0U3RhdHVzEhsucmVtaW50LnYxLkdldFN0YXR1c1JlcXVlc3QaHC5yZW1pbnQudjEuR2V0U3RhdHVzUmVzcG9uc2USUQoMU3RyZWFtQmxvY2tzEh4ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1JlcXVlc3QaHy5yZW1pbnQudjEuU3RyZWFtQmxvY2tzUmVzcG9uc2UwARJPCgxHZXRDaHVua0RhdGESHi5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVxdWVzdBofLnJlbWludC52MS5HZXRDaHVua0RhdGFSZXNwb25zZRJSCg1HZXRUcmFuc2l0aW9uEh8ucmVtaW50LnYxLkdldFRyYW5zaXRpb25SZXF1ZXN0GiAucmVtaW50LnYxLkdldFRyYW5zaXRpb25SZXNwb25zZUIxWi9naXRodWIuY29tL3JlbWludC9yZW1pbnQvYXBpL3JlbWludC92MTtyZW1pbnR2MWIGcHJvdG8z");
 
 /**
  * @generated from message remint.v1.SubmitRequest
@@ -146,7 +146,7 @@ export type SealedOutcome = Message<"remint.v1.SealedOutcome"> & {
   height: bigint;
 
   /**
-   * The serial of a buy_drop or the account of a create_account.
+   * The serial of a buy_drop, the new account, the entry of an enter_raffle or the number of a resale.
    *
    * @generated from field: uint64 allocated = 5;
    */
@@ -294,6 +294,36 @@ export type Query = Message<"remint.v1.Query"> & {
      */
     value: Uint8Array;
     case: "keyLink";
+  } | {
+    /**
+     * The drop whose raffle to read.
+     *
+     * @generated from field: uint64 raffle = 30;
+     */
+    value: bigint;
+    case: "raffle";
+  } | {
+    /**
+     * @generated from field: remint.v1.EntryID entry = 31;
+     */
+    value: EntryID;
+    case: "entry";
+  } | {
+    /**
+     * The total supply and the fee pool. The value is ignored.
+     *
+     * @generated from field: bool funds = 32;
+     */
+    value: boolean;
+    case: "funds";
+  } | {
+    /**
+     * The reference of an issue or a redemption.
+     *
+     * @generated from field: string payment = 33;
+     */
+    value: string;
+    case: "payment";
   } | { case: undefined; value?: undefined };
 };
 
@@ -327,6 +357,28 @@ export const ItemIDSchema: GenMessage<ItemID> = /*@__PURE__*/
   messageDesc(file_remint_v1_ledger, 10);
 
 /**
+ * @generated from message remint.v1.EntryID
+ */
+export type EntryID = Message<"remint.v1.EntryID"> & {
+  /**
+   * @generated from field: uint64 drop = 1;
+   */
+  drop: bigint;
+
+  /**
+   * @generated from field: uint64 entry = 2;
+   */
+  entry: bigint;
+};
+
+/**
+ * Describes the message remint.v1.EntryID.
+ * Use `create(EntryIDSchema)` to create a new message.
+ */
+export const EntryIDSchema: GenMessage<EntryID> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 11);
+
+/**
  * @generated from message remint.v1.NonceID
  */
 export type NonceID = Message<"remint.v1.NonceID"> & {
@@ -354,7 +406,7 @@ export type NonceID = Message<"remint.v1.NonceID"> & {
  * Use `create(NonceIDSchema)` to create a new message.
  */
 export const NonceIDSchema: GenMessage<NonceID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 11);
+  messageDesc(file_remint_v1_ledger, 12);
 
 /**
  * @generated from message remint.v1.ReadResponse
@@ -376,7 +428,7 @@ export type ReadResponse = Message<"remint.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 12);
+  messageDesc(file_remint_v1_ledger, 13);
 
 /**
  * @generated from message remint.v1.ProveLatestRequest
@@ -402,7 +454,7 @@ export type ProveLatestRequest = Message<"remint.v1.ProveLatestRequest"> & {
  * Use `create(ProveLatestRequestSchema)` to create a new message.
  */
 export const ProveLatestRequestSchema: GenMessage<ProveLatestRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 13);
+  messageDesc(file_remint_v1_ledger, 14);
 
 /**
  * @generated from message remint.v1.ProveLatestResponse
@@ -429,7 +481,7 @@ export type ProveLatestResponse = Message<"remint.v1.ProveLatestResponse"> & {
  * Use `create(ProveLatestResponseSchema)` to create a new message.
  */
 export const ProveLatestResponseSchema: GenMessage<ProveLatestResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 14);
+  messageDesc(file_remint_v1_ledger, 15);
 
 /**
  * @generated from message remint.v1.Answer
@@ -485,6 +537,30 @@ export type Answer = Message<"remint.v1.Answer"> & {
      */
     value: bigint;
     case: "linkedAccount";
+  } | {
+    /**
+     * @generated from field: remint.v1.Raffle raffle = 30;
+     */
+    value: Raffle;
+    case: "raffle";
+  } | {
+    /**
+     * @generated from field: remint.v1.Entry entry = 31;
+     */
+    value: Entry;
+    case: "entry";
+  } | {
+    /**
+     * @generated from field: remint.v1.Funds funds = 32;
+     */
+    value: Funds;
+    case: "funds";
+  } | {
+    /**
+     * @generated from field: remint.v1.Payment payment = 33;
+     */
+    value: Payment;
+    case: "payment";
   } | { case: undefined; value?: undefined };
 };
 
@@ -493,7 +569,7 @@ export type Answer = Message<"remint.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 15);
+  messageDesc(file_remint_v1_ledger, 16);
 
 /**
  * @generated from message remint.v1.Account
@@ -517,7 +593,7 @@ export type Account = Message<"remint.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 16);
+  messageDesc(file_remint_v1_ledger, 17);
 
 /**
  * @generated from message remint.v1.AccountKeys
@@ -541,7 +617,7 @@ export type AccountKeys = Message<"remint.v1.AccountKeys"> & {
  * Use `create(AccountKeysSchema)` to create a new message.
  */
 export const AccountKeysSchema: GenMessage<AccountKeys> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 17);
+  messageDesc(file_remint_v1_ledger, 18);
 
 /**
  * @generated from message remint.v1.Recovery
@@ -570,7 +646,7 @@ export type Recovery = Message<"remint.v1.Recovery"> & {
  * Use `create(RecoverySchema)` to create a new message.
  */
 export const RecoverySchema: GenMessage<Recovery> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 18);
+  messageDesc(file_remint_v1_ledger, 19);
 
 /**
  * @generated from message remint.v1.Item
@@ -594,7 +670,7 @@ export type Item = Message<"remint.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 19);
+  messageDesc(file_remint_v1_ledger, 20);
 
 /**
  * @generated from message remint.v1.Drop
@@ -639,6 +715,27 @@ export type Drop = Message<"remint.v1.Drop"> & {
    * @generated from field: bytes metadata = 8;
    */
   metadata: Uint8Array;
+
+  /**
+   * active, paused or ended.
+   *
+   * @generated from field: string status = 9;
+   */
+  status: string;
+
+  /**
+   * The account that must send or sponsor each purchase or entry.
+   *
+   * @generated from field: optional uint64 cosigner = 10;
+   */
+  cosigner?: bigint | undefined;
+
+  /**
+   * The end of a raffle's entries, or 0 for any other drop.
+   *
+   * @generated from field: uint64 end_time_ms = 11;
+   */
+  endTimeMs: bigint;
 };
 
 /**
@@ -646,7 +743,140 @@ export type Drop = Message<"remint.v1.Drop"> & {
  * Use `create(DropSchema)` to create a new message.
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 20);
+  messageDesc(file_remint_v1_ledger, 21);
+
+/**
+ * @generated from message remint.v1.Raffle
+ */
+export type Raffle = Message<"remint.v1.Raffle"> & {
+  /**
+   * @generated from field: uint64 supply = 1;
+   */
+  supply: bigint;
+
+  /**
+   * @generated from field: uint64 end_time_ms = 2;
+   */
+  endTimeMs: bigint;
+
+  /**
+   * @generated from field: bool canceled = 3;
+   */
+  canceled: boolean;
+
+  /**
+   * @generated from field: uint64 entry_count = 4;
+   */
+  entryCount: bigint;
+
+  /**
+   * @generated from field: uint64 settled_count = 5;
+   */
+  settledCount: bigint;
+
+  /**
+   * The price of all entries that are not settled.
+   *
+   * @generated from field: uint64 escrow = 6;
+   */
+  escrow: bigint;
+
+  /**
+   * The height whose seal gives the seed, or 0 until the raffle is closed.
+   *
+   * @generated from field: uint64 close_height = 7;
+   */
+  closeHeight: bigint;
+
+  /**
+   * Empty until the raffle is drawn.
+   *
+   * @generated from field: bytes seed = 8;
+   */
+  seed: Uint8Array;
+};
+
+/**
+ * Describes the message remint.v1.Raffle.
+ * Use `create(RaffleSchema)` to create a new message.
+ */
+export const RaffleSchema: GenMessage<Raffle> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 22);
+
+/**
+ * @generated from message remint.v1.Entry
+ */
+export type Entry = Message<"remint.v1.Entry"> & {
+  /**
+   * @generated from field: uint64 account = 1;
+   */
+  account: bigint;
+
+  /**
+   * pending, awarded or refunded.
+   *
+   * @generated from field: string status = 2;
+   */
+  status: string;
+};
+
+/**
+ * Describes the message remint.v1.Entry.
+ * Use `create(EntrySchema)` to create a new message.
+ */
+export const EntrySchema: GenMessage<Entry> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 23);
+
+/**
+ * @generated from message remint.v1.Funds
+ */
+export type Funds = Message<"remint.v1.Funds"> & {
+  /**
+   * If the genesis file does not state its supply, this is unset until the first issue or redemption.
+   *
+   * @generated from field: optional uint64 supply = 1;
+   */
+  supply?: bigint | undefined;
+
+  /**
+   * @generated from field: uint64 fee_pool = 2;
+   */
+  feePool: bigint;
+};
+
+/**
+ * Describes the message remint.v1.Funds.
+ * Use `create(FundsSchema)` to create a new message.
+ */
+export const FundsSchema: GenMessage<Funds> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 24);
+
+/**
+ * @generated from message remint.v1.Payment
+ */
+export type Payment = Message<"remint.v1.Payment"> & {
+  /**
+   * @generated from field: bool redemption = 1;
+   */
+  redemption: boolean;
+
+  /**
+   * @generated from field: uint64 account = 2;
+   */
+  account: bigint;
+
+  /**
+   * @generated from field: uint64 amount = 3;
+   */
+  amount: bigint;
+};
+
+/**
+ * Describes the message remint.v1.Payment.
+ * Use `create(PaymentSchema)` to create a new message.
+ */
+export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 25);
 
 /**
  * @generated from message remint.v1.GetStatusRequest
@@ -659,7 +889,7 @@ export type GetStatusRequest = Message<"remint.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 21);
+  messageDesc(file_remint_v1_ledger, 26);
 
 /**
  * @generated from message remint.v1.GetStatusResponse
@@ -723,7 +953,7 @@ export type GetStatusResponse = Message<"remint.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 22);
+  messageDesc(file_remint_v1_ledger, 27);
 
 /**
  * @generated from message remint.v1.StreamBlocksRequest
@@ -749,7 +979,7 @@ export type StreamBlocksRequest = Message<"remint.v1.StreamBlocksRequest"> & {
  * Use `create(StreamBlocksRequestSchema)` to create a new message.
  */
 export const StreamBlocksRequestSchema: GenMessage<StreamBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 23);
+  messageDesc(file_remint_v1_ledger, 28);
 
 /**
  * @generated from message remint.v1.StreamBlocksResponse
@@ -766,7 +996,7 @@ export type StreamBlocksResponse = Message<"remint.v1.StreamBlocksResponse"> & {
  * Use `create(StreamBlocksResponseSchema)` to create a new message.
  */
 export const StreamBlocksResponseSchema: GenMessage<StreamBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 24);
+  messageDesc(file_remint_v1_ledger, 29);
 
 /**
  * @generated from message remint.v1.GetChunkDataRequest
@@ -788,7 +1018,7 @@ export type GetChunkDataRequest = Message<"remint.v1.GetChunkDataRequest"> & {
  * Use `create(GetChunkDataRequestSchema)` to create a new message.
  */
 export const GetChunkDataRequestSchema: GenMessage<GetChunkDataRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 25);
+  messageDesc(file_remint_v1_ledger, 30);
 
 /**
  * @generated from message remint.v1.GetChunkDataResponse
@@ -805,7 +1035,7 @@ export type GetChunkDataResponse = Message<"remint.v1.GetChunkDataResponse"> & {
  * Use `create(GetChunkDataResponseSchema)` to create a new message.
  */
 export const GetChunkDataResponseSchema: GenMessage<GetChunkDataResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 26);
+  messageDesc(file_remint_v1_ledger, 31);
 
 /**
  * @generated from message remint.v1.GetTransitionRequest
@@ -824,7 +1054,7 @@ export type GetTransitionRequest = Message<"remint.v1.GetTransitionRequest"> & {
  * Use `create(GetTransitionRequestSchema)` to create a new message.
  */
 export const GetTransitionRequestSchema: GenMessage<GetTransitionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 27);
+  messageDesc(file_remint_v1_ledger, 32);
 
 /**
  * @generated from message remint.v1.GetTransitionResponse
@@ -843,7 +1073,7 @@ export type GetTransitionResponse = Message<"remint.v1.GetTransitionResponse"> &
  * Use `create(GetTransitionResponseSchema)` to create a new message.
  */
 export const GetTransitionResponseSchema: GenMessage<GetTransitionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 28);
+  messageDesc(file_remint_v1_ledger, 33);
 
 /**
  * LedgerService is the client API of a gateway. A gateway is untrusted: fields named receipt,

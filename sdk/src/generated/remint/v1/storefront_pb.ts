@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/storefront.proto.
  */
 export const file_remint_v1_storefront: GenFile = /*@__PURE__*/
-  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNImMKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDEIICgZfcHJpY2UiVwoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCJzChFMaXN0SXRlbXNSZXNwb25zZRIhCgVpdGVtcxgBIAMoCzISLnJlbWludC52MS5JdGVtUm93EhMKC25leHRfY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBBIWCg5pbmRleGVkX2hlaWdodBgEIAEoBCJXChNMaXN0TGlzdGluZ3NSZXF1ZXN0EgwKBGRyb3AYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhMKC3dpdGhfcHJvb2ZzGAMgASgIInYKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEIjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIooCCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGVCCgoIX3Nwb25zb3Ii3gMKCU9wZXJhdGlvbhIKCgJvcBgBIAEoCRIPCgJ0bxgCIAEoBEgAiAEBEhMKBmFtb3VudBgDIAEoBEgBiAEBEhEKBGRyb3AYBCABKARIAogBARITCgZzZXJpYWwYBSABKARIA4gBARISCgVwcmljZRgGIAEoBEgEiAEBEhYKCW1heF9wcmljZRgHIAEoBEgFiAEBEhMKBnN1cHBseRgIIAEoBEgGiAEBEhIKBWxpbWl0GAkgASgESAeIAQESGAoLcm95YWx0eV9icHMYCiABKARICIgBARIaCg1zdGFydF90aW1lX21zGAsgASgESAmIAQESEgoKcHVibGljX2tleRgMIAEoDBILCgNrZXkYFCABKAwSFQoIZGVsYXlfbXMYFSABKARICogBARIQCghtZXRhZGF0YRgNIAEoDBIUCgdjcmVhdG9yGA4gASgESAuIAQFCBQoDX3RvQgkKB19hbW91bnRCBwoFX2Ryb3BCCQoHX3NlcmlhbEIICgZfcHJpY2VCDAoKX21heF9wcmljZUIJCgdfc3VwcGx5QggKBl9saW1pdEIOCgxfcm95YWx0eV9icHNCEAoOX3N0YXJ0X3RpbWVfbXNCCwoJX2RlbGF5X21zQgoKCF9jcmVhdG9yIiUKBFNhbGUSDgoGc2VsbGVyGAEgASgEEg0KBXByaWNlGAIgASgEImAKF0xpc3RUcmFuc2FjdGlvbnNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYAyABKAgiaQoYTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBCIvChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSFgoOdHJhbnNhY3Rpb25faWQYASABKAwiOQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIfCgVldmVudBgBIAEoCzIQLnJlbWludC52MS5FdmVudCJ6ChNTdHJlYW1FdmVudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIUCgdhY2NvdW50GAIgASgESACIAQESEQoEZHJvcBgDIAEoBEgBiAEBEhUKDXdpdGhfcmVjZWlwdHMYBCABKAhCCgoIX2FjY291bnRCBwoFX2Ryb3AibwoUU3RyZWFtRXZlbnRzUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50Eg4KBmN1cnNvchgCIAEoCRIlCghwcm9ncmVzcxgDIAEoCzITLnJlbWludC52MS5Qcm9ncmVzczL7AwoRU3RvcmVmcm9udFNlcnZpY2USRgoJTGlzdEl0ZW1zEhsucmVtaW50LnYxLkxpc3RJdGVtc1JlcXVlc3QaHC5yZW1pbnQudjEuTGlzdEl0ZW1zUmVzcG9uc2USTwoMTGlzdExpc3RpbmdzEh4ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1JlcXVlc3QaHy5yZW1pbnQudjEuTGlzdExpc3RpbmdzUmVzcG9uc2USRgoJTGlzdERyb3BzEhsucmVtaW50LnYxLkxpc3REcm9wc1JlcXVlc3QaHC5yZW1pbnQudjEuTGlzdERyb3BzUmVzcG9uc2USWwoQTGlzdFRyYW5zYWN0aW9ucxIiLnJlbWludC52MS5MaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBojLnJlbWludC52MS5MaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USVQoOR2V0VHJhbnNhY3Rpb24SIC5yZW1pbnQudjEuR2V0VHJhbnNhY3Rpb25SZXF1ZXN0GiEucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVzcG9uc2USUQoMU3RyZWFtRXZlbnRzEh4ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1JlcXVlc3QaHy5yZW1pbnQudjEuU3RyZWFtRXZlbnRzUmVzcG9uc2UwAUIxWi9naXRodWIuY29tL3JlbWludC9yZW1pbnQvYXBpL3JlbWludC92MTtyZW1pbnR2MWIGcHJvdG8z", [file_remint_v1_ledger]);
+  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNImMKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDEIICgZfcHJpY2UiVwoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCJzChFMaXN0SXRlbXNSZXNwb25zZRIhCgVpdGVtcxgBIAMoCzISLnJlbWludC52MS5JdGVtUm93EhMKC25leHRfY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBBIWCg5pbmRleGVkX2hlaWdodBgEIAEoBCJXChNMaXN0TGlzdGluZ3NSZXF1ZXN0EgwKBGRyb3AYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhMKC3dpdGhfcHJvb2ZzGAMgASgIInYKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEIjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIsQCCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMQgoKCF9zcG9uc29yIusECglPcGVyYXRpb24SCgoCb3AYASABKAkSDwoCdG8YAiABKARIAIgBARITCgZhbW91bnQYAyABKARIAYgBARIRCgRkcm9wGAQgASgESAKIAQESEwoGc2VyaWFsGAUgASgESAOIAQESEgoFcHJpY2UYBiABKARIBIgBARIWCgltYXhfcHJpY2UYByABKARIBYgBARITCgZzdXBwbHkYCCABKARIBogBARISCgVsaW1pdBgJIAEoBEgHiAEBEhgKC3JveWFsdHlfYnBzGAogASgESAiIAQESGgoNc3RhcnRfdGltZV9tcxgLIAEoBEgJiAEBEhIKCnB1YmxpY19rZXkYDCABKAwSCwoDa2V5GBQgASgMEhUKCGRlbGF5X21zGBUgASgESAqIAQESEAoIbWV0YWRhdGEYDSABKAwSFAoHY3JlYXRvchgOIAEoBEgLiAEBEhUKCGNvc2lnbmVyGB4gASgESAyIAQESGAoLZW5kX3RpbWVfbXMYHyABKARIDYgBARISCgVlbnRyeRggIAEoBEgOiAEBEgwKBHNlYWwYISABKAwSEQoJcmVmZXJlbmNlGCIgASgJQgUKA190b0IJCgdfYW1vdW50QgcKBV9kcm9wQgkKB19zZXJpYWxCCAoGX3ByaWNlQgwKCl9tYXhfcHJpY2VCCQoHX3N1cHBseUIICgZfbGltaXRCDgoMX3JveWFsdHlfYnBzQhAKDl9zdGFydF90aW1lX21zQgsKCV9kZWxheV9tc0IKCghfY3JlYXRvckILCglfY29zaWduZXJCDgoMX2VuZF90aW1lX21zQggKBl9lbnRyeSKEAQoEU2FsZRIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDQoFYnV5ZXIYAyABKAQSDwoHY3JlYXRvchgEIAEoBBIPCgdyb3lhbHR5GAUgASgEEhMKC21hcmtldHBsYWNlGAYgASgEEhcKD21hcmtldHBsYWNlX2ZlZRgHIAEoBCIpCgZFc2Nyb3cSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQidwoXTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgDIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAQgASgIImkKGExpc3RUcmFuc2FjdGlvbnNSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQibAoWTGlzdEl0ZW1IaXN0b3J5UmVxdWVzdBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBBIdCgRwYWdlGAMgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgEIAEoCCJoChdMaXN0SXRlbUhpc3RvcnlSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQiLwoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgMIjkKFkdldFRyYW5zYWN0aW9uUmVzcG9uc2USHwoFZXZlbnQYASABKAsyEC5yZW1pbnQudjEuRXZlbnQikQEKE1N0cmVhbUV2ZW50c1JlcXVlc3QSDgoGY3Vyc29yGAEgASgJEhQKB2FjY291bnQYAiABKARIAIgBARIRCgRkcm9wGAMgASgESAGIAQESFQoNd2l0aF9yZWNlaXB0cxgEIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAUgASgIQgoKCF9hY2NvdW50QgcKBV9kcm9wIm8KFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBIOCgZjdXJzb3IYAiABKAkSJQoIcHJvZ3Jlc3MYAyABKAsyEy5yZW1pbnQudjEuUHJvZ3Jlc3My1QQKEVN0b3JlZnJvbnRTZXJ2aWNlEkYKCUxpc3RJdGVtcxIbLnJlbWludC52MS5MaXN0SXRlbXNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3RJdGVtc1Jlc3BvbnNlEk8KDExpc3RMaXN0aW5ncxIeLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXF1ZXN0Gh8ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1Jlc3BvbnNlEkYKCUxpc3REcm9wcxIbLnJlbWludC52MS5MaXN0RHJvcHNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3REcm9wc1Jlc3BvbnNlElsKEExpc3RUcmFuc2FjdGlvbnMSIi5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QaIy5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlElgKD0xpc3RJdGVtSGlzdG9yeRIhLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlc3BvbnNlElUKDkdldFRyYW5zYWN0aW9uEiAucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAFCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw", [file_remint_v1_ledger]);
 
 /**
  * Page selects part of a list. A page may be short or empty before the end of the list: only an
@@ -256,7 +256,7 @@ export const ListDropsResponseSchema: GenMessage<ListDropsResponse> = /*@__PURE_
 
 /**
  * Event is an executed (ok or failed) transaction. The receipt in outcome proves every field
- * except sale.
+ * except sale and escrow, which amounts_proof proves.
  *
  * @generated from message remint.v1.Event
  */
@@ -318,11 +318,25 @@ export type Event = Message<"remint.v1.Event"> & {
   timeMs: bigint;
 
   /**
-   * Set for a successful buy_item.
+   * Set for a successful buy_drop, buy_item or award_entry.
    *
    * @generated from field: remint.v1.Sale sale = 9;
    */
   sale?: Sale | undefined;
+
+  /**
+   * Set for a successful enter_raffle or refund_entry.
+   *
+   * @generated from field: remint.v1.Escrow escrow = 30;
+   */
+  escrow?: Escrow | undefined;
+
+  /**
+   * A value proof, which is set with the receipt. A buy_item under rules before version 3 has none.
+   *
+   * @generated from field: bytes amounts_proof = 31;
+   */
+  amountsProof: Uint8Array;
 };
 
 /**
@@ -423,6 +437,31 @@ export type Operation = Message<"remint.v1.Operation"> & {
    * @generated from field: optional uint64 creator = 14;
    */
   creator?: bigint | undefined;
+
+  /**
+   * @generated from field: optional uint64 cosigner = 30;
+   */
+  cosigner?: bigint | undefined;
+
+  /**
+   * @generated from field: optional uint64 end_time_ms = 31;
+   */
+  endTimeMs?: bigint | undefined;
+
+  /**
+   * @generated from field: optional uint64 entry = 32;
+   */
+  entry?: bigint | undefined;
+
+  /**
+   * @generated from field: bytes seal = 33;
+   */
+  seal: Uint8Array;
+
+  /**
+   * @generated from field: string reference = 34;
+   */
+  reference: string;
 };
 
 /**
@@ -433,7 +472,8 @@ export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
   messageDesc(file_remint_v1_storefront, 9);
 
 /**
- * Sale is indexed, not proven.
+ * The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
+ * A buy_item under rules before version 3 has only buyer, seller and price.
  *
  * @generated from message remint.v1.Sale
  */
@@ -447,6 +487,33 @@ export type Sale = Message<"remint.v1.Sale"> & {
    * @generated from field: uint64 price = 2;
    */
   price: bigint;
+
+  /**
+   * @generated from field: uint64 buyer = 3;
+   */
+  buyer: bigint;
+
+  /**
+   * @generated from field: uint64 creator = 4;
+   */
+  creator: bigint;
+
+  /**
+   * @generated from field: uint64 royalty = 5;
+   */
+  royalty: bigint;
+
+  /**
+   * The account that gets marketplace_fee.
+   *
+   * @generated from field: uint64 marketplace = 6;
+   */
+  marketplace: bigint;
+
+  /**
+   * @generated from field: uint64 marketplace_fee = 7;
+   */
+  marketplaceFee: bigint;
 };
 
 /**
@@ -457,8 +524,32 @@ export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
   messageDesc(file_remint_v1_storefront, 10);
 
 /**
- * A transaction involves its sender and, if it is ok, its recipient, the seller of its item or the
- * account that it created. It does not involve a drop's creator, who can follow the drop's events.
+ * Escrow is the amount that an entry took from an account, or that a refund returned to it.
+ *
+ * @generated from message remint.v1.Escrow
+ */
+export type Escrow = Message<"remint.v1.Escrow"> & {
+  /**
+   * @generated from field: uint64 account = 1;
+   */
+  account: bigint;
+
+  /**
+   * @generated from field: uint64 amount = 2;
+   */
+  amount: bigint;
+};
+
+/**
+ * Describes the message remint.v1.Escrow.
+ * Use `create(EscrowSchema)` to create a new message.
+ */
+export const EscrowSchema: GenMessage<Escrow> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 11);
+
+/**
+ * A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
+ * account that it created, the owner of the entry that it settled or the issuer that co-signed its redemption.
  *
  * @generated from message remint.v1.ListTransactionsRequest
  */
@@ -477,6 +568,13 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
    * @generated from field: bool with_receipts = 3;
    */
   withReceipts: boolean;
+
+  /**
+   * Also list the sales that paid the account as a drop's creator or as the marketplace.
+   *
+   * @generated from field: bool with_earnings = 4;
+   */
+  withEarnings: boolean;
 };
 
 /**
@@ -484,7 +582,7 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
  * Use `create(ListTransactionsRequestSchema)` to create a new message.
  */
 export const ListTransactionsRequestSchema: GenMessage<ListTransactionsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 11);
+  messageDesc(file_remint_v1_storefront, 12);
 
 /**
  * @generated from message remint.v1.ListTransactionsResponse
@@ -513,7 +611,68 @@ export type ListTransactionsResponse = Message<"remint.v1.ListTransactionsRespon
  * Use `create(ListTransactionsResponseSchema)` to create a new message.
  */
 export const ListTransactionsResponseSchema: GenMessage<ListTransactionsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 12);
+  messageDesc(file_remint_v1_storefront, 13);
+
+/**
+ * @generated from message remint.v1.ListItemHistoryRequest
+ */
+export type ListItemHistoryRequest = Message<"remint.v1.ListItemHistoryRequest"> & {
+  /**
+   * @generated from field: uint64 drop = 1;
+   */
+  drop: bigint;
+
+  /**
+   * @generated from field: uint64 serial = 2;
+   */
+  serial: bigint;
+
+  /**
+   * @generated from field: remint.v1.Page page = 3;
+   */
+  page?: Page | undefined;
+
+  /**
+   * @generated from field: bool with_receipts = 4;
+   */
+  withReceipts: boolean;
+};
+
+/**
+ * Describes the message remint.v1.ListItemHistoryRequest.
+ * Use `create(ListItemHistoryRequestSchema)` to create a new message.
+ */
+export const ListItemHistoryRequestSchema: GenMessage<ListItemHistoryRequest> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 14);
+
+/**
+ * @generated from message remint.v1.ListItemHistoryResponse
+ */
+export type ListItemHistoryResponse = Message<"remint.v1.ListItemHistoryResponse"> & {
+  /**
+   * @generated from field: repeated remint.v1.Event events = 1;
+   */
+  events: Event[];
+
+  /**
+   * @generated from field: string next_cursor = 2;
+   */
+  nextCursor: string;
+
+  /**
+   * Transactions above this height are missing.
+   *
+   * @generated from field: uint64 indexed_height = 3;
+   */
+  indexedHeight: bigint;
+};
+
+/**
+ * Describes the message remint.v1.ListItemHistoryResponse.
+ * Use `create(ListItemHistoryResponseSchema)` to create a new message.
+ */
+export const ListItemHistoryResponseSchema: GenMessage<ListItemHistoryResponse> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 15);
 
 /**
  * @generated from message remint.v1.GetTransactionRequest
@@ -530,7 +689,7 @@ export type GetTransactionRequest = Message<"remint.v1.GetTransactionRequest"> &
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 13);
+  messageDesc(file_remint_v1_storefront, 16);
 
 /**
  * @generated from message remint.v1.GetTransactionResponse
@@ -547,7 +706,7 @@ export type GetTransactionResponse = Message<"remint.v1.GetTransactionResponse">
  * Use `create(GetTransactionResponseSchema)` to create a new message.
  */
 export const GetTransactionResponseSchema: GenMessage<GetTransactionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 14);
+  messageDesc(file_remint_v1_storefront, 17);
 
 /**
  * @generated from message remint.v1.StreamEventsRequest
@@ -579,6 +738,13 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
    * @generated from field: bool with_receipts = 4;
    */
   withReceipts: boolean;
+
+  /**
+   * As in ListTransactions.
+   *
+   * @generated from field: bool with_earnings = 5;
+   */
+  withEarnings: boolean;
 };
 
 /**
@@ -586,7 +752,7 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 15);
+  messageDesc(file_remint_v1_storefront, 18);
 
 /**
  * The first response is sent at once, and later ones at least once a second, also without events.
@@ -617,7 +783,7 @@ export type StreamEventsResponse = Message<"remint.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 16);
+  messageDesc(file_remint_v1_storefront, 19);
 
 /**
  * StorefrontService answers from a gateway's indexes. Each row can be proven, but a list is only
@@ -665,6 +831,16 @@ export const StorefrontService: GenService<{
     methodKind: "unary";
     input: typeof ListTransactionsRequestSchema;
     output: typeof ListTransactionsResponseSchema;
+  },
+  /**
+   * ListItemHistory returns the successful transactions that minted or changed an item, newest first.
+   *
+   * @generated from rpc remint.v1.StorefrontService.ListItemHistory
+   */
+  listItemHistory: {
+    methodKind: "unary";
+    input: typeof ListItemHistoryRequestSchema;
+    output: typeof ListItemHistoryResponseSchema;
   },
   /**
    * GetTransaction returns an executed transaction with its receipt, or fails with not_found.

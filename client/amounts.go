@@ -1,0 +1,100 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+// Sale holds the parties and amounts of a successful BuyDrop, BuyItem or AwardEntry.
+type Sale struct {
+	market.Sale
+	// IsProven is false only for a BuyItem under rules before version 3. Seller and Price are then the
+	// gateway's claim, and Creator and Royalty are missing.
+	IsProven bool `json:"proven"`
+}
+
+// Escrow is the proven Amount that a successful EnterRaffle took from Account, or that a RefundEntry returned to it.
+type Escrow struct {
+	Account uint64 `json:"account"`
+	Amount  uint64 `json:"amount"`
+}
+
+func (e *Event) convertToMarket() *market.Event {
+	converted := &market.Event{Account: e.Account, Operation: e.Operation, Outcome: protocol.Outcome{Reason: e.Receipt.reason, Allocated: e.Receipt.Allocated}}
+	if e.Sponsor != nil {
+		converted.Sponsor = &protocol.Sponsorship{Account: *e.Sponsor}
+	}
+	if e.Sale != nil {
+		converted.Sale = e.Sale.Sale
+	} else if e.Escrow != nil {
+		converted.Sale.Buyer = e.Escrow.Account
+	}
+	return converted
+}
+
+// HasProvableAmounts reports whether a gateway has an AmountsProof for e.
+func (e *Event) HasProvableAmounts() bool {
+	_, source := e.convertToMarket().LocateAmounts()
+	return source == market.AmountsInDrop || source == market.AmountsInWrite
+}
+
+// VerifyAmounts checks, without network access, that proof is the AmountsProof of the verified event, and sets
+// its Sale or Escrow. Otherwise it returns ErrInvalidProof or ErrUnknownRecord.
+func (c *Client) VerifyAmounts(event *Event, proof []byte) error {
+	if !event.HasProvableAmounts() {
+		return newProofError("transaction %s has no amounts to prove", event.Transaction.id)
+	}
+	converted := event.convertToMarket()
+	value, seal, err := openAmountsProof(converted, event.location, proof)
+	if err != nil {
+		return newProofError("amounts of transaction %s: %w", event.Transaction.id, err)
+	}
+	if err := c.verifySeal(seal); err != nil {
+		return err
+	}
+	if err := converted.ApplyAmounts(value); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnknownRecord, err)
+	}
+	if event.AmountsProof = proof; converted.IsEscrow() {
+		event.Escrow = &Escrow{converted.Sale.Buyer, converted.Sale.Price}
+	} else {
+		event.Sale = &Sale{converted.Sale, true}
+	}
+	return nil
+}
+
+func openAmountsProof(event *market.Event, location protocol.Location, data []byte) (value []byte, _ *protocol.Seal, err error) {
+	var proof protocol.ValueProof
+	if err := wire.Decode(data, &proof); err != nil {
+		return nil, nil, err
+	}
+	if key, source := event.LocateAmounts(); source == market.AmountsInDrop {
+		value, err = proof.GetValue(key, proof.Seal.Header.Height)
+	} else {
+		value, err = proof.GetWrittenValue(key, location)
+	}
+	if err == nil && len(value) == 0 {
+		err = fmt.Errorf("the drop does not exist at height %d", proof.Seal.Header.Height)
+	}
+	return value, &proof.Seal, err
+}
+
+// completeAmounts sets the amounts of event from the gateway's message.
+func (c *Client) completeAmounts(event *Event, message *remintv1.Event) error {
+	switch _, source := event.convertToMarket().LocateAmounts(); {
+	case source == market.UnprovenAmounts:
+		event.Sale = &Sale{Sale: market.Sale{Buyer: event.Account, Seller: message.Sale.GetSeller(), Price: message.Sale.GetPrice()}}
+	case source == market.NoAmounts:
+	case source == market.AmountsInDrop && len(message.AmountsProof) == 0 && c.getKnownRules() < protocol.Rules3: // The gateway may predate these proofs.
+	default:
+		if err := c.VerifyAmounts(event, message.AmountsProof); !errors.Is(err, ErrUnknownRecord) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const (
+	defaultSettlementsInFlight = 8192
+	sealPollInterval           = 100 * time.Millisecond
+)
+
+// Settler sends the transactions that settle raffles, and pays their fees. Any account can be one. Its methods
+// skip the steps that have been done, so they can be repeated after an error or run concurrently with another Settler's.
+type Settler struct {
+	Client  *Client
+	Account uint64
+	Key     *PrivateKey
+	// Sponsor, if not nil, pays the fees instead.
+	Sponsor Sponsor
+	// MaxInFlight bounds the entries that are being settled at once. The default is 8,192.
+	MaxInFlight int
+}
+
+// sendOperation returns nil if operation succeeds, or fails with one of expectedCodes.
+func (s *Settler) sendOperation(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) error {
+	_, receipt, err := s.Client.SubmitSponsored(ctx, s.Account, s.Key, operation, s.Sponsor)
+	if err == nil && receipt.Status != StatusOK && !slices.Contains(expectedCodes, receipt.reason) {
+		err = fmt.Errorf("the transaction is %s with %s", receipt.Status, receipt.Code)
+	}
+	if err != nil {
+		return fmt.Errorf("%s of drop %d: %w", operation.Kind, operation.Drop, err)
+	}
+	return nil
+}
+
+// DrawRaffle closes and draws the raffle drop, and returns its drawn or canceled state. It fails before the end time.
+func (s *Settler) DrawRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
+	for {
+		answer, err := s.Client.readRaffle(ctx, drop)
+		if err != nil || answer.Raffle.IsDrawn() || answer.Raffle.IsCanceled {
+			return answer.Raffle, err
+		}
+		if err := s.advanceRaffle(ctx, drop, answer); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// advanceRaffle takes the next step of the raffle in answer. It closes only after a seal has passed the end time.
+func (s *Settler) advanceRaffle(ctx context.Context, drop uint64, answer Answer) error {
+	switch endTime := convertExpiry(answer.Raffle.EndTimeMs); {
+	case answer.Raffle.CloseHeight > 0:
+		seal, err := s.Client.GetSeal(ctx, answer.Raffle.CloseHeight)
+		if err != nil {
+			return err
+		}
+		return s.sendOperation(ctx, DrawRaffle(drop, seal), market.CodeAlreadyDrawn)
+	case !answer.sealedTime.Before(endTime):
+		return s.sendOperation(ctx, CloseRaffle(drop), market.CodeRaffleClosed, market.CodeDropEnded)
+	case s.Client.Now().Before(endTime):
+		return fmt.Errorf("raffle_open: drop %d takes entries until %s", drop, endTime.Format(time.RFC3339Nano))
+	}
+	time.Sleep(sealPollInterval)
+	return nil
+}
+
+// SettleEntry awards or refunds entry. raffle is the result of DrawRaffle.
+func (s *Settler) SettleEntry(ctx context.Context, drop uint64, raffle *Raffle, entry uint64) error {
+	if entry >= raffle.EntryCount {
+		return fmt.Errorf("unknown_entry: entry=%d, but drop %d has %d entries", entry, drop, raffle.EntryCount)
+	}
+	if raffle.SettledCount > 0 {
+		if answer, err := s.Client.Read(ctx, QueryEntry(drop, entry)); err != nil || answer.Entry != nil && answer.Entry.Status != EntryPending {
+			return err
+		}
+	}
+	return s.sendOperation(ctx, SettleEntry(drop, raffle, entry), market.CodeAlreadySettled)
+}
+
+// SettleRaffle calls DrawRaffle, settles every entry at the cost of one fee each, and returns the final state.
+func (s *Settler) SettleRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
+	raffle, err := s.DrawRaffle(ctx, drop)
+	if err != nil || raffle.SettledCount == raffle.EntryCount {
+		return raffle, err
+	}
+	var startedCount atomic.Uint64
+	group, groupCtx := errgroup.WithContext(ctx)
+	for range min(raffle.EntryCount, uint64(cmp.Or(max(s.MaxInFlight, 0), defaultSettlementsInFlight))) {
+		group.Go(func() (err error) {
+			for count := startedCount.Add(1); count <= raffle.EntryCount && err == nil; count = startedCount.Add(1) {
+				err = s.SettleEntry(groupCtx, drop, raffle, count-1)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return s.Client.GetRaffle(ctx, drop)
+}

@@ -1,0 +1,82 @@
+package market
+
+import (
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// AmountSource says what proves the Sale of an Event.
+type AmountSource uint8
+
+const (
+	// NoAmounts marks an event that pays no price.
+	NoAmounts AmountSource = iota
+	// UnprovenAmounts marks a resale under rules before protocol.Rules3. Only its whole chunk shows its seller and price.
+	UnprovenAmounts
+	// AmountsInDrop follow from the terms of a drop, at any height.
+	AmountsInDrop
+	// AmountsInWrite are in a value that the event's chunk wrote.
+	AmountsInWrite
+)
+
+// amountRecord describes the state record from which the amounts of a successful operation follow.
+type amountRecord struct {
+	// isEscrow is set if the price moves between the buyer and an escrow, and nothing is sold.
+	isEscrow bool
+	locate   func(e *Event) (state.Key, AmountSource)
+	decode   func(e *Event, value []byte) (Sale, error)
+}
+
+// LocateAmounts returns the key whose value ApplyAmounts needs.
+func (e *Event) LocateAmounts() (state.Key, AmountSource) {
+	if record := e.Operation.Kind.getDefinition().amounts; record != nil && e.Outcome.Reason == protocol.CodeNone {
+		return record.locate(e)
+	}
+	return state.Key{}, NoAmounts
+}
+
+// ApplyAmounts sets Sale from value, for an event with AmountsInDrop or AmountsInWrite.
+func (e *Event) ApplyAmounts(value []byte) (err error) {
+	e.Sale, err = e.Operation.Kind.getDefinition().amounts.decode(e, value)
+	return err
+}
+
+// IsEscrow reports whether e, if it succeeded, moved Sale.Price between Sale.Buyer and an escrow instead of selling.
+func (e *Event) IsEscrow() bool {
+	record := e.Operation.Kind.getDefinition().amounts
+	return record != nil && record.isEscrow
+}
+
+func makeFirstSale(buyer, creator, price uint64) Sale {
+	return Sale{Buyer: buyer, Seller: creator, Price: price, Creator: creator}
+}
+
+func locateDrop(e *Event) (state.Key, AmountSource) {
+	return MakeDropKey(e.Operation.Drop), AmountsInDrop
+}
+
+func decodePurchase(e *Event, value []byte) (Sale, error) {
+	drop, err := DecodeDrop(value)
+	return makeFirstSale(e.Account, drop.Creator, drop.Price), err
+}
+
+func locateEntry(e *Event) (state.Key, AmountSource) {
+	return MakeEntryKey(e.Operation.Drop, e.Operation.Entry), AmountsInWrite
+}
+
+func decodeSettlement(_ *Event, value []byte) (Sale, error) {
+	entry, err := DecodeEntry(value)
+	return makeFirstSale(entry.Account, entry.creator, entry.price), err
+}
+
+func locateResale(e *Event) (state.Key, AmountSource) {
+	if e.Outcome.Allocated == 0 {
+		return state.Key{}, UnprovenAmounts
+	}
+	return makeResaleKey(e.Outcome.Allocated), AmountsInWrite
+}
+
+func decodeResale(_ *Event, value []byte) (Sale, error) {
+	record, err := decodeRecord[resaleRecord]("resale", value)
+	return record.Sale, err
+}

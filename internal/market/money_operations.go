@@ -1,0 +1,84 @@
+package market
+
+import (
+	"math"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+)
+
+var issueDefinition = definition{
+	name: "issue", summary: "Create funds for a received payment, as the issuer",
+	layouts: []layout{{prefix: []byte{50}, fields: []string{"to", "amount", referenceField}, rules: protocol.Rules3}},
+	declare: func(d *contract.Declaration, _ uint64, o Operation) {
+		declarePayment(d, o)
+		d.AddInput(contract.MakeAccountKey(o.To), contract.AccessDeferred)
+	},
+	run: func(c runContext, o Operation) protocol.Code {
+		// A sponsorship does not suffice, so that an issuer that pays fees cannot create funds by mistake.
+		if c.Money.Issuer != protocol.MakeOptionalAccount(c.sender) {
+			return CodeNotIssuer
+		}
+		switch code := c.recordPayment(o.Reference, Payment{Account: o.To, Amount: o.Amount}); {
+		case code != protocol.CodeNone:
+			return code
+		case !c.hasAccount(o.To):
+			return CodeUnknownRecipient
+		case !c.Add(makeSupplyKey(), o.Amount, math.MaxUint64):
+			return CodeSupplyOutOfRange
+		}
+		c.payAccount(o.To, o.Amount)
+		return protocol.CodeNone
+	},
+	getCounterparty: getRecipient,
+}
+
+var redeemDefinition = definition{
+	name: "redeem", summary: "Destroy the signer's funds for a payout, as the issuer or with it as the sponsor",
+	layouts: []layout{{prefix: []byte{51}, fields: []string{"amount", referenceField}, rules: protocol.Rules3}},
+	declare: func(d *contract.Declaration, _ uint64, o Operation) {
+		declarePayment(d, o)
+		d.MaxPayment = o.Amount
+	},
+	run: func(c runContext, o Operation) protocol.Code {
+		if !c.isSignedBy(c.Money.Issuer) {
+			return CodeNotIssuer
+		}
+		switch code := c.recordPayment(o.Reference, Payment{IsRedemption: true, Account: c.sender, Amount: o.Amount}); {
+		case code != protocol.CodeNone:
+			return code
+		case !c.chargeSender(o.Amount):
+			return CodeInsufficientFunds
+		case !c.Subtract(makeSupplyKey(), o.Amount):
+			return CodeSupplyOutOfRange
+		}
+		return protocol.CodeNone
+	},
+	getCounterparty: func(e *Event) uint64 {
+		if e.Sponsor == nil {
+			return e.Account
+		}
+		return e.Sponsor.Account
+	},
+}
+
+func declarePayment(d *contract.Declaration, o Operation) {
+	d.AddInput(MakePaymentKey(o.Reference), contract.AccessWrite)
+	d.AddInput(makeSupplyKey(), contract.AccessDeferred)
+}
+
+// recordPayment stores payment under the unused reference, and creates the supply counter if it is absent.
+func (c runContext) recordPayment(reference string, payment Payment) protocol.Code {
+	key := MakePaymentKey(reference)
+	switch {
+	case payment.Amount == 0 || reference == "":
+		return CodeInvalidArgument
+	case c.Exists(key):
+		return CodeReferenceUsed
+	case !c.Exists(makeSupplyKey()):
+		c.Credit(makeSupplyKey(), c.Money.GenesisSupply)
+	}
+	c.Write(key, wire.Encode(&payment))
+	return protocol.CodeNone
+}

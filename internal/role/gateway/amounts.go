@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"slices"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/cache"
+)
+
+// dropGenerationSize proven drops take about 2 MB.
+const dropGenerationSize = 1024
+
+// loadDrop proves the existing drop with key at some sealed height, which suffices for its terms.
+func (s *service) loadDrop(key state.Key) (ProvenValue, error) {
+	return cache.LoadValue(s.drops, key, func() (drop ProvenValue, err error) {
+		keys := []state.Key{key}
+		err = s.gateway.replica.ReadSealed(keys, func(trie *state.Trie, seal *protocol.Seal) {
+			drop = ProvenValue{slices.Clone(trie.Get(key).Value), wire.Encode(&protocol.ValueProof{Seal: *seal, StateProof: trie.Prove(keys)})}
+		})
+		if err == nil && len(drop.Value) == 0 {
+			err = ErrNotReady
+		}
+		return drop, err
+	})
+}
+
+// applyDropTerms completes the events whose amounts follow from their drop.
+func (s *service) applyDropTerms(events []market.Event) error {
+	for offset := range events {
+		key, source := events[offset].LocateAmounts()
+		if source != market.AmountsInDrop {
+			continue
+		}
+		drop, err := s.loadDrop(key)
+		if err != nil {
+			return err
+		}
+		if err := events[offset].ApplyAmounts(drop.Value); err != nil {
+			return s.gateway.reportInvalidRecord(key, err)
+		}
+	}
+	return nil
+}
+
+// proveAmounts returns the value proof of the amounts of event, which is in chunk, or nil if there is none.
+func (s *service) proveAmounts(chunk *sealedChunk, event *market.Event) ([]byte, error) {
+	switch key, source := event.LocateAmounts(); source {
+	case market.AmountsInDrop:
+		drop, err := s.loadDrop(key)
+		return drop.Proof, err
+	case market.AmountsInWrite:
+		index, _ := protocol.SearchWrites(chunk.effects.Writes, key)
+		return chunk.proveWrite(index), nil
+	}
+	return nil, nil
+}
+
+func convertAmounts(event *market.Event) (*remintv1.Sale, *remintv1.Escrow) {
+	sale := &event.Sale
+	if _, source := event.LocateAmounts(); source == market.NoAmounts {
+		return nil, nil
+	} else if event.IsEscrow() {
+		return nil, &remintv1.Escrow{Account: sale.Buyer, Amount: sale.Price}
+	}
+	return &remintv1.Sale{
+		Buyer: sale.Buyer, Seller: sale.Seller, Price: sale.Price, Creator: sale.Creator, Royalty: sale.Royalty,
+		Marketplace: sale.Marketplace, MarketplaceFee: sale.MarketplaceFee,
+	}, nil
+}

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// maxPageChunks bounds the chunks that one page of a history reads.
+const maxPageChunks = 256
+
+func (s *service) ListTransactions(ctx context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
+	message := request.Msg
+	filter := market.EventFilter{Account: &message.Account, WithEarnings: message.WithEarnings}
+	page, err := s.newHistoryPage(message.Page, message.WithReceipts, func(event *market.Event) bool { return event.MatchesFilter(filter) })
+	if err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
+		spans := lists.ListHistory(message.Account, page.newest, page.limit)
+		if message.WithEarnings {
+			spans = spans.MergeSpans(lists.ListWrites(contract.MakeAccountKey(message.Account), page.newest, page.limit))
+		}
+		nextCursor, err := page.readSpans(spans)
+		return &remintv1.ListTransactionsResponse{Events: page.events, NextCursor: nextCursor, IndexedHeight: lists.Height}, err
+	})
+}
+
+func (s *service) ListItemHistory(ctx context.Context, request *connect.Request[remintv1.ListItemHistoryRequest]) (*connect.Response[remintv1.ListItemHistoryResponse], error) {
+	item := market.ItemID{Drop: request.Msg.Drop, Serial: request.Msg.Serial}
+	page, err := s.newHistoryPage(request.Msg.Page, request.Msg.WithReceipts, func(event *market.Event) bool { return event.ChangesItem(item) })
+	if err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListItemHistoryResponse, error) {
+		nextCursor, err := page.readSpans(lists.ListWrites(market.MakeItemKey(item.Drop, item.Serial), page.newest, page.limit))
+		return &remintv1.ListItemHistoryResponse{Events: page.events, NextCursor: nextCursor, IndexedHeight: lists.Height}, err
+	})
+}
+
+// historyPage collects the events of one page, newest first.
+type historyPage struct {
+	service      *service
+	limit        int
+	withReceipts bool
+	isSelected   func(*market.Event) bool
+	// newest is the highest location that has not been read.
+	newest     protocol.Location
+	events     []*remintv1.Event
+	chunkCount int
+}
+
+func (s *service) newHistoryPage(page *remintv1.Page, withReceipts bool, isSelected func(*market.Event) bool) (*historyPage, error) {
+	newest, cursorErr := parseLocation(page.GetCursor(), protocol.MaxLocationHeight)
+	limit, limitErr := getPageLimit(page)
+	return &historyPage{service: s, limit: limit, withReceipts: withReceipts, isSelected: isSelected, newest: newest}, cmp.Or(cursorErr, limitErr)
+}
+
+// readSpans adds the selected events of list until the page is full.
+func (p *historyPage) readSpans(list index.SpanList) (nextCursor string, err error) {
+	for _, span := range list.Spans {
+		if span.Last.IsBefore(p.newest) {
+			p.newest = span.Last
+		}
+		for !p.newest.IsBefore(span.First) {
+			if len(p.events) == p.limit || p.chunkCount == maxPageChunks {
+				return p.newest.FormatCursor(), nil
+			}
+			if err := p.readChunk(span.First); err != nil {
+				return "", err
+			}
+		}
+	}
+	// The page ends above the heights that could not be searched, and the next page reports them.
+	if !list.IsComplete && len(list.Spans) > 0 {
+		return p.newest.FormatCursor(), nil
+	}
+	return "", list.Err
+}
+
+// readChunk adds the selected events of the newest unread chunk, down to oldest, and lowers p.newest.
+func (p *historyPage) readChunk(oldest protocol.Location) error {
+	if p.chunkCount++; p.newest.ChunkIndex != oldest.ChunkIndex {
+		chunkCount, err := p.service.countChunks(p.newest.Height)
+		if err != nil {
+			return err
+		} else if p.newest.ChunkIndex >= chunkCount {
+			p.newest.ChunkIndex, p.newest.Index = chunkCount-1, protocol.MaxLocationIndex
+		}
+	}
+	chunk, err := p.service.loadEvents(p.newest)
+	if err != nil {
+		return err
+	}
+	if oldest.IsBefore(chunk.location) {
+		oldest = chunk.location
+	}
+	for offset := range slices.Backward(chunk.events) {
+		event := &chunk.events[offset]
+		location := chunk.getLocation(event)
+		if p.newest.IsBefore(location) || location.IsBefore(oldest) || !p.isSelected(event) {
+			continue
+		}
+		message, err := p.service.convertEvent(chunk, event, p.withReceipts)
+		if err != nil {
+			return err
+		}
+		if p.events = append(p.events, message); len(p.events) == p.limit {
+			oldest = location
+		}
+	}
+	p.newest = protocol.UnpackLocation(oldest.Pack() - 1)
+	return nil
+}

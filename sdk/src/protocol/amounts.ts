@@ -1,0 +1,125 @@
+// The records that prove what a successful transaction paid.
+import { InvalidProofError } from "../errors.js";
+import type { Operation, UnknownOperation } from "./operation.js";
+import { decodeDrop, decodeRecord, DROP_TABLE, FIELDS, GLOBAL_TABLE, makeKey } from "./query.js";
+import { decodeEntry, makeEntryKey } from "./raffle.js";
+import type { Receipt } from "./receipt.js";
+import type { Seal } from "./seal.js";
+import type { Transaction } from "./transaction.js";
+import { readValueProof } from "./value.js";
+
+const RESALE_FIELD = 4;
+const RESALE_KEY_COUNT = 128n;
+
+/** The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator. */
+export interface Sale {
+  readonly buyer: bigint;
+  readonly seller: bigint;
+  readonly price: bigint;
+  readonly creator: bigint;
+  readonly royalty: bigint;
+  /** The account that gets marketplaceFee. It has no meaning without one. */
+  readonly marketplace: bigint;
+  readonly marketplaceFee: bigint;
+  /**
+   * false only for a buy_item under rules before version 3. seller and price are then the gateway's claim, and creator
+   * and royalty are missing.
+   */
+  readonly isProven: boolean;
+}
+
+/** The amount that an entry took from account, or that a refund returned to it. */
+export interface Escrow {
+  readonly account: bigint;
+  readonly amount: bigint;
+}
+
+export interface Amounts {
+  /** Set for a successful buy_drop, buy_item or award_entry. */
+  readonly sale?: Sale;
+  /** Set for a successful enter_raffle or refund_entry. */
+  readonly escrow?: Escrow;
+}
+
+/** The state record from which the amounts of a transaction follow. */
+export interface AmountRecord {
+  key: Uint8Array;
+  /** true if the transaction's chunk wrote the value. Otherwise the value at any height will do. */
+  isWritten: boolean;
+  decodeAmounts(value: Uint8Array): Amounts | null;
+}
+
+/** Returns what account gets from sale, in any role. */
+export function sumEarnings(sale: Sale, account: bigint): bigint {
+  return (
+    (sale.seller === account ? sale.price - sale.royalty - sale.marketplaceFee : 0n) +
+    (sale.creator === account ? sale.royalty : 0n) +
+    (sale.marketplace === account ? sale.marketplaceFee : 0n)
+  );
+}
+
+export function makeFirstSale(buyer: bigint, creator: bigint, price: bigint): Sale {
+  return { buyer, seller: creator, price, creator, royalty: 0n, marketplace: 0n, marketplaceFee: 0n, isProven: true };
+}
+
+function decodeResale(value: Uint8Array): Amounts | null {
+  return decodeRecord("resale", value, (reader) => {
+    const sale = {
+      buyer: reader.readVarint(),
+      seller: reader.readVarint(),
+      price: reader.readVarint(),
+      creator: reader.readVarint(),
+      royalty: reader.readVarint(),
+      marketplace: reader.readVarint(),
+      marketplaceFee: reader.readVarint(),
+      isProven: true,
+    };
+    reader.readVarint(); // The nonce.
+    reader.readVarint(); // The expiry.
+    return { sale };
+  });
+}
+
+/** Returns undefined if transaction paid no price, or if no record proves it. */
+export function locateAmounts(
+  { account, operation }: Transaction<Operation<bigint> | UnknownOperation>,
+  { status, allocated }: Receipt,
+): AmountRecord | undefined {
+  const isEscrow = operation.op === "enter_raffle" || operation.op === "refund_entry";
+  const makeAmounts = (buyer: bigint, { creator, price }: { creator: bigint; price: bigint }): Amounts =>
+    isEscrow ? { escrow: { account: buyer, amount: price } } : { sale: makeFirstSale(buyer, creator, price) };
+  if (status !== "ok") return undefined;
+  if (operation.op === "buy_drop" || operation.op === "enter_raffle") {
+    const decodeAmounts = (value: Uint8Array) => {
+      const drop = decodeDrop(value);
+      return drop && makeAmounts(account, drop.terms);
+    };
+    return { key: makeKey(DROP_TABLE, operation.drop, FIELDS.record), isWritten: false, decodeAmounts };
+  }
+  if (operation.op === "award_entry" || operation.op === "refund_entry") {
+    const decodeAmounts = (value: Uint8Array) => {
+      const settlement = decodeEntry(value);
+      return settlement && makeAmounts(settlement.entry.account, settlement);
+    };
+    return { key: makeEntryKey(operation.drop, operation.entry), isWritten: true, decodeAmounts };
+  }
+  if (operation.op !== "buy_item" || allocated === 0n) return undefined;
+  const key = makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, (allocated / 2n) % RESALE_KEY_COUNT);
+  return { key, isWritten: true, decodeAmounts: decodeResale };
+}
+
+/** Returns the value that proof shows for the record of the transaction with receipt. The caller verifies the seal. */
+export function openAmountsProof(
+  record: AmountRecord,
+  receipt: Receipt,
+  proof: Uint8Array,
+): { value: Uint8Array; seal: Seal } {
+  const { seal, leaf, write } = readValueProof(proof, record.key);
+  if (!record.isWritten) return { value: leaf.value, seal };
+  if (write?.chunkIndex !== receipt.chunkIndex || seal.height !== receipt.height) {
+    throw new InvalidProofError(
+      `the amounts are not a write of chunk ${receipt.chunkIndex} at height ${receipt.height}`,
+    );
+  }
+  return { value: write.value, seal };
+}
