@@ -3,12 +3,14 @@ package audit
 import (
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/parallel"
@@ -54,7 +56,7 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 		if hasUnknownRules && block.Block.Header.Height > unsupported.BaseHeight {
 			return formatBlock(ledger.Genesis(), nil, block), nil
 		}
-		return formatBlock(ledger.Genesis(), &latest.FindByHeight(block.Block.Header.Height).Parameters, block), nil
+		return formatBlock(ledger.Genesis(), latest.FindByHeight(block.Block.Header.Height), block), nil
 	}
 	return parallel.MapOrdered(ctx, receive, format, func(lines []byte) error {
 		_, err := output.Write(lines)
@@ -62,12 +64,12 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 	})
 }
 
-// formatBlock returns the lines of block, which was executed with parameters. They are nil if unknown.
-func formatBlock(genesis *protocol.Committee, parameters *protocol.Parameters, block *client.SealedBlock) (lines []byte) {
+// formatBlock returns the lines of block, which belongs to the epoch of committee. That is nil if unknown.
+func formatBlock(genesis, committee *protocol.Committee, block *client.SealedBlock) (lines []byte) {
 	prefix := fmt.Appendf(nil, `{"height":%d,"time_ms":%d`, block.Block.Header.Height, block.Block.Header.TimeMs)
-	if parameters == nil {
+	if committee == nil {
 		prefix = append(prefix, `,"unknown_rules":true`...)
-	} else if parameters.RulesVersion != genesis.Parameters.RulesVersion || parameters.Fee != genesis.Parameters.Fee {
+	} else if parameters := &committee.Parameters; parameters.RulesVersion != genesis.Parameters.RulesVersion || parameters.Fee != genesis.Parameters.Fee {
 		prefix = fmt.Appendf(prefix, `,"rules_version":%d,"fee":%d`, parameters.RulesVersion, parameters.Fee)
 	}
 	for _, effects := range block.Effects {
@@ -77,13 +79,43 @@ func formatBlock(genesis *protocol.Committee, parameters *protocol.Parameters, b
 			if code == protocol.CodeMalformed { // It may be well formed under later rules.
 				transaction.Transaction, operation = protocol.Transaction{}, market.Operation{}
 			}
-			if lines = append(lines, prefix...); operation.Kind.ManagesKeys() && (parameters == nil || parameters.RulesVersion >= protocol.Rules3) {
+			if lines = append(lines, prefix...); committee != nil {
+				if lines = appendMoneyTerms(lines, &committee.Parameters.Money, operation.Kind); index == 0 {
+					lines = appendPayout(lines, committee, effects.Writes)
+				}
+			}
+			if operation.Kind.ManagesKeys() && (committee == nil || committee.Parameters.RulesVersion >= protocol.Rules3) {
 				lines = fmt.Appendf(lines, `,"signer_key":"%s"`, transaction.GetSenderKey())
 			}
 			lines = appendTransaction(lines, &transaction, &operation, code)
 		}
 	}
 	return lines
+}
+
+// appendMoneyTerms appends those of the epoch's terms that are set and on which an operation of kind depends.
+func appendMoneyTerms(line []byte, money *protocol.Money, kind market.OperationKind) []byte {
+	switch {
+	case (kind == market.Issue || kind == market.Redeem) && money.Issuer.IsSet:
+		return fmt.Appendf(line, `,"issuer":%s`, money.Issuer)
+	case kind == market.BuyItem && money.MarketplaceFeeBps > 0:
+		return fmt.Appendf(line, `,"marketplace_fee_bps":%d,"marketplace_account":%s`, money.MarketplaceFeeBps, money.MarketplaceAccount)
+	}
+	return line
+}
+
+// appendPayout appends the payout with which the chunk with writes began, if there is one.
+func appendPayout(line []byte, committee *protocol.Committee, writes []protocol.Write) []byte {
+	index, found := protocol.SearchWrites(writes, contract.MakeFeePoolKey())
+	if !found {
+		return line
+	}
+	paidEpoch := contract.DecodeFeePool(writes[index].Old.Value).Epoch
+	if paidEpoch >= min(contract.DecodeFeePool(writes[index].Value).Epoch, committee.Epoch) {
+		return line
+	}
+	payout, _ := json.Marshal(committee.ComputePayout(paidEpoch)) // Encoding integers cannot fail.
+	return append(append(line, `,"payout":`...), payout...)
 }
 
 func appendTransaction(line []byte, transaction *protocol.CheckedTransaction, operation *market.Operation, code protocol.Code) []byte {

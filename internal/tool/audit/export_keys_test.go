@@ -29,7 +29,7 @@ func exportKeyTraffic(t *testing.T, seed uint64) (export []byte) {
 		header := protocol.BlockHeader{Height: height, TimeMs: 100 * height}
 		transactions, outcomes := generator.GenerateChunk(header.TimeMs, 12)
 		effects := protocol.ChunkEffects{Batches: []protocol.Batch{protocol.NewBatch(0, height, transactions)}, Outcomes: outcomes}
-		export = append(export, formatBlock(committee, &committee.Parameters, &client.SealedBlock{Block: protocol.Block{Header: header}, Effects: []protocol.ChunkEffects{effects}})...)
+		export = append(export, formatBlock(committee, committee, &client.SealedBlock{Block: protocol.Block{Header: header}, Effects: []protocol.ChunkEffects{effects}})...)
 	}
 	return export
 }

@@ -6,7 +6,7 @@
 //
 //   - each exported status and code is the one that the model gives,
 //   - no transaction ID takes effect twice, and no (account, nonce) pair within its retention,
-//   - balances and the fee pool sum to the genesis funds, and no drop exceeds its supply or limit,
+//   - balances, escrow and the fee pool sum to the total supply, and no drop exceeds its supply or limit,
 //   - each confirmed outcome is in the export at its height, and no transaction that a client was
 //     told would never execute is executed,
 //   - each read equals the model at its height,

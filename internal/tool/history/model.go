@@ -2,13 +2,12 @@ package history
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 )
 
 const (
 	genesisBalance   = 1_000_000
-	maxRoyaltyBps    = 10_000
+	maxBps           = 10_000
 	nonceRetentionMs = 3_600_000
 )
 
@@ -34,16 +33,14 @@ type item struct {
 	isListed     bool
 }
 
-type drop struct {
-	creator, supply, minted, price, limit, royaltyBps, startTimeMs uint64
-}
-
 // model is the marketplace's state. Funds are conserved, so no balance can overflow.
 type model struct {
 	genesis  Genesis
 	balances []uint64
-	feePool  uint64
-	drops    map[uint64]*drop
+	// supply is what the balances, feePool and escrow must sum to.
+	supply, feePool, escrow uint64
+	references              map[string]bool
+	drops                   map[uint64]*drop
 	// items omits the genesis items that have never changed.
 	items          map[itemKey]item
 	purchaseCounts map[purchaseKey]uint64
@@ -65,6 +62,7 @@ func newModel(genesis Genesis) *model {
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
 		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{},
+		supply: genesis.AccountCount * genesisBalance, references: map[string]bool{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
 	for _, old := range genesis.OldDrops {
@@ -98,7 +96,7 @@ func (m *model) findItem(key itemKey) (item, bool) {
 }
 
 func (m *model) sumFunds() uint64 {
-	total := m.feePool
+	total := m.feePool + m.escrow
 	for _, balance := range m.balances {
 		total += balance
 	}
@@ -169,11 +167,21 @@ func (m *model) executeTransaction(record *Record) string {
 	case "create_drop":
 		return m.createDrop(operation)
 	case "buy_drop":
-		return m.buyDrop(operation, record.Code == "not_started")
+		return m.buyDrop(record)
+	case "pause_drop", "resume_drop", "end_drop":
+		return m.changeStatus(operation)
+	case "create_raffle":
+		return m.createRaffle(operation)
+	case "enter_raffle":
+		return m.enterRaffle(record)
+	case "close_raffle", "draw_raffle", "award_entry", "refund_entry":
+		return m.updateRaffle(record)
+	case "issue", "redeem":
+		return m.changeSupply(record)
 	case "list_item", "cancel_listing", "transfer_item":
 		return m.updateOwnedItem(operation)
 	case "buy_item":
-		return m.buyItem(operation)
+		return m.buyItem(operation, record.MarketplaceAccount, record.MarketplaceFeeBps)
 	}
 	return "malformed"
 }
@@ -191,56 +199,6 @@ func (m *model) transferFunds(operation *Operation) string {
 		return "insufficient_funds"
 	}
 	m.moveFunds(operation.Account, operation.To, operation.Amount)
-	return ""
-}
-
-func (m *model) createDrop(operation *Operation) string {
-	switch {
-	case operation.Supply == 0 || operation.RoyaltyBps > maxRoyaltyBps:
-		return "invalid_argument"
-	case m.drops[operation.Drop] != nil:
-		return "drop_exists"
-	}
-	m.drops[operation.Drop] = &drop{
-		creator: operation.Account, supply: operation.Supply, price: operation.Price,
-		limit: operation.Limit, royaltyBps: operation.RoyaltyBps, startTimeMs: operation.StartTimeMs,
-	}
-	return ""
-}
-
-// decideStarted reports whether the block's time has reached startTimeMs. If the bounds allow both
-// answers it accepts the claim and narrows them, so that contradictory claims are still found.
-func (m *model) decideStarted(startTimeMs uint64, isClaimedEarly bool) bool {
-	if startTimeMs > m.maxTimeMs || (isClaimedEarly && startTimeMs > m.minTimeMs) {
-		m.maxTimeMs = min(m.maxTimeMs, startTimeMs-1)
-		return false
-	}
-	m.minTimeMs = max(m.minTimeMs, startTimeMs)
-	return true
-}
-
-func (m *model) buyDrop(operation *Operation, isClaimedEarly bool) string {
-	target, purchase := m.drops[operation.Drop], purchaseKey{operation.Drop, operation.Account}
-	switch {
-	case target == nil || operation.Creator.IsSet && operation.Creator.Value != target.creator:
-		return "unknown_drop"
-	case !m.decideStarted(target.startTimeMs, isClaimedEarly):
-		return "not_started"
-	case operation.MaxPrice.IsSet && target.price > operation.MaxPrice.Value:
-		return "over_max_price"
-	case target.minted >= target.supply:
-		return "sold_out"
-	case target.limit != 0 && m.purchaseCounts[purchase] >= target.limit:
-		return "over_limit"
-	case m.balances[operation.Account] < target.price:
-		return "insufficient_funds"
-	}
-	m.moveFunds(operation.Account, target.creator, target.price)
-	m.items[itemKey{operation.Drop, target.minted}] = item{owner: operation.Account}
-	target.minted++
-	if target.limit != 0 {
-		m.purchaseCounts[purchase]++
-	}
 	return ""
 }
 
@@ -266,7 +224,7 @@ func (m *model) updateOwnedItem(operation *Operation) string {
 	return ""
 }
 
-func (m *model) buyItem(operation *Operation) string {
+func (m *model) buyItem(operation *Operation, marketplace, feeBps uint64) string {
 	key := itemKey{operation.Drop, operation.Serial}
 	target, exists := m.findItem(key)
 	switch {
@@ -280,10 +238,15 @@ func (m *model) buyItem(operation *Operation) string {
 		return "insufficient_funds"
 	}
 	source := m.drops[operation.Drop]
-	high, low := bits.Mul64(target.price, source.royaltyBps)
-	royalty, _ := bits.Div64(high, low, maxRoyaltyBps)
+	takeShare := func(bps uint64) uint64 { return target.price/maxBps*bps + target.price%maxBps*bps/maxBps }
+	royalty := takeShare(source.royaltyBps)
+	fee := min(takeShare(feeBps), target.price-royalty)
+	if !m.hasAccount(marketplace) {
+		return "unknown_recipient"
+	}
+	m.moveFunds(operation.Account, marketplace, fee)
 	m.moveFunds(operation.Account, source.creator, royalty)
-	m.moveFunds(operation.Account, target.owner, target.price-royalty)
+	m.moveFunds(operation.Account, target.owner, target.price-royalty-fee)
 	m.items[key] = item{owner: operation.Account}
 	return ""
 }

@@ -32,6 +32,11 @@ type Operation struct {
 	Creator     OptionalInteger `json:"creator,omitzero"`
 	Sponsor     OptionalInteger `json:"sponsor,omitzero"`
 	DelayMs     uint64          `json:"delay_ms,omitempty"`
+	Cosigner    OptionalInteger `json:"cosigner,omitzero"`
+	EndTimeMs   uint64          `json:"end_time_ms,omitempty"`
+	Entry       uint64          `json:"entry,omitempty"`
+	Seal        string          `json:"seal,omitempty"`
+	Reference   string          `json:"reference,omitempty"`
 }
 
 // OptionalInteger is a field whose absence differs from 0.
@@ -67,6 +72,12 @@ type Record struct {
 	// RulesVersion is 0 if it and Fee are those of the genesis.
 	RulesVersion uint64 `json:"rules_version,omitempty"`
 	Fee          uint64 `json:"fee,omitempty"`
+	// Issuer and the marketplace's terms are those of the epoch, in the lines whose operations depend on them.
+	Issuer             OptionalInteger `json:"issuer,omitzero"`
+	MarketplaceFeeBps  uint64          `json:"marketplace_fee_bps,omitempty"`
+	MarketplaceAccount uint64          `json:"marketplace_account,omitempty"`
+	// Payout, if not nil, precedes the transaction.
+	Payout *Payout `json:"payout,omitempty"`
 	// NonceExpiryMs is the expiry of a transaction with an expiring nonce, or 0.
 	NonceExpiryMs uint64 `json:"nonce_expiry_ms,omitempty"`
 	// PublicKey and Key are not part of Outcome, because a trace may omit the first and write either in upper case.
@@ -91,6 +102,10 @@ var digestSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
 // IsRead reports whether o is a read and not a transaction.
 func (o *Operation) IsRead() bool { return strings.HasPrefix(o.Op, "get_") }
+
+func (o *Operation) isSignedBy(account OptionalInteger) bool {
+	return account.IsSet && (o.Account == account.Value || o.Sponsor == account)
+}
 
 func (o *Operation) getPayer() uint64 {
 	if o.Sponsor.IsSet {

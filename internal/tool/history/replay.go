@@ -33,6 +33,9 @@ func (r *replay) addRecord(record *Record, lineNumber int) {
 		r.advanceTo(record.Height)
 		r.model.startBlock(record)
 	}
+	if record.Payout != nil {
+		r.model.payOperators(record.Payout)
+	}
 	r.report.TransactionCount++
 	delete(r.unmatched, record.outcomeDigest)
 
@@ -110,7 +113,7 @@ func (r *replay) checkRemainder() {
 		r.report.addViolation(LostOutcome, lost.position, "%s (last height=%d) has no transaction at height=%d with this ID, nonce, operation, status and code",
 			r.path, r.report.LastHeight, lost.height)
 	}
-	if total, expected := r.model.sumFunds(), r.model.genesis.AccountCount*genesisBalance; total != expected {
-		r.report.addViolation(FundsChanged, position{r.path, r.report.TransactionCount}, "balances and fee pool sum to %d, expected %d", total, expected)
+	if total, expected := r.model.sumFunds(), r.model.supply; total != expected {
+		r.report.addViolation(FundsChanged, position{r.path, r.report.TransactionCount}, "balances, escrow and fee pool sum to %d, expected %d", total, expected)
 	}
 }

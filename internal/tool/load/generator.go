@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"github.com/remint/remint/client"
 )
 
 const (
@@ -27,6 +29,7 @@ type generator struct {
 	random                  *rand.Rand
 	players, hotKeys        *rand.Zipf
 	market                  marketState
+	raffle                  client.Raffle
 	// maxDropPrice is client.AnyPrice under rules version 1.
 	maxDropPrice uint64
 	// index and dueTime are those of the current transaction, in the schedule of all shards.

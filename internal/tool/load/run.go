@@ -79,6 +79,11 @@ func prepareSchedule(ctx context.Context, config *Config) (schedule, error) {
 	if rules == protocol.Rules1 {
 		g.maxDropPrice = client.AnyPrice
 	}
+	if config.Workload == settlementWorkload {
+		if err := g.drawRaffle(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if makeSetup := workloads[config.Workload].makeSetup; makeSetup != nil {
 		if err := submitSetup(ctx, config, makeSetup(g)); err != nil {
 			return nil, fmt.Errorf("set up workload %s: %w", config.Workload, err)

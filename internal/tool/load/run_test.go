@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/ledgertest"
@@ -117,6 +119,10 @@ func TestWorkloadsAreSealed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config := Config{Workload: name, Seed: 1, Rate: 1000, ReadRate: 100, Duration: 200 * time.Millisecond}
 			summary, results, err := runLoad(t.Context(), t, ledgertest.New(), ledgertest.Faults{}, config)
+			if name == settlementWorkload { // TestRaffleUnderLoad runs it after a raffle.
+				require.ErrorContains(t, err, "which the workload raffle creates")
+				return
+			}
 			if err != nil || summary.SealedCount != 200 || summary.ReadCount != 20 || summary.UnansweredReadCount != 0 || len(results) != 220 {
 				t.Fatalf("%d records, summary = %+v, error = %v, expected 200 outcomes and 20 answered reads", len(results), summary, err)
 			}

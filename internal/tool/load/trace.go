@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -126,7 +127,18 @@ func (p *lineParser) parseTransaction(name string, parsed *event) {
 		p.err = cmp.Or(p.err, fmt.Errorf(`field "op": %w, or %s, %s or %s`, err, getAccount, getItem, getDrop))
 	}
 	p.parseInteger("account", &parsed.account)
-	if operation.Kind == market.BuyDrop {
+	switch operation.Kind {
+	case market.CreateDrop, market.CreateRaffle:
+		operation.HasCosigner = p.hasField("cosigner")
+	case market.DrawRaffle:
+		if operation.Seal, err = hex.DecodeString(p.parseString("seal")); err != nil {
+			p.reject("seal", "hexadecimal digits")
+		}
+	case market.Issue, market.Redeem:
+		operation.Reference = p.parseString("reference")
+	case market.EnterRaffle:
+		operation.HasCreator = p.hasField("creator")
+	case market.BuyDrop:
 		operation.HasCreator = p.hasField("creator")
 		operation.HasMaxPrice = operation.HasCreator || p.hasField("max_price")
 	}
@@ -156,6 +168,7 @@ func (p *lineParser) parseTransaction(name string, parsed *event) {
 			p.reject("copies", fmt.Sprintf("an integer from 1 to %d", maxCopyCount))
 		}
 	}
+	p.err = cmp.Or(p.err, operation.Validate())
 }
 
 func (p *lineParser) hasField(name string) bool { return p.fields[name] != nil }

@@ -31,14 +31,16 @@ type workload struct {
 }
 
 var workloads = map[string]*workload{
-	"drop":            {(*generator).makeUnlimitedDrops, (*generator).makeDropDayTransaction},
-	"sponsored":       {(*generator).makeUnlimitedDrops, (*generator).makeSponsoredTransaction},
-	"sell-out":        {(*generator).makeSellOutDrops, (*generator).makeDropDayTransaction},
-	"market":          {(*generator).makeUnlimitedDrops, (*generator).makeMarketTransaction},
-	"moving-hot-keys": {(*generator).makeUnlimitedDrops, (*generator).makeMovingTransaction},
-	"contested":       {(*generator).makeFirstListings, (*generator).makeContestedTransaction},
-	"hot-sender":      {nil, (*generator).makeHotSenderTransfer},
-	"uniform":         {nil, (*generator).makeUniformTransfer},
+	"drop":             {(*generator).makeUnlimitedDrops, (*generator).makeDropDayTransaction},
+	"sponsored":        {(*generator).makeUnlimitedDrops, (*generator).makeSponsoredTransaction},
+	"sell-out":         {(*generator).makeSellOutDrops, (*generator).makeDropDayTransaction},
+	"raffle":           {(*generator).makeRaffleDrops, (*generator).makeRaffleTransaction},
+	settlementWorkload: {(*generator).makeUnlimitedDrops, (*generator).makeSettlement},
+	"market":           {(*generator).makeUnlimitedDrops, (*generator).makeMarketTransaction},
+	"moving-hot-keys":  {(*generator).makeUnlimitedDrops, (*generator).makeMovingTransaction},
+	"contested":        {(*generator).makeFirstListings, (*generator).makeContestedTransaction},
+	"hot-sender":       {nil, (*generator).makeHotSenderTransfer},
+	"uniform":          {nil, (*generator).makeUniformTransfer},
 }
 
 // GetWorkloadNames returns the values of Config.Workload.

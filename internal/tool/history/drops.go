@@ -1,0 +1,102 @@
+package history
+
+type drop struct {
+	creator, supply, minted, price, limit, royaltyBps, startTimeMs uint64
+	cosigner                                                       OptionalInteger
+	isPaused, isEnded                                              bool
+	// raffle is nil in a drop that sells directly.
+	raffle *raffle
+}
+
+func (m *model) createDrop(operation *Operation) string {
+	switch {
+	case operation.Supply == 0 || operation.RoyaltyBps > maxBps:
+		return "invalid_argument"
+	case m.drops[operation.Drop] != nil:
+		return "drop_exists"
+	}
+	m.drops[operation.Drop] = &drop{
+		creator: operation.Account, supply: operation.Supply, price: operation.Price,
+		limit: operation.Limit, royaltyBps: operation.RoyaltyBps, startTimeMs: operation.StartTimeMs, cosigner: operation.Cosigner,
+	}
+	return ""
+}
+
+// decideStarted reports whether the block's time has reached startTimeMs. If the bounds allow both
+// answers it accepts the claim and narrows them, so that contradictory claims are still found.
+func (m *model) decideStarted(startTimeMs uint64, isClaimedEarly bool) bool {
+	if startTimeMs > m.maxTimeMs || (isClaimedEarly && startTimeMs > m.minTimeMs) {
+		m.maxTimeMs = min(m.maxTimeMs, startTimeMs-1)
+		return false
+	}
+	m.minTimeMs = max(m.minTimeMs, startTimeMs)
+	return true
+}
+
+// findRestriction returns the code with which the kind or the status of d refuses a purchase or an entry, or "".
+func (d *drop) findRestriction(operation *Operation) string {
+	switch {
+	case d == nil || operation.Creator.IsSet && operation.Creator.Value != d.creator:
+		return "unknown_drop"
+	case (d.raffle == nil) != (operation.Op == "buy_drop"):
+		return "wrong_drop_kind"
+	case d.isEnded:
+		return "drop_ended"
+	case d.isPaused:
+		return "drop_paused"
+	case d.cosigner.IsSet && !operation.isSignedBy(d.cosigner):
+		return "cosigner_required"
+	}
+	return ""
+}
+
+// chargePurchase takes the price of a purchase or an entry from its sender, unless it returns a failure code.
+func (m *model) chargePurchase(record *Record) (target *drop, code string) {
+	target, purchase := m.drops[record.Drop], purchaseKey{record.Drop, record.Account}
+	switch code = target.findRestriction(&record.Operation); {
+	case code != "":
+		return nil, code
+	case !m.decideStarted(target.startTimeMs, record.Code == "not_started"):
+		return nil, "not_started"
+	case target.raffle != nil && m.minTimeMs >= target.raffle.endTimeMs:
+		return nil, "raffle_closed"
+	case record.MaxPrice.IsSet && target.price > record.MaxPrice.Value:
+		return nil, "over_max_price"
+	case target.minted >= target.supply:
+		return nil, "sold_out"
+	case target.limit != 0 && m.purchaseCounts[purchase] >= target.limit:
+		return nil, "over_limit"
+	case m.balances[record.Account] < target.price:
+		return nil, "insufficient_funds"
+	}
+	if m.balances[record.Account] -= target.price; target.limit != 0 {
+		m.purchaseCounts[purchase]++
+	}
+	return target, ""
+}
+
+func (m *model) buyDrop(record *Record) string {
+	target, code := m.chargePurchase(record)
+	if code == "" {
+		m.balances[target.creator] += target.price
+		m.items[itemKey{record.Drop, target.minted}] = item{owner: record.Account}
+		target.minted++
+	}
+	return code
+}
+
+func (m *model) changeStatus(operation *Operation) string {
+	target := m.drops[operation.Drop]
+	switch {
+	case target == nil:
+		return "unknown_drop"
+	case target.creator != operation.Account:
+		return "not_creator"
+	case target.isEnded:
+		return "drop_ended"
+	case target.raffle != nil && target.raffle.closeHeight != 0:
+		return "raffle_closed"
+	}
+	target.isPaused, target.isEnded = operation.Op == "pause_drop", operation.Op == "end_drop"
+	return ""
+}
