@@ -17,7 +17,7 @@ groups:
       - alert: RemintUpgradeRequired
         expr: remint_rules_unsupported == 1
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} lacks the network's rules and signs nothing"}
+        annotations: {summary: "{{ $labels.instance }} has no binary for the network's epoch and signs nothing"}
 
       # An idle network also seals blocks, so a constant height is always a fault.
       - alert: RemintSealingStalled

@@ -68,3 +68,5 @@ removed that account, and in the last row nothing would have noticed. Comments a
 A node's encryption key derives from its node key, so a stolen node key opens that node's values in every old
 transcript. Resharing therefore does not retire the old shares of a node whose key is stolen later. The encryption keys
 are in the roster but not in the genesis, so a resharing has to collect them from registrations.
+
+Resharing has since left these rounds: see [resharing.md](resharing.md).

@@ -280,6 +280,7 @@ func TestConvictedExecutorIsReplaced(t *testing.T) {
 	c := startChangingNetwork(t, fault{"executor", "wrong-result", 1})
 	c.waitForConvictedExecutors(1)
 	c.killNodes("executor-0")
+	c.waitForTally(c.getProposer(), "convicted   executors [0]")
 	c.beginChange()
 	c.requireRefusedProposal("3 executor nodes would tolerate no fault")
 	replacement := c.createNode("executor")

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -65,9 +66,17 @@ func (c *changingNetwork) createNode(role string) string {
 	return name
 }
 
+func (c *changingNetwork) getProposer() string {
+	return cmp.Or(c.proposer, c.listNodes("consensus")[0])
+}
+
+// tryOperatorCommand runs remint on the machine of the node with name.
+func (c *changingNetwork) tryOperatorCommand(name string, arguments []string) ([]byte, error) {
+	return tryAdaptedCommand(c.Context(), func(command *exec.Cmd) { c.adaptCommand(name, command) }, arguments)
+}
+
 func (c *changingNetwork) makeProposeArguments(flags []string) []string {
-	proposer := cmp.Or(c.proposer, c.listNodes("consensus")[0])
-	return slices.Concat([]string{"membership", "propose", "--dir", c.getPath("nodes", proposer)}, c.registrationFlags, flags)
+	return slices.Concat([]string{"membership", "propose", "--dir", c.getPath("nodes", c.getProposer())}, c.registrationFlags, flags)
 }
 
 // proposeChange waits until the proposer has heard that enough nodes have the versions in flags.
@@ -76,7 +85,7 @@ func (c *changingNetwork) proposeChange(flags ...string) string {
 	var output []byte
 	var err error
 	c.waitUntil("enough nodes are ready", func() bool {
-		output, err = tryCommand(c.Context(), c.makeProposeArguments(flags)...)
+		output, err = c.tryOperatorCommand(c.getProposer(), c.makeProposeArguments(flags))
 		return err == nil || !strings.Contains(err.Error(), "too few nodes have a binary")
 	})
 	require.NoError(c.T, err)
@@ -107,7 +116,9 @@ func (c *changingNetwork) makeStepArguments(step, name string) []string {
 func (c *changingNetwork) runOperatorStep(step string, names ...string) (output string) {
 	c.Helper()
 	for _, name := range names {
-		output = string(runCommand(c.T, c.makeStepArguments(step, name)...))
+		text, err := c.tryOperatorCommand(name, c.makeStepArguments(step, name))
+		require.NoError(c.T, err)
+		output = string(text)
 	}
 	return output
 }
@@ -196,6 +207,7 @@ func TestReplaceNodeOfEachRoleUnderLoad(t *testing.T) {
 	require.NoError(t, os.RemoveAll(c.getPath("nodes", "consensus-1", "changes")))
 	c.runOperatorStep("join", "consensus-1")
 	c.startNodes("consensus-1")
+	c.waitUntilReady("consensus-1")
 
 	// A verifier moves, and two nodes miss the change. One of them also loses its epochs and its data.
 	c.killNodes("verifier-1", "executor-1", "gateway-1")

@@ -18,17 +18,26 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// buildNextRelease returns a binary with the next peer protocol and rules version.
-var buildNextRelease = sync.OnceValues(func() (string, error) {
-	return binaryPath + "-next", compileBinary(binaryPath+"-next", "nextrelease")
-})
+var buildNextRelease = sync.OnceValue(func() error { return compileBinary(binaryPath+"-next", "nextrelease") })
 
-// upgradeReadiness is an element of upgrades in the output of `remint status`, or the output of `remint version`.
-type upgradeReadiness struct {
+// release is a binary and the output of its `version --json`.
+type release struct {
+	path         string
 	PeerProtocol int `json:"peer_protocol"`
 	RulesVersion int `json:"rules_version"`
-	Ready        bool
-	Roles        map[string]struct{ Missing []string }
+}
+
+// getNextRelease returns a binary with the next peer protocol and rules version.
+func getNextRelease(t *testing.T) release {
+	require.NoError(t, buildNextRelease())
+	current := decodeJSON[release](t, runCommand(t, "version", "--json"))
+	return release{binaryPath + "-next", current.PeerProtocol + 1, current.RulesVersion + 1}
+}
+
+// upgradeReadiness is an element of upgrades in the output of `remint status`.
+type upgradeReadiness struct {
+	Ready bool
+	Roles map[string]struct{ Missing []string }
 }
 
 func (n *network) stageBinary(path string, names ...string) {
@@ -84,11 +93,7 @@ func excludeNames(names []string, excluded ...string) []string {
 
 func TestUpgradeUnderLoad(t *testing.T) {
 	c := startChangingNetwork(t)
-	nextPath, err := buildNextRelease()
-	require.NoError(t, err)
-	versionText, err := exec.Command(nextPath, "version", "--json").Output()
-	require.NoError(t, err)
-	next := decodeJSON[upgradeReadiness](t, versionText)
+	next := getNextRelease(t)
 	flags := []string{fmt.Sprint("--peer-protocol=", next.PeerProtocol), fmt.Sprint("--rules-version=", next.RulesVersion)}
 
 	// The unstaged nodes run through the activation without the binary, and the absent ones miss it.
@@ -98,10 +103,10 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	punctual := excludeNames(staged, append(absent, "worker-3")...)
 	c.beginChange()
 	c.requireRefusal("version --json", "stage", "--binary", c.getPath("genesis.json"), "--dir", c.getPath("nodes", "verifier-0"))
-	c.stageBinary(nextPath, excludeNames(staged, "executor-2")...)
+	c.stageBinary(next.path, excludeNames(staged, "executor-2")...)
 	c.waitForUpgrade(false, "executor-2", "executor-3")
 	c.requireRefusedProposal("too few nodes have a binary", flags...)
-	c.stageBinary(nextPath, "executor-2")
+	c.stageBinary(next.path, "executor-2")
 	c.waitForUpgrade(true, "executor-3")
 
 	c.killNodes(append(absent, absentAndUnstaged)...)
@@ -127,7 +132,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 			t.Errorf("/readyz of %s answers %q, expected the required peer protocol", name, reason)
 		}
 	}
-	c.stageBinary(nextPath, unstaged...)
+	c.stageBinary(next.path, unstaged...)
 	c.waitForEpoch(c.listNodes()...)
 	c.requireActiveBinary(c.listNodes()...)
 	for _, name := range c.listNodes() {
@@ -141,7 +146,33 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	c.waitForIncrease("remint_worker_jobs_total", "worker-0")
 
 	c.requireRefusal("install a newer one", "audit", "--dir", c.directory)
-	c.adaptCommand = func(_ string, command *exec.Cmd) { command.Path = nextPath }
+	c.adaptCommand = func(_ string, command *exec.Cmd) { command.Path = next.path }
 	c.checkPromises()
 	t.Logf("load: %s", c.loads[0].output.Bytes())
+}
+
+// No connection is refused here, so nodes and workers learn the transition from ordinary messages.
+func TestUpgradeOfOnlyTheRules(t *testing.T) {
+	directory, basePort := reserveResources(t, minimal.slotCount)
+	c := &changingNetwork{network: newNetwork(t, directory)}
+	next := getNextRelease(t)
+	c.adaptCommand = func(name string, command *exec.Cmd) {
+		if command.Env = append(os.Environ(), "REMINT_TEST_RULES_ONLY=1"); name == "" {
+			command.Path = next.path
+		}
+	}
+	c.generateAndStart(minimal, basePort, nil)
+	require.NotEmpty(t, c.listNodes("worker"))
+	c.startLoad(defaultRate)
+	c.stageBinary(next.path, c.listNodes()...)
+	c.killNodes("verifier-0")
+	c.beginChange()
+	c.proposeChange(fmt.Sprint("--rules-version=", next.RulesVersion))
+	c.runOperatorStep("approve", "consensus-1", "consensus-2")
+	c.waitForEpoch(excludeNames(c.listNodes(), "verifier-0")...)
+	c.startNodes("verifier-0")
+	c.waitForEpoch("verifier-0")
+	c.requireActiveBinary(c.listNodes()...)
+	c.requireSealing()
+	c.checkPromises()
 }

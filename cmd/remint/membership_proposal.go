@@ -58,6 +58,9 @@ func newProposeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := report.CheckReadiness(&terms.Change); err != nil {
+			return err
+		}
 		proposal, err := ceremony.MakeProposal(committee, report.GetChainState(), terms)
 		if err != nil {
 			return err
@@ -82,9 +85,6 @@ func findNodeKey(committee *protocol.Committee, name string) (nodeKey eddsa.Publ
 func approveProposal(command *cobra.Command, approver *ceremony.Approver, proposal *membership.Proposal, report *membership.Report) error {
 	change, err := ceremony.CheckProposal(proposal, approver.Committee, report.GetChainState())
 	if err != nil {
-		return err
-	}
-	if err := report.CheckReadiness(change); err != nil {
 		return err
 	}
 	tally, err := approver.Approve(command.Context(), proposal)

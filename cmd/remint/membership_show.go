@@ -43,7 +43,8 @@ func newShowCommand() *cobra.Command {
 				"epoch": report.Epoch, "reporter": report.Reporter, "upgrades": report.ListUpgrades(), "proposals": append([]membership.Tally{}, report.Proposals...),
 			})
 		}
-		fmt.Fprintf(output, "\npending     %d proposals, as reported by %s\n", len(report.Proposals), report.Reporter)
+		fmt.Fprintf(output, "\nreporter    %s\nconvicted   executors %v, verifiers %v\nproposals   %d\n", report.Reporter,
+			slices.Collect(report.ConvictedExecutors.All()), slices.Collect(report.ConvictedVerifiers.All()), len(report.Proposals))
 		printUpgrades(output, report.ListUpgrades(), protocol.MaxRoleSize)
 		for _, tally := range report.Proposals {
 			fmt.Fprintln(output, "\nproposal   ", tally.ID)

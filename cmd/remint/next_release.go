@@ -2,11 +2,17 @@
 
 package main
 
-import "github.com/remint/remint/internal/protocol"
+import (
+	"os"
 
-// The tag nextrelease builds the binary to which tests upgrade. It has the next peer protocol, so it
-// refuses the connections of an ordinary build, and the next rules version, which that build refuses to run.
+	"github.com/remint/remint/internal/protocol"
+)
+
+// The tag nextrelease builds the binary to which tests upgrade. It has the next rules version, which an ordinary
+// build refuses to run. Unless REMINT_TEST_RULES_ONLY is set, it also has the next peer protocol.
 func init() {
-	protocol.Implemented.PeerProtocol++
 	protocol.Implemented.Rules++
+	if os.Getenv("REMINT_TEST_RULES_ONLY") == "" {
+		protocol.Implemented.PeerProtocol++
+	}
 }

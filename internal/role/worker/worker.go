@@ -13,7 +13,6 @@ package worker
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,8 +29,6 @@ type Config struct {
 	Committee   *protocol.Committee
 	// CoreCount is the number of cores for jobs. 0 selects all.
 	CoreCount int
-	// OnUnsupportedRules, if not nil, is called when the executor has entered an epoch whose rules the binary lacks.
-	OnUnsupportedRules func(required protocol.Versions)
 }
 
 // Worker serves the jobs of an executor.
@@ -41,8 +38,6 @@ type Worker struct {
 	jobs   prometheus.Counter
 	drops  prometheus.Counter
 	epoch  prometheus.Gauge
-
-	onUnsupportedRules func(required protocol.Versions)
 }
 
 // Start registers the worker's message handler.
@@ -56,8 +51,6 @@ func Start(env node.Env, config Config) (*Worker, error) {
 		jobs:   node.NewCounter(env, "remint_worker_jobs_total", "Jobs answered, probes included."),
 		drops:  node.NewCounter(env, "remint_worker_dropped_jobs_total", "Jobs dropped because the queue was full."),
 		epoch:  node.NewGauge(env, "remint_epoch", "The latest epoch that this node knows."),
-
-		onUnsupportedRules: config.OnUnsupportedRules,
 	}
 	w.epoch.Set(float64(config.Committee.Epoch))
 	node.Handle(env, w.handleJob, peer.Executor)
@@ -79,10 +72,7 @@ func (w *Worker) handleJob(sender peer.ID, job *execution.Job) {
 
 func (w *Worker) handleEpochUpdate(sender peer.ID, update *execution.EpochUpdate) {
 	w.runner.ApplyUpdate(update, func(epoch uint64, status *execution.JobResult, err error) {
-		if unsupported, isUnsupported := errors.AsType[*protocol.UnsupportedEpochError](err); isUnsupported && w.onUnsupportedRules != nil {
-			w.onUnsupportedRules(unsupported.Required)
-			return
-		} else if err != nil {
+		if err != nil {
 			w.env.Logger().Error("cannot follow the executor to the next epoch", "epoch", epoch, "error", err)
 			return
 		}

@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxClientHold is how long an upgraded gateway lets its clients wait for it, before it refuses them.
-	maxClientHold         = 10 * time.Second
+	maxClientHold         = 30 * time.Second
 	readinessPollInterval = 20 * time.Millisecond
 )
 

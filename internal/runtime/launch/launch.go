@@ -133,6 +133,11 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 					return err
 				}
 			}
+			for _, partner := range hostConfig.Peers {
+				if partner.ID.Role == peer.Worker {
+					go queries.informWorker(ctx, partner)
+				}
+			}
 			running.Store(started)
 			env.Logger().Info("started", "listen", config.Listen, "genesis", committee.GenesisHash.String(), "peer_protocol", protocol.Implemented.PeerProtocol)
 			return nil

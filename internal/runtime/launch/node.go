@@ -54,7 +54,6 @@ func startNode(ctx context.Context, epochs *epochHost, config roles.Config, star
 		epochs.observers = append(epochs.observers, n.agent.EnterEpoch)
 	}
 	n.switcher = upgrade.StartSwitcher(ctx, env, directory.Path, announce)
-	config.OnUnsupportedRules = n.upgradeWorker
 	config.OnUnsupportedEpoch = func(epoch uint64, required protocol.Versions, transition *protocol.Transition) {
 		n.isSuspended.Store(true)
 		// The transition is saved only with a binary that can load it, and which then erases the obsolete keys.
@@ -71,5 +70,6 @@ func startNode(ctx context.Context, epochs *epochHost, config roles.Config, star
 
 // upgradeWorker saves nothing, because a worker learns the epochs from its executor after each start.
 func (n *runningNode) upgradeWorker(required protocol.Versions) {
+	n.role.CheckReady = required.CheckImplemented
 	n.switcher.RequireVersions(required, func() error { return nil })
 }

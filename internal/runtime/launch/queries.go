@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -13,6 +14,8 @@ import (
 	"github.com/remint/remint/internal/runtime/membership"
 	"github.com/remint/remint/internal/runtime/transport"
 )
+
+const workerNoticeInterval = 2 * time.Second
 
 // queryService implements transport.QueryHooks, which run off the loop.
 type queryService struct {
@@ -57,19 +60,30 @@ func (q *queryService) encodeTransition(epoch uint64) []byte {
 }
 
 // handleMismatch asks a peer of another protocol version for the next transition, which exists if this node
-// is the late one. A worker never dials its executor, so the executor tells it which versions it needs.
+// is the late one.
 func (q *queryService) handleMismatch(ctx context.Context, entry transport.Peer) {
 	n, committee := q.running.Load(), q.committee.Load()
 	if n == nil || n.isWorker || n.isSuspended.Load() {
 		return
 	}
 	request := membership.Request{TransitionEpoch: committee.Epoch + 1}
-	if entry.ID.Role == peer.Worker {
-		request = membership.Request{Required: committee.GetRunningVersions()}
-	}
 	var transition protocol.Transition
 	// After a failure, the next refused dial repeats the request.
 	if answer, err := request.Send(ctx, q.key, committee.GenesisHash, entry); err == nil && wire.Decode(answer, &transition) == nil {
 		n.env.Post(func() { n.role.SubmitTransition(entry.ID, committee.Epoch, &transition) })
+	}
+}
+
+// informWorker keeps telling the worker of entry which versions this executor runs, until ctx ends. A worker
+// that lacks them accepts none of the executor's messages, and it has no other source of epochs.
+func (q *queryService) informWorker(ctx context.Context, entry transport.Peer) {
+	for ticks := time.Tick(workerNoticeInterval); ; {
+		committee := q.committee.Load()
+		_, _ = membership.Request{Required: committee.GetRunningVersions()}.Send(ctx, q.key, committee.GenesisHash, entry) // The worker may be down.
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
 	}
 }

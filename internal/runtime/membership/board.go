@@ -125,10 +125,14 @@ func (b *board) advance(inbox map[peer.ID]*update, report *Report) (faults []fau
 			err = errors.Join(err, b.shares.recoverOwnShare(p.id, message.share))
 		}
 	}
-	b.self.state.lacksShare, b.self.state.resharings = b.shares.lacksOwnShare(), nil
+	var resharings []resharingState
 	for _, s := range b.sessions {
 		err = errors.Join(err, s.advance(report))
+		if s.resharing != nil {
+			resharings = append(resharings, resharingState{s.proposalID, s.digests, s.candidate.changeID})
+		}
 	}
+	b.self.state.lacksShare, b.self.state.resharings = b.shares.lacksOwnShare(), resharings
 	return faults, err
 }
 

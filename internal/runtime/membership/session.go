@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/crypto/bls"
@@ -26,6 +27,8 @@ type session struct {
 	holders   []*participant
 	hasDealt  bool
 	outcome   *dkg.Outcome
+	// digests are those of the last tick.
+	digests []protocol.Hash
 
 	candidate candidate
 }
@@ -82,7 +85,10 @@ func (s *session) advance(report *Report) error {
 	b := s.board
 	isApproved := b.self.state.approvedID == s.proposalID && b.countApprovals(s.proposalID).IsEnough() && report.CheckReadiness(s.change) == nil
 	if s.resharing != nil {
-		if err := s.advanceResharing(isApproved); err != nil || !s.isConfirmed() {
+		if isApproved {
+			s.dealShare()
+		}
+		if isCurrent, err := s.updateCandidate(); err != nil || !isCurrent || !s.checkConfirmations() {
 			return err
 		}
 	}
@@ -94,39 +100,43 @@ func (s *session) advance(report *Report) error {
 	return b.directory.AddChange(s.change.Epoch, s.candidate.changeData)
 }
 
-// advanceResharing adds the resharing to the node's state, after it has synced a new outcome.
-func (s *session) advanceResharing(isApproved bool) error {
-	b := s.board
-	if isApproved && !s.hasDealt && b.shares.ownShare != nil {
+func (s *session) dealShare() {
+	if shareKey := s.board.shares.ownShare; shareKey != nil && !s.hasDealt {
 		s.hasDealt = true
-		if err := s.resharing.DealShare(b.shares.ownShare); err != nil {
-			b.env.Logger().Warn("cannot deal the key share", "proposal", s.proposalID.String(), "error", err)
+		if err := s.resharing.DealShare(shareKey); err != nil {
+			s.board.env.Logger().Warn("cannot deal the key share", "proposal", s.proposalID.String(), "error", err)
 		}
 	}
-	outcome, err := s.resharing.ComputeOutcome()
-	if err == nil && outcome != s.outcome {
-		err = s.adoptOutcome(outcome)
-	}
-	b.self.state.resharings = append(b.self.state.resharings, resharingState{s.proposalID, s.resharing.ListDigests(), s.candidate.changeID})
-	if !s.countConfirmations().IsEnough() {
-		s.candidate.confirmedAt = time.Time{}
-	} else if s.candidate.confirmedAt.IsZero() {
-		s.candidate.confirmedAt = b.env.Now()
-	}
-	return err
 }
 
-func (s *session) adoptOutcome(outcome *dkg.Outcome) error {
+// updateCandidate syncs a new outcome. It waits for a tick without new records, because each may replace the
+// outcome, which is costly. A dealer causes at most two.
+func (s *session) updateCandidate() (isCurrent bool, err error) {
+	if digests := s.resharing.ListDigests(); !slices.Equal(digests, s.digests) {
+		s.digests = digests
+		return false, nil
+	}
+	outcome, err := s.resharing.ComputeOutcome()
+	if err != nil || outcome == s.outcome {
+		return true, err
+	}
 	if s.outcome, s.candidate = outcome, (candidate{}); outcome == nil {
-		return nil
+		return true, nil
 	}
 	s.setCandidate(outcome.ShareKeys)
-	return s.board.shares.saveOutcome(s.candidate.changeData, outcome)
+	return true, s.board.shares.saveOutcome(s.candidate.changeData, outcome)
 }
 
-func (s *session) isConfirmed() bool {
-	confirmedAt := s.candidate.confirmedAt
-	return !confirmedAt.IsZero() && (len(s.countConfirmations().Missing) == 0 || s.board.env.Now().Sub(confirmedAt) >= absenceTimeout)
+// checkConfirmations reports whether all holders have confirmed the candidate, or a quorum for absenceTimeout.
+func (s *session) checkConfirmations() bool {
+	confirmations, now := s.countConfirmations(), s.board.env.Now()
+	if !confirmations.IsEnough() {
+		s.candidate.confirmedAt = time.Time{}
+		return false
+	} else if s.candidate.confirmedAt.IsZero() {
+		s.candidate.confirmedAt = now
+	}
+	return len(confirmations.Missing) == 0 || now.Sub(s.candidate.confirmedAt) >= absenceTimeout
 }
 
 func (s *session) countDeals() Count {

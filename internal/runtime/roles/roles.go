@@ -34,9 +34,8 @@ type Config struct {
 	WorkerKeys []eddsa.PublicKey
 	// ListChanges is that of consensus.Config, and requires Supervise.
 	ListChanges func() [][]byte
-	// OnUnsupportedEpoch is the OnUnsupported of epoch.Config, and OnUnsupportedRules that of worker.Config.
+	// OnUnsupportedEpoch is the OnUnsupported of epoch.Config.
 	OnUnsupportedEpoch func(epoch uint64, required protocol.Versions, transition *protocol.Transition)
-	OnUnsupportedRules func(required protocol.Versions)
 	// ClientBudget is that of gateway.Config.
 	ClientBudget resources.ClientBudget
 	// IntactNodeCount is that of consensus.Config.
@@ -105,7 +104,7 @@ func Start(env node.Env, config Config) (Running, error) {
 	case peer.Gateway:
 		return describeRole(gateway.Start(env, config.forGateway()))
 	case peer.Worker:
-		return describeRole(worker.Start(env, worker.Config{Application: application, Committee: config.Committee, OnUnsupportedRules: config.OnUnsupportedRules}))
+		return describeRole(worker.Start(env, worker.Config{Application: application, Committee: config.Committee}))
 	default:
 		return Running{}, fmt.Errorf("unknown role %s", role)
 	}
