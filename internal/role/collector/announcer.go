@@ -13,6 +13,8 @@ type announcer struct {
 	env           node.Env
 	blockInterval time.Duration
 	leaders       *node.Leases[struct{}]
+	// certifyDuration is the decaying maximum of the time from an offer to its certificate.
+	certifyDuration time.Duration
 }
 
 func startAnnouncer(env node.Env, committee *protocol.Committee) *announcer {
@@ -22,11 +24,15 @@ func startAnnouncer(env node.Env, committee *protocol.Committee) *announcer {
 	return a
 }
 
+func (a *announcer) recordDuration(duration time.Duration) {
+	a.certifyDuration = max(duration, a.certifyDuration-(a.certifyDuration-duration)/4)
+}
+
 // announceBatch is called at the offer of a batch. The author's site gets the certificate last, after
 // certifyDuration, and votes one round after the proposal. So an announcement should reach a leader no
 // earlier than one round before that certificate. A round takes a little more than half a certification.
-func (a *announcer) announceBatch(header protocol.BatchHeader, certifyDuration time.Duration) {
-	dueDelay := certifyDuration - min(certifyDuration*11/20, a.blockInterval)
+func (a *announcer) announceBatch(header protocol.BatchHeader) {
+	dueDelay := a.certifyDuration - min(a.certifyDuration*11/20, a.blockInterval)
 	for _, leader := range a.leaders.ListHolders(nil) {
 		send := func() { a.env.Send(&protocol.BatchAnnouncement{Header: header}, leader) }
 		if delay := dueDelay - a.env.GetLink(leader).RoundTrip/2; delay > 0 {

@@ -31,9 +31,10 @@ func TestAnnouncementReachesNearAndDistantLeadersTogetherWhileTheirRequestsLast(
 		f.nodes[id].Env().Send(&protocol.AnnouncementRequest{}, authorID)
 	}
 	f.runFor(40 * time.Millisecond)
+	f.collector.announcer.recordDuration(80 * time.Millisecond)
 	dueAt := f.world.Now().Add(36 * time.Millisecond)
 	for range 2 {
-		f.collector.announcer.announceBatch(protocol.BatchHeader{}, 80*time.Millisecond)
+		f.collector.announcer.announceBatch(protocol.BatchHeader{})
 		f.runFor(protocol.AnnouncementViews * f.collector.announcer.blockInterval)
 	}
 	require.Equal(t, map[peer.ID][]time.Time{near: {dueAt}, distant: {dueAt}}, arrivals)

@@ -51,7 +51,7 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 	c.certifications[fingerprint] = state
 	c.sendOffer(state, 1)
 	if len(state.offer.Assemblers) > 0 {
-		c.announcer.announceBatch(batch.Header, c.certifyDuration)
+		c.announcer.announceBatch(batch.Header)
 	}
 	c.openSettlement(batch.Header, fingerprint, submissions)
 	for _, s := range submissions {
@@ -92,7 +92,9 @@ func (c *Collector) abandonBatch(state *certification) {
 }
 
 func (c *Collector) recordDuration(duration time.Duration) {
-	c.certifyDuration += (min(max(duration, 0), maxOfferTimeout) - c.certifyDuration) / 8
+	duration = min(max(duration, 0), maxOfferTimeout)
+	c.certifyDuration += (duration - c.certifyDuration) / 8
+	c.announcer.recordDuration(duration)
 }
 
 // publishCertificate sends the first certificate of a batch, or a replacement.
