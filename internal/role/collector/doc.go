@@ -10,8 +10,11 @@
 //
 // The offer names an assembler for each distant site: a member of the cluster there. Holders send it a
 // copy of their votes, and it sends its own certificate to the consensus nodes of its site. They get it
-// after one wide-area delay, and the author's after three. The author's own site needs two, so a
-// BatchAnnouncement lets a leader there propose the batch after one.
+// after one wide-area delay, and the author's after three. The author's own site needs two, from the author
+// or from one of the assemblers. The author replaces an assembler whose own votes are late.
+//
+// Upcoming leaders send an AnnouncementRequest. They get a BatchAnnouncement one voting round before the
+// last site is expected to have the certificate, and may then propose the batch.
 //
 // Executors charge the collector for each batch (package credit), so it charges the gateways. It accepts
 // only the part of a request that the gateway can afford, and refunds it after the executors' BatchOutcomes.

@@ -26,7 +26,7 @@
 // and the result's way to consensus. It is unproven, so its cost is bounded instead: the executor
 // takes one per height, only from the follower's sources, and executes it only if all its batches are
 // in memory and within maxEarlyHeights and maxEarlyTransactions. If another block is finalized, the
-// executor aborts or rolls back, keeps the speculative runs, and ignores the sender for abandonmentPenalty.
+// executor aborts or rolls back, keeps the speculative runs, and ignores a sender that does so often.
 // The block ID is part of a result's input, so the abandoned signature spends no attempt and
 // convicts nobody. A draw proves that its block will be finalized, so chunks are pushed without
 // waiting for that. Gateways get a result only after its block is finalized.

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -15,8 +17,10 @@ const (
 	// ones, and so the work that a false VotedBlock can waste.
 	maxEarlyHeights      = 8
 	maxEarlyTransactions = 16384
-	// abandonmentPenalty is the time for which the sender of an abandoned block is ignored.
-	abandonmentPenalty = 10 * time.Second
+	// A source may send one abandoned block per abandonmentPenalty, and is ignored for that long once its allowance is
+	// spent. maxAbandonmentBurst covers what an honest source passes on before equivocating leaders are skipped.
+	maxAbandonmentBurst = 12
+	abandonmentPenalty  = 10 * time.Second
 )
 
 // earlyBlock is the first block that a source accepted at a height that is not finalized yet.
@@ -35,8 +39,13 @@ type earlyBlock struct {
 type earlyQueue struct {
 	blocks map[uint64]*earlyBlock
 	// executing is the block that the engine is executing, if it started before its finalization.
-	executing *earlyBlock
-	bans      node.BanList
+	executing  *earlyBlock
+	bans       node.BanList
+	allowances map[peer.ID]*rate.Limiter
+}
+
+func newEarlyQueue() earlyQueue {
+	return earlyQueue{blocks: map[uint64]*earlyBlock{}, allowances: map[peer.ID]*rate.Limiter{}}
 }
 
 func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock) {
@@ -47,8 +56,7 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 		return
 	}
 	if err := block.CheckPayloadHash(); err != nil {
-		node.BlamePeer(e.env, sender, err)
-		e.penalizeSource(sender)
+		e.early.bans.BanPeer(e.env, sender, abandonmentPenalty, err)
 		return
 	}
 	// A catch-up skips heights without delivering their blocks.
@@ -65,7 +73,12 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 // penalizeSource also drops the waiting blocks of sender, which would keep out those of other sources.
 func (e *Executor) penalizeSource(sender peer.ID) {
 	maps.DeleteFunc(e.early.blocks, func(_ uint64, early *earlyBlock) bool { return early.sender == sender && early.releaseRuns == nil })
-	e.early.bans.BanWithoutBlame(e.env, sender, abandonmentPenalty)
+	if e.early.allowances[sender] == nil {
+		e.early.allowances[sender] = rate.NewLimiter(rate.Every(abandonmentPenalty), maxAbandonmentBurst)
+	}
+	if allowance, now := e.early.allowances[sender], e.env.Now(); !allowance.AllowN(now, 1) || allowance.TokensAt(now) < 1 {
+		e.early.bans.BanWithoutBlame(e.env, sender, abandonmentPenalty)
+	}
 }
 
 // executeEarly executes the unfinalized block on top of parent, if there is one and all its batches

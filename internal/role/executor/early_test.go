@@ -98,14 +98,23 @@ func TestAbandonedBranchIsRolledBackAndItsRunsAreReused(t *testing.T) {
 	n.sealAndCheck(nil)
 	n.expectCounter("remint_replica_rollbacks_total", 1)
 	n.expectCounter("remint_execution_runs_total", 6)
+}
 
-	// Only the sender of the abandoned blocks is ignored.
-	third := n.makeChild(n.chain.GetTip())
-	for index, expected := range []int{0, 1} {
-		if n.voteForBlock(index, third); len(n.listSignedIDs(0, 3)) != expected {
-			t.Fatalf("signed %d results after the vote of node %d, expected %d", len(n.listSignedIDs(0, 3)), index, expected)
+func TestSourceIsIgnoredOnceItsAllowanceOfAbandonedBlocksIsSpent(t *testing.T) {
+	n := newNetwork(t)
+	abandonBlocks := func(sourceIndex, count int) {
+		for range count {
+			n.voteForBlock(sourceIndex, n.makeChild(n.chain.GetTip()))
+			n.appendBlock(n.makeChild(n.chain.GetTip()))
 		}
 	}
+	abandonBlocks(0, maxAbandonmentBurst+2)
+	n.expectCounter("remint_executor_abandoned_blocks_total", maxAbandonmentBurst)
+	abandonBlocks(1, 1)
+	n.expectCounter("remint_executor_abandoned_blocks_total", maxAbandonmentBurst+1)
+	n.runFor(abandonmentPenalty)
+	abandonBlocks(0, 3)
+	n.expectCounter("remint_executor_abandoned_blocks_total", maxAbandonmentBurst+2)
 }
 
 func TestEquivocationCostsOneExecutionPerHeight(t *testing.T) {

@@ -101,7 +101,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	e.supplier = newSupplier(env, &config, e.primary)
 	e.drawer = newDrawer(env, config.Committee, e.primary, &e.results, e.handleDraw)
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
-	e.early = earlyQueue{blocks: map[uint64]*earlyBlock{}}
+	e.early = newEarlyQueue()
 	node.Handle(env, e.handleVotedBlock, peer.Consensus)
 	node.Handle(env, func(sender peer.ID, _ *protocol.SealedHeightRequest) {
 		env.Send(&protocol.SealedHeightReply{Height: e.primary.GetSealedHeight()}, sender)
