@@ -11,8 +11,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// Everything in this file needs rules version 3.
-
 type (
 	// AccountKey is an Ed25519 key or a passkey. Its text has 64 or 66 hexadecimal digits, as in the TypeScript SDK.
 	AccountKey = protocol.AccountKey
@@ -29,7 +27,7 @@ var ErrNoAccount = errors.New("the key finds no account")
 func MakeAccountKey(key PublicKey) AccountKey { return protocol.MakeAccountKey(key) }
 
 // OpenAccount creates an account whose only key is key, and links key to it. Receipt.Allocated is its ID. It
-// fails with account_exists if key is linked already.
+// fails with account_exists if key is linked already. It and the other operations on an AccountKey need rules version 3.
 func OpenAccount(key AccountKey) Operation { return Operation{Kind: market.OpenAccount, Key: key} }
 
 // LinkKey lets FindAccount find the signing account by key, which must be the key that signs.

@@ -14,7 +14,7 @@ const (
 	softwareClientDataSuffix = `,"origin":"https://` + softwareRelyingParty + `","crossOrigin":false}`
 )
 
-// SoftwareAuthenticator stands for a browser and its authenticator in generated load and in tests. It is
+// SoftwareAuthenticator stands for a browser and its authenticator in tests and simulations. It is
 // deterministic and safe for concurrent use.
 type SoftwareAuthenticator struct {
 	key       *ecdsa.PrivateKey
