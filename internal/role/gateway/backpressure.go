@@ -9,7 +9,7 @@ import (
 // applyBackpressure gives the limiter the queue times of all stages, and polls for the next ones.
 func (g *Gateway) applyBackpressure() {
 	signal := admission.Signal{NetworkBacklog: g.replica.Follower().GetBacklog()}
-	if g.limiter.NeedsQueueTime() {
+	if g.limiter.NeedsQueueTime(signal.NetworkBacklog) {
 		signal.QueueTime = g.getScreenQueueTime() + g.router.GetAuthorQueueTime() + g.monitor.GetQueueTime()
 		g.monitor.RequestReports()
 	}

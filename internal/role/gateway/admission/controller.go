@@ -43,6 +43,8 @@ type Signal struct {
 type controller struct {
 	config                           Config
 	updatedAt, saturatedAt, queuedAt time.Time
+	// saturatedByOthersAt is the latest saturation to which this gateway did not contribute.
+	saturatedByOthersAt time.Time
 	// capacity and networkCapacity are seal rates under backpressure, and sealRate is that at all times.
 	capacity, networkCapacity, sealRate rateMeter
 	peakSealRate                        float64
@@ -61,6 +63,13 @@ type controller struct {
 
 func (c *controller) isSaturated() bool { return c.queueTime >= saturatedQueueTime }
 
+func (c *controller) isSaturatedByOthers() bool {
+	return c.updatedAt.Sub(c.saturatedByOthersAt).Abs() < rateMemory
+}
+
+// isLight reports whether waitingCount transactions are too few to cause a queue.
+func (c *controller) isLight(waitingCount int) bool { return waitingCount <= c.config.BatchSize/2 }
+
 func (c *controller) recordCompletion() {
 	c.capacity.pendingCount++
 	c.sealRate.pendingCount++
@@ -71,6 +80,9 @@ func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog
 	elapsed, age := min(now.Sub(c.updatedAt).Abs(), rateMemory), inFlight.getAge(now)
 	if c.updatedAt, c.queueTime = now, signal.QueueTime; c.isSaturated() {
 		c.saturatedAt = now
+		if c.isLight(inFlight.count+deferredCount) && signal.NetworkBacklog > uint64(2*c.config.BatchSize) {
+			c.saturatedByOthersAt = now
+		}
 	}
 	if c.queueTime >= idleQueueTime {
 		c.queuedAt = now
@@ -79,15 +91,26 @@ func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog
 	c.updateRates(elapsed, hasBackpressure, inFlight.count)
 	c.updateLatency(elapsed, age, inFlight.count+deferredCount, hasBackpressure)
 	c.updateOverload(now, signal, inFlight.count+deferredCount, age, deferredAge)
-	c.deferralLimit = c.countSealable(c.getTargetWait())
+	c.deferralLimit = c.computeDeferralLimit(elapsed, age, inFlight.count, deferredCount)
+}
+
+func (c *controller) computeDeferralLimit(elapsed, age time.Duration, inFlightCount, deferredCount int) int {
+	limit := c.countSealable(c.getTargetWait())
 	switch {
-	case c.isOverloaded || !c.isSaturated() && deferredCount == 0 || now.Sub(c.saturatedAt).Abs() >= c.getAllowedWait():
-		c.deferralLimit = math.MaxInt
-	case !c.isSaturated() && age < c.getTargetWait():
+	// A queue that a fault has caused leads to no refusal. Deferral would only delay the clients that have
+	// failed over, whom the gateway's seal rate does not include yet.
+	case c.isOverloaded || c.latency.getExtraLatency() >= max(c.queueTime, saturatedQueueTime):
+		return math.MaxInt
+	case c.isSaturated() || c.isSaturatedByOthers():
+		return limit
+	case deferredCount == 0 || c.updatedAt.Sub(c.saturatedAt).Abs() >= c.getAllowedWait():
+		return math.MaxInt
+	case age < c.getTargetWait():
 		// Reports are delayed, so releasing everything would overshoot by the whole deferred queue.
 		growth := 1 + elapsed.Seconds()/c.getTargetWait().Seconds()
-		c.deferralLimit = max(c.deferralLimit, int(growth*float64(inFlight.count))+1)
+		return max(limit, int(growth*float64(inFlightCount))+1)
 	}
+	return limit
 }
 
 func (c *controller) updateRates(elapsed time.Duration, hasBackpressure bool, inFlightCount int) {
@@ -102,7 +125,7 @@ func (c *controller) updateRates(elapsed time.Duration, hasBackpressure bool, in
 }
 
 func (c *controller) updateLatency(elapsed, age time.Duration, waitingCount int, hasBackpressure bool) {
-	queueAge, sealRate := age-(c.getMinAllowedWait()-allowedQueueTime), c.sealRate.getRate()
+	queueAge, sealRate := age-c.getNormalLatency(), c.sealRate.getRate()
 	isIdle := c.updatedAt.Sub(c.queuedAt).Abs() >= rateMemory
 	if c.isOverloaded || hasBackpressure && c.latency.isSurge(waitingCount, age) && !c.latency.isStalled() {
 		c.latency.endOverloadedInterval(elapsed, queueAge, isIdle && sealRate <= underusedShare*c.peakSealRate)
@@ -122,7 +145,8 @@ func (c *controller) updateOverload(now time.Time, signal Signal, waitingCount i
 	}
 	// Refusing the rest of a burst that has ended would shorten no other wait.
 	c.hasExcess = c.hasRequest && waitingCount > c.countSealable(allowedWait)
-	isExceeded := c.hasExcess && age >= maxBurstTime && isLate || max(signal.NetworkBacklog, uint64(waitingCount)) >= uint64(c.config.Window)
+	isExceeded := c.hasExcess && (age >= maxBurstTime && isLate || c.isSaturatedByOthers()) ||
+		max(signal.NetworkBacklog, uint64(waitingCount)) >= uint64(c.config.Window)
 	// A refusal without a queue or a long wait only shows that the limit is below the capacity.
 	hasQueue := c.isSaturated() || age >= allowedWait-allowedQueueTime+saturatedQueueTime/2
 	if isExceeded || c.isOverloaded && c.hasRefused && hasQueue {
@@ -134,6 +158,10 @@ func (c *controller) updateOverload(now time.Time, signal Signal, waitingCount i
 
 func (c *controller) getMinAllowedWait() time.Duration {
 	return minAllowedWait + 2*c.config.BlockInterval
+}
+
+func (c *controller) getNormalLatency() time.Duration {
+	return c.getMinAllowedWait() - allowedQueueTime
 }
 
 func (c *controller) getAllowedWait() time.Duration {

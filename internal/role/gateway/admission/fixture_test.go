@@ -80,6 +80,13 @@ func newModel(gatewayCount, capacity int) *model {
 	return m
 }
 
+func (m *model) setBlockInterval(blockInterval time.Duration) {
+	m.blockInterval = blockInterval
+	for _, limiter := range m.limiters {
+		limiter.config.BlockInterval = blockInterval
+	}
+}
+
 func (m *model) isDue(interval time.Duration) bool { return m.now.UnixNano()%int64(interval) == 0 }
 
 // runLoad offers rates[client] distinct transactions per second, spread over the used gateways.
@@ -166,7 +173,11 @@ func (m *model) reportQueueTime(queueTime time.Duration) {
 		queueTime = m.alterReport(queueTime)
 	}
 	for index := 0; m.isDue(SignalInterval) && index < len(m.limiters); index++ {
-		m.limiters[index].ApplySignal(m.now, Signal{QueueTime: m.queueTimes[0], NetworkBacklog: uint64(m.backlog)})
+		signal := Signal{NetworkBacklog: uint64(m.backlog)}
+		if m.limiters[index].NeedsQueueTime(signal.NetworkBacklog) {
+			signal.QueueTime = m.queueTimes[0]
+		}
+		m.limiters[index].ApplySignal(m.now, signal)
 	}
 	m.queueTimes = append(m.queueTimes[1:], queueTime)
 }

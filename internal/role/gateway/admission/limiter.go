@@ -88,9 +88,11 @@ func (l *Limiter) ApplySignal(now time.Time, signal Signal) {
 	l.decideRequests(now)
 }
 
-// NeedsQueueTime reports whether Signal.QueueTime could soon affect a decision.
-func (l *Limiter) NeedsQueueTime() bool {
-	return l.isOverloaded || l.inFlight.count > l.config.BatchSize/2
+// NeedsQueueTime reports whether Signal.QueueTime could soon affect a decision. An idle gateway needs it
+// while the Signal's networkBacklog suggests that others overload the network.
+func (l *Limiter) NeedsQueueTime(networkBacklog uint64) bool {
+	maxNormalBacklog := max(l.config.BatchSize, int(l.latency.recentRate.getRate()*l.getNormalLatency().Seconds()))
+	return l.isOverloaded || !l.isLight(l.inFlight.count) || networkBacklog > uint64(maxNormalBacklog)
 }
 
 func (l *Limiter) decideRequests(now time.Time) {

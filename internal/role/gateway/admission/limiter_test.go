@@ -105,6 +105,23 @@ func TestBacklogOfOutageDrainsWithoutRefusal(t *testing.T) {
 	}
 }
 
+// The first gateway takes over the clients of the two others.
+func TestQueueOfOutageDefersNoFailover(t *testing.T) {
+	for _, stall := range []time.Duration{800 * time.Millisecond, 1600 * time.Millisecond} {
+		m := newModel(3, 40_000)
+		m.runLoad(30*time.Second, 25_000)
+		m.usedCount, m.capacity = 1, 27_000
+		// The median verifier has a shorter queue than those for which blocks wait.
+		m.alterReport = func(queueTime time.Duration) time.Duration { return queueTime / 2 }
+		m.runStall(stall, 25_000)
+		for range 10 * time.Second / tick {
+			if refusedCount := m.runLoad(tick, 25_000).refusedCount; refusedCount+m.limiters[0].deferredCount > 0 {
+				t.Fatalf("stall=%s: refusedCount=%d deferredCount=%d, expected 0", stall, refusedCount, m.limiters[0].deferredCount)
+			}
+		}
+	}
+}
+
 func TestPartialStallSoonAfterStepIsAbsorbed(t *testing.T) {
 	m := newModel(4, 30_000)
 	m.runLoad(10*time.Second, 3000)
@@ -187,7 +204,7 @@ func TestOverloadWithRareSealsKeepsThroughput(t *testing.T) {
 	const capacity = 11_000
 	for _, blockInterval := range []time.Duration{400 * time.Millisecond, time.Second} {
 		m := newModel(1, capacity)
-		m.blockInterval, m.limiters[0].config.BlockInterval = blockInterval, blockInterval
+		m.setBlockInterval(blockInterval)
 		m.runLoad(6*time.Second, 3000)
 		onset, steady := m.runLoad(30*time.Second, 4*capacity), m.runLoad(10*time.Second, 4*capacity)
 		if maxWait := maxOverloadWait + 5*blockInterval; onset.getWait(100) > maxWait || steady.sealedCount < 9*capacity {
@@ -251,6 +268,30 @@ func TestIdleGatewayRefusesSpillover(t *testing.T) {
 	m.usedCount = 2
 	if wait := m.runLoad(10*time.Second, 80_000).getWait(99); wait > maxOverloadWait {
 		t.Errorf("p99=%s, expected at most %s", wait, maxOverloadWait)
+	}
+}
+
+func TestIdleGatewayRefusesBurstDuringOverload(t *testing.T) {
+	const requestCount, requestSize = 100, 100
+	for _, blockInterval := range []time.Duration{SignalInterval, 200 * time.Millisecond, 2 * time.Second} {
+		for _, delay := range []time.Duration{500 * time.Millisecond, 20 * time.Second} {
+			m := newModel(2, 10_000)
+			m.setBlockInterval(blockInterval)
+			for m.usedCount = 1; !m.limiters[0].IsOverloaded(); {
+				m.runLoad(tick, 40_000)
+			}
+			m.runLoad(delay, 40_000)
+			decidedCount, admittedCount := 0, 0
+			for range requestCount {
+				m.limiters[1].Admit(m.now, "client", requestSize, func(ticket Ticket) {
+					decidedCount, admittedCount = decidedCount+1, admittedCount+ticket.Count
+				})
+			}
+			if m.runLoad(time.Second, 40_000); decidedCount != requestCount || admittedCount > 2*batchSize {
+				t.Errorf("blockInterval=%s delay=%s: decidedCount=%d admittedCount=%d after 1s, expected %d and at most %d",
+					blockInterval, delay, decidedCount, admittedCount, requestCount, 2*batchSize)
+			}
+		}
 	}
 }
 
