@@ -4,7 +4,6 @@ package dropday
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -81,7 +80,10 @@ func (n *network) reduceSpeed(m *machine, factor float64, duration time.Duration
 
 // drawMachines returns one in every divisor machines of each role, and at least one.
 func (n *network) drawMachines(divisor int) (drawn []*machine) {
-	for _, machines := range n.machines {
+	for role, machines := range n.machines {
+		if n.faultsOnlyVerifiers && peer.Role(role) != peer.Verifier {
+			continue
+		}
 		for _, index := range n.world.Random().Perm(len(machines))[:max(len(machines)/divisor, 1)] {
 			drawn = append(drawn, machines[index])
 		}
@@ -115,12 +117,12 @@ func (n *network) scheduleOutage(period time.Duration) {
 	}
 }
 
-// drawBehaviors gives the behaviours of list, which is ROLE:BEHAVIOR:COUNT,..., to random nodes.
-func drawBehaviors(list string, size devkeys.Size, random *rand.Rand) (map[peer.ID]string, error) {
-	behaviors := map[peer.ID]string{}
-	honest := map[peer.Role][]int{
-		peer.Collector: random.Perm(size.Clusters * size.ClusterSize), peer.Consensus: random.Perm(size.Consensus),
-		peer.Executor: random.Perm(size.Executors), peer.Verifier: random.Perm(size.Verifiers),
+// assignBehaviors gives the behaviours of list, which is ROLE:BEHAVIOR:COUNT,..., to the nodes with the lowest
+// indexes, as "remint bench" does. That spreads them evenly over sites and machines.
+func assignBehaviors(list string, size devkeys.Size) (map[peer.ID]string, error) {
+	behaviors, faultyCounts := map[peer.ID]string{}, map[peer.Role]int{}
+	honestCounts := map[peer.Role]int{
+		peer.Collector: size.Clusters * size.ClusterSize, peer.Consensus: size.Consensus, peer.Executor: size.Executors, peer.Verifier: size.Verifiers,
 	}
 	for entry := range strings.FieldsFuncSeq(list, func(character rune) bool { return character == ',' }) {
 		roleName, rest, _ := strings.Cut(entry, ":")
@@ -130,13 +132,14 @@ func drawBehaviors(list string, size devkeys.Size, random *rand.Rand) (map[peer.
 			return nil, err
 		}
 		count, err := strconv.Atoi(countText)
-		if err != nil || count < 0 || count > len(honest[role]) {
-			return nil, fmt.Errorf("byzantine=%q, expected ROLE:BEHAVIOR:COUNT with a COUNT of at most %d", entry, len(honest[role]))
+		if err != nil || count < 0 || count > honestCounts[role] {
+			return nil, fmt.Errorf("byzantine=%q, expected ROLE:BEHAVIOR:COUNT with a COUNT of at most %d", entry, honestCounts[role])
 		}
-		for _, index := range honest[role][:count] {
-			behaviors[peer.ID{Role: role, Index: index}] = behavior
+		for range count {
+			behaviors[peer.ID{Role: role, Index: faultyCounts[role]}] = behavior
+			faultyCounts[role]++
 		}
-		honest[role] = honest[role][count:]
+		honestCounts[role] -= count
 	}
 	return behaviors, nil
 }

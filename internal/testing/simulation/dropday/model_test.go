@@ -23,8 +23,10 @@ func init() {
 	flag.StringVar(&flagConfig.Network, "network", "", "A, H or small")
 	flag.StringVar(&flagConfig.Scenario, "scenario", "healthy", "healthy, slow (a changing tenth at quarter speed), outage (a quarter is silent and returns) or pauses (one machine each second)")
 	flag.StringVar(&flagConfig.Byzantine, "byzantine", "", "ROLE:BEHAVIOR:COUNT,...")
+	flag.BoolVar(&flagConfig.FaultsOnlyVerifiers, "only-verifiers", false, "limit the slow and outage scenarios to verifier machines")
 	flag.IntVar(&flagConfig.Rate, "rate", 25_000, "transactions per second")
 	flag.IntVar(&flagConfig.CopyCount, "copies", 1, "gateways that get each transaction")
+	flag.DurationVar(&flagConfig.Warmup, "warmup", defaultWarmup, "virtual time of the light load")
 	flag.DurationVar(&flagConfig.Duration, "duration", 15*time.Second, "virtual time of the full load")
 	flag.DurationVar(&flagConfig.FaultPeriod, "period", 6*time.Second, "time for which machines stay slow or silent")
 }
@@ -37,6 +39,7 @@ func TestModel(t *testing.T) {
 	if *printsLogs {
 		flagConfig.Logger = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
+	enableTrace(t, &flagConfig)
 	report, err := Run(flagConfig)
 	require.NoError(t, err)
 	require.NoError(t, report.Write(os.Stdout, *printsCounters))

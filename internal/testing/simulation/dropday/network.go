@@ -24,8 +24,8 @@ const (
 	siteCount, coreCount = 3, 8
 	accountCount         = 20_000
 	wideAreaDelay        = 39 * time.Millisecond
-	// The contract takes 0.76 to 1.4 times its mean on the reference machines.
-	minSlowness, slownessRange = 0.78, 0.62
+	// The contract takes 0.6 to 1.2 times its mean on the reference machines.
+	maxSlowness, slownessRange = 1.2, 0.6
 	// Other tenants and the kernel take 6 to 24% of a machine, and mostly near the lower end.
 	minLostShare, lostShareRange = 0.06, 0.18
 )
@@ -73,10 +73,11 @@ type member struct {
 
 // network is a running network.
 type network struct {
-	world     *simulation.World
-	committee *protocol.Committee
-	machines  [peer.RoleCount][]*machine
-	members   [peer.RoleCount][]*member
+	world               *simulation.World
+	committee           *protocol.Committee
+	machines            [peer.RoleCount][]*machine
+	members             [peer.RoleCount][]*member
+	faultsOnlyVerifiers bool
 }
 
 // startNetwork starts the nodes of shape. behaviors names the Byzantine ones.
@@ -123,8 +124,8 @@ func (n *network) assignMachines(shape layout, genesis *protocol.Genesis) {
 			if role == peer.Worker {
 				m.site = index / shape.workersEach % siteCount
 			}
-			fraction := n.world.Random().Float64()
-			m.multiplySpeed(1 / (minSlowness + slownessRange*fraction*fraction))
+			fraction := (math.Pow(n.world.Random().Float64(), 2) + math.Pow(n.world.Random().Float64(), 2)) / 2
+			m.multiplySpeed(1 / (maxSlowness - slownessRange*fraction))
 			m.SetLostShare(minLostShare + lostShareRange*math.Pow(n.world.Random().Float64(), 3))
 			n.machines[role] = append(n.machines[role], m)
 		}

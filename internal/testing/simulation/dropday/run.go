@@ -3,6 +3,7 @@
 package dropday
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -20,9 +21,9 @@ import (
 )
 
 const (
-	// The network is idle for idleDuration, and then has warmupShare of the rate for warmupDuration.
-	idleDuration, warmupDuration = 4 * time.Second, 3 * time.Second
-	warmupShare                  = 0.12
+	// The network is idle for idleDuration, and then has warmupShare of the rate for the warm-up.
+	idleDuration, defaultWarmup = 4 * time.Second, 3 * time.Second
+	warmupShare                 = 0.12
 	// maxWarmupRate keeps the warm-up of an overload below the capacity.
 	maxWarmupRate = 6000
 	// drainSeconds is how long answers are awaited after the load.
@@ -34,13 +35,17 @@ type Config struct {
 	Seed uint64
 	// Network is A, H or small, and Scenario is healthy, slow, outage or pauses.
 	Network, Scenario string
+	// FaultsOnlyVerifiers limits the slow and outage scenarios to verifier machines.
+	FaultsOnlyVerifiers bool
 	// Byzantine is a list of ROLE:BEHAVIOR:COUNT, separated by commas.
 	Byzantine string
 	// Rate is in transactions per second, each of which goes to CopyCount gateways.
 	Rate, CopyCount int
 	// Duration is that of the full load. FaultPeriod is how long machines stay slow or silent.
 	Duration, FaultPeriod time.Duration
-	Logger                *slog.Logger
+	// Warmup is the duration of the light load, or 0 for the default.
+	Warmup time.Duration
+	Logger *slog.Logger
 }
 
 // Run simulates a step from a light load to config.Rate.
@@ -59,7 +64,7 @@ func Run(config Config) (*Report, error) {
 	world := simulation.NewWorld(config.Seed, simulation.Options{
 		Network: simulation.Network{Delay: time.Millisecond, Jitter: 3 * time.Millisecond}, MaxSyncDelay: 3500 * time.Microsecond, Logger: config.Logger,
 	})
-	behaviors, err := drawBehaviors(config.Byzantine, shape.size, world.Random())
+	behaviors, err := assignBehaviors(config.Byzantine, shape.size)
 	if err != nil {
 		return nil, err
 	}
@@ -73,10 +78,12 @@ func Run(config Config) (*Report, error) {
 	}
 	world.RunFor(idleDuration)
 	g := startGenerator(n, config.CopyCount)
+	warmupDuration := cmp.Or(config.Warmup, defaultWarmup)
 	g.scheduleLoad(min(int(warmupShare*float64(config.Rate)), maxWarmupRate), warmupDuration)
 	world.RunFor(warmupDuration)
 	g.requests = nil
 	g.scheduleLoad(config.Rate, config.Duration)
+	n.faultsOnlyVerifiers = config.FaultsOnlyVerifiers
 	injectFaults(n, config.FaultPeriod)
 	return g.measureLoad(config.Duration)
 }
