@@ -72,8 +72,9 @@ type ChunkPush struct {
 	Data []byte
 	// Seal is the executor's latest, which ends the verifier's waiting work up to its height.
 	Seal Seal
-	// Substitutes is that of the DrawNotice.
-	Substitutes bitmap.Bitmap
+	// Substitutes is that of the DrawNotice, and Slow and Pace are those of its plan.
+	Substitutes, Slow bitmap.Bitmap
+	Pace              Pace
 }
 
 // Spec implements node.Message.
@@ -87,6 +88,8 @@ func (m *ChunkPush) Code(c *wire.Codec) {
 	c.Bytes(&m.Data, MaxChunkDataBytes)
 	m.Seal.Code(c)
 	m.Substitutes.Code(c)
+	m.Slow.Code(c)
+	m.Pace.Code(c)
 }
 
 // VerifyRequest is an aggregator's request for a verifier's approval that no push has produced.
@@ -94,6 +97,8 @@ type VerifyRequest struct {
 	Ticket ChunkTicket
 	// IsPushOverdue means that the verifier was planned, and that others have long answered their pushes.
 	IsPushOverdue bool
+	// IsRequired means that the aggregator accepts no Decline.
+	IsRequired bool
 }
 
 // Spec implements node.Message.
@@ -103,6 +108,7 @@ func (*VerifyRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 22
 func (m *VerifyRequest) Code(c *wire.Codec) {
 	m.Ticket.Code(c)
 	c.Bool(&m.IsPushOverdue)
+	c.Bool(&m.IsRequired)
 }
 
 // ChunkReference identifies a chunk of a result.

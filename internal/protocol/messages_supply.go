@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/wire"
 )
@@ -12,6 +14,8 @@ type VerifierReport struct {
 	TimeMs uint64
 	// ChunkMs is the recent time to receive and verify one chunk, and QueueMs the time to verify all waiting ones.
 	ChunkMs, QueueMs uint16
+	// ByteTimeNs is the recent time to verify one byte of chunk data.
+	ByteTimeNs uint32
 	// BusyPercent is the recent share of the time with a verification in progress.
 	BusyPercent uint8
 	// SupplierRank is the index in the verifier's list of suppliers of the one that it prefers.
@@ -26,6 +30,7 @@ func (m *VerifierReport) Code(c *wire.Codec) {
 	wire.Uint(c, &m.TimeMs)
 	wire.Uint(c, &m.ChunkMs)
 	wire.Uint(c, &m.QueueMs)
+	wire.Uint(c, &m.ByteTimeNs)
 	wire.Uint(c, &m.BusyPercent)
 	wire.Uint(c, &m.SupplierRank)
 }
@@ -38,6 +43,9 @@ func (m *VerifierReport) GetDelayMs() int { return int(m.QueueMs) + int(m.ChunkM
 type SupplyPromise struct {
 	Height   uint64
 	ResultID Hash
+	// IsFulfilled marks the second message, which follows the pushes. The others also supply the verifiers
+	// of an executor from which it is overdue.
+	IsFulfilled bool
 }
 
 // Spec implements node.Message.
@@ -47,30 +55,61 @@ func (*SupplyPromise) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 20
 func (m *SupplyPromise) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	m.ResultID.Code(c)
+	c.Bool(&m.IsFulfilled)
 }
 
 // VerificationPlan is an executor's choice of the verifiers that it asks for the chunks of a result.
 type VerificationPlan struct {
-	// Skipped holds the verifiers that are slow or silent.
-	Skipped bitmap.Bitmap
+	// Silent verifiers get no chunks. Slow ones get them, so that they keep measuring their speed, but no
+	// chunk counts on their approvals.
+	Silent, Slow bitmap.Bitmap
 	// SpareCount is the number of asked verifiers that a chunk can do without.
 	SpareCount uint8
 	// DelayMs is the time that the median verifier needs for its queue and its chunks of the result.
-	// Near capacity it is at least half of the longest delay of an asked verifier, so that aggregators wait
-	// for a known backlog instead of adding to it.
 	DelayMs uint16
+	Pace    Pace
 }
 
 // Code implements wire.Coder.
 func (p *VerificationPlan) Code(c *wire.Codec) {
-	p.Skipped.Code(c)
+	p.Silent.Code(c)
+	p.Slow.Code(c)
 	wire.Uint(c, &p.SpareCount)
 	wire.Uint(c, &p.DelayMs)
+	p.Pace.Code(c)
 }
 
-// CountNewSkips returns the number of verifiers in skipped that p does not skip.
-func (p *VerificationPlan) CountNewSkips(skipped bitmap.Bitmap) int {
-	return p.Skipped.Union(skipped).Count() - p.Skipped.Count()
+// Pace sets the time within which a verifier approves or declines a chunk. The zero Pace sets none.
+type Pace struct {
+	// ByteTimeNs is the median of the verifiers' reports.
+	ByteTimeNs  uint32
+	ToleranceMs uint16
+}
+
+// Code implements wire.Coder.
+func (p *Pace) Code(c *wire.Codec) {
+	wire.Uint(c, &p.ByteTimeNs)
+	wire.Uint(c, &p.ToleranceMs)
+}
+
+// ComputeTimeLimit returns the time allowed for an answer that takes the median verifier medianTime.
+func (p *Pace) ComputeTimeLimit(medianTime time.Duration) time.Duration {
+	return 2*medianTime + time.Duration(p.ToleranceMs)*time.Millisecond
+}
+
+// Decline tells the recipients of an Approval that the verifier will not send it in time.
+type Decline struct {
+	Height uint64
+	ChunkReference
+}
+
+// Spec implements node.Message.
+func (*Decline) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 29, MaxBytes: 64} }
+
+// Code implements wire.Coder.
+func (m *Decline) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Height)
+	m.ChunkReference.Code(c)
 }
 
 // SilentVerifiers tells every consensus node from which verifiers an executor has long had no report.

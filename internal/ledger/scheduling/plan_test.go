@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/sampling"
@@ -15,51 +17,58 @@ func makeView(typical protocol.VerifierReport, count int, other *protocol.Verifi
 	return slices.Concat(slices.Repeat(View{other}, count), slices.Repeat(View{&typical}, 546-count))
 }
 
+// idleReport is that of a verifier which takes 25 ms for a chunk of typicalDemand.
+var (
+	idleReport    = protocol.VerifierReport{ChunkMs: 25, BusyPercent: 30, ByteTimeNs: 250}
+	typicalDemand = Demand{CheckCount: 442, ByteCount: 442 * 100_000}
+)
+
+func makeFirstPlan(view View) protocol.VerificationPlan {
+	return (&Planner{intervalMs: 200}).MakePlan(view, &protocol.ResultHeader{}, typicalDemand)
+}
+
 func TestPlanFollowsTheReports(t *testing.T) {
-	idle := protocol.VerifierReport{ChunkMs: 25, BusyPercent: 30}
 	for name, c := range map[string]struct {
-		view                     View
-		skippedCount, spareCount int
+		view                               View
+		silentCount, slowCount, spareCount int
 	}{
-		"no view":            {nil, 0, 2},
-		"unequal machines":   {makeView(idle, 100, &protocol.VerifierReport{ChunkMs: 55, BusyPercent: 70}), 0, 2},
-		"slow although idle": {makeView(idle, 55, &protocol.VerifierReport{ChunkMs: 55}), 51, 2},
-		"a slow tenth":       {makeView(idle, 55, &protocol.VerifierReport{ChunkMs: 100, QueueMs: 100, BusyPercent: 100}), 55, 2},
-		"a silent quarter":   {makeView(idle, 136, nil), 136, 0},
-		"general backlog":    {makeView(protocol.VerifierReport{ChunkMs: 40, QueueMs: 900, BusyPercent: 100}, 0, nil), 0, 0},
-		"false slowness":     {makeView(idle, 181, &protocol.VerifierReport{ChunkMs: 60_000, QueueMs: 60_000, BusyPercent: 255}), 78, 2},
-		"false speed":        {makeView(idle, 181, &protocol.VerifierReport{}), 0, 2},
+		"no view":          {nil, 0, 0, 2},
+		"unequal machines": {makeView(idleReport, 100, &protocol.VerifierReport{ChunkMs: 55, BusyPercent: 70}), 0, 0, 2},
+		"a slow tenth":     {makeView(idleReport, 55, &protocol.VerifierReport{ChunkMs: 100, QueueMs: 100, BusyPercent: 100}), 0, 55, 1},
+		"a silent quarter": {makeView(idleReport, 136, nil), 136, 0, 0},
+		"general backlog":  {makeView(protocol.VerifierReport{ChunkMs: 40, QueueMs: 900, BusyPercent: 100}, 0, nil), 0, 0, 0},
+		"false slowness":   {makeView(idleReport, 181, &protocol.VerifierReport{ChunkMs: 60_000, QueueMs: 60_000, BusyPercent: 255}), 0, 78, 1},
+		"false speed":      {makeView(idleReport, 181, &protocol.VerifierReport{}), 0, 0, 2},
 	} {
-		if plan := c.view.MakePlan(&protocol.ResultHeader{}, 442); plan.Skipped.Count() != c.skippedCount || int(plan.SpareCount) != c.spareCount {
-			t.Errorf("%s: %d skipped and %d spare verifiers, expected %d and %d", name, plan.Skipped.Count(), plan.SpareCount, c.skippedCount, c.spareCount)
-		}
+		plan := makeFirstPlan(c.view)
+		require.Equal(t, []int{c.silentCount, c.slowCount, c.spareCount}, []int{plan.Silent.Count(), plan.Slow.Count(), int(plan.SpareCount)}, name)
 	}
 }
 
-func TestShareOfSkipsGrowsWithTheBacklog(t *testing.T) {
-	for queueMs, expectedPercent := range map[uint16]int{40: 0, 140: 25, 340: 75, 440: 100} {
-		view, skipCount := makeView(protocol.VerifierReport{ChunkMs: 25}, 1, &protocol.VerifierReport{ChunkMs: 40, QueueMs: queueMs}), 0
-		for height := range uint64(100) {
-			skipCount += view.MakePlan(&protocol.ResultHeader{Height: height}, 442).Skipped.Count()
-		}
-		if skipCount < expectedPercent-2 || skipCount > expectedPercent+2 {
-			t.Errorf("QueueMs=%d: skipped at %d of 100 heights, expected about %d", queueMs, skipCount, expectedPercent)
-		}
+func TestBurstHasNoSpareVerifiersBeforeAnyReportShowsIt(t *testing.T) {
+	planner, view := &Planner{intervalMs: 200}, makeView(idleReport, 0, nil)
+	var spareCounts []uint8
+	for index, factor := range []int{1, 3, 1, 1, 1, 1} {
+		demand := Demand{factor * typicalDemand.CheckCount, factor * typicalDemand.ByteCount}
+		spareCounts = append(spareCounts, planner.MakePlan(view, &protocol.ResultHeader{TimeMs: uint64(50 * index)}, demand).SpareCount)
 	}
+	require.Equal(t, []uint8{2, 0, 0, 0, 2, 2}, spareCounts)
 }
 
 func TestPlannedVerifiersSufficeWithoutAnySpareOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for trial := range 400 {
 		verifierCount := []int{13, 76, 546}[trial%3]
+		absent := random.Perm(verifierCount)[:random.IntN(verifierCount/3)]
 		plan := &protocol.VerificationPlan{
-			Skipped: bitmap.New(random.Perm(verifierCount)[:random.IntN(verifierCount/3)]...), SpareCount: uint8(random.IntN(MaxSpareCount + 1)),
+			Silent: bitmap.New(absent[:len(absent)/2]...), Slow: bitmap.New(absent[len(absent)/2:]...), SpareCount: uint8(random.IntN(MaxSpareCount + 1)),
 		}
 		assignment := sampling.NewAssignment([32]byte{byte(trial)}, verifierCount, nil, 30)
 		planned := ListPlanned(assignment, trial, plan)
-		if slices.ContainsFunc(planned, plan.Skipped.Has) {
-			t.Fatalf("trial %d: a skipped verifier is planned", trial)
+		if slices.ContainsFunc(planned, plan.Silent.Has) {
+			t.Fatalf("trial %d: a silent verifier is planned", trial)
 		}
+		planned = slices.DeleteFunc(planned, plan.Slow.Has)
 		if plan.SpareCount == 0 && assignment.IsApproved(trial, bitmap.New(planned[:len(planned)-1]...)) {
 			t.Fatalf("trial %d: fewer than the %d planned verifiers suffice", trial, len(planned))
 		}
@@ -71,20 +80,19 @@ func TestPlannedVerifiersSufficeWithoutAnySpareOnes(t *testing.T) {
 }
 
 func TestMinorityOfExecutorsCannotChangeTheMergedPlan(t *testing.T) {
-	honest := &protocol.VerificationPlan{Skipped: bitmap.New(1), SpareCount: 1, DelayMs: 30}
-	faulty := &protocol.VerificationPlan{Skipped: bitmap.New(2, 3), SpareCount: 200, DelayMs: 60_000}
-	merged := MergePlans([]*protocol.VerificationPlan{faulty, honest, faulty, honest, honest})
-	if !merged.Skipped.Equal(honest.Skipped) || merged.SpareCount != honest.SpareCount || merged.DelayMs != honest.DelayMs {
-		t.Fatalf("merged=%+v, expected %+v", merged, *honest)
-	}
+	honest := &protocol.VerificationPlan{Silent: bitmap.New(1), Slow: bitmap.New(4), SpareCount: 1, DelayMs: 30, Pace: protocol.Pace{ByteTimeNs: 250, ToleranceMs: 60}}
+	faulty := &protocol.VerificationPlan{Silent: bitmap.New(2, 3), Slow: bitmap.New(5), SpareCount: 200, DelayMs: 60_000}
+	require.Equal(t, *honest, MergePlans([]*protocol.VerificationPlan{faulty, honest, faulty, honest, honest}))
 }
 
-func TestDelayCoversAKnownBacklogOnlyNearCapacity(t *testing.T) {
+func TestToleranceCoversACommonBacklogOnlyNearCapacity(t *testing.T) {
 	backlogged := &protocol.VerifierReport{ChunkMs: 50, QueueMs: 950, BusyPercent: 100}
-	for busyPercent, expectedMs := range map[uint8]uint16{30: 25, 80: 500} {
-		view := makeView(protocol.VerifierReport{ChunkMs: 25, BusyPercent: busyPercent}, 150, backlogged)
-		if plan := view.MakePlan(&protocol.ResultHeader{}, 442); plan.DelayMs != expectedMs {
-			t.Errorf("BusyPercent=%d: DelayMs=%d, expected %d", busyPercent, plan.DelayMs, expectedMs)
-		}
+	for _, c := range []struct {
+		busyPercent     uint8
+		backloggedCount int
+		isCovered       bool
+	}{{30, 150, false}, {80, 150, true}, {80, 20, false}} {
+		plan := makeFirstPlan(makeView(protocol.VerifierReport{ChunkMs: 25, BusyPercent: c.busyPercent}, c.backloggedCount, backlogged))
+		require.Equal(t, c.isCovered, plan.Pace.ToleranceMs > backlogged.QueueMs, "%+v: ToleranceMs=%d", c, plan.Pace.ToleranceMs)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	retainedReports    = 3 * ReportsPerInterval
 	// A verifier is skipped after silentIntervals without a report, and demoted after twice as long.
 	silentIntervals = 2.5
+	// The reports of fewer than minEarlyOutageCount verifiers can be late together by chance.
+	minEarlyOutageCount = 16
 	// startupIntervals is the time in which every running verifier connects to a new executor and reports.
 	startupIntervals = 15
 )
@@ -81,12 +83,21 @@ func (t *ReportTable) ListLongSilent() bitmap.Bitmap {
 	if !t.IsUsable() {
 		return nil
 	}
-	if t.listSilent(t.silenceLimit).Count() > max(len(t.histories)/maxSkippedDivisor, 1) {
-		// Skipping so many overloads the others. The last reports of those that failed together are spread
-		// over an interval, and a second demotion for the rest would take half a second.
-		return t.listSilent(t.silenceLimit - t.interval*3/4)
+	return t.listSilent(2 * t.silenceLimit).Union(t.listOutage())
+}
+
+// listOutage returns every verifier whose report is late, if so many have missed one that skipping them
+// would overload the others. The last reports of those that failed together are spread over an interval,
+// and a second demotion for the rest would take half a second.
+func (t *ReportTable) listOutage() bitmap.Bitmap {
+	maxCount := max(len(t.histories)/maxAbsentDivisor, 1)
+	if t.listSilent(t.interval*7/4).Count() <= max(maxCount, minEarlyOutageCount) && t.listSilent(t.silenceLimit).Count() <= maxCount {
+		return nil
 	}
-	return t.listSilent(2 * t.silenceLimit)
+	if late := t.listSilent(t.interval * 5 / 4); 2*late.Count() <= len(t.histories) {
+		return late
+	}
+	return nil
 }
 
 // View holds the read-only report of each verifier, or nil for a silent one.
@@ -99,7 +110,7 @@ func (t *ReportTable) GetView(timeMs uint64) View {
 	if !t.IsUsable() {
 		return nil
 	}
-	view, now, silent := make(View, len(t.histories)), t.env.Now(), t.listSilent(t.silenceLimit)
+	view, now, silent := make(View, len(t.histories)), t.env.Now(), t.listSilent(t.silenceLimit).Union(t.listOutage())
 	for verifier, history := range t.histories {
 		if silent.Has(verifier) {
 			continue
@@ -120,34 +131,31 @@ func (t *ReportTable) GetView(timeMs uint64) View {
 // Capacity summarizes the reports of the verifiers that are neither silent nor demoted. It holds
 // medians, which a faulty third cannot move outside the range of the honest values.
 type Capacity struct {
-	ReportingCount                int
-	ChunkMs, QueueMs, BusyPercent int
+	ReportingCount                            int
+	ChunkMs, QueueMs, BusyPercent, ByteTimeNs int
 }
 
 // ComputeCapacity returns the zero Capacity if no verifier outside demoted has a report.
 func (v View) ComputeCapacity(demoted bitmap.Bitmap) Capacity {
-	chunkTimes := v.sortValues(demoted, func(report *protocol.VerifierReport) int { return int(report.ChunkMs) })
-	if len(chunkTimes) == 0 {
+	active := v.listReports(demoted)
+	if len(active) == 0 {
 		return Capacity{}
 	}
-	middle := len(chunkTimes) / 2
 	return Capacity{
-		ReportingCount: len(chunkTimes), ChunkMs: chunkTimes[middle],
-		QueueMs:     v.sortValues(demoted, func(report *protocol.VerifierReport) int { return int(report.QueueMs) })[middle],
-		BusyPercent: v.sortValues(demoted, getBusyPercent)[middle],
+		ReportingCount: len(active),
+		ChunkMs:        findMedian(active, func(r *protocol.VerifierReport) int { return int(r.ChunkMs) }),
+		QueueMs:        findMedian(active, func(r *protocol.VerifierReport) int { return int(r.QueueMs) }),
+		BusyPercent:    findMedian(active, func(r *protocol.VerifierReport) int { return int(r.BusyPercent) }),
+		ByteTimeNs:     findMedian(active, func(r *protocol.VerifierReport) int { return int(r.ByteTimeNs) }),
 	}
 }
 
-func getBusyPercent(report *protocol.VerifierReport) int { return int(report.BusyPercent) }
-
-// sortValues returns a value of each report outside demoted, in ascending order.
-func (v View) sortValues(demoted bitmap.Bitmap, getValue func(*protocol.VerifierReport) int) []int {
-	values := make([]int, 0, len(v))
+func (v View) listReports(excluded bitmap.Bitmap) []*protocol.VerifierReport {
+	reports := make([]*protocol.VerifierReport, 0, len(v))
 	for verifier, report := range v {
-		if report != nil && !demoted.Has(verifier) {
-			values = append(values, getValue(report))
+		if report != nil && !excluded.Has(verifier) {
+			reports = append(reports, report)
 		}
 	}
-	slices.Sort(values)
-	return values
+	return reports
 }

@@ -67,3 +67,24 @@ func (s Suppliers) ChooseSupplier(rank int, ready bitmap.Bitmap) int {
 	}
 	return -1
 }
+
+// ListRejected returns the executors that over three quarters of their own verifiers no longer prefer.
+// They probably withhold pushes, and would also do so as backups.
+func ListRejected(assigned []Suppliers, view View, demoted bitmap.Bitmap) (rejected bitmap.Bitmap) {
+	balances := map[int]int{}
+	for verifier, report := range view {
+		switch first := assigned[verifier][0]; {
+		case report == nil || demoted.Has(verifier):
+		case report.SupplierRank == 0:
+			balances[first] -= 3
+		default:
+			balances[first]++
+		}
+	}
+	for executor, balance := range balances {
+		if balance > 0 {
+			rejected.Set(executor)
+		}
+	}
+	return rejected
+}

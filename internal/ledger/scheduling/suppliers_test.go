@@ -75,3 +75,13 @@ func TestFaultyVerifiersCannotAllChooseOneExecutor(t *testing.T) {
 		}
 	}
 }
+
+func TestExecutorIsRejectedOnlyByMostOfItsOwnVerifiers(t *testing.T) {
+	assigned := slices.Concat(slices.Repeat([]Suppliers{{0, 1}}, 100), slices.Repeat([]Suppliers{{1, 0}}, 446))
+	for movedCount, expected := range map[int][]int{75: nil, 76: {0}, 400: {0}} {
+		view := makeView(protocol.VerifierReport{}, movedCount, &protocol.VerifierReport{SupplierRank: 1})
+		if actual := slices.Collect(ListRejected(assigned, view, nil).All()); !slices.Equal(actual, expected) {
+			t.Errorf("movedCount=%d: rejected=%v, expected %v", movedCount, actual, expected)
+		}
+	}
+}

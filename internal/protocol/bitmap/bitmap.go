@@ -85,6 +85,18 @@ func (b Bitmap) Union(other Bitmap) Bitmap {
 	return union
 }
 
+// Without returns a new set with the indexes of b that other lacks.
+func (b Bitmap) Without(other Bitmap) Bitmap {
+	rest := b.Clone()
+	for index := range min(len(rest), len(other)) {
+		rest[index] &^= other[index]
+	}
+	if rest = bytes.TrimRight(rest, "\x00"); len(rest) == 0 {
+		return nil
+	}
+	return rest
+}
+
 // Code implements wire.Coder. A decoded bitmap does not alias the input, so Set is safe on it.
 func (b *Bitmap) Code(c *wire.Codec) {
 	data := []byte(*b)

@@ -20,8 +20,6 @@ const (
 	// maxOpenedTallies bounds the tallies that one sender opens at a height, for results that the
 	// executor does not have.
 	maxOpenedTallies = 3
-	// A plan is outdated once later ones skip a further 1/outdatedPlanDivisor of the verifiers.
-	outdatedPlanDivisor = 32
 )
 
 // drawnSample is the draw of a result, with what follows from it. Its functions compute their value
@@ -44,12 +42,12 @@ func newDrawnSample(committee *protocol.Committee, drawn *protocol.Result, signa
 }
 
 // listNotified returns the recipients of the DrawNotice of r: its candidate aggregators, and the
-// aggregators of earlier results that still count on several verifiers which r skips.
+// aggregators of earlier results that still count on verifiers which r skips.
 func (e *Executor) listNotified(r *result) []peer.ID {
 	committee := e.config.Committee
 	recipients := scheduling.ListCandidateAggregators(committee, r.getHeight())
 	for _, earlier := range e.results.results[:min(len(e.results.results), repeatedResultCount)] {
-		if earlier.draw != nil && earlier.draw.plan.CountNewSkips(r.draw.plan.Skipped) > len(committee.Verifiers)/outdatedPlanDivisor {
+		if earlier.draw != nil && r.draw.plan.Silent.Without(earlier.draw.plan.Silent) != nil {
 			recipients = append(recipients, scheduling.ListFirstAggregators(committee, earlier.getHeight(), earlier.draw.substitutes)...)
 		}
 	}

@@ -96,7 +96,7 @@ func startRelay(env node.Env, config *Config) *relay {
 
 // sendChunks calls makeDelivery for each index below chunkCount, off the loop, and sends the results.
 // Their recipients are among supplied.
-func (r *relay) sendChunks(chunkCount int, supplied bitmap.Bitmap, makeDelivery func(chunkIndex int) delivery) {
+func (r *relay) sendChunks(chunkCount int, supplied bitmap.Bitmap, makeDelivery func(chunkIndex int) delivery, done func()) {
 	r.supplied = r.supplied.Union(supplied)
 	round, routes, byteCount := r.openRound(chunkCount), slices.Clone(r.routes), 0
 	relayed := make([]delivery, chunkCount)
@@ -117,6 +117,7 @@ func (r *relay) sendChunks(chunkCount int, supplied bitmap.Bitmap, makeDelivery 
 		r.intervalBytes += byteCount
 		r.pushedBytes.Add(float64(byteCount))
 		r.env.After(relayTimeout, func() { r.checkRound(round, relayed, 1) })
+		done()
 	})
 }
 

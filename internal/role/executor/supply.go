@@ -2,6 +2,7 @@ package executor
 
 import (
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/scheduling"
@@ -14,8 +15,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-// promiseRing holds the IDs of the results that one executor has promised, by height modulo its length.
-type promiseRing [maxShareDistance]protocol.Hash
+// A promise is overdue at least 1/takeoverDivisor of a report interval after the own pushes.
+const takeoverDivisor = 16
+
+// promiseRing holds the latest promises of one executor, by height modulo its length.
+type promiseRing [maxShareDistance]protocol.SupplyPromise
 
 // supplier pushes the chunks of drawn results to this executor's share of the verifiers.
 type supplier struct {
@@ -23,6 +27,7 @@ type supplier struct {
 	committee *protocol.Committee
 	primary   *replica.Primary
 	reports   *scheduling.ReportTable
+	planner   *scheduling.Planner
 	relay     *relay
 	silence   *silenceNotifier
 	// peers holds the other executors. promises is indexed by executor, and suppliers by verifier.
@@ -31,6 +36,7 @@ type supplier struct {
 	suppliers []scheduling.Suppliers
 
 	suppliedGauge, skippedGauge, spareGauge prometheus.Gauge
+	takeovers                               prometheus.Counter
 }
 
 func newSupplier(env node.Env, config *Config, primary *replica.Primary) *supplier {
@@ -38,9 +44,10 @@ func newSupplier(env node.Env, config *Config, primary *replica.Primary) *suppli
 	s := &supplier{
 		env: env, committee: committee, primary: primary, reports: scheduling.NewReportTable(env, committee), relay: startRelay(env, config),
 		peers:    slices.DeleteFunc(committee.ListIDs(peer.Executor), func(id peer.ID) bool { return id == env.Self() }),
-		promises: make([]promiseRing, len(committee.Executors)), suppliers: scheduling.AssignSuppliers(committee),
+		promises: make([]promiseRing, len(committee.Executors)), suppliers: scheduling.AssignSuppliers(committee), planner: scheduling.NewPlanner(committee),
 		suppliedGauge: node.NewGauge(env, "remint_executor_supplied_verifiers", "Verifiers that this executor supplied at its latest draw."),
 		skippedGauge:  node.NewGauge(env, "remint_executor_skipped_verifiers", "Slow or silent verifiers that the latest draw passed over."),
+		takeovers:     node.NewCounter(env, "remint_executor_supply_takeovers_total", "Pushes in place of an executor that did not fulfill its promise."),
 		spareGauge:    node.NewGauge(env, "remint_executor_spare_verifiers", "Spare verifiers per chunk at the latest draw. It is 0 near the verifiers' capacity."),
 	}
 	s.silence = startSilenceNotifier(env, committee, s.reports)
@@ -55,7 +62,7 @@ func (e *Executor) GetVerifierCapacity() scheduling.Capacity {
 }
 
 func (s *supplier) handlePromise(sender peer.ID, promise *protocol.SupplyPromise) {
-	s.promises[sender.Index][promise.Height%maxShareDistance] = promise.ResultID
+	s.promises[sender.Index][promise.Height%maxShareDistance] = *promise
 }
 
 // promiseChunks is called for a new result that cannot be drawn yet. An executor that finishes later
@@ -77,7 +84,7 @@ func (s *supplier) listReady(r *result) bitmap.Bitmap {
 	for _, id := range s.committee.ListIDs(peer.Executor) {
 		switch {
 		case convicted.Has(id.Index):
-		case s.promises[id.Index][r.getHeight()%maxShareDistance] == r.id:
+		case s.promises[id.Index][r.getHeight()%maxShareDistance].ResultID == r.id:
 			ready.Set(id.Index)
 		case id == s.env.Self() || s.env.GetLink(id).Up:
 			connected.Set(id.Index)
@@ -89,15 +96,19 @@ func (s *supplier) listReady(r *result) bitmap.Bitmap {
 	return ready
 }
 
-// listSupplied returns the verifiers that get their chunks of r from this executor.
-func (s *supplier) listSupplied(r *result, view scheduling.View) (supplied bitmap.Bitmap) {
-	ready := s.listReady(r)
+// listSupplied returns the verifiers that get their chunks of r from this executor, if those in ready push.
+// An executor that its own verifiers reject is the last choice as a backup.
+func (s *supplier) listSupplied(r *result, ready bitmap.Bitmap, view scheduling.View) (supplied bitmap.Bitmap) {
+	backups := ready.Without(scheduling.ListRejected(s.suppliers, view, r.output.Executed.Result.Header.Demoted))
 	for verifier, suppliers := range s.suppliers {
-		rank := 0
+		rank, candidates := 0, backups
 		if view != nil && view[verifier] != nil {
-			rank = int(view[verifier].SupplierRank)
+			rank = int(view[verifier].SupplierRank) % len(suppliers.ListEligible())
 		}
-		if suppliers.ChooseSupplier(rank, ready) == s.env.Self().Index {
+		if backups == nil || ready.Has(suppliers[rank]) {
+			candidates = ready
+		}
+		if suppliers.ChooseSupplier(rank, candidates) == s.env.Self().Index {
 			supplied.Set(verifier)
 		}
 	}
@@ -108,20 +119,61 @@ func (s *supplier) listSupplied(r *result, view scheduling.View) (supplied bitma
 func (s *supplier) pushChunks(r *result) {
 	header := &r.output.Executed.Result.Header
 	view := s.reports.GetView(header.TimeMs)
-	checkCount := len(r.output.ChunkData) * r.draw.getAssignment().GetBaseStage().SampleSize
-	r.draw.plan = view.MakePlan(header, checkCount)
+	var demand scheduling.Demand
+	for _, data := range r.output.ChunkData {
+		sampleSize := r.draw.getAssignment().GetBaseStage().SampleSize
+		demand.CheckCount += sampleSize
+		demand.ByteCount += sampleSize * len(data)
+	}
+	r.draw.plan = s.planner.MakePlan(view, header, demand)
 	s.silence.recordDraw()
-	s.skippedGauge.Set(float64(r.draw.plan.Skipped.Count()))
+	s.skippedGauge.Set(float64(r.draw.plan.Silent.Count() + r.draw.plan.Slow.Count()))
 	s.spareGauge.Set(float64(r.draw.plan.SpareCount))
 	s.relay.dropSilentRoutes(view)
-	supplied := s.listSupplied(r, view)
-	if s.suppliedGauge.Set(float64(supplied.Count())); supplied == nil {
+	ready, startedAt := s.listReady(r), s.env.Now()
+	supplied := s.listSupplied(r, ready, view)
+	if s.suppliedGauge.Set(float64(supplied.Count())); !ready.Has(s.env.Self().Index) {
 		return
 	}
+	s.sendChunks(r, supplied, func() {
+		s.env.Send(&protocol.SupplyPromise{Height: r.getHeight(), ResultID: r.id, IsFulfilled: true}, s.peers...)
+		s.superviseOthers(r, ready, view, s.env.Now().Sub(startedAt))
+	})
+}
+
+// superviseOthers takes over this executor's part of the verifiers of each other one in ready that does not
+// fulfill its promise in time. pushTime is the time that the own pushes took.
+func (s *supplier) superviseOthers(r *result, ready bitmap.Bitmap, view scheduling.View, pushTime time.Duration) {
+	timeout := 2*pushTime + time.Duration(r.draw.plan.Pace.ToleranceMs)*time.Millisecond/4 + scheduling.GetReportInterval(s.committee)/takeoverDivisor
+	for _, other := range s.peers {
+		isOutstanding := func() bool {
+			promise := &s.promises[other.Index][r.getHeight()%maxShareDistance]
+			return ready.Has(other.Index) && promise.ResultID == r.id && !promise.IsFulfilled && r.getHeight() > s.primary.GetNetworkHeight()
+		}
+		if !isOutstanding() {
+			continue
+		}
+		s.env.After(timeout+s.env.GetLink(other).RoundTrip, func() {
+			if !isOutstanding() {
+				return
+			}
+			supplied := s.listSupplied(r, ready, view)
+			ready = ready.Without(bitmap.New(other.Index))
+			if added := s.listSupplied(r, ready, view).Without(supplied); added != nil {
+				s.takeovers.Inc()
+				s.sendChunks(r, added, func() {})
+			}
+		})
+	}
+}
+
+// sendChunks pushes each chunk of r to its planned verifiers in supplied, and then calls done.
+func (s *supplier) sendChunks(r *result, supplied bitmap.Bitmap, done func()) {
 	output, draw, seal := r.output, r.draw, s.primary.Follower().GetLatestSeal()
 	s.relay.sendChunks(len(output.ChunkData), supplied, func(chunkIndex int) delivery {
 		d := delivery{push: &protocol.ChunkPush{
-			Ticket: draw.getTickets()[chunkIndex], Data: output.ChunkData[chunkIndex], Seal: seal, Substitutes: draw.substitutes,
+			Ticket: draw.getTickets()[chunkIndex], Data: output.ChunkData[chunkIndex], Seal: seal,
+			Substitutes: draw.substitutes, Slow: draw.plan.Slow, Pace: draw.plan.Pace,
 		}}
 		for _, verifier := range scheduling.ListPlanned(draw.getAssignment(), chunkIndex, &draw.plan) {
 			if supplied.Has(verifier) {
@@ -129,5 +181,5 @@ func (s *supplier) pushChunks(r *result) {
 			}
 		}
 		return d
-	})
+	}, done)
 }

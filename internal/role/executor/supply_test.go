@@ -116,20 +116,27 @@ func TestConvictedExecutorSuppliesNobody(t *testing.T) {
 	n.requireSuppliers(map[int]int{0: 1})
 }
 
-func TestSlowVerifierGetsNoChunks(t *testing.T) {
+func TestPushesNameTheSlowVerifiers(t *testing.T) {
 	n := newSupplyNetwork(t)
 	n.reports[0].ChunkMs = 500
 	n.runFor(time.Second)
 	n.drawBlock()
-	pushCounts := make([]int, len(n.reports))
-	for _, sent := range n.sent {
-		if _, isPush := sent.message.(*protocol.ChunkPush); isPush {
-			pushCounts[sent.to.Index]++
-		}
+	pushes := listSent[*protocol.ChunkPush](n.network, n.suppliers[0][0], n.verifier.ID())
+	require.NotEmpty(t, pushes)
+	for _, push := range pushes {
+		require.Equal(t, []int{0}, slices.Collect(push.Slow.All()))
 	}
-	if expected := []int{0, 4, 4, 4}; !slices.Equal(pushCounts, expected) {
-		t.Fatalf("pushCounts=%v, expected %v", pushCounts, expected)
-	}
+}
+
+func TestBackupPushesWhenAnExecutorStopsAfterItsPromise(t *testing.T) {
+	n := newSupplyNetwork(t)
+	n.finalizeBatches(4)
+	result := n.executeNext(nil).Executed.Result
+	require.NotEmpty(t, listSent[*protocol.SupplyPromise](n.network, n.suppliers[0][0], n.nodes[n.suppliers[0][1]].ID()))
+	n.nodes[n.suppliers[0][0]].CrashSilently(time.Minute)
+	n.sendShares(&result.Header)
+	n.runFor(80 * time.Millisecond)
+	n.requireSuppliers(map[int]int{0: 1})
 }
 
 func TestAggregatorWithoutThePreviousShareGetsASubstitute(t *testing.T) {

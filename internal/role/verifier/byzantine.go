@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
 )
 
@@ -22,7 +23,7 @@ import (
 //   - intermittent withholds its answers half of the time, in periods of intermittentPeriod.
 //   - false-challenge challenges every chunk.
 //   - report-idle reports no queue and the highest speed, and sends each approval after approvalDelay.
-//   - report-busy reports the longest queue and the lowest speed, so that others get its chunks.
+//   - report-busy reports the longest queue and the lowest speed and declines, so that others get its chunks.
 var Behaviors = []string{"approve-all", "approve-wrong", "silent", "intermittent", "false-challenge", "report-idle", "report-busy"}
 
 const (
@@ -45,6 +46,8 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		if behavior == "report-idle" {
 			claimed = protocol.VerifierReport{ChunkMs: 1}
 			env = node.DelayMessages[*protocol.Approval](env, func() time.Duration { return approvalDelay }, report)
+		} else {
+			env = replaceApprovals(env)
 		}
 		_, err := Start(replaceReports(env, claimed, report), config)
 		return err
@@ -115,4 +118,22 @@ func (e *mutedEnv) Send(message node.Message, recipients ...peer.ID) {
 		return
 	}
 	e.Env.Send(message, recipients...)
+}
+
+// replaceApprovals returns an Env that declines each chunk instead of approving it, and sends the approval
+// only when it is requested again.
+func replaceApprovals(env node.Env) node.Env {
+	declined := cache.NewFIFO[chunkKey, bool](retainedAnswers)
+	return node.FilterMessages(env, func(message node.Message, _ []peer.ID) node.Message {
+		approval, isApproval := message.(*protocol.Approval)
+		if !isApproval {
+			return message
+		}
+		key := chunkKey{ResultID: approval.ResultID, ChunkIndex: approval.ChunkIndex}
+		if declined.Get(key) {
+			return message
+		}
+		declined.Add(key, true, 1)
+		return &protocol.Decline{Height: approval.Height, ChunkReference: key}
+	})
 }

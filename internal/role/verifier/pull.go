@@ -10,7 +10,7 @@ import (
 // pullData asks the next source of t, and another after a timeout that grows with each. An earlier one
 // may still answer. After the last source, the task waits until it is requested again.
 func (v *Verifier) pullData(t *task) {
-	t.cancelPull()
+	t.cancelTimer()
 	if len(t.sources) == 0 {
 		t.asked, t.isPulling, t.isPullExhausted = peer.ID{}, false, true
 		v.scheduleTasks()
@@ -20,7 +20,7 @@ func (v *Verifier) pullData(t *task) {
 	v.pulls.Inc()
 	v.env.Send(&protocol.ChunkRequest{Height: t.getHeight(), ResultID: t.key.ResultID, ChunkIndex: t.key.ChunkIndex}, t.asked)
 	askedCount := len(v.choice.suppliers) - len(t.sources)
-	t.cancelPull = v.env.After(time.Duration(askedCount)*v.choice.interval/2, func() { v.pullData(t) })
+	t.cancelTimer = v.env.After(time.Duration(askedCount)*v.choice.interval/2, func() { v.pullData(t) })
 }
 
 func (v *Verifier) handleChunkReply(sender peer.ID, reply *protocol.ChunkReply) {
@@ -36,7 +36,7 @@ func (v *Verifier) handleChunkReply(sender peer.ID, reply *protocol.ChunkReply) 
 		return
 	}
 	v.intake.checkData(sender, &t.ticket, reply.Data, func() {
-		t.setData(reply.Data, v.env.Now())
+		v.acceptData(t, reply.Data)
 		v.scheduleTasks()
 	})
 }

@@ -22,8 +22,9 @@ const (
 	// maxSenderPulls bounds the tasks of one sender that have data or pull it, so that a sender
 	// cannot make the verifier pull faster than it verifies.
 	maxSenderPulls = 8
-	// Irregular tasks may overtake maxOvertakes times in a row, and then once per overtakeCost regular ones.
-	maxOvertakes, overtakeCost = 64, 3
+	// The irregular tasks of one sender may overtake regular ones maxOvertakes times. Every overtakeCost regular
+	// tasks renew one of these turns, for all senders together.
+	maxOvertakes, overtakeCost = 2, 3
 )
 
 // task is one chunk, from its valid ticket until its answer is synced.
@@ -45,19 +46,27 @@ type task struct {
 	// isPullExhausted is true once every executor was asked, until the next request.
 	isPullExhausted bool
 	// sources holds the executors that the pull has not asked yet, and asked the last one it has.
-	sources    []peer.ID
-	asked      peer.ID
-	cancelPull func()
+	sources []peer.ID
+	asked   peer.ID
+	// cancelTimer stops the timer of the pull, or later that of the deadline.
+	cancelTimer func()
+
+	// deadline is zero unless the task may still be declined. referenceTime is its part of the referenceQueue.
+	deadline      time.Time
+	referenceTime time.Duration
+	isRequired    bool
 }
 
 func (t *task) setData(data []byte, now time.Time) {
 	if !t.hasData {
-		t.cancelPull()
+		t.cancelTimer()
 		t.data, t.hasData, t.readyAt = data, true, now
 	}
 }
 
 func (t *task) getHeight() uint64 { return t.ticket.Header.Height }
+
+func (t *task) isReady() bool { return t.hasData && !t.isStarted }
 
 func (t *task) getCost() int { return len(t.data) + taskOverheadBytes }
 
@@ -67,9 +76,11 @@ type taskQueue struct {
 	// tasks is in order of height.
 	tasks []*task
 	// turn counts the started tasks, and senderTurns holds the turn of the last one of each sender.
-	turn         int
-	senderTurns  map[peer.ID]int
-	overtakeDebt int
+	turn        int
+	senderTurns map[peer.ID]int
+	// overtakers holds the sender of each overtaking turn that is not renewed yet, oldest first.
+	overtakers   []peer.ID
+	regularCount int
 
 	shedCount prometheus.Counter
 }
@@ -100,7 +111,7 @@ func (q *taskQueue) get(key chunkKey) *task {
 func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, sender peer.ID) *task {
 	t := q.get(key)
 	if t == nil {
-		t = &task{key: key, ticket: *ticket, addedAt: q.env.Now(), cancelPull: func() {}}
+		t = &task{key: key, ticket: *ticket, addedAt: q.env.Now(), cancelTimer: func() {}}
 		index := len(q.tasks)
 		for index > 0 && q.tasks[index-1].getHeight() > ticket.Header.Height {
 			index--
@@ -113,20 +124,22 @@ func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, sender peer.
 }
 
 func (q *taskQueue) remove(t *task) {
-	t.cancelPull()
+	t.cancelTimer()
 	q.tasks = slices.DeleteFunc(q.tasks, func(other *task) bool { return other == t })
 }
 
-// dropTasks removes the tasks that have not started and satisfy isObsolete.
-func (q *taskQueue) dropTasks(isObsolete func(*task) bool) {
+// dropTasks removes and returns the tasks that have not started and satisfy isObsolete.
+func (q *taskQueue) dropTasks(isObsolete func(*task) bool) (dropped []*task) {
 	q.tasks = slices.DeleteFunc(q.tasks, func(t *task) bool {
 		if t.isStarted || !isObsolete(t) {
 			return false
 		}
-		t.cancelPull()
+		t.cancelTimer()
 		q.shedCount.Inc()
+		dropped = append(dropped, t)
 		return true
 	})
+	return dropped
 }
 
 // hasWaitingTask reports whether a task of at most maxHeight has not started.
@@ -136,7 +149,7 @@ func (q *taskQueue) hasWaitingTask(maxHeight uint64) bool {
 
 func (q *taskQueue) countReady() (readyCount int) {
 	for _, t := range q.tasks {
-		if t.hasData && !t.isStarted {
+		if t.isReady() {
 			readyCount++
 		}
 	}
@@ -147,16 +160,13 @@ func (q *taskQueue) countReady() (readyCount int) {
 // first, but irregular tasks overtake regular ones only within a budget: honest nodes add them in
 // bursts, after a failure, and faulty ones can add them without end.
 func (q *taskQueue) takeReady() *task {
-	next, sender := q.findNext(true)
-	irregular, irregularSender := q.findNext(false)
-	switch {
-	case next == nil:
-		next, sender = irregular, irregularSender
-	case irregular != nil && irregular.getHeight() <= next.getHeight() && q.overtakeDebt < maxOvertakes*overtakeCost:
-		next, sender = irregular, irregularSender
-		q.overtakeDebt += overtakeCost
-	default:
-		q.overtakeDebt = max(q.overtakeDebt-1, 0)
+	next, sender := q.findNext(func(t *task, _ peer.ID) bool { return t.isRegular })
+	if next == nil {
+		next, sender = q.findNext(func(*task, peer.ID) bool { return true })
+	} else if irregular, overtaker := q.findOvertaking(next.getHeight()); irregular != nil {
+		next, sender, q.overtakers = irregular, overtaker, append(q.overtakers, overtaker)
+	} else if q.regularCount++; q.regularCount%overtakeCost == 0 && len(q.overtakers) > 0 {
+		q.overtakers = slices.Delete(q.overtakers, 0, 1)
 	}
 	if next != nil {
 		q.turn++
@@ -165,14 +175,25 @@ func (q *taskQueue) takeReady() *task {
 	return next
 }
 
-// findNext returns the lowest ready task of one kind, of the sender that has waited longest, or nil.
-func (q *taskQueue) findNext(isRegular bool) (next *task, nextSender peer.ID) {
+// findOvertaking returns a ready irregular task of at most maxHeight whose sender may overtake, or nil.
+func (q *taskQueue) findOvertaking(maxHeight uint64) (*task, peer.ID) {
+	usedCounts := map[peer.ID]int{}
+	for _, sender := range q.overtakers {
+		usedCounts[sender]++
+	}
+	return q.findNext(func(t *task, sender peer.ID) bool {
+		return !t.isRegular && t.getHeight() <= maxHeight && usedCounts[sender] < maxOvertakes
+	})
+}
+
+// findNext returns the lowest ready and eligible task of the sender that has waited longest, or nil.
+func (q *taskQueue) findNext(isEligible func(t *task, sender peer.ID) bool) (next *task, nextSender peer.ID) {
 	for _, t := range q.tasks {
-		if !t.hasData || t.isStarted || t.isRegular != isRegular {
+		if !t.isReady() {
 			continue
 		}
 		for _, sender := range t.senders {
-			if next == nil || q.senderTurns[sender] < q.senderTurns[nextSender] {
+			if isEligible(t, sender) && (next == nil || q.senderTurns[sender] < q.senderTurns[nextSender]) {
 				next, nextSender = t, sender
 			}
 		}

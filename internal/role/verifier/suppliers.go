@@ -12,20 +12,32 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 )
 
-// preferenceIntervals is the period, in report intervals, at which verifiers that prefer a supplier in
-// another site than their first return to that. They do so together, so that executors which withhold
-// pushes delay only a few blocks.
-const preferenceIntervals = 100
+const (
+	// preferenceIntervals is the period, in report intervals, at which verifiers that prefer a supplier in
+	// another site than their first return to that site. They do so together, so that executors which withhold
+	// pushes delay only a few blocks.
+	preferenceIntervals = 100
+	// The preferred supplier earns one credit per push, up to maxCredit, and a missing push costs missCost.
+	// That push may have been due from a backup.
+	maxCredit, missCost = 32, 6
+	// earlyFailurePenalty is the penalty of a supplier that loses the preference before it reaches maxCredit.
+	// That of any other is 1.
+	earlyFailurePenalty = 8
+)
 
 // supplierChoice is the verifier's preference among its suppliers. The executors themselves replace
-// one that is slow or down, so the preference changes only when a promised push is missing or invalid.
+// one that is slow or down, so the preference changes only when pushes are missing or invalid.
 type supplierChoice struct {
-	env       node.Env
-	interval  time.Duration
-	suppliers scheduling.Suppliers
-	executors []protocol.Member
-	rank      int
-	changedAt time.Time
+	env                 node.Env
+	interval            time.Duration
+	suppliers           scheduling.Suppliers
+	executors           []protocol.Member
+	rank                int
+	changedAt           time.Time
+	credit              int
+	hasReachedMaxCredit bool
+	// penalties is indexed by executor.
+	penalties []int
 	// lastPusher is the index of the executor that sent the latest valid push.
 	lastPusher int
 
@@ -38,29 +50,60 @@ func newSupplierChoice(env node.Env, committee *protocol.Committee) *supplierCho
 	suppliers := scheduling.AssignSuppliers(committee)[env.Self().Index]
 	return &supplierChoice{
 		env: env, interval: scheduling.GetReportInterval(committee), suppliers: suppliers, executors: committee.Executors, lastPusher: suppliers[0],
-		changes: node.NewCounter(env, "remint_verifier_supplier_changes_total", "Changes of the preferred supplier after a missing or invalid push."),
+		penalties: make([]int, len(suppliers)),
+		changes:   node.NewCounter(env, "remint_verifier_supplier_changes_total", "Changes of the preferred supplier after a missing or invalid push."),
 	}
 }
 
+func (c *supplierChoice) isNear(rank int) bool {
+	return c.executors[c.suppliers[rank]].Site == c.executors[c.suppliers[0]].Site
+}
+
 func (c *supplierChoice) getRank() int {
-	isDistant := c.executors[c.suppliers[c.rank]].Site != c.executors[c.suppliers[0]].Site
-	if period := preferenceIntervals * c.interval; isDistant && !c.env.Now().Truncate(period).Equal(c.changedAt.Truncate(period)) {
-		return 0
+	if period := preferenceIntervals * c.interval; !c.isNear(c.rank) && !c.env.Now().Truncate(period).Equal(c.changedAt.Truncate(period)) {
+		c.changePreference(c.isNear)
 	}
 	return c.rank
 }
 
 func (c *supplierChoice) getPreferred() peer.ID { return makeExecutorID(c.suppliers[c.getRank()]) }
 
+// changePreference prefers the allowed one of the other eligible suppliers with the lowest penalty. Equal
+// ones follow in rotation.
+func (c *supplierChoice) changePreference(isAllowed func(rank int) bool) {
+	eligible, best := c.suppliers.ListEligible(), c.rank
+	for offset := 1; offset < len(eligible); offset++ {
+		rank := (c.rank + offset) % len(eligible)
+		if isAllowed(rank) && (best == c.rank || c.penalties[eligible[rank]] < c.penalties[eligible[best]]) {
+			best = rank
+		}
+	}
+	c.rank, c.changedAt, c.credit, c.hasReachedMaxCredit = best, c.env.Now(), 0, false
+}
+
 func (c *supplierChoice) preferNext() {
-	c.rank, c.changedAt = (c.getRank()+1)%len(c.suppliers.ListEligible()), c.env.Now()
+	if failed := c.getPreferred().Index; c.hasReachedMaxCredit {
+		c.penalties[failed]++
+	} else {
+		c.penalties[failed] += earlyFailurePenalty
+	}
+	c.changePreference(func(int) bool { return true })
 	c.changes.Inc()
+}
+
+func (c *supplierChoice) recordPush(sender peer.ID) {
+	if c.lastPusher = sender.Index; sender == c.getPreferred() {
+		c.credit = min(c.credit+1, maxCredit)
+		c.hasReachedMaxCredit = c.hasReachedMaxCredit || c.credit == maxCredit
+	}
 }
 
 // recordMissingPush ignores a block with a time before the last change, which did not apply to it.
 func (c *supplierChoice) recordMissingPush(blockTimeMs uint64) {
 	if time.UnixMilli(int64(blockTimeMs)).Sub(c.changedAt) > c.interval {
-		c.preferNext()
+		if c.credit -= missCost; c.credit < 0 {
+			c.preferNext()
+		}
 	}
 }
 

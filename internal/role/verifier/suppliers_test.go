@@ -25,7 +25,8 @@ func TestMissingPushesLeadThroughEligibleSuppliersAndBack(t *testing.T) {
 	ranks = append(ranks, f.report.SupplierRank)
 	f.committee.Executors[f.getSupplier().ID().Index].Site = "distant"
 	f.runFor(time.Second)
-	if ranks, expected := append(ranks, f.report.SupplierRank), []uint16{1, 2, 3, 0, 1, 1, 0}; !slices.Equal(ranks, expected) {
+	// The first supplier has failed twice, and the third once.
+	if ranks, expected := append(ranks, f.report.SupplierRank), []uint16{1, 2, 3, 0, 1, 1, 2}; !slices.Equal(ranks, expected) {
 		t.Fatalf("ranks=%v, expected %v", ranks, expected)
 	}
 }
@@ -61,5 +62,20 @@ func TestOnlyWidenedChunkIsPulledFromTheLastPusherFirst(t *testing.T) {
 		if len(sources) != 1 || (sources[0] == pusher.ID()) == isPushMissing {
 			t.Errorf("isPushMissing=%t: pulled from %v, and the last pusher is %s", isPushMissing, sources, pusher.ID())
 		}
+	}
+}
+
+func TestReliableSupplierSurvivesAFewMissingPushes(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	choice := f.verifier.choice
+	for range maxCredit {
+		choice.recordPush(choice.getPreferred())
+	}
+	missCount := 0
+	for ; choice.getRank() == 0; missCount++ {
+		choice.recordMissingPush(uint64(f.world.Now().UnixMilli()))
+	}
+	if missCount != 6 {
+		t.Fatalf("the preference changed after %d missing pushes, expected 6", missCount)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/trace"
 )
@@ -40,12 +41,14 @@ type Verifier struct {
 	// verifyChunk is execution.VerifyChunk, except in tests and Byzantine verifiers.
 	verifyChunk func(execution.Application, *protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
 
-	choice   *supplierChoice
-	load     loadMeter
-	reporter *reporter
-	intake   *intake
-	queue    *taskQueue
-	answers  *answerLog
+	choice    *supplierChoice
+	load      loadMeter
+	reporter  *reporter
+	intake    *intake
+	queue     *taskQueue
+	answers   *answerLog
+	reference referenceQueue
+	declined  *cache.FIFO[chunkKey, *task]
 	// runningCount is the number of verifications in progress.
 	runningCount int
 	// isCheckingSeal is true while a seal that would end waiting tasks is verified.
@@ -53,7 +56,7 @@ type Verifier struct {
 	// relayingExecutors holds the executors whose workers may push.
 	relayingExecutors bitmap.Bitmap
 
-	chunks, transactions, challenges, pulls                    prometheus.Counter
+	chunks, transactions, challenges, pulls, declines          prometheus.Counter
 	pushTimer, intakeTimer, queueTimer, verifyTimer, syncTimer node.StageTimer
 }
 
@@ -65,7 +68,8 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	}
 	v := &Verifier{
 		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers, queue: newTaskQueue(env),
-		choice: newSupplierChoice(env, config.Committee), load: newLoadMeter(config.Committee),
+		choice: newSupplierChoice(env, config.Committee), load: newLoadMeter(config.Committee), declined: cache.NewFIFO[chunkKey, *task](maxDeclinedBytes),
+		declines:     node.NewCounter(env, "remint_verifier_declined_chunks_total", "Chunks that this verifier could not answer in time."),
 		chunks:       node.NewCounter(env, "remint_verifier_chunks_total", "Chunks verified."),
 		transactions: node.NewCounter(env, "remint_verifier_transactions_total", "Transactions in the chunks verified."),
 		challenges:   node.NewCounter(env, "remint_verifier_challenges_total", "Chunks found wrong."),
@@ -95,19 +99,23 @@ func (v *Verifier) makeReport() protocol.VerifierReport {
 func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 	key := makeChunkKey(&push.Ticket)
 	v.dropSealedTasks(sender, &push.Seal)
-	if t := v.queue.get(key); v.answers.get(key) != nil || t != nil && t.isPushed {
+	if t := v.queue.get(key); v.answers.get(key) != nil || v.declined.Get(key) != nil || t != nil && t.isPushed {
 		return
 	}
 	receivedAt := v.env.Now()
+	if push.Slow.Has(v.env.Self().Index) && !v.load.needsSample(receivedAt) {
+		return
+	}
 	trace.Record(v.env, trace.ChunkReceived, push.Ticket.Header.Height, "chunk", key.ChunkIndex, "supplier", sender.Index)
 	v.pushTimer.Observe(receivedAt.Sub(time.UnixMilli(int64(push.Ticket.Header.TimeMs))))
 	v.intake.checkPush(sender, push, func(isInBase bool) {
-		if v.choice.lastPusher = sender.Index; v.answers.get(key) == nil {
+		if v.choice.recordPush(sender); v.answers.get(key) == nil {
 			v.load.recordIntake(v.env.Now().Sub(receivedAt))
 			v.intakeTimer.Observe(v.env.Now().Sub(receivedAt))
 			t := v.queue.add(key, &push.Ticket, sender)
 			t.isPushed, t.isRegular, t.substitutes = true, isInBase || sender == v.choice.getPreferred(), push.Substitutes
-			t.setData(push.Data, v.env.Now())
+			v.reference.pace = push.Pace
+			v.acceptData(t, push.Data)
 			v.scheduleTasks()
 		}
 	})
@@ -122,7 +130,10 @@ func (v *Verifier) dropSealedTasks(sender peer.ID, seal *protocol.Seal) {
 	v.isCheckingSeal = true
 	v.intake.checkSeal(sender, seal, func(isValid bool) {
 		if v.isCheckingSeal = false; isValid {
-			v.queue.dropTasks(func(t *task) bool { return t.getHeight() <= seal.Header.Height })
+			// The aggregators would otherwise count these tasks as failures.
+			for _, t := range v.queue.dropTasks(func(t *task) bool { return t.getHeight() <= seal.Header.Height }) {
+				v.sendDecline(t)
+			}
 			v.scheduleTasks()
 		}
 	})
@@ -130,20 +141,26 @@ func (v *Verifier) dropSealedTasks(sender peer.ID, seal *protocol.Seal) {
 
 func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest) {
 	key := makeChunkKey(&request.Ticket)
-	if v.repeatAnswer(key, sender) {
+	if v.repeatAnswer(key, sender, request.IsRequired) {
 		return
 	}
 	v.intake.checkRequest(sender, &request.Ticket, func(isInBase bool) {
-		if !v.repeatAnswer(key, sender) {
+		if !v.repeatAnswer(key, sender, request.IsRequired) {
 			t := v.queue.add(key, &request.Ticket, sender)
 			t.isPushOverdue = t.isPushOverdue || isInBase && request.IsPushOverdue
+			if request.IsRequired {
+				v.requireTask(t)
+			}
 			v.scheduleTasks()
 		}
 	})
 }
 
-func (v *Verifier) repeatAnswer(key chunkKey, requester peer.ID) bool {
+func (v *Verifier) repeatAnswer(key chunkKey, requester peer.ID, isRequired bool) bool {
 	answer := v.answers.get(key)
+	if declined := v.declined.Get(key); answer == nil && declined != nil && !isRequired && v.queue.get(key) == nil {
+		answer = declined.makeDecline()
+	}
 	if answer != nil {
 		v.env.Send(answer, requester)
 	}
@@ -153,6 +170,7 @@ func (v *Verifier) repeatAnswer(key chunkKey, requester peer.ID) bool {
 // scheduleTasks enforces the bounds of the queue, and starts the verifications and pulls that fit.
 func (v *Verifier) scheduleTasks() {
 	v.queue.shedTasks()
+	v.declineLateTasks()
 	for v.runningCount == 0 || v.runningCount == 1 && v.queue.countReady() >= overlapBacklog {
 		t := v.queue.takeReady()
 		if t == nil {
@@ -169,7 +187,7 @@ func (v *Verifier) scheduleTasks() {
 func (v *Verifier) runTask(t *task) {
 	v.runningCount++
 	startedAt := v.env.Now()
-	v.load.startVerification(startedAt)
+	v.load.startVerification(startedAt, len(t.data))
 	v.queueTimer.Observe(v.env.Now().Sub(t.readyAt))
 	v.env.Logger().Debug("verifying a chunk", "height", t.getHeight(), "chunk", t.key.ChunkIndex, "senders", t.senders,
 		"pulled_from", t.asked, "data_wait", t.readyAt.Sub(t.addedAt), "queue_wait", v.env.Now().Sub(t.readyAt))
@@ -178,7 +196,7 @@ func (v *Verifier) runTask(t *task) {
 		runtime.Gosched() // The writers of the previous answer run first.
 		answer = v.computeAnswer(t.key, &t.ticket, t.data)
 	}, func() {
-		t.data = nil
+		t.data, t.deadline = nil, time.Time{}
 		finishedAt := v.env.Now()
 		v.verifyTimer.Observe(finishedAt.Sub(startedAt))
 		v.load.finishVerification(finishedAt)

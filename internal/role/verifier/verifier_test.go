@@ -136,7 +136,7 @@ func TestReplayedTicketsDoNotStarvePushes(t *testing.T) {
 		replayCount, maxIndex int
 		replayTicket          func(f *fixture, height uint64)
 	}{
-		"requests": {80, 64, func(f *fixture, height uint64) { f.requestChunk(0, f.makePush(height, false)) }},
+		"requests": {80, 2, func(f *fixture, height uint64) { f.requestChunk(0, f.makePush(height, false)) }},
 		"pushes": {20, 2, func(f *fixture, height uint64) {
 			f.executors[f.verifier.choice.suppliers[1]].Env().Send(f.makePush(height, true), verifierID)
 		}},
@@ -178,7 +178,7 @@ func TestIrregularTasksOvertakePushesOnlyWithinTheBudget(t *testing.T) {
 		}
 		return regularCount
 	}
-	if inBurst, afterBurst := countRegularTurns(maxOvertakes), countRegularTurns(100); inBurst != 0 || afterBurst != 75 {
+	if inBurst, afterBurst := countRegularTurns(maxOvertakes*len(f.consensus)), countRegularTurns(100); inBurst != 0 || afterBurst != 75 {
 		t.Fatalf("pushes had %d turns in the burst and %d of the next 100, expected 0 and 75", inBurst, afterBurst)
 	}
 }

@@ -25,11 +25,28 @@ type aggregation struct {
 	tickets    []protocol.ChunkTicket
 	chunks     []chunkApprovals
 
-	// wave is the latest one. It is firstWave until a chunk is widened.
-	firstWave, wave *wave
-	isCombining     bool
-	isAuditDue      bool
-	workDigests     []protocol.Hash // Nil until revealed.
+	// plan is merged from the notices of planCount executors, and asks for plannedCount approvals. This
+	// node has asked for addedCount more.
+	plan                                protocol.VerificationPlan
+	planCount, plannedCount, addedCount int
+	// suspected holds the verifiers that failed in earlier results, and invalid those that sent an invalid approval.
+	suspected, invalid bitmap.Bitmap
+
+	drawnAt time.Time
+	// tickAge is the time since the draw without the delays of ticks, so that a pause of this node makes no
+	// verifier overdue. repeatAge is its value at the last repeated requests.
+	tickAge, repeatAge time.Duration
+	// pushes is the wave of the planned verifiers, and waves holds all that are not scored yet.
+	pushes *wave
+	waves  []*wave
+	// medianTime is the time in which half of the planned approvals arrived, or an estimate, or 0.
+	medianTime                           time.Duration
+	approvalCount                        int
+	hasMedian, isReminded, isWideningDue bool
+
+	isCombining bool
+	isAuditDue  bool
+	workDigests []protocol.Hash // Nil until revealed.
 }
 
 // chunkApprovals holds the unverified approvals of one chunk.
@@ -37,9 +54,25 @@ type chunkApprovals struct {
 	received  []Approval
 	approvers bitmap.Bitmap
 	hasPassed bool
-	// planned holds the verifiers that executors asked, once loadPlan has run. added holds those that
-	// this node asked, and latest those among them of the latest wave.
-	planned, added, latest bitmap.Bitmap
+	// planned holds the verifiers that executors asked, and added those that this node asked.
+	planned, added bitmap.Bitmap
+	// A verifier moves from declined to required if this node does not accept its Decline.
+	declined, required, overdue bitmap.Bitmap
+}
+
+// listMissing returns the verifiers that were asked for the chunk and have not approved it.
+func (c *chunkApprovals) listMissing() bitmap.Bitmap {
+	return c.planned.Union(c.added).Without(c.approvers)
+}
+
+// listAnswering returns the verifiers that have approved or declined the chunk.
+func (c *chunkApprovals) listAnswering() bitmap.Bitmap {
+	return c.approvers.Union(c.declined).Union(c.required)
+}
+
+// listExpected returns the approvers, and the verifiers outside failed that will probably join them.
+func (c *chunkApprovals) listExpected(failed bitmap.Bitmap) bitmap.Bitmap {
+	return c.listMissing().Without(failed).Without(c.declined).Without(c.overdue).Union(c.approvers)
 }
 
 // newAggregation runs off the event loop.
@@ -52,43 +85,74 @@ func newAggregation(aggregator *Aggregator, in *intake, drawn *protocol.Approved
 	}
 }
 
-func (a *aggregation) start(drawnAt time.Time, early []Approval) {
-	if a.intake.hasJoined {
+func (a *aggregation) start(drawnAt time.Time, early []answer) {
+	a.drawnAt, a.pushes = drawnAt, &wave{timeoutPercent: 100}
+	a.suspected = a.tracker.ListSuspected()
+	a.tickAge, a.waves = a.getAge(), []*wave{a.pushes}
+	if a.loadPlan(); a.intake.hasJoined {
 		a.laterRounds.Inc()
-		a.repeatRequests(false)
+		a.repeatRequests()
 	}
-	// The plan is not known yet, because most executors' notices are still in flight.
-	a.firstWave = &wave{startedAt: drawnAt, size: len(a.chunks) * a.assignment.GetBaseStage().SampleSize}
-	a.wave = a.firstWave
-	for _, approval := range early {
-		a.addApproval(approval)
+	for _, received := range early {
+		a.addAnswer(received)
 	}
-	a.env.After(a.getTimeout(a.intake), a.handleTimeout)
+	a.scheduleTick()
 }
 
-func (a *aggregation) getAge() time.Duration { return a.env.Now().Sub(a.firstWave.startedAt) }
+func (a *aggregation) getAge() time.Duration { return a.env.Now().Sub(a.drawnAt) }
+
+func (a *aggregation) countOpenChunks() (count int) {
+	for index := range a.chunks {
+		if !a.chunks[index].hasPassed {
+			count++
+		}
+	}
+	return count
+}
+
+func (a *aggregation) isActive() bool {
+	return a.intake.height <= a.sealer.GetSealedHeight()+activeHeights && a.isOpen()
+}
 
 func (a *aggregation) isOpen() bool {
 	result, _ := a.sealer.FindAwaited(a.intake.height, a.resultID)
 	return result != nil
 }
 
-func (a *aggregation) addApproval(approval Approval) {
-	chunkIndex, verifier := approval.ChunkIndex, approval.Verifier
+func (a *aggregation) addAnswer(received answer) {
+	chunkIndex, verifier := received.ChunkIndex, received.verifier
 	if chunkIndex >= len(a.chunks) || a.chunks[chunkIndex].approvers.Has(verifier) {
 		return
 	}
-	chunk := &a.chunks[chunkIndex]
-	if !chunk.planned.Has(verifier) && !chunk.added.Has(verifier) &&
-		a.assignment.GetRank(chunkIndex, verifier) >= maxUnaskedFactor*a.assignment.GetBaseStage().SampleSize {
-		return
+	switch chunk := &a.chunks[chunkIndex]; {
+	case !chunk.planned.Has(verifier) && !chunk.added.Has(verifier) &&
+		a.assignment.GetRank(chunkIndex, verifier) >= maxUnaskedFactor*a.assignment.GetBaseStage().SampleSize:
+	case received.approval != nil:
+		a.addApproval(Approval{verifier, received.approval})
+	case a.plan.Slow.Has(verifier) && !chunk.added.Has(verifier):
+	case !chunk.required.Has(verifier) && !chunk.declined.Has(verifier):
+		chunk.declined.Set(verifier)
+		a.scheduleWidening()
 	}
+}
+
+// scheduleWidening lets the declines of one site, which arrive together, share one widening.
+func (a *aggregation) scheduleWidening() {
+	if !a.isWideningDue {
+		a.isWideningDue = true
+		a.env.After(a.interval/(ticksPerInterval*ticksPerInterval), func() {
+			a.isWideningDue = false
+			a.widenChunks()
+		})
+	}
+}
+
+func (a *aggregation) addApproval(approval Approval) {
+	chunkIndex, verifier := approval.ChunkIndex, approval.Verifier
+	chunk := &a.chunks[chunkIndex]
 	chunk.received = append(chunk.received, approval)
-	chunk.approvers.Set(verifier)
-	if chunk.latest.Has(verifier) {
-		a.countAnswer(a.wave)
-	} else if !chunk.added.Has(verifier) {
-		a.countAnswer(a.firstWave)
+	if chunk.approvers.Set(verifier); chunk.planned.Has(verifier) {
+		a.countApproval()
 	}
 	if !chunk.hasPassed && len(chunk.received) >= a.assignment.Stages()[0].ApprovalCount && a.assignment.IsApproved(chunkIndex, chunk.approvers) {
 		chunk.hasPassed = true
@@ -99,13 +163,15 @@ func (a *aggregation) addApproval(approval Approval) {
 	}
 }
 
-// loadPlan sets the planned verifiers of each chunk, from the notices that have arrived by its first call.
+// loadPlan sets the planned verifiers of each chunk from the notices that have arrived, until the pushes are overdue.
 func (a *aggregation) loadPlan() {
-	if a.chunks[0].planned != nil {
+	if a.planCount == len(a.intake.draws) || a.pushes.isOverdue {
 		return
 	}
-	plan := a.intake.mergePlans()
+	a.plan, a.planCount, a.plannedCount, a.pushes.asked = a.intake.mergePlans(), len(a.intake.draws), 0, nil
 	for chunkIndex := range a.chunks {
-		a.chunks[chunkIndex].planned = bitmap.New(scheduling.ListPlanned(a.assignment, chunkIndex, &plan)...)
+		planned := bitmap.New(scheduling.ListPlanned(a.assignment, chunkIndex, &a.plan)...).Without(a.plan.Slow)
+		a.chunks[chunkIndex].planned, a.pushes.asked = planned, append(a.pushes.asked, planned)
+		a.plannedCount += planned.Count()
 	}
 }

@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	// maxEarlyApprovals bounds the approvals of one verifier that wait for their draw or result.
-	maxEarlyApprovals = 256
+	// maxEarlyAnswers bounds the answers of one verifier that wait for their draw or result.
+	maxEarlyAnswers = 256
 	// activeHeights is the number of lowest unsealed heights at which timeouts act. Under overload the
 	// backlog above them causes no requests.
 	activeHeights = 32
-	// The bounds of getTimeout, in report intervals.
+	// The bounds of getRepeatInterval, in report intervals.
 	minTimeoutIntervals, maxTimeoutIntervals = 2, 10
 )
 
@@ -46,6 +46,13 @@ type Approval struct {
 	*protocol.Approval
 }
 
+// answer is a verifier's Approval, or its Decline if approval is nil.
+type answer struct {
+	verifier int
+	protocol.ChunkReference
+	approval *protocol.Approval
+}
+
 // Aggregator starts the aggregations of a node and routes approvals to them. Its methods run on the event loop.
 type Aggregator struct {
 	env       node.Env
@@ -58,8 +65,9 @@ type Aggregator struct {
 	// aggregations holds each aggregation by result ID, from its start until its audit.
 	aggregations map[protocol.Hash]*aggregation
 	earlyCounts  map[int]int
-	// latestSkipped holds the Skipped set of the latest plan of each executor.
-	latestSkipped []bitmap.Bitmap
+	// latestSilent holds the Silent set of the latest plan of each executor, and silent the verifiers in f+1 of them.
+	latestSilent []bitmap.Bitmap
+	silent       bitmap.Bitmap
 
 	drawToApproved                             node.StageTimer
 	laterRounds, verifyRequests, widenedChunks prometheus.Counter
@@ -71,7 +79,7 @@ type intake struct {
 	// draws holds the latest unverified draw of each executor, in order of arrival.
 	draws       []receivedDraw
 	isVerifying bool
-	early       []Approval
+	early       []answer
 	// isFirst means that verifiers answer this node unasked, and hasJoined that its later round has started.
 	isFirst, hasJoined bool
 	// waitingSince is the time since which a later round has seen the height lack approvals.
@@ -90,14 +98,15 @@ func New(env node.Env, committee *protocol.Committee, sealer Sealer, tracker *de
 	a := &Aggregator{
 		env: env, committee: committee, sealer: sealer, tracker: tracker, interval: scheduling.GetReportInterval(committee),
 		heights: map[uint64]*intake{}, aggregations: map[protocol.Hash]*aggregation{}, earlyCounts: map[int]int{},
-		latestSkipped:  make([]bitmap.Bitmap, len(committee.Executors)),
+		latestSilent:   make([]bitmap.Bitmap, len(committee.Executors)),
 		drawToApproved: node.NewStageTimer(env, "draw_to_approved"),
 		laterRounds:    node.NewCounter(env, "remint_sealing_later_rounds_total", "Aggregations joined after a timeout."),
 		verifyRequests: node.NewCounter(env, "remint_sealing_verify_requests_total", "Requests for an approval that no push produced."),
-		widenedChunks:  node.NewCounter(env, "remint_sealing_widened_chunks_total", "Replacements of the overdue verifiers of a chunk."),
+		widenedChunks:  node.NewCounter(env, "remint_sealing_widened_chunks_total", "Replacements of a chunk's verifiers that declined or are overdue."),
 	}
 	node.Handle(env, a.handleDrawNotice, peer.Executor)
 	node.Handle(env, a.handleApproval, peer.Verifier)
+	node.Handle(env, a.handleDecline, peer.Verifier)
 	node.Handle(env, a.handleWorkReveal, peer.Executor)
 	return a
 }
@@ -111,8 +120,8 @@ func (in *intake) mergePlans() protocol.VerificationPlan {
 	return scheduling.MergePlans(plans)
 }
 
-// getTimeout returns the time after which the reported load no longer explains missing approvals.
-func (a *Aggregator) getTimeout(in *intake) time.Duration {
+// getRepeatInterval returns the time after which the reported load no longer explains missing approvals.
+func (a *Aggregator) getRepeatInterval(in *intake) time.Duration {
 	return min(minTimeoutIntervals*a.interval+3*time.Duration(in.mergePlans().DelayMs)*time.Millisecond, a.getMaxTimeout())
 }
 
@@ -137,7 +146,10 @@ func (a *Aggregator) handleDrawNotice(sender peer.ID, notice *protocol.DrawNotic
 	in.draws = slices.DeleteFunc(in.draws, func(draw receivedDraw) bool { return draw.sender == sender })
 	in.draws = append(in.draws, receivedDraw{notice, sender, a.env.Now()})
 	in.isFirst = in.isFirst || slices.Contains(scheduling.ListFirstAggregators(a.committee, in.height, notice.Substitutes), a.env.Self())
-	a.latestSkipped[sender.Index] = notice.Plan.Skipped
+	if !a.latestSilent[sender.Index].Equal(notice.Plan.Silent) {
+		a.latestSilent[sender.Index] = notice.Plan.Silent
+		a.silent = scheduling.SelectNamed(a.latestSilent, a.committee.GetResultQuorum())
+	}
 	a.StartAggregations(in.height)
 }
 
@@ -172,30 +184,38 @@ func (a *Aggregator) verifyDraw(in *intake, draw receivedDraw, drawn *protocol.A
 		} else if a.heights[in.height] == in {
 			a.aggregations[started.resultID] = started
 			in.aggregations = append(in.aggregations, started)
-			started.start(draw.receivedAt, a.takeEarlyApprovals(in, started.resultID))
+			started.start(draw.receivedAt, a.takeEarlyAnswers(in, started.resultID))
 		}
 		a.StartAggregations(in.height)
 	})
 }
 
 func (a *Aggregator) handleApproval(sender peer.ID, approval *protocol.Approval) {
-	if a.sealer.IsFaulty(sender) {
+	a.routeAnswer(approval.Height, answer{sender.Index, protocol.ChunkReference{ResultID: approval.ResultID, ChunkIndex: approval.ChunkIndex}, approval})
+}
+
+func (a *Aggregator) handleDecline(sender peer.ID, decline *protocol.Decline) {
+	a.routeAnswer(decline.Height, answer{verifier: sender.Index, ChunkReference: decline.ChunkReference})
+}
+
+func (a *Aggregator) routeAnswer(height uint64, received answer) {
+	if a.sealer.IsFaulty(peer.ID{Role: peer.Verifier, Index: received.verifier}) {
 		return
 	}
-	if target := a.aggregations[approval.ResultID]; target != nil {
-		target.addApproval(Approval{sender.Index, approval})
-	} else if in := a.getIntake(approval.Height); in != nil && a.earlyCounts[sender.Index] < maxEarlyApprovals {
-		a.earlyCounts[sender.Index]++
-		in.early = append(in.early, Approval{sender.Index, approval})
+	if target := a.aggregations[received.ResultID]; target != nil {
+		target.addAnswer(received)
+	} else if in := a.getIntake(height); in != nil && a.earlyCounts[received.verifier] < maxEarlyAnswers {
+		a.earlyCounts[received.verifier]++
+		in.early = append(in.early, received)
 	}
 }
 
-func (a *Aggregator) takeEarlyApprovals(in *intake, resultID protocol.Hash) (taken []Approval) {
-	in.early = slices.DeleteFunc(in.early, func(early Approval) bool {
+func (a *Aggregator) takeEarlyAnswers(in *intake, resultID protocol.Hash) (taken []answer) {
+	in.early = slices.DeleteFunc(in.early, func(early answer) bool {
 		if early.ResultID != resultID {
 			return false
 		}
-		a.earlyCounts[early.Verifier]--
+		a.earlyCounts[early.verifier]--
 		taken = append(taken, early)
 		return true
 	})
@@ -204,18 +224,13 @@ func (a *Aggregator) takeEarlyApprovals(in *intake, resultID protocol.Hash) (tak
 
 // HandleSealed releases what is kept for height, and schedules the audits of its aggregations.
 func (a *Aggregator) HandleSealed(height uint64) {
-	if next := a.heights[height+backlogHeights]; next != nil {
-		for _, waiting := range next.aggregations {
-			a.env.After(0, waiting.replaceOverdue)
-		}
-	}
 	in := a.heights[height]
 	if in == nil {
 		return
 	}
 	delete(a.heights, height)
 	for _, early := range in.early {
-		a.earlyCounts[early.Verifier]--
+		a.earlyCounts[early.verifier]--
 	}
 	for _, finished := range in.aggregations {
 		a.ScheduleAudit(finished.resultID)

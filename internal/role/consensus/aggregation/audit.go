@@ -35,9 +35,9 @@ func (a *Aggregator) ScheduleAudit(resultID protocol.Hash) {
 		var planned, answered bitmap.Bitmap
 		for chunkIndex, chunk := range target.chunks {
 			a.sealer.AuditTags(&target.tickets[chunkIndex], workDigests[chunkIndex], chunk.received)
-			planned, answered = planned.Union(chunk.planned), answered.Union(chunk.approvers)
+			planned, answered = planned.Union(chunk.planned), answered.Union(chunk.listAnswering())
 		}
-		if target.firstWave.isPrompt {
+		if target.hasMedian && target.medianTime < a.interval {
 			a.tracker.RecordAbsences(planned, answered)
 		}
 	})

@@ -2,6 +2,7 @@ package aggregation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -20,14 +21,16 @@ func (a *aggregation) combineApprovals() {
 		if a.isCombining = false; len(invalid) == 0 {
 			a.drawToApproved.Observe(a.getAge())
 			trace.Record(a.env, trace.Approved, a.intake.height)
+			a.logApproval()
 			a.sealer.PublishApprovals(&approved)
 			return
 		}
 		for _, verifier := range invalid {
 			a.sealer.MarkFaulty(peer.ID{Role: peer.Verifier, Index: verifier}, "invalid approval")
+			a.invalid.Set(verifier)
 			a.removeApprover(verifier)
 		}
-		a.replaceOverdue()
+		a.widenChunks()
 		a.combineApprovals()
 	})
 }
@@ -63,4 +66,17 @@ func (a *aggregation) removeApprover(verifier int) {
 		}
 		chunk.hasPassed = a.assignment.IsApproved(chunkIndex, chunk.approvers)
 	}
+}
+
+func (a *aggregation) logApproval() {
+	var addedCount, declinedCount, requiredCount, overdueCount int
+	for _, chunk := range a.chunks {
+		addedCount, overdueCount = addedCount+chunk.added.Without(chunk.planned).Count(), overdueCount+chunk.overdue.Count()
+		declinedCount, requiredCount = declinedCount+chunk.declined.Count(), requiredCount+chunk.required.Count()
+	}
+	header := &a.drawn.Result.Header
+	a.env.Logger().Debug("approved a result", "height", a.intake.height, "chunk_count", len(a.chunks), "age", a.getAge(), "median", a.medianTime,
+		"planned", a.plannedCount, "added", addedCount, "declined", declinedCount, "required", requiredCount, "overdue", overdueCount,
+		"block_time_ms", header.TimeMs-a.committee.TimeMs, "draw_delay", a.drawnAt.Sub(time.UnixMilli(int64(header.TimeMs))), "demoted", header.Demoted.Count(),
+		"silent", a.plan.Silent.Count(), "slow", a.plan.Slow.Count(), "spare", a.plan.SpareCount, "tolerance_ms", a.plan.Pace.ToleranceMs)
 }

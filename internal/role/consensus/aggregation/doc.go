@@ -5,13 +5,13 @@
 // # Normal path
 //
 // Executors choose the verifiers of each chunk at the draw (package scheduling), and these answer the
-// height's first aggregators unasked. Once every chunk has passed a stage, an aggregator verifies one sum
-// per group of approvals, and publishes the sums.
+// height's first aggregators unasked. An aggregator sums the approvals once every chunk has passed a stage.
 //
 // # Failures that no report showed
 //
-// The verifiers that are asked together form a wave. The rest of a wave is overdue at twice the time in
-// which half of it answered, so a general backlog makes nobody overdue. A chunk that has not passed then
-// is widened: a new wave replaces its overdue verifiers. If hardly anyone answers, the cause is not the
-// verifiers, so the requests are only repeated. Later rounds of aggregators join after the same timeout.
+// A chunk is widened as soon as it cannot pass with the approvals that are still expected. None is expected
+// from a verifier that has declined, is silent or is overdue. The verifiers that are asked together form a
+// wave, whose timeout follows the time in which half of the pushes were approved, so a general backlog makes
+// nobody overdue. If hardly anyone answers, the cause is not the verifiers, so the requests are only
+// repeated. Later rounds of aggregators join at the interval of those repeats.
 package aggregation

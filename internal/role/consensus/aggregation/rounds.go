@@ -34,7 +34,7 @@ func (a *Aggregator) isAwaited(draw receivedDraw) bool {
 // node's. A round whose aggregators are all disconnected has no timeout.
 func (a *Aggregator) hasRoundStarted(in *intake, waitTime time.Duration) bool {
 	// A further round costs only messages, so a reported backlog, which may be false, delays it little.
-	timeout := min(a.getTimeout(in), 2*minTimeoutIntervals*a.interval)
+	timeout := min(a.getRepeatInterval(in), 2*minTimeoutIntervals*a.interval)
 	for round := 0; waitTime >= 0; round++ {
 		aggregators := a.committee.ListAggregators(in.height, round)
 		if slices.Contains(aggregators, a.env.Self()) {

@@ -1,93 +1,111 @@
 package aggregation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol/bitmap"
 )
 
-// maxRepeatCount is the number of timeouts after which a wave of the lowest unsealed height is overdue
-// although hardly any of it has answered.
-const maxRepeatCount = 7
+const (
+	// ticksPerInterval sets the resolution of the waves' timeouts.
+	ticksPerInterval = 8
+	// maxRepeatCount is the number of repeated requests after which the verifiers of the lowest unsealed
+	// height are overdue although hardly any has answered.
+	maxRepeatCount = 7
+)
 
-// minWidespreadCount is more verifiers than one failed machine has in a small result.
-const minWidespreadCount = 8
-
-// wave is the verifiers that were asked at one time, in all chunks of a result.
+// wave is the verifiers that were asked at one time.
 type wave struct {
-	startedAt                      time.Time
-	size, answerCount, repeatCount int
-	// isPrompt means that half answered within a report interval.
-	isPrompt, isReminded, isOverdue bool
-	// cancelTimer is nil until the wave has a deadline.
-	cancelTimer func()
+	// startAge is the tickAge of the aggregation at that time.
+	startAge time.Duration
+	// asked is indexed by chunk.
+	asked []bitmap.Bitmap
+	// timeoutPercent scales the timeout of the pushes, which is shorter than that of requests.
+	timeoutPercent time.Duration
+	isOverdue      bool
 }
 
-// countAnswer derives the deadlines of w from its own progress. A faulty third can neither advance nor
-// delay the median of a large wave. It may hold half of a small one, so a quarter sets a first deadline.
-func (a *aggregation) countAnswer(w *wave) {
-	elapsed := a.env.Now().Sub(w.startedAt)
-	switch w.answerCount++; w.answerCount {
-	case (w.size + 1) / 2:
-		a.setDeadline(w, 3*elapsed)
-		if w == a.firstWave {
-			a.env.After(max(elapsed, minTimeoutIntervals*a.interval), a.scoreVerifiers)
-		}
-		w.isPrompt = elapsed < a.interval
-		a.env.After(max(min(elapsed, a.interval), a.interval*3/4-elapsed), func() { a.replaceStragglers(w) })
-	case (w.size + 3) / 4:
-		a.setDeadline(w, 7*elapsed)
+// countApproval measures the progress of the pushes. A faulty third can neither advance nor delay the
+// median of a large result. It may hold half of a small one, so a quarter gives a first estimate.
+func (a *aggregation) countApproval() {
+	switch a.approvalCount++; {
+	case a.hasMedian:
+	case 2*a.approvalCount >= a.plannedCount:
+		a.medianTime, a.hasMedian = a.getAge(), true
+	case 4*a.approvalCount >= a.plannedCount && a.medianTime == 0:
+		a.medianTime = 2*a.getAge() + a.interval
+		a.scheduleWidening()
 	}
 }
 
-func (a *aggregation) setDeadline(w *wave, delay time.Duration) {
-	if w.cancelTimer != nil {
-		w.cancelTimer()
+// getAnswerTimeout returns the time in which a working verifier approves or declines a push. It is unknown
+// while hardly anyone answers, because the cause is then not the verifiers.
+func (a *aggregation) getAnswerTimeout() (timeout time.Duration, isKnown bool) {
+	if !a.hasMedian && a.medianTime == 0 {
+		return maxRepeatCount * a.getRepeatInterval(a.intake), a.intake.height == a.sealer.GetSealedHeight()+1
 	}
-	timeout := a.getTimeout(a.intake)
-	w.cancelTimer = a.env.After(min(max(delay, timeout), 3*timeout), func() {
-		w.isOverdue = true
-		a.replaceOverdue()
+	medianTime := max(a.medianTime, time.Duration(a.plan.DelayMs)*time.Millisecond)
+	return min(max(a.plan.Pace.ComputeTimeLimit(medianTime), a.interval*3/4), a.medianTime+a.getMaxTimeout()), true
+}
+
+func (a *aggregation) scheduleTick() {
+	delay := min(max(a.interval/ticksPerInterval, a.tickAge/(2*ticksPerInterval)), a.interval)
+	a.env.After(delay, func() {
+		a.tickAge += delay
+		a.handleTick()
 	})
 }
 
-// handleTimeout repeats the requests for as long as the result awaits approvals.
-func (a *aggregation) handleTimeout() {
-	if !a.sealer.IsPending(a.intake.height) {
+// handleTick runs until the height is sealed and every wave is scored.
+func (a *aggregation) handleTick() {
+	if a.aggregations[a.resultID] != a || len(a.waves) == 0 && !a.sealer.IsPending(a.intake.height) {
 		return
 	}
-	if a.env.After(a.getTimeout(a.intake), a.handleTimeout); !a.isActive() {
-		return
+	a.scheduleTick()
+	a.loadPlan()
+	if timeout, isKnown := a.getAnswerTimeout(); isKnown {
+		a.waves = slices.DeleteFunc(a.waves, func(w *wave) bool { return a.advanceWave(w, timeout*w.timeoutPercent/100) })
+	}
+	if !a.isReminded && a.medianTime > 0 && a.tickAge >= max(a.medianTime*3/2, a.interval/2) {
+		a.isReminded = true
+		a.sendReminders()
+	} else if a.tickAge-a.repeatAge >= a.getRepeatInterval(a.intake) && a.isActive() {
+		a.repeatRequests()
 	}
 	a.combineApprovals() // The result may not have been open when its chunks passed.
-	w := a.wave
-	if w.repeatCount++; w.cancelTimer == nil && w.repeatCount > maxRepeatCount && a.intake.height == a.sealer.GetSealedHeight()+1 {
+	a.widenChunks()
+}
+
+// advanceWave marks the missing verifiers of w as overdue after timeout, and scores them after twice that.
+func (a *aggregation) advanceWave(w *wave, timeout time.Duration) (isScored bool) {
+	age := a.tickAge - w.startAge
+	if isScored = w.isOverdue && age >= 2*timeout; isScored && a.hasMedian {
+		a.scoreVerifiers(w)
+	}
+	if !w.isOverdue && age >= timeout {
 		w.isOverdue = true
-	}
-	if a.replaceOverdue(); a.wave == w {
-		a.repeatRequests(w == a.firstWave && 4*w.answerCount >= w.size)
-	}
-}
-
-func (a *aggregation) isActive() bool {
-	return a.intake.height <= a.sealer.GetSealedHeight()+activeHeights && a.isOpen()
-}
-
-// scoreVerifiers judges the planned verifiers. One misses if it has delayed a chunk, has still not
-// answered, and is not skipped by now. Near capacity, a late wave shows nothing about its verifiers.
-func (a *aggregation) scoreVerifiers() {
-	var answered, missed bitmap.Bitmap
-	skipped := a.listSkipped()
-	a.loadPlan()
-	for _, chunk := range a.chunks {
-		answered = answered.Union(chunk.approvers)
-		for verifier := range chunk.planned.All() {
-			if (!chunk.hasPassed || chunk.added != nil) && !chunk.approvers.Has(verifier) && !skipped.Has(verifier) {
-				missed.Set(verifier)
+		for chunkIndex, asked := range w.asked {
+			chunk := &a.chunks[chunkIndex]
+			if chunk.hasPassed && chunk.added == nil {
+				asked = nil // They have delayed nothing.
+			} else if w.timeoutPercent != requiredTimeoutPercent {
+				asked = asked.Without(chunk.required)
 			}
+			w.asked[chunkIndex] = asked.Without(chunk.approvers).Without(chunk.declined)
+			chunk.overdue = chunk.overdue.Union(w.asked[chunkIndex])
 		}
 	}
-	if isWidespread := missed.Count() > max(answered.Count()/8, minWidespreadCount); a.firstWave.isPrompt || isWidespread && a.hasIdleCapacity() {
-		a.tracker.RecordAnswers(answered, missed, isWidespread)
+	return isScored
+}
+
+// scoreVerifiers judges the overdue verifiers of w, apart from those that executors skip by now. One is
+// silent if it has still answered nothing, and otherwise late.
+func (a *aggregation) scoreVerifiers(w *wave) {
+	var approvers, answering, overdue bitmap.Bitmap
+	for chunkIndex, chunk := range a.chunks {
+		approvers, answering, overdue = approvers.Union(chunk.approvers), answering.Union(chunk.listAnswering()), overdue.Union(w.asked[chunkIndex])
 	}
+	overdue = overdue.Without(a.silent)
+	a.tracker.RecordAnswers(approvers, overdue, overdue.Without(answering))
 }

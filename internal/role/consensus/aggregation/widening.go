@@ -2,12 +2,12 @@ package aggregation
 
 import (
 	"math"
+	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/ledger/scheduling"
-	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/trace"
 )
 
 const (
@@ -15,145 +15,138 @@ const (
 	minAnswerRate = 2.0 / 3
 	// deviationMargin is the number of standard deviations by which the requested approvals should suffice.
 	deviationMargin = 1.5
-	// maxStragglerRequests covers one or two chunks. Replacing more stragglers causes the backlogs that make them.
-	maxStragglerRequests = 20
-	backlogHeights       = 8
+	// checksPerAbsence is about the number of checks that replace one verifier.
+	checksPerAbsence = 2
+	// Declines may always add 1/minBudgetDivisor to the checks, or an overloaded machine could not shed its excess.
+	minBudgetDivisor = 6
+	// A request also has to reach its verifier, and a required chunk waits in a queue that is known to be long.
+	addedTimeoutPercent, requiredTimeoutPercent = 125, 300
 )
 
-// listMissing returns the verifiers that were asked for the chunk and have not approved it.
-func (c *chunkApprovals) listMissing() (missing bitmap.Bitmap) {
-	for verifier := range c.planned.Union(c.added).All() {
-		if !c.approvers.Has(verifier) {
-			missing.Set(verifier)
-		}
-	}
-	return missing
+// availability is what all chunks of a result show about the verifiers.
+type availability struct {
+	// failed holds the verifiers from which no answer is expected, and avoided adds the slow and overdue ones.
+	failed, avoided bitmap.Bitmap
+	// approvers and decliners hold those that have answered a chunk.
+	approvers, decliners bitmap.Bitmap
+	// answerRate is the probability that any other verifier answers.
+	answerRate float64
 }
 
-// repeatRequests asks for the missing approvals of the chunks that have not passed. A verifier that
-// lacks the data then pulls it.
-func (a *aggregation) repeatRequests(isPushOverdue bool) {
-	a.loadPlan()
-	for chunkIndex := range a.chunks {
-		if chunk := &a.chunks[chunkIndex]; !chunk.hasPassed {
-			a.sendRequests(&protocol.VerifyRequest{Ticket: a.tickets[chunkIndex], IsPushOverdue: isPushOverdue}, chunk.listMissing())
-		}
+func (a *aggregation) assessVerifiers() (v availability) {
+	for _, chunk := range a.chunks {
+		v.approvers = v.approvers.Union(chunk.approvers)
 	}
+	v.failed = a.silent.Union(a.suspected).Without(v.approvers).Union(a.invalid)
+	v.avoided = v.failed.Union(a.plan.Silent).Union(a.plan.Slow)
+	var askedCount, overdueCount int
+	for _, chunk := range a.chunks {
+		overdue := chunk.overdue.Without(chunk.approvers)
+		v.avoided, v.decliners = v.avoided.Union(overdue), v.decliners.Union(chunk.declined.Without(chunk.approvers))
+		askedCount += chunk.planned.Union(chunk.added).Without(v.failed).Count()
+		overdueCount += overdue.Without(v.failed).Count()
+	}
+	v.answerRate = max(1-float64(overdueCount)/float64(max(askedCount, 1)), minAnswerRate)
+	return v
 }
 
-func (a *aggregation) sendRequests(request *protocol.VerifyRequest, verifiers bitmap.Bitmap) {
-	var recipients []peer.ID
-	for verifier := range verifiers.All() {
-		recipients = append(recipients, peer.ID{Role: peer.Verifier, Index: verifier})
-	}
-	a.verifyRequests.Add(float64(len(recipients)))
-	a.env.Send(request, recipients...)
-}
-
-// replaceStragglers is called soon after half of w answered. It widens only if that is cheap,
-// because the missing verifiers may just be busy, and then replacements add to an overload.
-func (a *aggregation) replaceStragglers(w *wave) {
-	if w != a.wave || w.isOverdue || !a.isActive() {
+// widenChunks asks further verifiers for each chunk that cannot pass with the approvals that are still
+// expected. It replaces those that declined only while that adds few checks, and otherwise requires them.
+func (a *aggregation) widenChunks() {
+	// Before a quarter have approved, the declines of other sites are still in flight.
+	if a.medianTime == 0 && a.tickAge < a.interval/2 || a.countOpenChunks() == 0 || !a.isActive() {
 		return
 	}
-	// In a backlog, most missing verifiers have their chunks, so reminders wait until few remain.
-	if !w.isReminded && (w.isPrompt || a.countOpenChunks() <= (len(a.chunks)+2)/3) {
-		w.isReminded = true
-		a.repeatRequests(w == a.firstWave)
-	}
-	if w.isPrompt || w != a.firstWave || a.hasIdleCapacity() {
-		a.widenChunks(maxStragglerRequests)
-	}
-	// Further answers can make the replacement cheap.
-	a.env.After(a.interval/scheduling.ReportsPerInterval, func() { a.replaceStragglers(w) })
-}
-
-func (a *aggregation) hasIdleCapacity() bool { return a.intake.mergePlans().SpareCount > 0 }
-
-func (a *aggregation) countOpenChunks() (count int) {
-	for index := range a.chunks {
-		if !a.chunks[index].hasPassed {
-			count++
-		}
-	}
-	return count
-}
-
-// replaceOverdue widens whatever that costs. In a backlog, only the lowest heights do so, which lets the
-// seals pace the extra load.
-func (a *aggregation) replaceOverdue() {
-	if a.wave.isOverdue && a.isActive() && (a.firstWave.isPrompt || a.intake.height <= a.sealer.GetSealedHeight()+backlogHeights) {
-		a.repeatRequests(a.wave == a.firstWave && a.wave.answerCount > 0)
-		a.widenChunks(math.MaxInt)
-	}
-}
-
-// listSkipped returns the verifiers that the latest plans of f+1 executors skip.
-func (a *Aggregator) listSkipped() bitmap.Bitmap {
-	return scheduling.SelectNamed(a.latestSkipped, a.committee.GetResultQuorum())
-}
-
-// widenChunks starts a wave that replaces the missing verifiers of the chunks that have not passed,
-// unless it would exceed maxWaveSize.
-func (a *aggregation) widenChunks(maxWaveSize int) {
 	a.loadPlan()
-	skipped := a.listSkipped()
-	answerRate := a.estimateAnswerRate(skipped)
-	replacements, waveSize := make([]bitmap.Bitmap, len(a.chunks)), 0
-	for chunkIndex := range a.chunks {
-		if !a.chunks[chunkIndex].hasPassed {
-			replacements[chunkIndex] = a.chooseReplacements(chunkIndex, skipped, answerRate)
-		}
-		if waveSize += replacements[chunkIndex].Count(); waveSize > maxWaveSize {
-			return
-		}
+	v := a.assessVerifiers()
+	added, addedCount, isSufficient := a.planReplacements(&v, v.avoided.Union(v.decliners), min(int(a.plan.SpareCount), 1))
+	if !isSufficient || a.addedCount+addedCount > a.computeReplacementBudget() {
+		a.requireDecliners(&v)
+		added, addedCount, _ = a.planReplacements(&v, v.avoided, 0)
 	}
-	for chunkIndex := range a.chunks {
-		chunk := &a.chunks[chunkIndex]
-		if chunk.latest = replacements[chunkIndex]; chunk.latest != nil {
-			chunk.added = chunk.added.Union(chunk.latest)
+	for chunkIndex, replacements := range added {
+		if chunk := &a.chunks[chunkIndex]; replacements != nil {
+			chunk.added = chunk.added.Union(replacements)
 			a.widenedChunks.Inc()
-			a.sendRequests(&protocol.VerifyRequest{Ticket: a.tickets[chunkIndex]}, chunk.latest)
 		}
 	}
-	if waveSize > 0 {
-		trace.Record(a.env, trace.Widened, a.intake.height, "request_count", waveSize)
-		a.wave = &wave{startedAt: a.env.Now(), size: waveSize}
+	a.addedCount += addedCount
+	a.startWave(added, addedTimeoutPercent)
+}
+
+// computeReplacementBudget returns the number of checks that declines may add to the result.
+func (a *aggregation) computeReplacementBudget() int {
+	verifierCount := len(a.committee.Verifiers)
+	dispensableCount := scheduling.CountDispensable(verifierCount, a.drawn.Result.Header.Demoted, a.plan.Silent)
+	return max(checksPerAbsence*dispensableCount, max(a.plannedCount, verifierCount)/minBudgetDivisor)
+}
+
+func (a *aggregation) canPass(chunkIndex int, v *availability) bool {
+	chunk := &a.chunks[chunkIndex]
+	return chunk.hasPassed || a.assignment.IsApproved(chunkIndex, chunk.listExpected(v.failed))
+}
+
+// planReplacements returns the result of chooseReplacements for each chunk that cannot pass.
+func (a *aggregation) planReplacements(v *availability, avoided bitmap.Bitmap, spareCount int) (added []bitmap.Bitmap, addedCount int, isSufficient bool) {
+	added, isSufficient = make([]bitmap.Bitmap, len(a.chunks)), true
+	for chunkIndex := range a.chunks {
+		if !a.canPass(chunkIndex, v) {
+			replacements, completesStage := a.chooseReplacements(chunkIndex, v, avoided, spareCount)
+			added[chunkIndex], addedCount, isSufficient = replacements, addedCount+replacements.Count(), isSufficient && completesStage
+		}
+	}
+	return added, addedCount, isSufficient
+}
+
+// requireDecliners rejects the declines of the chunks that cannot pass.
+func (a *aggregation) requireDecliners(v *availability) {
+	required := make([]bitmap.Bitmap, len(a.chunks))
+	for chunkIndex := range a.chunks {
+		if chunk := &a.chunks[chunkIndex]; chunk.declined != nil && !a.canPass(chunkIndex, v) {
+			required[chunkIndex] = chunk.declined.Without(chunk.approvers)
+			chunk.added = chunk.added.Union(required[chunkIndex]) // Another aggregator may have asked them.
+			chunk.required, chunk.overdue, chunk.declined = chunk.required.Union(required[chunkIndex]), chunk.overdue.Without(chunk.declined), nil
+		}
+	}
+	a.startWave(required, requiredTimeoutPercent)
+}
+
+// startWave sends the requests for asked, which is indexed by chunk.
+func (a *aggregation) startWave(asked []bitmap.Bitmap, timeoutPercent time.Duration) {
+	for chunkIndex, verifiers := range asked {
+		a.sendRequests(chunkIndex, verifiers, false)
+	}
+	if slices.ContainsFunc(asked, func(verifiers bitmap.Bitmap) bool { return verifiers != nil }) {
+		a.waves = append(a.waves, &wave{startAge: a.tickAge, asked: asked, timeoutPercent: timeoutPercent})
 	}
 }
 
-// chooseReplacements returns the unasked verifiers outside skipped of the shortest stage that they very
-// likely complete with one approval to spare. If there is no such stage, it returns all unasked verifiers.
-func (a *aggregation) chooseReplacements(chunkIndex int, skipped bitmap.Bitmap, answerRate float64) bitmap.Bitmap {
+// chooseReplacements returns the unasked verifiers outside avoided of the shortest stage that they very likely
+// complete. If there is no such stage, it returns all unasked verifiers and false.
+func (a *aggregation) chooseReplacements(chunkIndex int, v *availability, avoided bitmap.Bitmap, spareCount int) (_ bitmap.Bitmap, completesStage bool) {
 	chunk := &a.chunks[chunkIndex]
+	expected := chunk.listExpected(v.failed)
 	var unasked, usable bitmap.Bitmap
-	rank, approvalCount, expectedCount := 0, 0, 0.0
+	rank, certainCount, likelyCount := 0, 0, 0.0
 	for _, stage := range a.assignment.Stages() {
 		for ; rank < stage.SampleSize; rank++ {
-			switch verifier := a.assignment.GetVerifier(chunkIndex, rank); {
-			case chunk.approvers.Has(verifier):
-				approvalCount++
-			case !chunk.planned.Has(verifier) && !chunk.added.Has(verifier):
-				if unasked.Set(verifier); !skipped.Has(verifier) && !a.sealer.IsFaulty(peer.ID{Role: peer.Verifier, Index: verifier}) {
-					usable.Set(verifier)
-					expectedCount += answerRate
+			verifier := a.assignment.GetVerifier(chunkIndex, rank)
+			if expected.Has(verifier) {
+				certainCount++
+			} else if !chunk.planned.Has(verifier) && !chunk.added.Has(verifier) && !chunk.declined.Has(verifier) {
+				if unasked.Set(verifier); avoided.Has(verifier) || a.sealer.IsFaulty(peer.ID{Role: peer.Verifier, Index: verifier}) {
+					continue
+				}
+				if usable.Set(verifier); v.approvers.Has(verifier) {
+					certainCount++
+				} else {
+					likelyCount += v.answerRate
 				}
 			}
 		}
-		if expectedCount-deviationMargin*math.Sqrt(expectedCount*(1-answerRate)) > float64(stage.ApprovalCount-approvalCount) {
-			return usable
+		if max(likelyCount-deviationMargin*math.Sqrt(likelyCount*(1-v.answerRate)), 0) > float64(stage.ApprovalCount+spareCount-certainCount)-0.5 {
+			return usable, true
 		}
 	}
-	return unasked
-}
-
-// estimateAnswerRate returns the share of the asked verifiers, in all chunks, that have approved. It
-// ignores the missing ones in skipped, because no replacement comes from there.
-func (a *aggregation) estimateAnswerRate(skipped bitmap.Bitmap) float64 {
-	approvalCount, missingCount := 0, 0
-	for index := range a.chunks {
-		approvalCount += len(a.chunks[index].received)
-		missingCount += a.chunks[index].listMissing().Union(skipped).Count() - skipped.Count()
-	}
-	return max(float64(approvalCount)/float64(max(approvalCount+missingCount, 1)), minAnswerRate)
+	return unasked, false
 }

@@ -20,6 +20,8 @@ const (
 	sampleInterval = time.Second
 	// maxAbsenceCount bounds the consecutive results that a verifier may leave to the spare ones.
 	maxAbsenceCount = 12
+	// minWidespreadCount is more verifiers than one failed machine has in a small result.
+	minWidespreadCount = 8
 
 	// A demotion lasts at least minDemotionTime, and 8 times as long with each repetition, up to
 	// maxRepetitions. A verifier that only answers in order to be readmitted thus gains little.
@@ -27,6 +29,9 @@ const (
 	maxRepetitions  = 3
 	// Repetitions count only above maxHarmlessCount demoted verifiers. Spare ones cover the failures of fewer.
 	maxHarmlessCount = 24
+	// While more than that were demoted although they reported, one of them returns per readmissionInterval,
+	// and none for readmissionPause after another such demotion. They then cannot all fail again at once.
+	readmissionInterval, readmissionPause = time.Second, time.Minute
 )
 
 // verifierRecord is this node's view of one verifier.
@@ -34,6 +39,8 @@ type verifierRecord struct {
 	missScore    float64
 	sampledAt    time.Time
 	absenceCount int
+	// wasReporting means that executors heard the verifier at its latest demotion.
+	wasReporting bool
 	// demotedUntil is the end of the latest of demotionCount demotions that followed each other closely.
 	demotedUntil  time.Time
 	demotionCount int
@@ -46,14 +53,16 @@ type executorClaim struct {
 }
 
 // RecordAnswers scores the verifiers of a result that this node aggregated. It takes one sample per
-// sampleInterval, so that a single pause, which fails many chunks at once, is a single miss. If the
-// failure isWidespread, that miss suffices. A demotion then still needs the same finding of f+1 nodes.
-func (t *Tracker) RecordAnswers(answered, missed bitmap.Bitmap, isWidespread bool) {
+// sampleInterval, so that a single pause, which fails many chunks at once, is a single miss. silent holds
+// those in missed that never answered. If many fail or are demoted, one such miss suffices. A demotion then
+// still needs the same finding of f+1 nodes.
+func (t *Tracker) RecordAnswers(answered, missed, silent bitmap.Bitmap) {
 	now := t.env.Now()
+	isWidespread := silent.Count() > max(answered.Count()/8, minWidespreadCount) || t.chainState.Demoted.Count() > maxHarmlessCount
 	for verifier := range answered.Union(missed).All() {
 		switch record := &t.verifiers[verifier]; {
 		case t.chainState.Demoted.Has(verifier):
-		case isWidespread && missed.Has(verifier):
+		case isWidespread && silent.Has(verifier):
 			record.sampledAt, record.missScore = now, max(record.missScore, failingScore)
 		case now.Sub(record.sampledAt).Abs() >= sampleInterval:
 			if record.sampledAt, record.missScore = now, record.missScore*(1-missWeight); missed.Has(verifier) {
@@ -73,8 +82,19 @@ func (t *Tracker) RecordAbsences(planned, answered bitmap.Bitmap) {
 	}
 }
 
+// ListSuspected returns the verifiers that fail to answer this node and are not demoted yet.
+func (t *Tracker) ListSuspected() (suspected bitmap.Bitmap) {
+	for verifier := range t.verifiers {
+		if t.verifiers[verifier].missScore >= failingScore {
+			suspected.Set(verifier)
+		}
+	}
+	return suspected
+}
+
 func (t *Tracker) handleSilentVerifiers(sender peer.ID, message *protocol.SilentVerifiers) {
 	t.claims[sender.Index] = executorClaim{message.Verifiers, t.env.Now()}
+	t.BroadcastReport()
 }
 
 // listUnheard returns the verifiers that most executors name.
@@ -93,13 +113,16 @@ func (t *Tracker) listUnheard() bitmap.Bitmap {
 // nothing else will show its recovery.
 func (t *Tracker) adoptChainState(chainState *protocol.ChainState) {
 	now, listUnheard := t.env.Now(), sync.OnceValue(t.listUnheard)
+	if t.chainState.Demoted.Without(chainState.Demoted) != nil && t.readmissionAt.Before(now) {
+		t.readmissionAt = now.Add(readmissionInterval)
+	}
 	for verifier := range chainState.Demoted.All() {
 		if record := &t.verifiers[verifier]; !t.chainState.Demoted.Has(verifier) {
 			if now.Sub(record.demotedUntil) > minDemotionTime<<(3*maxRepetitions) || chainState.Demoted.Count() <= maxHarmlessCount {
 				record.demotionCount = 0
 			}
-			if !listUnheard().Has(verifier) {
-				record.demotionCount = max(record.demotionCount, 1)
+			if record.wasReporting = !listUnheard().Has(verifier); record.wasReporting {
+				record.demotionCount, t.readmissionAt = max(record.demotionCount, 1), now.Add(readmissionPause)
 			}
 			record.missScore, record.absenceCount = 0, 0
 			record.demotedUntil = now.Add(minDemotionTime << (3 * min(record.demotionCount, maxRepetitions)))
@@ -109,17 +132,32 @@ func (t *Tracker) adoptChainState(chainState *protocol.ChainState) {
 	t.chainState = *chainState
 }
 
+// listAwaitingReadmission returns the demoted verifiers that must wait for their turn to return.
+func (t *Tracker) listAwaitingReadmission() bitmap.Bitmap {
+	waiting := slices.DeleteFunc(slices.Collect(t.chainState.Demoted.Without(t.chainState.ConvictedVerifiers).All()), func(verifier int) bool {
+		return !t.verifiers[verifier].wasReporting
+	})
+	if len(waiting) <= maxHarmlessCount {
+		return nil
+	}
+	slices.SortStableFunc(waiting, func(a, b int) int { return t.verifiers[a].demotedUntil.Compare(t.verifiers[b].demotedUntil) })
+	if !t.env.Now().Before(t.readmissionAt) {
+		waiting = waiting[1:]
+	}
+	return bitmap.New(waiting...)
+}
+
 // listSilent returns at most f verifiers: the convicted, then those that fail now, then those whose
 // demotion has not lasted its minimum time.
 func (t *Tracker) listSilent() bitmap.Bitmap {
-	now, unheard := t.env.Now(), t.listUnheard()
+	now, unheard, waiting := t.env.Now(), t.listUnheard(), t.listAwaitingReadmission()
 	var failing, held []int
 	for verifier := range t.verifiers {
 		switch record := &t.verifiers[verifier]; {
 		case t.chainState.ConvictedVerifiers.Has(verifier):
 		case unheard.Has(verifier) || record.missScore >= failingScore || record.absenceCount >= maxAbsenceCount:
 			failing = append(failing, verifier)
-		case t.chainState.Demoted.Has(verifier) && now.Before(record.demotedUntil):
+		case waiting.Has(verifier) || t.chainState.Demoted.Has(verifier) && now.Before(record.demotedUntil):
 			held = append(held, verifier)
 		}
 	}

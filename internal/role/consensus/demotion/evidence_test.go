@@ -19,7 +19,7 @@ func newTracker(t *testing.T) (*Tracker, *simulation.World) {
 	committee, err := protocol.NewCommittee(genesis)
 	require.NoError(t, err)
 	world := simulation.NewWorld(1, simulation.Options{})
-	return New(world.AddNode(peer.ID{Role: peer.Consensus}, nil).Env(), Config{Committee: committee}, &protocol.BlockHeader{}), world
+	return New(world.AddNode(peer.ID{Role: peer.Consensus}, nil).Env(), Config{Committee: committee, CanSign: func() bool { return false }}, &protocol.BlockHeader{}), world
 }
 
 func claimSilence(tracker *Tracker, executorCount int, verifiers ...int) {
@@ -48,13 +48,28 @@ func TestOnlyRecentClaimsOfMostExecutorsCount(t *testing.T) {
 func TestOnePauseDemotesOnlyIfItIsWidespread(t *testing.T) {
 	tracker, world := newTracker(t)
 	for range 10 {
-		tracker.RecordAnswers(nil, bitmap.New(1, 2), false)
+		tracker.RecordAnswers(nil, bitmap.New(1, 2), bitmap.New(1, 2))
 	}
 	requireSilent(t, tracker)
 	world.RunFor(time.Second)
-	tracker.RecordAnswers(bitmap.New(1), bitmap.New(2), false)
-	tracker.RecordAnswers(nil, bitmap.New(5), true)
-	requireSilent(t, tracker, 2, 5)
+	tracker.RecordAnswers(bitmap.New(1), bitmap.New(2), nil)
+	many := []int{5, 6, 7, 8, 9, 10, 11, 12, 13}
+	tracker.RecordAnswers(nil, bitmap.New(many...), bitmap.New(many...))
+	requireSilent(t, tracker, append([]int{2}, many...)...)
+}
+
+func TestManyReportingVerifiersReturnOneByOneUntilAnotherFails(t *testing.T) {
+	tracker, world := newTracker(t)
+	const demotedCount = maxHarmlessCount + 1
+	demoted := bitmap.New(world.Random().Perm(demotedCount)...)
+	for range 2 {
+		tracker.adoptChainState(&protocol.ChainState{Demoted: demoted})
+		world.RunFor(readmissionPause - time.Millisecond)
+		require.Equal(t, demoted, tracker.listSilent())
+		world.RunFor(time.Millisecond)
+		require.Equal(t, demotedCount-1, tracker.listSilent().Count())
+		tracker.adoptChainState(&protocol.ChainState{Demoted: tracker.listSilent()})
+	}
 }
 
 func TestOnlyRepeatedDemotionsOfManyLastLonger(t *testing.T) {

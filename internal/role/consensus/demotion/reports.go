@@ -38,6 +38,8 @@ func (m *Notice) Code(c *wire.Codec) { m.Report.Code(c) }
 // Config holds the dependencies of a Tracker.
 type Config struct {
 	Committee *protocol.Committee
+	// CanSign is false until the node knows that its stores are current.
+	CanSign func() bool
 	// PublishReport signs and syncs the report of notice, and sends it to all consensus nodes.
 	PublishReport func(notice *Notice)
 	// MarkFaulty receives the sender of a report with an invalid signature.
@@ -67,6 +69,8 @@ type Tracker struct {
 	// reported is the set of this node's report at reportedAt.
 	reported              bitmap.Bitmap
 	reportedAt, changedAt time.Time
+	// readmissionAt is the earliest return of the next verifier that awaits its turn.
+	readmissionAt time.Time
 
 	silentGauge prometheus.Gauge
 }
@@ -104,7 +108,7 @@ func (t *Tracker) isRecent(receivedAt time.Time) bool {
 // report for their quorum. It is called periodically.
 func (t *Tracker) BroadcastReport() {
 	age := t.env.Now().Sub(t.reportedAt).Abs()
-	if age < t.repeatInterval/repeatIntervals {
+	if age < t.repeatInterval/repeatIntervals || !t.config.CanSign() {
 		return
 	}
 	silent := t.listSilent()

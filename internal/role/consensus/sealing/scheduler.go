@@ -43,6 +43,8 @@ func (s schedulerAccess) PublishApprovals(approved *protocol.ApprovedResult) {
 	s.acceptApproved(resultID, approved)
 }
 
+func (s schedulerAccess) canSign() bool { return s.commitments.IsStarted() }
+
 func (s schedulerAccess) publishReport(notice *demotion.Notice) {
 	signature := s.config.Identity.NodeKey.Sign(s.committee.MakeSilenceStatement(&notice.Report))
 	notice.Report.Signer = protocol.NodeSignature{Index: s.env.Self().Index, Signature: signature}

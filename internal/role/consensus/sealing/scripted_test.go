@@ -181,6 +181,8 @@ const (
 	falseChallengeVerifier
 	// busyVerifier answers busyTime late.
 	busyVerifier
+	// decliningVerifier declines each chunk, and answers busyTime after it is required.
+	decliningVerifier
 )
 
 // scriptedVerifiers plays all verifiers, which have unlimited cores.
@@ -203,8 +205,10 @@ func newScriptedVerifiers(n *testNetwork) *scriptedVerifiers {
 	for _, id := range n.committee.ListIDs(peer.Verifier) {
 		v.nodes = append(v.nodes, n.world.AddNode(id, func(env node.Env) error {
 			tasks := map[chunkKey]*scriptedTask{}
-			node.Handle(env, func(sender peer.ID, push *protocol.ChunkPush) { v.runTask(env, tasks, sender, &push.Ticket) }, peer.Executor)
-			node.Handle(env, func(sender peer.ID, request *protocol.VerifyRequest) { v.runTask(env, tasks, sender, &request.Ticket) }, peer.Consensus)
+			node.Handle(env, func(sender peer.ID, push *protocol.ChunkPush) { v.runTask(env, tasks, sender, &push.Ticket, false) }, peer.Executor)
+			node.Handle(env, func(sender peer.ID, request *protocol.VerifyRequest) {
+				v.runTask(env, tasks, sender, &request.Ticket, request.IsRequired)
+			}, peer.Consensus)
 			return nil
 		}))
 	}
@@ -217,11 +221,17 @@ func (v *scriptedVerifiers) setBehavior(behavior verifierBehavior, verifiers ...
 	}
 }
 
-func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTask, sender peer.ID, ticket *protocol.ChunkTicket) {
+func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTask, sender peer.ID, ticket *protocol.ChunkTicket, isRequired bool) {
 	if v.behaviors[env.Self().Index] == silentVerifier {
 		return
 	}
 	key, isRequest := chunkKey{ticket.Header.ComputeID(), ticket.Proof.Path.Index}, sender.Role == peer.Consensus
+	if v.behaviors[env.Self().Index] == decliningVerifier && !isRequired {
+		decline := &protocol.Decline{Height: ticket.Header.Height}
+		decline.ResultID, decline.ChunkIndex = ticket.Header.ComputeID(), ticket.Proof.Path.Index
+		env.Send(decline, v.network.committee.ListAggregators(ticket.Header.Height, 0)...)
+		return
+	}
 	if tasks[key] == nil {
 		task := &scriptedTask{}
 		tasks[key] = task
@@ -233,7 +243,7 @@ func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTa
 		if isRequest {
 			delay += 2 * oneWayDelay // The verifier pulls the data.
 		}
-		if v.behaviors[env.Self().Index] == busyVerifier {
+		if behavior := v.behaviors[env.Self().Index]; behavior == busyVerifier || behavior == decliningVerifier {
 			delay += busyTime
 		}
 		env.After(delay, func() {

@@ -108,7 +108,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		recovery:  recovery{peerHeights: map[peer.ID]uint64{}},
 	}
 	s.commitments = safety.New(committee, config.IntactNodeCount)
-	s.silence = demotion.New(env, demotion.Config{Committee: committee, PublishReport: schedulerAccess{s}.publishReport, MarkFaulty: s.markFaulty}, &s.tip)
+	s.silence = demotion.New(env, demotion.Config{Committee: committee, CanSign: schedulerAccess{s}.canSign, PublishReport: schedulerAccess{s}.publishReport, MarkFaulty: s.markFaulty}, &s.tip)
 	s.aggregator, s.decisions = aggregation.New(env, committee, schedulerAccess{s}, s.silence), newDecisionPool(s)
 	startBatchSearcher(s)
 	s.challenges = newChallengeQueue(s)
@@ -198,7 +198,5 @@ func (s *Sealer) handleTick() {
 	s.retryStalledHeights()
 	s.aggregator.JoinLaterRounds()
 	s.decisions.resendVotes()
-	if s.commitments.IsStarted() {
-		s.silence.BroadcastReport()
-	}
+	s.silence.BroadcastReport()
 }

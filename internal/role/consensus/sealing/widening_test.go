@@ -92,16 +92,32 @@ func TestGeneralBacklogCausesNoReplacement(t *testing.T) {
 	}
 }
 
-// Aggregators cannot tell an unreported backlog from silence, so they replace busy verifiers if that is cheap.
-func TestBusyThirdCausesBoundedReplacements(t *testing.T) {
+func TestDeclinesCauseBoundedReplacements(t *testing.T) {
 	t.Parallel()
 	for chunkCount, maxExtraCount := range map[int]int{4: 20, 8: 0, 20: 0} {
 		n := newTestNetwork(t, networkOptions{verifierCount: 76})
-		n.breakVerifiers(busyVerifier, 25)
+		n.breakVerifiers(decliningVerifier, 25)
 		plannedCount := chunkCount * len(scheduling.ListPlanned(n.drawBlock(chunkCount), 0, &scriptedPlan))
 		n.waitUntilSealed()
 		if extraCount := n.verifiers.executionCount - plannedCount; extraCount > maxExtraCount || n.sumCounter("verify_requests") == 0 {
-			t.Errorf("chunkCount=%d: %d unplanned executions, expected reminders and at most %d", chunkCount, extraCount, maxExtraCount)
+			t.Errorf("chunkCount=%d: %d unplanned executions, expected requests and at most %d", chunkCount, extraCount, maxExtraCount)
+		}
+	}
+}
+
+func TestFewDeclinersAreReplacedWithoutATimeout(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 546, blockIntervalMs: 400})
+	requests := recordMessages[*protocol.VerifyRequest](n)
+	n.verifiers.setBehavior(decliningVerifier, scheduling.ListPlanned(n.drawBlock(1), 0, &scriptedPlan)[:3]...)
+	// Silent verifiers would be overdue after 750 ms.
+	if n.world.RunFor(300 * time.Millisecond); n.sumCounter("widened_chunks") == 0 {
+		t.Fatal("no chunk was widened within 300 ms")
+	}
+	n.waitUntilSealed()
+	for _, sent := range *requests {
+		if sent.message.IsRequired {
+			t.Fatal("a request has IsRequired=true, expected only replacements")
 		}
 	}
 }
@@ -114,7 +130,7 @@ func TestTimeOfReplacementFollowsTheEvidence(t *testing.T) {
 		minDelayMs, maxDelayMs    int
 	}{
 		"a few stragglers":           {100, 1, 15, 300, 450},
-		"too many to replace early":  {100, 8, 33, 900, 1300},
+		"a silent third":             {100, 8, 33, 300, 450},
 		"majority of a small sample": {50, 1, 66, 600, 1600},
 		"outage":                     {50, 1, 85, 3000, 5500},
 		"outage with rare blocks":    {400, 1, 100, 12_000, 20_000},

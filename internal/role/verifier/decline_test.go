@@ -1,0 +1,84 @@
+package verifier
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/testing/simulation"
+)
+
+// pushWithPace pushes a chunk that takes the median verifier 10 ms, and so has a time limit of 70 ms.
+func (f *fixture) pushWithPace(height uint64) *protocol.ChunkPush {
+	push := f.makePush(height, true)
+	push.Pace = protocol.Pace{ByteTimeNs: uint32(10 * time.Millisecond / time.Duration(len(push.Data))), ToleranceMs: 50}
+	f.pushChunk(push)
+	return push
+}
+
+// recordSlowVerification makes the verifier's last chunk take 200 ms.
+func (f *fixture) recordSlowVerification() {
+	f.verifier.load.startVerification(f.world.Now().Add(-200*time.Millisecond), 8)
+	f.verifier.load.finishVerification(f.world.Now())
+}
+
+func TestLateChunkIsDeclinedUntilItIsRequired(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	release, push := f.holdVerification(), f.pushWithPace(1)
+	f.runFor(65 * time.Millisecond)
+	require.Empty(t, listSent[*protocol.Decline](f))
+	f.runFor(30 * time.Millisecond)
+	require.Len(t, listSent[*protocol.Decline](f), len(f.committee.ListAggregators(1, 0)))
+
+	release()
+	f.sent = nil
+	f.requestChunk(0, push)
+	f.runFor(time.Second)
+	require.Len(t, listSent[*protocol.Decline](f), 1)
+	f.requireVerified()
+
+	f.consensus[0].Env().Send(&protocol.VerifyRequest{Ticket: push.Ticket, IsRequired: true}, verifierID)
+	f.runFor(time.Second)
+	require.NotEmpty(t, f.listApprovalRecipients(push))
+	require.Empty(t, listSent[*protocol.ChunkRequest](f))
+	require.Zero(t, f.report.SupplierRank)
+}
+
+func TestBurstExtendsTheDeadlines(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{MaxWorkDelay: 30 * time.Millisecond})
+	for height := range uint64(30) {
+		f.pushWithPace(height + 1)
+		f.runFor(5 * time.Millisecond)
+	}
+	f.runFor(time.Second)
+	require.Len(t, f.verifiedHeights, 30)
+	require.Empty(t, listSent[*protocol.Decline](f))
+}
+
+func TestSlowVerifierDeclinesAtOnceAndLaterTriesAgain(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	f.recordSlowVerification()
+	f.pushWithPace(1)
+	f.runFor(20 * time.Millisecond)
+	require.NotEmpty(t, listSent[*protocol.Decline](f))
+	f.runFor(time.Second)
+	f.pushWithPace(2)
+	f.runFor(20 * time.Millisecond)
+	f.requireVerified(2)
+}
+
+func TestUncountedVerifierOnlySamplesItsSpeed(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	f.recordSlowVerification()
+	for height := range uint64(2) {
+		push := f.makePush(height+1, true)
+		push.Slow = bitmap.New(verifierID.Index)
+		f.pushChunk(push)
+		f.runFor(100 * time.Millisecond)
+	}
+	f.requireVerified(2)
+	require.Empty(t, listSent[*protocol.Decline](f))
+}
