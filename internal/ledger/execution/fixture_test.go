@@ -180,7 +180,7 @@ func (s *scenario) newReference(t reporter) *reference {
 // checkOutput executes next and compares the outcomes, work digest and end root of each chunk.
 func (r *reference) checkOutput(t reporter, next testBlock, output *execution.Output) {
 	transactions, height := protocol.ListTransactions(next.batches), next.block.Header.Height
-	r.ledger.TimeMs = next.block.Header.TimeMs
+	r.ledger.Committee, r.ledger.Height, r.ledger.TimeMs = r.committee, height, next.block.Header.TimeMs
 	for index, chunkRange := range r.committee.SplitChunks(next.block, nil) {
 		before := maps.Clone(r.ledger.Values)
 		r.ledger.StartChunk()

@@ -34,10 +34,10 @@ func exportKeyTraffic(t *testing.T, seed uint64) (export []byte) {
 	return export
 }
 
-func checkKeyExport(t *testing.T, export []byte) *history.Report {
+func checkExport(t *testing.T, accountCount uint64, export []byte) *history.Report {
 	path := filepath.Join(t.TempDir(), "export.jsonl")
 	require.NoError(t, os.WriteFile(path, export, 0o600))
-	report, err := history.Check(history.Genesis{AccountCount: 2, RulesVersion: 3, Fee: 1}, []string{path}, nil)
+	report, err := history.Check(history.Genesis{AccountCount: accountCount, RulesVersion: 3, Fee: 1}, []string{path}, nil)
 	require.NoError(t, err)
 	return report
 }
@@ -46,13 +46,13 @@ func TestKeyTrafficMatchesTheModel(t *testing.T) {
 	var exports [][]byte
 	for seed := range uint64(16) {
 		exports = append(exports, exportKeyTraffic(t, seed))
-		report := checkKeyExport(t, exports[seed])
+		report := checkExport(t, 2, exports[seed])
 		require.Zero(t, report.ViolationCount, "seed=%d: %+v", seed, report)
 	}
 	for _, code := range keytraffic.Codes {
 		outcome := []byte(`"status":"` + string(code.Status()) + `","code":"` + market.GetCodeName(code) + `"`)
 		isDetected := slices.ContainsFunc(exports, func(export []byte) bool {
-			return checkKeyExport(t, bytes.ReplaceAll(export, outcome, []byte(`"status":"ok"`))).ViolationCount > 0
+			return checkExport(t, 2, bytes.ReplaceAll(export, outcome, []byte(`"status":"ok"`))).ViolationCount > 0
 		})
 		require.True(t, isDetected, "no export has %s, or the model accepts a success in its place", outcome)
 	}

@@ -28,6 +28,8 @@ export interface Raffle {
   readonly seed: string | null;
 }
 
+type Draw = Pick<Raffle, "seed" | "entryCount" | "supply">;
+
 export interface Entry {
   readonly account: bigint;
   readonly status: (typeof ENTRY_STATUSES)[number];
@@ -101,7 +103,7 @@ function shuffleIndex(seed: string, count: bigint, rounds: number[], index: bigi
 }
 
 /** Returns the serial that entry has won, or null if it has lost or raffle is not drawn. It needs no network. */
-export function findSerial({ seed, entryCount, supply }: Raffle, entry: Uint64): bigint | null {
+export function findSerial({ seed, entryCount, supply }: Draw, entry: Uint64): bigint | null {
   const index = convertUint64("entry", entry);
   if (seed === null || index >= entryCount) return null;
   const rank = shuffleIndex(seed, entryCount, SHUFFLE_ROUNDS, index);
@@ -109,7 +111,7 @@ export function findSerial({ seed, entryCount, supply }: Raffle, entry: Uint64):
 }
 
 /** Returns the entry that has won serial, or null if none has. It needs no network. */
-export function findWinner({ seed, entryCount, supply }: Raffle, serial: Uint64): bigint | null {
+export function findWinner({ seed, entryCount, supply }: Draw, serial: Uint64): bigint | null {
   const rank = convertUint64("serial", serial);
   if (seed === null || rank >= entryCount || rank >= supply) return null;
   return shuffleIndex(seed, entryCount, [...SHUFFLE_ROUNDS].reverse(), rank);

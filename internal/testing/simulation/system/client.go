@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/testing/droptraffic"
 	"github.com/remint/remint/internal/tool/devkeys"
 )
 
@@ -26,6 +27,7 @@ type client struct {
 	*run
 	keys         []*eddsa.PrivateKey
 	gateways     []*member
+	dropTraffic  *droptraffic.Generator
 	lastNonce    nonceKey
 	maxGroupSize int
 	pendingCount int
@@ -43,6 +45,7 @@ type submission struct {
 // startClient submits groups of transactions for duration.
 func startClient(r *run, duration time.Duration) *client {
 	c := &client{run: r, gateways: r.members[len(r.members)-gatewayCount:], maxGroupSize: pickOne(r.random, 1, 2, 2, 6, 6, 40)}
+	c.dropTraffic = r.newDropTraffic()
 	for account := range uint64(accountCount) {
 		c.keys = append(c.keys, devkeys.DeriveAccountKey(r.committee.DevelopmentSeed, account))
 	}
@@ -66,6 +69,7 @@ func (c *client) submitNew() {
 			ChainID: c.committee.ChainID, Account: c.lastNonce.account, Nonce: c.lastNonce.nonce, ExpiryMs: math.MaxUint64, Payload: c.drawOperation().Encode(),
 			HasExpiringNonce: c.lastNonce.account > 0 || index%2 == 0,
 		}
+		c.addDropOperation(&transaction)
 		group[index] = &submission{raw: c.signTransaction(&transaction), nonce: c.lastNonce}
 	}
 	c.pendingCount += len(group)
@@ -131,6 +135,7 @@ func (c *client) checkUpdate(source *member, s *submission, update *gateway.Upda
 			return false
 		}
 		c.checker.recordSealed(receipt.Seal.Header.ComputeID())
+		c.dropTraffic.Seals[receipt.Seal.Header.Height] = receipt.Seal
 	} else if update.Refusal != protocol.CodeNonceUsed.String() {
 		return false
 	}

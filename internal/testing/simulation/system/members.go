@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -119,7 +120,9 @@ func (r *run) startMembers(seed uint64) error {
 	genesis.TimeMs, genesis.AccountCount, genesis.StateRoot = uint64(r.world.Now().UnixMilli()), accountCount, trie.Root()
 	parameters := &genesis.Parameters
 	parameters.Work, parameters.CongestionLimit, parameters.WindowTransactions = 1, 2, cmp.Or(r.windowTransactions, protocol.MaxBatchTransactions)
-	parameters.RulesVersion = cmp.Or(r.genesisRules, protocol.LatestRules)
+	if parameters.RulesVersion = cmp.Or(r.genesisRules, protocol.LatestRules); parameters.RulesVersion >= protocol.Rules3 {
+		parameters.Money, genesis.PayoutAccounts = money, makePayoutAccounts(slices.Concat(genesis.Executors, genesis.Verifiers))
+	}
 	parameters.ChunkTransactions = cmp.Or(r.chunkTransactions, pickOne(r.random, 4, 32))
 	if r.committee, err = protocol.NewCommittee(genesis); err != nil {
 		return err

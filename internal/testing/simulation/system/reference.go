@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/droptraffic"
 )
 
 // nonceKey is one nonce of one account.
@@ -58,8 +59,10 @@ func (r *reference) checkResult(result *protocol.Result, parent *protocol.Result
 	expected := protocol.NewResult(parent, &block.Header, result.Header.Voided, chunks)
 	if result.Header.ComputeID() != expected.Header.ComputeID() {
 		return fmt.Errorf("wrong result: height %d is sealed with chunks %+v, expected %+v", block.Header.Height, result.Chunks, chunks)
+	} else if len(chunks) == 0 {
+		return nil
 	}
-	return nil
+	return droptraffic.CheckConservation(r.ledger.Values, genesisSupply)
 }
 
 func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []protocol.RawTransaction) (protocol.Chunk, error) {

@@ -1,0 +1,72 @@
+package execution_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/market"
+	p "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/droptraffic"
+	"github.com/remint/remint/internal/tool/devkeys"
+)
+
+func TestDropTrafficEqualsSequentialExecution(t *testing.T) {
+	for seed := range uint64(6) {
+		s := &scenario{accountCount: droptraffic.AccountCount, balance: devkeys.AccountBalance, committee: droptraffic.NewCommittee()}
+		s.committee.Parameters.CongestionLimit = 1 + int(seed%4)
+		c, reference := newCluster(t, s, seed, int(seed%2)), s.newReference(t)
+		generator, parent := droptraffic.NewGenerator(seed, reference.ledger.Values), &p.ResultHeader{TimeMs: startTimeMs}
+		for range 40 {
+			var next testBlock
+			if next.block, next.batches = generator.GenerateBlock(s.committee, parent, keys[0]); seed%3 > 0 {
+				c.speculateBlock(next)
+				c.world.RunFor(speculationTime)
+			}
+			output := c.executeBlock(t, next)
+			reference.checkOutput(t, next, output)
+			parent = &output.Executed.Result.Header
+		}
+	}
+}
+
+// The creator sponsors every entry and sends every settlement, so all transactions of a step share its account.
+func TestRaffleCausesNoRerunAndNoCongestion(t *testing.T) {
+	const creator, drop, entryCount = 0, 1, 512
+	s := &scenario{accountCount: entryCount, balance: devkeys.AccountBalance, committee: droptraffic.NewCommittee()}
+	s.committee.Parameters.ChunkTransactions, s.committee.Collectors = p.MaxBatchTransactions, make([]p.Member, collectorCount)
+	c, reference, height := newCluster(t, s, 1, 1), s.newReference(t), uint64(0)
+	executeStep := func(count uint64, makeOperation func(index uint64) (sender uint64, _ market.Operation)) *execution.Output {
+		height++
+		var transactions []p.RawTransaction
+		for index := range count {
+			sender, operation := makeOperation(index)
+			transaction := p.Transaction{Account: sender, PublicKey: keys[0].Public(), Nonce: height*entryCount + index, ExpiryMs: math.MaxUint64, Payload: operation.Encode()}
+			transaction.SignAsSponsor(creator, keys[0])
+			transactions = append(transactions, transaction.Sign(keys[0]))
+		}
+		next := makeBlock(height, p.MaxBatchTransactions, transactions)
+		next.block.Header.TimeMs = uint64(c.world.Now().UnixMilli())
+		c.speculateBlock(next)
+		c.world.RunFor(speculationTime)
+		output := c.executeBlock(t, next)
+		reference.checkOutput(t, next, output)
+		return output
+	}
+	endTimeMs := startTimeMs + uint64(speculationTime.Milliseconds())*3/2
+	executeStep(1, func(uint64) (uint64, market.Operation) {
+		return creator, client.CreateRaffle(drop, client.DropTerms{Supply: entryCount / 2, Price: 10, Limit: 1}, endTimeMs)
+	})
+	executeStep(entryCount, func(index uint64) (uint64, market.Operation) { return index, client.EnterRaffle(drop, 10) })
+	closed := executeStep(1, func(uint64) (uint64, market.Operation) { return creator, client.CloseRaffle(drop) })
+	executeStep(1, func(uint64) (uint64, market.Operation) {
+		return creator, client.DrawRaffle(drop, new(droptraffic.SealResult(s.committee, &closed.Executed.Result.Header)))
+	})
+	raffle := droptraffic.ReadRaffle(reference.ledger.Values, drop)
+	executeStep(entryCount, func(index uint64) (uint64, market.Operation) { return creator, client.SettleEntry(drop, raffle, index) })
+	require.Equal(t, uint64(entryCount), droptraffic.ReadRaffle(reference.ledger.Values, drop).SettledCount)
+	require.Zero(t, getMetric(t, c.executor.Metrics(), "remint_execution_reruns_total"))
+}

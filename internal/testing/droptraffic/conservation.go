@@ -1,0 +1,30 @@
+package droptraffic
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
+)
+
+// CheckConservation returns an error unless the balances, escrows and fee pool in values sum to the total supply.
+func CheckConservation(values map[state.Key][]byte, genesisSupply uint64) error {
+	funds := market.DecodeFunds(selectValues(values, market.ListFundsKeys()), genesisSupply)
+	total := funds.FeePool
+	for key, value := range values {
+		switch id := binary.BigEndian.Uint64(key[1:]); key {
+		case contract.MakeAccountKey(id):
+			total += contract.GetCounter(value)
+		case market.MakeDropKey(id):
+			if raffle := ReadRaffle(values, id); raffle != nil {
+				total += raffle.Escrow
+			}
+		}
+	}
+	if total != *funds.Supply {
+		return fmt.Errorf("funds are not conserved: balances, escrows and the fee pool sum to %d, expected the supply of %d", total, *funds.Supply)
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+package system
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/droptraffic"
+)
+
+const genesisSupply = accountCount * accountBalance
+
+// money holds the terms of every epoch under protocol.Rules3.
+var money = protocol.Money{
+	GenesisSupply: genesisSupply, Issuer: protocol.MakeOptionalAccount(0), MarketplaceFeeBps: 1000, MarketplaceAccount: protocol.MakeOptionalAccount(1),
+}
+
+// makePayoutAccounts gives each of members an account, of which some do not exist.
+func makePayoutAccounts(members []protocol.Member) protocol.PayoutAccounts {
+	accounts := protocol.PayoutAccounts{}
+	for index, member := range members {
+		accounts[member.NodeKey] = uint64(index * index)
+	}
+	return accounts
+}
+
+// newDropTraffic has its own random source, so that it does not change the faults of a seed.
+func (r *run) newDropTraffic() *droptraffic.Generator {
+	return &droptraffic.Generator{
+		Random: rand.New(rand.NewPCG(binary.BigEndian.Uint64(r.committee.GenesisHash[:]), uint64(r.world.Now().UnixNano()))), AccountCount: accountCount,
+		Values: r.checker.reference.ledger.Values, Seals: map[uint64]protocol.Seal{}, WindowMs: 2000,
+	}
+}
+
+// addDropOperation gives some of the transactions that do not fit rules version 1 an operation of dropTraffic.
+func (c *client) addDropOperation(transaction *protocol.Transaction) {
+	if transaction.HasExpiringNonce && transaction.Nonce%5 < 2 {
+		_, operation := c.dropTraffic.DrawOperation(uint64(c.world.Now().UnixMilli()))
+		// Transactions that share a nonce must still differ, or the later one would be a resubmission.
+		transaction.Payload, transaction.ExpiryMs = operation.Encode(), transaction.ExpiryMs-c.dropTraffic.Random.Uint64N(1<<60)
+		c.report.Counts[operation.Kind.String()]++
+	}
+}

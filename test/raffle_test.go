@@ -1,0 +1,106 @@
+//go:build linux
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/tool/devkeys"
+)
+
+func (n *network) runWalletLine(format string, arguments ...any) string {
+	n.Helper()
+	return string(n.runWallet(strings.Fields(fmt.Sprintf(format, arguments...))...))
+}
+
+// getValue returns the value that `remint get` prints for target.
+func getValue[T any](n *network, target string) T {
+	n.Helper()
+	return decodeJSON[struct{ Value T }](n.T, n.runClientCommand(strings.Fields("get --json --timeout "+waitTimeout.String()+" --dir "+n.directory+" "+target)...)).Value
+}
+
+func TestRaffleUnderLoad(t *testing.T) {
+	n := startNetwork(t, small, nil)
+	entering := n.startLoadCommand(strings.Fields("--workload raffle --seed 1 --rate 200 --duration 2s")...)
+	entering.stop()
+	drop := decodeJSON[uint64](t, regexp.MustCompile(`"enter_raffle","drop":(\d+)`).FindSubmatch(readFile(t, entering.historyPath))[1])
+	n.startLoadCommand(strings.Fields("--workload settlement --seed 1 --rate 100 --duration 1s")...).stop()
+
+	raffle := decodeJSON[client.Raffle](t, []byte(n.runWalletLine("settle-raffle --dev-account 5 --drop %d --json", drop)))
+	require.Equal(t, raffle, getValue[client.Raffle](n, fmt.Sprint("raffle ", drop)))
+	entryCount := uint64(0)
+	for _, record := range entering.readHistory() {
+		if record.Op == "enter_raffle" && record.Status == "ok" {
+			entryCount++
+		}
+	}
+	require.Equal(t, []uint64{entryCount, entryCount, 0}, []uint64{raffle.EntryCount, raffle.SettledCount, raffle.Escrow})
+	winners := n.runWalletLine("winners %d --json", drop)
+	require.Equal(t, int(raffle.CountWinners()), strings.Count(winners, `"status":"awarded"`))
+	for line := range strings.Lines(winners) {
+		if winner := decodeJSON[struct{ Account, Serial uint64 }](t, []byte(line)); winner.Serial < 3 {
+			require.Equal(t, winner.Account, getValue[client.Item](n, fmt.Sprintf("item %d %d", drop, winner.Serial)).Owner)
+		}
+	}
+	// The wallet paid only for the entries that the workload had left, and pages through all of them.
+	history := n.runWalletLine("history 5 --json")
+	require.Equal(t, int(entryCount-min(entryCount, 100)), len(regexp.MustCompile(`"account":5,"nonce":\d+,"op":"\w+_entry"`).FindAllString(history, -1)))
+	n.checkSafety()
+}
+
+func TestStoredLedgerActivatesMoney(t *testing.T) {
+	c := &changingNetwork{network: reserveStoredNetwork(t), epoch: 1}
+	c.extractFixture(filepath.Join("testdata", "format-1"))
+	c.startNodes(c.listNodes()...)
+	c.waitUntilReady(c.listNodes()...)
+	applyChange := func(flags string) {
+		c.beginChange()
+		c.proposeChange(strings.Fields(flags)...)
+		c.runOperatorStep("approve", c.listNodes("consensus")...)
+		c.waitForEpoch(c.listNodes("collector", "consensus", "executor", "verifier", "gateway")...)
+	}
+	c.runWalletLine("create-drop --dev-account 40 --drop 70 --supply 1 --price 10 --royalty-bps 1000")
+	c.runWalletLine("buy-drop --dev-account 41 --drop 70 --max-price 10")
+	resellItem := func(seller, buyer int) string {
+		c.runWalletLine("list-item --dev-account %d --drop 70 --serial 0 --price 200", seller)
+		receiptPath := c.getPath(fmt.Sprint("resale-", buyer))
+		c.runWalletLine("buy-item --dev-account %d --drop 70 --serial 0 --max-price 999 --receipt %s", buyer, receiptPath)
+		return string(runCommand(t, "wallet", "verify", receiptPath, "--dir", c.directory))
+	}
+	require.NotContains(t, resellItem(41, 42), "paid=")
+
+	genesis, err := genesisfile.Load(c.getPath(genesisfile.GenesisName))
+	require.NoError(t, err)
+	supply, payoutPath := genesis.AccountCount*devkeys.AccountBalance, c.getPath("payout.json")
+	require.NoError(t, os.WriteFile(payoutPath, fmt.Appendf(nil, `{"%s":50}`, genesis.Consensus[0].NodeKey), 0o600))
+	c.requireRefusedProposal("an issuer needs genesis_supply", "--rules-version", "3", "--issuer", "44")
+	applyChange(fmt.Sprintf("--rules-version 3 --issuer 44 --genesis-supply %d --marketplace-account 45 --marketplace-fee-bps 250 --payout-accounts %s", supply, payoutPath))
+	require.Contains(t, resellItem(42, 43), " paid=200 seller=42 royalty=20 marketplace_fee=5 ")
+	require.Regexp(t, "(?s) paid=200 .* unproven_paid=200 .* paid=10 ", c.runWalletLine("item-history 70 0"))
+	require.Regexp(t, "(?s) royalty=20 .* paid=10 seller=40 ", c.runWalletLine("history 40"))
+
+	c.runWalletLine("issue --dev-account 44 --to 46 --amount 500 --reference card-1")
+	c.requireWalletRefusal("reference_used", "issue --dev-account 44 --to 46 --amount 500 --reference card-1")
+	c.requireWalletRefusal("not_issuer", "redeem --dev-account 46 --amount 200 --reference wire-1")
+	c.runWalletLine("redeem --dev-account 46 --sponsor-dev-account 44 --amount 200 --reference wire-1")
+	require.Equal(t, client.Payment{IsRedemption: true, Account: 46, Amount: 200}, getValue[client.Payment](c.network, "payment wire-1"))
+	funds, balance := getValue[client.Funds](c.network, "funds"), getValue[client.Account](c.network, "account 50").Balance
+	require.Equal(t, supply+300, *funds.Supply)
+
+	applyChange("--issuer none")
+	c.requireWalletRefusal("not_issuer", "issue --dev-account 44 --to 46 --amount 500 --reference card-2")
+	share := funds.FeePool / uint64(len(c.listNodes("collector", "consensus", "executor", "verifier")))
+	require.Positive(t, share)
+	require.Equal(t, balance+share, getValue[client.Account](c.network, "account 50").Balance)
+	require.Equal(t, funds.FeePool-share+1, getValue[client.Funds](c.network, "funds").FeePool)
+	c.checkSafety()
+}
