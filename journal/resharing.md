@@ -33,6 +33,7 @@ without a share. With 20 s, 150 seeds passed. It is the assumption that `close -
   with a point of order 2 passes the proof for every even challenge, and would convict a correct dealer.
 - **Nodes that did not approve must take part.** Otherwise f honest ones count as absent. They join at f+1 approvals, which faulty nodes cannot reach alone.
 - **The encrypted shares are not in the transition,** which every one of 900 nodes receives and keeps. Consensus nodes keep them (180 KB) and serve them.
+  A resharing of `198a0f1` left none, so a share that is lost before the next one needs a backup or `--reshare`.
 - **The proposal's ID omits the registrations.** The first version hashed everything, and the operators after the quorum would have got "no such
   proposal". Now the ID follows from the transition. The price is that a faulty node can serve bad registrations, so the command tries the next node.
 - **Commands ask consensus nodes directly.** Through gateways, the same unproven counts would need a cache, a poll and an API.

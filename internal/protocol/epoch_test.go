@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/replica/chaintest"
@@ -197,4 +199,16 @@ func FuzzCheckChange(f *testing.F) {
 			t.Fatalf("an approved change gives no epoch: %v", err)
 		}
 	})
+}
+
+func TestOnlyAChangeWithShareKeysIsAResharing(t *testing.T) {
+	change := makeChange()
+	unchanged, err := committee.ApplyTransition(makeTransition(t, change))
+	require.NoError(t, err)
+	require.Nil(t, unchanged.FindLatestResharing())
+	change.ShareKeys = committee.ShareKeys
+	reshared, err := committee.ApplyTransition(makeTransition(t, change))
+	require.NoError(t, err)
+	later := &Committee{Previous: reshared, ShareKeys: reshared.ShareKeys}
+	require.Same(t, reshared, later.FindLatestResharing())
 }

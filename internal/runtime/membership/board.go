@@ -116,7 +116,7 @@ func (b *board) advance(inbox map[peer.ID]*update, report *Report) (faults []fau
 	b.shares.loadShares()
 	for _, p := range senders {
 		message := inbox[p.id]
-		if s := b.findSession(message.recordProposalID); s != nil && s.resharing != nil {
+		if s := b.findSession(message.recordProposalID); message.record != nil && s != nil && s.resharing != nil {
 			if reason := s.resharing.AddRecord(message.record); reason != nil {
 				p.isFaulty, p.state, faults = true, agentState{}, append(faults, fault{p.id, reason})
 			}

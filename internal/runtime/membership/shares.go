@@ -30,10 +30,10 @@ type shareKeeper struct {
 	directory *nodedir.Directory
 	committee *protocol.Committee
 	// ownIndex is -1 unless this node is a member.
-	ownIndex  int
-	ownShare  *bls.PrivateKey
-	encrypted encryptedShares
-	isLoaded  bool
+	ownIndex         int
+	ownShare         *bls.PrivateKey
+	encrypted        encryptedShares
+	hasReadEncrypted bool
 	// hasSentShare holds the peers whose encrypted share was tried. Each gets one attempt.
 	hasSentShare map[peer.ID]bool
 }
@@ -47,13 +47,16 @@ func newShareKeeper(logger *slog.Logger, directory *nodedir.Directory, committee
 
 func (k *shareKeeper) lacksOwnShare() bool { return k.ownIndex >= 0 && k.ownShare == nil }
 
-// loadShares reads the directory once.
+// loadShares reads the node's share until it has one, which the operator may restore, and the others' once.
 func (k *shareKeeper) loadShares() {
-	if k.isLoaded {
+	if k.lacksOwnShare() {
+		identity, _ := k.directory.LoadIdentity(k.committee) // The supervisor logs the error.
+		k.ownShare = identity.ShareKey
+	}
+	if k.hasReadEncrypted {
 		return
 	}
-	identity, _ := k.directory.LoadIdentity(k.committee) // The supervisor logs the error.
-	k.ownShare, k.isLoaded = identity.ShareKey, true
+	k.hasReadEncrypted = true
 	data, err := k.directory.ReadEncryptedShares(k.committee)
 	if err == nil {
 		err = wire.Decode(data, &k.encrypted)
