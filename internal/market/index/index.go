@@ -95,7 +95,7 @@ func Open(env node.Env, ledger Ledger, sealedHeight uint64) (*Index, error) {
 	if err := x.loadRecords(); err != nil {
 		return nil, fmt.Errorf("read the indexed heights: %w", err)
 	}
-	if err := x.buildGenesisLists(); err != nil {
+	if err := x.skipGenesisItems(); err != nil {
 		return nil, fmt.Errorf("index the genesis: %w", err)
 	}
 	if err := startArchiveIndexer(x); err != nil {

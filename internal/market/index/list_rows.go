@@ -64,9 +64,9 @@ func (x *Index) buildLists(build listBuild) (listBuild, error) {
 	return build, x.storeListRows(entries, build)
 }
 
-// buildGenesisLists completes the lists at height 0 without a scan. A genesis has rows only for its first drop.
-func (x *Index) buildGenesisLists() error {
-	if x.sealedHeight > 0 || x.indexedHeight > 0 || x.build.isComplete {
+// skipGenesisItems starts a scan at height 0 after the items of drop 0, none of which has a row yet.
+func (x *Index) skipGenesisItems() error {
+	if x.sealedHeight > 0 || x.indexedHeight > 0 || x.build != (listBuild{}) {
 		return nil
 	}
 	entries, err := x.ledger.ListEntries(market.MakeDropKey(0), 1)
@@ -75,7 +75,7 @@ func (x *Index) buildGenesisLists() error {
 	} else if err != nil {
 		return err
 	}
-	x.build = listBuild{isComplete: true}
+	x.build = listBuild{nextKey: market.MakeDropKey(1)}
 	return x.storeListRows(entries, x.build)
 }
 
@@ -86,7 +86,10 @@ func (x *Index) storeListRows(entries []state.Entry, build listBuild) error {
 		addListChange(&rows, entry.Key, nil, entry.Leaf.Value)
 	}
 	rows.Set([]byte{buildTable}, wire.Encode(&build))
-	return x.store.Apply(&rows)
+	if err := x.store.Apply(&rows); err != nil || !build.isComplete {
+		return err
+	}
+	return x.store.Sync()
 }
 
 func addListChanges(rows *storage.Batch, block *protocol.SealedBlock) {

@@ -121,7 +121,7 @@ func TestListsAreNotBuiltFromAStateBelowTheIndexedHeight(t *testing.T) {
 	f.checkLists()
 }
 
-func TestGenesisListsNeedNoScan(t *testing.T) {
+func TestScanSkipsGenesisItems(t *testing.T) {
 	f := newFixture(t)
 	f.ledger.entries = map[state.Key][]byte{market.MakeDropKey(0): market.Drop{Supply: itemCount}.Encode()}
 	for serial := range uint64(itemCount) {
@@ -133,6 +133,8 @@ func TestGenesisListsNeedNoScan(t *testing.T) {
 	previous := f.index
 	f.node.Restart()
 	f.world.RunUntil(func() bool { return f.index != previous }, time.Second)
+	require.Equal(t, market.MakeDropKey(1), f.index.build.nextKey)
+	f.flushIndex()
 	drops, err := f.index.OpenLists().ListDrops(0, 2)
 	require.NoError(t, err)
 	require.Equal(t, []uint64{0}, drops)
