@@ -76,9 +76,10 @@ func makeOptions(profile storage.Profile) *pebble.Options {
 	return options
 }
 
-// setScaledSizes sets the sizes of the memtable and the cache, which shrink in a small machine or container.
+// setScaledSizes sets the sizes of the memtable and the cache. Only the cache's blocks shrink in a small
+// machine or container, because smaller memtables would multiply the compactions.
 func setScaledSizes(options *pebble.Options, memtableBytes, cacheBytes int64) {
-	options.MemTableSize, options.CacheSize = uint64(resources.ScaleToMemory(memtableBytes)), resources.ScaleToMemory(cacheBytes)
+	options.MemTableSize, options.CacheSize = uint64(memtableBytes), 2*memtableBytes+resources.ScaleToMemory(cacheBytes-2*memtableBytes)
 }
 
 // separateLargeValues keeps large values in blob files, which compactions do not rewrite. With
