@@ -51,7 +51,8 @@ type Database struct {
 	retired      []nodeID
 	unmarkedKeys []Key
 
-	counters counters
+	readGroups readGroupSizer
+	counters   counters
 }
 
 type counters struct {

@@ -22,18 +22,13 @@ type pageBuilder struct {
 
 var pageBuilders = sync.Pool{New: func() any { return new(pageBuilder) }}
 
-// readPage reads and hashes the page with id. It needs no lock.
-func (d *Database) readPage(id pageID) (page loadedPage, err error) {
+// buildPage decodes and hashes the page with id. It needs no lock.
+func (d *Database) buildPage(id pageID, stored storedPage) (page loadedPage, err error) {
 	b := pageBuilders.Get().(*pageBuilder)
 	defer pageBuilders.Put(b)
-	data, found, err := d.pages.Get(id.appendStoreKey(make([]byte, 0, storeKeyBytes)))
-	d.counters.pageReads.Add(1)
-	d.counters.readBytes.Add(int64(len(data)))
 	appendedWeight := 0
-	if err == nil && !found {
-		err = fmt.Errorf("%w: it is absent", ErrCorruptPage)
-	} else if err == nil {
-		b.items, appendedWeight, err = decodePage(b.items, id, data)
+	if err = stored.err; err == nil {
+		b.items, appendedWeight, err = decodePage(b.items, id, stored.data)
 	}
 	if err != nil {
 		return page, fmt.Errorf("read the state page with prefix=%x and bit=%d: %w", id.prefix, id.bit, err)

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// One prefetch has up to maxConcurrentReads in flight, and at least pagesPerReader for each.
-	maxConcurrentReads, pagesPerReader = 32, 4
 	// prefetchGroupKeys bounds the lookups under one hold of the read lock to about a millisecond.
 	prefetchGroupKeys = 1024
 	// One Preload visits at most maxPreloadVisits leaves and stubs, and loads at most maxPreloadPages.
@@ -92,10 +90,7 @@ func (d *Database) markPath(key *Key) edge {
 // loadPages reads the pages of requests without the lock, and installs those whose stubs are unchanged. It
 // returns their memory.
 func (d *Database) loadPages(requests []pageRequest) (byteCount int64, err error) {
-	parallel.ForEachLimited(len(requests), min(maxConcurrentReads, 1+len(requests)/pagesPerReader), func(index int) {
-		request := &requests[index]
-		request.page, request.err = d.readPage(request.stub.id)
-	})
+	d.readPages(requests)
 	d.lock.RLock()
 	defer d.lock.RUnlock()
 	for index := range requests {
