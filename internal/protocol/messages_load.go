@@ -16,13 +16,18 @@ func (*LoadRequest) Code(*wire.Codec) {}
 type LoadReport struct {
 	// ExecutorQueueMs covers the sender and its workers, and VerifierQueueMs the median verifier.
 	ExecutorQueueMs, VerifierQueueMs uint16
+	// ArrivalRate and ServiceRate are the transactions per second that the sender and its workers are given
+	// and finish. Both are 0 unless they have a lasting queue, so ServiceRate is their capacity.
+	ArrivalRate, ServiceRate uint32
 }
 
 // Spec implements node.Message.
-func (*LoadReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 41, MaxBytes: 16} }
+func (*LoadReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 41, MaxBytes: 32} }
 
 // Code implements wire.Coder.
 func (m *LoadReport) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ExecutorQueueMs)
 	wire.Uint(c, &m.VerifierQueueMs)
+	wire.Uint(c, &m.ArrivalRate)
+	wire.Uint(c, &m.ServiceRate)
 }

@@ -57,8 +57,8 @@ type pool struct {
 	local      target
 	workers    []*remoteWorker
 	// queue holds the urgent and the retried jobs that await a target.
-	queue     []*pooledJob
-	nextJobID uint64
+	queue                        []*pooledJob
+	nextJobID, answeredTaskCount uint64
 	// takeSpeculativeTasks returns the tasks of the next speculative job, if any.
 	takeSpeculativeTasks func() []task
 	// estimateBacklogCost returns the core time of the speculation that awaits a job.
@@ -220,6 +220,7 @@ func (p *pool) runLocally(job *pooledJob) {
 func (p *pool) answerJob(job *pooledJob, results []taskResult) {
 	if !job.isAnswered {
 		job.isAnswered = true
+		p.answeredTaskCount += uint64(len(results))
 		p.deliverResults(&job.Job, results)
 	}
 }

@@ -76,8 +76,8 @@ type speculator struct {
 	rotation           []*authorQueue
 	backlog, byteCount int
 	isSweepScheduled   bool
-	// takenCount is the total that has left the backlog.
-	takenCount uint64
+	// queuedCount and takenCount are the totals that have entered and left the backlog.
+	queuedCount, takenCount uint64
 }
 
 func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics) *speculator {
@@ -173,6 +173,7 @@ func (s *speculator) queueSpeculation(next *speculation) {
 	}
 	next.stage, author.queued = stageQueued, append(author.queued, next)
 	s.addBacklog(author, 1)
+	s.queuedCount++
 }
 
 func (s *speculator) addBytes(author *authorQueue, count int) {

@@ -78,7 +78,7 @@ func inflateLoadReports(env node.Env, reportFault func()) node.Env {
 			return message
 		}
 		reportFault()
-		return &protocol.LoadReport{ExecutorQueueMs: math.MaxUint16, VerifierQueueMs: math.MaxUint16}
+		return &protocol.LoadReport{ExecutorQueueMs: math.MaxUint16, VerifierQueueMs: math.MaxUint16, ArrivalRate: math.MaxUint32}
 	})
 }
 

@@ -43,6 +43,7 @@ type engine interface {
 	AbortExecution()
 	IsExecuting() bool
 	GetSpeculationProgress() execution.Progress
+	GetTaskCounts() execution.TaskCounts
 	DelegateEvidence(approved *protocol.ApprovedResult, done func(isValid bool)) (isDelegated bool)
 }
 

@@ -18,6 +18,8 @@ const (
 	serviceWindow = time.Second
 	// maxExtrapolation bounds a queue time as a multiple of the time over which it was measured.
 	maxExtrapolation = 3
+	// rateWindow is the time for which a queue must last before the rates of that time are reported.
+	rateWindow = 600 * time.Millisecond
 )
 
 type queueSample struct {
@@ -41,10 +43,43 @@ func (m *queueMeter) measureQueueTime(now time.Time, progress execution.Progress
 	return time.Duration(float64(now.Sub(m.samples[0].sampledAt).Abs()) * min(ratio, maxExtrapolation))
 }
 
+type rateSample struct {
+	sampledAt time.Time
+	counts    execution.TaskCounts
+}
+
+// rateMeter measures the arrival and service rates of a queue that has not been empty for rateWindow.
+type rateMeter struct{ samples []rateSample }
+
+// measureRates returns the rates per second, or 0 without such a queue.
+func (m *rateMeter) measureRates(now time.Time, hasQueue bool, counts execution.TaskCounts) (arrivalRate, serviceRate uint32) {
+	m.samples = slices.DeleteFunc(m.samples, func(sample rateSample) bool { return !hasQueue || now.Sub(sample.sampledAt).Abs() > serviceWindow })
+	m.samples = append(m.samples, rateSample{now, counts})
+	if arrivalRate, serviceRate = m.computeRates(rateWindow); arrivalRate == 0 {
+		return 0, 0
+	}
+	// An executor that was slow at first, for example on new memory, has the capacity that it has reached since.
+	_, latestServiceRate := m.computeRates(rateWindow / 4)
+	return arrivalRate, max(serviceRate, latestServiceRate)
+}
+
+// computeRates returns the rates over the last window, or 0 if the samples cover less.
+func (m *rateMeter) computeRates(window time.Duration) (arrivalRate, serviceRate uint32) {
+	last := m.samples[len(m.samples)-1]
+	for _, first := range slices.Backward(m.samples) {
+		if elapsed := last.sampledAt.Sub(first.sampledAt); elapsed >= window {
+			computeRate := func(count uint64) uint32 { return uint32(float64(count) / elapsed.Seconds()) }
+			return computeRate(last.counts.Queued - first.counts.Queued), computeRate(last.counts.Answered - first.counts.Answered)
+		}
+	}
+	return 0, 0
+}
+
 // loadReporter answers the gateways' LoadRequests.
 type loadReporter struct {
 	executor                     *Executor
 	speculationMeter, blockMeter queueMeter
+	rateMeter                    rateMeter
 	report                       protocol.LoadReport
 	reportedAt                   time.Time
 }
@@ -56,10 +91,12 @@ func startLoadReporter(e *Executor) {
 func (r *loadReporter) handleRequest(sender peer.ID, _ *protocol.LoadRequest) {
 	e := r.executor
 	if now := e.env.Now(); now.Sub(r.reportedAt).Abs() >= reportLifetime {
-		queueTime := max(r.speculationMeter.measureQueueTime(now, e.engine.GetSpeculationProgress()), r.blockMeter.measureQueueTime(now, e.getBlockProgress()))
+		speculation := e.engine.GetSpeculationProgress()
+		queueTime := max(r.speculationMeter.measureQueueTime(now, speculation), r.blockMeter.measureQueueTime(now, e.getBlockProgress()))
 		r.reportedAt, r.report = now, protocol.LoadReport{
 			ExecutorQueueMs: uint16(min(queueTime.Milliseconds(), math.MaxUint16)), VerifierQueueMs: uint16(e.GetVerifierCapacity().QueueMs),
 		}
+		r.report.ArrivalRate, r.report.ServiceRate = r.rateMeter.measureRates(now, speculation.WaitingCount > 0, e.engine.GetTaskCounts())
 	}
 	e.env.Send(&r.report, sender)
 }

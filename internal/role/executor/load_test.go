@@ -29,3 +29,16 @@ func TestQueueMeterUsesTheRateSinceTheQueueWasEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestRateMeterReportsOnlyALastingQueue(t *testing.T) {
+	var meter rateMeter
+	for index, step := range []struct{ hasQueue, isReported bool }{
+		{false, false}, {true, false}, {true, true}, {true, true}, {false, false}, {true, false}, {true, true},
+	} {
+		now := time.Unix(1e9, 0).Add(time.Duration(index) * rateWindow / 2)
+		arrivalRate, serviceRate := meter.measureRates(now, step.hasQueue, execution.TaskCounts{Queued: 330 * uint64(index), Answered: 300 * uint64(index)})
+		if step.isReported && (arrivalRate != 1100 || serviceRate != 1000) || !step.isReported && arrivalRate+serviceRate != 0 {
+			t.Errorf("step %d, %+v: arrivalRate=%d serviceRate=%d, expected 1100 and 1000 if reported", index, step, arrivalRate, serviceRate)
+		}
+	}
+}

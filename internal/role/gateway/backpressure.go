@@ -10,7 +10,8 @@ import (
 func (g *Gateway) applyBackpressure() {
 	signal := admission.Signal{NetworkBacklog: g.replica.Follower().GetBacklog()}
 	if g.limiter.NeedsQueueTime(signal.NetworkBacklog) {
-		signal.QueueTime = g.getScreenQueueTime() + g.router.GetAuthorQueueTime() + g.monitor.GetQueueTime()
+		signal.QueueTime = g.getScreenQueueTime() + g.router.GetAuthorQueueTime()
+		g.monitor.AddReports(&signal)
 		g.monitor.RequestReports()
 	}
 	g.limiter.ApplySignal(g.env.Now(), signal)

@@ -37,6 +37,9 @@ type Signal struct {
 	QueueTime time.Duration
 	// NetworkBacklog is the number of unsealed transactions from all gateways.
 	NetworkBacklog uint64
+	// ServiceRate is the transactions per second that executors finish, and ExecutorLoad the ratio of their
+	// arrival rate to it. Both are 0 unless executors have a lasting queue.
+	ServiceRate, ExecutorLoad float64
 }
 
 // controller derives the state of the pipeline and the gateway's limit from signals and seals.
@@ -49,6 +52,7 @@ type controller struct {
 	capacity, networkCapacity, sealRate rateMeter
 	peakSealRate                        float64
 	latency                             latencyMeter
+	shedder                             shedder
 
 	queueTime time.Duration
 	// hasExcess is set while requests add to a backlog that exceeds the allowed wait at the known capacity.
@@ -92,6 +96,18 @@ func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog
 	c.updateLatency(elapsed, age, inFlight.count+deferredCount, hasBackpressure)
 	c.updateOverload(now, signal, inFlight.count+deferredCount, age, deferredAge)
 	c.deferralLimit = c.computeDeferralLimit(elapsed, age, inFlight.count, deferredCount)
+	if c.isIdle() {
+		c.shedder = shedder{priorSealRate: c.latency.peakRate}
+	} else if c.shedder.applySignal(elapsed, signal); c.isOverloaded || c.isQueueDueToFault() {
+		c.shedder.refusedShare = 0
+	}
+}
+
+func (c *controller) isIdle() bool { return c.updatedAt.Sub(c.queuedAt).Abs() >= rateMemory }
+
+// isQueueDueToFault reports whether the time that faults have cost explains the queue time.
+func (c *controller) isQueueDueToFault() bool {
+	return c.latency.getExtraLatency() >= max(c.queueTime, saturatedQueueTime)
 }
 
 func (c *controller) computeDeferralLimit(elapsed, age time.Duration, inFlightCount, deferredCount int) int {
@@ -99,7 +115,7 @@ func (c *controller) computeDeferralLimit(elapsed, age time.Duration, inFlightCo
 	switch {
 	// A queue that a fault has caused leads to no refusal. Deferral would only delay the clients that have
 	// failed over, whom the gateway's seal rate does not include yet.
-	case c.isOverloaded || c.latency.getExtraLatency() >= max(c.queueTime, saturatedQueueTime):
+	case c.isOverloaded || c.isQueueDueToFault():
 		return math.MaxInt
 	case c.isSaturated() || c.isSaturatedByOthers():
 		return limit
@@ -126,11 +142,10 @@ func (c *controller) updateRates(elapsed time.Duration, hasBackpressure bool, in
 
 func (c *controller) updateLatency(elapsed, age time.Duration, waitingCount int, hasBackpressure bool) {
 	queueAge, sealRate := age-c.getNormalLatency(), c.sealRate.getRate()
-	isIdle := c.updatedAt.Sub(c.queuedAt).Abs() >= rateMemory
 	if c.isOverloaded || hasBackpressure && c.latency.isSurge(waitingCount, age) && !c.latency.isStalled() {
-		c.latency.endOverloadedInterval(elapsed, queueAge, isIdle && sealRate <= underusedShare*c.peakSealRate)
+		c.latency.endOverloadedInterval(elapsed, queueAge, c.isIdle() && sealRate <= underusedShare*c.peakSealRate)
 	} else {
-		c.latency.endInterval(elapsed, queueAge, isIdle && float64(waitingCount) <= maxUnloadedRatio*sealRate*age.Seconds())
+		c.latency.endInterval(elapsed, queueAge, c.isIdle() && float64(waitingCount) <= maxUnloadedRatio*sealRate*age.Seconds())
 	}
 }
 

@@ -11,7 +11,9 @@
 // times the target wait, which by Little's law bounds the wait at any capacity, for any number of
 // gateways and whichever stage is the bottleneck. Under that limit, clients get max-min fair shares.
 //
-// Reports alone never cause a refusal, and without any the limit applies from maxAllowedWait.
+// Executors with a lasting queue also report their arrival and service rates. Until the limit applies, a
+// gateway refuses the share of a new load that exceeds that service rate. A reported queue time alone never
+// causes a refusal, and without any report the limit applies from maxAllowedWait.
 //
 // In overload, free slots are released gradually, to a random part of each request. Released at once,
 // they would open on all gateways at each seal, which would then order the same copies of a

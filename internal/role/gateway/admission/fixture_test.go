@@ -12,6 +12,8 @@ const (
 	tick              = 10 * time.Millisecond
 	// pipelineDelay is the wait without queueing, and reportDelay the time from admission to a report of it.
 	pipelineDelay, reportDelay = 400 * time.Millisecond, 100 * time.Millisecond
+	// rateWindow is the time over which an executor measures its rates.
+	rateWindow = 600 * time.Millisecond
 	// skipCost is the work for a copy, relative to an executed transaction.
 	skipCost = 0.2
 )
@@ -40,6 +42,8 @@ type model struct {
 	isStalled bool
 	// alterReport, if not nil, replaces each reported queue time.
 	alterReport func(time.Duration) time.Duration
+	// reportsRates makes the bottleneck an executor.
+	reportsRates bool
 	// Each of the first usedCount limiters gets requests, which also go to the next copyCount-1.
 	limiters             []*Limiter
 	usedCount, copyCount int
@@ -47,8 +51,10 @@ type model struct {
 	open             *block
 	queued, finished []*block
 	backlog          int
-	queueTimes       []time.Duration
-	totals           *totals
+	reports          []Signal
+	// admittedCounts has an element for each tick since the pipeline last had no queue, and one for the current tick.
+	admittedCounts []int
+	totals         *totals
 }
 
 // totals describes one call of runLoad.
@@ -72,11 +78,18 @@ func newLimiter(window, seed int) *Limiter {
 func newModel(gatewayCount, capacity int) *model {
 	m := &model{
 		now: time.Unix(1e9, 0), capacity: capacity, delay: pipelineDelay, blockInterval: SignalInterval,
-		usedCount: gatewayCount, copyCount: 1, open: &block{}, queueTimes: make([]time.Duration, reportDelay/tick),
+		usedCount: gatewayCount, copyCount: 1, open: &block{}, reports: make([]Signal, reportDelay/tick),
 	}
 	for index := range gatewayCount {
 		m.limiters = append(m.limiters, newLimiter(window, index))
 	}
+	return m
+}
+
+// newExecutorModel returns a model whose bottleneck also reports its rates.
+func newExecutorModel(gatewayCount, capacity int) *model {
+	m := newModel(gatewayCount, capacity)
+	m.reportsRates = true
 	return m
 }
 
@@ -94,7 +107,7 @@ func (m *model) runLoad(duration time.Duration, rates ...int) *totals {
 	m.totals = &totals{startedAt: m.now, clientSealedCounts: map[string]int{}}
 	divisor := int(time.Second/tick) * m.usedCount
 	for tickIndex := range int(duration / tick) {
-		m.now = m.now.Add(tick)
+		m.now, m.admittedCounts = m.now.Add(tick), append(m.admittedCounts, 0)
 		for client, rate := range rates {
 			for index := range m.usedCount {
 				m.submitRequest(strconv.Itoa(client), index, (tickIndex+1)*rate/divisor-tickIndex*rate/divisor)
@@ -131,6 +144,7 @@ func (m *model) submitRequest(client string, gatewayIndex, count int) {
 			m.open.entries = append(m.open.entries, entry{limiter, ticket, arrivedAt})
 			m.open.copyCount += ticket.Count
 			m.backlog += ticket.Count
+			m.admittedCounts[len(m.admittedCounts)-1] += ticket.Count
 			m.totals.maxBacklog = max(m.totals.maxBacklog, m.backlog)
 		})
 	}
@@ -173,13 +187,28 @@ func (m *model) reportQueueTime(queueTime time.Duration) {
 		queueTime = m.alterReport(queueTime)
 	}
 	for index := 0; m.isDue(SignalInterval) && index < len(m.limiters); index++ {
-		signal := Signal{NetworkBacklog: uint64(m.backlog)}
-		if m.limiters[index].NeedsQueueTime(signal.NetworkBacklog) {
-			signal.QueueTime = m.queueTimes[0]
+		var signal Signal
+		if m.limiters[index].NeedsQueueTime(uint64(m.backlog)) {
+			signal = m.reports[0]
 		}
+		signal.NetworkBacklog = uint64(m.backlog)
 		m.limiters[index].ApplySignal(m.now, signal)
 	}
-	m.queueTimes = append(m.queueTimes[1:], queueTime)
+	m.reports = append(m.reports[1:], m.makeReport(queueTime))
+}
+
+func (m *model) makeReport(queueTime time.Duration) Signal {
+	if len(m.queued) == 0 {
+		m.admittedCounts = []int{0}
+	}
+	report := Signal{QueueTime: queueTime}
+	if start := len(m.admittedCounts) - int(rateWindow/tick); m.reportsRates && start >= 0 {
+		report.ServiceRate = float64(m.capacity)
+		for _, count := range m.admittedCounts[start:] {
+			report.ExecutorLoad += float64(count) / rateWindow.Seconds() / report.ServiceRate
+		}
+	}
+	return report
 }
 
 // runStall offers rates while the pipeline is stalled, and returns the number of refusals.

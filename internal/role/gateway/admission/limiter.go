@@ -120,7 +120,7 @@ func (l *Limiter) issueTicket(now time.Time, r *request) Ticket {
 		// With a whole share at once, clients that each send one transaction would bypass the bucket.
 		own = &clientState{tokens: tokenBucket{count: float64(share / burstDivisor), updatedAt: now}}
 	}
-	ticket := Ticket{client: r.client, Count: max(min(r.count, l.countUsableSlots(now, own, share)), 0)}
+	ticket := Ticket{client: r.client, Count: max(min(r.count-l.countShed(own, r.count), l.countUsableSlots(now, own, share)), 0)}
 	if ticket.Count < r.count {
 		l.hasRefused, ticket.FirstIndex = true, l.random.IntN(r.count)
 	}
@@ -132,6 +132,15 @@ func (l *Limiter) issueTicket(now time.Time, r *request) Ticket {
 		own.tokens.spend(ticket.Count)
 	}
 	return ticket
+}
+
+// countShed returns how many of count transactions the shedder refuses, rounded at random. It spares a
+// client that stays below half of the mean number in flight.
+func (l *Limiter) countShed(own *clientState, count int) int {
+	if l.shedder.refusedShare == 0 || 2*(own.inFlightCount+count)*len(l.clients) < l.inFlight.count {
+		return 0
+	}
+	return int(l.shedder.refusedShare*float64(count) + l.random.Float64())
 }
 
 // computeShare returns the fair share of client. In overload the shares shrink with the excess over the

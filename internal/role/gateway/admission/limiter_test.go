@@ -18,7 +18,7 @@ func requireNoRefusal(t *testing.T, refusedCount int, parameters ...any) {
 
 func TestStepWithinCapacityIsAdmittedAtOnce(t *testing.T) {
 	for _, rate := range []int{25_000, 100_000} {
-		m := newModel(4, rate*11/10)
+		m := newExecutorModel(4, rate*11/10)
 		m.runLoad(10*time.Second, 3000)
 		result := m.runLoad(10*time.Second, rate)
 		if requireNoRefusal(t, result.refusedCount, rate); result.getWait(100) > pipelineDelay+2*SignalInterval {
@@ -28,7 +28,7 @@ func TestStepWithinCapacityIsAdmittedAtOnce(t *testing.T) {
 }
 
 func TestStepIntoColdPipelineIsAdmitted(t *testing.T) {
-	m := newModel(4, 12_000)
+	m := newExecutorModel(4, 12_000)
 	m.runLoad(10*time.Second, 3000)
 	refusedCount := m.runLoad(500*time.Millisecond, 25_000).refusedCount
 	m.capacity = 30_000
@@ -37,7 +37,7 @@ func TestStepIntoColdPipelineIsAdmitted(t *testing.T) {
 
 func TestBriefQueueDuringStepOnlyDefers(t *testing.T) {
 	for offset := time.Duration(0); offset < time.Second; offset += 100 * time.Millisecond {
-		m := newModel(4, 30_000)
+		m := newExecutorModel(4, 30_000)
 		m.runLoad(5*time.Second, 3000)
 		m.runLoad(offset, 25_000)
 		m.alterReport = func(time.Duration) time.Duration { return 600 * time.Millisecond }
@@ -50,7 +50,7 @@ func TestBriefQueueDuringStepOnlyDefers(t *testing.T) {
 }
 
 func TestBurstOnIdleNetworkIsPacedWithoutRefusal(t *testing.T) {
-	m := newModel(1, 2000)
+	m := newExecutorModel(1, 2000)
 	refusedCount := m.runLoad(200*time.Millisecond, 100_000).refusedCount
 	result := m.runLoad(12 * time.Second)
 	if requireNoRefusal(t, refusedCount+result.refusedCount); result.sealedCount != 20_000 {
@@ -60,7 +60,7 @@ func TestBurstOnIdleNetworkIsPacedWithoutRefusal(t *testing.T) {
 
 func TestStepThroughSlowPipelineIsAdmitted(t *testing.T) {
 	for _, delayBeforeStep := range []time.Duration{pipelineDelay, 4 * time.Second} {
-		m := newModel(4, 30_000)
+		m := newExecutorModel(4, 30_000)
 		m.delay = delayBeforeStep
 		m.runLoad(10*time.Second, 3000)
 		m.delay = 4 * time.Second
@@ -71,7 +71,7 @@ func TestStepThroughSlowPipelineIsAdmitted(t *testing.T) {
 func TestStallAtAnyTimeOfStepIsAbsorbed(t *testing.T) {
 	for offset := time.Duration(0); offset < 3*time.Second; offset += 400 * time.Millisecond {
 		for _, stalls := range [][]time.Duration{{2 * time.Second}, {time.Second}, {time.Second, time.Second}} {
-			m := newModel(1, 28_000)
+			m := newExecutorModel(1, 28_000)
 			m.runLoad(5*time.Second, 3000)
 			refusedCount := m.runLoad(offset, 25_000).refusedCount
 			for _, stall := range stalls {
@@ -83,7 +83,7 @@ func TestStallAtAnyTimeOfStepIsAbsorbed(t *testing.T) {
 }
 
 func TestFailoverDuringStallIsAdmitted(t *testing.T) {
-	m := newModel(1, 30_000)
+	m := newExecutorModel(1, 30_000)
 	m.runLoad(10*time.Second, 8000)
 	requireNoRefusal(t, m.runStall(2*time.Second, 8000, 17_000)+m.runLoad(10*time.Second, 8000, 17_000).refusedCount)
 }
@@ -93,7 +93,7 @@ func TestFailoverDuringStallIsAdmitted(t *testing.T) {
 func TestBacklogOfOutageDrainsWithoutRefusal(t *testing.T) {
 	for _, stall := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, time.Second, 1600 * time.Millisecond, 2500 * time.Millisecond} {
 		for _, capacity := range []int{25_500, 30_000} {
-			m := newModel(4, 40_000)
+			m := newExecutorModel(4, 40_000)
 			m.runLoad(30*time.Second, 25_000)
 			m.usedCount, m.alterReport = 3, func(queueTime time.Duration) time.Duration { return queueTime + 500*time.Millisecond }
 			refusedCount := m.runStall(stall, 25_000)
@@ -108,7 +108,7 @@ func TestBacklogOfOutageDrainsWithoutRefusal(t *testing.T) {
 // The first gateway takes over the clients of the two others.
 func TestQueueOfOutageDefersNoFailover(t *testing.T) {
 	for _, stall := range []time.Duration{800 * time.Millisecond, 1600 * time.Millisecond} {
-		m := newModel(3, 40_000)
+		m := newExecutorModel(3, 40_000)
 		m.runLoad(30*time.Second, 25_000)
 		m.usedCount, m.capacity = 1, 27_000
 		// The median verifier has a shorter queue than those for which blocks wait.
@@ -123,7 +123,7 @@ func TestQueueOfOutageDefersNoFailover(t *testing.T) {
 }
 
 func TestPartialStallSoonAfterStepIsAbsorbed(t *testing.T) {
-	m := newModel(4, 30_000)
+	m := newExecutorModel(4, 30_000)
 	m.runLoad(10*time.Second, 3000)
 	m.runLoad(3*time.Second, 25_000)
 	m.capacity = 6000
@@ -134,7 +134,7 @@ func TestPartialStallSoonAfterStepIsAbsorbed(t *testing.T) {
 }
 
 func TestLatencyBeforeStepRaisesAllowedWait(t *testing.T) {
-	m := newModel(4, 15_000)
+	m := newExecutorModel(4, 15_000)
 	m.delay = 1100 * time.Millisecond
 	m.runLoad(10*time.Second, 3000)
 	m.alterReport = func(queueTime time.Duration) time.Duration { return min(queueTime, saturatedQueueTime/2) }

@@ -13,7 +13,7 @@ import (
 const reportLifetime = time.Second
 
 type receivedReport struct {
-	queueTime  time.Duration
+	*protocol.LoadReport
 	receivedAt time.Time
 }
 
@@ -40,28 +40,31 @@ func NewMonitor(env node.Env, committee *protocol.Committee) *Monitor {
 func (m *Monitor) RequestReports() { m.env.Send(&protocol.LoadRequest{}, m.executors...) }
 
 func (m *Monitor) handleReport(sender peer.ID, report *protocol.LoadReport) {
-	queueTime := (time.Duration(report.ExecutorQueueMs) + time.Duration(report.VerifierQueueMs)) * time.Millisecond
-	m.reports[sender.Index] = receivedReport{queueTime, m.env.Now()}
+	m.reports[sender.Index] = receivedReport{report, m.env.Now()}
 }
 
-// GetQueueTime returns the queue time at executors and verifiers.
-func (m *Monitor) GetQueueTime() time.Duration {
-	queueTimes := make([]time.Duration, 0, len(m.reports))
+// AddReports adds the queue time at executors and verifiers to signal, and sets its rates.
+func (m *Monitor) AddReports(signal *Signal) {
+	var queueTimes []time.Duration
+	var serviceRates, loads []float64
 	for _, report := range m.reports {
-		if m.env.Now().Sub(report.receivedAt).Abs() < reportLifetime {
-			queueTimes = append(queueTimes, report.queueTime)
+		if report.LoadReport != nil && m.env.Now().Sub(report.receivedAt).Abs() < reportLifetime {
+			queueTimes = append(queueTimes, (time.Duration(report.ExecutorQueueMs)+time.Duration(report.VerifierQueueMs))*time.Millisecond)
+			serviceRates = append(serviceRates, float64(report.ServiceRate))
+			loads = append(loads, float64(report.ArrivalRate)/float64(max(report.ServiceRate, 1)))
 		}
 	}
-	return combineQueueTimes(queueTimes, m.faultBound)
+	signal.QueueTime += combineReports(queueTimes, m.faultBound)
+	signal.ServiceRate, signal.ExecutorLoad = combineReports(serviceRates, m.faultBound), combineReports(loads, m.faultBound)
 }
 
-// combineQueueTimes sorts queueTimes and returns their median, or a lower value if faultBound of them
+// combineReports sorts values and returns their median, or a lower value if faultBound of them
 // could otherwise raise it above all others.
-func combineQueueTimes(queueTimes []time.Duration, faultBound int) time.Duration {
-	if len(queueTimes) <= faultBound {
+func combineReports[T time.Duration | float64](values []T, faultBound int) T {
+	if len(values) <= faultBound {
 		return 0
 	}
-	slices.Sort(queueTimes)
-	lastIndex := len(queueTimes) - 1
-	return queueTimes[min(lastIndex/2, lastIndex-faultBound)]
+	slices.Sort(values)
+	lastIndex := len(values) - 1
+	return values[min(lastIndex/2, lastIndex-faultBound)]
 }

@@ -20,8 +20,8 @@ func TestFaultyReportsCannotLeaveTheHonestRange(t *testing.T) {
 			queueTimes = append(queueTimes, time.Duration(random.IntN(2))*time.Minute)
 		}
 		// While honest executors are silent, faulty ones may lower the result, but never raise it.
-		if combined := combineQueueTimes(queueTimes, faultBound); combined > highest || honestCount > faultBound && combined < lowest {
-			t.Fatalf("combineQueueTimes(%v)=%s, expected %s to %s", queueTimes, combined, lowest, highest)
+		if combined := combineReports(queueTimes, faultBound); combined > highest || honestCount > faultBound && combined < lowest {
+			t.Fatalf("combineReports(%v)=%s, expected %s to %s", queueTimes, combined, lowest, highest)
 		}
 	}
 }
