@@ -18,7 +18,7 @@ sleep 15
 "$remint" status --dir "$network"
 mapfile -t version_flags < <("$next" version --json | jq -r '"--peer-protocol=\(.peer_protocol)", "--rules-version=\(.rules_version)"')
 proposal=$("$remint" membership propose --dir "${approvers[0]}" "${version_flags[@]}" | awk 'NR == 1 { print $2 }')
-for node in "${approvers[@]:1:${#approvers[@]} * 2 / 3}"; do
+for node in "${approvers[@]:1}"; do
   "$remint" membership approve --dir "$node" --proposal "$proposal" >/dev/null
 done
 wait "$load_pid"

@@ -117,6 +117,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	c.requireActiveBinary(punctual...)
 	c.requireSealing()
 	require.NoError(t, stopDialing())
+	require.Contains(t, c.runOperatorStep("approve", "consensus-2"), "already taken effect")
 
 	// Each of these starts from the path of the old binary.
 	c.killNodes("gateway-1", "collector-0")

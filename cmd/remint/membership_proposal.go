@@ -103,23 +103,27 @@ func approveProposal(command *cobra.Command, approver *ceremony.Approver, propos
 
 func newApproveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "approve --dir DIRECTORY --proposal ID", Short: "Approve a proposal instead of any other; a quorum of approvals ends the epoch"}
-	idText := command.Flags().String("proposal", "", "the `ID` of the proposal that the operator has read in show")
+	path, idText := addDirectoryFlag(command, "the consensus node's directory"), command.Flags().String("proposal", "", "the `ID` of the proposal that the operator has read in show")
 	requireFlags(command, "proposal")
-	setApproverAction(command, func(approver *ceremony.Approver) error {
+	command.Args, command.RunE = cobra.NoArgs, func(*cobra.Command, []string) error {
 		var id protocol.Hash
 		if err := id.UnmarshalText([]byte(*idText)); err != nil {
 			return fmt.Errorf("--proposal: %w", err)
 		}
-		err := approvePendingProposal(command, approver, id)
-		if err != nil && approver.HasTakenEffect(id) {
+		err := approvePendingProposal(command, *path, id)
+		if err != nil && ceremony.HasTakenEffect(*path, id) {
 			_, err = fmt.Fprintln(command.OutOrStdout(), "the proposal has already taken effect")
 		}
 		return err
-	})
+	}
 	return command
 }
 
-func approvePendingProposal(command *cobra.Command, approver *ceremony.Approver, id protocol.Hash) error {
+func approvePendingProposal(command *cobra.Command, path string, id protocol.Hash) error {
+	approver, err := ceremony.OpenApprover(path)
+	if err != nil {
+		return err
+	}
 	proposal, _, err := ceremony.FetchProposal(command.Context(), approver.Client, id)
 	if err != nil {
 		return err

@@ -49,7 +49,7 @@ func (c *Committee) ApplyTransition(transition *Transition) (*Committee, error) 
 	}
 	required := c.ReadNextVersions(transition.ChangeData)
 	if err := required.Rules.checkSupported(); err != nil {
-		return nil, &UnsupportedEpochError{BaseHeight: seal.Header.Height, Previous: c, Required: required, cause: err}
+		return nil, &UnsupportedEpochError{BaseHeight: seal.Header.Height, Previous: c, Required: required, Transition: transition, cause: err}
 	}
 	change, err := ParseChange(transition.ChangeData)
 	if err != nil {

@@ -29,6 +29,7 @@ type UnsupportedEpochError struct {
 	BaseHeight uint64
 	Previous   *Committee
 	Required   Versions
+	Transition *Transition
 	cause      error
 }
 

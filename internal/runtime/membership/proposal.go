@@ -62,11 +62,8 @@ func EncodeChange(change protocol.Change, shareKeys []*bls.PublicKey) []byte {
 	return data
 }
 
-// HasTakenEffect reports whether the epoch of committee began with the proposal that has id.
-func HasTakenEffect(committee *protocol.Committee, id protocol.Hash) bool {
-	if committee.Transition == nil {
-		return false
-	}
-	change, err := protocol.ParseChange(committee.Transition.ChangeData)
+// IsOutcomeOf reports whether transition has the change of the proposal with id.
+func IsOutcomeOf(transition *protocol.Transition, id protocol.Hash) bool {
+	change, err := protocol.ParseChange(transition.ChangeData)
 	return err == nil && (&Proposal{ChangeData: EncodeChange(*change, nil), Reshares: len(change.ShareKeys) > 0}).ComputeID() == id
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -17,10 +18,12 @@ import (
 	"github.com/remint/remint/internal/runtime/transport"
 )
 
-// A running node reads an approval within a second, so publicationTimeout only ends the wait for a stuck one.
 const (
-	publicationTimeout      = time.Minute
-	publicationPollInterval = 50 * time.Millisecond
+	// A running node reads an approval within a second, so publicationTimeout only ends the wait for a stuck one.
+	publicationTimeout = time.Minute
+	// propagationTimeout bounds the wait for the other nodes, which only keeps the next `show` from lagging.
+	propagationTimeout = 2 * time.Second
+	tallyPollInterval  = 200 * time.Millisecond
 )
 
 // Approver acts for the operator of a consensus node, on that node's machine.
@@ -59,10 +62,18 @@ func OpenLocalClient(node *nodedir.Directory) (client *membership.Client, isVote
 	return client, offset >= 0, nil
 }
 
-// HasTakenEffect reports whether the node has entered the epoch of the proposal with id by now.
-func (a *Approver) HasTakenEffect(id protocol.Hash) bool {
-	committee, err := genesisfile.LoadEpochs(a.node.Path, a.Committee)
-	return err == nil && membership.HasTakenEffect(committee, id)
+// HasTakenEffect reports whether the latest epoch of the node at path began with the proposal with id, even
+// if this binary lacks the rules of that epoch.
+func HasTakenEffect(path string, id protocol.Hash) bool {
+	node, err := nodedir.Load(path)
+	if err != nil {
+		return false
+	}
+	committee, err := node.LoadCommittee()
+	if unsupported, isUnsupported := errors.AsType[*protocol.UnsupportedEpochError](err); isUnsupported {
+		return membership.IsOutcomeOf(unsupported.Transition, id)
+	}
+	return err == nil && committee.Transition != nil && membership.IsOutcomeOf(committee.Transition, id)
 }
 
 // Approve replaces the operator's approval with proposal, which CheckProposal has accepted. It returns the
@@ -71,18 +82,36 @@ func (a *Approver) Approve(ctx context.Context, proposal *membership.Proposal) (
 	if err := a.node.WriteApproval(a.Committee.Epoch+1, wire.Encode(proposal)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
+	id := proposal.ComputeID()
+	tally, err := a.waitForTally(ctx, a.Nodes[0], id, publicationTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("the approval is stored, but the node has not published it, so read its log: %w", err)
+	}
+	if tally != nil {
+		var others sync.WaitGroup
+		for _, entry := range a.Nodes[1:] {
+			others.Go(func() { _, _ = a.waitForTally(ctx, entry, id, propagationTimeout) })
+		}
+		others.Wait()
+	}
+	return tally, nil
+}
+
+// waitForTally returns the tally of the node of entry once that has this operator's approval of id. It returns
+// nil if that node does not run, or if the epoch has ended.
+func (a *Approver) waitForTally(ctx context.Context, entry transport.Peer, id protocol.Hash, timeout time.Duration) (*membership.Tally, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for own := (membership.Client{Committee: a.Committee, Nodes: a.Nodes[:1]}); ctx.Err() == nil; time.Sleep(publicationPollInterval) {
-		if report, err := own.FetchReport(ctx); err == nil {
-			if tally := report.FindTally(proposal.ComputeID()); tally != nil && !slices.Contains(tally.Approvals.Missing, report.Reporter) {
+	for client := (membership.Client{Committee: a.Committee, Nodes: []transport.Peer{entry}}); ctx.Err() == nil; time.Sleep(tallyPollInterval) {
+		if report, err := client.FetchReport(ctx); err == nil {
+			if tally := report.FindTally(id); tally != nil && !slices.Contains(tally.Approvals.Missing, a.Nodes[0].ID.String()) {
 				return tally, nil
 			}
 		} else if latest, _ := genesisfile.LoadEpochs(a.node.Path, a.Committee); latest != a.Committee || errors.Is(err, syscall.ECONNREFUSED) {
 			return nil, nil
 		}
 	}
-	return nil, fmt.Errorf("the approval is stored, but the node has not published it, so read its log: %w", ctx.Err())
+	return nil, ctx.Err()
 }
 
 // Withdraw deletes the operator's approval.

@@ -64,9 +64,9 @@ func TestStoredFilesVerify(t *testing.T) {
 	proposal, err := MakeProposal(committee.Previous, &protocol.ChainState{}, ProposalTerms{Registrations: moves})
 	require.NoError(t, err)
 	require.Equal(t, string(committee.Transition.ChangeData), string(proposal.ChangeData))
-	require.True(t, membership.HasTakenEffect(committee, proposal.ComputeID()))
+	require.True(t, membership.IsOutcomeOf(committee.Transition, proposal.ComputeID()))
 	proposal.Reshares = true
-	require.False(t, membership.HasTakenEffect(committee, proposal.ComputeID()))
+	require.False(t, membership.IsOutcomeOf(committee.Transition, proposal.ComputeID()))
 }
 
 func readStoredMoves(t *testing.T, name string) []Registration {
