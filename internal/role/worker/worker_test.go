@@ -17,9 +17,9 @@ var workerID = peer.ID{Role: peer.Worker}
 
 // countResults sends jobCount simultaneous jobs from a node of role and returns the number of answers.
 func countResults(t *testing.T, role peer.Role, jobCount int) (resultCount int) {
-	// The id, priority, epoch, rules, work and time are 0. The one task is a signature check of a malformed transaction.
+	// The id, priority, epoch, rules, work, four fields of money and time are 0. The one task is a signature check of a malformed transaction.
 	var job execution.Job
-	if err := wire.Decode([]byte{0, 0, 0, 0, 0, 0, 1, 1, 0xff, 1, 0, 0, 0, 0, 0, 0}, &job); err != nil {
+	if err := wire.Decode([]byte{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0xff, 1, 0, 0, 0, 0, 0, 0}, &job); err != nil {
 		t.Fatal(err)
 	}
 	world := simulation.NewWorld(1, simulation.Options{Network: simulation.Network{Delay: time.Millisecond}})
