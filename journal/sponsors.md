@@ -44,7 +44,7 @@ sponsor, and the sponsor gets half, so its rate can double with each seal.
 
 ## Measured
 
-The [model](drop-day-model.md) of network A, with a step to 25,000 tx/s for 8 s, one seed. In the sponsored runs one account pays every fee.
+The [model](drop-day-model.md) of network A, with a step to 25,000 tx/s for 8 s, one seed. With `-sponsored`, one account pays every fee.
 
 | Load | p50, p99 | Refused or unanswered | CPU per transaction |
 |---|---|---|---|

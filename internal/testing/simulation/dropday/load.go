@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	dropID = 1
+	dropID         = 1
+	sponsorAccount = 0
 	// A client checks every failoverDelay whether its gateway has stopped, and then uses the next one.
 	failoverDelay = 500 * time.Millisecond
 	infiniteWait  = time.Duration(math.MaxInt64)
@@ -40,10 +41,15 @@ type generator struct {
 	keys      []*eddsa.PrivateKey
 	nonces    []uint64
 	requests  []*request
+	// sponsorKey, if not nil, is the key of sponsorAccount, which then pays every fee.
+	sponsorKey *eddsa.PrivateKey
 }
 
-func startGenerator(n *network, copyCount int) *generator {
+func startGenerator(n *network, copyCount int, isSponsored bool) *generator {
 	g := &generator{network: n, copyCount: copyCount, keys: make([]*eddsa.PrivateKey, accountCount), nonces: make([]uint64, accountCount)}
+	if isSponsored {
+		g.sponsorKey = devkeys.DeriveAccountKey(g.committee.DevelopmentSeed, sponsorAccount)
+	}
 	g.sendOperation(market.Operation{Kind: market.CreateDrop, Drop: dropID, Supply: math.MaxUint32, Price: 1})
 	return g
 }
@@ -73,6 +79,9 @@ func (g *generator) sendOperation(operation market.Operation) {
 	transaction := protocol.Transaction{
 		ChainID: g.committee.ChainID, Account: account, Nonce: g.nonces[account], Payload: operation.Encode(),
 		ExpiryMs: uint64(g.world.Now().Add(5 * time.Minute).UnixMilli()),
+	}
+	if transaction.PublicKey = g.keys[account].Public(); g.sponsorKey != nil {
+		transaction.SignAsSponsor(sponsorAccount, g.sponsorKey)
 	}
 	r := &request{raw: transaction.Sign(g.keys[account]), sentAt: g.world.Now(), wait: infiniteWait}
 	g.requests = append(g.requests, r)

@@ -41,6 +41,8 @@ type Config struct {
 	Byzantine string
 	// Rate is in transactions per second, each of which goes to CopyCount gateways.
 	Rate, CopyCount int
+	// IsSponsored makes one account pay every fee.
+	IsSponsored bool
 	// Duration is that of the full load. FaultPeriod is how long machines stay slow or silent.
 	Duration, FaultPeriod time.Duration
 	// Warmup is the duration of the light load, or 0 for the default.
@@ -77,7 +79,7 @@ func Run(config Config) (*Report, error) {
 		n.schedulePause(m)
 	}
 	world.RunFor(idleDuration)
-	g := startGenerator(n, config.CopyCount)
+	g := startGenerator(n, config.CopyCount, config.IsSponsored)
 	warmupDuration := cmp.Or(config.Warmup, defaultWarmup)
 	g.scheduleLoad(min(int(warmupShare*float64(config.Rate)), maxWarmupRate), warmupDuration)
 	world.RunFor(warmupDuration)
