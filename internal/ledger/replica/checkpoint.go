@@ -21,7 +21,7 @@ const (
 	defaultCheckpointBytes = 128 << 20
 	// A sweep is also due when misses have loaded 1/missDivisor of the cache, which bounds the reads of that
 	// replay, and when the cache is 1/excessDivisor over its limit.
-	missDivisor, excessDivisor = 8, 32
+	missDivisor, excessDivisor = 12, 32
 	// Writers wait for the sweep while the cache is 1/overflowDivisor over its limit.
 	overflowDivisor = 8
 )
@@ -38,8 +38,8 @@ type checkpointer struct {
 	cancelStep                          func()
 	// replayBytes is the data archived since the last sweep began. The next begins at dueBytes.
 	replayBytes, dueBytes, minBytes int
-	// missedBytes is the state's MissedBytes when the last sweep began.
-	missedBytes int64
+	// dueMissedBytes is the state's MissedBytes at which the next sweep begins.
+	dueMissedBytes int64
 	// nextSnapshot, if not nil, becomes the base with the next sweep, after which onInstalled is called.
 	nextSnapshot *snapshotRecord
 	onInstalled  func()
@@ -65,8 +65,13 @@ func startCheckpointer(l *ledger, minBytes int) *checkpointer {
 	return c
 }
 
-// drawDueBytes adds jitter, so that the executors do not all load their disks at once.
-func (c *checkpointer) drawDueBytes() { c.dueBytes = c.minBytes + c.env.Random().IntN(c.minBytes/2+1) }
+// drawDueBytes sets the thresholds of the next sweep. It adds up to half, so that the executors, which all
+// have the same writes and misses, do not all load their disks at once.
+func (c *checkpointer) drawDueBytes() {
+	factor, statistics := 1+c.env.Random().Float64()/2, c.state.database.GetStatistics()
+	c.dueBytes = int(factor * float64(c.minBytes))
+	c.dueMissedBytes = statistics.MissedBytes + int64(factor*float64(statistics.CacheLimitBytes/missDivisor))
+}
 
 func (c *checkpointer) startEviction() {
 	database, isPreloaded := c.state.database, c.isPreloaded
@@ -96,13 +101,13 @@ func (c *checkpointer) exceedsLimit(divisor int64) bool {
 func (c *checkpointer) isSweepDue() bool {
 	statistics := c.state.database.GetStatistics()
 	return c.nextSnapshot != nil || c.replayBytes >= c.dueBytes ||
-		c.replayBytes > 0 && (statistics.MissedBytes-c.missedBytes > statistics.CacheLimitBytes/missDivisor || c.exceedsLimit(excessDivisor))
+		c.replayBytes > 0 && (statistics.MissedBytes > c.dueMissedBytes || c.exceedsLimit(excessDivisor))
 }
 
 func (c *checkpointer) beginSweep() {
 	base := &snapshotRecord{Seal: c.ledger.seal, CompleteHeight: c.getSnapshotHeight(), OrderedTransactions: c.ledger.orderedTransactions}
 	c.state.writeBack.sweepBase, c.nextSnapshot = cmp.Or(c.nextSnapshot, base), nil
-	c.replayBytes, c.missedBytes = 0, c.state.database.GetStatistics().MissedBytes
+	c.replayBytes = 0
 	c.drawDueBytes()
 }
 
