@@ -23,9 +23,9 @@
 //     still wait for that notarization, so a view takes one message delay instead of two. If the parent
 //     fails, the leader sends one more proposal, with another parent.
 //   - A node may sign Nullify up to L = nullifyLookahead views ahead. It does so for up to f leaders that, two
-//     turns before their own, are disconnected, failed recently, or have voted for neither of the last two notarized
-//     blocks. So the views of dead, slow and returning nodes cost no delay. At least f+1 honest nodes voted for the
-//     last notarized block, and nobody skips them for lagging once their votes have arrived.
+//     turns before their own, are disconnected, failed recently, or recently voted for neither of two consecutive
+//     notarized blocks. So the views of dead, slow and returning nodes cost no delay. At least f+1 honest nodes voted
+//     for the last notarized block, and nobody skips them for lagging from L views after their votes have arrived.
 //   - A view without a proposal has a shorter timeout, which grows only if proposals turn out to be late, or
 //     more than f views time out. It is shorter still if the leader has not voted since the last notarization.
 //   - It signs Nullify at once after an invalid or conflicting proposal, f+1 Nullify votes, or f+1

@@ -77,9 +77,9 @@ func (l *leaderReputation) isLagging(state *peerState) bool {
 	return state.latestVotes[Notarize].View < l.views.previousNotarizedView || l.pacemaker.isStalled && state.view <= l.views.notarized.View
 }
 
-// listSkippedLeaders returns at most f nodes: the lagging ones, then the penalized ones with the
-// most failures. It returns none if more than f lag, since the fault may then be local.
-func (l *leaderReputation) listSkippedLeaders() bitmap.Bitmap {
+// updateSkippedLeaders returns at most f nodes: the lagging ones, which it penalizes briefly, then the penalized
+// ones with the most failures. It returns none if more than f lag, since the fault may then be local.
+func (l *leaderReputation) updateSkippedLeaders() bitmap.Bitmap {
 	var skipped bitmap.Bitmap
 	var penalized []int
 	for _, id := range l.others {
@@ -92,6 +92,10 @@ func (l *leaderReputation) listSkippedLeaders() bitmap.Bitmap {
 	spareCount := l.getFaultBound() - skipped.Count()
 	if spareCount < 0 {
 		return nil
+	}
+	// A node without spare processor time lags intermittently, and would probably be late as a leader.
+	for index := range skipped.All() {
+		l.penalties[index].skipThroughView = max(l.penalties[index].skipThroughView, l.views.current+nullifyLookahead)
 	}
 	slices.SortStableFunc(penalized, func(a, b int) int { return cmp.Compare(l.penalties[b].failureCount, l.penalties[a].failureCount) })
 	for _, index := range penalized[:min(spareCount, len(penalized))] {

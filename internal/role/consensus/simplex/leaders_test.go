@@ -23,7 +23,7 @@ func (f *fixture) finalizeView(t *testing.T, silentIndex int) {
 	f.sendVotes(Ballot{Kind: Finalize, View: view, BlockID: blockID}, silentIndex)
 }
 
-func TestLeaderIsSkippedOnlyIfItLagsWhenItIsJudged(t *testing.T) {
+func TestLeaderIsSkippedOnlyIfItLaggedBeforeItIsJudged(t *testing.T) {
 	// The leader misses its votes from firstDistance to lastDistance views before its own.
 	for name, test := range map[string]struct {
 		firstDistance, lastDistance uint64
@@ -31,7 +31,7 @@ func TestLeaderIsSkippedOnlyIfItLagsWhenItIsJudged(t *testing.T) {
 	}{
 		"two missed votes":   {skipDistance + 2, skipDistance + 1, true},
 		"one missed vote":    {skipDistance + 1, skipDistance + 1, false},
-		"recovered before":   {skipDistance + 3, skipDistance + 2, false},
+		"just recovered":     {skipDistance + 3, skipDistance + 2, true},
 		"lagging afterwards": {skipDistance + 1, 1, false},
 	} {
 		f, leaderView := newFixture(t), uint64(0)

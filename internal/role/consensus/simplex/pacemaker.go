@@ -99,10 +99,10 @@ func (e *Engine) enterView() {
 }
 
 // skipLeaders votes Nullify in each view of the lookahead that is not expected to succeed in time. It judges a
-// leader once, at the last moment at which the nullification delays nothing. An earlier vote would skip a leader
-// that has recovered by its turn, and a later one could cross its proposal.
+// leader once, at the last moment at which the nullification delays nothing. A later vote could cross the
+// leader's proposal, which would then be abandoned.
 func (e *Engine) skipLeaders() {
-	skipped, distance := e.reputation.listSkippedLeaders(), 0
+	skipped, distance := e.reputation.updateSkippedLeaders(), 0
 	for ahead := e.views.current; ahead <= e.views.current+nullifyLookahead; ahead++ {
 		r, isSkipped := e.views.getRound(ahead), false
 		if ahead > e.judgedView && distance <= skipDistance {
