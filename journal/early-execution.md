@@ -102,3 +102,10 @@ which nearly covers the 10 s penalty, and 461 of 6,000 honest transactions were 
 An abort waits for no run: queued jobs are dropped, and those in flight are bounded by the pool's credit. A penalized
 source also loses its waiting blocks, with which it could keep honest ones out of 8 heights. `consensus:forge-block`
 does both things.
+
+## Equivocating leaders got honest sources ignored
+
+With 11 equivocating and 10 withholding consensus nodes, the real `finalization_to_result` was 146 ms. Each equivocation got one honest source ignored
+for 10 s, and an executor has only four. A source now has an allowance of 12 abandoned blocks, which regains one in 10 s. In the 900-node model that
+took the mean time from the proposal to the draw from 201 to 165 ms (one seed). A forger gets 11 more forgeries at first, and the same rate as before.
+Excusing only the blocks of views that failed was reasoned about and dropped, because a forger can name such a view.

@@ -136,3 +136,5 @@ certificate every node that waited proposes only certified batches for 20 s.
 In the 900-node model (network H, 25,000 tx/s for 10 s, two seeds), the change alone took p50 / p99 from 407 / 469 and 411 / 476 ms to
 396 / 454 and 398 / 443 ms. It costs 21 more small messages per batch. A faulty author or leader can switch the gain off, and an
 author can fail one view in 20 s.
+
+[arrival-to-draw.md](arrival-to-draw.md) extends this to all sites, and replaces the pause.

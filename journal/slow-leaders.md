@@ -45,3 +45,39 @@ gap was 510 ms, so those stalls came from overloaded verification.
 On 900 nodes without faults, executors abandoned two blocks in 25 s although no view timed out. The likely cause (reasoned from the
 counters) is that one site waited for a late certificate, missed two votes, and had its leaders skipped after they had proposed. A node
 therefore no longer skips a view whose proposal it has accepted. Any received proposal would not do, because a penalized leader could send one early.
+
+## Judging a leader once
+
+The next real run still abandoned 8 blocks in 300 s. The model reproduced an abandonment with all consensus machines at 0.3 of their speed, and its
+trace showed why: a leader was judged at each of nine view changes, so Nullify votes accumulated until, just after it had proposed, f+1 made everyone
+join. A leader is now judged once, two turns before its own (08b9d6d). It sees those votes before it proposes. That this also explains the
+real run is only reasoned.
+
+I expected that one sample would also be better because it skips fewer healthy leaders. But a timely skip costs only a signature, and a starved
+leader costs a long view. With all consensus machines at 0.22 of their speed, the whole wait in the model was:
+
+| Five seeds at 3,000 tx/s | Mean p50 (ms) | p99 (ms) |
+|---|---|---|
+| Without any of the changes here and in [arrival-to-draw.md](arrival-to-draw.md) | 537 | 756, 687, 667, 733, 662 |
+| With them, and a leader is skipped if it lags when it is judged | 521 | 666, 687, 735, 830, 614 |
+| The same if it lagged within the last 8 views (chosen) | 520 | 669, 652, 699, 731, 628 |
+
+A fifth or more of the views are skipped in each row, so that figure is a symptom of starvation and not the cause of its latency.
+
+Starved nodes could not shed load, because certificates cost the same however slow the views are. Gateways now lengthen their grouping by the
+time that busy blocks are late, up to 100 ms. By itself, at 0.2 of the speed, that took the p50 of two seeds from 1,043 and 993 ms to 882 and 917.
+The p99 there stayed between 1.2 and 2.3 s in every variant, the old code included.
+
+## Leaders that withhold their proposals
+
+Such a leader cost four voting rounds, and consecutive ones lengthened the timeout by half each. A missing proposal now times out after two rounds.
+Timeouts grow only when proposals turn out to be late, or after more than f timeouts. In the ordering simulator with the signature double, one seed:
+
+| | Before | After |
+|---|---|---|
+| 21 leaders vote but withhold: p50 / p99 / longest gap | 2,020 / 6,269 / 2,654 ms | 212 / 2,512 / 1,103 ms |
+| 7 consecutive leaders lose power: p99 / longest gap | 417 / 317 ms | 339 / 239 ms |
+| 21 are silent from the start: longest gap | 97 ms | 319 ms |
+
+That seed is much worse than the one under "The idle interval". A run of withholding leaders that have no penalty yet still costs about 200 ms each. The last
+row is the price of judging once: a leader that fails after its judgement costs one short timeout.

@@ -11,6 +11,7 @@
 //     syncs the signers' attempts and sends the executors its DrawShare. The block must be finalized,
 //     or be a child of the tip that has the node's synced Finalize vote and no decisions (I9). Other
 //     results wait, up to 16 heights above the tip. Seal votes always wait for the finalization.
+//     The sync normally happens earlier, once the node has accepted the block.
 //  2. An aggregator broadcasts an approvedNotice when every chunk has passed.
 //  3. Each node verifies one sum per group, syncs the approved result and sends a sealVote to the
 //     height's combiners. They interpolate a quorum of votes to the seal, and pass it on in a sealNotice.
