@@ -48,13 +48,17 @@ func (Application) MakeAllocatedKey(counter state.Key, index uint64) state.Key {
 
 // AppendReferencedKeys implements execution.Application.
 func (Application) AppendReferencedKeys(keys []state.Key, key state.Key, value []byte) []state.Key {
-	if dropID, _, isItem := ParseItemKey(key); isItem {
+	if dropID, subID, isItem := ParseItemKey(key); isItem {
 		if item, err := DecodeItem(value); err == nil {
 			return append(keys, contract.MakeAccountKey(item.Owner))
 		}
 	} else if key == MakeDropKey(dropID) {
 		if drop, err := DecodeDrop(value); err == nil {
 			return append(keys, contract.MakeAccountKey(drop.Creator))
+		}
+	} else if key == MakeEntryKey(dropID, subID) {
+		if entry, err := DecodeEntry(value); err == nil {
+			return append(keys, contract.MakeAccountKey(entry.Account))
 		}
 	}
 	return keys

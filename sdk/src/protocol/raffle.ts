@@ -1,7 +1,7 @@
 // The records of a raffle, and the shuffle that turns its seed into winners.
-import { bytesToNumberBE } from "@noble/curves/utils.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { hashInDomain } from "./hash.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, createView, hexToBytes } from "@noble/hashes/utils.js";
+import { hashInDomain, makeStatement } from "./hash.js";
 import type { Operation } from "./operation.js";
 import { decodeCounter, decodeDrop, decodeRecord, DROP_TABLE, FIELDS, makeKey, type Query } from "./query.js";
 import type { Seal } from "./seal.js";
@@ -9,7 +9,7 @@ import { convertUint64, encodeBigEndian, type Uint64 } from "./wire.js";
 
 const RAFFLE_FIELDS = { entryCount: 3, entry: 4, settledCount: 5, closeHeight: 6 };
 const ENTRY_STATUSES = ["pending", "awarded", "refunded"] as const;
-const SHUFFLE_ROUNDS = Array.from({ length: 90 }, (_, round) => round);
+const ROUND_COUNT = 90;
 
 /** The progress of a raffle. Its other terms are those of its drop. */
 export interface Raffle {
@@ -89,24 +89,37 @@ export function computeSeed(drop: bigint, seal: Seal): string {
   return bytesToHex(hashInDomain("raffleSeed", encodeBigEndian(drop), hexToBytes(seal.signature)));
 }
 
-/** Applies rounds of the swap-or-not shuffle of count indexes to index. Each round is its own inverse. */
-function shuffleIndex(seed: string, count: bigint, rounds: number[], index: bigint): bigint {
-  const seedBytes = hexToBytes(seed);
-  return rounds.reduce((current, round) => {
-    const hashIndex = (value: bigint) =>
-      bytesToNumberBE(
-        hashInDomain("raffleShuffle", seedBytes, Uint8Array.of(round), encodeBigEndian(value)).subarray(0, 8),
-      );
-    const partner = (hashIndex(count) + count - current) % count;
-    return hashIndex(partner > current ? partner : current) % 2n === 1n ? partner : current;
-  }, index);
+/** One round of the swap-or-not shuffle. It is its own inverse. */
+type Round = (index: bigint) => bigint;
+
+function makeRound(seed: string, count: bigint, round: number): Round {
+  const statement = makeStatement("raffleShuffle", hexToBytes(seed), Uint8Array.of(round), encodeBigEndian(count));
+  const [view, pivot] = [createView(statement), createView(sha256(statement)).getBigUint64(0)];
+  return (index) => {
+    const partner = (pivot + count - index) % count;
+    view.setBigUint64(statement.length - 8, partner > index ? partner : index);
+    return (sha256(statement)[7] ?? 0) % 2 === 1 ? partner : index;
+  };
+}
+
+let latestShuffle = { seed: "", count: 0n, rounds: [] as Round[] };
+
+function listRounds(seed: string, count: bigint): Round[] {
+  if (latestShuffle.seed !== seed || latestShuffle.count !== count) {
+    latestShuffle = {
+      seed,
+      count,
+      rounds: Array.from({ length: ROUND_COUNT }, (_, round) => makeRound(seed, count, round)),
+    };
+  }
+  return latestShuffle.rounds;
 }
 
 /** Returns the serial that entry has won, or null if it has lost or raffle is not drawn. It needs no network. */
 export function findSerial({ seed, entryCount, supply }: Draw, entry: Uint64): bigint | null {
   const index = convertUint64("entry", entry);
   if (seed === null || index >= entryCount) return null;
-  const rank = shuffleIndex(seed, entryCount, SHUFFLE_ROUNDS, index);
+  const rank = listRounds(seed, entryCount).reduce((current, applyRound) => applyRound(current), index);
   return rank < supply ? rank : null;
 }
 
@@ -114,7 +127,7 @@ export function findSerial({ seed, entryCount, supply }: Draw, entry: Uint64): b
 export function findWinner({ seed, entryCount, supply }: Draw, serial: Uint64): bigint | null {
   const rank = convertUint64("serial", serial);
   if (seed === null || rank >= entryCount || rank >= supply) return null;
-  return shuffleIndex(seed, entryCount, [...SHUFFLE_ROUNDS].reverse(), rank);
+  return listRounds(seed, entryCount).reduceRight((current, applyRound) => applyRound(current), rank);
 }
 
 /** Returns the award or the refund of an entry of the drawn or canceled raffle. */
