@@ -163,7 +163,7 @@ func (g *Genesis) computeHash() Hash {
 			wire.Uint(c, &p.RulesVersion)
 		}
 		if g.hasMoney() {
-			p.Money.Code(c)
+			p.CodeMoney(c)
 			g.encodePayoutAccounts(c)
 		}
 	}))

@@ -22,8 +22,8 @@ type Money struct {
 	MarketplaceAccount OptionalAccount `json:"marketplace_account,omitzero"`
 }
 
-// Code implements wire.Coder.
-func (m *Money) Code(c *wire.Codec) {
+// CodeMoney codes m. Under the name Code it would make Parameters a wire.Coder that omits most fields.
+func (m *Money) CodeMoney(c *wire.Codec) {
 	wire.Uint(c, &m.GenesisSupply)
 	m.Issuer.Code(c)
 	wire.Uint(c, &m.MarketplaceFeeBps)

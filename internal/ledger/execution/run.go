@@ -156,7 +156,7 @@ func (e *runEnvironment) Code(c *wire.Codec) {
 		c.Reject("job has rules_version=%d, but this binary implements versions up to %d", e.Rules, protocol.Implemented.Rules)
 	}
 	wire.Uint(c, &e.Work)
-	e.Money.Code(c)
+	e.Money.CodeMoney(c)
 	wire.Uint(c, &e.timeMs)
 }
 
