@@ -20,7 +20,8 @@ key. A record includes the buyer's nonce and expiry, because an equal value woul
 
 Resales of earlier rules have the number 0 and no record, so a new one must never have it, or a gateway could withhold its proof. The first version started the
 counter at 1 if it was absent. That made every run observe the counter, and `TestWorkloadsNeedFewRuns` found 100 late runs in 2,500, against a limit of 48.
-Now each resale adds 1 without looking and then allocates, so numbers are odd.
+Now each resale adds 1 without looking and then allocates, so numbers are odd. A hedge that assumed a full counter then made resales fail
+needlessly, and `TestHedgingBoundsRoundsPerBlock` took 97 rounds against a limit of 91, so the assumed value now leaves room.
 
 ## Earnings and item histories (reasoned; the last was built)
 

@@ -129,7 +129,7 @@ func TestFailureOrder(t *testing.T) {
 func TestEffects(t *testing.T) {
 	newKey := eddsa.PublicKey{9}
 	encodeUnlisted := func(owner uint64) []byte { return market.Item{Owner: owner}.Encode() }
-	resaleNumberKey, firstResaleKey := contract.MakeKey(0, 0, 3, 0), contract.MakeKey(0, 0, 4, 1)
+	resaleNumberKey, firstResaleKey := contract.MakeKey(0, 0, 3, 0), contract.MakeKey(0, 0, 4, 0)
 	encodeResale := func(sender, price uint64) (value []byte) {
 		for _, field := range []uint64{sender, seller, price, creator, price / 4, 0, 0, 0, nowMs} {
 			value = binary.AppendUvarint(value, field)

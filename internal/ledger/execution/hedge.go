@@ -60,8 +60,8 @@ func (t *transition) planHedge(positionIndex int) (inputs inputValues, found boo
 // listPossibleValues returns values that give each answer which the input with index may give.
 func (t *transition) listPossibleValues(positionIndex, index int, access contract.Access) [][]byte {
 	if index == 0 || access == contract.AccessIncrement || access == contract.AccessAllocate {
-		// The first leaves room for one increment, so that a counter without a limit costs no hedge.
-		return [][]byte{contract.EncodeCounter(math.MaxUint64 - 1), contract.EncodeCounter(0)}
+		// The first leaves room for the increments of a run, so that a counter without a limit costs no hedge.
+		return [][]byte{contract.EncodeCounter(math.MaxUint64 - contract.MaxHostCalls), contract.EncodeCounter(0)}
 	}
 	input := t.positions[positionIndex].candidate.inputs[index]
 	values := [][]byte{input.value, input.old.Value}
