@@ -145,7 +145,8 @@ func (c *controller) updateLatency(elapsed, age time.Duration, waitingCount int,
 	if c.isOverloaded || hasBackpressure && c.latency.isSurge(waitingCount, age) && !c.latency.isStalled() {
 		c.latency.endOverloadedInterval(elapsed, queueAge, c.isIdle() && sealRate <= underusedShare*c.peakSealRate)
 	} else {
-		c.latency.endInterval(elapsed, queueAge, c.isIdle() && float64(waitingCount) <= maxUnloadedRatio*sealRate*age.Seconds())
+		isUnloaded := c.isIdle() && float64(waitingCount) <= maxUnloadedRatio*sealRate*age.Seconds()
+		c.latency.endInterval(elapsed, queueAge, isUnloaded, c.updatedAt.Sub(c.saturatedAt).Abs() < rateMemory)
 	}
 }
 

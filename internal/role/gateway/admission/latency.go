@@ -7,8 +7,9 @@ const (
 	sustainedMemory = 10 * time.Second
 	// Soon after a step, that rate is still low, and sustainedShare of the peak rate replaces it.
 	sustainedShare = 0.9
-	// A deficit of minStallTime is a stall. Gaps between the seals of a saturated network are shorter.
-	minStallTime = 800 * time.Millisecond
+	// A deficit of minStallTime is a stall. After a saturation, whose gaps between seals are longer, it takes
+	// minSaturatedStallTime.
+	minStallTime, minSaturatedStallTime = 400 * time.Millisecond, 800 * time.Millisecond
 	// Waits keep growing for up to recoveryTime after a stall, while its backlog passes through the stages.
 	recoveryTime = 2 * time.Second
 	// A load above surgeFactor times the sustained rate is a surge.
@@ -42,11 +43,11 @@ func (m *latencyMeter) updateRates(elapsed time.Duration) {
 
 // endInterval takes queueAge, the part of the backlog's age above the normal latency. All of it
 // is latency if isUnloaded is set.
-func (m *latencyMeter) endInterval(elapsed, queueAge time.Duration, isUnloaded bool) {
+func (m *latencyMeter) endInterval(elapsed, queueAge time.Duration, isUnloaded, wasSaturated bool) {
 	sealedSeconds := float64(m.sustainedRate.pendingCount) / max(m.sustainedRate.getRate(), sustainedShare*m.peakRate, 1)
 	m.deficit = max(min(m.deficit+elapsed-time.Duration(sealedSeconds*float64(time.Second)), queueAge), 0)
 	m.updateRates(elapsed)
-	if m.remainingStallTime = max(m.remainingStallTime-elapsed, 0); m.deficit >= minStallTime {
+	if m.remainingStallTime = max(m.remainingStallTime-elapsed, 0); m.deficit >= minSaturatedStallTime || m.deficit >= minStallTime && !wasSaturated {
 		m.remainingStallTime = recoveryTime
 	}
 	if m.stallWait = max(m.decayStallWait(elapsed), min(m.stallWait, queueAge)); isUnloaded || m.isStalled() {

@@ -122,6 +122,18 @@ func TestQueueOfOutageDefersNoFailover(t *testing.T) {
 	}
 }
 
+func TestShortStallBeforeSlowSealingIsAbsorbed(t *testing.T) {
+	m := newExecutorModel(2, 40_000)
+	m.runLoad(10*time.Second, 3000)
+	m.runLoad(3*time.Second, 25_000)
+	m.usedCount, m.alterReport = 1, func(time.Duration) time.Duration { return saturatedQueueTime / 2 }
+	refusedCount := m.runStall(650*time.Millisecond, 25_000)
+	m.capacity = 19_000
+	refusedCount += m.runLoad(3*time.Second, 25_000).refusedCount
+	m.capacity = 30_000
+	requireNoRefusal(t, refusedCount+m.runLoad(10*time.Second, 25_000).refusedCount)
+}
+
 func TestPartialStallSoonAfterStepIsAbsorbed(t *testing.T) {
 	m := newExecutorModel(4, 30_000)
 	m.runLoad(10*time.Second, 3000)
