@@ -109,3 +109,7 @@ With 11 equivocating and 10 withholding consensus nodes, the real `finalization_
 for 10 s, and an executor has only four. A source now has an allowance of 12 abandoned blocks, which regains one in 10 s. In the 900-node model that
 took the mean time from the proposal to the draw from 201 to 165 ms (one seed). A forger gets 11 more forgeries at first, and the same rate as before.
 Excusing only the blocks of views that failed was reasoned about and dropped, because a forger can name such a view.
+
+With withholding and flooding collectors too, the model's median execution starts 237 ms after the proposal, which is the finalization and one round trip
+for a fetch. Fetching for an unfinalized block would save about 100 ms (reasoned). It was not built: a forged block could name a fabricated batch of an
+honest author, so such a batch could be neither stored nor charged until the finalization.

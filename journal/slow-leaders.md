@@ -76,8 +76,11 @@ Timeouts grow only when proposals turn out to be late, or after more than f time
 | | Before | After |
 |---|---|---|
 | 21 leaders vote but withhold: p50 / p99 / longest gap | 2,020 / 6,269 / 2,654 ms | 212 / 2,512 / 1,103 ms |
-| 7 consecutive leaders lose power: p99 / longest gap | 417 / 317 ms | 339 / 239 ms |
-| 21 are silent from the start: longest gap | 97 ms | 319 ms |
+| 7 consecutive leaders lose power: p99 / longest gap | 417 / 317 ms | 350 / 224 ms |
 
-That seed is much worse than the one under "The idle interval". A run of withholding leaders that have no penalty yet still costs about 200 ms each. The last
-row is the price of judging once: a leader that fails after its judgement costs one short timeout.
+That seed is much worse than the one under "The idle interval". A run of withholding leaders that have no penalty yet still costs about 200 ms each.
+
+The p99 exceeded the longest gap because the leaders' budget for bursts was per block, so the backlog of a stall drained slowly. It is now per time
+since the parent block, up to 500 ms. By itself that took the p99 from 2,512 to 1,057 ms, and from 832 to 469 ms with 21 equivocating leaders. In the
+900-node model with 21 withholding leaders (12,000 tx/s for 20 s), the whole wait's p99 went from 2,415, 1,325 and 1,307 ms to 1,500, 1,285 and 1,441.
+With flooding collectors, whose bursts it also admits, it went from 1,260 to 1,330 ms (one seed).

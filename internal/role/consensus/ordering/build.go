@@ -60,7 +60,8 @@ func (o *Orderer) listCandidates(d *draft) (pooled, imminent []*entry) {
 	candidates = slices.DeleteFunc(candidates, func(e *entry) bool {
 		return d.isDuplicate(e.certificate.Header) || !d.allowsExpiry(e.certificate.Header.ExpiryHeight)
 	})
-	deferred := o.pacer.findDeferred(d.parent.Height+1, candidates)
+	parentAgeMs := max(uint64(o.env.Now().UnixMilli()), d.parent.TimeMs) - d.parent.TimeMs
+	deferred := o.pacer.findDeferred(d.parent.Height+1, parentAgeMs, candidates)
 	for _, e := range candidates {
 		switch {
 		case deferred[e]:

@@ -15,6 +15,8 @@ const (
 	commonChunksPerSecond = 320
 	// Over a wide area, a shorter block interval than minBudgetIntervalMs does not yield more blocks.
 	minBudgetIntervalMs = 50
+	// A block gets the budget of at most maxBudgetAgeMs, unless the block interval is longer.
+	maxBudgetAgeMs = 500
 	// A batch counts as at least 1/smallBatchDivisor of a chunk, which bounds the certificates of a block.
 	smallBatchDivisor = 8
 )
@@ -36,9 +38,9 @@ func (p *burstPacer) recordBatch(height uint64, header *protocol.BatchHeader) {
 	p.usages[header.Author].Add(height, p.getCost(header))
 }
 
-// findDeferred returns those of entries that wait for a block above height. The authors with the least usage get the
-// common budget first.
-func (p *burstPacer) findDeferred(height uint64, entries []*entry) map[*entry]bool {
+// findDeferred returns those of entries that wait for a block above height. The common budget is that of
+// parentAgeMs, so that failed views do not slow the drain of their backlog. The authors with the least usage get it first.
+func (p *burstPacer) findDeferred(height, parentAgeMs uint64, entries []*entry) map[*entry]bool {
 	type excessEntry struct {
 		*entry
 		usage float64
@@ -54,7 +56,7 @@ func (p *burstPacer) findDeferred(height uint64, entries []*entry) map[*entry]bo
 	}
 	slices.SortStableFunc(excess, func(a, b excessEntry) int { return cmp.Compare(a.usage, b.usage) })
 	deferred := map[*entry]bool{}
-	budget := float64(commonChunksPerSecond*p.parameters.ChunkTransactions) * float64(max(p.parameters.BlockIntervalMs, minBudgetIntervalMs)) / 1000
+	budget := float64(commonChunksPerSecond*p.parameters.ChunkTransactions) * float64(max(p.parameters.BlockIntervalMs, minBudgetIntervalMs, min(parentAgeMs, maxBudgetAgeMs))) / 1000
 	for _, e := range excess {
 		deferred[e.entry] = budget <= 0
 		budget -= p.getCost(&e.certificate.Header)

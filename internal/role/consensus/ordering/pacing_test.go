@@ -25,15 +25,17 @@ func TestBurstOfFaultyAuthorsDefersNeitherAStepNorANewAuthor(t *testing.T) {
 	addEntries(busyAuthor, 7, 100)
 	addEntries(newAuthor, 1, 100)
 
-	deferred, faultyCount := pacer.findDeferred(height, entries), 0
-	for _, e := range entries {
-		if author := e.certificate.Header.Author; author >= faultBound && deferred[e] {
-			t.Errorf("a batch of author %d is deferred", author)
-		} else if author < faultBound && !deferred[e] {
-			faultyCount++
+	for parentAgeMs, expected := range map[uint64]int{0: commonChunksPerSecond / 20, 250: commonChunksPerSecond / 4, 9000: commonChunksPerSecond / 2} {
+		deferred, faultyCount := pacer.findDeferred(height, parentAgeMs, entries), 0
+		for _, e := range entries {
+			if author := e.certificate.Header.Author; author >= faultBound && deferred[e] {
+				t.Errorf("a batch of author %d is deferred", author)
+			} else if author < faultBound && !deferred[e] {
+				faultyCount++
+			}
 		}
-	}
-	if expected := commonChunksPerSecond / 20; faultyCount != expected {
-		t.Errorf("the block has %d batches of the burst, expected %d", faultyCount, expected)
+		if faultyCount != expected {
+			t.Errorf("parentAgeMs=%d: the block has %d batches of the burst, expected %d", parentAgeMs, faultyCount, expected)
+		}
 	}
 }
