@@ -65,3 +65,32 @@ None of this was measured on the 900 nodes, or with 8 cores.
 
 Without players, a real gateway's 1.77 cores at 25,000 tx/s go to BLS in blst (19%), system calls (12%), trie updates (10%), screening
 (9%), the index (9%) and the API (10%). I changed none of these.
+
+## Second round: the roofline, and the generator
+
+`bench/players.sh ./remint 4200 8s` on an idle machine, in three alternating pairs. The change replaced the generator's `http.Transport` with a client
+that has no goroutines of its own, and sends the end of the handshake with the request. The gateway is unchanged.
+
+| | Before | After |
+|---|---|---|
+| Packets per player, counted separately at 100 per second | 18.2 | 11.8 |
+| Generator's cores | 8.25, 6.26, 6.73 | 5.41, 4.88, 5.17 |
+| Gateway's CPU per transaction (µs) | 1,350, 1,211, 1,282 | 1,242, 1,139, 1,177 |
+| p99 (ms) | 620, 404, 420 | 407, 415, 409 |
+
+**The gateway's gain comes from a cheaper client.** A browser may send as many packets as the old generator did.
+
+The gateway thus uses about 5 cores at 4,200 players per second, and the aim was 4. In a profile, the handshake in package tls took 45%, of which
+the key exchange is 24 points. The kernel took 20%, allocation 10%, the ledger's work 10% and scheduling 7%; these overlap. The handshake
+alone is 2.2 cores, and with the kernel and the ledger the roofline is about 3.5.
+
+| Option | Result |
+|---|---|
+| An HTTP/2 server of our own | Over HTTP/1.1, a player cost 1,119 µs in one run, so HTTP/2 adds little. I had expected a fifth. |
+| Fewer threads, to save wake-ups | On 5 cores, 1,065 µs and a p99 of 535 ms, in one run |
+| Pools for the read-ahead and coalescing buffers, and lasting handshake goroutines | Not built. They are about 5% of the allocated bytes, and stack growth is 1.3% of the time. |
+| X25519 with a fixed-base table, and ML-KEM with vector instructions | Reasoned. They might save a sixth, but package tls offers no way to replace either. |
+
+The hard descriptor limit was again 20,000, so the most that a gateway held was 13,000 HTTP/2 connections. Each took 16.1 KiB of heap and 12 KiB
+of stacks, and 44 KiB resident with garbage. By extrapolation 100,000 take 2.7 GiB, and 6 GiB then allow a state cache of about 1.25 GiB. The
+default stays larger, because a state that exceeds the cache costs CPU time, which is what players exhaust first.

@@ -34,7 +34,7 @@ A second reading, by a model that wrote neither, compared them with those of 198
 | `TestReplayedRequestsDoNotStarvePushes` | A push was among the first 3 tasks. Up to 64 requested chunks now go first, because honest replacements come in bursts and hold up the lowest height. Afterwards pushes get 3 turns in 4, however many nodes send requests. | `TestReplayedTicketsDoNotStarvePushes` sends real messages again. It keeps the old limit for replayed pushes, and pins 64 for requests. **One faulty consensus node can use the whole burst.** Its effect on latency was not measured. |
 | The case `sample` of `TestInvalidPushIsIgnoredAndEndsLease` | A push beyond the base stage is valid, because plans skip verifiers. | Safe: consensus nodes count an approval only in the stages that contain its rank. |
 | `TestOverloadWithDuplicatesSealsCapacity`, `TestOverloadKeepsThroughputAndRecovers` | The maximum wait had become a p99. The bound on the backlog, the recovery after copies and the capacity of 100,000 tx/s were gone. | Restored in `TestSteadyOverloadBoundsEveryWaitAndEnds`, with 2 s in place of 3.5 and 4 s. |
-| `TestIdleGatewayRefusesSpillover` | An idle gateway took at most 256 of a burst of 10,000 during an overload, and refused the rest. The test now covers only a lasting spillover. | **Not restored.** A single burst is never refused. At a capacity of 10,000 tx/s its longest wait was 15 s, against 1.1 s without it. With blocks every 2 s, the figures were 49 and 20 s. A refusal would serve those clients better. |
+| `TestIdleGatewayRefusesSpillover` | An idle gateway took at most 256 of a burst of 10,000 during an overload, and refused the rest. Its replacement covered only a lasting spillover. | Restored in `TestIdleGatewayRefusesBurstDuringOverload`, with the same 256, after [a fix](service-rate.md). Before it, the burst waited up to 15 s at a capacity of 10,000 tx/s. |
 
 Three further admission tests asserted internals of the removed estimator. `TestShortStallIsAbsorbed` has a successor with less spare capacity.
 

@@ -94,8 +94,15 @@ func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog
 	hasBackpressure := c.isSaturated() || c.isOverloaded || deferredCount > 0
 	c.updateRates(elapsed, hasBackpressure, inFlight.count)
 	c.updateLatency(elapsed, age, inFlight.count+deferredCount, hasBackpressure)
+	c.updateShedder(elapsed, signal)
 	c.updateOverload(now, signal, inFlight.count+deferredCount, age, deferredAge)
 	c.deferralLimit = c.computeDeferralLimit(elapsed, age, inFlight.count, deferredCount)
+}
+
+func (c *controller) updateShedder(elapsed time.Duration, signal Signal) {
+	if !c.hasRequest {
+		signal.ExecutorLoad = 0 // The reported rates still include a burst that has ended.
+	}
 	if c.isIdle() {
 		c.shedder = shedder{priorSealRate: c.latency.peakRate}
 	} else if c.shedder.applySignal(elapsed, signal); c.isOverloaded || c.isQueueDueToFault() {

@@ -137,7 +137,7 @@ func (l *Limiter) issueTicket(now time.Time, r *request) Ticket {
 // countShed returns how many of count transactions the shedder refuses, rounded at random. It spares a
 // client that stays below half of the mean number in flight.
 func (l *Limiter) countShed(own *clientState, count int) int {
-	if l.shedder.refusedShare == 0 || 2*(own.inFlightCount+count)*len(l.clients) < l.inFlight.count {
+	if l.shedder.refusedShare == 0 || l.inFlight.count <= l.config.BatchSize || 2*(own.inFlightCount+count)*len(l.clients) < l.inFlight.count {
 		return 0
 	}
 	return int(l.shedder.refusedShare*float64(count) + l.random.Float64())

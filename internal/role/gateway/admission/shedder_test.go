@@ -40,3 +40,16 @@ func TestSheddingSparesLightClient(t *testing.T) {
 		t.Errorf("refusedCount=%d and %d of the light client sealed, expected refusals and 5000", during.refusedCount, sealedCount)
 	}
 }
+
+func TestBurstThatHasEndedIsNotShed(t *testing.T) {
+	for _, factor := range []int{2, 3, 5} {
+		m := newExecutorModel(1, 10_000)
+		m.runLoad(5*time.Second, 1000)
+		requireNoRefusal(t, m.runLoad(maxBurstTime-SignalInterval, factor*10_000).refusedCount+m.runLoad(10*time.Second).refusedCount, factor)
+	}
+}
+
+func TestBacklogBelowABatchIsNotShed(t *testing.T) {
+	m := newExecutorModel(1, 120)
+	requireNoRefusal(t, m.runLoad(2*time.Second, 150).refusedCount)
+}
