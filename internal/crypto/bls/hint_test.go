@@ -3,6 +3,7 @@
 package bls
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 )
@@ -56,5 +57,25 @@ func BenchmarkCombine43WithHints(b *testing.B) {
 	}
 	for b.Loop() {
 		CombineValid(c.group, c.keys, 43, testMessage, shares)
+	}
+}
+
+// BenchmarkAggregateLap sums the approvals of 546 verifiers.
+func BenchmarkAggregateLap(b *testing.B) {
+	c := newCommittee(546, 1)
+	for _, invalidCount := range []int{0, 1, 181} {
+		shares := c.selectShares(rand.New(rand.NewPCG(1, 2)), len(c.shares))
+		for index := range shares {
+			share := &shares[index]
+			if index < invalidCount {
+				share.Signature = listInvalidSignatures(share.Signature)[0]
+			}
+			share.Hint = share.Signature.ComputeHint()
+		}
+		b.Run(fmt.Sprint("invalid=", invalidCount), func(b *testing.B) {
+			for b.Loop() {
+				AggregateValid(c.keys, testMessage, shares)
+			}
+		})
 	}
 }

@@ -38,3 +38,37 @@ func BenchmarkVerifyChunk(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkChunkBoundaries executes and verifies a typical block of 25,000 tx/s without contract work, with
+// one chunk per batch and with one lap of 546 verifiers. Run it with -cpu 1.
+func BenchmarkChunkBoundaries(b *testing.B) {
+	const batchSize, blockSize = 86, 16 * 86
+	for _, verifierCount := range []int{1, 546} {
+		b.Run(fmt.Sprintf("verifiers=%d", verifierCount), func(b *testing.B) {
+			g := newBenchmarkTraffic(b, 0)
+			g.committee.Verifiers, g.committee.Parameters.ChunkTransactions = make([]protocol.Member, verifierCount), batchSize
+			var execute, verify cpuMeter
+			byteCount := 0
+			for b.Loop() {
+				next := g.generateBlock(workloads[2], 1, blockSize, batchSize)
+				var output *execution.Output
+				execute.measureCall(func() {
+					output = execution.ExecuteBlock(market.Application{}, g.committee, benchmarkTrie, &protocol.ResultHeader{}, next.block, nil, next.batches)
+				})
+				verify.measureCall(func() {
+					result := &output.Executed.Result
+					for index, data := range output.ChunkData {
+						if _, err := execution.VerifyChunk(market.Application{}, g.committee, &result.Header, &result.Chunks[index], data); err != nil {
+							b.Fatal(err)
+						}
+						byteCount += len(data)
+					}
+				})
+			}
+			count := float64(b.N * blockSize)
+			b.ReportMetric(float64(byteCount)/count, "data-B/tx")
+			b.ReportMetric(float64(execute.cpuTime.Microseconds())/count, "execute-us/tx")
+			b.ReportMetric(float64(verify.cpuTime.Microseconds())/count, "verify-us/tx")
+		})
+	}
+}
