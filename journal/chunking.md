@@ -1,5 +1,7 @@
 # Chunks: boundaries and size
 
+This is the design of rules version 1. [equal-chunks.md](equal-chunks.md) replaces its boundaries.
+
 ## Problem
 
 A chunk is the unit that a stateless verifier executes again. Its size sets the time from the draw
