@@ -56,7 +56,9 @@ func (g *connection) reconnect() {
 // recordFailure avoids the gateway until a probe succeeds, unless err concerns only one request.
 // It returns err with the gateway's address.
 func (g *connection) recordFailure(err error) error {
-	if !isRejection(err) && !errors.Is(err, errBehind) && connect.CodeOf(err) != connect.CodeResourceExhausted {
+	if isMissingHistory(err) {
+		g.reconnect()
+	} else if !isRejection(err) && !errors.Is(err, errBehind) && connect.CodeOf(err) != connect.CodeResourceExhausted {
 		g.reconnect()
 		g.avoid(errors.Is(err, ErrInvalidProof) || errors.Is(err, errWithheld), errors.Is(err, errSilent))
 	}

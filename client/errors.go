@@ -16,8 +16,10 @@ var (
 	// ErrStale reports a latest-height answer that is older than Config.MaxStaleness, or below a
 	// height that the Client had already verified.
 	ErrStale = errors.New("stale answer")
-	// ErrNotFound reports that no gateway supplied the requested data. It proves nothing.
+	// ErrNotFound reports that the gateways that answered rejected the request or forged the data. It proves nothing.
 	ErrNotFound = errors.New("no gateway supplied the data")
+	// ErrUnavailable reports that every gateway was unreachable or failed, so the requested data may exist.
+	ErrUnavailable = errors.New("no gateway answered")
 	// ErrExpired reports a proof that a transaction will never execute: its nonce is unused at a
 	// sealed time past its expiry.
 	ErrExpired = errors.New("transaction expired and will never execute")

@@ -31,10 +31,12 @@ type failover struct {
 	tried           gatewaySet
 	failures        []error
 	staleErr        error
+	// rejectionErr holds the failures of the latest round with a rejection or a forged answer.
+	rejectionErr error
 }
 
 func (f *failover) reset() {
-	f.startTime, f.roundCount, f.staleRoundCount, f.tried, f.failures, f.staleErr = time.Now(), 0, 0, 0, nil, nil
+	f.startTime, f.roundCount, f.staleRoundCount, f.tried, f.failures, f.staleErr, f.rejectionErr = time.Now(), 0, 0, 0, nil, nil, nil
 }
 
 // recordVisit notes that a stream has made progress. visitErr, the result of the caller's callback, ends it.
@@ -87,6 +89,9 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 func (f *failover) endRound(ctx context.Context) error {
 	f.roundCount++
 	failure, isRejected := errors.Join(f.failures...), slices.ContainsFunc(f.failures, isRejection)
+	if isRejected || errors.Is(failure, ErrInvalidProof) {
+		f.rejectionErr = failure
+	}
 	switch {
 	case f.isEndless:
 	// A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
@@ -94,8 +99,11 @@ func (f *failover) endRound(ctx context.Context) error {
 		if f.staleRoundCount++; time.Since(f.startTime) > f.client.config.MaxStaleness {
 			return failure
 		}
-	case isRejected, f.roundCount-f.staleRoundCount >= maxFailedRounds:
-		return fmt.Errorf("%w: %w", ErrNotFound, failure)
+	case slices.ContainsFunc(f.failures, isFinalRejection), f.roundCount-f.staleRoundCount >= maxFailedRounds:
+		if f.rejectionErr == nil {
+			return fmt.Errorf("%w: %w", ErrUnavailable, failure)
+		}
+		return fmt.Errorf("%w: %w", ErrNotFound, f.rejectionErr)
 	}
 	f.tried, f.failures = 0, nil
 	_ = sleep(ctx, computeRetryDelay(f.roundCount))
@@ -103,7 +111,7 @@ func (f *failover) endRound(ctx context.Context) error {
 }
 
 // callWithFailover returns the first answer that ask obtains from a gateway. Otherwise it returns
-// ErrNotFound with the error of each, or ErrStale if they stay stale for Config.MaxStaleness.
+// ErrNotFound or ErrUnavailable with the error of each, or ErrStale if they stay stale for Config.MaxStaleness.
 func callWithFailover[T any](ctx context.Context, c *Client, required freshness, ask func(context.Context, *connection) (T, error)) (answer T, err error) {
 	f := failover{client: c, required: required}
 	err = f.run(ctx, func(ctx context.Context, g *connection) error {

@@ -102,6 +102,13 @@ func isRejection(err error) bool {
 	return false
 }
 
+// isMissingHistory reports whether err is the rejection of a gateway that has pruned a height or not backfilled it yet.
+// Another gateway behind the same URL may have that height.
+func isMissingHistory(err error) bool { return connect.CodeOf(err) == connect.CodeFailedPrecondition }
+
+// isFinalRejection reports whether err is a rejection that every gateway behind its URL would repeat.
+func isFinalRejection(err error) bool { return isRejection(err) && !isMissingHistory(err) }
+
 func (g *gateway) avoid(isMisbehavior, isSilent bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

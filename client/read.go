@@ -46,14 +46,14 @@ func compareMinHeights(a, b *read) int { return cmp.Compare(a.minHeight, b.minHe
 func (r *read) handleFailure(g *gateway, failure error) {
 	r.failureCount.Add(1)
 	r.mutex.Lock()
-	isUnanimous := false
+	isUnanimous, isLastRound := false, r.roundCount+1 >= maxFailedRounds
 	switch gatewayCount := len(r.client.gateways); {
 	case isRejection(failure):
 		r.rejected |= g.bit
-		isUnanimous = (r.rejected | r.stale).count() == gatewayCount
+		isUnanimous = (r.rejected | r.stale).count() == gatewayCount && (isLastRound || isFinalRejection(failure))
 	case errors.Is(failure, ErrInvalidProof):
 		r.rejected |= g.bit
-		isUnanimous = r.rejected.count() == gatewayCount && r.roundCount+1 >= maxFailedRounds
+		isUnanimous = r.rejected.count() == gatewayCount && isLastRound
 	case errors.Is(failure, ErrStale) && !errors.Is(failure, errBehind):
 		r.stale |= g.bit
 	}

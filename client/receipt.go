@@ -68,7 +68,7 @@ func (c *Client) VerifyReceipt(transactionID Hash, proof []byte) (*Receipt, erro
 }
 
 // GetReceipt returns the receipt of an executed transaction. It returns ErrNotFound if no gateway
-// supplies it, and retries while only stale gateways answer.
+// supplies it and ErrUnavailable if none answers, and retries while only stale gateways answer.
 func (c *Client) GetReceipt(ctx context.Context, transactionID Hash) (*Receipt, error) {
 	return callWithFailover(ctx, c, c.requireLatest(), func(ctx context.Context, g *connection) (*Receipt, error) {
 		response, err := g.service.GetReceipt(ctx, connect.NewRequest(&remintv1.GetReceiptRequest{TransactionId: transactionID[:]}))

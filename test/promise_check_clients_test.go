@@ -195,7 +195,7 @@ func (p *probe) runRound() error {
 
 // isConnectionFailure reports whether a call ended because no gateway answered at all.
 func isConnectionFailure(err error) bool {
-	return errors.Is(err, client.ErrNotFound) && !hasGatewayAnswer(err)
+	return errors.Is(err, client.ErrUnavailable) && !hasGatewayAnswer(err)
 }
 
 func hasGatewayAnswer(err error) bool {

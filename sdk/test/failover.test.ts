@@ -1,6 +1,6 @@
 // Scripted gateways that replay genuine proofs from the shared vectors in misleading ways.
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { createRouterTransport, type ConnectRouter } from "@connectrpc/connect";
+import { Code, ConnectError, createRouterTransport, type ConnectRouter } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { once } from "node:events";
@@ -86,6 +86,18 @@ test("a past value under a fresh seal is not accepted as the latest", async (con
   const response = { height: 2n, answers: [{ proofs: replaced.proofs.map(hexToBytes) }] };
   const client = createScriptedClient(context, [(router) => router.rpc(LedgerService.method.read, () => response)]);
   await assert.rejects(client.getAccount(replaced.ids[0]), /seal at height 3, expected 2/);
+});
+
+test("a URL is asked again after missing history, up to three times", async (context) => {
+  let remainingFailureCount = 2;
+  const getReceipt = () => {
+    if (remainingFailureCount-- > 0) throw new ConnectError("not backfilled", Code.FailedPrecondition);
+    return { outcome };
+  };
+  const client = createScriptedClient(context, [(router) => router.rpc(LedgerService.method.getReceipt, getReceipt)]);
+  assert.equal((await client.getReceipt(transfer.id)).status, "ok");
+  remainingFailureCount = 3;
+  await assert.rejects(client.getReceipt(transfer.id), { name: "NotFoundError", message: /not backfilled/ });
 });
 
 test("a withheld outcome is obtained from another gateway", async (context) => {

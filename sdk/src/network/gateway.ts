@@ -32,6 +32,11 @@ export function isRejection(error: unknown): boolean {
   return error instanceof ConnectError && REJECTION_CODES.includes(error.code);
 }
 
+/** Reports whether error is the rejection of a gateway that has pruned a height or not backfilled it yet. */
+export function isMissingHistory(error: unknown): boolean {
+  return error instanceof ConnectError && error.code === Code.FailedPrecondition;
+}
+
 /** height is undefined for the latest sealed height. */
 interface ReadInput {
   query: Query<unknown>;
@@ -76,6 +81,7 @@ export class Gateway {
 
   /** Avoids the gateway, unless error concerns only one request. Returns error with the gateway's URL. */
   recordFailure(error: unknown): Error {
+    if (isMissingHistory(error)) this.reconnect();
     if (!isRejection(error) && !(error instanceof BehindError)) {
       this.reconnect();
       const backoffMs =

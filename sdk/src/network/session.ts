@@ -4,7 +4,7 @@ import type { Genesis } from "../protocol/genesis.js";
 import { deferDecoding, type Query } from "../protocol/query.js";
 import { Verifier, type Answer } from "../verifier.js";
 import { BehindError, Freshness } from "./freshness.js";
-import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isRejection } from "./gateway.js";
+import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isMissingHistory, isRejection } from "./gateway.js";
 import { HedgePolicy } from "./hedging.js";
 import {
   checkDuration,
@@ -107,7 +107,8 @@ export class Session {
    * Returns the first result that request obtains from a gateway. It repeats rounds over the gateways until the
    * deadline, and throws NotFoundError after a round in which they all rejected the request or forged an answer,
    * or after three rounds in which some did so and the others were unreachable or stale. A stale gateway's
-   * claim that data does not exist is no rejection.
+   * claim that data does not exist is no rejection. Missing history also takes three rounds, because another gateway
+   * behind the same URL may have it.
    */
   async requestWithFailover<T extends object>(
     deadline: Deadline,
@@ -134,7 +135,8 @@ export class Session {
           deadline.lastFailure = error instanceof StaleAnswerError ? error : failure;
         }
       }
-      if (rejections.length === this.gateways.length || (rejections.length > 0 && roundCount >= 3 && !isBehind)) {
+      const isFinal = rejections.filter(({ cause }) => !isMissingHistory(cause)).length === this.gateways.length;
+      if (isFinal || (rejections.length > 0 && roundCount >= 3 && !isBehind)) {
         throw new NotFoundError(rejections.map((failure) => failure.message).join("; "), {
           cause: rejections[0]?.cause,
         });
