@@ -1,5 +1,8 @@
-import { describeError, InvalidProofError } from "../src/errors.js";
+import { isPasskey } from "../src/protocol/key.js";
 import { createElement, createLink, type Content } from "./dom.js";
+
+/** On a narrow screen, a table with more labelled columns shows each row as a grid. */
+const MAX_NARROW_COLUMNS = 3;
 
 type Color = "sealed" | "ordered" | "warning" | "error" | "muted";
 
@@ -29,17 +32,6 @@ export function renderNote(text: string): HTMLElement {
   return createElement("p.muted", text);
 }
 
-export function renderError(error: unknown): HTMLElement {
-  const isForged =
-    error instanceof InvalidProofError || (error instanceof Error && error.cause instanceof InvalidProofError);
-  const badge = renderBadge("error", isForged ? "The gateway's proof is invalid" : "No verified answer");
-  return renderCard(
-    isForged ? "Verification failed" : "Request failed",
-    badge,
-    createElement("p.error", describeError(error)),
-  );
-}
-
 export function renderFields(fields: Record<string, Content>): HTMLElement {
   return createElement(
     "dl",
@@ -49,38 +41,15 @@ export function renderFields(fields: Record<string, Content>): HTMLElement {
 
 export function renderTable(headings: string[], rows: Content[][], emptyText: string): HTMLElement {
   if (rows.length === 0) return renderNote(emptyText);
-  const renderRow = (tag: string, cells: Content[]) =>
-    createElement("tr", ...cells.map((cell) => createElement(tag, cell)));
-  const body = createElement("tbody", ...rows.map((cells) => renderRow("td", cells)));
-  return createElement("div.table", createElement("table", createElement("thead", renderRow("th", headings)), body));
-}
-
-/** Returns a container that loads the first page at once, and appends each further page on a click. */
-export function renderPagedTable(
-  headings: string[],
-  emptyText: string,
-  loadPage: (cursor: string) => Promise<{ rows: Content[][]; nextCursor: string | undefined; unknownCount?: number }>,
-): HTMLElement {
-  const container = createElement("div.stack", renderNote("Loading…"));
-  const rows: Content[][] = [];
-  let omittedCount = 0;
-  const appendPage = async (cursor: string) => {
-    try {
-      const { rows: newRows, nextCursor, unknownCount = 0 } = await loadPage(cursor);
-      rows.push(...newRows);
-      container.replaceChildren(renderTable(headings, rows, nextCursor ? "No rows on this page." : emptyText));
-      omittedCount += unknownCount;
-      if (omittedCount > 0) container.append(renderNote(`Rows of an unknown kind: ${omittedCount}.`));
-      if (!nextCursor) return;
-      const button = createElement("button", "Show more");
-      button.addEventListener("click", () => void appendPage(nextCursor), { once: true });
-      container.append(button);
-    } catch (error) {
-      container.replaceChildren(renderError(error));
-    }
+  const renderCell = (content: Content, index: number) => {
+    const cell = createElement("td", content);
+    cell.dataset.label = headings[index];
+    return cell;
   };
-  void appendPage("");
-  return container;
+  const head = createElement("thead", createElement("tr", ...headings.map((heading) => createElement("th", heading))));
+  const body = createElement("tbody", ...rows.map((cells) => createElement("tr", ...cells.map(renderCell))));
+  const isWide = headings.filter(Boolean).length > MAX_NARROW_COLUMNS;
+  return createElement("div.table", createElement(isWide ? "table.wide" : "table", head, body));
 }
 
 /** Returns a bar with one layer for each of fractions. The last layer is opaque. */
@@ -101,6 +70,22 @@ export function renderIndexes(color: Color, indexes: number[]): Content {
 
 export function renderIdLink(kind: "account" | "drop" | "height", id: bigint): HTMLElement {
   return createLink(`${kind}/${id}`, String(id));
+}
+
+export function renderItemLink(drop: bigint, serial: bigint): HTMLElement {
+  return createLink(`item/${drop}/${serial}`, `Item ${drop}/${serial}`);
+}
+
+export function renderEntryLink(drop: bigint, index: bigint): HTMLElement {
+  return createLink(`entry/${drop}/${index}`, `Entry ${drop}/${index}`);
+}
+
+export function renderKey(publicKey: string): HTMLElement {
+  return createElement(
+    "div",
+    createElement("code", publicKey),
+    ...(isPasskey(publicKey) ? [" ", renderBadge("ordered", "Passkey")] : []),
+  );
 }
 
 export function renderTransactionLink(transactionId: string): HTMLElement {

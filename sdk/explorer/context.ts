@@ -1,6 +1,7 @@
 import { createClient, type Client as ServiceClient } from "@connectrpc/connect";
 import { ExplorerService } from "../src/generated/remint/v1/explorer_pb.js";
-import { Client } from "../src/index.js";
+import { LedgerService } from "../src/generated/remint/v1/ledger_pb.js";
+import { Client, InvalidProofError } from "../src/index.js";
 import { createGatewayTransport } from "../src/network/transport.js";
 
 const TIMEOUT_MS = 15_000;
@@ -10,6 +11,8 @@ export interface Connection {
   client: Client;
   /** Returns the gateway's unproven reports. */
   reports: ServiceClient<typeof ExplorerService>;
+  /** Returns unverified answers. */
+  ledger: ServiceClient<typeof LedgerService>;
   /** Whether the URL named the genesis hash. */
   isPinned: boolean;
 }
@@ -23,14 +26,15 @@ export interface PageContext extends Connection {
 /** Loads the genesis from the serving gateway, and checks it against the URL's genesis parameter if there is one. */
 export async function connectToGateway(): Promise<Connection> {
   const url = new URL("..", location.href).href;
-  const reports = createClient(ExplorerService, createGatewayTransport(url));
+  const transport = createGatewayTransport(url);
+  const reports = createClient(ExplorerService, transport);
   const { genesis } = await reports.getGenesis({}, { timeoutMs: TIMEOUT_MS });
   const client = new Client({ genesis, gateways: [url] });
   const expectedHash = new URLSearchParams(location.search).get("genesis")?.toLowerCase();
   if (expectedHash !== undefined && expectedHash !== client.genesis.hash) {
-    throw new Error(`the gateway has genesis ${client.genesis.hash}, expected ${expectedHash}`);
+    throw new InvalidProofError(`the gateway has genesis ${client.genesis.hash}, expected ${expectedHash}`);
   }
-  return { client, reports, isPinned: expectedHash !== undefined };
+  return { client, reports, ledger: createClient(LedgerService, transport), isPinned: expectedHash !== undefined };
 }
 
 export function createPageContext(connection: Connection, signal: AbortSignal): PageContext {

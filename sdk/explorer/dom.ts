@@ -1,3 +1,8 @@
+import morphdomModule from "morphdom";
+
+// The package declares its types as CommonJS, but the bundle imports its ES module.
+const morphdom = morphdomModule as unknown as typeof morphdomModule.default;
+
 /** A string always becomes a text node, never markup. */
 export type Content = Node | string;
 
@@ -8,6 +13,21 @@ export function createElement(selector: string, ...children: Content[]): HTMLEle
   element.classList.add(...classNames);
   element.append(...children);
   return element;
+}
+
+/**
+ * Makes the content of container equal to children, which must have no event listeners. It keeps the existing nodes
+ * where possible, and with them the focus, the selection and the scroll offsets.
+ */
+export function updateChildren(container: HTMLElement, ...children: Content[]): void {
+  morphdom(container, createElement("div", ...children), {
+    childrenOnly: true,
+    onBeforeElUpdated(current, next) {
+      // The Content-Security-Policy forbids copying the style attribute.
+      if (next.style.length > 0) current.style.cssText = next.style.cssText;
+      return true;
+    },
+  });
 }
 
 export function createSvgElement(
@@ -32,4 +52,11 @@ export function createLink(route: string, ...children: Content[]): HTMLElement {
   const link = createElement("a", ...children);
   link.setAttribute("href", `#/${route}`);
   return link;
+}
+
+/** Navigates to route, or loads it again if it is the current one. */
+export function openRoute(route: string): void {
+  const previousHash = location.hash;
+  location.hash = `#/${route}`;
+  if (location.hash === previousHash) dispatchEvent(new HashChangeEvent("hashchange"));
 }

@@ -1,10 +1,13 @@
 const INTEGER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
+const MAX_NAME_GRAPHEMES = 60;
+const HOUR_MS = 3_600_000;
 
 export function formatInteger(value: bigint | number): string {
   return INTEGER_FORMAT.format(value);
 }
 
 export function formatDuration(durationMs: number): string {
+  if (durationMs >= HOUR_MS) return `${(durationMs / HOUR_MS).toFixed(1)} h`;
   return durationMs < 1000 ? `${formatInteger(durationMs)} ms` : `${(durationMs / 1000).toFixed(2)} s`;
 }
 
@@ -20,4 +23,21 @@ export function formatTime(timeMs: bigint): string {
 export function formatName(identifier: string): string {
   const words = identifier.replace(/_|(?=[A-Z])/g, " ").toLowerCase();
   return words.charAt(0).toUpperCase() + words.slice(1);
+}
+
+/** Returns the field "name" if metadata is a JSON object with such a string, and otherwise metadata. */
+function extractName(metadata: string): string {
+  try {
+    const { name } = JSON.parse(metadata) as { name?: unknown };
+    return typeof name === "string" ? name : metadata;
+  } catch {
+    return metadata;
+  }
+}
+
+/** Returns the name in the metadata of a drop, truncated at a grapheme boundary. */
+export function formatDropName(metadata: string): string {
+  const name = extractName(metadata);
+  const firstOmitted = [...new Intl.Segmenter().segment(name)][MAX_NAME_GRAPHEMES];
+  return firstOmitted ? `${name.slice(0, firstOmitted.index)}…` : name;
 }

@@ -1,12 +1,18 @@
-import { renderError, renderNote } from "./components.js";
+import { renderNote } from "./components.js";
 import { connectToGateway, createPageContext, type Connection, type PageContext } from "./context.js";
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, openRoute, updateChildren } from "./dom.js";
+import { loadWithRetries, renderError } from "./failure.js";
 import { renderAccountPage } from "./pages/account.js";
 import { renderDecisionsPage } from "./pages/decisions.js";
 import { renderDropPage, renderDropsPage } from "./pages/drops.js";
+import { renderFundsPage, renderPaymentPage } from "./pages/funds.js";
 import { renderChunkPage, renderHeightPage, renderHeightsPage } from "./pages/heights.js";
+import { renderItemPage } from "./pages/item.js";
 import { renderPipelinePage } from "./pages/pipeline.js";
+import { renderEntryPage } from "./pages/raffle.js";
+import { renderHexSearchPage, renderKeyPage, renderNumberSearchPage } from "./pages/search.js";
 import { renderTransactionPage } from "./pages/transaction.js";
+import { convertSearchToRoute, describeUnknownRoute } from "./search.js";
 
 type PageRenderer = (context: PageContext, ...parameters: string[]) => HTMLElement | Promise<HTMLElement>;
 
@@ -21,40 +27,44 @@ const ROUTES: [RegExp, PageRenderer][] = [
   [/^account\/(\d+)(?:\/at\/(\d+))?$/, renderAccountPage],
   [/^drops$/, renderDropsPage],
   [/^drop\/(\d+)(?:\/at\/(\d+))?$/, renderDropPage],
+  [/^item\/(\d+)\/(\d+)(?:\/at\/(\d+))?$/, renderItemPage],
+  [/^entry\/(\d+)\/(\d+)(?:\/at\/(\d+))?$/, renderEntryPage],
+  [/^funds(?:\/at\/(\d+))?$/, renderFundsPage],
+  [/^payment\/([^/]+)(?:\/at\/(\d+))?$/, renderPaymentPage],
+  [/^search\/(\d{1,20})$/, renderNumberSearchPage],
+  [/^search\/([0-9a-f]{64})$/, renderHexSearchPage],
+  [/^(?:search|key)\/((?:[0-9a-f]{2}){32,33})$/, renderKeyPage],
 ];
+
+/** Aborts the requests of the current page. */
+let pageController = new AbortController();
 
 async function renderRoute(context: PageContext, route: string): Promise<HTMLElement> {
   for (const [pattern, renderContent] of ROUTES) {
     const match = pattern.exec(route);
     if (match) return renderContent(context, ...match.slice(1));
   }
-  throw new Error(
-    'unknown page: expected a transaction ID of 64 hexadecimal digits, or "height", "account" or "drop" with a number',
-  );
+  throw new RangeError(describeUnknownRoute(route));
+}
+
+function showError(error: unknown): void {
+  updateChildren(getElement("main"), renderError(error));
 }
 
 async function showCurrentRoute(connection: Connection): Promise<void> {
-  const controller = new AbortController();
-  addEventListener(
-    "hashchange",
-    () => {
-      controller.abort();
-    },
-    { once: true },
-  );
+  pageController.abort();
+  pageController = new AbortController();
+  const { signal } = pageController;
   const route = location.hash.slice(2);
   for (const link of document.querySelectorAll("nav a"))
     link.ariaCurrent = link.getAttribute("href") === `#/${route}` ? "page" : null;
   getElement("main").replaceChildren(renderNote("Loading…"));
-  const page = await renderRoute(createPageContext(connection, controller.signal), route).catch(renderError);
-  if (!controller.signal.aborted) getElement("main").replaceChildren(page);
-}
-
-/** A number alone is a height. */
-function convertSearchToRoute(text: string): string {
-  const query = text.trim().toLowerCase().replace(/^0x|,/g, "");
-  if (/^[0-9a-f]{64}$/.test(query)) return `transaction/${query}`;
-  return /^\d+$/.test(query) ? `height/${query}` : query.replace(/[\s#]+/g, "/");
+  const page = await loadWithRetries(
+    signal,
+    () => renderRoute(createPageContext(connection, signal), route),
+    showError,
+  );
+  if (page) getElement("main").replaceChildren(page);
 }
 
 function showGenesis({ client: { genesis }, isPinned }: Connection): void {
@@ -72,13 +82,14 @@ function showGenesis({ client: { genesis }, isPinned }: Connection): void {
 
 getElement("header form").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = `#/${convertSearchToRoute((getElement("header input") as HTMLInputElement).value)}`;
+  openRoute(convertSearchToRoute((getElement("header input") as HTMLInputElement).value));
 });
-try {
-  const connection = await connectToGateway();
+addEventListener("click", ({ target }) => {
+  if (target instanceof Element && target.closest("a")?.hash === location.hash) openRoute(location.hash.slice(2));
+});
+const connection = await loadWithRetries(pageController.signal, connectToGateway, showError);
+if (connection) {
   showGenesis(connection);
   addEventListener("hashchange", () => void showCurrentRoute(connection));
   await showCurrentRoute(connection);
-} catch (error) {
-  getElement("main").replaceChildren(renderError(error));
 }

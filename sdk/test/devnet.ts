@@ -26,6 +26,7 @@ export interface Devnet {
   gateways: string[];
   createClient(gatewayIndexes: number[], options?: Partial<ClientOptions>): Client;
   signalGateway(index: number, signal: NodeJS.Signals): void;
+  signalRole(role: string, signal: NodeJS.Signals): void;
   stopNetwork(): Promise<void>;
 }
 
@@ -65,6 +66,9 @@ export async function startDevnet(...flags: string[]): Promise<Devnet> {
       }),
     signalGateway(index, signal) {
       process.kill(requireValue(nodes.filter(({ role }) => role === "gateway")[index]).pid, signal);
+    },
+    signalRole(role, signal) {
+      for (const node of nodes) if (node.role === role) process.kill(node.pid, signal);
     },
     async stopNetwork() {
       child.kill("SIGTERM");

@@ -5,6 +5,7 @@ import { fileURLToPath } from "node:url";
 import { deriveDevelopmentKey, ExpiredError } from "../src/index.js";
 import { launchBrowser } from "./browser.js";
 import { FORGING_GATEWAY, startDevnet, submitOperation, TIMEOUT_MS, waitUntilIndexed } from "./devnet.js";
+import { ExplorerPage } from "./explorer-page.js";
 import { requireValue } from "./vectors.js";
 
 const METADATA = '<img src="x" onerror="document.title=1"><script>document.title=2</script>';
@@ -15,26 +16,14 @@ after(() => devnet.stopNetwork());
 
 const client = devnet.createClient([1]);
 const origin = requireValue(devnet.gateways[1]);
-const page = await browser.newPage();
-page.setDefaultTimeout(TIMEOUT_MS);
-const pageErrors: string[] = [];
-page.on("pageerror", (error) => pageErrors.push(error.message));
-page.on("console", (message) => message.text().includes("Content Security Policy") && pageErrors.push(message.text()));
-
-const waitForText = (text: string | RegExp) => page.getByText(text).first().waitFor();
-const getField = (name: string) => page.locator(`dt:text-is("${name}") + dd`).textContent();
-
-async function submitSearch(query: string, expectedText: string): Promise<void> {
-  await page.getByLabel("Search").fill(query);
-  await page.keyboard.press("Enter");
-  await waitForText(expectedText);
-}
+const explorer = await ExplorerPage.openTab(browser, origin);
+const { page } = explorer;
 
 test("the pipeline page shows waits, refusals and a verified seal", async () => {
   await page.goto(origin);
-  await waitForText(/Seal [\d,]+ verified/);
+  await explorer.waitForText(/Seal [\d,]+ verified/);
   await submitOperation(client, 1, { op: "create_drop", drop: 1, supply: 10, price: 25, metadata: METADATA });
-  await waitForText("Arrival → receipt");
+  await explorer.waitForText("Arrival → receipt");
   const expired = client.signOperation(
     2,
     deriveDevelopmentKey(client.genesis, 2),
@@ -42,7 +31,7 @@ test("the pipeline page shows waits, refusals and a verified seal", async () => 
     { expiryMs: 1 },
   );
   await assert.rejects(client.submitTransaction(expired), ExpiredError);
-  await waitForText("expired");
+  await explorer.waitForText("expired");
 });
 
 test("a purchase is found by ID, verified, and linked to its height, chunk and account", async () => {
@@ -51,48 +40,48 @@ test("a purchase is found by ID, verified, and linked to its height, chunk and a
     client,
     (await submitOperation(client, 3, { op: "list_item", drop: 1, serial: 0, price: 4321 })).height,
   );
-  await submitSearch(receipt.transactionId.toUpperCase(), "The signed bytes hash to the transaction ID.");
-  assert.deepEqual([await getField("Outcome"), await getField("Minted serial")], ["ok", "0"]);
+  await explorer.submitSearch(receipt.transactionId.toUpperCase(), "The signed bytes hash to the transaction ID.");
+  assert.deepEqual([await explorer.getField("Outcome"), await explorer.getField("Minted serial")], ["ok", "0"]);
   await page.locator('dt:text-is("Height") + dd a').click();
-  await waitForText("Approved by verifiers");
-  assert.equal(await getField("State root"), receipt.seal.stateRoot);
+  await explorer.waitForText("Approved by verifiers");
+  assert.equal(await explorer.getField("State root"), receipt.seal.stateRoot);
   assert.ok((await page.locator("td .badge.sealed").count()) > 0);
   await page.getByRole("link", { name: `Chunk ${receipt.chunkIndex}` }).click();
-  await waitForText(receipt.transactionId.slice(0, 12));
+  await explorer.waitForText(receipt.transactionId.slice(0, 12));
   await page.getByRole("link", { name: "3", exact: true }).click();
-  await Promise.all([waitForText("4,321"), waitForText("List item")]);
-  assert.equal(await getField("Balance"), "999,973");
+  await Promise.all([explorer.waitForText("4,321"), explorer.waitForText("List item")]);
+  assert.equal(await explorer.getField("Balance"), "999,973");
   await page.getByLabel("Height").fill("0");
   await page.keyboard.press("Enter");
-  await waitForText("State at height 0");
-  assert.equal(await getField("Balance"), "1,000,000");
+  await explorer.waitForText("State at height 0");
+  assert.equal(await explorer.getField("Balance"), "1,000,000");
 });
 
 test("drop metadata stays text, and the policy rejects markup", async () => {
   await page.getByRole("link", { name: "Drops" }).click();
-  await waitForText("1 of 10");
-  await submitSearch("drop 1", "4,321");
-  assert.equal(await getField("Metadata"), METADATA);
+  await explorer.waitForText("1 of 10");
+  await explorer.submitSearch("drop 1", "4,321");
+  assert.equal(await explorer.getField("Metadata"), METADATA);
   assert.equal(await page.locator("main img, main script").count(), 0);
-  assert.deepEqual(pageErrors, []);
+  assert.deepEqual(explorer.errors, []);
   await assert.rejects(page.evaluate('document.body.innerHTML = "<b></b>"'), /TrustedHTML/);
 });
 
 test("absences, unknown transactions and bad searches are explained", async () => {
-  await submitSearch("account 123456", "Its absence is proven.");
-  await submitSearch("ab".repeat(32), "not_found");
-  await submitSearch("drop x", "unknown page");
-  await submitSearch(`account ${2n ** 64n}`, "2^64-1");
+  await explorer.submitSearch("account 123456", "Its absence is proven.");
+  await explorer.submitSearch("ab".repeat(32), "Not found");
+  await explorer.submitSearch("drop x", "unknown page");
+  await explorer.submitSearch(`account ${2n ** 64n}`, "2^64-1");
 });
 
 test("the conviction of a false challenger is listed", async () => {
   // The challenger acts only when it is in the sample of a chunk.
   for (let index = 0; index < 30; index++) await submitOperation(client, 4, { op: "transfer", to: 5, amount: 1 });
   await page.goto(origin);
-  await waitForText("false_challenge");
+  await explorer.waitForText("false_challenge");
   await page.getByRole("link", { name: "Challenges" }).click();
-  await waitForText("A consensus quorum decides");
-  await waitForText(/^Verifier \d+$/);
+  await explorer.waitForText("A consensus quorum decides");
+  await explorer.waitForText(/^Verifier \d+$/);
 });
 
 test("a forged proof and an unexpected genesis are reported", async () => {
@@ -106,9 +95,9 @@ test("a forged proof and an unexpected genesis are reported", async () => {
   }
   assert.ok(titles.includes("Verification failed"), `the titles are ${titles.join(", ")}`);
   await page.goto(`${origin}/explorer/?genesis=${"00".repeat(32)}`);
-  await waitForText(`the gateway has genesis ${client.genesis.hash}`);
+  await explorer.waitForText(`the gateway has genesis ${client.genesis.hash}`);
   await page.goto(`${origin}/explorer/?genesis=${client.genesis.hash}`);
-  await waitForText("which matches the URL");
+  await explorer.waitForText("which matches the URL");
 });
 
 test("a page of another origin submits concurrent transactions with the SDK", async () => {

@@ -1,81 +1,53 @@
-import {
-  renderCard,
-  renderIdLink,
-  renderOutcome,
-  renderPage,
-  renderPagedTable,
-  renderSource,
-  renderTransactionLink,
-} from "../components.js";
+import type { AccountKeys } from "../../src/index.js";
+import { renderBadge, renderItemLink, renderKey, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
-import { createElement } from "../dom.js";
-import { formatInteger, formatName } from "../format.js";
-import { renderValue } from "./value.js";
+import { createElement, type Content } from "../dom.js";
+import { formatDuration, formatInteger, formatTime } from "../format.js";
+import { renderAccountHistory } from "../history.js";
+import { renderList } from "../list.js";
+import { makeReadOptions, renderValue } from "./value.js";
 
-/** Each row of a history may cost one pairing. */
-const PAGE_LIMIT = 10;
+function listKeyFields({ keys, recovery }: AccountKeys): Record<string, Content> {
+  return {
+    Keys: createElement("div", ...keys.map(renderKey)),
+    ...(recovery && {
+      "Recovery key": renderKey(recovery.key),
+      "Recovery delay": formatDuration(Number(recovery.delayMs)),
+      Recovery:
+        recovery.dueTimeMs === null
+          ? "Not started"
+          : createElement("div", renderBadge("warning", "Pending"), ` until ${formatTime(recovery.dueTimeMs)}`),
+    }),
+  };
+}
 
-export async function renderAccountPage(
-  { client, options }: PageContext,
-  id: string,
-  height?: string,
-): Promise<HTMLElement> {
+export async function renderAccountPage(context: PageContext, id: string, height?: string): Promise<HTMLElement> {
+  const { client } = context;
   const account = BigInt(id);
-  const answer = await client.getAccount(account, {
-    ...options,
-    height: height === undefined ? undefined : BigInt(height),
-  });
+  const answer = await client.getAccount(account, makeReadOptions(context, height));
+  const { value: keys } = await client.getKeys(account, makeReadOptions(context, answer.height));
   const page = renderPage(
     `Account ${id}`,
-    renderValue("account", id, answer, ({ balance, publicKey }) => ({
+    renderValue(`account/${id}`, answer, ({ balance }) => ({
       Balance: formatInteger(balance),
-      "Public key": createElement("code", publicKey),
+      ...(keys && listKeyFields(keys)),
     })),
   );
   if (height !== undefined || !answer.value) return page;
-  const history = renderPagedTable(
-    ["Transaction", "Height", "Sender", "Operation", "Outcome"],
-    "No transactions.",
-    async (cursor) => {
-      const { rows, nextCursor } = await client.storefront.listTransactions(account, {
-        ...options,
-        cursor,
-        limit: PAGE_LIMIT,
-      });
-      return {
-        nextCursor,
-        rows: rows.map(({ transaction, receipt }) => [
-          renderTransactionLink(transaction.id),
-          renderIdLink("height", receipt.height),
-          renderIdLink("account", transaction.account),
-          formatName(transaction.operation.op),
-          renderOutcome(receipt),
-        ]),
-      };
-    },
-  );
-  const items = renderPagedTable(["Drop", "Serial", "Listed for"], "No items.", async (cursor) => {
-    const { rows, nextCursor, unknownCount } = await client.storefront.listItems(account, {
-      ...options,
-      cursor,
-      limit: PAGE_LIMIT,
-    });
-    return {
-      nextCursor,
-      unknownCount,
-      rows: rows.map(({ drop, serial, price }) => [
-        renderIdLink("drop", drop),
-        String(serial),
-        price === null ? "–" : formatInteger(price),
-      ]),
-    };
-  });
   page.append(
-    createElement(
-      "div.columns",
-      renderCard("Transactions", renderSource("rows"), history),
-      renderCard("Items", renderSource("rows"), items),
-    ),
+    renderAccountHistory(context, account),
+    renderList(context, {
+      title: "Items",
+      source: "rows",
+      headings: ["Item", "Listed for"],
+      emptyText: "No items.",
+      limit: 20,
+      loadPage: (options) => client.storefront.listItems(account, options),
+      renderRow: ({ drop, serial, price }) => [
+        renderItemLink(drop, serial),
+        price === null ? "–" : formatInteger(price),
+      ],
+    }),
   );
   return page;
 }

@@ -1,15 +1,8 @@
 import type { Decision } from "../../src/generated/remint/v1/explorer_pb.js";
-import {
-  renderBadge,
-  renderCard,
-  renderIdLink,
-  renderNote,
-  renderPage,
-  renderPagedTable,
-  renderSource,
-} from "../components.js";
+import { renderBadge, renderIdLink, renderNote, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
 import type { Content } from "../dom.js";
+import { renderList } from "../list.js";
 
 export const DECISION_HEADINGS = ["Height", "Decision", "Subject", "Signers"];
 export const NO_DECISIONS_TEXT = "No challenge has been decided and no node convicted.";
@@ -30,14 +23,22 @@ export function renderDecisionRow({ height, kind, index, subjectHeight, signers 
   ];
 }
 
-export function renderDecisionsPage({ reports, options }: PageContext): HTMLElement {
-  const table = renderPagedTable(DECISION_HEADINGS, NO_DECISIONS_TEXT, async (cursor) => {
-    const { decisions, nextCursor } = await reports.listDecisions({ page: { cursor } }, options);
-    return { rows: decisions.map(renderDecisionRow), nextCursor };
+export function renderDecisionsPage(context: PageContext): HTMLElement {
+  const list = renderList(context, {
+    title: "Decisions",
+    source: "reported",
+    headings: DECISION_HEADINGS,
+    emptyText: NO_DECISIONS_TEXT,
+    limit: 50,
+    loadPage: async ({ cursor, limit, ...options }) => {
+      const { decisions, nextCursor } = await context.reports.listDecisions({ page: { cursor, limit } }, options);
+      return { rows: decisions, nextCursor };
+    },
+    renderRow: renderDecisionRow,
   });
   const note = renderNote(
     "A consensus quorum decides each challenge. void_batch and keep_height end a challenge for missing data. " +
       "wrong_result convicts an executor. false_challenge and wrong_approval convict a verifier.",
   );
-  return renderPage("Challenges and convictions", renderCard("Decisions", renderSource("reported"), note, table));
+  return renderPage("Challenges and convictions", note, list);
 }

@@ -1,9 +1,11 @@
 import type { Drop } from "../../src/index.js";
-import { renderBar, renderCard, renderIdLink, renderPage, renderPagedTable, renderSource } from "../components.js";
+import { renderBadge, renderBar, renderIdLink, renderItemLink, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement } from "../dom.js";
-import { formatInteger, formatTime } from "../format.js";
-import { renderValue } from "./value.js";
+import { formatDropName, formatInteger, formatName, formatTime } from "../format.js";
+import { renderList } from "../list.js";
+import { renderRaffle } from "./raffle.js";
+import { makeReadOptions, renderValue } from "./value.js";
 
 const PAGE_LIMIT = 20;
 
@@ -15,43 +17,54 @@ function renderSupply({ minted, supply }: Drop): HTMLElement {
   );
 }
 
-export function renderDropsPage({ client, options }: PageContext): HTMLElement {
-  const table = renderPagedTable(["Drop", "Creator", "Price", "Minted", "Metadata"], "No drops.", async (cursor) => {
-    const { rows: ids, nextCursor } = await client.storefront.listDrops({ ...options, cursor, limit: PAGE_LIMIT });
-    const rows = await Promise.all(
-      ids.map(async (id) => {
-        const { value: drop } = await client.getDrop(id, options);
-        return (
-          drop && [
-            renderIdLink("drop", id),
-            renderIdLink("account", drop.creator),
-            formatInteger(drop.price),
-            renderSupply(drop),
-            createElement("pre", drop.metadata.slice(0, 60)),
-          ]
-        );
-      }),
-    );
-    return { rows: rows.filter((row) => row !== null), nextCursor };
-  });
-  return renderPage("Drops", renderCard("Drops by ID", renderSource("rows"), table));
+function renderKind({ endTimeMs, status }: Drop): HTMLElement {
+  return createElement(
+    "div.chips",
+    renderBadge("muted", endTimeMs === undefined ? "Sale" : "Raffle"),
+    status ? renderBadge("warning", formatName(status)) : "",
+  );
 }
 
-export async function renderDropPage(
-  { client, options }: PageContext,
-  id: string,
-  height?: string,
-): Promise<HTMLElement> {
-  const answer = await client.getDrop(BigInt(id), {
-    ...options,
-    height: height === undefined ? undefined : BigInt(height),
+export function renderDropsPage(context: PageContext): HTMLElement {
+  const { client } = context;
+  const loadDrop = async (id: bigint) => {
+    const { value } = await client.getDrop(id, context.options);
+    return value ? [{ ...value, id }] : [];
+  };
+  const list = renderList(context, {
+    title: "Drops by ID",
+    source: "rows",
+    headings: ["Drop", "Name", "Kind", "Creator", "Price", "Minted"],
+    emptyText: "No drops.",
+    limit: PAGE_LIMIT,
+    loadPage: async (options) => {
+      const { rows: ids, nextCursor } = await client.storefront.listDrops(options);
+      return { rows: (await Promise.all(ids.map(loadDrop))).flat(), nextCursor };
+    },
+    renderRow: (drop) => [
+      renderIdLink("drop", drop.id),
+      createElement("pre", formatDropName(drop.metadata)),
+      renderKind(drop),
+      renderIdLink("account", drop.creator),
+      formatInteger(drop.price),
+      renderSupply(drop),
+    ],
   });
+  return renderPage("Drops", list);
+}
+
+export async function renderDropPage(context: PageContext, idText: string, height?: string): Promise<HTMLElement> {
+  const { client } = context;
+  const id = BigInt(idText);
+  const answer = await client.getDrop(id, makeReadOptions(context, height));
   const page = renderPage(
     `Drop ${id}`,
-    renderValue("drop", id, answer, (drop) => ({
+    renderValue(`drop/${id}`, answer, (drop) => ({
+      Kind: renderKind(drop),
       Minted: renderSupply(drop),
       Price: formatInteger(drop.price),
       Creator: renderIdLink("account", drop.creator),
+      ...(drop.cosigner !== undefined && { Cosigner: renderIdLink("account", drop.cosigner) }),
       "Limit per account": drop.limit === 0n ? "None" : formatInteger(drop.limit),
       Royalty: `${Number(drop.royaltyBps) / 100}%`,
       "Start time": drop.startTimeMs === 0n ? "On creation" : formatTime(drop.startTimeMs),
@@ -59,22 +72,22 @@ export async function renderDropPage(
     })),
   );
   if (height !== undefined || !answer.value) return page;
-  const listings = renderPagedTable(["Price", "Serial", "Seller"], "No item is listed.", async (cursor) => {
-    const { rows, nextCursor, unknownCount } = await client.storefront.listListings(BigInt(id), {
-      ...options,
-      cursor,
+  if (answer.value.endTimeMs !== undefined)
+    page.append(...renderRaffle(context, await client.getRaffle(id, context.options)));
+  page.append(
+    renderList(context, {
+      title: "Listings by price",
+      source: "rows",
+      headings: ["Item", "Price", "Seller"],
+      emptyText: "No item is listed.",
       limit: PAGE_LIMIT,
-    });
-    return {
-      nextCursor,
-      unknownCount,
-      rows: rows.map(({ price, serial, owner }) => [
+      loadPage: (options) => client.storefront.listListings(id, options),
+      renderRow: ({ serial, price, owner }) => [
+        renderItemLink(id, serial),
         formatInteger(price ?? 0n),
-        String(serial),
         renderIdLink("account", owner),
-      ]),
-    };
-  });
-  page.append(renderCard("Listings by price", renderSource("rows"), listings));
+      ],
+    }),
+  );
   return page;
 }

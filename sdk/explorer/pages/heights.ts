@@ -9,7 +9,6 @@ import {
   renderIndexes,
   renderOutcome,
   renderPage,
-  renderPagedTable,
   renderSource,
   renderTable,
   renderTransactionLink,
@@ -17,29 +16,38 @@ import {
 import type { PageContext } from "../context.js";
 import { createElement, createLink, type Content } from "../dom.js";
 import { formatInteger, formatName, formatTime } from "../format.js";
+import { renderList } from "../list.js";
 import { renderProof } from "../proof.js";
 import { DECISION_HEADINGS, renderDecisionRow } from "./decisions.js";
 
 export const HEIGHT_HEADINGS = ["Height", "Time", "Transactions", "", "Batches", "Chunks"];
 
-export function renderHeightRows(heights: HeightSummary[]): Content[][] {
+export function renderHeightRow(summary: HeightSummary, _: number, heights: HeightSummary[]): Content[] {
   const maxCount = Math.max(...heights.map(({ transactionCount }) => transactionCount));
-  return heights.map(({ height, timeMs, transactionCount, batchCount, chunkCount }) => [
-    renderIdLink("height", height),
-    formatTime(timeMs),
-    formatInteger(transactionCount),
-    renderBar("ordered", transactionCount / maxCount),
-    String(batchCount),
-    String(chunkCount),
-  ]);
+  return [
+    renderIdLink("height", summary.height),
+    formatTime(summary.timeMs),
+    formatInteger(summary.transactionCount),
+    renderBar("ordered", summary.transactionCount / maxCount),
+    String(summary.batchCount),
+    String(summary.chunkCount),
+  ];
 }
 
-export function renderHeightsPage({ reports, options }: PageContext): HTMLElement {
-  const table = renderPagedTable(HEIGHT_HEADINGS, "No height is sealed yet.", async (cursor) => {
-    const { heights, nextCursor } = await reports.listHeights({ page: { cursor, limit: 25 } }, options);
-    return { rows: renderHeightRows(heights), nextCursor };
+export function renderHeightsPage(context: PageContext): HTMLElement {
+  const list = renderList(context, {
+    title: "Sealed heights",
+    source: "reported",
+    headings: HEIGHT_HEADINGS,
+    emptyText: "No height is sealed yet.",
+    limit: 25,
+    loadPage: async ({ cursor, limit, ...options }) => {
+      const { heights, nextCursor } = await context.reports.listHeights({ page: { cursor, limit } }, options);
+      return { rows: heights, nextCursor };
+    },
+    renderRow: renderHeightRow,
   });
-  return renderPage("Heights", renderCard("Sealed heights", renderSource("reported"), table));
+  return renderPage("Heights", list);
 }
 
 export async function renderHeightPage(

@@ -1,15 +1,15 @@
 import type { GetPipelineResponse } from "../../src/generated/remint/v1/explorer_pb.js";
-import type { Seal } from "../../src/index.js";
-import { waitForDelay } from "../../src/network/timing.js";
 import { CHART_DURATION_MS, renderRateChart, type RateSample } from "../chart.js";
-import { renderBadge, renderBar, renderCard, renderError, renderSource, renderTable } from "../components.js";
+import { renderBadge, renderBar, renderCard, renderNote, renderSource, renderTable } from "../components.js";
 import type { PageContext } from "../context.js";
-import { createElement, type Content } from "../dom.js";
+import { createElement, updateChildren, type Content } from "../dom.js";
+import { classifyError, renderError } from "../failure.js";
 import { formatDuration, formatInteger, formatName } from "../format.js";
+import { startPolling, type PollState } from "../poller.js";
+import { createSealLoader, fetchStageStalls, renderSealStall, renderStageStall, type SealProgress } from "../stall.js";
 import { DECISION_HEADINGS, NO_DECISIONS_TEXT, renderDecisionRow } from "./decisions.js";
-import { HEIGHT_HEADINGS, renderHeightRows } from "./heights.js";
+import { HEIGHT_HEADINGS, renderHeightRow } from "./heights.js";
 
-const POLL_INTERVAL_MS = 1000;
 const MAX_WINDOW_MS = 20_000n;
 
 /** The gateway measures between polls, so its first window is empty or spans the time since an earlier visit. */
@@ -17,7 +17,12 @@ function hasCurrentRates({ windowMs }: GetPipelineResponse): boolean {
   return windowMs > 0n && windowMs <= MAX_WINDOW_MS;
 }
 
-function renderTiles(pipeline: GetPipelineResponse, seal: Seal): HTMLElement {
+function renderSealStatus({ value, error }: PollState<SealProgress>): Content {
+  if (error && classifyError(error) === "forgery") return createElement("span.error", "The seal is invalid");
+  return value ? createElement("span.sealed", `✓ Seal ${formatInteger(value.seal.height)} verified`) : "Not verified";
+}
+
+function renderTiles(pipeline: GetPipelineResponse, sealStatus: Content): HTMLElement {
   const renderTile = (label: string, value: string, detail: Content) =>
     createElement(
       "div.tile",
@@ -38,11 +43,7 @@ function renderTiles(pipeline: GetPipelineResponse, seal: Seal): HTMLElement {
       formatInteger(pipeline.orderedHeight),
       `${pipeline.orderedHeight - pipeline.sealedHeight} ahead of sealed`,
     ),
-    renderTile(
-      "Sealed height",
-      formatInteger(pipeline.sealedHeight),
-      createElement("span.sealed", `✓ Seal ${formatInteger(seal.height)} verified`),
-    ),
+    renderTile("Sealed height", formatInteger(pipeline.sealedHeight), sealStatus),
     renderTile(
       "Ordered, not sealed",
       formatInteger(pipeline.orderedTransactions - pipeline.sealedTransactions),
@@ -88,70 +89,88 @@ function renderRefusals({ refusals, windowMs }: GetPipelineResponse): HTMLElemen
   );
 }
 
-/** Appends a sample to samples and returns the content of the page. */
-async function loadDashboard({ client, reports, options }: PageContext, samples: RateSample[]): Promise<HTMLElement[]> {
-  const [pipeline, { seal }, { heights }, { decisions }] = await Promise.all([
-    reports.getPipeline({}, options),
-    client.getStatus(options),
-    reports.listHeights({ page: { limit: 8 } }, options),
-    reports.listDecisions({ page: { limit: 3 } }, options),
-  ]);
+/** Appends the rates of pipeline to samples, and removes the samples that the chart no longer shows. */
+function recordSample(samples: RateSample[], pipeline: GetPipelineResponse): void {
+  if (!hasCurrentRates(pipeline)) return;
   const timeMs = performance.now();
-  if (hasCurrentRates(pipeline))
-    samples.push({ timeMs, ordered: pipeline.orderedPerSecond, sealed: pipeline.sealedPerSecond });
+  samples.push({ timeMs, ordered: pipeline.orderedPerSecond, sealed: pipeline.sealedPerSecond });
   samples.splice(
     0,
     samples.findIndex((sample) => timeMs - sample.timeMs <= CHART_DURATION_MS),
   );
+}
+
+function renderRates(pipeline: GetPipelineResponse, samples: RateSample[]): HTMLElement {
   const legend = createElement(
     "div.chips",
     renderBadge("ordered", `Ordered ${formatInteger(pipeline.orderedPerSecond)}`),
     renderBadge("sealed", `Sealed ${formatInteger(pipeline.sealedPerSecond)}`),
   );
-  const decisionTable = renderTable(DECISION_HEADINGS, decisions.map(renderDecisionRow), NO_DECISIONS_TEXT);
-  return [
-    renderTiles(pipeline, seal),
-    createElement(
-      "div.columns",
-      renderCard(
-        "Transactions per second",
-        hasCurrentRates(pipeline) ? legend : "Measuring…",
-        renderRateChart(samples),
-      ),
-      renderStages(pipeline),
-    ),
-    createElement(
-      "div.columns",
-      renderCard(
-        "Latest sealed heights",
-        renderSource("reported"),
-        renderTable(HEIGHT_HEADINGS, renderHeightRows(heights), "No height is sealed yet."),
-      ),
-      createElement(
-        "div.stack",
-        renderRefusals(pipeline),
-        renderCard("Challenges and convictions", renderSource("reported"), decisionTable),
-      ),
-    ),
-  ];
+  return renderCard(
+    "Transactions per second",
+    hasCurrentRates(pipeline) ? legend : "Measuring…",
+    renderRateChart(samples),
+  );
 }
 
-export async function renderPipelinePage(context: PageContext): Promise<HTMLElement> {
+/** Each request is polled by itself, so that one that fails or hangs leaves the other figures current. */
+export function renderPipelinePage(context: PageContext): HTMLElement {
+  const { reports, options } = context;
   const container = createElement("div.stack");
   const samples: RateSample[] = [];
-  const refreshContent = async () => {
-    container.replaceChildren(
-      ...(await loadDashboard(context, samples).catch((error: unknown) => [renderError(error)])),
+  const pollGateway = <T>(load: () => Promise<T>) => startPolling(options.signal, load, updatePage);
+  const progress = pollGateway(createSealLoader(context));
+  const stalls = pollGateway(() => fetchStageStalls(context));
+  const heights = pollGateway(() => reports.listHeights({ page: { limit: 8 } }, options));
+  const decisions = pollGateway(() => reports.listDecisions({ page: { limit: 3 } }, options));
+  const pipeline = pollGateway(async () => {
+    const response = await reports.getPipeline({}, options);
+    recordSample(samples, response);
+    return response;
+  });
+
+  function renderAlerts(): HTMLElement {
+    const failed = [progress, pipeline, heights, decisions, stalls].find(({ error }) => error);
+    return createElement(
+      "div.stack.alerts",
+      ...(failed ? [renderError(failed.error), renderNote("The figures below may be out of date.")] : []),
+      progress.value?.isStalled ? renderSealStall(progress.value.seal) : "",
+      ...(stalls.value ?? []).map(renderStageStall),
     );
-  };
-  const pollGateway = async () => {
-    for (;;) {
-      await waitForDelay(POLL_INTERVAL_MS, context.options.signal);
-      // Replacing a link between the press and the release would cancel the click.
-      if (!document.hidden && !container.matches(":active")) await refreshContent();
-    }
-  };
-  await refreshContent();
-  pollGateway().catch(() => undefined); // Only the abort signal ends the loop.
+  }
+
+  function renderFigures(report: GetPipelineResponse): HTMLElement[] {
+    const heightTable =
+      heights.value &&
+      renderTable(HEIGHT_HEADINGS, heights.value.heights.map(renderHeightRow), "No height is sealed yet.");
+    const decisionTable =
+      decisions.value &&
+      renderTable(DECISION_HEADINGS, decisions.value.decisions.map(renderDecisionRow), NO_DECISIONS_TEXT);
+    return [
+      renderTiles(report, renderSealStatus(progress)),
+      createElement("div.columns", renderRates(report, samples), renderStages(report)),
+      createElement(
+        "div.columns",
+        renderCard("Latest sealed heights", renderSource("reported"), heightTable ?? ""),
+        createElement(
+          "div.stack",
+          renderRefusals(report),
+          renderCard("Challenges and convictions", renderSource("reported"), decisionTable ?? ""),
+        ),
+      ),
+    ];
+  }
+
+  function updatePage(): void {
+    // A link must keep its target between the press and the release.
+    if (container.querySelector("a:active")) return;
+    updateChildren(
+      container,
+      renderAlerts(),
+      ...(pipeline.value ? renderFigures(pipeline.value) : [renderNote("Loading…")]),
+    );
+  }
+
+  updatePage();
   return container;
 }

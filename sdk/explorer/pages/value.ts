@@ -1,7 +1,13 @@
-import type { Answer } from "../../src/index.js";
+import type { Answer, ReadOptions } from "../../src/index.js";
 import { renderCard, renderFields, renderNote, renderSource } from "../components.js";
-import { createElement, type Content } from "../dom.js";
+import type { PageContext } from "../context.js";
+import { createElement, openRoute, type Content } from "../dom.js";
 import { renderAnswerProof } from "../proof.js";
+
+/** height is undefined for the latest sealed height. */
+export function makeReadOptions({ options }: PageContext, height: string | bigint | undefined): ReadOptions {
+  return { ...options, height: height === undefined ? undefined : BigInt(height) };
+}
 
 /** Returns a form that opens route at another height. */
 function renderHeightForm(route: string): HTMLElement {
@@ -13,27 +19,26 @@ function renderHeightForm(route: string): HTMLElement {
   const form = createElement("form", input);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    location.hash = input.value ? `#/${route}/at/${input.value}` : `#/${route}`;
+    openRoute(input.value ? `${route}/at/${input.value}` : route);
   });
   return form;
 }
 
-/** Returns the fields of the account or drop with id, beside their proof. */
+/** Returns the fields of answer beside their proof. route begins with the kind of the value, as in "account/7". */
 export function renderValue<T>(
-  kind: "account" | "drop",
-  id: string,
+  route: string,
   answer: Answer<T | null>,
   listFields: (value: T) => Record<string, Content>,
 ): HTMLElement {
   const content =
     answer.value === null
-      ? renderNote(`This ${kind} does not exist. Its absence is proven.`)
+      ? renderNote(`This ${route.replace(/\/.*/, "")} does not exist. Its absence is proven.`)
       : renderFields(listFields(answer.value));
   const card = renderCard(
     `State at height ${answer.height}`,
     renderSource("verified"),
     content,
-    renderHeightForm(`${kind}/${id}`),
+    renderHeightForm(route),
   );
   return createElement("div.columns", card, renderAnswerProof(answer));
 }

@@ -1,0 +1,100 @@
+import { findSerial, findWinner, type Answer, type Raffle } from "../../src/index.js";
+import {
+  renderCard,
+  renderEntryLink,
+  renderFields,
+  renderIdLink,
+  renderItemLink,
+  renderPage,
+  renderSource,
+} from "../components.js";
+import type { PageContext } from "../context.js";
+import { createElement, type Content } from "../dom.js";
+import { formatInteger, formatName, formatTime } from "../format.js";
+import { renderList } from "../list.js";
+import { makeReadOptions, renderValue } from "./value.js";
+
+function describePhase(raffle: Raffle, timeMs: bigint): string {
+  if (raffle.isCanceled) return "Canceled";
+  if (raffle.seed !== null) return raffle.settledCount === raffle.entryCount ? "Settled" : "Drawn";
+  return timeMs < raffle.endTimeMs ? "Before the end time" : "Waiting for the draw";
+}
+
+function renderWinners(context: PageContext, raffle: Raffle): HTMLElement {
+  const winnerCount = Number(raffle.supply < raffle.entryCount ? raffle.supply : raffle.entryCount);
+  const loadWinner = async (serial: bigint) => {
+    const index = findWinner(raffle, serial) ?? 0n;
+    const { value: entry } = await context.client.getEntry(raffle.drop, index, context.options);
+    return { serial, index, entry };
+  };
+  return renderList(context, {
+    title: "Winners, computed in this browser",
+    source: "rows",
+    headings: ["Item", "Entry", "Account", "Status"],
+    emptyText: "The raffle has no entries.",
+    limit: 20,
+    loadPage: async ({ cursor, limit }) => {
+      const start = Number(cursor);
+      const end = Math.min(start + limit, winnerCount);
+      const rows = await Promise.all(
+        Array.from({ length: end - start }, (_, offset) => loadWinner(BigInt(start + offset))),
+      );
+      return { rows, nextCursor: end < winnerCount ? String(end) : undefined };
+    },
+    renderRow: ({ serial, index, entry }) => [
+      renderItemLink(raffle.drop, serial),
+      renderEntryLink(raffle.drop, index),
+      entry ? renderIdLink("account", entry.account) : "",
+      formatName(entry?.status ?? ""),
+    ],
+  });
+}
+
+/** Returns the cards for a result of Client.getRaffle, which has verified the seed. */
+export function renderRaffle(context: PageContext, { value: raffle, seal }: Answer<Raffle | null>): HTMLElement[] {
+  if (!raffle) return [];
+  const { closeHeight, seed } = raffle;
+  const fields = renderFields({
+    Phase: describePhase(raffle, seal.timeMs),
+    "End time": formatTime(raffle.endTimeMs),
+    Entries: formatInteger(raffle.entryCount),
+    "Settled entries": formatInteger(raffle.settledCount),
+    Escrow: formatInteger(raffle.escrow),
+    ...(closeHeight !== null && { "Closed at height": renderIdLink("height", closeHeight) }),
+    ...(seed !== null && {
+      Seed: createElement(
+        "div",
+        createElement("code", seed),
+        createElement("p.sealed", "✓ Recomputed from the verified seal of that height"),
+      ),
+    }),
+  });
+  const card = renderCard("Raffle", renderSource("verified"), fields);
+  return seed === null ? [card] : [card, renderWinners(context, raffle)];
+}
+
+function renderDrawResult(raffle: Raffle, index: bigint): Content {
+  if (raffle.seed === null) return raffle.isCanceled ? "Canceled" : "Not drawn yet";
+  const serial = findSerial(raffle, index);
+  return serial === null ? "Lost" : createElement("span", "Won ", renderItemLink(raffle.drop, serial));
+}
+
+export async function renderEntryPage(
+  context: PageContext,
+  dropText: string,
+  indexText: string,
+  height?: string,
+): Promise<HTMLElement> {
+  const [drop, index] = [BigInt(dropText), BigInt(indexText)];
+  const answer = await context.client.getEntry(drop, index, makeReadOptions(context, height));
+  const { value: raffle } = await context.client.getRaffle(drop, makeReadOptions(context, answer.height));
+  return renderPage(
+    `Entry ${drop}/${index}`,
+    renderValue(`entry/${drop}/${index}`, answer, ({ account, status }) => ({
+      Drop: renderIdLink("drop", drop),
+      Account: renderIdLink("account", account),
+      ...(raffle && { Result: renderDrawResult(raffle, index) }),
+      Status: formatName(status),
+    })),
+  );
+}

@@ -1,0 +1,46 @@
+import { NotFoundError } from "../../src/index.js";
+import { renderCard, renderNote, renderPage, renderSource, renderTable } from "../components.js";
+import type { PageContext } from "../context.js";
+import { createElement, createLink, type Content } from "../dom.js";
+import { classifyError } from "../failure.js";
+import { formatDropName, formatInteger } from "../format.js";
+import { renderAccountPage } from "./account.js";
+import { renderTransactionPage } from "./transaction.js";
+
+/** Lists the account, the drop and the height that have the number idText. */
+export async function renderNumberSearchPage({ client, options }: PageContext, idText: string): Promise<HTMLElement> {
+  const id = BigInt(idText);
+  const [account, drop] = await Promise.all([client.getAccount(id, options), client.getDrop(id, options)]);
+  const rows: Content[][] = [];
+  if (account.value)
+    rows.push([createLink(`account/${id}`, `Account ${id}`), `Balance ${formatInteger(account.value.balance)}`]);
+  if (drop.value)
+    rows.push([createLink(`drop/${id}`, `Drop ${id}`), createElement("pre", formatDropName(drop.value.metadata))]);
+  if (id > 0n && id <= account.height) rows.push([createLink(`height/${id}`, `Height ${id}`), "Sealed"]);
+  const table = renderTable(["Match", "Details"], rows, "No account, drop or sealed height has this number.");
+  return renderPage(`Search for ${id}`, renderCard("Matches", renderSource("verified"), table));
+}
+
+export async function renderKeyPage(context: PageContext, publicKey: string): Promise<HTMLElement> {
+  const account = await context.client.findAccount(publicKey, context.options);
+  if (account !== null) return renderAccountPage(context, String(account));
+  const note = renderNote(
+    "This key finds no account. It has been removed, or neither open_account nor link_key has linked it.",
+  );
+  return renderPage(
+    "Public key",
+    renderCard("No account", renderSource("verified"), createElement("code", publicKey), note),
+  );
+}
+
+/** Shows the transaction or the public key that the 64 hexadecimal digits of identifier denote. */
+export async function renderHexSearchPage(context: PageContext, identifier: string): Promise<HTMLElement> {
+  try {
+    return await renderTransactionPage(context, identifier);
+  } catch (cause) {
+    if (classifyError(cause) !== "absence") throw cause;
+    const account = await context.client.findAccount(identifier, context.options);
+    if (account !== null) return renderAccountPage(context, String(account));
+    throw new NotFoundError(`the gateway has no executed transaction and no linked key ${identifier}`, { cause });
+  }
+}
