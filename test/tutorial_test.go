@@ -11,11 +11,12 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 )
 
-var runsTypeScript = flag.Bool("typescript", false, "also run the TypeScript section of the tutorial, which needs npm and its registry")
+var runsTypeScript = flag.Bool("typescript", false, "also run the TypeScript section of the tutorial and the storefront guide, which need npm and its registry")
 
 const (
 	// outputSeparator precedes the output of each shell block.
@@ -23,6 +24,9 @@ const (
 	// outputWildcard matches any text within a line of an expected output.
 	outputWildcard = "…"
 )
+
+// sdkDirectoryMutex serializes the tutorials, because each runs npm ci in the SDK's directory.
+var sdkDirectoryMutex sync.Mutex
 
 var codeBlockPattern = regexp.MustCompile("(?ms)^```([^\n]*)\n(.*?)^```$")
 
@@ -52,9 +56,21 @@ func convertTutorial(t *testing.T, markdown string) (script string, expectedOutp
 	return script, expectedOutputs
 }
 
-func TestTutorial(t *testing.T) {
+func TestTutorial(t *testing.T) { runTutorial(t, "../docs/tutorial.md") }
+
+func TestTutorialForStorefronts(t *testing.T) {
+	if !*runsTypeScript {
+		t.Skip("needs -typescript")
+	}
+	runTutorial(t, "../docs/storefront.md")
+}
+
+// runTutorial executes the blocks of the document at markdownPath, and compares their outputs.
+func runTutorial(t *testing.T, markdownPath string) {
 	directory, basePort := reserveResources(t, small.slotCount)
-	script, expectedOutputs := convertTutorial(t, string(readFile(t, "../docs/tutorial.md")))
+	sdkDirectoryMutex.Lock()
+	defer sdkDirectoryMutex.Unlock()
+	script, expectedOutputs := convertTutorial(t, string(readFile(t, markdownPath)))
 	script = strings.Replace(script, "remint devnet", fmt.Sprintf("remint devnet --base-port %d", basePort), 1)
 
 	var output bytes.Buffer
