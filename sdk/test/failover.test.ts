@@ -242,6 +242,7 @@ test("a repeated, skipped or unrelated event moves the stream to another gateway
           events: selected.map(({ bytes, receipt }) => ({
             transaction: hexToBytes(bytes),
             outcome: { receipt: hexToBytes(receipt) },
+            amountsProof: findProofs("drop", 7)[0],
           })),
         };
       });
