@@ -9,10 +9,18 @@ import (
 	"github.com/remint/remint/internal/market"
 )
 
-// CheckConservation returns an error unless the balances, escrows and fee pool in values sum to the total supply.
+// CheckConservation returns an error unless SumFunds equals the total supply.
 func CheckConservation(values map[state.Key][]byte, genesisSupply uint64) error {
-	funds := market.DecodeFunds(selectValues(values, market.ListFundsKeys()), genesisSupply)
-	total := funds.FeePool
+	supply := *market.DecodeFunds(selectValues(values, market.ListFundsKeys()), genesisSupply).Supply
+	if total := SumFunds(values); total != supply {
+		return fmt.Errorf("funds are not conserved: balances, escrows and the fee pool sum to %d, expected the supply of %d", total, supply)
+	}
+	return nil
+}
+
+// SumFunds returns the sum of the balances, escrows and fee pool in values.
+func SumFunds(values map[state.Key][]byte) uint64 {
+	total := contract.GetCounter(values[contract.MakeFeePoolKey()])
 	for key, value := range values {
 		switch id := binary.BigEndian.Uint64(key[1:]); key {
 		case contract.MakeAccountKey(id):
@@ -23,8 +31,5 @@ func CheckConservation(values map[state.Key][]byte, genesisSupply uint64) error 
 			}
 		}
 	}
-	if total != *funds.Supply {
-		return fmt.Errorf("funds are not conserved: balances, escrows and the fee pool sum to %d, expected the supply of %d", total, *funds.Supply)
-	}
-	return nil
+	return total
 }

@@ -8,11 +8,11 @@ import (
 	"github.com/remint/remint/internal/testing/droptraffic"
 )
 
-const genesisSupply = accountCount * accountBalance
-
-// money holds the terms of every epoch under protocol.Rules3.
-var money = protocol.Money{
-	GenesisSupply: genesisSupply, Issuer: protocol.MakeOptionalAccount(0), MarketplaceFeeBps: 1000, MarketplaceAccount: protocol.MakeOptionalAccount(1),
+// makeMoney returns the terms of every epoch under protocol.Rules3.
+func makeMoney(genesisSupply uint64) protocol.Money {
+	return protocol.Money{
+		GenesisSupply: genesisSupply, Issuer: protocol.MakeOptionalAccount(0), MarketplaceFeeBps: 1000, MarketplaceAccount: protocol.MakeOptionalAccount(1),
+	}
 }
 
 // makePayoutAccounts gives each of members an account, of which some do not exist.

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/contract/contracttest"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
@@ -21,6 +22,7 @@ import (
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/roles"
+	"github.com/remint/remint/internal/testing/droptraffic"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/tool/devkeys"
 )
@@ -121,7 +123,8 @@ func (r *run) startMembers(seed uint64) error {
 	parameters := &genesis.Parameters
 	parameters.Work, parameters.CongestionLimit, parameters.WindowTransactions = 1, 2, cmp.Or(r.windowTransactions, protocol.MaxBatchTransactions)
 	if parameters.RulesVersion = cmp.Or(r.genesisRules, protocol.LatestRules); parameters.RulesVersion >= protocol.Rules3 {
-		parameters.Money, genesis.PayoutAccounts = money, makePayoutAccounts(slices.Concat(genesis.Executors, genesis.Verifiers))
+		parameters.Money = makeMoney(droptraffic.SumFunds(contracttest.NewLedger(market.Application{}, trie, *parameters).Values))
+		genesis.PayoutAccounts = makePayoutAccounts(slices.Concat(genesis.Executors, genesis.Verifiers))
 	}
 	parameters.ChunkTransactions = cmp.Or(r.chunkTransactions, pickOne(r.random, 4, 32))
 	if r.committee, err = protocol.NewCommittee(genesis); err != nil {

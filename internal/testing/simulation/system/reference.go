@@ -27,14 +27,16 @@ type execution struct {
 
 // reference executes sealed blocks one transaction at a time, without package execution.
 type reference struct {
-	committee  *protocol.Committee
-	trie       *state.Trie
-	ledger     *contracttest.Ledger
-	executions map[nonceKey]execution
+	committee     *protocol.Committee
+	trie          *state.Trie
+	ledger        *contracttest.Ledger
+	executions    map[nonceKey]execution
+	genesisSupply uint64
 }
 
 func newReference(committee *protocol.Committee, trie *state.Trie) *reference {
-	return &reference{committee: committee, trie: trie, ledger: contracttest.NewLedger(market.Application{}, trie, committee.Parameters), executions: map[nonceKey]execution{}}
+	ledger := contracttest.NewLedger(market.Application{}, trie, committee.Parameters)
+	return &reference{committee: committee, trie: trie, ledger: ledger, genesisSupply: droptraffic.SumFunds(ledger.Values), executions: map[nonceKey]execution{}}
 }
 
 // checkResult executes block and compares every field of result but the chunks' DataHash.
@@ -62,7 +64,7 @@ func (r *reference) checkResult(result *protocol.Result, parent *protocol.Result
 	} else if len(chunks) == 0 {
 		return nil
 	}
-	return droptraffic.CheckConservation(r.ledger.Values, genesisSupply)
+	return droptraffic.CheckConservation(r.ledger.Values, r.genesisSupply)
 }
 
 func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []protocol.RawTransaction) (protocol.Chunk, error) {
