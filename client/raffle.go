@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -85,7 +86,10 @@ func (c *Client) GetSeal(ctx context.Context, height uint64) (*Seal, error) {
 	})
 }
 
-// GetRaffle returns the latest state of the raffle drop, or ErrNotFound if drop is none. If it is drawn, GetRaffle
+// ErrNoRaffle reports the proof that a drop is absent or is not a raffle.
+var ErrNoRaffle = errors.New("no such raffle")
+
+// GetRaffle returns the latest state of the raffle drop, or ErrNoRaffle. If it is drawn, GetRaffle
 // also checks that its seed follows from the seal of its close, which the ledger has checked too.
 func (c *Client) GetRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
 	answer, err := c.readRaffle(ctx, drop)
@@ -95,7 +99,7 @@ func (c *Client) GetRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
 func (c *Client) readRaffle(ctx context.Context, drop uint64) (Answer, error) {
 	answer, err := c.Read(ctx, QueryRaffle(drop))
 	if err == nil && answer.Raffle == nil {
-		err = fmt.Errorf("%w: drop %d is no raffle at height %d", ErrNotFound, drop, answer.Height)
+		err = fmt.Errorf("%w: drop=%d at height=%d", ErrNoRaffle, drop, answer.Height)
 	}
 	if err != nil || !answer.Raffle.IsDrawn() {
 		return answer, err

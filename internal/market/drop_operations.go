@@ -28,7 +28,9 @@ var createDropDefinition = definition{
 }
 
 func declareNewDrop(d *contract.Declaration, _ uint64, o Operation) {
-	d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite)
+	if d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite); o.HasCosigner {
+		d.AddInput(contract.MakeAccountKey(o.Cosigner), contract.AccessDeferred)
+	}
 }
 
 func createDrop(c runContext, o Operation) protocol.Code {
@@ -38,6 +40,8 @@ func createDrop(c runContext, o Operation) protocol.Code {
 		return CodeInvalidArgument
 	case c.Exists(key):
 		return CodeDropExists
+	case o.HasCosigner && !c.hasAccount(o.Cosigner):
+		return CodeUnknownRecipient
 	}
 	c.Write(key, Drop{
 		Creator: c.sender, Supply: o.Supply, Price: o.Price, Limit: o.Limit, RoyaltyBps: o.RoyaltyBps, StartTimeMs: o.StartTimeMs,

@@ -97,6 +97,7 @@ func TestFailureOrder(t *testing.T) {
 		{buyer, market.Operation{Kind: market.CreateDrop, Drop: openDrop}, market.CodeInvalidArgument},
 		{buyer, market.Operation{Kind: market.CreateDrop, Drop: openDrop, Supply: 1, RoyaltyBps: 10_001}, market.CodeInvalidArgument},
 		{buyer, market.Operation{Kind: market.CreateDrop, Drop: 0, Supply: 1}, market.CodeDropExists},
+		{buyer, market.Operation{Kind: market.CreateDrop, Drop: absentDrop, Supply: 1, HasCosigner: true, Cosigner: absentAccount}, market.CodeUnknownRecipient},
 		{buyer, market.Operation{Kind: market.BuyDrop, Drop: absentDrop}, market.CodeUnknownDrop},
 		{buyer, market.Operation{Kind: market.BuyDrop, Drop: futureDrop}, market.CodeNotStarted},
 		{buyer, market.Operation{Kind: market.BuyDrop, Drop: futureDrop, HasMaxPrice: true, HasCreator: true, Creator: seller}, market.CodeUnknownDrop},

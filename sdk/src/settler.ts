@@ -1,5 +1,5 @@
 import type { Client, SubmitOptions } from "./client.js";
-import { NotFoundError, RemintError } from "./errors.js";
+import { RemintError } from "./errors.js";
 import { waitForDelay } from "./network/timing.js";
 import type { Signer } from "./protocol/key.js";
 import type { Operation } from "./protocol/operation.js";
@@ -28,7 +28,7 @@ export class Settler {
   async drawRaffle(drop: Uint64): Promise<Raffle> {
     for (;;) {
       const { value: raffle, height, seal } = await this.client.getRaffle(drop, this.options);
-      if (!raffle) throw new NotFoundError(`drop ${drop} is no raffle at height ${height}`);
+      if (!raffle) throw new RemintError(`no such raffle: drop=${drop} at height=${height}`);
       if (raffle.seed !== null || raffle.isCanceled) return raffle;
       if (raffle.closeHeight !== null) {
         const { encoding } = await this.client.getSeal(raffle.closeHeight, this.options);

@@ -73,7 +73,7 @@ func (g *Generator) drawResale(buyer, drop uint64) (sender uint64, _ market.Oper
 func (g *Generator) drawCreation(id, timeMs uint64) market.Operation {
 	terms := client.DropTerms{Supply: 1 + g.Random.Uint64N(4), Price: g.Random.Uint64N(10), Limit: g.Random.Uint64N(3), RoyaltyBps: g.Random.Uint64N(protocol.MaxBps)}
 	if g.Random.IntN(4) == 0 {
-		terms.Cosigner = new(uint64)
+		terms.Cosigner = new(g.Random.Uint64N(4) / 3 * g.AccountCount)
 	}
 	switch g.Random.IntN(8) {
 	case 0:

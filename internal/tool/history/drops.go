@@ -14,6 +14,8 @@ func (m *model) createDrop(operation *Operation) string {
 		return "invalid_argument"
 	case m.drops[operation.Drop] != nil:
 		return "drop_exists"
+	case operation.Cosigner.IsSet && !m.hasAccount(operation.Cosigner.Value):
+		return "unknown_recipient"
 	}
 	m.drops[operation.Drop] = &drop{
 		creator: operation.Account, supply: operation.Supply, price: operation.Price,
