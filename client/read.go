@@ -50,7 +50,7 @@ func (r *read) handleFailure(g *gateway, failure error) {
 	switch gatewayCount := len(r.client.gateways); {
 	case isRejection(failure):
 		r.rejected |= g.bit
-		isUnanimous = (r.rejected | r.stale).count() == gatewayCount && (isLastRound || isFinalRejection(failure))
+		isUnanimous = (r.rejected|r.stale).count() == gatewayCount && (isLastRound || isFinalRejection(failure))
 	case errors.Is(failure, ErrInvalidProof):
 		r.rejected |= g.bit
 		isUnanimous = r.rejected.count() == gatewayCount && isLastRound
