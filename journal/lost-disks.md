@@ -81,3 +81,7 @@ wait for the keep, `TestRecoveredHeightIsSealedOnlyAfterItIsKept` seals a height
 The tests found two further faults. A node fetched blocks only from the signers of the last notarization, and stalled for good
 when those had all lost their disks (2 of 30 seeds with one intact node). And a quorum of empty nodes that hear each other first
 takes the network to be new. The flag now excludes that. Without the flag it remains possible, so the manual warns of it.
+
+With one intact node, 4 of 750 seeds later failed the check that no view with a quorum of Finalize votes is nullified. In each, the emptied
+nodes alone were that quorum, and nothing was sealed there. No remaining disk records such a view, so the check demanded more than any
+procedure can give. It now covers the views with an intact voter, which is every finalized view once more than f nodes are intact.

@@ -184,7 +184,8 @@ func TestSealingResumesAfterMoreThanFNodesAbstain(t *testing.T) {
 }
 
 // permitNullifyWithoutFinalization lets signers contradict their earlier Finalize votes, but only in a
-// view whose Finalize votes, the forgotten ones included, never reach a quorum.
+// view whose Finalize votes, the forgotten ones included, never reach a quorum. If signers are a quorum
+// themselves, a view in which no other node voted Finalize is also exempt, because no disk records it.
 func (s diskScenario) permitNullifyWithoutFinalization(signers map[peer.ID]bool) {
 	listFinalizeVotes := func() map[signingSlot]protocol.Hash {
 		votes := maps.Clone(s.checker.signed)
@@ -206,12 +207,14 @@ func (s diskScenario) permitNullifyWithoutFinalization(signers map[peer.ID]bool)
 			}
 			votes[slot] = blockID
 		}
-		voteCounts := map[uint64]int{}
+		voteCounts, hasIntactVoter := map[uint64]int{}, map[uint64]bool{}
 		for slot := range votes {
 			voteCounts[slot.number]++
+			hasIntactVoter[slot.number] = hasIntactVoter[slot.number] || !signers[slot.signer]
 		}
 		for slot := range votes {
-			if blockID, found := s.checker.signed[slot]; found && blockID == (protocol.Hash{}) && voteCounts[slot.number] >= s.committee.GetQuorum() {
+			isFinal := voteCounts[slot.number] >= s.committee.GetQuorum() && hasIntactVoter[slot.number]
+			if blockID, found := s.checker.signed[slot]; found && blockID == (protocol.Hash{}) && isFinal {
 				s.t.Errorf("%s voted Nullify in view %d, which has a quorum of Finalize votes", slot.signer, slot.number)
 			}
 		}
