@@ -10,7 +10,6 @@ import (
 
 	"github.com/remint/remint/internal/crypto/dkg"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/genesisfile"
 	"github.com/remint/remint/internal/runtime/nodedir"
 	"github.com/remint/remint/internal/tool/ceremony"
@@ -68,9 +67,7 @@ func printRoster(output io.Writer, opened *ceremony.Ceremony) {
 	roster := &opened.Roster
 	fmt.Fprintf(output, "ceremony    %s\nnetwork     %q, from %s\nparameters  %+v\naccounts    %d, state root %s\n", opened.ID, roster.Network,
 		time.UnixMilli(int64(roster.TimeMs)).UTC().Format(time.RFC3339), roster.Parameters, roster.AccountCount, roster.StateRoot)
-	for role := range peer.Gateway {
-		fmt.Fprintf(output, "%-11s %d nodes\n", role, len(roster.ListRegistrations(role)))
-	}
+	printOperatorShares(output, roster.ListMembers)
 	printPayoutAccounts(output, roster.PayoutAccounts)
 }
 

@@ -24,6 +24,7 @@ func newKeygenCommand() *cobra.Command {
 	flags.StringVar(&spec.Listen, "listen", "", "the local `ADDRESS` to listen on (default: the port of --address)")
 	flags.StringVar(&spec.MonitorListen, "monitor-listen", "", "the local `ADDRESS` of /metrics, /healthz, /startupz and /readyz (default: none)")
 	flags.StringVar(&spec.ExecutorPath, "executor", "", "for a worker: the `DIRECTORY` of its executor, to which it is added")
+	addOperatorFlags(command, &spec.OperatorInfo, "none")
 	requireFlags(command, "network", "role", "address")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if spec.Role, err = peer.ParseRole(*roleName); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/launch"
 	"github.com/remint/remint/internal/runtime/node"
@@ -28,17 +29,19 @@ func newMembershipCommand() *cobra.Command {
 }
 
 func newRegisterCommand() *cobra.Command {
-	command := &cobra.Command{Use: "register --dir DIRECTORY", Short: "Write a member's registration, for a new address or site", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "register --dir DIRECTORY", Short: "Write a member's registration, for a new address, site, operator or contact", Args: cobra.NoArgs}
 	path := addDirectoryFlag(command, "the node's directory")
 	address := command.Flags().String("address", "", "the new `HOST:PORT` (default: unchanged)")
 	site := command.Flags().String("site", "", "the new site `LABEL` (default: unchanged)")
+	var info protocol.OperatorInfo
+	addOperatorFlags(command, &info, "unchanged")
 	epoch := command.Flags().Uint64("epoch", 0, "the `EPOCH` that the proposal starts (default: the one after the node's latest)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		directory, err := nodedir.Load(*path)
 		if err != nil {
 			return err
 		}
-		registrationPath, err := ceremony.Register(directory, *address, *site, *epoch)
+		registrationPath, err := ceremony.Register(directory, *address, *site, info, *epoch)
 		if err == nil {
 			fmt.Fprintln(command.OutOrStdout(), "send", registrationPath, "to the operator who proposes the change")
 		}

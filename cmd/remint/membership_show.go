@@ -81,12 +81,13 @@ func printCommittee(output io.Writer, committee *protocol.Committee) {
 			printMember(output, peer.ID{Role: role, Index: index}.String(), member)
 		}
 	}
+	printOperatorShares(output, committee.GetMembers)
 	printParameters(output, committee.Parameters, committee.Parameters)
 	printPayoutAccounts(output, committee.PayoutAccounts)
 }
 
 func printMember(output io.Writer, label string, member protocol.Member) {
-	fmt.Fprintf(output, "%-22s %s %q %q\n", label, member.NodeKey, member.Address, member.Site)
+	fmt.Fprintf(output, "%-22s %s %q %q%s\n", label, member.NodeKey, member.Address, member.Site, formatOperator(member.OperatorInfo))
 }
 
 // printPendingProposal returns the reason why the proposal with id cannot take effect, if there is one.

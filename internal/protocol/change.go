@@ -23,7 +23,7 @@ type Change struct {
 	Epoch       uint64 `json:"epoch"`
 	// Leaving holds node keys.
 	Leaving []eddsa.PublicKey `json:"leaving"`
-	// Entries holds the joining nodes, and the new Address and Site of nodes that stay.
+	// Entries holds the joining nodes, and the new Address, Site and OperatorInfo of nodes that stay.
 	Entries []Entry `json:"entries"`
 	// ClusterSize is the least size of a cluster.
 	ClusterSize int `json:"cluster_size"`
@@ -83,7 +83,7 @@ func (c *Committee) ListNextMembers(change *Change, role peer.Role) []Member {
 			continue
 		}
 		if index := FindKey(members, entry.NodeKey); index >= 0 {
-			members[index].Address, members[index].Site = entry.Address, entry.Site
+			members[index].Address, members[index].Site, members[index].OperatorInfo = entry.Address, entry.Site, entry.OperatorInfo
 		} else if index = slices.IndexFunc(members, isLeaving); index >= 0 {
 			members[index] = entry.Member
 		} else {

@@ -58,6 +58,7 @@ type Member struct {
 	Address string `json:"address"`
 	// Site is an optional label that nearby nodes share. It affects only speed.
 	Site string `json:"site,omitempty"`
+	OperatorInfo
 	// NodeKey authenticates connections and verifies the node's Ed25519 signatures.
 	NodeKey eddsa.PublicKey `json:"node_key"`
 	// Cluster is a collector's cluster, numbered from 0.
@@ -125,13 +126,14 @@ func (p *Parameters) validate() error {
 	return p.RulesVersion.checkSupported()
 }
 
+func encodeText(c *wire.Codec, text string) {
+	data := []byte(text)
+	c.Bytes(&data, len(data))
+}
+
 // computeHash returns the hash of the canonical encoding of a validated genesis.
 func (g *Genesis) computeHash() Hash {
 	return HashValue(DomainGenesis, wire.Func(func(c *wire.Codec) {
-		codeText := func(text string) {
-			data := []byte(text)
-			c.Bytes(&data, len(data))
-		}
 		codeKey := func(key *bls.PublicKey) {
 			if key != nil {
 				c.Fixed(key.Bytes())
@@ -144,15 +146,15 @@ func (g *Genesis) computeHash() Hash {
 		} {
 			wire.Uint(c, &number)
 		}
-		codeText(g.Name)
+		encodeText(c, g.Name)
 		c.Bool(&g.Development)
 		g.DevelopmentSeed.Code(c)
 		g.StateRoot.Code(c)
 		codeKey(g.SealKey)
 		for _, members := range [][]Member{g.Collectors, g.Consensus, g.Executors, g.Verifiers} {
 			wire.ListFunc(c, &members, MaxRoleSize, func(c *wire.Codec, member *Member) {
-				codeText(member.Address)
-				codeText(member.Site)
+				encodeText(c, member.Address)
+				encodeText(c, member.Site)
 				member.NodeKey.Code(c)
 				wire.Uint(c, &member.Cluster)
 				codeKey(member.VoteKey)
@@ -166,5 +168,6 @@ func (g *Genesis) computeHash() Hash {
 			p.CodeMoney(c)
 			g.encodePayoutAccounts(c)
 		}
+		g.encodeOperators(c)
 	}))
 }

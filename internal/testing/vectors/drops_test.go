@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,7 @@ import (
 )
 
 type dropVectorFile struct {
-	// Genesis has every parameter of money.
+	// Genesis has every parameter of money, and an operator.
 	Genesis     *protocol.Genesis `json:"genesis"`
 	GenesisHash protocol.Hash     `json:"genesisHash"`
 	// Operations maps each hexadecimal payload to its form in a trace.
@@ -32,6 +33,8 @@ type rankVector struct {
 func TestDropVectorsAreCurrent(t *testing.T) {
 	c := newChain(t)
 	genesis := c.committee.Genesis
+	genesis.Executors = slices.Clone(genesis.Executors)
+	genesis.Executors[1].OperatorInfo = protocol.OperatorInfo{Operator: "Zürich Nodes", Contact: "ops@example.com"}
 	genesis.PayoutAccounts = protocol.PayoutAccounts{genesis.Consensus[1].NodeKey: 0, genesis.Verifiers[0].NodeKey: 300}
 	genesis.Parameters.Money = protocol.Money{
 		GenesisSupply: math.MaxUint64, Issuer: protocol.MakeOptionalAccount(0), MarketplaceFeeBps: 250, MarketplaceAccount: protocol.MakeOptionalAccount(3),

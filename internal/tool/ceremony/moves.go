@@ -11,7 +11,9 @@ import (
 	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
-func hasSameLocation(a, b protocol.Member) bool { return a.Address == b.Address && a.Site == b.Site }
+func hasSameDetails(a, b protocol.Member) bool {
+	return a.Address == b.Address && a.Site == b.Site && a.OperatorInfo == b.OperatorInfo
+}
 
 func findMember(committee *protocol.Committee, nodeKey eddsa.PublicKey) (protocol.Member, bool) {
 	id, isMember := committee.FindMember(nodeKey)
@@ -21,10 +23,10 @@ func findMember(committee *protocol.Committee, nodeKey eddsa.PublicKey) (protoco
 	return committee.GetMembers(id.Role)[id.Index], true
 }
 
-// hasMoved reports whether member had another address or site before the epoch of committee.
+// hasMoved reports whether member had another address, site or operator before the epoch of committee.
 func hasMoved(committee *protocol.Committee, member protocol.Member) bool {
 	for epoch := committee.Previous; epoch != nil; epoch = epoch.Previous {
-		if earlier, wasMember := findMember(epoch, member.NodeKey); wasMember && !hasSameLocation(earlier, member) {
+		if earlier, wasMember := findMember(epoch, member.NodeKey); wasMember && !hasSameDetails(earlier, member) {
 			return true
 		}
 	}
@@ -36,11 +38,11 @@ func hasMoved(committee *protocol.Committee, member protocol.Member) bool {
 func checkLocations(committee *protocol.Committee, registrations []Registration) error {
 	for _, registration := range registrations {
 		member, isMember := findMember(committee, registration.NodeKey)
-		if isMember && hasSameLocation(member, registration.Member) {
+		if isMember && hasSameDetails(member, registration.Member) {
 			continue
 		}
 		if index := slices.IndexFunc(registrations, func(other Registration) bool {
-			return other.NodeKey == registration.NodeKey && other.Epoch == committee.Epoch+1 && !hasSameLocation(other.Member, registration.Member)
+			return other.NodeKey == registration.NodeKey && other.Epoch == committee.Epoch+1 && !hasSameDetails(other.Member, registration.Member)
 		}); index >= 0 {
 			return fmt.Errorf("node_key=%s has two registrations, with the addresses %q and %q: remove the superseded one",
 				registration.NodeKey, registration.Address, registrations[index].Address)
@@ -57,9 +59,9 @@ func checkLocations(committee *protocol.Committee, registrations []Registration)
 	return nil
 }
 
-// Register writes a new registration of a current member, and returns its path. An empty address or
-// site stays as it is. epoch is that of the proposal, or 0 for the one after the node's latest.
-func Register(node *nodedir.Directory, address, site string, epoch uint64) (string, error) {
+// Register writes a new registration of a current member, and returns its path. An empty address, site,
+// operator or contact stays as it is. epoch is that of the proposal, or 0 for the one after the node's latest.
+func Register(node *nodedir.Directory, address, site string, info protocol.OperatorInfo, epoch uint64) (string, error) {
 	committee, err := node.LoadCommittee()
 	if err != nil {
 		return "", err
@@ -81,6 +83,7 @@ func Register(node *nodedir.Directory, address, site string, epoch uint64) (stri
 	member := committee.GetMembers(id.Role)[id.Index]
 	registration, err := signRegistration(node.Identity, NodeSpec{
 		Network: committee.Name, Role: id.Role, Address: cmp.Or(address, member.Address), Site: cmp.Or(site, member.Site),
+		OperatorInfo: protocol.OperatorInfo{Operator: cmp.Or(info.Operator, member.Operator), Contact: cmp.Or(info.Contact, member.Contact)},
 	}, epoch)
 	if err != nil {
 		return "", err

@@ -101,7 +101,7 @@ func TestRegistrationMovesAMemberOnlyIntoItsEpoch(t *testing.T) {
 		require.NoError(t, err)
 		return registration
 	}
-	path, err := Register(node, "new.invalid:1", "", 0)
+	path, err := Register(node, "new.invalid:1", "", protocol.OperatorInfo{}, 0)
 	require.NoError(t, err)
 	latest, firstMove := readRegistration(t, path), readRegistration(t, storedPath, "move/registrations/consensus-a.json")
 	require.NoError(t, proposeRegistrations(t, committee, latest))
@@ -117,10 +117,10 @@ func TestRegistrationMovesAMemberOnlyIntoItsEpoch(t *testing.T) {
 	require.ErrorContains(t, proposeRegistrations(t, committee.Previous, firstMove, secondMove), "fault bound")
 
 	for epoch, expected := range map[uint64]string{1: "more than the node's epoch 1", 3: "needs an explicit address"} {
-		_, err = Register(node, "", "", epoch)
+		_, err = Register(node, "", "", protocol.OperatorInfo{}, epoch)
 		require.ErrorContains(t, err, expected)
 	}
-	_, err = Register(node, "127.0.0,1:1", "", 0)
+	_, err = Register(node, "127.0.0,1:1", "", protocol.OperatorInfo{}, 0)
 	require.ErrorContains(t, err, "neither an IP address nor a host name")
 }
 

@@ -58,7 +58,7 @@ func MakeProposal(committee *protocol.Committee, chainState *protocol.ChainState
 func listEntries(committee *protocol.Committee, registrations []Registration) (entries []protocol.Entry) {
 	for _, registration := range registrations {
 		members := committee.GetMembers(registration.Role)
-		if index := protocol.FindKey(members, registration.NodeKey); index < 0 || !hasSameLocation(members[index], registration.Member) {
+		if index := protocol.FindKey(members, registration.NodeKey); index < 0 || !hasSameDetails(members[index], registration.Member) {
 			entries = append(entries, protocol.Entry{Role: registration.Role, Member: registration.Member})
 		}
 	}

@@ -25,9 +25,11 @@ const (
 	maxLabelBytes = 260
 	// memberRegistrationVersion is the version of a Registration with an Epoch.
 	memberRegistrationVersion = 2
+	// operatorRegistrationVersion is the version of a Registration with an OperatorInfo.
+	operatorRegistrationVersion = 3
 )
 
-// Registration is a node's signed request to join a network, or a member's request for an address and site.
+// Registration is a node's signed request to join a network, or a member's request for an address, site and operator.
 type Registration struct {
 	Version int       `json:"version"`
 	Network string    `json:"network"`
@@ -51,14 +53,21 @@ func (r *Registration) makeStatement() []byte {
 	if r.Epoch != 0 {
 		statement = fmt.Appendf(statement, "/epoch/%d", r.Epoch)
 	}
+	if r.Version == operatorRegistrationVersion {
+		statement = fmt.Appendf(statement, "/operator/%x/%x", r.Operator, r.Contact)
+	}
 	return statement
 }
 
-func getRegistrationVersion(epoch uint64) int {
-	if epoch == 0 {
-		return formatVersion
+// computeVersion returns the earliest version that has all fields of r.
+func (r *Registration) computeVersion() int {
+	switch {
+	case r.OperatorInfo != protocol.OperatorInfo{}:
+		return operatorRegistrationVersion
+	case r.Epoch != 0:
+		return memberRegistrationVersion
 	}
-	return memberRegistrationVersion
+	return formatVersion
 }
 
 func hasVoteKey(role peer.Role) bool { return role == peer.Consensus || role == peer.Verifier }
@@ -67,8 +76,8 @@ func hasVoteKey(role peer.Role) bool { return role == peer.Consensus || role == 
 // address is checked where it enters a roster or a proposal, so that existing ones stay valid.
 func (r *Registration) Verify(network string) error {
 	switch {
-	case r.Version != getRegistrationVersion(r.Epoch):
-		return fmt.Errorf("registration has version %d and epoch=%d, expected version %d", r.Version, r.Epoch, getRegistrationVersion(r.Epoch))
+	case r.Version != r.computeVersion():
+		return fmt.Errorf("registration has version %d, expected version %d for its epoch, operator and contact", r.Version, r.computeVersion())
 	case r.Network != network:
 		return fmt.Errorf("registration is for network %q, expected %q", r.Network, network)
 	case r.Role >= peer.Gateway:
@@ -86,7 +95,7 @@ func (r *Registration) Verify(network string) error {
 	case r.VoteKey != nil && !bls.VerifyPossession(r.VoteKey, r.Possession):
 		return errors.New("possession is not a proof for vote_key")
 	}
-	return nil
+	return r.CheckText()
 }
 
 // NodeSpec describes a node to create.
@@ -94,6 +103,7 @@ type NodeSpec struct {
 	Network       string
 	Role          peer.Role
 	Address, Site string
+	protocol.OperatorInfo
 	// Listen defaults to the port of Address. MonitorListen is optional.
 	Listen, MonitorListen string
 	// ExecutorPath is the directory of a worker's executor.
@@ -116,6 +126,9 @@ func CreateNode(path string, spec NodeSpec) (*nodedir.Directory, error) {
 	}
 	if spec.Role >= peer.Gateway && spec.Site != "" {
 		return nil, fmt.Errorf("site=%q, but role=%s does not register and has no site", spec.Site, spec.Role)
+	}
+	if spec.Role >= peer.Gateway && spec.OperatorInfo != (protocol.OperatorInfo{}) {
+		return nil, fmt.Errorf("operator=%q and contact=%q, but role=%s does not register", spec.Operator, spec.Contact, spec.Role)
 	}
 	listen, err := nodedir.MakeListenAddress(spec.Address)
 	if err != nil {
@@ -153,9 +166,10 @@ func generateSeed() (seed [32]byte) {
 
 func signRegistration(identity protocol.Identity, spec NodeSpec, epoch uint64) (Registration, error) {
 	registration := Registration{
-		Version: getRegistrationVersion(epoch), Network: spec.Network, Role: spec.Role, Epoch: epoch,
-		Member: protocol.Member{Address: spec.Address, Site: spec.Site, NodeKey: identity.NodeKey.Public()},
+		Network: spec.Network, Role: spec.Role, Epoch: epoch,
+		Member: protocol.Member{Address: spec.Address, Site: spec.Site, OperatorInfo: spec.OperatorInfo, NodeKey: identity.NodeKey.Public()},
 	}
+	registration.Version = registration.computeVersion()
 	if identity.VoteKey != nil {
 		registration.VoteKey, registration.Possession = identity.VoteKey.Public(), identity.VoteKey.ProvePossession()
 	}

@@ -37,6 +37,14 @@ func (r *Roster) ListRegistrations(role peer.Role) []Registration {
 	return slices.DeleteFunc(slices.Clone(r.Registrations), func(registration Registration) bool { return registration.Role != role })
 }
 
+// ListMembers returns the nodes of role, without what the key generation assigns.
+func (r *Roster) ListMembers(role peer.Role) (members []protocol.Member) {
+	for _, registration := range r.ListRegistrations(role) {
+		members = append(members, registration.Member)
+	}
+	return members
+}
+
 // validate checks that every outcome of the key generation gives a valid genesis. getSource names
 // the registration with an index in errors.
 func (r *Roster) validate(getSource func(index int) string) error {
@@ -76,17 +84,11 @@ func (r *Roster) validate(getSource func(index int) string) error {
 // makeGenesis combines the roster with the outcome of the key generation. The collectors are
 // ordered by a hash of beacon, so no operator can choose its cluster.
 func (r *Roster) makeGenesis(key *dkg.Key, beacon bls.Signature) (*protocol.Committee, error) {
-	listMembers := func(role peer.Role) (members []protocol.Member) {
-		for _, registration := range r.ListRegistrations(role) {
-			members = append(members, registration.Member)
-		}
-		return members
-	}
 	genesis := &protocol.Genesis{
 		Version: protocol.Version, Name: r.Network, TimeMs: r.TimeMs, Parameters: r.Parameters,
 		AccountCount: r.AccountCount, StateRoot: r.StateRoot, SealKey: key.GroupKey, PayoutAccounts: r.PayoutAccounts,
-		Collectors: listMembers(peer.Collector), Consensus: listMembers(peer.Consensus),
-		Executors: listMembers(peer.Executor), Verifiers: listMembers(peer.Verifier),
+		Collectors: r.ListMembers(peer.Collector), Consensus: r.ListMembers(peer.Consensus),
+		Executors: r.ListMembers(peer.Executor), Verifiers: r.ListMembers(peer.Verifier),
 	}
 	for index := range genesis.Consensus {
 		genesis.Consensus[index].ShareKey = key.ShareKeys[index]

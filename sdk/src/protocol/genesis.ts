@@ -82,6 +82,14 @@ function encodeMoney(file: JsonObject, parameters: JsonObject, supply: bigint): 
   return encoding.some((byte) => byte > 0) ? encoding : new Uint8Array();
 }
 
+/** Encodes the operator and contact of each member, which the hash covers only if one is set. */
+function encodeOperators(file: JsonObject): Uint8Array[] {
+  const texts = ROLES.flatMap((role) => file[role] as JsonObject[]).flatMap((member) =>
+    ["operator", "contact"].map((name) => convertText(name, member[name])),
+  );
+  return texts.some((text) => text !== "") ? ["operators", ...texts].map((text) => encodeBytes(utf8ToBytes(text))) : [];
+}
+
 function convertGenesis(file: JsonObject): Genesis {
   if (file.version !== FORMAT_VERSION)
     throw new RangeError(`version=${String(file.version)}, expected ${FORMAT_VERSION}`);
@@ -114,6 +122,7 @@ function convertGenesis(file: JsonObject): Genesis {
     }),
     ...(rulesVersion > 1 ? [encodeVarint(rulesVersion)] : []),
     encodeMoney(file, parameters, supply),
+    concatBytes(...encodeOperators(file)),
   );
   return {
     name,
