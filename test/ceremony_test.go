@@ -40,9 +40,11 @@ func (c *ceremonyRun) takeAddress() string {
 func (c *ceremonyRun) createNodes(role string, count int, flags ...string) {
 	for _, name := range listNames(role, count) {
 		address, monitor := c.takeAddress(), c.takeAddress()
-		runCommand(c.T, append([]string{
-			"keygen", "--dir", c.getPath("nodes", name), "--network", ceremonyNetwork, "--role", role, "--address", address, "--monitor-listen", monitor,
-		}, flags...)...)
+		arguments := []string{"keygen", "--dir", c.getPath("nodes", name), "--network", ceremonyNetwork, "--role", role, "--address", address, "--monitor-listen", monitor}
+		if role != "gateway" && role != "worker" {
+			arguments = append(arguments, "--operator", makeOperatorName(name), "--contact", makeContact(name))
+		}
+		runCommand(c.T, append(arguments, flags...)...)
 		c.Nodes = append(c.Nodes, nodeEntry{Name: name, Role: role, Monitor: "http://" + monitor})
 		if role == "gateway" {
 			c.Gateways = append(c.Gateways, "http://"+address)

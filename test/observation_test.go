@@ -27,6 +27,7 @@ type networkStatus struct {
 	DemotedVerifiers    []int `json:"demoted_verifiers"`
 
 	Upgrades []upgradeReadiness `json:"upgrades"`
+	Stalls   []stall            `json:"stalls"`
 }
 
 func (n *network) tryStatus(flags ...string) (networkStatus, error) {

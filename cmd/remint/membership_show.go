@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -138,8 +137,7 @@ func printTally(output io.Writer, tally *membership.Tally) {
 func printCount(output io.Writer, label string, count membership.Count, maxNames int) {
 	fmt.Fprintf(output, "%-11s %s", label, count)
 	if len(count.Missing) > 0 {
-		// The names are from a peer, so control characters are escaped.
-		fmt.Fprint(output, "; missing: ", strings.Trim(strconv.Quote(strings.Join(count.Missing[:min(len(count.Missing), maxNames)], " ")), `"`))
+		fmt.Fprint(output, "; missing: ", escapeText(strings.Join(count.Missing[:min(len(count.Missing), maxNames)], " ")))
 	}
 	if len(count.Missing) > maxNames {
 		fmt.Fprintf(output, " and %d more", len(count.Missing)-maxNames)

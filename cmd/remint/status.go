@@ -19,7 +19,7 @@ const (
 )
 
 func newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Print the ordered and sealed heights, and the readiness for an upgrade", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "status", Short: "Print the ordered and sealed heights, any stalled stage, and the readiness for an upgrade", Args: cobra.NoArgs}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	setClientAction(command, func(ledger *client.Client) error {
 		status, err := ledger.GetStatus(command.Context())
@@ -27,11 +27,13 @@ func newStatusCommand() *cobra.Command {
 			return err
 		}
 		upgrades, upgradeErr := fetchUpgrades(command.Context(), ledger)
+		stalls, stallErr := fetchStalls(command.Context(), ledger, status.Gateway)
 		if *isJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(struct {
 				*client.NetworkStatus
 				Upgrades []membership.Readiness `json:"upgrades"`
-			}{status, upgrades})
+				Stalls   []client.Stall         `json:"stalls"`
+			}{status, upgrades, stalls})
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
 			"gateway     %s (ready: %t)\nordered     height %d, %d transactions\nsealed      height %d, %d transactions, %s ago\n"+
@@ -39,6 +41,7 @@ func newStatusCommand() *cobra.Command {
 			status.Gateway, status.IsReady, status.OrderedHeight, status.OrderedTransactions,
 			status.SealedHeight, status.SealedTransactions, ledger.Now().Sub(status.SealedTime).Round(time.Millisecond),
 			status.StateRoot, status.ConvictedExecutors, status.ConvictedVerifiers, status.DemotedVerifiers)
+		printStalls(command.OutOrStdout(), stalls, stallErr)
 		if printUpgrades(command.OutOrStdout(), upgrades, maxStatusNames); upgradeErr != nil {
 			fmt.Fprintln(command.OutOrStdout(), "upgrade     unknown:", upgradeErr)
 		}

@@ -3,11 +3,11 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/buildinfo"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -20,26 +20,11 @@ func newVersionCommand() *cobra.Command {
 				Commit string `json:"commit"`
 				protocol.Versions
 				Format int `json:"format"`
-			}{getCommit(), protocol.Implemented, protocol.Version})
+			}{buildinfo.GetCommit(), protocol.Implemented, protocol.Version})
 		}
 		_, err := fmt.Fprintf(command.OutOrStdout(), "commit: %s\npeer protocol: %d\nrules: %d to %d\nformat: %d\n",
-			getCommit(), protocol.Implemented.PeerProtocol, protocol.Rules1, protocol.Implemented.Rules, protocol.Version)
+			buildinfo.GetCommit(), protocol.Implemented.PeerProtocol, protocol.Rules1, protocol.Implemented.Rules, protocol.Version)
 		return err
 	}
 	return command
-}
-
-// getCommit returns "unknown" for a binary that was built outside a Git checkout.
-func getCommit() string {
-	commit, suffix := "unknown", ""
-	if info, isKnown := debug.ReadBuildInfo(); isKnown {
-		for _, setting := range info.Settings {
-			if setting.Key == "vcs.revision" {
-				commit = setting.Value
-			} else if setting.Key == "vcs.modified" && setting.Value == "true" {
-				suffix = " (modified)"
-			}
-		}
-	}
-	return commit + suffix
 }

@@ -99,8 +99,16 @@ func (c *Committee) MakeAvailabilityStatement(fingerprint Hash) []byte {
 // GetCluster returns the collector indexes of the cluster of the collector author.
 func (c *Committee) GetCluster(author int) []int { return c.Clusters[c.Collectors[author].Cluster] }
 
-// CheckHolders checks that certificate has enough signers under chainState: a cluster majority, and
-// f+2 executors that are not convicted, one fewer per convicted executor but at least 2.
+// GetClusterQuorum returns the number of collectors of cluster that must hold a batch: a majority.
+func GetClusterQuorum(cluster []int) int { return len(cluster)/2 + 1 }
+
+// GetHolderQuorum returns the number of executors without a conviction that must hold a batch: f+2, one
+// fewer per convicted executor but at least 2.
+func (c *Committee) GetHolderQuorum(chainState *ChainState) int {
+	return min(max(c.GetFaultBound(peer.Executor)+2-chainState.ConvictedExecutors.Count(), 2), len(c.Executors))
+}
+
+// CheckHolders checks that certificate has enough signers under chainState.
 func (c *Committee) CheckHolders(certificate *Certificate, chainState *ChainState) error {
 	if err := c.CheckBatchHeader(&certificate.Header); err != nil {
 		return err
@@ -117,8 +125,7 @@ func (c *Committee) CheckHolders(certificate *Certificate, chainState *ChainStat
 			executorCount++
 		}
 	}
-	collectorQuorum := len(c.GetCluster(author))/2 + 1
-	executorQuorum := min(max(c.GetFaultBound(peer.Executor)+2-chainState.ConvictedExecutors.Count(), 2), len(c.Executors))
+	collectorQuorum, executorQuorum := GetClusterQuorum(c.GetCluster(author)), c.GetHolderQuorum(chainState)
 	if collectorCount < collectorQuorum || executorCount < executorQuorum {
 		return newInvalidError("certificate: %d collectors and %d executors signed, expected %d and %d",
 			collectorCount, executorCount, collectorQuorum, executorQuorum)

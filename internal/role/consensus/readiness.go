@@ -3,6 +3,8 @@ package consensus
 import (
 	"fmt"
 	"time"
+
+	"github.com/remint/remint/internal/protocol/peer"
 )
 
 // A ready node has a tip that is at most maxReadyTipAge old, and lacks at most maxReadySealLag of the
@@ -27,3 +29,6 @@ func (n *Node) CheckReady() error {
 	}
 	return n.sealer.CheckVoting()
 }
+
+// FindAwaitedRole is that of sealing.Sealer.
+func (n *Node) FindAwaitedRole() peer.Role { return n.sealer.FindAwaitedRole() }

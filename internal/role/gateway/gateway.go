@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,8 @@ type Config struct {
 	State       replica.StateConfig
 	// ClientBudget bounds the requests of each Handler. The zero value selects the largest default budget.
 	ClientBudget resources.ClientBudget
+	// Diagnosis, if not nil, serves protocol.DiagnosisPath.
+	Diagnosis http.Handler
 	// ProcessEnv, which outlives the epoch, is required for EnterEpoch.
 	ProcessEnv node.Env
 	History    replica.HistoryConfig
@@ -61,6 +64,7 @@ type Gateway struct {
 	pending        map[protocol.Hash]*pendingTransaction
 	clients        *cache.Generational[string, *clientLimits]
 	clientBudget   resources.ClientBudget
+	diagnosis      http.Handler
 
 	// isReady repeats IsReady for other goroutines.
 	isReady atomic.Bool
@@ -80,13 +84,14 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	env := cmp.Or(config.ProcessEnv, epochEnv)
 	g := &Gateway{
 		env: env, application: config.Application, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(), clientBudget: config.ClientBudget,
-		router:  routing.NewRouter(epochEnv, config.Committee),
-		limiter: admission.NewLimiter(admission.MakeConfig(&config.Committee.Parameters), env.Random()),
-		monitor: admission.NewMonitor(epochEnv, config.Committee),
-		chunks:  newChunkFetcher(epochEnv, config.Committee),
-		credits: newSenderCredits(config.Committee),
-		clients: cache.NewGenerational[string, *clientLimits](clientGenerationSize),
-		pending: map[protocol.Hash]*pendingTransaction{},
+		diagnosis: config.Diagnosis,
+		router:    routing.NewRouter(epochEnv, config.Committee),
+		limiter:   admission.NewLimiter(admission.MakeConfig(&config.Committee.Parameters), env.Random()),
+		monitor:   admission.NewMonitor(epochEnv, config.Committee),
+		chunks:    newChunkFetcher(epochEnv, config.Committee),
+		credits:   newSenderCredits(config.Committee),
+		clients:   cache.NewGenerational[string, *clientLimits](clientGenerationSize),
+		pending:   map[protocol.Hash]*pendingTransaction{},
 	}
 	g.latest.Store(config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))

@@ -58,6 +58,9 @@ func (g *Gateway) Handler() http.Handler {
 	reflector := grpcreflect.NewStaticReflector(remintv1connect.LedgerServiceName, remintv1connect.StorefrontServiceName, remintv1connect.ExplorerServiceName)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, shared, smallRequests))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, shared, smallRequests))
+	if g.diagnosis != nil {
+		mux.Handle("GET "+protocol.DiagnosisPath, g.diagnosis)
+	}
 	return allowAnyOrigin(s.limitRequests(explorer.Mount(g.reportProgress(mux))))
 }
 

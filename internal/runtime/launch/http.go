@@ -2,7 +2,6 @@ package launch
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -78,21 +77,4 @@ func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[ru
 		})
 	}
 	return mux
-}
-
-func (n *runningNode) checkReady(ctx context.Context) error {
-	answer := make(chan error, 1)
-	n.env.Post(func() {
-		if n.role.CheckReady == nil {
-			answer <- nil
-		} else {
-			answer <- n.role.CheckReady()
-		}
-	})
-	select {
-	case err := <-answer:
-		return err
-	case <-ctx.Done():
-		return errors.New("the event loop does not respond")
-	}
 }

@@ -14,10 +14,12 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/buildinfo"
 	"github.com/remint/remint/internal/runtime/host"
 	"github.com/remint/remint/internal/runtime/httpserver"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/nodedir"
+	"github.com/remint/remint/internal/runtime/outage"
 	"github.com/remint/remint/internal/runtime/roles"
 )
 
@@ -91,14 +93,20 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	if config.Role < peer.Gateway {
 		hostConfig.Self = epochs.registry.getID(config.Role, directory.Identity.NodeKey.Public())
 	}
-	log := &processLog{options: options, self: hostConfig.Self}
+	log := &processLog{options: options, name: makeLogName(hostConfig.Self, directory.Identity.NodeKey.Public())}
 	hostConfig.Logger, hostConfig.OnStorageFailure = log.newLogger(log), log.exitProcess
 	slog.SetDefault(hostConfig.Logger) // Libraries log through the default logger.
 	if isRetentionIgnored(config) {
 		hostConfig.Logger.Warn("keeping every block: an executor applies retained_heights only with an archive", "retained_heights", config.RetainedHeights)
 	}
 	hostConfig.Registry = prometheus.NewRegistry()
-	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory))
+	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory), buildinfo.NewCollector(), newReadinessCollector(running))
+	var outages *outage.Monitor
+	if config.Role != peer.Worker {
+		outages = newOutageMonitor(config.Role, committee, queries, hostConfig.Logger)
+		hostConfig.Registry.MustRegister(outages)
+		roleConfig.Diagnosis = outages
+	}
 	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -127,6 +135,7 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 			if err != nil {
 				return err
 			}
+			started.outages = outages
 			if started.role.Handler != nil {
 				api.Handler, api.Logger, api.Metrics = started.role.Handler, hostConfig.Logger, hostConfig.Registry
 				if err := started.startAPI(ctx, group, config.Listen, api); err != nil {
@@ -139,6 +148,9 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 				}
 			}
 			running.Store(started)
+			if outages != nil {
+				go outages.Run(ctx)
+			}
 			env.Logger().Info("started", "listen", config.Listen, "genesis", committee.GenesisHash.String(), "peer_protocol", protocol.Implemented.PeerProtocol)
 			return nil
 		})

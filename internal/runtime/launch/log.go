@@ -1,11 +1,13 @@
 package launch
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"sync"
 
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
@@ -14,7 +16,15 @@ type processLog struct {
 	// mutex is held during each write, and by exitProcess until the exit.
 	mutex   sync.Mutex
 	options Options
-	self    peer.ID
+	name    string
+}
+
+// makeLogName names a gateway or worker by the first bytes of nodeKey, because only members have an index.
+func makeLogName(self peer.ID, nodeKey eddsa.PublicKey) string {
+	if self.Role < peer.Gateway {
+		return self.String()
+	}
+	return fmt.Sprintf("%s-%x", self.Role, nodeKey[:4])
 }
 
 func (l *processLog) Write(line []byte) (int, error) {
@@ -29,7 +39,7 @@ func (l *processLog) newLogger(output io.Writer) *slog.Logger {
 	if l.options.LogJSON {
 		handler = slog.NewJSONHandler(output, handlerOptions)
 	}
-	return slog.New(handler).With("node", l.self.String())
+	return slog.New(handler).With("node", l.name)
 }
 
 // exitProcess logs the storage failure err as the last line and exits with status 1. An orderly stop

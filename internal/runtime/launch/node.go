@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/runtime/membership"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/nodedir"
+	"github.com/remint/remint/internal/runtime/outage"
 	"github.com/remint/remint/internal/runtime/roles"
 	"github.com/remint/remint/internal/runtime/upgrade"
 )
@@ -27,6 +28,8 @@ type runningNode struct {
 	// agent is nil except on a consensus node, and apiListener except on a gateway.
 	agent       *membership.Agent
 	apiListener net.Listener
+	// outages is nil on a worker.
+	outages *outage.Monitor
 }
 
 // loadSupportedCommittee returns the latest saved epoch. If that needs the staged binary, a crash has

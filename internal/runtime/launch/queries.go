@@ -41,6 +41,8 @@ func (q *queryService) answerQuery(sender peer.ID, data []byte) []byte {
 		}
 	case request.TransitionEpoch > 0:
 		return q.encodeTransition(request.TransitionEpoch)
+	case request.Stalls:
+		return n.outages.GetEncodedReport()
 	case n.agent != nil:
 		return n.agent.AnswerRequest(&request)
 	}

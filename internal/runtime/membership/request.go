@@ -19,6 +19,8 @@ type Request struct {
 	// Report and ProposalID ask a consensus node for the JSON form of its Report, or an encoded Proposal.
 	Report     bool          `json:"report,omitempty"`
 	ProposalID protocol.Hash `json:"proposal_id,omitzero"`
+	// Stalls asks any member for the report of its outage.Monitor.
+	Stalls bool `json:"stalls,omitempty"`
 }
 
 // Send returns the answer of the node of entry, which is empty if that lacks the requested item.

@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/role/consensus"
 	"github.com/remint/remint/internal/runtime/epoch"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/outage"
 )
 
 // epochRole is a role that outlives epochs, because it has clients.
@@ -52,11 +53,12 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 		}
 		return current.CheckReady()
 	}
-	getChainState := func() *protocol.ChainState {
+	getProgress := func() *outage.Progress {
 		if role, isConsensus := current.Role.(*consensus.Node); isConsensus && supervisor.CheckRunning() == nil {
-			return &role.GetStatus().Tip.ChainState
+			status := role.GetStatus()
+			return &outage.Progress{Tip: status.Tip, SealedHeight: status.Seal.Header.Height, AwaitedRole: role.FindAwaitedRole()}
 		}
 		return nil
 	}
-	return Running{CheckReady: checkReady, Handler: current.Handler, GetChainState: getChainState, SubmitTransition: supervisor.SubmitTransition}, nil
+	return Running{CheckReady: checkReady, Handler: current.Handler, GetProgress: getProgress, SubmitTransition: supervisor.SubmitTransition}, nil
 }

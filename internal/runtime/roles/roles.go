@@ -18,6 +18,7 @@ import (
 	"github.com/remint/remint/internal/role/verifier"
 	"github.com/remint/remint/internal/role/worker"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/outage"
 	"github.com/remint/remint/internal/runtime/resources"
 )
 
@@ -36,7 +37,8 @@ type Config struct {
 	ListChanges func() [][]byte
 	// OnUnsupportedEpoch is the OnUnsupported of epoch.Config.
 	OnUnsupportedEpoch func(epoch uint64, required protocol.Versions, transition *protocol.Transition)
-	// ClientBudget is that of gateway.Config.
+	// ClientBudget and Diagnosis are those of gateway.Config.
+	Diagnosis    http.Handler
 	ClientBudget resources.ClientBudget
 	// IntactNodeCount is that of consensus.Config.
 	IntactNodeCount int
@@ -58,10 +60,18 @@ type Running struct {
 
 	// Supervise sets the functions below, except for a worker. They run on the event loop.
 
-	// GetChainState returns that of a running consensus role's finalized tip, and otherwise nil.
-	GetChainState func() *protocol.ChainState
+	// GetProgress returns that of a running consensus role, and otherwise nil.
+	GetProgress func() *outage.Progress
 	// SubmitTransition is that of epoch.Supervisor.
 	SubmitTransition func(source peer.ID, epoch uint64, transition *protocol.Transition)
+}
+
+// GetChainState returns that of the tip of GetProgress, or nil.
+func (r Running) GetChainState() *protocol.ChainState {
+	if progress := r.GetProgress(); progress != nil {
+		return &progress.Tip.ChainState
+	}
+	return nil
 }
 
 func (c Config) forCollector() collector.Config {
@@ -87,7 +97,7 @@ func (c Config) forVerifier() verifier.Config {
 }
 
 func (c Config) forGateway() gateway.Config {
-	return gateway.Config{Application: application, Committee: c.Committee, ClientBudget: c.ClientBudget, ProcessEnv: c.processEnv, History: c.History, State: c.State}
+	return gateway.Config{Application: application, Committee: c.Committee, ClientBudget: c.ClientBudget, Diagnosis: c.Diagnosis, ProcessEnv: c.processEnv, History: c.History, State: c.State}
 }
 
 // Start constructs the role of env.Self().

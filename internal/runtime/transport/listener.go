@@ -67,6 +67,10 @@ func (t *Transport) admitConnection(c *connection, anonymous *AddressLimiter) er
 		return fmt.Errorf("%w %x: it is this node's own", errUnexpectedKey, c.key)
 	case registered:
 		t.getRemote(id).links[c.lane].addConnection(c, func() {})
+	case !t.config.AllowAnonymous && t.config.Self.Role == peer.Verifier:
+		// A verifier learns the keys of workers from their executors, so a correct worker can dial too early.
+		c.close()
+		t.config.Logger.Debug("inbound connection refused: no executor has named its key", "address", c.socket.RemoteAddr())
 	case !t.config.AllowAnonymous:
 		return fmt.Errorf("%w %x: it is not in the directory", errUnexpectedKey, c.key)
 	default:

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/remint/remint/internal/protocol"
+)
+
+type (
+	// Diagnosis lists the stalled stages of the pipeline.
+	Diagnosis = protocol.Diagnosis
+	// Stall is one stalled stage, with the nodes for which it waits.
+	Stall = protocol.Stall
+)
+
+// GetDiagnosis returns the diagnosis of gatewayURL, which must be in Config.Gateways. Nothing in it is
+// proven, and its text may contain any characters.
+func (c *Client) GetDiagnosis(ctx context.Context, gatewayURL string) (*Diagnosis, error) {
+	index := slices.IndexFunc(c.gateways, func(g *gateway) bool { return g.address == gatewayURL })
+	if index < 0 {
+		return nil, fmt.Errorf("gatewayURL=%q, expected one of Config.Gateways", gatewayURL)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(gatewayURL, "/")+protocol.DiagnosisPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.gateways[index].getConnection().transport.RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("get %s: %w", request.URL, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("get %s: status %d, expected %d", request.URL, response.StatusCode, http.StatusOK)
+	}
+	var diagnosis Diagnosis
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxResponseBytes)).Decode(&diagnosis); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", request.URL, err)
+	}
+	return &diagnosis, nil
+}

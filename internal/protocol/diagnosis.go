@@ -1,0 +1,29 @@
+package protocol
+
+import "github.com/remint/remint/internal/protocol/peer"
+
+// DiagnosisPath is the URL path at which a node serves its Diagnosis as JSON.
+const DiagnosisPath = "/diagnosis"
+
+// Diagnosis is one node's unproven report of the pipeline stages that make no progress.
+type Diagnosis struct {
+	Epoch  uint64  `json:"epoch"`
+	Stalls []Stall `json:"stalls"`
+}
+
+// Stall is a stage that waits for the NodeCount nodes of Role.
+type Stall struct {
+	// Stage is collection, ordering, execution, verification or sealing.
+	Stage     string        `json:"stage"`
+	Role      peer.Role     `json:"role"`
+	NodeCount int           `json:"node_count"`
+	Message   string        `json:"message"`
+	Missing   []MissingNode `json:"missing"`
+}
+
+// MissingNode is a member that is unreachable, in an earlier epoch or convicted.
+type MissingNode struct {
+	Node    string `json:"node"`
+	Address string `json:"address"`
+	OperatorInfo
+}

@@ -1,0 +1,169 @@
+package outage
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// settleDuration exceeds two checks of the slowest role.
+const settleDuration = 150 * time.Second
+
+// testNetwork runs the monitors of a network of the reference size, except for its verifiers, on virtual time.
+type testNetwork struct {
+	committee  *protocol.Committee
+	monitors   map[string]*Monitor
+	queryCount atomic.Int64
+	// answers maps a node's name to the bytes that replace its report. Nil makes it unreachable.
+	answers sync.Map
+
+	isOrderingStopped, isSealingStopped, isIdle atomic.Bool
+	awaitedRole                                 peer.Role
+}
+
+func startTestNetwork(t *testing.T, awaitedRole peer.Role, verifierCount int) *testNetwork {
+	n := &testNetwork{committee: &protocol.Committee{Clusters: make([][]int, 40)}, monitors: map[string]*Monitor{}, awaitedRole: awaitedRole}
+	ids := []peer.ID{{Role: peer.Gateway}}
+	makeMembers := func(role peer.Role, count int) (members []protocol.Member) {
+		for _, id := range peer.ListIDs(role, count) {
+			ids, members = append(ids, id), append(members, protocol.Member{Address: id.String()})
+		}
+		return members
+	}
+	n.committee.Genesis = protocol.Genesis{
+		Collectors: makeMembers(peer.Collector, 280), Consensus: makeMembers(peer.Consensus, 64),
+		Executors: makeMembers(peer.Executor, 10), Verifiers: makeMembers(peer.Verifier, verifierCount),
+	}
+	for index := range n.committee.Collectors {
+		n.committee.Clusters[index/7] = append(n.committee.Clusters[index/7], index)
+	}
+	for _, id := range ids {
+		n.monitors[id.String()] = NewMonitor(Config{
+			Role: id.Role, Logger: slog.New(slog.DiscardHandler), Query: n.answerQuery,
+			GetCommittee: func() *protocol.Committee { return n.committee },
+			GetProgress:  func(context.Context) *Progress { return n.getProgress(id.Role) },
+		}, n.committee)
+	}
+	for _, monitor := range n.monitors {
+		go monitor.Run(t.Context())
+	}
+	return n
+}
+
+func (n *testNetwork) answerQuery(_ context.Context, member *protocol.Member) ([]byte, error) {
+	n.queryCount.Add(1)
+	if answer, isReplaced := n.answers.Load(member.Address); !isReplaced {
+		return n.monitors[member.Address].GetEncodedReport(), nil
+	} else if answer != nil {
+		return []byte(answer.(string)), nil
+	}
+	return nil, errors.New("connection refused")
+}
+
+func (n *testNetwork) getProgress(role peer.Role) *Progress {
+	if role != peer.Consensus {
+		return nil
+	}
+	getCounter := func(isStopped *atomic.Bool, stoppedValue uint64) uint64 {
+		if isStopped.Load() {
+			return stoppedValue
+		}
+		return uint64(time.Now().UnixMilli())
+	}
+	return &Progress{
+		Tip:          protocol.BlockHeader{Height: getCounter(&n.isOrderingStopped, 2), OrderedTransactions: getCounter(&n.isIdle, 0)},
+		SealedHeight: getCounter(&n.isSealingStopped, 1), AwaitedRole: n.awaitedRole,
+	}
+}
+
+func (n *testNetwork) replaceAnswers(role peer.Role, count int, answer any) {
+	for _, id := range peer.ListIDs(role, count) {
+		n.answers.Store(id.String(), answer)
+	}
+}
+
+func (n *testNetwork) measureQueryRate() float64 {
+	n.queryCount.Store(0)
+	time.Sleep(settleDuration)
+	return float64(n.queryCount.Load()) / settleDuration.Seconds()
+}
+
+func (n *testNetwork) listMessages(name string) (messages []string) {
+	for _, stall := range n.monitors[name].published.Load().stalls {
+		messages = append(messages, stall.Message)
+	}
+	return messages
+}
+
+func TestHealthyNetworkSendsFewQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startTestNetwork(t, peer.Verifier, 546)
+		loadedRate := n.measureQueryRate()
+		n.isIdle.Store(true)
+		idleRate := n.measureQueryRate()
+		t.Logf("queries per second: %.0f under load, %.0f when idle", loadedRate, idleRate)
+		require.Less(t, loadedRate, 25.0)
+		require.Less(t, idleRate, 200.0)
+	})
+}
+
+func TestFaultyConsensusNodesNeitherInventNorHideAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startTestNetwork(t, peer.Executor, 7)
+		const falseFinding = `{"stage":"execution","role":"executor","missing":[-1,9,9,10]}`
+		n.replaceAnswers(peer.Consensus, 21, `{"findings":[`+falseFinding+`,`+falseFinding+`]}`)
+		time.Sleep(settleDuration)
+		for name := range n.monitors {
+			require.Empty(t, n.listMessages(name), name)
+		}
+		n.replaceAnswers(peer.Executor, 7, nil)
+		n.isSealingStopped.Store(true)
+		expected := []string{"execution is stalled: 7 of 10 executor nodes are missing"}
+		time.Sleep(time.Minute)
+		require.Equal(t, expected, n.listMessages("gateway-0"))
+		n.replaceAnswers(peer.Consensus, 21, "{}")
+		time.Sleep(time.Minute)
+		require.Equal(t, expected, n.listMessages("gateway-0"))
+	})
+}
+
+func TestFullWindowIsNotAnOrderingStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startTestNetwork(t, peer.Verifier, 7)
+		n.replaceAnswers(peer.Verifier, 5, nil)
+		n.isOrderingStopped.Store(true)
+		n.isSealingStopped.Store(true)
+		n.isIdle.Store(true)
+		time.Sleep(time.Minute)
+		for name, monitor := range n.monitors {
+			require.Equal(t, []string{"verification is stalled: 5 of 7 verifier nodes are missing"}, n.listMessages(name), name)
+			require.Equal(t, monitor.config.Role == peer.Verifier, monitor.CheckReady() != nil, name)
+		}
+	})
+}
+
+func TestCollectionStallsWithTheLastCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startTestNetwork(t, peer.Verifier, 7)
+		n.isIdle.Store(true)
+		n.replaceAnswers(peer.Collector, 276, nil)
+		time.Sleep(time.Minute)
+		require.Empty(t, n.listMessages("gateway-0"))
+		n.replaceAnswers(peer.Collector, 277, nil)
+		time.Sleep(30 * time.Second)
+		require.Equal(t, []string{"collection is stalled: 277 of 280 collector nodes are missing"}, n.listMessages("gateway-0"))
+		n.answers.Clear()
+		time.Sleep(30 * time.Second)
+		require.Empty(t, n.listMessages("gateway-0"))
+	})
+}

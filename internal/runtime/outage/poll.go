@@ -1,0 +1,65 @@
+package outage
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// maxSampleCount is the number of consensus nodes that isSampleHealthy tries.
+const maxSampleCount = 3
+
+// isSampleHealthy reports whether a random consensus node has no finding. A faulty one can thus delay a
+// report, but only until the next sample.
+func (p prober) isSampleHealthy(ctx context.Context) bool {
+	indexes := rand.Perm(len(p.committee.Consensus))
+	return slices.ContainsFunc(indexes[:min(len(indexes), maxSampleCount)], func(index int) bool {
+		answer := p.fetchReport(ctx, peer.ID{Role: peer.Consensus, Index: index})
+		return answer != nil && len(answer.Findings) == 0
+	})
+}
+
+// pollConsensus returns what more than f consensus nodes report, or that too few of them answer.
+func (p prober) pollConsensus(ctx context.Context) (findings []finding) {
+	faultBound := p.committee.GetFaultBound(peer.Consensus)
+	reports, missing := p.fetchReports(ctx, p.committee.ListIDs(peer.Consensus))
+	if len(missing) > faultBound {
+		return []finding{{causeOrdering, missing}}
+	}
+	for _, cause := range allCauses {
+		reporterCount, missingCounts := countFindings(reports, cause, len(p.committee.GetMembers(cause.Role)))
+		if reporterCount <= faultBound {
+			continue
+		}
+		agreed := finding{stallCause: cause}
+		for index, count := range missingCounts {
+			if count > faultBound {
+				agreed.Missing = append(agreed.Missing, index)
+			}
+		}
+		findings = append(findings, agreed)
+	}
+	return findings
+}
+
+// countFindings returns how many reports have cause, and how many of those name each of its nodeCount nodes.
+func countFindings(reports []*report, cause stallCause, nodeCount int) (reporterCount int, missingCounts []int) {
+	missingCounts = make([]int, nodeCount)
+	for _, answer := range reports {
+		offset := slices.IndexFunc(answer.Findings, func(f finding) bool { return f.stallCause == cause })
+		if offset < 0 {
+			continue
+		}
+		reporterCount++
+		previousIndex := -1
+		for _, index := range answer.Findings[offset].Missing {
+			if index > previousIndex && index < nodeCount {
+				missingCounts[index]++
+				previousIndex = index
+			}
+		}
+	}
+	return reporterCount, missingCounts
+}
