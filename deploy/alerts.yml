@@ -19,10 +19,30 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has no binary for the network's epoch and signs nothing"}
 
-      # An idle network also seals blocks, so a constant height is always a fault.
-      - alert: RemintSealingStalled
-        expr: changes(remint_sealing_height[1m]) == 0 or changes(remint_replica_sealed_height[1m]) == 0
+      - alert: RemintNodeNotReady
+        expr: remint_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not been ready for 15 minutes"}
+
+      - alert: RemintStageStalled
+        expr: max by (stage, awaited_role) (remint_stalled) == 1
         for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The {{ $labels.stage }} stage waits for {{ $labels.awaited_role }} nodes"}
+
+      # The operator and contact are untrusted. They stay out of the summary, which receivers may render as markup.
+      - alert: RemintNodeMissing
+        expr: max by (peer, operator, contact) (remint_missing_node)
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "A stalled stage waits for {{ $labels.peer }}"}
+
+      # An idle network also seals blocks, so a constant height is always a fault. idelta compares the last two
+      # samples, which works for any scrape interval up to 2 minutes.
+      - alert: RemintSealingStalled
+        expr: idelta(remint_sealing_height[5m]) == 0 or idelta(remint_replica_sealed_height[5m]) == 0
+        for: 1m
         labels: {severity: critical}
         annotations: {summary: "The sealed height of {{ $labels.instance }} is not rising"}
 

@@ -1,0 +1,72 @@
+# Run with `promtool test rules deploy/alerts_test.yml`. The intervals are the defaults of Prometheus.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy network with one restart
+    interval: 1m
+    input_series:
+      - {series: 'up{job="remint",instance="a"}', values: 1x9 0 1x20}
+      - {series: 'remint_ready{instance="a"}', values: 1x9 stale 0 1x19}
+      - {series: 'remint_sealing_height{instance="a"}', values: 0+1200x30}
+      - {series: 'remint_consensus_finalized_height{instance="a"}', values: 5+1200x30}
+      - {series: 'remint_replica_sealed_height{instance="b"}', values: 0+1200x9 _ _ 14400+1200x18}
+      - {series: 'remint_stalled{instance="a",stage="ordering",awaited_role="consensus"}', values: 0x30}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}
+
+  - name: a healthy network whose scrapes fall between the evaluations
+    interval: 61s
+    input_series:
+      - {series: 'remint_sealing_height{instance="a"}', values: 0+1200x30}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}
+
+  - name: sealing stops
+    interval: 1m
+    input_series:
+      - {series: 'remint_sealing_height{instance="a"}', values: 0+1200x5 6000x10}
+      - {series: 'remint_replica_sealed_height{instance="b"}', values: 0+1200x5 6000x10}
+    alert_rule_test:
+      - alertname: RemintSealingStalled
+        eval_time: 8m
+        exp_alerts:
+          - {exp_labels: {severity: critical, instance: a}, exp_annotations: {summary: The sealed height of a is not rising}}
+          - {exp_labels: {severity: critical, instance: b}, exp_annotations: {summary: The sealed height of b is not rising}}
+
+  - name: a collector outage, during which empty blocks are sealed
+    interval: 1m
+    input_series:
+      - {series: 'remint_sealing_height{instance="a"}', values: 0+1200x10}
+      - {series: 'remint_stalled{instance="a",stage="collection",awaited_role="collector"}', values: 0x4 1x5}
+      - {series: 'remint_stalled{instance="b",stage="collection",awaited_role="collector"}', values: 0x4 1x5}
+      - series: 'remint_missing_node{instance="a",stage="collection",peer="collector-3",address="c:1",operator="Acme",contact="ops@example.com"}'
+        values: _x5 1x5
+    alert_rule_test:
+      - {alertname: RemintStageStalled, eval_time: 4m}
+      - alertname: RemintStageStalled
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, stage: collection, awaited_role: collector}
+            exp_annotations: {summary: The collection stage waits for collector nodes}
+      - alertname: RemintNodeMissing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, peer: collector-3, operator: Acme, contact: ops@example.com}
+            exp_annotations: {summary: A stalled stage waits for collector-3}
+
+  - name: nodes that never start, or never become ready
+    interval: 1m
+    input_series:
+      - {series: 'up{job="remint",instance="a"}', values: 0x20}
+      - {series: 'up{job="remint",instance="b"}', values: 1x20}
+      - {series: 'remint_ready{instance="b"}', values: 0x20}
+    alert_rule_test:
+      - alertname: RemintNodeDown
+        eval_time: 2m
+        exp_alerts:
+          - {exp_labels: {severity: critical, job: remint, instance: a}, exp_annotations: {summary: a does not serve /metrics}}
+      - alertname: RemintNodeNotReady
+        eval_time: 16m
+        exp_alerts:
+          - {exp_labels: {severity: warning, instance: b}, exp_annotations: {summary: b has not been ready for 15 minutes}}
