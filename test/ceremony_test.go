@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	ceremonyNetwork, ceremonyFirstPort    = "ceremony-test", 26000
+	ceremonyNetwork                       = "ceremony-test"
 	ceremonyAccountCount, ceremonyBalance = 3, 1_000_000
 )
 
@@ -158,7 +158,8 @@ func (c *ceremonyRun) runAudit() {
 }
 
 func TestLaunchByCeremonyWithAbsentAndLyingDealers(t *testing.T) {
-	c := &ceremonyRun{network: newNetwork(t, reserveSlots(t, small.slotCount)), lastPort: ceremonyFirstPort}
+	directory, basePort := reserveResources(t, small.slotCount)
+	c := &ceremonyRun{network: newNetwork(t, directory), lastPort: basePort}
 	c.initializeCeremony(7)
 
 	// Of 7 consensus nodes, f=2 are faulty: index 0 deals a wrong value, and index 1 sends nothing.
