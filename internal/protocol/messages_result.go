@@ -72,9 +72,9 @@ type ChunkPush struct {
 	Data []byte
 	// Seal is the executor's latest, which ends the verifier's waiting work up to its height.
 	Seal Seal
-	// Substitutes is that of the DrawNotice, and Slow and Pace are those of its plan.
+	// Substitutes is that of the DrawNotice, and Slow and TimeLimitMs are those of its plan.
 	Substitutes, Slow bitmap.Bitmap
-	Pace              Pace
+	TimeLimitMs       uint16
 }
 
 // Spec implements node.Message.
@@ -89,7 +89,7 @@ func (m *ChunkPush) Code(c *wire.Codec) {
 	m.Seal.Code(c)
 	m.Substitutes.Code(c)
 	m.Slow.Code(c)
-	m.Pace.Code(c)
+	wire.Uint(c, &m.TimeLimitMs)
 }
 
 // VerifyRequest is an aggregator's request for a verifier's approval that no push has produced.

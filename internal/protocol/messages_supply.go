@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"time"
+	"math"
 
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/wire"
@@ -67,7 +67,8 @@ type VerificationPlan struct {
 	SpareCount uint8
 	// DelayMs is the time that the median verifier needs for its queue and its chunks of the result.
 	DelayMs uint16
-	Pace    Pace
+	// ToleranceMs is the time that a verifier may take beyond twice DelayMs. It is 0 if the executor has no reports.
+	ToleranceMs uint16
 }
 
 // Code implements wire.Coder.
@@ -76,25 +77,12 @@ func (p *VerificationPlan) Code(c *wire.Codec) {
 	p.Slow.Code(c)
 	wire.Uint(c, &p.SpareCount)
 	wire.Uint(c, &p.DelayMs)
-	p.Pace.Code(c)
-}
-
-// Pace sets the time within which a verifier approves or declines a chunk. The zero Pace sets none.
-type Pace struct {
-	// ByteTimeNs is the median of the verifiers' reports.
-	ByteTimeNs  uint32
-	ToleranceMs uint16
-}
-
-// Code implements wire.Coder.
-func (p *Pace) Code(c *wire.Codec) {
-	wire.Uint(c, &p.ByteTimeNs)
 	wire.Uint(c, &p.ToleranceMs)
 }
 
-// ComputeTimeLimit returns the time allowed for an answer that takes the median verifier medianTime.
-func (p *Pace) ComputeTimeLimit(medianTime time.Duration) time.Duration {
-	return 2*medianTime + time.Duration(p.ToleranceMs)*time.Millisecond
+// GetTimeLimitMs returns the time within which a verifier approves or declines a chunk, or 0 for no limit.
+func (p *VerificationPlan) GetTimeLimitMs() uint16 {
+	return uint16(min(2*int(p.DelayMs)+int(p.ToleranceMs), math.MaxUint16))
 }
 
 // Decline tells the recipients of an Approval that the verifier will not send it in time.

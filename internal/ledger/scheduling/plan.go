@@ -53,14 +53,11 @@ func MergePlans(plans []*protocol.VerificationPlan) protocol.VerificationPlan {
 		silent, slow = append(silent, plan.Silent), append(slow, plan.Slow)
 	}
 	return protocol.VerificationPlan{
-		Silent:     SelectNamed(silent, len(plans)/2+1),
-		Slow:       SelectNamed(slow, len(plans)/2+1),
-		SpareCount: findMedian(plans, func(p *protocol.VerificationPlan) uint8 { return p.SpareCount }),
-		DelayMs:    findMedian(plans, func(p *protocol.VerificationPlan) uint16 { return p.DelayMs }),
-		Pace: protocol.Pace{
-			ByteTimeNs:  findMedian(plans, func(p *protocol.VerificationPlan) uint32 { return p.Pace.ByteTimeNs }),
-			ToleranceMs: findMedian(plans, func(p *protocol.VerificationPlan) uint16 { return p.Pace.ToleranceMs }),
-		},
+		Silent:      SelectNamed(silent, len(plans)/2+1),
+		Slow:        SelectNamed(slow, len(plans)/2+1),
+		SpareCount:  findMedian(plans, func(p *protocol.VerificationPlan) uint8 { return p.SpareCount }),
+		DelayMs:     findMedian(plans, func(p *protocol.VerificationPlan) uint16 { return p.DelayMs }),
+		ToleranceMs: findMedian(plans, func(p *protocol.VerificationPlan) uint16 { return p.ToleranceMs }),
 	}
 }
 

@@ -50,7 +50,9 @@ func TestBurstHasNoSpareVerifiersBeforeAnyReportShowsIt(t *testing.T) {
 	var spareCounts []uint8
 	for index, factor := range []int{1, 3, 1, 1, 1, 1} {
 		demand := Demand{factor * typicalDemand.CheckCount, factor * typicalDemand.ByteCount}
-		spareCounts = append(spareCounts, planner.MakePlan(view, &protocol.ResultHeader{TimeMs: uint64(50 * index)}, demand).SpareCount)
+		plan := planner.MakePlan(view, &protocol.ResultHeader{TimeMs: uint64(50 * index)}, demand)
+		spareCounts = append(spareCounts, plan.SpareCount)
+		require.Equal(t, plan.SpareCount == 0, plan.GetTimeLimitMs() > 300, "index=%d", index)
 	}
 	require.Equal(t, []uint8{2, 0, 0, 0, 2, 2}, spareCounts)
 }
@@ -80,7 +82,7 @@ func TestPlannedVerifiersSufficeWithoutAnySpareOnes(t *testing.T) {
 }
 
 func TestMinorityOfExecutorsCannotChangeTheMergedPlan(t *testing.T) {
-	honest := &protocol.VerificationPlan{Silent: bitmap.New(1), Slow: bitmap.New(4), SpareCount: 1, DelayMs: 30, Pace: protocol.Pace{ByteTimeNs: 250, ToleranceMs: 60}}
+	honest := &protocol.VerificationPlan{Silent: bitmap.New(1), Slow: bitmap.New(4), SpareCount: 1, DelayMs: 30, ToleranceMs: 60}
 	faulty := &protocol.VerificationPlan{Silent: bitmap.New(2, 3), Slow: bitmap.New(5), SpareCount: 200, DelayMs: 60_000}
 	require.Equal(t, *honest, MergePlans([]*protocol.VerificationPlan{faulty, honest, faulty, honest, honest}))
 }
@@ -93,6 +95,6 @@ func TestToleranceCoversACommonBacklogOnlyNearCapacity(t *testing.T) {
 		isCovered       bool
 	}{{30, 150, false}, {80, 150, true}, {80, 20, false}} {
 		plan := makeFirstPlan(makeView(protocol.VerifierReport{ChunkMs: 25, BusyPercent: c.busyPercent}, c.backloggedCount, backlogged))
-		require.Equal(t, c.isCovered, plan.Pace.ToleranceMs > backlogged.QueueMs, "%+v: ToleranceMs=%d", c, plan.Pace.ToleranceMs)
+		require.Equal(t, c.isCovered, plan.ToleranceMs > backlogged.QueueMs, "%+v: ToleranceMs=%d", c, plan.ToleranceMs)
 	}
 }

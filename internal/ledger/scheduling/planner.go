@@ -13,14 +13,18 @@ import (
 const (
 	// MaxSpareCount is the SpareCount of a plan while the verifiers have idle capacity.
 	MaxSpareCount = 2
+	// ChecksPerAbsence is about the number of checks that replace one verifier.
+	ChecksPerAbsence = 2
 	// A verifier is slow if its chunks take slowFactor times the median time, and slowMarginMs more.
 	slowFactor, slowMarginMs = 2, 15
 	// Each absent verifier adds about two checks to a chunk, and five once a quarter are demoted. So at most
 	// 1/maxAbsentDivisor of the verifiers count as slow, and fewer with each demotion. A
 	// false report of slowness then costs no more than silence.
 	maxAbsentDivisor = 7
-	// ContentionFactor is how much longer chunks take back to back, when the verifiers of a machine all run at once.
-	ContentionFactor = 2
+	// Chunks take longer when the verifiers of a machine all run at once. From saturatedBusyPercent on the
+	// reported speed includes that, and below it a burst takes up to twice the reported time. Below
+	// uncontendedBusyPercent any result may, because the load may just have risen.
+	saturatedBusyPercent, uncontendedBusyPercent = 80, 30
 	// A result is a burst if it occupies the median verifier for more than 1/burstDivisor of a report interval.
 	burstDivisor = 5
 	// Below lightBusyPercent, a result that gives at most 1/lightDivisor of the verifiers a chunk has all spare ones.
@@ -58,13 +62,9 @@ func (p *Planner) MakePlan(view View, header *protocol.ResultHeader, demand Dema
 	}
 	plan.Silent, plan.Slow = view.listAbsent(header.Demoted, capacity)
 	countedCount := max(capacity.ReportingCount-plan.Slow.Count(), 1)
-	workMs := int((time.Duration(demand.ByteCount/countedCount) * time.Duration(capacity.ByteTimeNs)).Milliseconds())
-	isBurst := workMs > p.intervalMs/burstDivisor
-	if isBurst {
-		workMs *= ContentionFactor
-	}
+	workMs, isBurst := p.estimateWork(capacity, demand.ByteCount/countedCount, plan.Silent.Without(header.Demoted).Count())
 	// The reports show an older backlog, so they bound the error of the estimate.
-	backlogMs := min(max(p.freeAtMs-int(header.TimeMs), capacity.QueueMs), capacity.QueueMs+p.intervalMs)
+	backlogMs := min(max(p.freeAtMs-int(header.TimeMs), capacity.QueueMs), capacity.QueueMs+2*p.intervalMs)
 	p.freeAtMs = int(header.TimeMs) + backlogMs + workMs
 	plan.DelayMs = uint16(min(backlogMs+max(workMs, capacity.ChunkMs), math.MaxUint16))
 
@@ -77,12 +77,23 @@ func (p *Planner) MakePlan(view View, header *protocol.ResultHeader, demand Dema
 		}
 	}
 	// The tolerance grows like the wait in a queue. Without spare capacity, only an exceptional backlog exceeds it.
-	toleranceMs := p.intervalMs/minToleranceDivisor + capacity.ChunkMs*capacity.BusyPercent/max(100-capacity.BusyPercent, lightBusyPercent)
+	toleranceMs := p.intervalMs/minToleranceDivisor + capacity.ChunkMs*capacity.BusyPercent/(100-min(capacity.BusyPercent, saturatedBusyPercent))
 	if plan.SpareCount == 0 {
-		toleranceMs += p.intervalMs + view.findLongQueueMs(header.Demoted.Union(plan.Slow))*3/4
+		toleranceMs += p.intervalMs + max(view.findLongQueueMs(header.Demoted.Union(plan.Slow))-2*backlogMs, 0)
 	}
-	plan.Pace = protocol.Pace{ByteTimeNs: uint32(capacity.ByteTimeNs), ToleranceMs: uint16(min(toleranceMs, maxToleranceIntervals*p.intervalMs))}
+	plan.ToleranceMs = uint16(min(toleranceMs, maxToleranceIntervals*p.intervalMs))
 	return plan
+}
+
+// estimateWork returns the time in which the median verifier checks byteCount bytes, and its part of the
+// replacements for silentCount verifiers.
+func (p *Planner) estimateWork(capacity Capacity, byteCount, silentCount int) (workMs int, isBurst bool) {
+	workMs = int((time.Duration(byteCount) * time.Duration(capacity.ByteTimeNs)).Milliseconds())
+	workMs += workMs * ChecksPerAbsence * silentCount / (capacity.ReportingCount + silentCount)
+	if isBurst = workMs > p.intervalMs/burstDivisor; isBurst || capacity.BusyPercent < uncontendedBusyPercent {
+		workMs += workMs * min(2*max(saturatedBusyPercent-capacity.BusyPercent, 0), saturatedBusyPercent) / saturatedBusyPercent
+	}
+	return workMs, isBurst
 }
 
 func (v View) listAbsent(demoted bitmap.Bitmap, capacity Capacity) (silent, slow bitmap.Bitmap) {

@@ -144,7 +144,7 @@ func (s *supplier) pushChunks(r *result) {
 // superviseOthers takes over this executor's part of the verifiers of each other one in ready that does not
 // fulfill its promise in time. pushTime is the time that the own pushes took.
 func (s *supplier) superviseOthers(r *result, ready bitmap.Bitmap, view scheduling.View, pushTime time.Duration) {
-	timeout := 2*pushTime + time.Duration(r.draw.plan.Pace.ToleranceMs)*time.Millisecond/4 + scheduling.GetReportInterval(s.committee)/takeoverDivisor
+	timeout := 2*pushTime + time.Duration(r.draw.plan.ToleranceMs)*time.Millisecond/4 + scheduling.GetReportInterval(s.committee)/takeoverDivisor
 	for _, other := range s.peers {
 		isOutstanding := func() bool {
 			promise := &s.promises[other.Index][r.getHeight()%maxShareDistance]
@@ -173,7 +173,7 @@ func (s *supplier) sendChunks(r *result, supplied bitmap.Bitmap, done func()) {
 	s.relay.sendChunks(len(output.ChunkData), supplied, func(chunkIndex int) delivery {
 		d := delivery{push: &protocol.ChunkPush{
 			Ticket: draw.getTickets()[chunkIndex], Data: output.ChunkData[chunkIndex], Seal: seal,
-			Substitutes: draw.substitutes, Slow: draw.plan.Slow, Pace: draw.plan.Pace,
+			Substitutes: draw.substitutes, Slow: draw.plan.Slow, TimeLimitMs: draw.plan.GetTimeLimitMs(),
 		}}
 		for _, verifier := range scheduling.ListPlanned(draw.getAssignment(), chunkIndex, &draw.plan) {
 			if supplied.Has(verifier) {

@@ -11,10 +11,10 @@ import (
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
-// pushWithPace pushes a chunk that takes the median verifier 10 ms, and so has a time limit of 70 ms.
-func (f *fixture) pushWithPace(height uint64) *protocol.ChunkPush {
+// pushWithLimit pushes a chunk with a time limit of 70 ms.
+func (f *fixture) pushWithLimit(height uint64) *protocol.ChunkPush {
 	push := f.makePush(height, true)
-	push.Pace = protocol.Pace{ByteTimeNs: uint32(10 * time.Millisecond / time.Duration(len(push.Data))), ToleranceMs: 50}
+	push.TimeLimitMs = 70
 	f.pushChunk(push)
 	return push
 }
@@ -27,7 +27,7 @@ func (f *fixture) recordSlowVerification() {
 
 func TestLateChunkIsDeclinedUntilItIsRequired(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
-	release, push := f.holdVerification(), f.pushWithPace(1)
+	release, push := f.holdVerification(), f.pushWithLimit(1)
 	f.runFor(65 * time.Millisecond)
 	require.Empty(t, listSent[*protocol.Decline](f))
 	f.runFor(30 * time.Millisecond)
@@ -47,25 +47,14 @@ func TestLateChunkIsDeclinedUntilItIsRequired(t *testing.T) {
 	require.Zero(t, f.report.SupplierRank)
 }
 
-func TestBurstExtendsTheDeadlines(t *testing.T) {
-	f := newFixture(t, widenableCount, simulation.Options{MaxWorkDelay: 30 * time.Millisecond})
-	for height := range uint64(30) {
-		f.pushWithPace(height + 1)
-		f.runFor(5 * time.Millisecond)
-	}
-	f.runFor(time.Second)
-	require.Len(t, f.verifiedHeights, 30)
-	require.Empty(t, listSent[*protocol.Decline](f))
-}
-
 func TestSlowVerifierDeclinesAtOnceAndLaterTriesAgain(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
 	f.recordSlowVerification()
-	f.pushWithPace(1)
+	f.pushWithLimit(1)
 	f.runFor(20 * time.Millisecond)
 	require.NotEmpty(t, listSent[*protocol.Decline](f))
 	f.runFor(time.Second)
-	f.pushWithPace(2)
+	f.pushWithLimit(2)
 	f.runFor(20 * time.Millisecond)
 	f.requireVerified(2)
 }

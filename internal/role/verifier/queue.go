@@ -51,17 +51,14 @@ type task struct {
 	// cancelTimer stops the timer of the pull, or later that of the deadline.
 	cancelTimer func()
 
-	// deadline is zero unless the task may still be declined. referenceTime is its part of the referenceQueue.
-	deadline      time.Time
-	referenceTime time.Duration
-	isRequired    bool
+	// deadline is zero unless the task may still be declined.
+	deadline   time.Time
+	isRequired bool
 }
 
 func (t *task) setData(data []byte, now time.Time) {
-	if !t.hasData {
-		t.cancelTimer()
-		t.data, t.hasData, t.readyAt = data, true, now
-	}
+	t.cancelTimer()
+	t.data, t.hasData, t.readyAt = data, true, now
 }
 
 func (t *task) getHeight() uint64 { return t.ticket.Header.Height }

@@ -41,14 +41,15 @@ type Verifier struct {
 	// verifyChunk is execution.VerifyChunk, except in tests and Byzantine verifiers.
 	verifyChunk func(execution.Application, *protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
 
-	choice    *supplierChoice
-	load      loadMeter
-	reporter  *reporter
-	intake    *intake
-	queue     *taskQueue
-	answers   *answerLog
-	reference referenceQueue
-	declined  *cache.FIFO[chunkKey, *task]
+	choice   *supplierChoice
+	load     loadMeter
+	reporter *reporter
+	intake   *intake
+	queue    *taskQueue
+	answers  *answerLog
+	declined *cache.FIFO[chunkKey, *task]
+	// timeLimit is that of the latest valid push. A request carries none, so that a faulty one causes no Decline.
+	timeLimit time.Duration
 	// runningCount is the number of verifications in progress.
 	runningCount int
 	// isCheckingSeal is true while a seal that would end waiting tasks is verified.
@@ -114,7 +115,7 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 			v.intakeTimer.Observe(v.env.Now().Sub(receivedAt))
 			t := v.queue.add(key, &push.Ticket, sender)
 			t.isPushed, t.isRegular, t.substitutes = true, isInBase || sender == v.choice.getPreferred(), push.Substitutes
-			v.reference.pace = push.Pace
+			v.timeLimit = time.Duration(push.TimeLimitMs) * time.Millisecond
 			v.acceptData(t, push.Data)
 			v.scheduleTasks()
 		}

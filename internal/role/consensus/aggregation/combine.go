@@ -78,5 +78,5 @@ func (a *aggregation) logApproval() {
 	a.env.Logger().Debug("approved a result", "height", a.intake.height, "chunk_count", len(a.chunks), "age", a.getAge(), "median", a.medianTime,
 		"planned", a.plannedCount, "added", addedCount, "declined", declinedCount, "required", requiredCount, "overdue", overdueCount,
 		"block_time_ms", header.TimeMs-a.committee.TimeMs, "draw_delay", a.drawnAt.Sub(time.UnixMilli(int64(header.TimeMs))), "demoted", header.Demoted.Count(),
-		"silent", a.plan.Silent.Count(), "slow", a.plan.Slow.Count(), "spare", a.plan.SpareCount, "tolerance_ms", a.plan.Pace.ToleranceMs)
+		"silent", a.plan.Silent.Count(), "slow", a.plan.Slow.Count(), "spare", a.plan.SpareCount, "time_limit_ms", a.plan.GetTimeLimitMs())
 }

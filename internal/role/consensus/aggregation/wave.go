@@ -45,8 +45,8 @@ func (a *aggregation) getAnswerTimeout() (timeout time.Duration, isKnown bool) {
 	if !a.hasMedian && a.medianTime == 0 {
 		return maxRepeatCount * a.getRepeatInterval(a.intake), a.intake.height == a.sealer.GetSealedHeight()+1
 	}
-	medianTime := max(a.medianTime, time.Duration(a.plan.DelayMs)*time.Millisecond)
-	return min(max(a.plan.Pace.ComputeTimeLimit(medianTime), a.interval*3/4), a.medianTime+a.getMaxTimeout()), true
+	timeout = 2*max(a.medianTime, time.Duration(a.plan.DelayMs)*time.Millisecond) + time.Duration(a.plan.ToleranceMs)*time.Millisecond
+	return min(max(timeout, a.interval*3/4), a.medianTime+a.getMaxTimeout()), true
 }
 
 func (a *aggregation) scheduleTick() {

@@ -15,8 +15,6 @@ const (
 	minAnswerRate = 2.0 / 3
 	// deviationMargin is the number of standard deviations by which the requested approvals should suffice.
 	deviationMargin = 1.5
-	// checksPerAbsence is about the number of checks that replace one verifier.
-	checksPerAbsence = 2
 	// Declines may always add 1/minBudgetDivisor to the checks, or an overloaded machine could not shed its excess.
 	minBudgetDivisor = 6
 	// A request also has to reach its verifier, and a required chunk waits in a queue that is known to be long.
@@ -78,7 +76,7 @@ func (a *aggregation) widenChunks() {
 func (a *aggregation) computeReplacementBudget() int {
 	verifierCount := len(a.committee.Verifiers)
 	dispensableCount := scheduling.CountDispensable(verifierCount, a.drawn.Result.Header.Demoted, a.plan.Silent)
-	return max(checksPerAbsence*dispensableCount, max(a.plannedCount, verifierCount)/minBudgetDivisor)
+	return max(scheduling.ChecksPerAbsence*dispensableCount, max(a.plannedCount, verifierCount)/minBudgetDivisor)
 }
 
 func (a *aggregation) canPass(chunkIndex int, v *availability) bool {
