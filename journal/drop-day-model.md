@@ -52,6 +52,34 @@ collection and no scheduling delay on a busy machine. It does reproduce the coll
 These runs had a defect: blocks and seal records were charged 16 times their size, which made the large blocks after a stall time out.
 The rows with faults therefore overstate the released code's waits by an unknown amount.
 
+## Calibration on network A
+
+The runs of de1cd74 in `bench/results` showed the model to be optimistic: 397 / 433 ms against a real median of 466 and a typical second's
+p99 of 546, and no refusals with Byzantine nodes. These inputs changed:
+
+| Input | Value | Source |
+|---|---|---|
+| Time lost to steal and the kernel | 6 to 24% of a machine, mostly near 6 | Fitted to the time per chunk |
+| Stalls | 6 ms every 0.5 s | A guess |
+| Pauses of 50 to 250 ms | Every 600 s per machine, and every 100 s for executors and gateways | The maxima of the real stages |
+| A message | 45 µs of CPU at each end, 70 µs apart, with 3 ms of jitter | Fitted to the consensus cores and the finalization |
+| A slow machine | 0.22 of its speed | A guess for the benchmark's 2 ms of running in every 8 |
+
+| The scheduler of de1cd74 | Real | Model |
+|---|---|---|
+| Healthy: p50 (ms) | 466 | 446 |
+| Healthy: time per chunk, mean / p99 | 27.7 / 63.6 | 27.7 / 62.3 |
+| Healthy: draw to approval | 129 | 107 |
+| Slow: p50 / p99 | 636 / 1,027 | 637 / 1,163 |
+| Slow: widened chunks and pulls per second | 82, 266 | 84, 273 |
+| Byzantine: widened chunks and pulls per second | 212, 4,845 | 219, 4,726 |
+| Byzantine: refused | 25% | 33% |
+
+That version never recovered from an outage, although the real network did. Its slowest processors took 1.4 times the mean, whereas the busiest
+real verifier used 1.2 times the mean CPU. Processors now take 0.6 to 1.2 times the mean, and faulty nodes have the lowest indexes, as in
+`remint bench`. The same scheduler then gives 437 / 511 ms when healthy, 650 / 1,274 with slow machines that change every 4 s, and 3.7 s in
+the outage against the real 2.8. **The healthy approvals are still 30 ms too fast**, and the p99 of the time per chunk fell to 50 ms.
+
 ## What it omits
 
 Handshakes are free, so the model cannot show the cost of a returning node's connections. Disks have a sync delay and no

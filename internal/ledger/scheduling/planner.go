@@ -32,7 +32,7 @@ const (
 	// Relieving more than 1/backlogDivisor of the verifiers adds more to their queues than it removes.
 	backlogDivisor = 8
 	// The tolerance of a plan is between 1/minToleranceDivisor and maxToleranceIntervals report intervals.
-	minToleranceDivisor, maxToleranceIntervals = 4, 10
+	minToleranceDivisor, maxToleranceIntervals = 4, 5
 )
 
 // spareLimits holds, for each spare verifier of a chunk, the median BusyPercent from which it is omitted.

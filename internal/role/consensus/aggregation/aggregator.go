@@ -120,7 +120,7 @@ func (in *intake) mergePlans() protocol.VerificationPlan {
 	return scheduling.MergePlans(plans)
 }
 
-// getRepeatInterval returns the time after which the reported load no longer explains missing approvals.
+// getRepeatInterval returns the time between repeated requests, which grows with the reported load.
 func (a *Aggregator) getRepeatInterval(in *intake) time.Duration {
 	return min(minTimeoutIntervals*a.interval+3*time.Duration(in.mergePlans().DelayMs)*time.Millisecond, a.getMaxTimeout())
 }

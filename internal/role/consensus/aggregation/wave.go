@@ -22,7 +22,7 @@ type wave struct {
 	// asked is indexed by chunk.
 	asked []bitmap.Bitmap
 	// timeoutPercent scales the timeout of the pushes, which is shorter than that of requests.
-	timeoutPercent time.Duration
+	timeoutPercent int
 	isOverdue      bool
 }
 
@@ -65,7 +65,7 @@ func (a *aggregation) handleTick() {
 	a.scheduleTick()
 	a.loadPlan()
 	if timeout, isKnown := a.getAnswerTimeout(); isKnown {
-		a.waves = slices.DeleteFunc(a.waves, func(w *wave) bool { return a.advanceWave(w, timeout*w.timeoutPercent/100) })
+		a.waves = slices.DeleteFunc(a.waves, func(w *wave) bool { return a.advanceWave(w, timeout*time.Duration(w.timeoutPercent)/100) })
 	}
 	if !a.isReminded && a.medianTime > 0 && a.tickAge >= max(a.medianTime*3/2, a.interval/2) {
 		a.isReminded = true

@@ -3,7 +3,6 @@ package aggregation
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol/bitmap"
@@ -110,7 +109,7 @@ func (a *aggregation) requireDecliners(v *availability) {
 }
 
 // startWave sends the requests for asked, which is indexed by chunk.
-func (a *aggregation) startWave(asked []bitmap.Bitmap, timeoutPercent time.Duration) {
+func (a *aggregation) startWave(asked []bitmap.Bitmap, timeoutPercent int) {
 	for chunkIndex, verifiers := range asked {
 		a.sendRequests(chunkIndex, verifiers, false)
 	}
