@@ -20,6 +20,8 @@ type VerifierReport struct {
 	BusyPercent uint8
 	// SupplierRank is the index in the verifier's list of suppliers of the one that it prefers.
 	SupplierRank uint16
+	// IsListedAsSlow means that the Slow set of the latest push holds the verifier.
+	IsListedAsSlow bool
 }
 
 // Spec implements node.Message.
@@ -33,6 +35,7 @@ func (m *VerifierReport) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ByteTimeNs)
 	wire.Uint(c, &m.BusyPercent)
 	wire.Uint(c, &m.SupplierRank)
+	c.Bool(&m.IsListedAsSlow)
 }
 
 // GetDelayMs returns the time in which the verifier expects to answer one more chunk.

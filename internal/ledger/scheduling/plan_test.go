@@ -32,13 +32,14 @@ func TestPlanFollowsTheReports(t *testing.T) {
 		view                               View
 		silentCount, slowCount, spareCount int
 	}{
-		"no view":          {nil, 0, 0, 2},
-		"unequal machines": {makeView(idleReport, 100, &protocol.VerifierReport{ChunkMs: 55, BusyPercent: 70}), 0, 0, 2},
-		"a slow tenth":     {makeView(idleReport, 55, &protocol.VerifierReport{ChunkMs: 100, QueueMs: 100, BusyPercent: 100}), 0, 55, 1},
-		"a silent quarter": {makeView(idleReport, 136, nil), 136, 0, 0},
-		"general backlog":  {makeView(protocol.VerifierReport{ChunkMs: 40, QueueMs: 900, BusyPercent: 100}, 0, nil), 0, 0, 0},
-		"false slowness":   {makeView(idleReport, 181, &protocol.VerifierReport{ChunkMs: 60_000, QueueMs: 60_000, BusyPercent: 255}), 0, 78, 1},
-		"false speed":      {makeView(idleReport, 181, &protocol.VerifierReport{}), 0, 0, 2},
+		"no view":             {nil, 0, 0, 2},
+		"unequal machines":    {makeView(idleReport, 100, &protocol.VerifierReport{ChunkMs: 55, BusyPercent: 70}), 0, 0, 2},
+		"a slow tenth":        {makeView(idleReport, 55, &protocol.VerifierReport{ChunkMs: 100, QueueMs: 100, BusyPercent: 100}), 0, 55, 1},
+		"slow with less load": {makeView(idleReport, 55, &protocol.VerifierReport{ChunkMs: 55, IsListedAsSlow: true}), 0, 55, 1},
+		"a silent quarter":    {makeView(idleReport, 136, nil), 136, 0, 0},
+		"general backlog":     {makeView(protocol.VerifierReport{ChunkMs: 40, QueueMs: 900, BusyPercent: 100}, 0, nil), 0, 0, 0},
+		"false slowness":      {makeView(idleReport, 181, &protocol.VerifierReport{ChunkMs: 60_000, QueueMs: 60_000, BusyPercent: 255}), 0, 78, 1},
+		"false speed":         {makeView(idleReport, 181, &protocol.VerifierReport{}), 0, 0, 2},
 	} {
 		plan := makeFirstPlan(c.view)
 		require.Equal(t, []int{c.silentCount, c.slowCount, c.spareCount}, []int{plan.Silent.Count(), plan.Slow.Count(), int(plan.SpareCount)}, name)

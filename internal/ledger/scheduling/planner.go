@@ -27,6 +27,8 @@ const (
 	saturatedBusyPercent, uncontendedBusyPercent = 80, 30
 	// A result is a burst if it occupies the median verifier for more than 1/burstDivisor of a report interval.
 	burstDivisor = 5
+	// retainedBacklogPercent is the part of an unreported backlog that the next plan still assumes.
+	retainedBacklogPercent = 80
 	// Below lightBusyPercent, a result that gives at most 1/lightDivisor of the verifiers a chunk has all spare ones.
 	lightBusyPercent, lightDivisor = 20, 2
 	// Relieving more than 1/backlogDivisor of the verifiers adds more to their queues than it removes.
@@ -63,8 +65,8 @@ func (p *Planner) MakePlan(view View, header *protocol.ResultHeader, demand Dema
 	plan.Silent, plan.Slow = view.listAbsent(header.Demoted, capacity)
 	countedCount := max(capacity.ReportingCount-plan.Slow.Count(), 1)
 	workMs, isBurst := p.estimateWork(capacity, demand.ByteCount/countedCount, plan.Silent.Without(header.Demoted).Count())
-	// The reports show an older backlog, so they bound the error of the estimate.
-	backlogMs := min(max(p.freeAtMs-int(header.TimeMs), capacity.QueueMs), capacity.QueueMs+2*p.intervalMs)
+	// The estimate converges to the reports, which show the backlog a few blocks later.
+	backlogMs := capacity.QueueMs + min(max(p.freeAtMs-int(header.TimeMs)-capacity.QueueMs, 0)*retainedBacklogPercent/100, 2*p.intervalMs)
 	p.freeAtMs = int(header.TimeMs) + backlogMs + workMs
 	plan.DelayMs = uint16(min(backlogMs+max(workMs, capacity.ChunkMs), math.MaxUint16))
 
@@ -101,12 +103,21 @@ func (v View) listAbsent(demoted bitmap.Bitmap, capacity Capacity) (silent, slow
 	for verifier, report := range v {
 		if report == nil {
 			silent.Set(verifier)
-		} else if !demoted.Has(verifier) && int(report.ChunkMs) > slowFactor*capacity.ChunkMs+slowMarginMs {
+		} else if !demoted.Has(verifier) && capacity.isSlow(report) {
 			candidates = append(candidates, verifier)
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(v[b].ChunkMs, v[a].ChunkMs) })
 	return silent, bitmap.New(candidates[:min(len(candidates), CountDispensable(len(v), demoted, silent))]...)
+}
+
+// isSlow has a lower threshold for a verifier that already counts as slow, because its machine then has less load.
+func (c Capacity) isSlow(report *protocol.VerifierReport) bool {
+	maxChunkMs := slowFactor*c.ChunkMs + slowMarginMs
+	if report.IsListedAsSlow {
+		maxChunkMs = (maxChunkMs + c.ChunkMs) / 2
+	}
+	return int(report.ChunkMs) > maxChunkMs
 }
 
 // findLongQueueMs returns the queue that 1/backlogDivisor of the verifiers outside excluded exceed.

@@ -59,15 +59,19 @@ func TestSlowVerifierDeclinesAtOnceAndLaterTriesAgain(t *testing.T) {
 	f.requireVerified(2)
 }
 
-func TestUncountedVerifierOnlySamplesItsSpeed(t *testing.T) {
+func TestVerifierListedAsSlowQueuesNothing(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
-	f.recordSlowVerification()
-	for height := range uint64(2) {
-		push := f.makePush(height+1, true)
+	pushAsSlow := func(height uint64) {
+		push := f.makePush(height, true)
 		push.Slow = bitmap.New(verifierID.Index)
 		f.pushChunk(push)
-		f.runFor(100 * time.Millisecond)
+		f.runFor(300 * time.Millisecond)
 	}
+	release := f.holdVerification()
+	pushAsSlow(1)
+	release()
+	pushAsSlow(2)
 	f.requireVerified(2)
 	require.Empty(t, listSent[*protocol.Decline](f))
+	require.True(t, f.report.IsListedAsSlow)
 }

@@ -69,12 +69,6 @@ func (m *loadMeter) getConfidence(now time.Time) float64 {
 	return math.Exp(-max(now.Sub(m.finishedAt), 0).Seconds() / (2 * m.window).Seconds())
 }
 
-// needsSample reports whether a verifier on which no chunk counts should verify one to measure its speed.
-// It does so most of the time, because a nearly idle machine would look fast.
-func (m *loadMeter) needsSample(now time.Time) bool {
-	return len(m.running) == 0 && now.Sub(m.finishedAt).Abs() >= min(m.chunkTime/3, m.window)
-}
-
 // estimateTime returns the time to verify byteCount bytes. A verification that takes longer than
 // usual counts before it ends.
 func (m *loadMeter) estimateTime(now time.Time, byteCount int) time.Duration {

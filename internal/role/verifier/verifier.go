@@ -49,7 +49,8 @@ type Verifier struct {
 	answers  *answerLog
 	declined *cache.FIFO[chunkKey, *task]
 	// timeLimit is that of the latest valid push. A request carries none, so that a faulty one causes no Decline.
-	timeLimit time.Duration
+	timeLimit      time.Duration
+	isListedAsSlow bool
 	// runningCount is the number of verifications in progress.
 	runningCount int
 	// isCheckingSeal is true while a seal that would end waiting tasks is verified.
@@ -93,7 +94,7 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 
 func (v *Verifier) makeReport() protocol.VerifierReport {
 	report := v.load.makeReport(v.env.Now(), v.queue.countReady())
-	report.SupplierRank = uint16(v.choice.getRank())
+	report.SupplierRank, report.IsListedAsSlow = uint16(v.choice.getRank()), v.isListedAsSlow
 	return report
 }
 
@@ -104,7 +105,8 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 		return
 	}
 	receivedAt := v.env.Now()
-	if push.Slow.Has(v.env.Self().Index) && !v.load.needsSample(receivedAt) {
+	// No chunk counts on a slow verifier. It verifies one at a time, to measure its speed.
+	if v.isListedAsSlow = push.Slow.Has(v.env.Self().Index); v.isListedAsSlow && v.runningCount > 0 {
 		return
 	}
 	trace.Record(v.env, trace.ChunkReceived, push.Ticket.Header.Height, "chunk", key.ChunkIndex, "supplier", sender.Index)
