@@ -62,6 +62,9 @@ func (v *Verifier) requireTask(t *task) {
 	t.isRequired = true
 	if declined := v.declined.Get(t.key); declined != nil && declined.hasData && !t.hasData {
 		t.isPushed, t.isRegular, t.substitutes = declined.isPushed, declined.isRegular, declined.substitutes
+		for _, sender := range declined.senders {
+			t.senders = appendUnique(t.senders, sender)
+		}
 		v.acceptData(t, declined.data)
 	}
 }

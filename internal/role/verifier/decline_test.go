@@ -75,3 +75,17 @@ func TestVerifierListedAsSlowQueuesNothing(t *testing.T) {
 	require.Empty(t, listSent[*protocol.Decline](f))
 	require.True(t, f.report.IsListedAsSlow)
 }
+
+func TestRequestDoesNotReorderPushedChunks(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	f.pushChunk(f.makePush(1, true))
+	f.runFor(50 * time.Millisecond)
+	release, requested := f.holdVerification(), f.makePush(3, true)
+	f.pushChunk(f.makePush(2, true))
+	f.pushChunk(requested)
+	f.requestChunk(0, requested)
+	f.runFor(50 * time.Millisecond)
+	release()
+	f.runFor(time.Second)
+	f.requireVerified(1, 2, 3)
+}

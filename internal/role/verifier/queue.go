@@ -157,7 +157,7 @@ func (q *taskQueue) countReady() (readyCount int) {
 // first, but irregular tasks overtake regular ones only within a budget: honest nodes add them in
 // bursts, after a failure, and faulty ones can add them without end.
 func (q *taskQueue) takeReady() *task {
-	next, sender := q.findNext(func(t *task, _ peer.ID) bool { return t.isRegular })
+	next, sender := q.findNext(func(t *task, sender peer.ID) bool { return t.isRegular && sender.Role == peer.Executor })
 	if next == nil {
 		next, sender = q.findNext(func(*task, peer.ID) bool { return true })
 	} else if irregular, overtaker := q.findOvertaking(next.getHeight()); irregular != nil {

@@ -15,8 +15,8 @@ const (
 	// deviationMargin is the number of standard deviations by which the requested approvals should suffice.
 	deviationMargin = 1.5
 	// Even after many demotions, declines may add 1/minBudgetDivisor to the checks, so that an overloaded machine can
-	// shed its excess. That falls once the median answer takes maxIdleIntervals, because the others are then busy too.
-	minBudgetDivisor, maxIdleIntervals = 6, 0.75
+	// shed its excess.
+	minBudgetDivisor = 6
 	// A request also has to reach its verifier, and a required chunk waits in a queue that is known to be long.
 	addedTimeoutPercent, requiredTimeoutPercent = 125, 300
 )
@@ -76,8 +76,7 @@ func (a *aggregation) widenChunks() {
 func (a *aggregation) computeReplacementBudget() int {
 	verifierCount := len(a.committee.Verifiers)
 	dispensableCount := scheduling.CountDispensable(verifierCount, a.drawn.Result.Header.Demoted, a.plan.Silent)
-	idleShare := math.Pow(min(maxIdleIntervals*a.interval.Seconds()/a.medianTime.Seconds(), 1), 2)
-	return max(scheduling.ChecksPerAbsence*dispensableCount, int(idleShare*float64(a.plannedCount)/minBudgetDivisor))
+	return max(scheduling.ChecksPerAbsence*dispensableCount, max(a.plannedCount, verifierCount)/minBudgetDivisor)
 }
 
 func (a *aggregation) canPass(chunkIndex int, v *availability) bool {
