@@ -92,6 +92,8 @@ func (p *VerificationPlan) GetTimeLimitMs() uint16 {
 type Decline struct {
 	Height uint64
 	ChunkReference
+	// IsOverloaded means that the approval would certainly be late. Aggregators replace such verifiers first.
+	IsOverloaded bool
 }
 
 // Spec implements node.Message.
@@ -101,6 +103,7 @@ func (*Decline) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 29, MaxB
 func (m *Decline) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	m.ChunkReference.Code(c)
+	c.Bool(&m.IsOverloaded)
 }
 
 // SilentVerifiers tells every consensus node from which verifiers an executor has long had no report.

@@ -134,6 +134,6 @@ func replaceApprovals(env node.Env) node.Env {
 			return message
 		}
 		declined.Add(key, true, 1)
-		return &protocol.Decline{Height: approval.Height, ChunkReference: key}
+		return &protocol.Decline{Height: approval.Height, ChunkReference: key, IsOverloaded: true}
 	})
 }

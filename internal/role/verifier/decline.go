@@ -32,6 +32,7 @@ func (v *Verifier) declineLateTasks() {
 			margin = freeAt.Sub(now) / 2 // Requests will overtake it, and a late decline delays its chunk most.
 		}
 		if !t.deadline.IsZero() && !t.isRequired && !finishAt.Add(margin).Before(t.deadline) {
+			t.isOverloaded = !t.isStarted && now.Before(t.deadline) && finishAt.After(t.deadline)
 			v.declineTask(t)
 		} else if t.isRegular && !t.isStarted {
 			freeAt = finishAt
@@ -54,7 +55,7 @@ func (v *Verifier) sendDecline(t *task) {
 }
 
 func (t *task) makeDecline() *protocol.Decline {
-	return &protocol.Decline{Height: t.getHeight(), ChunkReference: t.key}
+	return &protocol.Decline{Height: t.getHeight(), ChunkReference: t.key, IsOverloaded: t.isOverloaded}
 }
 
 // requireTask exempts t from its deadline, and restores what it had when it was declined.

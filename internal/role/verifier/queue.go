@@ -54,6 +54,8 @@ type task struct {
 	// deadline is zero unless the task may still be declined.
 	deadline   time.Time
 	isRequired bool
+	// isOverloaded is that of its Decline.
+	isOverloaded bool
 }
 
 func (t *task) setData(data []byte, now time.Time) {

@@ -31,6 +31,8 @@ type aggregation struct {
 	planCount, plannedCount, addedCount int
 	// suspected holds the verifiers that failed in earlier results, and invalid those that sent an invalid approval.
 	suspected, invalid bitmap.Bitmap
+	// overloaded holds those that sent a Decline with IsOverloaded.
+	overloaded bitmap.Bitmap
 
 	drawnAt time.Time
 	// tickAge is the time since the draw without the delays of ticks, so that a pause of this node makes no
@@ -131,7 +133,9 @@ func (a *aggregation) addAnswer(received answer) {
 		a.addApproval(Approval{verifier, received.approval})
 	case a.plan.Slow.Has(verifier) && !chunk.added.Has(verifier):
 	case !chunk.required.Has(verifier) && !chunk.declined.Has(verifier):
-		chunk.declined.Set(verifier)
+		if chunk.declined.Set(verifier); received.isOverloaded {
+			a.overloaded.Set(verifier)
+		}
 		a.scheduleWidening()
 	}
 }

@@ -50,7 +50,8 @@ type Approval struct {
 type answer struct {
 	verifier int
 	protocol.ChunkReference
-	approval *protocol.Approval
+	approval     *protocol.Approval
+	isOverloaded bool
 }
 
 // Aggregator starts the aggregations of a node and routes approvals to them. Its methods run on the event loop.
@@ -191,11 +192,12 @@ func (a *Aggregator) verifyDraw(in *intake, draw receivedDraw, drawn *protocol.A
 }
 
 func (a *Aggregator) handleApproval(sender peer.ID, approval *protocol.Approval) {
-	a.routeAnswer(approval.Height, answer{sender.Index, protocol.ChunkReference{ResultID: approval.ResultID, ChunkIndex: approval.ChunkIndex}, approval})
+	reference := protocol.ChunkReference{ResultID: approval.ResultID, ChunkIndex: approval.ChunkIndex}
+	a.routeAnswer(approval.Height, answer{verifier: sender.Index, ChunkReference: reference, approval: approval})
 }
 
 func (a *Aggregator) handleDecline(sender peer.ID, decline *protocol.Decline) {
-	a.routeAnswer(decline.Height, answer{verifier: sender.Index, ChunkReference: decline.ChunkReference})
+	a.routeAnswer(decline.Height, answer{verifier: sender.Index, ChunkReference: decline.ChunkReference, isOverloaded: decline.IsOverloaded})
 }
 
 func (a *Aggregator) routeAnswer(height uint64, received answer) {

@@ -14,9 +14,9 @@ const (
 	minAnswerRate = 2.0 / 3
 	// deviationMargin is the number of standard deviations by which the requested approvals should suffice.
 	deviationMargin = 1.5
-	// Even after many demotions, declines may add 1/minBudgetDivisor to the checks, so that an overloaded machine can
-	// shed its excess.
-	minBudgetDivisor = 6
+	// Even after many demotions, overloaded verifiers may add 1/overloadBudgetDivisor to the checks. Their queues
+	// would otherwise grow without bound.
+	overloadBudgetDivisor = 3
 	// A request also has to reach its verifier, and a required chunk waits in a queue that is known to be long.
 	addedTimeoutPercent, requiredTimeoutPercent = 125, 300
 )
@@ -59,7 +59,11 @@ func (a *aggregation) widenChunks() {
 	v := a.assessVerifiers()
 	added, addedCount, isSufficient := a.planReplacements(&v, v.avoided.Union(v.decliners), min(int(a.plan.SpareCount), 1))
 	if !isSufficient || a.addedCount+addedCount > a.computeReplacementBudget() {
-		a.requireDecliners(&v)
+		a.requireDecliners(&v, a.overloaded)
+		added, addedCount, isSufficient = a.planReplacements(&v, v.avoided.Union(a.overloaded), 0)
+	}
+	if !isSufficient || a.addedCount+addedCount > max(a.computeReplacementBudget(), a.plannedCount/overloadBudgetDivisor) {
+		a.requireDecliners(&v, nil)
 		added, addedCount, _ = a.planReplacements(&v, v.avoided, 0)
 	}
 	for chunkIndex, replacements := range added {
@@ -76,7 +80,7 @@ func (a *aggregation) widenChunks() {
 func (a *aggregation) computeReplacementBudget() int {
 	verifierCount := len(a.committee.Verifiers)
 	dispensableCount := scheduling.CountDispensable(verifierCount, a.drawn.Result.Header.Demoted, a.plan.Silent)
-	return max(scheduling.ChecksPerAbsence*dispensableCount, max(a.plannedCount, verifierCount)/minBudgetDivisor)
+	return max(scheduling.ChecksPerAbsence*dispensableCount, a.plannedCount/12)
 }
 
 func (a *aggregation) canPass(chunkIndex int, v *availability) bool {
@@ -96,14 +100,15 @@ func (a *aggregation) planReplacements(v *availability, avoided bitmap.Bitmap, s
 	return added, addedCount, isSufficient
 }
 
-// requireDecliners rejects the declines of the chunks that cannot pass.
-func (a *aggregation) requireDecliners(v *availability) {
+// requireDecliners rejects the declines of the chunks that cannot pass, apart from those of exempt.
+func (a *aggregation) requireDecliners(v *availability, exempt bitmap.Bitmap) {
 	required := make([]bitmap.Bitmap, len(a.chunks))
 	for chunkIndex := range a.chunks {
 		if chunk := &a.chunks[chunkIndex]; chunk.declined != nil && !a.canPass(chunkIndex, v) {
-			required[chunkIndex] = chunk.declined.Without(chunk.approvers)
+			required[chunkIndex] = chunk.declined.Without(chunk.approvers).Without(exempt)
 			chunk.added = chunk.added.Union(required[chunkIndex]) // Another aggregator may have asked them.
-			chunk.required, chunk.overdue, chunk.declined = chunk.required.Union(required[chunkIndex]), chunk.overdue.Without(chunk.declined), nil
+			chunk.required = chunk.required.Union(required[chunkIndex])
+			chunk.overdue, chunk.declined = chunk.overdue.Without(required[chunkIndex]), chunk.declined.Without(required[chunkIndex])
 		}
 	}
 	a.startWave(required, requiredTimeoutPercent)
