@@ -47,6 +47,10 @@ fall on all machines. So relief helps only while less than about a fifth of the 
 | That limit at a sixth of the checks | Outage | 1,569, 2,086, 2,626 | Each verifier modelled the median queue itself, and two thirds of a burst were declined. |
 | The time limit from the plan, which predicts the backlog | Outage | 1,920 admitted | Declines came at the deadline, and the replacement after it. |
 | The same seed, declining with a margin of half the expected wait | Outage | 1,589 | Kept. A margin of the whole wait gave 1,706. |
+| A smaller limit on added checks while the median verifier has a backlog | Outage, two hard seeds | 3,576 and 2,279, against 3,511 and 1,896 | Worse. More chunks were required of the slowest machines. |
+| Priority for verifiers that would certainly be late | The same two, and an easy one | 3,447, 2,774, 1,359 against 3,531, 3,082, 1,383 | Neighbouring heights took 1.0 and 2.6 s. |
+| Pushed chunks in order of height, without that priority | The same three | 3,030, 1,965, 1,316 | Each requester had given its chunk a turn of its own, so required chunks overtook older ones. |
+| **In order of height, with the priority** | The same three | 2,294, 1,954, 1,378 | Kept |
 
 The guess was that declines could replace the reports of slowness altogether. They cannot, because a slow machine's verifiers accept together and
 then all finish late. Six settings of the tolerance near capacity gave admitted p99s between 1,602 and 1,785 ms, so it is not sensitive.

@@ -9,7 +9,7 @@
 // goes to the first aggregators of the height and to every requester. Each push carries the supplier's
 // latest seal, which removes the waiting chunks of sealed heights.
 //
-// Each push also carries the Pace of the median verifier, from which its chunk gets a deadline. The verifier
+// Each push also carries a time limit, which gives its chunk a deadline. The verifier
 // sends a Decline for a chunk that would miss it, and runs that chunk only if a request then requires it.
 //
 // A busy supplier names its workers in a RelayOffer. The verifier then admits their connections,

@@ -14,9 +14,9 @@ const (
 	minAnswerRate = 2.0 / 3
 	// deviationMargin is the number of standard deviations by which the requested approvals should suffice.
 	deviationMargin = 1.5
-	// Even after many demotions, overloaded verifiers may add 1/overloadBudgetDivisor to the checks. Their queues
-	// would otherwise grow without bound.
-	overloadBudgetDivisor = 3
+	// Even after many demotions, declines may add 1/minBudgetDivisor to the checks. Those of overloaded verifiers
+	// may add 1/overloadBudgetDivisor, because their queues would otherwise grow without bound.
+	minBudgetDivisor, overloadBudgetDivisor = 12, 3
 	// A request also has to reach its verifier, and a required chunk waits in a queue that is known to be long.
 	addedTimeoutPercent, requiredTimeoutPercent = 125, 300
 )
@@ -80,7 +80,7 @@ func (a *aggregation) widenChunks() {
 func (a *aggregation) computeReplacementBudget() int {
 	verifierCount := len(a.committee.Verifiers)
 	dispensableCount := scheduling.CountDispensable(verifierCount, a.drawn.Result.Header.Demoted, a.plan.Silent)
-	return max(scheduling.ChecksPerAbsence*dispensableCount, a.plannedCount/12)
+	return max(scheduling.ChecksPerAbsence*dispensableCount, a.plannedCount/minBudgetDivisor)
 }
 
 func (a *aggregation) canPass(chunkIndex int, v *availability) bool {
