@@ -84,7 +84,21 @@ The host was contended in the first run of 198a0f1. The small network now seals 
 but leaves cores idle, and its chunks hold 85 transactions instead of 102. The cause of the idle cores is not known.
 
 ## Results
-RESULTS
+
+One real run of network A used 326099f (`runs/a-326099f`), which has the table's rows up to the limit of a sixth.
+
+| Scenario (real) | de1cd74 | 326099f |
+|---|---|---|
+| Step, p50 / p99 (ms) | 466 / 685 over 300 s | 444 / 583 over 40 s |
+| Slow | 636 / 1,027 over 60 s | 596 / 954 over 23 s |
+| Outage, worst 10 s | 2,785 | 2,675 |
+| Outage, median after the onset | About 850 | **About 1,500** |
+
+The model had predicted about 730 ms for slow machines. Only 44 of the 55 slow verifiers were listed at the end of that run, probably because a listed
+machine has less load and then looks fast. A listed verifier now samples whenever it is idle, and must be faster to return. The model never had
+this fault, so the fix is only reasoned. The outage's steady wait was a regression, which the table's later rows answer. None of those has run on
+real machines.
+
 ## Known limits
 
 - Without spare capacity, faulty verifiers can report long queues and so raise the tolerance to 1 s. They may then answer that late without being demoted.
