@@ -1,17 +1,19 @@
 #!/usr/bin/env bash
 # Runs the drop workload on a network on this machine, usually with --entries. Executors and gateways start with
-# empty caches, within the limits of limit-resources.sh. Each phase prints its results, and the CPU and memory by role.
+# empty caches, and with MEMORY_MIB each if that is set. Each phase prints its results, and the CPU and memory by role.
 #
 # Usage: aged-ledger.sh REMINT_BINARY 'PHASE...' [DEVNET_FLAG...]
 #   load,RATE,SECONDS      a step to RATE
 #   restart,RATE,SECONDS   kills an executor, runs the load, and times the executor's restart and catch-up
 #   snapshot,RATE,SECONDS  restarts that executor with an empty disk during the load, and times its snapshot
+#   disk,IOPS,MIB_S        limits the reads and writes of the executors and gateways together, from here on
 # Nodes get the flags that are written as --NAME=VALUE.
 set -euo pipefail
 remint=$1 phases=$2
 shift 2
 mapfile -t node_flags < <(printf '%s\n' "$@" | grep =)
 declare -A pids
+disk_limits=()
 
 get_monitor_url() { echo "http://$(jq -r .monitor_listen "$network/nodes/$1/config.json")"; }
 get_time_ms() { date +%s%3N; }
@@ -23,7 +25,11 @@ run_load() {
 }
 
 start_node() {
-  (limit_resources "$1" && exec "$remint" node --dir "$network/nodes/$1" "${node_flags[@]}" >>"$network/nodes/$1/node.log" 2>&1) &
+  (
+    [[ -z ${MEMORY_MIB:-} ]] || limit_memory "$1" $BASHPID "$MEMORY_MIB"
+    [[ ${#disk_limits[@]} == 0 ]] || limit_disk $BASHPID "${disk_limits[@]}"
+    exec "$remint" node --dir "$network/nodes/$1" "${node_flags[@]}" >>"$network/nodes/$1/node.log" 2>&1
+  ) &
   pids[$1]=$!
 }
 
@@ -32,7 +38,7 @@ kill_node() {
   tail --pid "${pids[$1]}" --sleep-interval 0.1 -f /dev/null
 } 2>/dev/null
 
-measure_load() {
+run_load_phase() {
   (sleep 7 && "$remint" stats --dir "$network" --interval $(($2 - 4))s | sed '/^$/,$d' | grep -E '^ *(executor|gateway) ') &
   run_load "$1" "$2" --warmup 5s --warmup-rate 3000
   wait $!
@@ -50,13 +56,13 @@ restart_executor() {
   echo "started in $((restored_ms - start_ms)) ms, and ready $(($(get_time_ms) - restored_ms)) ms later"
 }
 
-measure_restart() {
+run_restart_phase() {
   kill_node executor-1
   run_load "$1" "$2"
   restart_executor
 }
 
-measure_snapshot() {
+run_snapshot_phase() {
   local node=$network/nodes/executor-1 load_pid
   kill_node executor-1
   rm -r "$node/data"
@@ -67,6 +73,11 @@ measure_snapshot() {
   grep snapshot "$node/node.log"
   grep VmHWM "/proc/${pids[executor-1]}/status"
   wait $load_pid
+}
+
+run_disk_phase() {
+  disk_limits=("$@")
+  for pid in "${pids[@]}"; do limit_disk "$pid" "$@"; done
 }
 
 source "$(dirname "$0")/limit-resources.sh"
@@ -86,6 +97,6 @@ sleep "${PRELOAD_SECONDS:-15}"
 
 for phase in $phases; do
   echo "== $phase"
-  IFS=, read -r name rate seconds <<<"$phase"
-  "measure_$name" "$rate" "$seconds"
+  IFS=, read -ra fields <<<"$phase"
+  "run_${fields[0]}_phase" "${fields[@]:1}"
 done
