@@ -21,8 +21,8 @@ type Options struct {
 	OnReadError func(error)
 }
 
-// Database is a trie whose pages are in a store, with a cache of them in memory. It starts no background
-// work: its owner calls Evict, the capture methods and WriteChanges. It is safe for concurrent use.
+// Database is a trie whose pages are in a store, with a cache of them in memory. It schedules no
+// maintenance: its owner calls Evict, the capture methods and WriteChanges. It is safe for concurrent use.
 //
 // Pages are written at different times, so the stored ones are a trie but not necessarily a state. They
 // become the current state again if the owner repeats, before FinishRecovery, every write since the
@@ -51,8 +51,9 @@ type Database struct {
 	retired      []nodeID
 	unmarkedKeys []Key
 
-	readGroups readGroupSizer
-	counters   counters
+	preloadStage preloadStage
+	readGroups   readGroupSizer
+	counters     counters
 }
 
 type counters struct {

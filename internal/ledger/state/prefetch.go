@@ -7,14 +7,8 @@ import (
 	"github.com/remint/remint/internal/runtime/parallel"
 )
 
-const (
-	// prefetchGroupKeys bounds the lookups under one hold of the read lock to about a millisecond.
-	prefetchGroupKeys = 1024
-	// One Preload visits at most maxPreloadVisits leaves and stubs, and loads at most maxPreloadPages.
-	maxPreloadVisits, maxPreloadPages = 1 << 15, 1024
-	// entryBytes and pageFanout estimate the memory of an entry or a stub, and the items of a page.
-	entryBytes, pageFanout = 144, 24
-)
+// prefetchGroupKeys bounds the lookups under one hold of the read lock to about a millisecond.
+const prefetchGroupKeys = 1024
 
 // pageRequest is a stub that was found under the read lock, and then the result of reading its page.
 type pageRequest struct {
@@ -134,30 +128,4 @@ func (d *Database) scanResident(start *Key, visit residentVisitor) {
 			d.nodes.scanResident(trie.root.getEdge(), start, visit)
 		}
 	})
-}
-
-// Preload loads the next few pages of the tiers that fit in the cache together, which for a small state are
-// all. It returns false once there are no more. Calls must follow FinishRecovery and not be concurrent.
-func (d *Database) Preload() (hasMore bool) {
-	minTier := uint8(0)
-	for byteCount := d.nodes.leafCount.Load() * entryBytes; byteCount > d.options.CacheBytes; byteCount /= pageFanout {
-		minTier++
-	}
-	var requests []pageRequest
-	visitCount, start := 0, d.preloadCursor
-	// The cursor stops at the first page with references, whose stubs the next call must visit.
-	isCursorFixed := false
-	d.scanResident(&start, func(_ edge, node nodeID) bool {
-		if visitCount++; !isCursorFixed {
-			d.preloadCursor = *d.nodes.getKey(node)
-		}
-		if d.nodes.isStub(node) {
-			if found := d.nodes.getStub(node); found.tier >= minTier {
-				requests, isCursorFixed = append(requests, pageRequest{node: node, stub: found}), isCursorFixed || found.tier > minTier
-			}
-		}
-		return visitCount < maxPreloadVisits && len(requests) < maxPreloadPages
-	})
-	_, err := d.loadPages(requests)
-	return err == nil && (len(requests) > 0 || visitCount == maxPreloadVisits) && d.nodes.countLiveBytes() < d.options.CacheBytes*7/8
 }

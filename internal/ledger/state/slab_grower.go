@@ -35,6 +35,15 @@ func (g *slabGrower) requireSlots(count int64) {
 	}
 }
 
+// growTowards adds one segment, unless the slabs hold count slots.
+func (g *slabGrower) growTowards(count int64) (hasGrown bool) {
+	capacity := g.capacity.Load()
+	if capacity < count {
+		g.raiseCapacity(capacity + 1)
+	}
+	return capacity < count
+}
+
 func (g *slabGrower) raiseCapacity(count int64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
