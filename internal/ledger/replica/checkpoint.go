@@ -19,9 +19,10 @@ const (
 	maintenanceInterval = 50 * time.Millisecond
 	// defaultCheckpointBytes is the archived data after which a sweep is due. It bounds the replay of a restart.
 	defaultCheckpointBytes = 128 << 20
-	// A sweep is also due when misses have loaded 1/missDivisor of the cache, which bounds the reads of that
-	// replay, and when the cache is 1/excessDivisor over its limit.
+	// A sweep is also due when misses have loaded 1/missDivisor of the cache or maxMissedBytes, which bounds
+	// the reads of that replay, and when the cache is 1/excessDivisor over its limit.
 	missDivisor, excessDivisor = 12, 32
+	maxMissedBytes             = 112 << 20
 	// Writers wait for the sweep while the cache is 1/overflowDivisor over its limit.
 	overflowDivisor = 8
 )
@@ -70,7 +71,7 @@ func startCheckpointer(l *ledger, minBytes int) *checkpointer {
 func (c *checkpointer) drawDueBytes() {
 	factor, statistics := 1+c.env.Random().Float64()/2, c.state.database.GetStatistics()
 	c.dueBytes = int(factor * float64(c.minBytes))
-	c.dueMissedBytes = statistics.MissedBytes + int64(factor*float64(statistics.CacheLimitBytes/missDivisor))
+	c.dueMissedBytes = statistics.MissedBytes + int64(factor*float64(min(statistics.CacheLimitBytes/missDivisor, maxMissedBytes)))
 }
 
 func (c *checkpointer) startEviction() {
