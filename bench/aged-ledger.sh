@@ -24,6 +24,11 @@ run_load() {
     grep -oE '"(refused_count|timeout_count|sealed_per_second|p50_ms|p99_ms)":[a-z0-9]*' | xargs
 }
 
+# The nodes share the imported tables through hard links, so together they could cache more than one may.
+drop_page_cache() {
+  find "$network/nodes/executor-0/data/checkpoint" -name '*.sst' -links +1 -exec dd if={} iflag=nocache count=0 \; 2>/dev/null || true
+}
+
 start_node() {
   (
     [[ -z ${MEMORY_MIB:-} ]] || limit_memory "$1" $BASHPID "$MEMORY_MIB"
@@ -39,6 +44,7 @@ kill_node() {
 } 2>/dev/null
 
 run_load_phase() {
+  drop_page_cache
   (sleep 7 && "$remint" stats --dir "$network" --interval $(($2 - 4))s | sed '/^$/,$d' | grep -E '^ *(executor|gateway) ') &
   run_load "$1" "$2" --warmup 5s --warmup-rate 3000
   wait $!
@@ -48,6 +54,7 @@ run_load_phase() {
 # restart_executor starts executor-1, and prints the time until it has restored its state and from then until it is ready.
 restart_executor() {
   local start_ms restored_ms
+  drop_page_cache
   start_ms=$(get_time_ms)
   start_node executor-1
   wait_for_page executor-1 startupz
@@ -89,8 +96,7 @@ while read -r name pid; do
   pids[$name]=$pid
   kill_node "$name"
 done < <(jq -r '.nodes[] | select(.role | IN("executor", "gateway")) | "\(.name) \(.pid)"' "$network/cluster.json")
-# This drops the kernel's cache of the imported tables, which the nodes share through hard links.
-find "$network/nodes/executor-1/data/checkpoint" -name '*.sst' -exec dd if={} iflag=nocache count=0 status=none \;
+drop_page_cache
 for name in "${!pids[@]}"; do start_node "$name"; done
 for name in "${!pids[@]}"; do wait_for_page "$name" readyz; done
 sleep "${PRELOAD_SECONDS:-15}"
