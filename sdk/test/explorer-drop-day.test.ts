@@ -323,6 +323,8 @@ test("the pipeline page shows a stall with its figures, also when the latest sea
     await explorer.openRoute("", "No new seals");
     await explorer.waitForText(/Seal [\d,]+ verified/);
     assert.equal((await explorer.getRows("Latest sealed heights")).length, 8);
+    const missingNodes = (await explorer.getRows("Execution is stalled", 4)).map(([node]) => node);
+    assert.deepEqual(missingNodes, ["executor-0", "executor-1", "executor-2", "executor-3"]);
   } finally {
     devnet.signalRole("executor", "SIGCONT");
   }
