@@ -147,6 +147,9 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 					go queries.informWorker(ctx, partner)
 				}
 			}
+			if runtimeBudgets[config.Role].hasResidentHeap() {
+				go keepHeapResident(ctx, heapFillInterval)
+			}
 			running.Store(started)
 			if outages != nil {
 				go outages.Run(ctx)

@@ -19,8 +19,8 @@ type runtimeBudget struct {
 	memoryLimit         int64
 	// maxGarbageBytes lowers gcPercent as the live heap grows, to bound the garbage between collections.
 	maxGarbageBytes uint64
-	// reservedGarbageBytes raises gcPercent while the live heap is small, and is resident from the start. A
-	// virtual machine can take 5 ms to back each new megabyte, which a step in the load must not wait for.
+	// reservedGarbageBytes raises gcPercent while the live heap is small, so that the heap goal of an idle
+	// node, which keepHeapResident backs with memory, already covers the full load.
 	reservedGarbageBytes uint64
 }
 
@@ -51,7 +51,6 @@ func configureRuntime(role peer.Role) {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(budget.gcPercent)
-		touchHeap(budget.reservedGarbageBytes)
 		budget.adjustGCPercent(budget.gcPercent)
 	}
 	if budget.memoryLimit != 0 && os.Getenv("GOMEMLIMIT") == "" {
@@ -73,6 +72,11 @@ func selectCacheBytes(config *nodedir.Config, options *Options) (int64, error) {
 	}
 }
 
+// hasResidentHeap reports whether b sizes the garbage space, which is then kept resident.
+func (b runtimeBudget) hasResidentHeap() bool {
+	return b.maxGarbageBytes+b.reservedGarbageBytes > 0 && os.Getenv("GOGC") == ""
+}
+
 // computeGCPercent returns the GOGC value for a live heap of liveBytes.
 func (b runtimeBudget) computeGCPercent(liveBytes uint64) int {
 	liveBytes, percent := max(liveBytes, minLiveBytes), uint64(b.gcPercent)
@@ -80,15 +84,6 @@ func (b runtimeBudget) computeGCPercent(liveBytes uint64) int {
 		percent = min(percent, 100*b.maxGarbageBytes/liveBytes)
 	}
 	return int(max(percent, 100*b.reservedGarbageBytes/liveBytes, minGCPercent))
-}
-
-// touchHeap makes byteCount bytes of free heap resident. The runtime keeps them while its heap goal covers them.
-func touchHeap(byteCount uint64) {
-	pages := make([]byte, byteCount)
-	for offset := 0; offset < len(pages); offset += os.Getpagesize() {
-		pages[offset] = 1
-	}
-	runtime.GC()
 }
 
 // adjustGCPercent replaces currentPercent, now and after every collection.

@@ -1,0 +1,50 @@
+package launch
+
+import (
+	"context"
+	"os"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// Two of heapFillInterval are less than the 2 minutes after which the runtime collects a heap that is not
+	// full, and then releases the unused part.
+	heapFillInterval = 50 * time.Second
+	// heapFillBytes is the size of each allocation of fillHeap.
+	heapFillBytes = 256 << 10
+)
+
+// keepHeapResident fills the heap at once, and after each interval without a collection, until ctx ends. A
+// virtual machine can take 5 ms to back each new megabyte, which a step in the load must not wait for.
+// journal/resident-heap.md has the measurements.
+func keepHeapResident(ctx context.Context, interval time.Duration) {
+	for collectionCount := countCollections(); ; {
+		if countCollections() == collectionCount {
+			fillHeap()
+		}
+		collectionCount = countCollections()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+	}
+}
+
+// fillHeap writes garbage for a whole collection cycle, which touches the pages up to the heap goal. The
+// first collection does not count, because it may have started already.
+func fillHeap() {
+	for finalCount := countCollections() + 2; countCollections() < finalCount; {
+		pages := make([]byte, heapFillBytes)
+		for offset := 0; offset < len(pages); offset += os.Getpagesize() {
+			pages[offset] = 1
+		}
+	}
+}
+
+func countCollections() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
