@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/eddsa"
@@ -37,8 +35,8 @@ type Committee struct {
 	Clusters [][]int
 	// The BLS keys, by node index.
 	ConsensusKeys, ShareKeys, VerifierKeys []*bls.PublicKey
-	// consensusBySite lists the consensus nodes with those of each site adjacent.
-	consensusBySite []peer.ID
+	// consensusParts holds the nodes from which each aggregator of a round is chosen.
+	consensusParts [][]peer.ID
 	// peerProtocol is the highest that a Change has named, or 0.
 	peerProtocol uint64
 }
@@ -82,8 +80,7 @@ func NewCommittee(genesis *Genesis) (*Committee, error) {
 	if err := c.validatePayoutAccounts(); err != nil {
 		return nil, err
 	}
-	c.consensusBySite = peer.ListIDs(peer.Consensus, len(c.Consensus))
-	slices.SortStableFunc(c.consensusBySite, func(a, b peer.ID) int { return cmp.Compare(c.Consensus[a.Index].Site, c.Consensus[b.Index].Site) })
+	c.consensusParts = c.partitionConsensus()
 	c.GenesisHash = genesis.computeHash()
 	c.ChainID = ChainID(c.GenesisHash[:])
 	return c, nil
@@ -154,43 +151,3 @@ func (c *Committee) GetQuorum() int { return len(c.Consensus) - c.GetFaultBound(
 
 // GetResultQuorum returns the number of executors that must sign a result (I8).
 func (c *Committee) GetResultQuorum() int { return c.GetFaultBound(peer.Executor) + 1 }
-
-const (
-	// aggregatorCount is the number of aggregators in each round.
-	aggregatorCount = 3
-	// roundStride is a prime above MaxRoleSize, so it is coprime to the size of every part.
-	roundStride = 4111
-)
-
-// ListAggregators returns the consensus nodes that collect the approvals of height. Round 0 starts
-// at the draw, and later rounds join after timeouts.
-//
-// A round takes one node from each part of the list by site, so that the approved result reaches
-// every consensus node without a wide-area delay. The choices are independent, so that a faulty
-// third holds a whole round at only 1 height in 27. Successive rounds reach every node.
-func (c *Committee) ListAggregators(height uint64, round int) []peer.ID {
-	aggregators := make([]peer.ID, c.countParts())
-	source := rand.NewPCG(height, height)
-	for index := range aggregators {
-		part := c.getPart(index)
-		aggregators[index] = part[(source.Uint64()>>32+uint64(round)*roundStride)%uint64(len(part))]
-	}
-	return aggregators
-}
-
-// ListNeighbors returns the other consensus nodes in the part that ListAggregators takes id from.
-func (c *Committee) ListNeighbors(id peer.ID) []peer.ID {
-	for index := range c.countParts() {
-		if part := c.getPart(index); slices.Contains(part, id) {
-			return slices.DeleteFunc(slices.Clone(part), func(other peer.ID) bool { return other == id })
-		}
-	}
-	return nil
-}
-
-func (c *Committee) countParts() int { return min(aggregatorCount, c.GetFaultBound(peer.Consensus)+1) }
-
-func (c *Committee) getPart(index int) []peer.ID {
-	nodeCount, partCount := len(c.Consensus), c.countParts()
-	return c.consensusBySite[index*nodeCount/partCount : (index+1)*nodeCount/partCount]
-}
