@@ -95,12 +95,15 @@ func startRelay(env node.Env, config *Config) *relay {
 }
 
 // sendChunks calls makeDelivery for each index below chunkCount, off the loop, and sends the results.
-// Their recipients are among supplied.
-func (r *relay) sendChunks(chunkCount int, supplied bitmap.Bitmap, makeDelivery func(chunkIndex int) delivery, done func()) {
-	r.supplied = r.supplied.Union(supplied)
+// Each recipient is in one of groups, which get their direct pushes in order.
+func (r *relay) sendChunks(chunkCount int, groups []bitmap.Bitmap, makeDelivery func(chunkIndex int) delivery, done func()) {
+	for _, group := range groups {
+		r.supplied = r.supplied.Union(group)
+	}
 	round, routes, byteCount := r.openRound(chunkCount), slices.Clone(r.routes), 0
 	relayed := make([]delivery, chunkCount)
 	r.env.Go(func() {
+		direct := make([]delivery, chunkCount)
 		for index := range relayed {
 			d := makeDelivery(index)
 			byteCount += len(d.recipients) * len(d.push.Data)
@@ -108,10 +111,11 @@ func (r *relay) sendChunks(chunkCount int, supplied bitmap.Bitmap, makeDelivery 
 				relayed[index] = r.chooseWorker(d, routes, int(round%uint64(len(r.workers)))+index)
 				r.sendRequest(relayed[index], round, index)
 			}
-			direct := slices.DeleteFunc(d.recipients, func(id peer.ID) bool { return slices.Contains(relayed[index].recipients, id) })
-			if len(direct) > 0 {
-				r.env.Send(d.push, direct...)
-			}
+			d.recipients = slices.DeleteFunc(d.recipients, func(id peer.ID) bool { return slices.Contains(relayed[index].recipients, id) })
+			direct[index] = d
+		}
+		for _, group := range groups {
+			r.pushDirectly(direct, group)
 		}
 	}, func() {
 		r.intervalBytes += byteCount
@@ -119,6 +123,15 @@ func (r *relay) sendChunks(chunkCount int, supplied bitmap.Bitmap, makeDelivery 
 		r.env.After(relayTimeout, func() { r.checkRound(round, relayed, 1) })
 		done()
 	})
+}
+
+// pushDirectly sends deliveries to their recipients in group. It is safe for use off the loop.
+func (r *relay) pushDirectly(deliveries []delivery, group bitmap.Bitmap) {
+	for _, d := range deliveries {
+		if recipients := slices.DeleteFunc(slices.Clone(d.recipients), func(id peer.ID) bool { return !group.Has(id.Index) }); len(recipients) > 0 {
+			r.env.Send(d.push, recipients...)
+		}
+	}
 }
 
 // chooseWorker returns the largest part of d that one worker reaches, preferring the first from

@@ -135,7 +135,7 @@ func (s *supplier) pushChunks(r *result) {
 	if s.suppliedGauge.Set(float64(supplied.Count())); !ready.Has(s.env.Self().Index) {
 		return
 	}
-	s.sendChunks(r, supplied, func() {
+	s.sendChunks(r, supplied, view, func() {
 		s.env.Send(&protocol.SupplyPromise{Height: r.getHeight(), ResultID: r.id, IsFulfilled: true}, s.peers...)
 		s.superviseOthers(r, ready, view, s.env.Now().Sub(startedAt))
 	})
@@ -161,16 +161,16 @@ func (s *supplier) superviseOthers(r *result, ready bitmap.Bitmap, view scheduli
 			ready = ready.Without(bitmap.New(other.Index))
 			if added := s.listSupplied(r, ready, view).Without(supplied); added != nil {
 				s.takeovers.Inc()
-				s.sendChunks(r, added, func() {})
+				s.sendChunks(r, added, view, func() {})
 			}
 		})
 	}
 }
 
 // sendChunks pushes each chunk of r to its planned verifiers in supplied, and then calls done.
-func (s *supplier) sendChunks(r *result, supplied bitmap.Bitmap, done func()) {
+func (s *supplier) sendChunks(r *result, supplied bitmap.Bitmap, view scheduling.View, done func()) {
 	output, draw, seal := r.output, r.draw, s.primary.Follower().GetLatestSeal()
-	s.relay.sendChunks(len(output.ChunkData), supplied, func(chunkIndex int) delivery {
+	s.relay.sendChunks(len(output.ChunkData), view.OrderPushes(supplied, draw.plan.Slow), func(chunkIndex int) delivery {
 		d := delivery{push: &protocol.ChunkPush{
 			Ticket: draw.getTickets()[chunkIndex], Data: output.ChunkData[chunkIndex], Seal: seal,
 			Substitutes: draw.substitutes, Slow: draw.plan.Slow, TimeLimitMs: draw.plan.GetTimeLimitMs(),
