@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -137,15 +138,29 @@ func testStoredLedger(t *testing.T, fixturePath string) {
 	}
 }
 
-// The fixture has every operation in epoch 0, and a transfer with its receipt in epoch 1.
+// writeRules3Records creates the kinds of record that rules version 3 adds. Account 44 must be the issuer.
+func (n *network) writeRules3Records() {
+	n.Helper()
+	n.runWalletLine("open-account --dev-account 40 --new-key %s", n.getPath("opened.key"))
+	n.runWalletLine("add-key --key %s --sponsor-dev-account 40 --new-key %s", n.getPath("opened.key"), n.getPath("added.key"))
+	n.runWalletLine("set-recovery --dev-account 41 --delay-ms 259200000 --new-key %s", n.getPath("recovery.key"))
+	n.runWalletLine("issue --dev-account 44 --to 46 --amount 500 --reference card-1")
+	n.runWalletLine("redeem --dev-account 46 --sponsor-dev-account 44 --amount 200 --reference wire-1")
+	n.startLoadCommand(strings.Fields("--workload raffle --seed 1 --rate 150 --duration 1s")...).stop()
+	n.startLoadCommand(strings.Fields("--workload settlement --seed 1 --rate 50 --duration 1s")...).stop()
+}
+
+// The fixture has the marketplace's operations in epoch 0, and a transfer with its receipt in epoch 1. Its
+// chunks are small, so that some end inside a batch.
 func TestWriteStoredLedger(t *testing.T) {
 	if *newFixturePath == "" {
 		t.Skip("needs -write-ledger")
 	}
 	require.NoError(t, os.Mkdir(*newFixturePath, 0o755))
 	c := &changingNetwork{network: reserveStoredNetwork(t)}
-	c.generateAndStart(minimal, storedLockPort+1, nil)
+	c.generateAndStart(minimal, storedLockPort+1, nil, "--issuer", "44", "--chunk-transactions", "16")
 	c.runStages(operationStages...)
+	c.writeRules3Records()
 	c.runWallet("create-account", "--dev-account", "30", "--new-key", c.getPath(walletKeyName))
 	account := decodeJSON[struct{ Account int }](t, readFile(t, c.getPath(walletKeyName))).Account
 
