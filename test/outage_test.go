@@ -75,7 +75,7 @@ func TestOutageNamesItsStageAndOperators(t *testing.T) {
 				c.waitUntil(name+" logs the stall", func() bool { return c.countLogLines(message, name) > 0 })
 				c.waitForPageText(name, "/metrics", fmt.Sprintf("remint_stalled{awaited_role=%q,stage=%q} 1", outage.role, outage.stage))
 				for _, missing := range killed {
-					require.Positive(t, c.countLogLines(makeContact(missing), name))
+					c.waitUntil(name+" logs a contact", func() bool { return c.countLogLines(makeContact(missing), name) > 0 })
 					c.waitForPageText(name, "/metrics", fmt.Sprintf("contact=%q,operator=%q", makeContact(missing), makeOperatorName(missing)))
 				}
 			}
@@ -92,7 +92,6 @@ func TestOutageNamesItsStageAndOperators(t *testing.T) {
 	}
 }
 
-// A restarted verifier admits a worker only after an executor has named it again.
 func TestHealthyRestartLogsNoWarning(t *testing.T) {
 	c := startChangingNetwork(t)
 	for _, name := range []string{"verifier-0", "worker-0", "executor-0", "collector-0", "consensus-0", "gateway-0"} {

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// readinessTimeout keeps status prompt where gateways or consensus nodes are unreachable.
-	readinessTimeout = 2 * time.Second
-	maxStatusNames   = 5
+	// statusDetailTimeout keeps status prompt where gateways or consensus nodes are unreachable.
+	statusDetailTimeout = 2 * time.Second
+	maxStatusNames      = 5
 )
 
 func newStatusCommand() *cobra.Command {
@@ -51,7 +51,7 @@ func newStatusCommand() *cobra.Command {
 }
 
 func fetchUpgrades(ctx context.Context, ledger *client.Client) ([]membership.Readiness, error) {
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusDetailTimeout)
 	defer cancel()
 	committee, err := ledger.GetCommittee(ctx)
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 func fetchStalls(ctx context.Context, ledger *client.Client, gatewayURL string) ([]client.Stall, error) {
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusDetailTimeout)
 	defer cancel()
 	diagnosis, err := ledger.GetDiagnosis(ctx, gatewayURL)
 	if err != nil {

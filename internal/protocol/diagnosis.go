@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/remint/remint/internal/protocol/peer"
 
-// DiagnosisPath is the URL path at which a node serves its Diagnosis as JSON.
+// DiagnosisPath is the URL path at which a gateway serves its Diagnosis as JSON.
 const DiagnosisPath = "/diagnosis"
 
 // Diagnosis is one node's unproven report of the pipeline stages that make no progress.

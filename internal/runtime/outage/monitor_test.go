@@ -167,3 +167,14 @@ func TestCollectionStallsWithTheLastCluster(t *testing.T) {
 		require.Empty(t, n.listMessages("gateway-0"))
 	})
 }
+
+func FuzzReport(f *testing.F) {
+	f.Add([]byte(`{"findings":[{"stage":"ordering","role":"consensus","missing":[-1,3,3,4]}]}`))
+	committee := &protocol.Committee{Genesis: protocol.Genesis{Consensus: make([]protocol.Member, 4)}}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		p := prober{committee, func(context.Context, *protocol.Member) ([]byte, error) { return data, nil }}
+		for _, stall := range newSnapshot(committee, p.pollConsensus(t.Context())).stalls {
+			require.LessOrEqual(t, len(stall.Missing), stall.NodeCount)
+		}
+	})
+}

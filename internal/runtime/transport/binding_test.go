@@ -68,3 +68,22 @@ func TestMembersTakePrecedenceOverBindings(t *testing.T) {
 	require.NoError(t, server.BindPeer(boundID, [32]byte{}, ""))
 	expectSender(t, server, client, memberID)
 }
+
+// After a verifier's restart, workers dial it before their executors have named them again.
+func TestVerifierRefusesAnUnboundKeyWithoutWarning(t *testing.T) {
+	t.Parallel()
+	config := makeConfigs(t, 1)[0]
+	config.Self.Role, config.Peers[0].ID.Role = peer.Verifier, peer.Verifier
+	verifier, worker := startNode(t, config), startNode(t, makeGatewayConfig(config.Peers, 0))
+	c, err := worker.dialPeer(config.Peers[0], 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.close()
+	if _, err := c.tls.Read(make([]byte, 1)); err == nil {
+		t.Fatal("the verifier admitted an unbound key")
+	}
+	if verifier.stop(); verifier.log.contains("level=WARN") {
+		t.Error("the verifier logged a warning")
+	}
+}
