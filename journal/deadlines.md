@@ -94,10 +94,26 @@ One real run of network A used 326099f (`runs/a-326099f`), which has the table's
 | Outage, worst 10 s | 2,785 | 2,675 |
 | Outage, median after the onset | About 850 | **About 1,500** |
 
-The model had predicted about 730 ms for slow machines. Only 44 of the 55 slow verifiers were listed at the end of that run, probably because a listed
-machine has less load and then looks fast. A listed verifier now samples whenever it is idle, and must be faster to return. The model never had
-this fault, so the fix is only reasoned. The outage's steady wait was a regression, which the table's later rows answer. None of those has run on
-real machines.
+The model had predicted about 730 ms for slow machines. The traces of 235 heights show two causes that it lacks:
+
+- A slow machine sent the last approval at a third of the heights. Its chunks took 66 to 90 ms while its verifiers were partly listed as slow, which is
+  about the threshold, so they kept returning. A listed verifier now samples whenever it is idle, and must be faster to return.
+- For two heights no executor of one site promised. The backups' pushes to it took up to 440 ms, probably from TCP's slow start on unused wide-area
+  connections. Aggregators added 600 checks to each height, and the backlog lasted 1.5 s. Many overdue verifiers now get a second timeout unless
+  there is idle capacity.
+
+Both fixes are only reasoned and unit-tested. The outage's steady wait was a regression, which the table's later rows answer. None of these has run
+on real machines. The model of 0d9eefd gives:
+
+| Scenario (model) | p99 (ms) |
+|---|---|
+| Healthy | 478 |
+| Slow | 658, 682, 951. A fourth seed had 1,895 on an earlier commit, from a slow collector machine. |
+| Outage, worst 10 s | 1,378, 1,954, 2,294, without refusals |
+| Byzantine | 2,762 admitted, and 3% refused in 12 s |
+
+**The outage and the Byzantine mix still miss their targets.** In the latter, 181 verifiers stay demoted, but blocks reach verifiers after 580 ms
+instead of 165. Executors fetch a withheld batch only after its finalization, and the resulting bursts meet verifiers without spare capacity.
 
 ## Known limits
 

@@ -1,5 +1,7 @@
 # Scheduling verification from reported capacity
 
+[Deadlines](deadlines.md) have since replaced the skips by queue length and the timeouts for stragglers that this entry describes.
+
 Figures marked *model* are from [the drop day model](drop-day-model.md), for network A at 25,000 tx/s, with one seed unless more are
 given. A difference of less than about 60 ms in the p99 with slow machines is within the spread between seeds. *Real* figures are
 single runs on network H.

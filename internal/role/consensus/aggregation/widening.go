@@ -12,6 +12,8 @@ import (
 const (
 	// minAnswerRate is the rate with a faulty third. A lower one is not the verifiers' doing.
 	minAnswerRate = 2.0 / 3
+	// minPromptAnswerRate is above the rate without the verifiers of one supplier in ten.
+	minPromptAnswerRate = 11.0 / 12
 	// deviationMargin is the number of standard deviations by which the requested approvals should suffice.
 	deviationMargin = 1.5
 	// Even after many demotions, declines may add 1/minBudgetDivisor to the checks. Those of overloaded verifiers
@@ -57,6 +59,11 @@ func (a *aggregation) widenChunks() {
 	}
 	a.loadPlan()
 	v := a.assessVerifiers()
+	// So many are mostly overdue because their pushes are late. Without idle capacity, their replacements
+	// would cause a backlog, so they get a second timeout.
+	if v.answerRate < minPromptAnswerRate && a.plan.SpareCount < scheduling.MaxSpareCount && slices.Contains(a.waves, a.pushes) {
+		return
+	}
 	added, addedCount, isSufficient := a.planReplacements(&v, v.avoided.Union(v.decliners), min(int(a.plan.SpareCount), 1))
 	if !isSufficient || a.addedCount+addedCount > a.computeReplacementBudget() {
 		a.requireDecliners(&v, a.overloaded)

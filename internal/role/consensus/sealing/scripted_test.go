@@ -71,12 +71,13 @@ type scriptedExecutors struct {
 	nodes   []*simulation.Node
 	// honest holds the executors that sign the correct result of each new input.
 	honest  []int
+	plan    protocol.VerificationPlan
 	byID    map[protocol.Hash]*scriptedResult
 	correct map[uint64]*scriptedResult
 }
 
 func newScriptedExecutors(n *testNetwork) *scriptedExecutors {
-	e := &scriptedExecutors{network: n, byID: map[protocol.Hash]*scriptedResult{}, correct: map[uint64]*scriptedResult{}}
+	e := &scriptedExecutors{network: n, plan: scriptedPlan, byID: map[protocol.Hash]*scriptedResult{}, correct: map[uint64]*scriptedResult{}}
 	for _, id := range n.committee.ListIDs(peer.Executor) {
 		e.nodes, e.honest = append(e.nodes, n.world.AddNode(id, nil)), append(e.honest, id.Index)
 	}
@@ -132,14 +133,14 @@ func (e *scriptedExecutors) scheduleRepeat(env node.Env, r *scriptedResult, sign
 		}
 		env.Send(signed, recipients...)
 		if r.draw != nil {
-			env.Send(r.makeDrawNotice(), recipients...)
+			env.Send(r.makeDrawNotice(e.plan), recipients...)
 		}
 		e.scheduleRepeat(env, r, signed)
 	})
 }
 
-func (r *scriptedResult) makeDrawNotice() *protocol.DrawNotice {
-	return &protocol.DrawNotice{Height: r.result.Header.Height, ResultID: r.id, Draw: *r.draw, Plan: scriptedPlan}
+func (r *scriptedResult) makeDrawNotice(plan protocol.VerificationPlan) *protocol.DrawNotice {
+	return &protocol.DrawNotice{Height: r.result.Header.Height, ResultID: r.id, Draw: *r.draw, Plan: plan}
 }
 
 func (e *scriptedExecutors) handleShare(sender peer.ID, share *protocol.DrawShare) {
@@ -152,10 +153,10 @@ func (e *scriptedExecutors) handleShare(sender peer.ID, share *protocol.DrawShar
 		e.network.t.Fatalf("nodes %v sent invalid draw shares at height %d", invalid, share.Height)
 	}
 	r.draw = &draw
-	e.getEnv().Send(r.makeDrawNotice(), committee.ListAggregators(share.Height, 0)...)
+	e.getEnv().Send(r.makeDrawNotice(e.plan), committee.ListAggregators(share.Height, 0)...)
 	assignment := committee.AssignVerifiers(&r.result.Header, draw)
 	for chunkIndex, ticket := range r.result.MakeTickets(draw) {
-		for _, verifier := range scheduling.ListPlanned(assignment, chunkIndex, &scriptedPlan) {
+		for _, verifier := range scheduling.ListPlanned(assignment, chunkIndex, &e.plan) {
 			e.getEnv().Send(&protocol.ChunkPush{Ticket: ticket}, peer.ID{Role: peer.Verifier, Index: verifier})
 		}
 	}

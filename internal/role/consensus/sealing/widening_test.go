@@ -122,6 +122,20 @@ func TestFewDeclinersAreReplacedWithoutATimeout(t *testing.T) {
 	}
 }
 
+func TestManyLateVerifiersAreReplacedAtOnceOnlyWithIdleCapacity(t *testing.T) {
+	t.Parallel()
+	for spareCount, isReplaced := range map[uint8]bool{scheduling.MaxSpareCount: true, 1: false} {
+		n := newTestNetwork(t, networkOptions{verifierCount: 76, blockIntervalMs: 150})
+		n.executors.plan.SpareCount = spareCount
+		n.breakVerifiers(busyVerifier, 25)
+		n.finalizeBlock(8)
+		n.waitUntilSealed()
+		if count := n.sumCounter("widened_chunks"); count > 0 != isReplaced {
+			t.Errorf("SpareCount=%d: widened_chunks=%d, expected any: %t", spareCount, count, isReplaced)
+		}
+	}
+}
+
 func TestTimeOfReplacementFollowsTheEvidence(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
