@@ -21,17 +21,26 @@ What is known about a dealer only advances: nothing, a deal, a proof of a fault.
 existing `EndEpoch` vote picks one outcome if several got votes. Deals are derived from the node key and the proposal, so a restart cannot
 equivocate and nothing is stored before sending.
 
-One timeout remains. Without it, faulty dealers could give f honest holders wrong values, confirm in their place, and later fall
-silent, which loses the key. With the wait set to 0, the first seed of `TestResharingSurvivesFaultyDealersAndRestarts` leaves a holder
-without a share. With 20 s, 150 seeds passed. It is the assumption that `close --allow-absent` made, but no person decides it now.
+## Every holder confirms
+
+Faulty dealers can give f silent honest holders wrong values, confirm in their place, and later fall silent, which loses the key. The first
+design waited 20 s for the holders beyond a quorum. With a victim that is cut off for a minute, the first seed of
+`TestResharingSurvivesFaultyDealersAndRestarts` left it without a share, so a timeout decided whether the key survives (I2).
+
+| Option (reasoned) | Assessment |
+|---|---|
+| Require some count between n-f and n | f confirmations may be false, and a seal needs n-f shares. Each missing holder lowers the tolerated faults by one |
+| A flag that accepts absent holders | An operator cannot know whether a dealer is faulty, and the loss is permanent |
+| **Require all n** | Chosen. One holder can block a resharing, but `show` names it, and it can leave in the next proposal. Changes without a resharing still need only a quorum |
+
+The price is that a consensus node which is down during a resharing must be repaired first, or return with new keys.
 
 ## Details that were not obvious
 
-- **Values are encrypted to the node key.** The old encryption keys were not in the genesis, which is why every node had to register
-  again. An absent holder could not have published one.
+- **Values are encrypted to the node key.** The old encryption keys were not in the genesis, which is why every node had to register again.
 - **A disclosure is a decryption oracle** unless the dealer proves that it owns its ephemeral key. It also needs a subgroup check: a secret
   with a point of order 2 passes the proof for every even challenge, and would convict a correct dealer.
-- **Nodes that did not approve must take part.** Otherwise f honest ones count as absent. They join at f+1 approvals, which faulty nodes cannot reach alone.
+- **Nodes that did not approve must take part.** Otherwise they could not confirm. They join at f+1 approvals, which faulty nodes cannot reach alone.
 - **The encrypted shares are not in the transition,** which every one of 900 nodes receives and keeps. Consensus nodes keep them (180 KB) and serve them.
   A resharing of `198a0f1` left none, so a share that is lost before the next one needs a backup or `--reshare`.
 - **The proposal's ID omits the registrations.** The first version hashed everything, and the operators after the quorum would have got "no such

@@ -3,6 +3,7 @@
 package membership
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,9 @@ import (
 	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/node"
 )
+
+// resharingTimeout bounds a resharing in which all holders run, in simulated time.
+const resharingTimeout = 10 * time.Second
 
 func TestOnlyApproversVoteAndOnlyWithAQuorum(t *testing.T) {
 	f, updateCount := newFixture(t, 1), 0
@@ -64,27 +68,52 @@ func TestFaultyMembersOccupyOneProposalEach(t *testing.T) {
 	f.waitForQuorum(5 * time.Second)
 }
 
-func TestResharingNeedsNoTimeoutWhileAllHoldersRun(t *testing.T) {
+func TestResharingDoesNotWaitForALeavingNode(t *testing.T) {
 	f := newFixture(t, 1)
 	f.machines[0].Crash()
 	f.approveProposal(f.makeReplacement(), 1, 2, 3, 4)
 	f.RunFor(time.Minute)
 	require.Zero(t, f.getReport(5).Proposals[0].Deals.Count)
 	f.approveProposal(f.makeReplacement(), 5)
-	next := f.makeNextCommittee(f.waitForQuorum(absenceTimeout / 2))
+	next := f.makeNextCommittee(f.waitForQuorum(resharingTimeout))
 	require.Equal(t, []int{1, 2, 3, 4, 5, 6, joinerIndex}, f.listHolders(next))
 	require.Equal(t, []string{"consensus-0", "consensus-6"}, f.getReport(1).Proposals[0].Deals.Missing)
 }
 
-func TestAbsentHoldersRecoverTheirShares(t *testing.T) {
+func TestResharingWaitsForEveryHolder(t *testing.T) {
 	f := newFixture(t, 1)
 	f.machines[5].Crash()
 	f.machines[6].Crash()
 	f.approveProposal(f.makeReplacement(), 0, 1, 2, 3, 4)
-	f.RunFor(absenceTimeout)
+	f.RunFor(2 * time.Minute)
 	require.Empty(t, f.listVoters())
-	require.Equal(t, []string{"consensus-5", "consensus-6"}, f.getReport(1).Proposals[0].Confirmations.Missing)
-	next := f.makeNextCommittee(f.waitForQuorum(absenceTimeout))
+	require.Equal(t, &Count{5, 7, []string{"consensus-5", "consensus-6"}}, f.getReport(1).Proposals[0].Confirmations)
+	f.machines[5].Restart()
+	f.RunFor(2 * time.Minute)
+	require.Empty(t, f.listVoters())
+	f.machines[6].Restart()
+	require.Equal(t, []int{1, 2, 3, 4, 5, 6, joinerIndex}, f.listHolders(f.makeNextCommittee(f.waitForQuorum(resharingTimeout))))
+}
+
+func TestOperatorsCanRemoveTheHoldersThatBlockAResharing(t *testing.T) {
+	f := newFixture(t, 1)
+	f.machines[5].Crash()
+	f.machines[6].Crash()
+	f.approveProposal(f.makeReplacement(), 0, 1, 2, 3, 4)
+	f.RunFor(time.Minute)
+	change := f.makeChange()
+	change.Leaving = append(change.Leaving, f.committee.Consensus[5].NodeKey, f.committee.Consensus[6].NodeKey)
+	f.approveProposal(&Proposal{ChangeData: EncodeChange(change, nil), Reshares: true}, 0, 1, 2, 3, 4)
+	require.Equal(t, []int{0, 1, 2, 3, 4}, f.listHolders(f.makeNextCommittee(f.waitForQuorum(resharingTimeout))))
+}
+
+func TestHoldersRecoverTheirLostShares(t *testing.T) {
+	f := newFixture(t, 1)
+	f.approveProposal(f.makeReplacement(), 0, 1, 2, 3, 4)
+	next := f.makeNextCommittee(f.waitForQuorum(resharingTimeout))
+	for _, m := range f.machines[5:7] {
+		require.NoError(t, os.RemoveAll(m.directory.ResolvePath("changes")))
+	}
 
 	// A faulty peer answers first, with the share of another holder.
 	f.alterUpdate = func(sender, _ int, message *update) bool {
@@ -114,7 +143,7 @@ func (f *fixture) makeFaultyRecord(dealer int, victims ...int) *dkg.Record {
 }
 
 // Nodes 1 and 2 are faulty. They send wrong deals to only some nodes, and confirm whatever each recipient has.
-// Meanwhile the correct nodes restart, and a victim is cut off for half of the absenceTimeout.
+// Meanwhile the correct nodes restart, and a victim is cut off for a minute.
 func TestResharingSurvivesFaultyDealersAndRestarts(t *testing.T) {
 	for seed := range uint64(12) {
 		f := newFixture(t, seed)
@@ -131,12 +160,14 @@ func TestResharingSurvivesFaultyDealersAndRestarts(t *testing.T) {
 			return true
 		}
 		f.machines[victim].Isolate()
-		f.After(absenceTimeout/2, f.Heal)
+		f.After(time.Minute, f.Heal)
 		for range seed {
-			f.After(time.Duration(random.Int64N(int64(absenceTimeout))), f.machines[random.IntN(len(f.machines))].Restart)
+			delay, restart := time.Duration(random.Int64N(int64(resharingTimeout))), f.machines[random.IntN(len(f.machines))].Restart
+			f.After(delay, restart)
+			f.After(time.Minute+delay, restart)
 		}
 		f.approveProposal(proposal, 0, 3, 4, 5, 6)
-		next := f.makeNextCommittee(f.waitForQuorum(5 * absenceTimeout))
+		next := f.makeNextCommittee(f.waitForQuorum(time.Minute + 5*resharingTimeout))
 		require.Subset(t, f.listHolders(next), []int{3, 4, 5, 6, joinerIndex}, "seed %d", seed)
 		// The faulty nodes could add their votes to those for any other change.
 		for _, m := range f.machines {
@@ -157,14 +188,14 @@ func (m *machine) getOwnState() agentState {
 func TestSenderOfAForgedRecordIsIgnored(t *testing.T) {
 	f := newFixture(t, 1)
 	f.alterUpdate = func(sender, _ int, message *update) bool {
-		if sender == 6 {
+		if sender == 0 {
 			message.record, message.recordProposalID = &dkg.Record{}, f.makeReplacement().ComputeID()
 		}
 		return true
 	}
 	f.approveProposal(f.makeReplacement(), 0, 1, 2, 3, 4, 6)
-	f.waitForQuorum(2 * absenceTimeout)
-	require.Equal(t, []string{"consensus-5", "consensus-6"}, f.getReport(0).Proposals[0].Approvals.Missing)
+	f.waitForQuorum(2 * resharingTimeout)
+	require.Equal(t, []string{"consensus-0", "consensus-5"}, f.getReport(1).Proposals[0].Approvals.Missing)
 }
 
 func TestUpgradeWaitsForEveryRole(t *testing.T) {

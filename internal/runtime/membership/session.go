@@ -2,7 +2,6 @@ package membership
 
 import (
 	"slices"
-	"time"
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/dkg"
@@ -10,10 +9,6 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/wire"
 )
-
-// absenceTimeout is how long a resharing that a quorum has confirmed waits for the other holders. A faulty
-// dealer can leave a holder that is silent for longer without a share, so that holder counts against f.
-const absenceTimeout = 20 * time.Second
 
 // session completes the change of one proposal, and decides when the node votes for it.
 type session struct {
@@ -38,9 +33,7 @@ type session struct {
 type candidate struct {
 	changeData []byte
 	changeID   protocol.Hash
-	// confirmedAt is when a quorum of holders had confirmed it, or zero.
-	confirmedAt time.Time
-	hasVote     bool
+	hasVote    bool
 }
 
 func openSession(b *board, proposalID protocol.Hash) *session {
@@ -88,7 +81,7 @@ func (s *session) advance(report *Report) error {
 		if isApproved {
 			s.dealShare()
 		}
-		if isCurrent, err := s.updateCandidate(); err != nil || !isCurrent || !s.checkConfirmations() {
+		if isCurrent, err := s.updateCandidate(); err != nil || !isCurrent || !s.countConfirmations().IsEnough() {
 			return err
 		}
 	}
@@ -127,24 +120,16 @@ func (s *session) updateCandidate() (isCurrent bool, err error) {
 	return true, s.board.shares.saveOutcome(s.candidate.changeData, outcome)
 }
 
-// checkConfirmations reports whether all holders have confirmed the candidate, or a quorum for absenceTimeout.
-func (s *session) checkConfirmations() bool {
-	confirmations, now := s.countConfirmations(), s.board.env.Now()
-	if !confirmations.IsEnough() {
-		s.candidate.confirmedAt = time.Time{}
-		return false
-	} else if s.candidate.confirmedAt.IsZero() {
-		s.candidate.confirmedAt = now
-	}
-	return len(confirmations.Missing) == 0 || now.Sub(s.candidate.confirmedAt) >= absenceTimeout
-}
-
 func (s *session) countDeals() Count {
 	return countParticipants(s.board.members, s.resharing.IsQualified)
 }
 
+// countConfirmations requires every holder. Only a holder can check its own values, and a seal needs the
+// shares of all correct ones, so a silent holder must leave in the change (I2).
 func (s *session) countConfirmations() Count {
-	return countParticipants(s.holders, func(index int) bool {
+	confirmations := countParticipants(s.holders, func(index int) bool {
 		return s.outcome != nil && s.holders[index].state.getResharing(s.proposalID).changeID == s.candidate.changeID
 	})
+	confirmations.Required = len(s.holders)
+	return confirmations
 }

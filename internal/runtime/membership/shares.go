@@ -24,7 +24,7 @@ func (s *encryptedShares) Code(c *wire.Codec) {
 }
 
 // shareKeeper holds the node's key share in one epoch, and the encrypted shares of the other members. From
-// those a member recovers its share after it has missed the resharing, or has restored older keys.
+// those a member recovers its share after it has lost the file, or has restored older keys.
 type shareKeeper struct {
 	logger    *slog.Logger
 	directory *nodedir.Directory
