@@ -21,7 +21,15 @@ height can be sealed any more. BLS signatures are unique, and verification check
 The close also ends the creator's right to cancel, which would otherwise be a second choice. There is no deadline after which
 entries are refunded undrawn, because anyone can draw, and a deadline would reward censoring the draw.
 
-The cost is a pairing inside a run, 1.7 ms on the loaded machine below, which a failing `draw_raffle` on a closed raffle also incurs for one fee. That is not bounded further.
+The cost is a pairing inside a run, 1.7 ms on the loaded machine below, which a failing `draw_raffle` on a closed raffle also incurs for one fee.
+A chunk therefore executes at most `congestion_limit` draws, and executors do not speculate on them. A chunk with 60 failing draws now verifies 4 seals
+instead of one for each. The other options were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| Count a failing draw as a write of its drop | A client creates many raffles |
+| A fourfold fee | Gateways share capacity by the count of transactions, so a full chunk would still delay its block. Every client's proof of `cannot_pay_fee` would change |
+| Verify the seal with the signatures | A faulty collector could then cause pairings that pay no fee |
 
 ## Settlement
 

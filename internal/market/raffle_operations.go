@@ -95,6 +95,7 @@ var drawRaffleDefinition = definition{
 		d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite)
 		d.AddInput(makeCloseHeightKey(o.Drop), contract.AccessRead)
 		d.AddInput(makeEntryCountKey(o.Drop), contract.AccessRead)
+		d.IsCostly = true // VerifySeal is a pairing.
 	},
 	run: requireRaffle(func(c runContext, o Operation, drop Drop) protocol.Code {
 		var seal protocol.Seal

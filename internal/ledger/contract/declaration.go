@@ -42,6 +42,9 @@ type Declaration struct {
 	inputCount uint8
 	// Authority selects the keys that may sign the operation.
 	Authority Authority
+	// IsCostly is set if the run may take much longer than the work that its fee pays for. A chunk executes at
+	// most CongestionLimit such operations, whether they succeed or fail.
+	IsCostly bool
 }
 
 // AddInput declares key. A run passes no undeclared key to its Host, except to Credit.

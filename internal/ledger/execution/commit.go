@@ -58,6 +58,9 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 	if c.dependencies = t.measureDependencies(at, t.journal[mark:]); int(c.dependencies.all) >= t.parameters.CongestionLimit {
 		return protocol.CodeCongested
 	}
+	if c.IsCostly && !t.reserveCostlyRun(at.chunk) {
+		return protocol.CodeCongested
+	}
 	setValue := func(key state.Key, value []byte) {
 		t.access(t.getAdmissionSlot(c, key)).value = t.arena.copyValue(value)
 	}

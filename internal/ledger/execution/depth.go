@@ -14,6 +14,8 @@ type keyDepth struct {
 	// record is the depth of the transaction that created or replaced the record, and counter the
 	// highest depth of those that credited it or allocated from it.
 	record, counter uint8
+	// costlyCount counts the executed transactions with IsCostly. Only the fee pool has one.
+	costlyCount uint8
 	// credited is the sum of the credits from other accounts, or the largest uint64.
 	credited uint64
 }
@@ -57,6 +59,18 @@ func (s *slot) getFundingDepth(chunk int32, fee, payment uint64) uint8 {
 		return depth.counter
 	}
 	return 0
+}
+
+// reserveCostlyRun counts one more transaction with IsCostly in chunk, unless that has CongestionLimit of them.
+// The count is in the slot of the fee pool, which every executed transaction accesses, so the journal restores it.
+func (t *transition) reserveCostlyRun(chunk int32) bool {
+	depth := t.feePool.depth.getInChunk(chunk)
+	if int(depth.costlyCount) >= t.parameters.CongestionLimit {
+		return false
+	}
+	depth.costlyCount++
+	t.access(t.feePool).depth = depth
+	return true
 }
 
 // recordDepth updates target, which is accessed, for a call of the transaction that was admitted last.

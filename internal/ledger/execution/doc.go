@@ -36,6 +36,9 @@
 // Its depth is 1 more than the highest of theirs, and it is congested if
 // that exceeds CongestionLimit. Under protocol.Rules1, only the writes to a single key count.
 //
+// A transaction with IsCostly is also congested once its chunk has executed CongestionLimit of those. It
+// gets neither a speculative run nor a hedge.
+//
 // # Workers
 //
 // An Engine sends a Job (message type 128) and receives a JobResult (129). Workers belong to the

@@ -37,7 +37,7 @@ func (s *stallCounter) recordStall(chunk int32, congestionLimit int) {
 // planHedge returns inputs that the transaction at positionIndex may get and for which it has no valid run.
 func (t *transition) planHedge(positionIndex int) (inputs inputValues, found bool) {
 	c := t.positions[positionIndex].candidate
-	if c.Code != protocol.CodeNone || c.hedgeCount == maxHedgeCount {
+	if c.Code != protocol.CodeNone || c.IsCostly || c.hedgeCount == maxHedgeCount {
 		return inputs, false
 	}
 	declared := c.GetInputs()

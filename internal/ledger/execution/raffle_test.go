@@ -2,11 +2,13 @@ package execution_test
 
 import (
 	"math"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
@@ -33,6 +35,71 @@ func TestDropTrafficEqualsSequentialExecution(t *testing.T) {
 	}
 }
 
+// countingApplication counts the seals that the runs of the marketplace verify.
+type countingApplication struct {
+	market.Application
+	committee *p.Committee
+	sealCount atomic.Int64
+}
+
+func (a *countingApplication) RunOperation(host contract.Host, transaction *p.Transaction, environment contract.Environment) p.Code {
+	environment.Seals = a
+	return a.Application.RunOperation(host, transaction, environment)
+}
+
+func (a *countingApplication) VerifySeal(seal *p.Seal) error {
+	a.sealCount.Add(1)
+	return a.committee.VerifySeal(seal)
+}
+
+// Each draw has its own raffle and its own batch, so neither a key nor a batch relates two of them.
+func TestChunkVerifiesABoundedNumberOfSeals(t *testing.T) {
+	const drawCount = 60
+	application := &countingApplication{committee: droptraffic.NewCommittee()}
+	s := &scenario{accountCount: drawCount, balance: devkeys.AccountBalance, committee: application.committee, application: application}
+	s.committee.Parameters.ChunkTransactions, s.committee.Collectors = p.MaxBatchTransactions, make([]p.Member, collectorCount)
+	c, reference, height := newCluster(t, s, 1, 0), s.newReference(t), uint64(0)
+	executeStep := func(makeOperation func(drop uint64) market.Operation) (output *execution.Output, sealCount int) {
+		height++
+		var transactions []p.RawTransaction
+		for index := range uint64(drawCount) {
+			operation := makeOperation(1 + index) // The genesis has drop 0.
+			transaction := p.Transaction{Account: index, Nonce: height, ExpiryMs: math.MaxUint64, Payload: operation.Encode()}
+			transactions = append(transactions, transaction.Sign(keys[0]))
+		}
+		next := makeBlock(height, 1, transactions)
+		application.sealCount.Store(0)
+		output = c.speculateAndExecute(t, next)
+		sealCount = int(application.sealCount.Load())
+		reference.checkOutput(t, next, output)
+		return output, sealCount
+	}
+	executeStep(func(drop uint64) market.Operation {
+		return client.CreateRaffle(drop, client.DropTerms{Supply: 1}, startTimeMs+uint64(speculationTime.Milliseconds())/2)
+	})
+	closed, _ := executeStep(client.CloseRaffle)
+	genuine, limit := droptraffic.SealResult(s.committee, &closed.Executed.Result.Header), s.committee.Parameters.CongestionLimit
+	forged := genuine
+	forged.Header.TimeMs++
+	for _, test := range []struct {
+		seal         *p.Seal
+		expectedCode p.Code
+	}{{&forged, market.CodeWrongSeal}, {&genuine, p.CodeNone}} {
+		output, sealCount := executeStep(func(drop uint64) market.Operation { return client.DrawRaffle(drop, test.seal) })
+		require.Equal(t, limit, sealCount)
+		require.EqualValues(t, drawCount-limit, countCongested(output))
+		require.Equal(t, test.expectedCode, output.Executed.Effects[0].Outcomes[0].Reason)
+	}
+}
+
+// speculateAndExecute gives next the current time, and executes it after its speculation has finished.
+func (c *cluster) speculateAndExecute(t *testing.T, next testBlock) *execution.Output {
+	next.block.Header.TimeMs = uint64(c.world.Now().UnixMilli())
+	c.speculateBlock(next)
+	c.world.RunFor(speculationTime)
+	return c.executeBlock(t, next)
+}
+
 // The creator sponsors every entry and sends every settlement, so all transactions of a step share its account.
 func TestRaffleCausesNoRerunAndNoCongestion(t *testing.T) {
 	const creator, drop, entryCount = 0, 1, 512
@@ -49,10 +116,7 @@ func TestRaffleCausesNoRerunAndNoCongestion(t *testing.T) {
 			transactions = append(transactions, transaction.Sign(keys[0]))
 		}
 		next := makeBlock(height, p.MaxBatchTransactions, transactions)
-		next.block.Header.TimeMs = uint64(c.world.Now().UnixMilli())
-		c.speculateBlock(next)
-		c.world.RunFor(speculationTime)
-		output := c.executeBlock(t, next)
+		output := c.speculateAndExecute(t, next)
 		reference.checkOutput(t, next, output)
 		return output
 	}

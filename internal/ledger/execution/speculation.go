@@ -138,7 +138,8 @@ func (t *transition) makeSpeculations() []*speculation {
 			task: task{id: c.ID, raw: c.raw, needsCheck: true}, copyCount: 1, byteCount: speculationOverheadBytes + len(c.raw),
 			deadlineMs: min(c.ExpiryMs, t.timeMs+uint64(maxSpeculationAge.Milliseconds())),
 		}
-		if t.admitTransaction(at) == protocol.CodeNone {
+		// Only the chunk of a costly transaction decides whether its run is needed.
+		if !c.IsCostly && t.admitTransaction(at) == protocol.CodeNone {
 			next.task.needsRun, next.task.inputs = true, c.getInputs()
 			for index, input := range c.GetInputs() {
 				next.dependencies[index].Input = input

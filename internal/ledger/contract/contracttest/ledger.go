@@ -24,6 +24,7 @@ type Ledger struct {
 	// Changes holds the Values that the current chunk has stored.
 	Changes     map[state.Key][]byte
 	effects     []effect
+	costlyCount int
 	application execution.Application
 }
 
@@ -40,7 +41,7 @@ func NewLedger(application execution.Application, trie *state.Trie, parameters p
 // StartChunk clears Changes, and the dependencies that count towards congestion. It then pays the operators.
 func (l *Ledger) StartChunk() {
 	clear(l.Changes)
-	if l.effects = nil; l.Committee != nil {
+	if l.effects, l.costlyCount = nil, 0; l.Committee != nil {
 		getValue := func(key state.Key) []byte { return l.Values[key] }
 		contract.PayOperators(getValue, func(key state.Key, value []byte) { l.Values[key], l.Changes[key] = value, value }, l.Committee)
 	}
@@ -64,6 +65,11 @@ func (l *Ledger) ExecuteTransaction(transaction *contract.DeclaredTransaction) (
 	}
 	if h.depth, h.senderDepth = l.measureDepth(transaction, admissionKeys); h.depth > l.Parameters.CongestionLimit {
 		return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
+	}
+	if transaction.IsCostly {
+		if l.costlyCount++; l.costlyCount > l.Parameters.CongestionLimit {
+			return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
+		}
 	}
 	contract.UseNonce(h.Read, func(key state.Key, value []byte) { h.changes[key] = value }, nil, &transaction.Transaction, l.TimeMs)
 	h.Subtract(contract.MakeAccountKey(transaction.GetPayer()), l.Parameters.Fee)
