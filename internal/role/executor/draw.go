@@ -70,9 +70,9 @@ type drawer struct {
 	results   *resultList
 	onDraw    func(*result)
 	heights   map[uint64]*heightShares
-	// faulty holds the consensus nodes that sent an invalid share. Their later shares are ignored,
+	// bans holds the consensus nodes that sent an invalid share. Their later shares are ignored,
 	// because each costs a pairing for every share of its height.
-	faulty bitmap.Bitmap
+	bans node.BanList
 	// sharedHeights holds the height of the latest share of each consensus node, and drawnHeight that of the latest draw.
 	sharedHeights []uint64
 	drawnHeight   uint64
@@ -87,7 +87,7 @@ func newDrawer(env node.Env, committee *protocol.Committee, primary *replica.Pri
 
 func (d *drawer) handleShare(sender peer.ID, share *protocol.DrawShare) {
 	sealedHeight := d.primary.GetSealedHeight()
-	if d.faulty.Has(sender.Index) || share.Height <= sealedHeight || share.Height-sealedHeight > maxShareDistance {
+	if d.bans.IsBanned(d.env, sender) || share.Height <= sealedHeight || share.Height-sealedHeight > maxShareDistance {
 		return
 	}
 	d.sharedHeights[sender.Index] = max(d.sharedHeights[sender.Index], share.Height)
@@ -125,17 +125,18 @@ func (d *drawer) combineShares(r *result) {
 	}
 	r.isCombining = true
 	tally, quorum := d.heights[r.getHeight()].tallies[r.id], d.committee.GetQuorum()
-	candidates := tally.Shares()
+	shares := tally.Shares()
 	var draw bls.Signature
 	var isValid bool
 	var invalid []int
 	d.env.Go(func() {
-		draw, isValid, invalid = bls.CombineValid(d.committee.SealKey, d.committee.ShareKeys, quorum, d.committee.MakeDrawStatement(r.id), candidates)
+		draw, isValid, invalid = bls.CombineValid(d.committee.SealKey, d.committee.ShareKeys, quorum, d.committee.MakeDrawStatement(r.id), shares)
 	}, func() {
 		r.isCombining = false
 		tally.Reject(invalid)
-		node.BlamePeers(d.env, peer.Consensus, invalid, "invalid draw share")
-		d.faulty = d.faulty.Union(bitmap.New(invalid...))
+		for _, index := range invalid {
+			d.bans.BanPeer(d.env, peer.ID{Role: peer.Consensus, Index: index}, node.PermanentBan, "invalid draw share")
+		}
 		switch {
 		case !d.results.isLive(r):
 		case isValid:

@@ -35,11 +35,13 @@ func TestResultIsSignedDrawnServedAndRevealed(t *testing.T) {
 		if len(notices) != 1 || n.committee.VerifyDraw(request.ResultID, notices[0].Draw) != nil {
 			t.Fatalf("executor %d sent %d draw notices, expected a valid one", index, len(notices))
 		}
-		if faulty := n.executors[index].drawer.faulty; faulty.Limit() > 1 {
-			t.Fatalf("executor %d ignores the shares of %v, expected at most consensus node 0", index, slices.Collect(faulty.All()))
+		for _, id := range n.committee.ListIDs(peer.Consensus)[1:] {
+			if e := n.executors[index]; e.drawer.bans.IsBanned(e.env, id) {
+				t.Fatalf("executor %d ignores the shares of %s, expected at most consensus node 0", index, id)
+			}
 		}
 	}
-	if !slices.ContainsFunc(n.executors, func(e *Executor) bool { return e.drawer.faulty.Has(0) }) {
+	if !slices.ContainsFunc(n.executors, func(e *Executor) bool { return e.drawer.bans.IsBanned(e.env, peer.ID{Role: peer.Consensus}) }) {
 		t.Fatal("no executor ignores consensus node 0 after its invalid share")
 	}
 

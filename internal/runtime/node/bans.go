@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -15,7 +16,8 @@ const (
 	PermanentBan time.Duration = math.MaxInt64
 )
 
-// BanList holds the peers whose messages one component ignores. The zero value is empty.
+// BanList holds the peers that one component ignores or does not ask. A new ban never shortens an earlier
+// one. The zero value is empty.
 type BanList struct{ endTimes map[peer.ID]time.Time }
 
 // BanPeer calls BlamePeer with reason, and bans id for duration from now.
@@ -29,10 +31,15 @@ func (l *BanList) BanWithoutBlame(env Env, id peer.ID, duration time.Duration) {
 	if l.endTimes == nil {
 		l.endTimes = map[peer.ID]time.Time{}
 	}
-	l.endTimes[id] = env.Now().Add(duration)
+	now := env.Now()
+	// Gateways are unbounded in number, so ended bans must not accumulate.
+	maps.DeleteFunc(l.endTimes, func(_ peer.ID, endTime time.Time) bool { return !now.Before(endTime) })
+	if endTime := now.Add(duration); endTime.After(l.endTimes[id]) {
+		l.endTimes[id] = endTime
+	}
 }
 
-// IsBanned reports whether the latest ban of id has not ended.
+// IsBanned reports whether id has a ban that has not ended.
 func (l *BanList) IsBanned(env Env, id peer.ID) bool {
 	endTime, found := l.endTimes[id]
 	return found && env.Now().Before(endTime)

@@ -37,10 +37,3 @@ func BlamePeer(env Env, id peer.ID, reason any) {
 		env.Logger().Warn(BlameMessage, "peer", name, "reason", reason, "fault_count", faultCount)
 	}
 }
-
-// BlamePeers calls BlamePeer for the nodes of role with indexes.
-func BlamePeers(env Env, role peer.Role, indexes []int, reason any) {
-	for _, index := range indexes {
-		BlamePeer(env, peer.ID{Role: role, Index: index}, reason)
-	}
-}

@@ -28,7 +28,9 @@ func (e *blamingEnv) Logger() *slog.Logger           { return slog.New(slog.NewT
 
 func TestBlameIsCountedByPeerWithBoundedSeriesAndLog(t *testing.T) {
 	env := &blamingEnv{registry: prometheus.NewRegistry()}
-	node.BlamePeers(env, peer.Verifier, []int{3, 5, 3}, "invalid approval")
+	for _, index := range []int{3, 5, 3} {
+		node.BlamePeer(env, peer.ID{Role: peer.Verifier, Index: index}, "invalid approval")
+	}
 	for _, id := range peer.ListIDs(peer.Gateway, 1000) {
 		node.BlamePeer(env, id, "invalid request")
 	}
@@ -49,7 +51,9 @@ func TestBanEndsAfterItsDuration(t *testing.T) {
 	var bans node.BanList
 	bans.BanPeer(env, ids[0], node.PermanentBan, "invalid vote")
 	bans.BanPeer(env, ids[1], node.TemporaryBan, "invalid block")
-	bans.BanWithoutBlame(env, ids[2], time.Second)
+	for _, id := range ids[:3] {
+		bans.BanWithoutBlame(env, id, time.Second) // It must not shorten the earlier bans.
+	}
 	if count := testutil.CollectAndCount(env.registry); count != 2 {
 		t.Errorf("%d peers were blamed, expected 2", count)
 	}
