@@ -4,6 +4,8 @@
 // FinalizedBlocks, SealRecords and ChainStatus, and gaps are filled with BlockRequest and
 // SealRequest. No source is trusted: every block needs a finalization and every seal its threshold
 // signature. Faulty sources can only delay, until they are replaced. Nothing is persisted.
+//
+// A RecordFetcher serves the catch-up of consensus nodes, and that of replicas through earlier epochs.
 package follower
 
 import (

@@ -26,7 +26,7 @@ func (s schedulerAccess) AuditTags(ticket *protocol.ChunkTicket, workDigest prot
 	s.env.Go(func() { evidence.Tags = selectSignedTags(s.committee, resultID, ticket.Proof.Path.Index, wrong) }, func() {
 		for _, tag := range wrong {
 			if !slices.Contains(evidence.Tags, tag) {
-				s.markFaulty(peer.ID{Role: peer.Verifier, Index: tag.Signer.Index}, "invalid tag signature")
+				s.faulty.addPeer(peer.ID{Role: peer.Verifier, Index: tag.Signer.Index}, "invalid tag signature")
 			}
 		}
 		if len(evidence.Tags) > 0 {
@@ -78,7 +78,7 @@ func (q *challengeQueue) selectWrongTags(resultID protocol.Hash, evidence *tagEv
 func (q *challengeQueue) handleTagEvidence(sender peer.ID, evidence *tagEvidence) {
 	const maxSenderEvidence = 16
 	s := q.sealer
-	if s.faulty[sender] || q.evidenceCounts[sender] >= maxSenderEvidence || evidence.Proof.Check(&evidence.Header) != nil {
+	if s.faulty.hasPeer(sender) || q.evidenceCounts[sender] >= maxSenderEvidence || evidence.Proof.Check(&evidence.Header) != nil {
 		return
 	}
 	resultID := evidence.Header.ComputeID()
@@ -93,7 +93,7 @@ func (q *challengeQueue) handleTagEvidence(sender peer.ID, evidence *tagEvidence
 	s.env.Go(func() { signed = selectSignedTags(s.committee, resultID, evidence.Proof.Path.Index, tags) }, func() {
 		q.evidenceCounts[sender]--
 		if len(signed) < len(tags) {
-			s.markFaulty(sender, "invalid tag evidence")
+			s.faulty.addPeer(sender, "invalid tag evidence")
 		}
 		q.convictTagSigners(signed)
 	})

@@ -87,7 +87,7 @@ func (q *challengeQueue) handleChallenge(sender peer.ID, challenge *protocol.Cha
 // isOpen reports whether deciding entry can change anything.
 func (q *challengeQueue) isOpen(entry queuedChallenge) bool {
 	s, challenger := q.sealer, entry.challenge.Challenger.Index
-	if s.faulty[entry.sender] || s.tip.ChainState.ConvictedVerifiers.Has(challenger) || q.verdicts[entry.key] == verdictWrong ||
+	if s.faulty.hasPeer(entry.sender) || s.tip.ChainState.ConvictedVerifiers.Has(challenger) || q.verdicts[entry.key] == verdictWrong ||
 		s.decisions.hasVoted(protocol.Decision{Kind: protocol.ConvictFalseChallenge, Index: challenger}) {
 		return false
 	}
@@ -141,7 +141,7 @@ func (q *challengeQueue) judgeChallenge(entry queuedChallenge, known verdict) ve
 func (q *challengeQueue) applyVerdict(entry queuedChallenge, outcome verdict) {
 	s := q.sealer
 	if outcome == verdictNone {
-		s.markFaulty(entry.sender, "invalid challenge")
+		s.faulty.addPeer(entry.sender, "invalid challenge")
 		return
 	}
 	if q.verdicts[entry.key] == verdictNone {

@@ -105,8 +105,8 @@ func TestForgedEvidenceConvictsNobody(t *testing.T) {
 	n.nodes[1].Env().Send(otherData, recipients...)
 	n.nodes[2].Env().Send(unsigned, recipients...)
 	n.world.RunFor(5 * time.Second)
-	if len(*votes) > 0 || len(n.sealers[3].faulty) != 3 {
-		t.Fatalf("%d decision votes and faulty=%v, expected 0 and the 3 senders", len(*votes), n.sealers[3].faulty)
+	if len(*votes) > 0 || len(n.listFaultyPeers(3)) != 3 {
+		t.Fatalf("%d decision votes and faulty=%v, expected 0 and the 3 senders", len(*votes), n.listFaultyPeers(3))
 	}
 }
 

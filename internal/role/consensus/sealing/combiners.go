@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
 )
 
 // receivedSeal is an unverified sealNotice.
@@ -16,30 +17,43 @@ type receivedSeal struct {
 	sender peer.ID
 }
 
-// listCombiners returns the few nodes of each site that get the first seal votes of height. Votes to all
-// nodes would cost five times the messages, so only the repeats of a stalled height go to all.
-func (s *Sealer) listCombiners(height uint64) []peer.ID {
-	return scheduling.ListCandidateAggregators(s.committee, height)
+// combiner obtains the seal signature of each height, from a quorum of votes or from another node.
+type combiner struct {
+	env       node.Env
+	committee *protocol.Committee
+	// peers holds the other consensus nodes.
+	peers  []peer.ID
+	faulty *faultyPeers
+	// getHeight is Sealer.getHeight.
+	getHeight func(height uint64) *heightState
+	// onSeal is called after a heightState has gained its seal.
+	onSeal func()
 }
 
-func (s *Sealer) handleSealVote(sender peer.ID, vote *sealVote) {
-	state := s.getHeight(vote.Height)
-	if state == nil || s.faulty[sender] {
+// listCombiners returns the few nodes of each site that get the first seal votes of height. Votes to all
+// nodes would cost five times the messages, so only the repeats of a stalled height go to all.
+func (c *combiner) listCombiners(height uint64) []peer.ID {
+	return scheduling.ListCandidateAggregators(c.committee, height)
+}
+
+func (c *combiner) handleSealVote(sender peer.ID, vote *sealVote) {
+	state := c.getHeight(vote.Height)
+	if state == nil || c.faulty.hasPeer(sender) {
 		return
 	}
 	state.votes[sender.Index] = vote
-	s.combineVotes(state, vote.ResultID)
+	c.combineVotes(state, vote.ResultID)
 }
 
 // combineVotes computes the seal of resultID if a quorum voted for it.
-func (s *Sealer) combineVotes(state *heightState, resultID protocol.Hash) {
-	quorum := s.committee.GetQuorum()
+func (c *combiner) combineVotes(state *heightState, resultID protocol.Hash) {
+	quorum := c.committee.GetQuorum()
 	if state.seal != nil || state.combining || len(state.votes) < quorum {
 		return
 	}
 	shares := make([]bls.Share, 0, len(state.votes))
 	for index, vote := range state.votes {
-		if vote.ResultID == resultID && !s.faulty[peer.ID{Role: peer.Consensus, Index: index}] {
+		if vote.ResultID == resultID && !c.faulty.hasPeer(peer.ID{Role: peer.Consensus, Index: index}) {
 			shares = append(shares, bls.Share{Index: index, Signature: vote.Share, Hint: vote.Hint})
 		}
 	}
@@ -51,61 +65,61 @@ func (s *Sealer) combineVotes(state *heightState, resultID protocol.Hash) {
 	seal := &sealNotice{Height: state.height, ResultID: resultID}
 	var isCombined bool
 	var invalid []int
-	s.env.Go(func() {
-		statement := s.committee.MakeSealStatement(resultID)
-		seal.Signature, isCombined, invalid = bls.CombineValid(s.committee.SealKey, s.committee.ShareKeys, quorum, statement, shares)
+	c.env.Go(func() {
+		statement := c.committee.MakeSealStatement(resultID)
+		seal.Signature, isCombined, invalid = bls.CombineValid(c.committee.SealKey, c.committee.ShareKeys, quorum, statement, shares)
 	}, func() {
 		state.combining = false
 		for _, index := range invalid {
-			s.markFaulty(peer.ID{Role: peer.Consensus, Index: index}, "invalid seal vote")
+			c.faulty.addPeer(peer.ID{Role: peer.Consensus, Index: index}, "invalid seal vote")
 		}
 		if isCombined {
 			state.seal = seal
-			s.publishSeal(seal)
-			s.advanceHeights()
+			c.publishSeal(seal)
+			c.onSeal()
 		} else if len(invalid) > 0 {
-			s.combineVotes(state, resultID)
+			c.combineVotes(state, resultID)
 		}
 	})
 }
 
 // publishSeal sends a combiner's seal to its neighbors. Those of round 0 also cover the other sites.
-func (s *Sealer) publishSeal(seal *sealNotice) {
-	combiners, recipients := s.listCombiners(seal.Height), s.committee.ListNeighbors(s.env.Self())
-	if !slices.Contains(combiners, s.env.Self()) {
+func (c *combiner) publishSeal(seal *sealNotice) {
+	combiners, recipients := c.listCombiners(seal.Height), c.committee.ListNeighbors(c.env.Self())
+	if !slices.Contains(combiners, c.env.Self()) {
 		return
 	}
-	if slices.Contains(s.committee.ListAggregators(seal.Height, 0), s.env.Self()) {
-		recipients = slices.Clone(s.peers)
+	if slices.Contains(c.committee.ListAggregators(seal.Height, 0), c.env.Self()) {
+		recipients = slices.Clone(c.peers)
 	}
-	s.env.Send(seal, slices.DeleteFunc(recipients, func(id peer.ID) bool { return slices.Contains(combiners, id) })...)
+	c.env.Send(seal, slices.DeleteFunc(recipients, func(id peer.ID) bool { return slices.Contains(combiners, id) })...)
 }
 
-func (s *Sealer) handleSealNotice(sender peer.ID, notice *sealNotice) {
-	state := s.getHeight(notice.Height)
-	if state == nil || state.seal != nil || s.faulty[sender] ||
+func (c *combiner) handleSealNotice(sender peer.ID, notice *sealNotice) {
+	state := c.getHeight(notice.Height)
+	if state == nil || state.seal != nil || c.faulty.hasPeer(sender) ||
 		slices.ContainsFunc(state.receivedSeals, func(received receivedSeal) bool { return received.sender == sender }) {
 		return
 	}
 	if state.receivedSeals = append(state.receivedSeals, receivedSeal{notice, sender}); len(state.receivedSeals) == 1 {
-		s.verifyReceivedSeal(state)
+		c.verifyReceivedSeal(state)
 	}
 }
 
 // verifyReceivedSeal verifies the received seals of state in turn, until one is valid.
-func (s *Sealer) verifyReceivedSeal(state *heightState) {
+func (c *combiner) verifyReceivedSeal(state *heightState) {
 	received, isValid := state.receivedSeals[0], false
-	s.env.Go(func() {
-		isValid = bls.Verify(s.committee.SealKey, s.committee.MakeSealStatement(received.ResultID), received.Signature)
+	c.env.Go(func() {
+		isValid = bls.Verify(c.committee.SealKey, c.committee.MakeSealStatement(received.ResultID), received.Signature)
 	}, func() {
 		if isValid {
 			state.seal = received.sealNotice
-			s.advanceHeights()
+			c.onSeal()
 			return
 		}
-		s.markFaulty(received.sender, "invalid seal")
+		c.faulty.addPeer(received.sender, "invalid seal")
 		if state.receivedSeals = state.receivedSeals[1:]; len(state.receivedSeals) > 0 {
-			s.verifyReceivedSeal(state)
+			c.verifyReceivedSeal(state)
 		}
 	})
 }

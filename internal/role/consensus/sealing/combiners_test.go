@@ -12,7 +12,7 @@ func TestCombinersSealDespiteSilentAndForgingOnes(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{consensusCount: 19})
 	// Only the three of the last round work.
-	faulty := n.sealers[0].listCombiners(1)[:6]
+	faulty := n.sealers[0].combiner.listCombiners(1)[:6]
 	statuses, votes := recordMessages[*sealStatus](n), recordMessages[*sealVote](n)
 	for _, id := range faulty {
 		n.nodes[id.Index].Env().Send(&sealNotice{Height: 1}, n.sealers[id.Index].peers...)
@@ -27,7 +27,7 @@ func TestCombinersSealDespiteSilentAndForgingOnes(t *testing.T) {
 func TestRepeatedVotesSealWithoutCombiners(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{consensusCount: 28})
-	for _, id := range n.sealers[0].listCombiners(1) {
+	for _, id := range n.sealers[0].combiner.listCombiners(1) {
 		n.nodes[id.Index].Crash()
 	}
 	n.finalizeBlock(0)

@@ -137,7 +137,7 @@ func (p *decisionPool) castVote(decision protocol.Decision) {
 
 func (p *decisionPool) handleVotes(sender peer.ID, message *decisionVotes) {
 	s := p.sealer
-	if s.faulty[sender] {
+	if s.faulty.hasPeer(sender) {
 		return
 	}
 	for _, vote := range message.Votes {
@@ -172,7 +172,7 @@ func (p *decisionPool) certifyBallot(b *ballot) {
 		b.aggregating = false
 		b.tally.Reject(invalid)
 		for _, index := range invalid {
-			s.markFaulty(peer.ID{Role: peer.Consensus, Index: index}, "invalid decision vote")
+			s.faulty.addPeer(peer.ID{Role: peer.Consensus, Index: index}, "invalid decision vote")
 		}
 		if signers.Count() < s.committee.GetQuorum() {
 			p.certifyBallot(b)

@@ -4,10 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/follower"
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/backoff"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 const (
@@ -31,11 +32,9 @@ type recovery struct {
 	retryCount       int
 	// peerHeights holds the sealed height that each peer claimed since it was last asked.
 	peerHeights map[peer.ID]uint64
-	// askedPeers holds the peers with an unanswered SealRequest, oldest first.
-	askedPeers []peer.ID
 	// requestAt is the earliest time of the next SealRequest.
 	requestAt time.Time
-	verifying bool
+	fetcher   *follower.RecordFetcher
 }
 
 func (s *Sealer) restartStallTimers() {
@@ -123,7 +122,7 @@ func (s *Sealer) listSealSources() []peer.ID {
 	isSealed := s.tip.ChainState.SealedHeight >= nextHeight || (state != nil && state.seal != nil)
 	for _, id := range s.peers {
 		switch {
-		case s.faulty[id]:
+		case s.faulty.hasPeer(id):
 		case s.recovery.peerHeights[id] >= nextHeight:
 			claiming = append(claiming, id)
 		case isSealed && s.env.GetLink(id).Up:
@@ -139,7 +138,7 @@ func (s *Sealer) listSealSources() []peer.ID {
 // requestSeals asks a random source for seal records, unless a request is in progress.
 func (s *Sealer) requestSeals() {
 	r := &s.recovery
-	if r.verifying || s.getSealedHeight() >= s.tip.Height || s.env.Now().Before(r.requestAt) {
+	if r.fetcher.IsVerifying() || s.getSealedHeight() >= s.tip.Height || s.env.Now().Before(r.requestAt) {
 		return
 	}
 	sources := s.listSealSources()
@@ -148,56 +147,31 @@ func (s *Sealer) requestSeals() {
 	}
 	source := sources[s.env.Random().IntN(len(sources))]
 	delete(r.peerHeights, source)
-	r.askedPeers = append(r.askedPeers[max(len(r.askedPeers)+1-maxOpenRequests, 0):], source)
 	r.requestAt = s.env.Now().Add(sealRequestTimeout)
-	s.env.Send(&protocol.SealRequest{FromHeight: s.getNextHeight()}, source)
+	r.fetcher.SendRequest(source, s.getNextHeight())
 }
 
-func (s *Sealer) handleSealRecords(sender peer.ID, message *protocol.SealRecords) {
-	r := &s.recovery
-	index := slices.Index(r.askedPeers, sender)
-	if index < 0 || r.verifying {
-		return
+// selectNextHeights returns the heights that continue the sealed chain with a reply that starts at firstHeight.
+func (s *Sealer) selectNextHeights(firstHeight uint64) heights.Range {
+	if !s.canSkipTo(firstHeight) {
+		firstHeight = s.getSealedHeight() + 1
 	}
-	r.askedPeers = slices.Delete(r.askedPeers, index, index+1)
-	records := s.selectNextRecords(message.Records)
-	if len(records) == 0 {
-		return
-	}
-	r.verifying = true
-	errs := make([]error, len(records))
-	s.env.Go(func() {
-		parallel.ForEach(len(records), func(index int) { errs[index] = s.committee.VerifyRecord(records[index]) })
-	}, func() {
-		r.verifying, r.requestAt = false, time.Time{}
-		for index, record := range records {
-			if errs[index] != nil {
-				s.markFaulty(sender, errs[index].Error())
-				break
-			}
-			if height := record.Approved.Result.Header.Height; height > s.getSealedHeight()+1 && s.canSkipTo(height) {
-				s.skipToRecord(record)
-			} else if height == s.getSealedHeight()+1 && height >= s.config.LowestHeight && s.appendSeal(record) {
-				s.metrics.fetchedSeals.Inc()
-			}
-		}
-		s.advanceHeights()
-		s.requestSeals()
-	})
+	return heights.Range{First: firstHeight, Last: s.tip.Height}
 }
 
-// selectNextRecords returns the records that continue the sealed chain, up to the tip's height.
-func (s *Sealer) selectNextRecords(records []protocol.SealRecord) []*protocol.SealRecord {
-	var selected []*protocol.SealRecord
-	nextHeight := s.getSealedHeight() + 1
-	if len(records) > 0 && s.canSkipTo(records[0].Approved.Result.Header.Height) {
-		nextHeight = records[0].Approved.Result.Header.Height
-	}
-	for index := range records {
-		if records[index].Approved.Result.Header.Height == nextHeight && nextHeight <= s.tip.Height {
-			selected = append(selected, &records[index])
-			nextHeight++
+// appendFetchedSeals is the fetcher's OnVerified.
+func (s *Sealer) appendFetchedSeals(sender peer.ID, records []*protocol.SealRecord, err error) {
+	s.recovery.requestAt = time.Time{}
+	for _, record := range records {
+		if height := record.Approved.Result.Header.Height; height > s.getSealedHeight()+1 && s.canSkipTo(height) {
+			s.skipToRecord(record)
+		} else if height == s.getSealedHeight()+1 && height >= s.config.LowestHeight && s.appendSeal(record) {
+			s.metrics.fetchedSeals.Inc()
 		}
 	}
-	return selected
+	if err != nil {
+		s.faulty.addPeer(sender, err.Error())
+	}
+	s.advanceHeights()
+	s.requestSeals()
 }

@@ -15,8 +15,8 @@ type schedulerAccess struct{ *Sealer }
 
 func (s schedulerAccess) GetSealedHeight() uint64              { return s.getSealedHeight() }
 func (s schedulerAccess) IsPending(height uint64) bool         { return s.getHeight(height) != nil }
-func (s schedulerAccess) IsFaulty(id peer.ID) bool             { return s.faulty[id] }
-func (s schedulerAccess) MarkFaulty(id peer.ID, reason string) { s.markFaulty(id, reason) }
+func (s schedulerAccess) IsFaulty(id peer.ID) bool             { return s.faulty.hasPeer(id) }
+func (s schedulerAccess) MarkFaulty(id peer.ID, reason string) { s.faulty.addPeer(id, reason) }
 
 func (s schedulerAccess) FindAwaited(height uint64, resultID protocol.Hash) (*protocol.Result, []protocol.NodeSignature) {
 	if s.heights[height] == nil {

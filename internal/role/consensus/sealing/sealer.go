@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/aggregation"
@@ -58,9 +59,7 @@ type Sealer struct {
 	metrics   metrics
 	// peers holds the other consensus nodes, the neighbors first.
 	peers, executors []peer.ID
-	// faulty holds the nodes that sent an invalid BLS signature. Their later messages are ignored,
-	// so that each causes at most one slow verification.
-	faulty map[peer.ID]bool
+	faulty           *faultyPeers
 
 	// commitments decides what the node may sign.
 	commitments *safety.Commitments
@@ -73,7 +72,8 @@ type Sealer struct {
 	recentSealed []protocol.ResultHeader
 	heights      map[uint64]*heightState
 
-	offers     offerQueue
+	combiner   *combiner
+	offers     *offerQueue
 	recovery   recovery
 	aggregator *aggregation.Aggregator
 	silence    *demotion.Tracker
@@ -101,26 +101,32 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		env: env, config: config, committee: committee, store: store, metrics: newMetrics(env),
 		peers:     listPeers(committee, env.Self()),
 		executors: committee.ListIDs(peer.Executor),
-		faulty:    map[peer.ID]bool{},
+		faulty:    &faultyPeers{env: env},
 		tip:       *config.Chain.GetTip(),
 		heights:   map[uint64]*heightState{},
-		offers:    offerQueue{waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{}},
 		recovery:  recovery{peerHeights: map[peer.ID]uint64{}},
 	}
 	s.commitments = safety.New(committee, config.IntactNodeCount)
-	s.silence = demotion.New(env, demotion.Config{Committee: committee, CanSign: schedulerAccess{s}.canSign, PublishReport: schedulerAccess{s}.publishReport, MarkFaulty: s.markFaulty}, &s.tip)
+	s.silence = demotion.New(env, demotion.Config{Committee: committee, CanSign: schedulerAccess{s}.canSign, PublishReport: schedulerAccess{s}.publishReport, MarkFaulty: s.faulty.addPeer}, &s.tip)
 	s.aggregator, s.decisions = aggregation.New(env, committee, schedulerAccess{s}, s.silence), newDecisionPool(s)
 	startBatchSearcher(s)
 	s.challenges = newChallengeQueue(s)
+	s.combiner = &combiner{env: env, committee: committee, peers: s.peers, faulty: s.faulty, getHeight: s.getHeight, onSeal: s.advanceHeights}
+	s.offers = &offerQueue{
+		env: env, committee: committee, faulty: s.faulty, isNeeded: s.needsApprovals, onVerified: s.acceptApproved,
+		waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{},
+	}
 	if err := s.loadState(); err != nil {
 		return nil, fmt.Errorf("load sealing store: %w", err)
 	}
 	node.Handle(env, s.handleSignedResult, peer.Executor)
-	node.Handle(env, s.handleApprovedNotice, peer.Consensus)
-	node.Handle(env, s.handleSealVote, peer.Consensus)
-	node.Handle(env, s.handleSealNotice, peer.Consensus)
+	node.Handle(env, s.offers.handleApprovedNotice, peer.Consensus)
+	node.Handle(env, s.combiner.handleSealVote, peer.Consensus)
+	node.Handle(env, s.combiner.handleSealNotice, peer.Consensus)
 	node.Handle(env, s.handleSealStatus, peer.Consensus)
-	node.Handle(env, s.handleSealRecords, peer.Consensus)
+	s.recovery.fetcher = follower.NewRecordFetcher(env, follower.RecordFetcherConfig{
+		Committee: committee, SourceRole: peer.Consensus, MaxOpenRequests: maxOpenRequests, SelectHeights: s.selectNextHeights, OnVerified: s.appendFetchedSeals,
+	})
 	startSealServer(env, store)
 	env.Connect(slices.Concat(s.peers, s.executors)...)
 	node.Repeat(env, tickInterval, s.handleTick)
@@ -185,13 +191,6 @@ func (s *Sealer) getSealedHeight() uint64 { return s.seal.Header.Height }
 
 func (s *Sealer) getChain() safety.Chain {
 	return safety.Chain{ChainState: &s.tip.ChainState, SealedID: s.sealedID}
-}
-
-func (s *Sealer) markFaulty(id peer.ID, reason string) {
-	if !s.faulty[id] {
-		s.faulty[id] = true
-		node.BlamePeer(s.env, id, reason)
-	}
 }
 
 func (s *Sealer) handleTick() {

@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,16 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 )
+
+// listFaultyPeers returns the nodes that the sealer with index ignores, in any order.
+func (n *testNetwork) listFaultyPeers(index int) (ids []peer.ID) {
+	for id := range n.identities {
+		if n.sealers[index].faulty.hasPeer(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
 
 func TestNormalPathNeedsNoRetry(t *testing.T) {
 	t.Parallel()
@@ -117,8 +128,8 @@ func TestInvalidApprovedResultGetsNoVote(t *testing.T) {
 		n.runBlocks(1, 2)
 		n.nodes[0].Env().Send(notice, n.sealers[0].peers...)
 		n.world.RunFor(time.Second)
-		if len(*votes) > 0 || !n.sealers[1].faulty[n.nodes[0].ID()] {
-			t.Fatalf("%s: %d votes and faulty=%v, expected none and the sender", name, len(*votes), n.sealers[1].faulty)
+		if len(*votes) > 0 || !n.sealers[1].faulty.hasPeer(n.nodes[0].ID()) {
+			t.Fatalf("%s: %d votes and faulty=%v, expected none and the sender", name, len(*votes), n.listFaultyPeers(1))
 		}
 		n.executors.signResult(n.executors.getCorrect(1), honest...)
 		n.waitUntilSealed()
@@ -137,7 +148,7 @@ func TestInvalidSharesAndDrawsAreExcluded(t *testing.T) {
 	voter.Env().Send(&sealVote{Height: 1, ResultID: resultID, Share: invalid}, n.sealers[0].peers...)
 	executor.Env().Send(&protocol.DrawNotice{Height: 1, ResultID: resultID, Draw: invalid}, n.committee.ListIDs(peer.Consensus)...)
 	n.waitUntilSealed()
-	if faulty := n.sealers[1].faulty; len(faulty) != 2 || !faulty[voter.ID()] || !faulty[executor.ID()] {
+	if faulty := n.listFaultyPeers(1); len(faulty) != 2 || !slices.Contains(faulty, voter.ID()) || !slices.Contains(faulty, executor.ID()) {
 		t.Fatalf("faulty=%v, expected %s and %s", faulty, voter.ID(), executor.ID())
 	}
 }
@@ -201,8 +212,8 @@ func TestCatchUpRejectsInvalidRecords(t *testing.T) {
 		return !isType[*protocol.SealRecords](message) || message == node.Message(reply)
 	})
 	lagging.Restart()
-	if !n.world.RunUntil(func() bool { return n.sealers[0].faulty[faulty.ID()] }, testTimeout) || n.sealers[0].getSealedHeight() != 0 {
-		t.Fatalf("sealed height %d and faulty=%v, expected 0 and %s", n.sealers[0].getSealedHeight(), n.sealers[0].faulty, faulty.ID())
+	if !n.world.RunUntil(func() bool { return n.sealers[0].faulty.hasPeer(faulty.ID()) }, testTimeout) || n.sealers[0].getSealedHeight() != 0 {
+		t.Fatalf("sealed height %d and faulty=%v, expected 0 and %s", n.sealers[0].getSealedHeight(), n.listFaultyPeers(0), faulty.ID())
 	}
 	n.world.SetFilter(nil)
 	n.waitUntilSealed()

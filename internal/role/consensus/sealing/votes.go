@@ -23,9 +23,9 @@ func (s *Sealer) voteForSeal(state *heightState, c *candidate) {
 	batch := s.makeHeightBatch(state, kindVote, c.id, c.approved)
 	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeSealStatement(c.id), func(share bls.Signature) {
 		c.vote = &sealVote{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
-		s.env.Send(c.vote, slices.DeleteFunc(s.listCombiners(state.height), func(id peer.ID) bool { return id == s.env.Self() })...)
+		s.env.Send(c.vote, slices.DeleteFunc(s.combiner.listCombiners(state.height), func(id peer.ID) bool { return id == s.env.Self() })...)
 		trace.Record(s.env, trace.SealVote, state.height)
-		s.handleSealVote(s.env.Self(), c.vote)
+		s.combiner.handleSealVote(s.env.Self(), c.vote)
 	})
 }
 
