@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -27,7 +26,7 @@ type archiver struct {
 	env node.Env
 	// workEnv runs the jobs. The end of an epoch does not wait for it.
 	workEnv node.Env
-	core    *core
+	ledger  *ledger
 	remote  *remoteBlocks
 	// stored holds the heights of the segments that exist and are not known to be damaged. It is
 	// unknown while listedAt is zero.
@@ -45,20 +44,15 @@ type archiver struct {
 	unarchivedGauge prometheus.Gauge
 }
 
-// startArchiver returns nil if the node has no external archive.
-func startArchiver(c *core) *archiver {
-	if c.remote == nil {
-		return nil
-	}
-	c.remote.committee.Store(c.config.Committee)
+func startArchiver(env, workEnv node.Env, l *ledger, remote *remoteBlocks) *archiver {
 	a := &archiver{
-		env: c.env, workEnv: cmp.Or(c.config.History.WorkEnv, c.env), core: c, remote: c.remote,
-		uploadLag:       c.env.Random().Uint64N(c.remote.GetHeights(0).Last/4 + 1),
-		failures:        node.NewFailureLog(c.env, "remint_archive_failures_total", "Failed listings, uploads and verifications of segments."),
-		unarchivedGauge: node.NewGauge(c.env, "remint_archive_pending_heights", "Sealed heights that are in no segment of the archive."),
+		env: env, workEnv: workEnv, ledger: l, remote: remote,
+		uploadLag:       env.Random().Uint64N(remote.GetHeights(0).Last/4 + 1),
+		failures:        node.NewFailureLog(env, "remint_archive_failures_total", "Failed listings, uploads and verifications of segments."),
+		unarchivedGauge: node.NewGauge(env, "remint_archive_pending_heights", "Sealed heights that are in no segment of the archive."),
 	}
 	node.Repeat(a.env, archiveInterval, func() {
-		a.unarchivedGauge.Set(float64(heights.MakeSet(1, c.ledger.getHeight()).RemoveRanges(a.stored...).CountHeights()))
+		a.unarchivedGauge.Set(float64(heights.MakeSet(1, l.getHeight()).RemoveRanges(a.stored...).CountHeights()))
 		a.startJob()
 	})
 	return a
@@ -72,14 +66,14 @@ func (a *archiver) runWork(work func() error, done func(error)) {
 
 func (a *archiver) isListingDue() bool {
 	interval := maxListingInterval
-	if len(a.core.listMissingHeights()) > 0 {
+	if len(a.ledger.listMissingHeights(a.listUnarchivedHeights())) > 0 {
 		interval = min(interval, max(archiveInterval, listingShare*a.listingDuration))
 	}
 	return a.env.Now().Sub(a.listedAt) >= interval || a.remote.CheckAvailable() != nil
 }
 
 func (a *archiver) startJob() {
-	l := a.core.ledger
+	l := a.ledger
 	held := l.listHeldHeights().RemoveRanges(a.postponed...)
 	deletable := a.remote.TrimToGroups(heights.MakeSet(1, l.getPruneHeight()), 0).IntersectSet(a.stored).IntersectSet(held)
 	unstored := a.remote.TrimToGroups(held.IntersectSet(heights.MakeSet(1, l.getHeight()-min(l.getHeight(), a.uploadLag))), 0).RemoveRanges(a.stored...)
@@ -143,6 +137,14 @@ func (a *archiver) listAvailableHeights() heights.Set {
 		return nil
 	}
 	return a.stored
+}
+
+// listUnarchivedHeights returns the heights, future ones included, that the archive is known to lack. a may be nil.
+func (a *archiver) listUnarchivedHeights() heights.Set {
+	if a == nil || a.listedAt.IsZero() {
+		return nil
+	}
+	return heights.MakeSet(1, unknownHeight).RemoveRanges(a.stored...)
 }
 
 // fetchBlocks passes to done the verified blocks of span, up to the first that fails.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -36,14 +35,25 @@ type blocksFetch struct {
 	cancelTimeout func()
 }
 
+// backfillConfig holds the dependencies of a backfill.
+type backfillConfig struct {
+	committee *protocol.Committee
+	ledger    *ledger
+	window    *window
+	// archiver is nil without an external archive.
+	archiver         *archiver
+	getNetworkHeight func() uint64
+	// isLedgerIdle reports whether no ledgerUpdate is in progress.
+	isLedgerIdle func() bool
+}
+
 // backfill fetches whole blocks from the external archive or any peer that claims them: the missing
 // heights, and the next heights if no executor serves their parts. Each block is verified alone, by its
 // seal and evidence. One request is open at a time, which bounds what a false claim costs.
 type backfill struct {
-	env       node.Env
-	committee *protocol.Committee
-	core      *core
-	holders   *holders
+	backfillConfig
+	env     node.Env
+	holders *holders
 	// current is nil unless fragments are expected. isBusy lasts from a request to the pause after its write.
 	current *blocksFetch
 	isBusy  bool
@@ -57,26 +67,30 @@ type backfill struct {
 	missingGauge  prometheus.Gauge
 }
 
-func startBackfill(c *core) *backfill {
+func startBackfill(env node.Env, config backfillConfig) *backfill {
 	b := &backfill{
-		env: c.env, committee: c.config.Committee, core: c,
-		missingGauge: node.NewGauge(c.env, "remint_replica_missing_heights", "Sealed heights that the node should hold and lacks."),
+		backfillConfig: config, env: env,
+		missingGauge: node.NewGauge(env, "remint_replica_missing_heights", "Sealed heights that the node should hold and lacks."),
 	}
-	b.holders = newHolders(b.env, b.committee, c.ledger, b.startFetch)
-	startBlockServer(b.env, c.ledger.archive)
+	b.holders = newHolders(b.env, b.committee, b.ledger, b.startFetch)
+	startBlockServer(b.env, b.ledger.archive)
 	node.Handle(b.env, b.handleFragment, peer.Executor, peer.Gateway)
 	node.Repeat(b.env, holdingsInterval, b.handleTick)
 	return b
 }
 
+func (b *backfill) listMissingHeights() heights.Set {
+	return b.ledger.listMissingHeights(b.archiver.listUnarchivedHeights())
+}
+
 func (b *backfill) handleTick() {
-	height, networkHeight := b.core.ledger.getHeight(), b.core.GetNetworkHeight()
+	height, networkHeight := b.ledger.getHeight(), b.getNetworkHeight()
 	if b.stallCount++; height != b.stalledHeight || height >= networkHeight {
 		b.stallCount, b.stalledHeight = 0, height
 	} else if b.stallCount >= maxStallCount {
 		b.restoreHeight = networkHeight
 	}
-	missing := b.core.listMissingHeights()
+	missing := b.listMissingHeights()
 	b.missingGauge.Set(float64(missing.CountHeights()))
 	b.holders.exchangeHoldings(len(missing) > 0 || height < b.restoreHeight)
 	b.startFetch()
@@ -85,7 +99,7 @@ func (b *backfill) handleTick() {
 // countPrunedHolders returns the number of executors that are ahead of a stalled node and lack its next
 // height. Such a node may get no seal record either, and so no PartRefusal.
 func (b *backfill) countPrunedHolders() (count int) {
-	next := heights.Range{First: b.core.ledger.getHeight() + 1, Last: b.core.ledger.getHeight() + 1}
+	next := heights.Range{First: b.ledger.getHeight() + 1, Last: b.ledger.getHeight() + 1}
 	if b.stallCount <= maxStallCount || b.stalledHeight+1 != next.First {
 		return 0
 	}
@@ -99,7 +113,7 @@ func (b *backfill) countPrunedHolders() (count int) {
 
 // selectNextRange returns the claimed heights that continue the ledger.
 func (b *backfill) selectNextRange(claimed heights.Set) (heights.Range, bool) {
-	height := b.core.ledger.getHeight()
+	height := b.ledger.getHeight()
 	usable := claimed.IntersectSet(heights.Set{{First: height + 1, Last: min(height+maxRequestHeights, b.restoreHeight)}})
 	if len(usable) == 0 || usable[0].First != height+1 {
 		return heights.Range{}, false
@@ -110,8 +124,8 @@ func (b *backfill) selectNextRange(claimed heights.Set) (heights.Range, bool) {
 // selectMissingRange returns the highest claimed heights that the archive lacks. Once the extent has many
 // ranges they must touch one, so that scattered claims cannot make it outgrow a Holdings message.
 func (b *backfill) selectMissingRange(claimed heights.Set) (heights.Range, bool) {
-	held := b.core.ledger.extent.held
-	for _, usable := range slices.Backward(claimed.IntersectSet(b.core.listMissingHeights())) {
+	held := b.ledger.extent.held
+	for _, usable := range slices.Backward(claimed.IntersectSet(b.listMissingHeights())) {
 		usable.First = usable.Last - min(usable.Last-usable.First, maxRequestHeights-1)
 		if len(held.AddRange(usable)) <= max(len(held), maxHeldRanges/2) {
 			return usable, true
@@ -121,21 +135,20 @@ func (b *backfill) selectMissingRange(claimed heights.Set) (heights.Range, bool)
 }
 
 func (b *backfill) startFetch() {
-	c := b.core
-	switch height := c.ledger.getHeight(); {
+	switch height := b.ledger.getHeight(); {
 	case b.isBusy:
 	case height < b.restoreHeight:
-		if c.update == noUpdate && height >= c.window.restoredHeight {
+		if b.isLedgerIdle() && height >= b.window.restoredHeight {
 			b.requestBlocks(b.selectNextRange)
 		}
-	case len(c.listMissingHeights()) > 0 && c.ledger.state.isComplete() && c.GetNetworkHeight() <= height+maxReadyLag:
+	case len(b.listMissingHeights()) > 0 && b.ledger.state.isComplete() && b.getNetworkHeight() <= height+maxReadyLag:
 		b.requestBlocks(b.selectMissingRange)
 	}
 }
 
 // resumeRestore fetches the next heights after a commit, if no executor has served their parts.
 func (b *backfill) resumeRestore() {
-	if b.core.ledger.getHeight() > b.core.window.restoredHeight {
+	if b.ledger.getHeight() > b.window.restoredHeight {
 		b.restoreHeight = 0
 	} else {
 		b.startFetch()
@@ -143,9 +156,9 @@ func (b *backfill) resumeRestore() {
 }
 
 func (b *backfill) requestBlocks(selectRange func(claimed heights.Set) (heights.Range, bool)) {
-	if span, found := selectRange(b.core.archiver.listAvailableHeights()); found {
+	if span, found := selectRange(b.archiver.listAvailableHeights()); found {
 		b.isBusy = true
-		b.core.archiver.fetchBlocks(span, func(blocks []*Sealed) {
+		b.archiver.fetchBlocks(span, func(blocks []*Sealed) {
 			if b.isBusy = len(blocks) > 0; b.isBusy {
 				b.storeBlocks(blocks)
 			}
@@ -169,7 +182,7 @@ func (b *backfill) requestBlocks(selectRange func(claimed heights.Set) (heights.
 
 // failFetch starts the next fetch. penalty is the time for which the holder is not asked.
 func (b *backfill) failFetch(fetch *blocksFetch, penalty time.Duration) {
-	fetch.holder.excludedUntil = b.env.Now().Add(penalty)
+	b.holders.bans.BanWithoutBlame(b.env, fetch.holder.id, penalty)
 	b.current, b.isBusy, b.prefersGateway = nil, false, fetch.holder.id.Role == peer.Executor
 	b.startFetch()
 }
@@ -198,10 +211,10 @@ func (b *backfill) handleFragment(sender peer.ID, fragment *BlocksFragment) {
 		case errors.Is(err, errShortReply):
 			b.failFetch(fetch, holdingsInterval)
 		case err != nil:
-			b.core.window.invalidCounter.Inc()
+			b.window.invalidCounter.Inc()
 			node.BlamePeer(b.env, sender, err)
 			// The pause bounds the verifications that gateways with new keys can cause.
-			b.env.After(refusalPenalty, func() { b.failFetch(fetch, invalidPenalty) })
+			b.env.After(refusalPenalty, func() { b.failFetch(fetch, node.TemporaryBan) })
 		default:
 			b.storeBlocks(blocks)
 		}
@@ -215,13 +228,13 @@ func (b *backfill) storeBlocks(blocks []*Sealed) {
 		b.isBusy, b.prefersGateway = false, false
 		b.startFetch()
 	}
-	l, firstHeight := b.core.ledger, blocks[0].Block.Block.Header.Height
+	l, firstHeight := b.ledger, blocks[0].Block.Block.Header.Height
 	span := heights.Range{First: firstHeight, Last: firstHeight + uint64(len(blocks)) - 1}
 	if span.Last > l.getHeight() {
 		for _, sealed := range blocks {
-			b.core.window.addBlock(sealed)
+			b.window.addBlock(sealed)
 		}
-		b.core.advance()
+		b.window.onChange()
 		done()
 		return
 	}
@@ -239,7 +252,7 @@ func (b *backfill) storeBlocks(blocks []*Sealed) {
 		}
 		// Pruning may have deleted the heights that are no longer required.
 		held := l.extent.held
-		for _, added := range b.core.listMissingHeights().IntersectSet(heights.Set{span}) {
+		for _, added := range b.listMissingHeights().IntersectSet(heights.Set{span}) {
 			held = held.AddRange(added)
 		}
 		var batch storage.Batch
@@ -249,21 +262,4 @@ func (b *backfill) storeBlocks(blocks []*Sealed) {
 		l.storeExtent(held, &batch, nil)
 		b.env.After(getBackfillDelay(byteCount), done)
 	})
-}
-
-// CheckHistory returns an error while the node lacks heights that it should hold and may still obtain
-// (I15). An executor may be the last to have them, so it gives them up only if the external archive and
-// every other executor deny having them. A gateway ignores f executors and an outage of the archive,
-// either of which could otherwise keep all gateways unready.
-func (c *core) CheckHistory() error {
-	missing, toleratedCount := c.listMissingHeights(), 0
-	if c.env.Self().Role == peer.Gateway {
-		toleratedCount = c.config.Committee.GetFaultBound(peer.Executor)
-	} else if c.IsRemote(1) && c.archiver.listedAt.IsZero() {
-		return fmt.Errorf("the archive has not confirmed that it holds the heights below %d", c.GetFirstHeight())
-	}
-	if archived := missing.IntersectSet(c.archiver.listAvailableHeights()); len(archived) > 0 {
-		return fmt.Errorf("backfilling heights %s from the archive", archived)
-	}
-	return c.backfill.holders.checkUnavailable(missing, toleratedCount)
 }

@@ -65,7 +65,7 @@ func TestExecutorGivesUpHeightsOnlyIfEveryExecutorDeniesThem(t *testing.T) {
 	})
 	emptied.RestartWithEmptyDisk()
 	n.runUntil("a backfill on both sides of the gap", func() bool {
-		return slices.Equal(emptied.primary.listMissingHeights(), heights.Set{lost})
+		return slices.Equal(emptied.primary.backfill.listMissingHeights(), heights.Set{lost})
 	})
 	n.world.RunFor(time.Minute)
 	require.ErrorContains(t, emptied.primary.CheckHistory(), "heights 20-30: [] claim some of them, and [executor-3] have not answered")

@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 )
 
 // GetFirstHeight returns the height from which the node's disk has every block. It is safe for concurrent use.
@@ -24,14 +25,21 @@ func (c *core) ListHeights() (local, remote heights.Set) {
 	return c.ledger.listHeldHeights(), c.archiver.listAvailableHeights()
 }
 
-// listMissingHeights returns the sealed heights that the node should hold and lacks: those from the
-// retention floor on, and those that the external archive lacks.
-func (c *core) listMissingHeights() heights.Set {
-	var required heights.Set
-	if a := c.archiver; a != nil && !a.listedAt.IsZero() {
-		required = heights.MakeSet(1, unknownHeight).RemoveRanges(a.stored...)
+// CheckHistory returns an error while the node lacks heights that it should hold and may still obtain
+// (I15). An executor may be the last to have them, so it gives them up only if the external archive and
+// every other executor deny having them. A gateway ignores f executors and an outage of the archive,
+// either of which could otherwise keep all gateways unready.
+func (c *core) CheckHistory() error {
+	missing, toleratedCount := c.backfill.listMissingHeights(), 0
+	if c.env.Self().Role == peer.Gateway {
+		toleratedCount = c.config.Committee.GetFaultBound(peer.Executor)
+	} else if c.IsRemote(1) && c.archiver.listedAt.IsZero() {
+		return fmt.Errorf("the archive has not confirmed that it holds the heights below %d", c.GetFirstHeight())
 	}
-	return required.AddRange(heights.Range{First: c.ledger.getRetentionFloor(), Last: unknownHeight}).RemoveRanges(c.ledger.extent.held...)
+	if archived := missing.IntersectSet(c.archiver.listAvailableHeights()); len(archived) > 0 {
+		return fmt.Errorf("backfilling heights %s from the archive", archived)
+	}
+	return c.backfill.holders.checkUnavailable(missing, toleratedCount)
 }
 
 // GetLocalBlock is GetCheckedBlock without the external archive.

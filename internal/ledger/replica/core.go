@@ -30,6 +30,7 @@ type core struct {
 	ledger   *ledger
 	window   *window
 	follower *follower.Follower
+	records  *recordCursor
 	backfill *backfill
 	// remote and archiver are nil without an external archive.
 	remote   *remoteBlocks
@@ -41,9 +42,7 @@ type core struct {
 	startHeight uint64
 	// committedAt is the time of the last commit, or of the epoch's start on this node.
 	committedAt time.Time
-	// nextRecordHeight is the height of the next seal record from the follower.
-	nextRecordHeight uint64
-	update           ledgerUpdate
+	update      ledgerUpdate
 	// advance starts whatever work has become possible.
 	advance func()
 }
@@ -68,11 +67,18 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	c.env, c.committedAt = env, env.Now()
 	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
 	c.snapshots.followEpoch(env, config.Committee)
-	c.backfill, c.archiver = startBackfill(c), startArchiver(c)
-	c.nextRecordHeight = c.ledger.getHeight() + 1
+	c.records = &recordCursor{committee: config.Committee, ledger: c.ledger, nextHeight: c.ledger.getHeight() + 1}
+	if c.remote != nil {
+		c.remote.committee.Store(config.Committee)
+		c.archiver = startArchiver(env, cmp.Or(config.History.WorkEnv, env), c.ledger, c.remote)
+	}
+	c.backfill = startBackfill(env, backfillConfig{
+		committee: config.Committee, ledger: c.ledger, window: c.window, archiver: c.archiver,
+		getNetworkHeight: c.records.getNetworkHeight, isLedgerIdle: func() bool { return c.update == noUpdate },
+	})
 	evidence := newEvidenceChecker(env, config, c.window)
 	onSeal := func(record *protocol.SealRecord) {
-		c.nextRecordHeight = record.Approved.Result.Header.Height + 1
+		c.records.nextHeight = record.Approved.Result.Header.Height + 1
 		if s := c.window.addRecord(record); s != nil && onSlot != nil {
 			onSlot(s)
 		}
@@ -80,19 +86,14 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 		advance()
 	}
 	c.follower = follower.New(env, follower.Config{Committee: config.Committee, OnBlock: onBlock, OnSeal: onSeal, OnStatus: advance})
-	if c.updateSealRange(); c.isBeforeEpoch() {
-		startHistoryFetcher(c)
+	c.records.follower = c.follower
+	if c.records.updateSealRange(); c.isBeforeEpoch() {
+		startHistoryFetcher(env, config.Committee, c.ledger, c.window, c.records)
 	}
 }
 
 // isBeforeEpoch reports whether the ledger lacks heights of earlier epochs.
 func (c *core) isBeforeEpoch() bool { return c.ledger.getHeight() < c.config.Committee.GetBaseHeight() }
-
-func (c *core) updateSealRange() {
-	if c.nextRecordHeight > c.config.Committee.GetBaseHeight() {
-		c.follower.SetSealRange(c.nextRecordHeight, c.ledger.getHeight()+windowHeights)
-	}
-}
 
 // commitBlocks makes blocks the next sealed heights, calls onCommitted and then delivers them.
 // update is committingExecuted or committingPulled.
@@ -115,17 +116,15 @@ func (c *core) commitBlocks(blocks []*Sealed, update ledgerUpdate, onCommitted f
 			}
 		}
 		c.update = noUpdate
-		c.nextRecordHeight = max(c.nextRecordHeight, c.ledger.getHeight()+1)
-		c.updateSealRange()
+		c.records.skipCommittedHeights()
+		c.records.updateSealRange()
 		c.advance()
 		c.backfill.resumeRestore()
 	})
 }
 
 // GetNetworkHeight returns the highest height that is known to be sealed.
-func (c *core) GetNetworkHeight() uint64 {
-	return max(c.follower.GetLatestSeal().Header.Height, c.follower.GetTip().ChainState.SealedHeight, c.nextRecordHeight-1)
-}
+func (c *core) GetNetworkHeight() uint64 { return c.records.getNetworkHeight() }
 
 // Follower returns the follower of the consensus chain. The caller must not set its seal range.
 func (c *core) Follower() *follower.Follower { return c.follower }

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/follower"
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 const (
@@ -23,37 +24,39 @@ const (
 // historyFetcher obtains the seal records of earlier epochs, which consensus nodes do not keep, from
 // the archives of executors. The last one, and its block, come from the committee's Transition.
 type historyFetcher struct {
-	core      *core
-	env       node.Env
-	committee *protocol.Committee
-	// isAsked is indexed by executor.
-	isAsked     []bool
-	isVerifying bool
+	env         node.Env
+	committee   *protocol.Committee
+	ledger      *ledger
+	window      *window
+	records     *recordCursor
+	fetcher     *follower.RecordFetcher
 	cancelTimer func()
 }
 
-func startHistoryFetcher(c *core) {
-	h := &historyFetcher{core: c, env: c.env, committee: c.config.Committee, isAsked: make([]bool, len(c.window.sources)), cancelTimer: func() {}}
-	node.Handle(h.env, h.handleRecords, peer.Executor)
-	node.Handle(h.env, h.handleRefusal, peer.Executor)
-	h.env.After(0, h.fetchNext)
+func startHistoryFetcher(env node.Env, committee *protocol.Committee, l *ledger, w *window, records *recordCursor) {
+	h := &historyFetcher{env: env, committee: committee, ledger: l, window: w, records: records, cancelTimer: func() {}}
+	h.fetcher = follower.NewRecordFetcher(env, follower.RecordFetcherConfig{
+		Committee: committee, SourceRole: peer.Executor, MaxOpenRequests: len(committee.Executors), SelectHeights: h.selectHeights, OnVerified: h.addRecords,
+	})
+	node.Handle(env, h.handleRefusal, peer.Executor)
+	env.After(0, h.fetchNext)
 }
 
 func (h *historyFetcher) fetchNext() {
-	c, baseHeight := h.core, h.committee.GetBaseHeight()
+	baseHeight := h.committee.GetBaseHeight()
 	h.cancelTimer()
-	c.nextRecordHeight = max(c.nextRecordHeight, c.ledger.getHeight()+1)
-	switch height := c.nextRecordHeight; {
+	h.records.skipCommittedHeights()
+	switch height := h.records.nextHeight; {
 	case height > baseHeight:
-		c.updateSealRange()
+		h.records.updateSealRange()
 		return
-	case h.isVerifying || height+maxHistoryRecords > c.ledger.getHeight()+windowHeights:
+	case h.fetcher.IsVerifying() || height+maxHistoryRecords > h.ledger.getHeight()+windowHeights:
 	case height == baseHeight:
 		transition := h.committee.Transition
 		s := h.addRecord(&transition.Record)
 		s.getPart(0).data = &checkedPart{resultID: s.resultID, block: transition.Block}
-		c.updateSealRange()
-		c.advance()
+		h.records.updateSealRange()
+		h.window.onChange()
 		return
 	default:
 		h.sendRequest(height)
@@ -61,72 +64,54 @@ func (h *historyFetcher) fetchNext() {
 	h.cancelTimer = h.env.After(historyTimeout, h.fetchNext)
 }
 
-// sendRequest asks a random executor, and avoids those that have not answered.
+// sendRequest asks a random executor, and avoids those that have not answered. It replaces an earlier
+// request to that executor.
 func (h *historyFetcher) sendRequest(height uint64) {
-	target := selectSource(h.env, h.core.window.sources, func(candidate *source, _ time.Duration) (time.Duration, bool) {
+	target := h.window.sources.selectSource(func(candidate *source, _ time.Duration) (time.Duration, bool) {
 		cost := time.Duration(h.env.Random().Int64N(int64(2 * historyTimeout)))
-		if h.isAsked[candidate.id.Index] {
+		if h.fetcher.HasOpenRequest(candidate.id) {
 			cost += historyTimeout
 		}
 		return cost, !candidate.lacksHeight(height, h.env.Now())
 	})
 	if target != nil {
-		h.isAsked[target.id.Index] = true
-		h.env.Send(&protocol.SealRequest{FromHeight: height}, target.id)
+		h.fetcher.CloseRequest(target.id)
+		h.fetcher.SendRequest(target.id, height)
 	}
+}
+
+// selectHeights returns the next heights that are in the window and below the base height.
+func (h *historyFetcher) selectHeights(uint64) heights.Range {
+	return heights.Range{First: h.records.nextHeight, Last: min(h.committee.GetBaseHeight()-1, h.window.baseHeight+windowHeights)}
+}
+
+func (h *historyFetcher) addRecords(sender peer.ID, records []*protocol.SealRecord, err error) {
+	h.records.skipCommittedHeights()
+	for _, record := range records {
+		if record.Approved.Result.Header.Height == h.records.nextHeight {
+			h.addRecord(record)
+		}
+	}
+	if err != nil {
+		h.window.sources.reportInvalid(sender, err)
+	}
+	h.fetchNext()
+	h.window.onChange()
 }
 
 // addRecord adds the next record, whose seal and evidence are verified and which is in the window.
 func (h *historyFetcher) addRecord(record *protocol.SealRecord) *slot {
-	s := h.core.window.addRecord(record)
+	s := h.window.addRecord(record)
 	s.evidence = evidenceState{isValid: true}
-	h.core.nextRecordHeight++
+	h.records.nextHeight++
 	return s
-}
-
-func (h *historyFetcher) handleRecords(sender peer.ID, message *protocol.SealRecords) {
-	c := h.core
-	if !h.isAsked[sender.Index] || h.isVerifying {
-		return
-	}
-	h.isAsked[sender.Index] = false
-	var records []*protocol.SealRecord
-	for index := range message.Records {
-		height := message.Records[index].Approved.Result.Header.Height
-		if height == c.nextRecordHeight+uint64(len(records)) && height < h.committee.GetBaseHeight() && c.window.getSlot(height) != nil {
-			records = append(records, &message.Records[index])
-		}
-	}
-	if h.isVerifying = len(records) > 0; !h.isVerifying {
-		return
-	}
-	errs := make([]error, len(records))
-	h.env.Go(func() {
-		parallel.ForEach(len(records), func(index int) {
-			errs[index] = h.committee.VerifyRecord(records[index])
-		})
-	}, func() {
-		h.isVerifying = false
-		for index, record := range records {
-			height := record.Approved.Result.Header.Height
-			if errs[index] != nil {
-				c.window.sources[sender.Index].reportInvalid(h.env, errs[index])
-				break
-			}
-			if c.nextRecordHeight = max(c.nextRecordHeight, c.ledger.getHeight()+1); height == c.nextRecordHeight {
-				h.addRecord(record)
-			}
-		}
-		h.fetchNext()
-		c.advance()
-	})
 }
 
 // handleRefusal notes a pruned archive, so that enough of them start a snapshot.
 func (h *historyFetcher) handleRefusal(sender peer.ID, refusal *PartRefusal) {
-	if source := h.core.window.sources[sender.Index]; h.isAsked[sender.Index] {
+	if source := h.window.sources.members[sender.Index]; h.fetcher.HasOpenRequest(sender) {
 		source.firstHeight, source.refusedAt = refusal.FirstHeight, h.env.Now()
-		h.core.advance()
+		h.window.onChange()
 	}
 }
 

@@ -20,10 +20,9 @@ const (
 
 // holder is a peer with its latest claim.
 type holder struct {
-	id            peer.ID
-	claimed       heights.Set
-	hasReported   bool
-	excludedUntil time.Time
+	id          peer.ID
+	claimed     heights.Set
+	hasReported bool
 }
 
 // holders tracks which sealed heights the other executors and, on an executor, the gateways claim.
@@ -32,6 +31,7 @@ type holders struct {
 	ledger              *ledger
 	executors, gateways []*holder
 	leases              *node.Leases[struct{}]
+	bans                node.BanList
 	// onReport is called after an executor's first claim.
 	onReport func()
 }
@@ -89,7 +89,7 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 	}
 }
 
-// selectHolder returns a random one of candidates that is not excluded and for whose claim
+// selectHolder returns a random one of candidates that is not banned and for whose claim
 // selectRange finds heights, with those heights. The gateways of one address count as one candidate.
 func (h *holders) selectHolder(candidates []*holder, selectRange func(claimed heights.Set) (heights.Range, bool)) (*holder, heights.Range) {
 	var selected *holder
@@ -97,7 +97,7 @@ func (h *holders) selectHolder(candidates []*holder, selectRange func(claimed he
 	parties := map[node.Party]bool{}
 	for _, index := range h.env.Random().Perm(len(candidates)) {
 		candidate := candidates[index]
-		if h.env.Now().Before(candidate.excludedUntil) || candidate.id.Role == peer.Executor && !h.env.GetLink(candidate.id).Up {
+		if h.bans.IsBanned(h.env, candidate.id) || candidate.id.Role == peer.Executor && !h.env.GetLink(candidate.id).Up {
 			continue
 		}
 		party := node.GetParty(h.env, candidate.id)

@@ -35,7 +35,7 @@ func (w *window) pullParts() {
 // it has just failed to push the part, and so do executors that were asked before.
 func (w *window) requestPart(s *slot, height uint64, partIndex int) bool {
 	part := s.getPart(partIndex)
-	target := selectSource(w.env, w.sources, func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
+	target := w.sources.selectSource(func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
 		cost := candidate.estimateWait(roundTrip)
 		if candidate == w.streamSource || part.asked.Has(candidate.id.Index) {
 			cost += time.Second
@@ -54,7 +54,7 @@ func (w *window) requestPart(s *slot, height uint64, partIndex int) bool {
 		expired := s.getPart(partIndex)
 		expired.finishRequest()
 		expired.timeoutCount++
-		target.exclude(w.env.Now().Add(timeoutPenalty))
+		w.sources.reportFailure(target.id, timeoutPenalty)
 		w.onChange()
 	})
 	w.pulledCounter.Inc()
@@ -73,19 +73,19 @@ func (w *window) scheduleRetry() {
 }
 
 func (w *window) handleRefusal(sender peer.ID, message *PartRefusal) {
-	s, from := w.slots[message.Request.Height], w.sources[sender.Index]
+	s, from := w.slots[message.Request.Height], w.sources.members[sender.Index]
 	if s == nil || message.Request.PartIndex >= len(s.parts) || s.parts[message.Request.PartIndex].source != from {
 		return
 	}
 	s.parts[message.Request.PartIndex].finishRequest()
 	from.firstHeight, from.refusedAt = message.FirstHeight, w.env.Now()
-	from.exclude(from.refusedAt.Add(refusalPenalty))
+	w.sources.reportFailure(sender, refusalPenalty)
 	w.onChange()
 }
 
 // countPrunedSources returns the number of executors that say that they do not keep the next height.
 func (w *window) countPrunedSources() (count int) {
-	for _, candidate := range w.sources {
+	for _, candidate := range w.sources.members {
 		if candidate.lacksHeight(w.baseHeight+1, w.env.Now()) {
 			count++
 		}

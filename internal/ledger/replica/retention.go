@@ -101,6 +101,12 @@ func (l *ledger) listHeldHeights() heights.Set {
 	return l.extent.held.RemoveRanges(heights.Range{First: l.getHeight() + 1, Last: unknownHeight})
 }
 
+// listMissingHeights returns the sealed heights that the node should hold and lacks: those from the
+// retention floor on, and those in unarchived, which the external archive lacks.
+func (l *ledger) listMissingHeights(unarchived heights.Set) heights.Set {
+	return unarchived.AddRange(heights.Range{First: l.getRetentionFloor(), Last: unknownHeight}).RemoveRanges(l.extent.held...)
+}
+
 // getRetentionFloor returns the lowest height that the archive should hold.
 func (l *ledger) getRetentionFloor() uint64 {
 	if l.history.RetainedHeights == 0 {

@@ -59,7 +59,7 @@ type snapshotClient struct {
 	env       node.Env
 	committee *protocol.Committee
 	ledger    *ledger
-	sources   []*source
+	sources   *sourceSet
 	// current is nil unless pages are being fetched.
 	current *snapshot
 
@@ -69,7 +69,7 @@ type snapshotClient struct {
 // followEpoch makes the executors of committee the sources, also of a sync in progress. Its writes run
 // in the ledger's Env, so only its requests ended with the previous env.
 func (c *snapshotClient) followEpoch(env node.Env, committee *protocol.Committee) {
-	c.env, c.committee, c.sources = env, committee, listSources(committee)
+	c.env, c.committee, c.sources = env, committee, newSourceSet(env, committee)
 	c.entryCounter = node.NewCounter(env, "remint_replica_snapshot_entries_total", "State entries fetched from executors.")
 	c.invalidCounter = node.NewCounter(env, "remint_replica_invalid_pages_total", "State pages that failed their checks.")
 	node.Handle(env, c.handlePage, peer.Executor)
@@ -129,7 +129,7 @@ func (c *snapshotClient) advanceSync() {
 // requestPage returns false if no executor can be asked now.
 func (c *snapshotClient) requestPage(keys state.KeyRange) bool {
 	s := c.current
-	target := selectSource(c.env, c.sources, func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
+	target := c.sources.selectSource(func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
 		return candidate.estimateWait(roundTrip), candidate.requestCount < maxSourcePageRequests
 	})
 	if target == nil {
@@ -138,7 +138,8 @@ func (c *snapshotClient) requestPage(keys state.KeyRange) bool {
 	fetch := &pageFetch{keys: keys, source: target}
 	fetch.cancelTimeout = c.env.After(pageRequestTimeout, func() {
 		c.finishRequest(fetch)
-		c.retryFetch(fetch, pageRequestTimeout)
+		c.sources.reportFailure(fetch.source.id, pageRequestTimeout)
+		c.retryFetch(fetch)
 	})
 	s.requests[keys.Start] = fetch
 	target.requestCount++
@@ -152,8 +153,7 @@ func (c *snapshotClient) finishRequest(fetch *pageFetch) {
 	delete(c.current.requests, fetch.keys.Start)
 }
 
-func (c *snapshotClient) retryFetch(fetch *pageFetch, penalty time.Duration) {
-	fetch.source.exclude(c.env.Now().Add(penalty))
+func (c *snapshotClient) retryFetch(fetch *pageFetch) {
 	c.current.missing = append(c.current.missing, fetch.keys)
 	c.advanceSync()
 }
@@ -168,7 +168,8 @@ func (c *snapshotClient) handlePage(sender peer.ID, page *StatePage) {
 	}
 	c.finishRequest(fetch)
 	if page.Seal == nil || page.Seal.Header.Height < c.current.record.Seal.Header.Height {
-		c.retryFetch(fetch, refusalPenalty)
+		c.sources.reportFailure(fetch.source.id, refusalPenalty)
+		c.retryFetch(fetch)
 		return
 	}
 	fetch.reply = page
@@ -196,8 +197,11 @@ func (c *snapshotClient) startJob(fetch *pageFetch) {
 	}, func() {
 		if s.jobCount--; err != nil {
 			c.invalidCounter.Inc()
-			fetch.source.reportInvalid(c.env, err)
-			c.retryFetch(fetch, invalidPenalty)
+			// The job may outlive its epoch, and the ID then names another executor.
+			if slices.Contains(c.sources.members, fetch.source) {
+				c.sources.reportInvalid(fetch.source.id, err)
+			}
+			c.retryFetch(fetch)
 			return
 		}
 		s.pageCount, s.entryCount, s.progressAt = s.pageCount+1, s.entryCount+len(page.Entries), c.env.Now()

@@ -62,9 +62,9 @@ func (c *core) startSnapshot() bool {
 			c.config.OnSkipped(height)
 		}
 		c.window.advanceBase(c.ledger.getHeight())
-		c.nextRecordHeight = max(c.nextRecordHeight, c.ledger.getHeight()+1)
+		c.records.skipCommittedHeights()
 		c.update = noUpdate
-		c.updateSealRange()
+		c.records.updateSealRange()
 		c.advance()
 	})
 	return true

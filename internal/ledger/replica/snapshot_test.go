@@ -13,6 +13,14 @@ import (
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
+// fixedClock is an Env that has only the time now.
+type fixedClock struct {
+	node.Env
+	now time.Time
+}
+
+func (c fixedClock) Now() time.Time { return c.now }
+
 // pagedWorkload has a state of several pages, each of which changes every few heights.
 var pagedWorkload = workload{keyCount: 10 * pageLeafCount, transactionCount: 16}
 
@@ -86,9 +94,9 @@ func TestGatewaySyncsASnapshotPastFaultyExecutorsAndBackfills(t *testing.T) {
 	if _, err := r.GetBlock(maxReadyLag); !errors.Is(err, ErrNotRetained) {
 		t.Errorf("GetBlock has error %v before the backfill, expected ErrNotRetained", err)
 	}
-	for _, faulty := range r.snapshots.sources[:2] {
-		if faulty.excludedUntil.Sub(n.world.Now()) < pageRequestTimeout {
-			t.Errorf("%s is excluded until %s, expected the penalty for an invalid page", faulty.id, faulty.excludedUntil)
+	for _, faulty := range r.snapshots.sources.members[:2] {
+		if !r.snapshots.sources.bans.IsBanned(fixedClock{now: n.world.Now().Add(pageRequestTimeout)}, faulty.id) {
+			t.Errorf("%s is banned for at most %s, expected the ban for an invalid page", faulty.id, pageRequestTimeout)
 		}
 	}
 	n.checkBackfill(&r.core)

@@ -8,11 +8,10 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 )
 
-// The times for which an executor is not asked after each kind of failure.
+// The times for which an executor is not asked after a failure that an honest one may have too.
 const (
 	refusalPenalty = 100 * time.Millisecond
 	timeoutPenalty = time.Second
-	invalidPenalty = 30 * time.Second
 )
 
 // firstHeightLifetime is the time for which a refusal's FirstHeight is used. A backfill lowers it.
@@ -23,19 +22,11 @@ const maxSourceRequests = 32
 
 // source is another executor, as a supplier of parts or pages.
 type source struct {
-	id            peer.ID
-	requestCount  int
-	excludedUntil time.Time
+	id           peer.ID
+	requestCount int
 	// firstHeight is the FirstHeight of its last refusal, which arrived at refusedAt.
 	firstHeight uint64
 	refusedAt   time.Time
-}
-
-func listSources(committee *protocol.Committee) (sources []*source) {
-	for _, id := range committee.ListIDs(peer.Executor) {
-		sources = append(sources, &source{id: id})
-	}
-	return sources
 }
 
 // lacksHeight reports whether s has recently said that its archive starts above height.
@@ -48,29 +39,42 @@ func (s *source) estimateWait(roundTrip time.Duration) time.Duration {
 	return roundTrip + time.Duration(s.requestCount)*partServiceTime
 }
 
-// reportInvalid excludes s for sending data that failed its check with err.
-func (s *source) reportInvalid(env node.Env, err error) {
-	node.BlamePeer(env, s.id, err)
-	s.exclude(env.Now().Add(invalidPenalty))
+// sourceSet holds the executors that one kind of request goes to.
+type sourceSet struct {
+	env node.Env
+	// members is indexed by executor.
+	members []*source
+	bans    node.BanList
 }
 
-func (s *source) exclude(until time.Time) {
-	if until.After(s.excludedUntil) {
-		s.excludedUntil = until
+func newSourceSet(env node.Env, committee *protocol.Committee) *sourceSet {
+	s := &sourceSet{env: env}
+	for _, id := range committee.ListIDs(peer.Executor) {
+		s.members = append(s.members, &source{id: id})
 	}
+	return s
 }
 
-// selectSource returns the reachable, unpenalised source with the lowest cost, or nil. getCost
+// reportInvalid bans id for sending data that failed its check with err.
+func (s *sourceSet) reportInvalid(id peer.ID, err error) {
+	s.bans.BanPeer(s.env, id, node.TemporaryBan, err)
+}
+
+// reportFailure bans id for penalty, after a timeout or a refusal.
+func (s *sourceSet) reportFailure(id peer.ID, penalty time.Duration) {
+	s.bans.BanWithoutBlame(s.env, id, penalty)
+}
+
+// selectSource returns the reachable source without a ban that has the lowest cost, or nil. getCost
 // returns false for a source that is not eligible.
-func selectSource(env node.Env, sources []*source, getCost func(s *source, roundTrip time.Duration) (time.Duration, bool)) *source {
+func (s *sourceSet) selectSource(getCost func(candidate *source, roundTrip time.Duration) (time.Duration, bool)) *source {
 	var best *source
 	var bestCost time.Duration
-	now := env.Now()
-	for _, candidate := range sources {
-		if candidate.id == env.Self() || now.Before(candidate.excludedUntil) {
+	for _, candidate := range s.members {
+		if candidate.id == s.env.Self() || s.bans.IsBanned(s.env, candidate.id) {
 			continue
 		}
-		link := env.GetLink(candidate.id)
+		link := s.env.GetLink(candidate.id)
 		if cost, eligible := getCost(candidate, link.RoundTrip); link.Up && eligible && (best == nil || cost < bestCost) {
 			best, bestCost = candidate, cost
 		}

@@ -44,7 +44,7 @@ func (s *stream) maintainLease() {
 
 func (s *stream) replaceSource(now time.Time) {
 	previous := s.window.streamSource
-	next := selectSource(s.env, s.window.sources, func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
+	next := s.window.sources.selectSource(func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
 		penalty := max(0, streamPenalty-now.Sub(s.replacedAt[candidate]))
 		return roundTrip + penalty + time.Duration(s.env.Random().Int64N(int64(streamJitter))), candidate != previous
 	})

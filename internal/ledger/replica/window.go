@@ -29,7 +29,7 @@ type window struct {
 	onChange   func()
 	baseHeight uint64
 	slots      map[uint64]*slot
-	sources    []*source
+	sources    *sourceSet
 	// streamSource is the executor whose pushes are accepted, or nil.
 	streamSource   *source
 	bufferedBytes  int
@@ -44,7 +44,7 @@ type window struct {
 
 func newWindow(env node.Env, committee *protocol.Committee, baseHeight uint64, onChange func()) *window {
 	w := &window{
-		env: env, onChange: onChange, baseHeight: baseHeight, slots: map[uint64]*slot{}, sources: listSources(committee),
+		env: env, onChange: onChange, baseHeight: baseHeight, slots: map[uint64]*slot{}, sources: newSourceSet(env, committee),
 		pulledCounter:  node.NewCounter(env, "remint_replica_part_requests_total", "Parts of sealed blocks requested from executors."),
 		invalidCounter: node.NewCounter(env, "remint_replica_invalid_parts_total", "Parts and whole blocks that failed their checks."),
 	}
@@ -135,7 +135,7 @@ func (w *window) releaseSlot(height uint64) {
 }
 
 func (w *window) handlePart(sender peer.ID, message *BlockPart) {
-	header, from := &message.Result.Header, w.sources[sender.Index]
+	header, from := &message.Result.Header, w.sources.members[sender.Index]
 	s := w.getSlot(header.Height)
 	if s == nil || message.PartIndex >= countParts(len(message.Result.Chunks)) {
 		return
@@ -162,7 +162,7 @@ func (w *window) handlePart(sender peer.ID, message *BlockPart) {
 	w.env.Go(func() { data, err = checkPart(message) }, func() {
 		if err != nil {
 			w.invalidCounter.Inc()
-			from.reportInvalid(w.env, fmt.Errorf("part of height %d: %w", header.Height, err))
+			w.sources.reportInvalid(sender, fmt.Errorf("part of height %d: %w", header.Height, err))
 		}
 		w.storePart(header.Height, message.PartIndex, data)
 	})
