@@ -112,11 +112,18 @@ on real machines. The model of 0d9eefd gives:
 | Outage, worst 10 s | 1,378, 1,954, 2,294, without refusals |
 | Byzantine | 2,762 admitted, and 3% refused in 12 s |
 
+Three further slow runs near e6ae589 gave 655, 1,092 and 1,282 ms. In the second, ordering stalled for 280 ms just as the slow set changed. In the
+third, a transaction waited 313 ms on average for its batch. Assuming contention for as long as a backlog is predicted did not change the second.
+An outage that began 2 s after the step, and ended 4 s later, had 3% refused.
+
 **The outage and the Byzantine mix still miss their targets.** In the latter, 181 verifiers stay demoted, but blocks reach verifiers after 580 ms
 instead of 165. Executors fetch a withheld batch only after its finalization, and the resulting bursts meet verifiers without spare capacity.
 
 ## Known limits
 
 - Without spare capacity, faulty verifiers can report long queues and so raise the tolerance to 1 s. They may then answer that late without being demoted.
+- **False slowness costs more than before.** With 181 `report-busy` verifiers the old scheduler had a p99 of 820 ms. If they also decline every chunk
+  at once, it is now 1,157. The committed behaviour does the work and then declines, which also takes cores from the honest verifiers of its
+  machine, and 24% are refused. Accepting no decline while a quarter are slow or decline did not change that.
 - A faulty supplier can send a short time limit, which makes its verifiers decline. That costs the bounded replacements, and does not change their supplier.
 - The first onset of verifiers that report and do not answer still needs 22 aggregators to see it. The Byzantine runs have it in their warm-up.
