@@ -27,8 +27,8 @@ var eagerStrategy = strategy{
 }
 
 type delivery struct {
-	candidate *candidate
-	result    taskResult
+	transaction *transactionState
+	result      taskResult
 }
 
 // blockExecution drives the transition of one Engine.Execute call. Passes run off the loop, one at a
@@ -39,7 +39,7 @@ type blockExecution struct {
 	done      func(*Output)
 	startTime time.Time
 	// transition is nil until the block is parsed. While isPassRunning, it belongs to the pass, except
-	// for its immutable candidates map.
+	// for its immutable transactions map.
 	transition    *transition
 	isPassRunning bool
 	inbox         []delivery
@@ -60,12 +60,12 @@ type passResult struct {
 	output          *Output
 }
 
-// findCandidate returns the transaction with id in the parsed block, or nil. b may be nil.
-func (b *blockExecution) findCandidate(id protocol.Hash) *candidate {
+// findTransaction returns the transaction with id in the parsed block, or nil. b may be nil.
+func (b *blockExecution) findTransaction(id protocol.Hash) *transactionState {
 	if b == nil || b.transition == nil {
 		return nil
 	}
-	return b.transition.candidates[id]
+	return b.transition.transactions[id]
 }
 
 // readParentState calls read with the state and returns true, unless the state is not the parent's.
@@ -121,7 +121,7 @@ func (b *blockExecution) startPass() {
 func (b *blockExecution) runPass(deliveries []delivery) passResult {
 	t := b.transition
 	for _, next := range deliveries {
-		t.acceptResult(next.candidate, next.result)
+		t.acceptResult(next.transaction, next.result)
 	}
 	// The commit occupies one core, so the others summarize the chunks that it has finished.
 	var summarizing sync.WaitGroup
@@ -183,8 +183,8 @@ func (b *blockExecution) makeTasks(requests []request) (result passResult) {
 }
 
 func (r *request) makeTask() task {
-	c := r.candidate
-	return task{id: c.ID, raw: c.raw, needsCheck: !c.isChecked, needsRun: r.needsRun, inputs: r.inputs}
+	tx := r.transaction
+	return task{id: tx.ID, raw: tx.raw, needsCheck: !tx.isChecked, needsRun: r.needsRun, inputs: r.inputs}
 }
 
 func (b *blockExecution) applyBlock() (output *Output) {
@@ -216,8 +216,8 @@ func (b *blockExecution) finish(output *Output) {
 
 func (t *transition) countReruns() (count int) {
 	for _, chunk := range t.chunks {
-		for index := range chunk.candidates {
-			count += max(len(chunk.candidates[index].runs)-1, 0)
+		for index := range chunk.transactions {
+			count += max(len(chunk.transactions[index].runs)-1, 0)
 		}
 	}
 	return count

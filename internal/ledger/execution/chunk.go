@@ -14,7 +14,7 @@ import (
 type chunkExecution struct {
 	trim         protocol.Trim
 	wholeBatches []protocol.Batch
-	candidates   []candidate
+	transactions []transactionState
 	loader       slotLoader
 	outcomes     []protocol.Outcome
 	digests      []protocol.Hash
@@ -26,29 +26,29 @@ type chunkExecution struct {
 func newChunkExecution(application Application, chainID protocol.ChainID, trim protocol.Trim, batches []protocol.Batch, checkSignatures bool) *chunkExecution {
 	chunk := new(chunkExecution)
 	if chunk.reset(application, chainID, trim, batches); checkSignatures {
-		check := newSignatureCheck(chunk.candidates)
+		check := newSignatureCheck(chunk.transactions)
 		check.verifySignatures()
-		check.updateCandidates()
+		check.updateTransactions()
 	}
 	return chunk
 }
 
-// reset makes e the unexecuted chunk of batches, with unchecked candidates. It reuses the memory of e.
+// reset makes e the unexecuted chunk of batches, with unchecked transactions. It reuses the memory of e.
 func (e *chunkExecution) reset(application Application, chainID protocol.ChainID, trim protocol.Trim, batches []protocol.Batch) {
-	e.parseCandidates(application, chainID, protocol.ListTransactions(trim.CutBatches(batches)))
-	count := len(e.candidates)
+	e.parseTransactions(application, chainID, protocol.ListTransactions(trim.CutBatches(batches)))
+	count := len(e.transactions)
 	e.trim, e.wholeBatches = trim, batches
 	e.outcomes, e.digests, e.accesses = slices.Grow(e.outcomes[:0], count), slices.Grow(e.digests[:0], count), nil
 }
 
-// parseCandidates replaces the candidates, in their memory, with the unchecked transactions.
-func (e *chunkExecution) parseCandidates(application Application, chainID protocol.ChainID, transactions []protocol.RawTransaction) {
-	clear(e.candidates)
-	e.candidates = slices.Grow(e.candidates[:0], len(transactions))[:len(transactions)]
-	for index, raw := range transactions {
-		c := &e.candidates[index]
-		c.ParseRaw(application, chainID, raw)
-		c.raw, c.isChecked = raw, c.Code == protocol.CodeMalformed
+// parseTransactions replaces the transactions of e, in their memory, with the unchecked ones of encodings.
+func (e *chunkExecution) parseTransactions(application Application, chainID protocol.ChainID, encodings []protocol.RawTransaction) {
+	clear(e.transactions)
+	e.transactions = slices.Grow(e.transactions[:0], len(encodings))[:len(encodings)]
+	for index, raw := range encodings {
+		tx := &e.transactions[index]
+		tx.ParseRaw(application, chainID, raw)
+		tx.raw, tx.isChecked = raw, tx.Code == protocol.CodeMalformed
 	}
 }
 
@@ -72,7 +72,7 @@ func (e *chunkExecution) summarize(height uint64) chunkSummary {
 	summary.step, summary.effects.Writes = sortAccesses(e.accesses, height)
 	leaves := make([]protocol.Hash, len(e.outcomes))
 	for index, outcome := range e.outcomes {
-		leaves[index] = protocol.HashOutcome(e.candidates[index].ID, outcome)
+		leaves[index] = protocol.HashOutcome(e.transactions[index].ID, outcome)
 	}
 	summary.chunk = protocol.Chunk{
 		BatchesHash:  protocol.NewChunkRange(e.trim, e.wholeBatches).ComputeHash(),

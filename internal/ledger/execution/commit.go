@@ -11,11 +11,11 @@ import (
 func (t *transition) commitPrefix() bool {
 	for ; t.committedCount < len(t.positions); t.committedCount++ {
 		next := t.positions[t.committedCount]
-		c, chunk := next.candidate, t.chunks[next.chunk]
+		tx, chunk := next.transaction, t.chunks[next.chunk]
 		if len(chunk.outcomes) == 0 {
 			t.payOperators()
 		}
-		if !c.isChecked {
+		if !tx.isChecked {
 			return false
 		}
 		outcome := protocol.Outcome{Reason: t.admitTransaction(next)}
@@ -26,11 +26,11 @@ func (t *transition) commitPrefix() bool {
 				return false
 			}
 			chunk.digests = append(chunk.digests, run.digest)
-		} else if c.requestedRunCount > 0 && c.copyCount == 1 {
+		} else if tx.requestedRunCount > 0 && tx.copyCount == 1 {
 			t.lookahead.wastedRunCount++
 		}
 		t.commitJournal()
-		if chunk.outcomes = append(chunk.outcomes, outcome); len(chunk.outcomes) == len(chunk.candidates) {
+		if chunk.outcomes = append(chunk.outcomes, outcome); len(chunk.outcomes) == len(chunk.transactions) {
 			chunk.accesses = t.closeChunk(t.height)
 			if t.onChunkCommitted != nil {
 				t.onChunkCommitted(int(next.chunk))
@@ -49,23 +49,23 @@ func (t *transition) payOperators() {
 
 // admitTransaction returns the code that skips the transaction, or charges its nonce and fee.
 func (t *transition) admitTransaction(at position) protocol.Code {
-	c, fee := at.candidate, t.parameters.Fee
-	getValue := func(key state.Key) []byte { return t.access(t.getAdmissionSlot(c, key)).value }
+	tx, fee := at.transaction, t.parameters.Fee
+	getValue := func(key state.Key) []byte { return t.access(t.getAdmissionSlot(tx, key)).value }
 	mark := len(t.journal)
-	if code := contract.CheckAdmission(getValue, &c.DeclaredTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
+	if code := contract.CheckAdmission(getValue, &tx.DeclaredTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
 		return code
 	}
-	if c.dependencies = t.measureDependencies(at, t.journal[mark:]); int(c.dependencies.all) >= t.parameters.CongestionLimit {
+	if tx.dependencies = t.measureDependencies(at, t.journal[mark:]); int(tx.dependencies.all) >= t.parameters.CongestionLimit {
 		return protocol.CodeCongested
 	}
-	if c.IsCostly && !t.reserveCostlyRun(at.chunk) {
+	if tx.IsCostly && !t.reserveCostlyRun(at.chunk) {
 		return protocol.CodeCongested
 	}
 	setValue := func(key state.Key, value []byte) {
-		t.access(t.getAdmissionSlot(c, key)).value = t.arena.copyValue(value)
+		t.access(t.getAdmissionSlot(tx, key)).value = t.arena.copyValue(value)
 	}
-	contract.UseNonce(getValue, setValue, t.nonceBuffer[:], &c.Transaction, t.timeMs)
-	payer, feePool := t.access(c.payer), t.access(t.feePool)
+	contract.UseNonce(getValue, setValue, t.nonceBuffer[:], &tx.Transaction, t.timeMs)
+	payer, feePool := t.access(tx.payer), t.access(t.feePool)
 	payer.value = t.arena.replaceCounter(payer.value, contract.GetCounter(payer.value)-fee)
 	feePool.value = t.arena.replaceCounter(feePool.value, contract.GetCounter(feePool.value)+fee)
 	return protocol.CodeNone
@@ -74,8 +74,8 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 // applyValidRun applies the run of the admitted transaction whose answers match the current values.
 // It returns nil, and changes nothing, if there is none.
 func (t *transition) applyValidRun(at position) (*contractRun, protocol.Outcome) {
-	c, mark := at.candidate, len(t.journal)
-	for _, run := range c.runs {
+	tx, mark := at.transaction, len(t.journal)
+	for _, run := range tx.runs {
 		allocated, isValid := t.replayRun(at, run)
 		if !isValid {
 			t.rollBack(mark)
@@ -84,7 +84,7 @@ func (t *transition) applyValidRun(at position) (*contractRun, protocol.Outcome)
 		if run.code != protocol.CodeNone {
 			t.revertValues(mark)
 			// A run that failed before it accessed the key must not add the key to the proof.
-			for written := range c.selectInputs(contract.AccessWrite) {
+			for written := range tx.selectInputs(contract.AccessWrite) {
 				if run.hasAccessed(&written.key) {
 					t.access(written).unchangedCount++
 				}
@@ -105,7 +105,7 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 			}
 			continue
 		}
-		target := t.access(t.getCandidateSlot(at.candidate, call.key))
+		target := t.access(t.getTransactionSlot(at.transaction, call.key))
 		answer, next := call.evaluate(target.value, t.timeMs, &t.arena)
 		if answer != call.answer {
 			return 0, false
@@ -133,26 +133,26 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 
 // storeAllocatedRecord stores value at key, which depends on every earlier allocation from counter.
 func (t *transition) storeAllocatedRecord(at position, key state.Key, value []byte, counter *slot) {
-	record := t.access(t.getCandidateSlot(at.candidate, key))
+	record := t.access(t.getTransactionSlot(at.transaction, key))
 	record.value, record.depth = value, keyDepth{chunk: at.chunk, record: counter.depth.counter}
 }
 
-// getCandidateSlot is getSlot without a table lookup for the keys that c declared.
-func (t *transition) getCandidateSlot(c *candidate, key state.Key) *slot {
-	for _, input := range c.inputs {
+// getTransactionSlot is getSlot without a table lookup for the keys that tx declared.
+func (t *transition) getTransactionSlot(tx *transactionState, key state.Key) *slot {
+	for _, input := range tx.inputs {
 		if input != nil && input.key.Equal(&key) {
 			return input
 		}
 	}
-	if c.allocated != nil && c.allocated.key == key {
-		return c.allocated
+	if tx.allocated != nil && tx.allocated.key == key {
+		return tx.allocated
 	}
 	return t.getSlot(key)
 }
 
-// getAdmissionSlot is getCandidateSlot for the keys of c's admission.
-func (t *transition) getAdmissionSlot(c *candidate, key state.Key) *slot {
-	for _, declared := range [...]*slot{c.nonceBucket, c.nonceWord, c.inputs[0], c.payer, c.keyring} {
+// getAdmissionSlot is getTransactionSlot for the keys of tx's admission.
+func (t *transition) getAdmissionSlot(tx *transactionState, key state.Key) *slot {
+	for _, declared := range [...]*slot{tx.nonceBucket, tx.nonceWord, tx.inputs[0], tx.payer, tx.keyring} {
 		if declared != nil && declared.key.Equal(&key) {
 			return declared
 		}

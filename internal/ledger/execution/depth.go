@@ -33,17 +33,17 @@ type dependencyDepth struct{ sender, all uint8 }
 
 // measureDependencies returns the depth of a transaction that has yet to pay its fee, and whose admission made accesses.
 func (t *transition) measureDependencies(at position, accesses []journalEntry) (depth dependencyDepth) {
-	c := at.candidate
+	tx := at.transaction
 	for index := range accesses {
 		depth.sender = max(depth.sender, accesses[index].saved.depth.getInChunk(at.chunk).record)
 	}
-	if sender, fee := c.inputs[0], t.parameters.Fee; c.payer == sender {
-		depth.sender = max(depth.sender, sender.getFundingDepth(at.chunk, fee, c.MaxPayment))
+	if sender, fee := tx.inputs[0], t.parameters.Fee; tx.payer == sender {
+		depth.sender = max(depth.sender, sender.getFundingDepth(at.chunk, fee, tx.MaxPayment))
 	} else {
-		depth.sender = max(depth.sender, sender.getFundingDepth(at.chunk, 0, c.MaxPayment), c.payer.getFundingDepth(at.chunk, fee, 0))
+		depth.sender = max(depth.sender, sender.getFundingDepth(at.chunk, 0, tx.MaxPayment), tx.payer.getFundingDepth(at.chunk, fee, 0))
 	}
 	depth.all = depth.sender
-	for _, input := range c.inputs {
+	for _, input := range tx.inputs {
 		if input != nil {
 			depth.all = max(depth.all, input.depth.getInChunk(at.chunk).record)
 		}
@@ -75,7 +75,7 @@ func (t *transition) reserveCostlyRun(chunk int32) bool {
 
 // recordDepth updates target, which is accessed, for a call of the transaction that was admitted last.
 func (t *transition) recordDepth(at position, call *hostCall, target *slot) {
-	depth, dependencies := target.depth.getInChunk(at.chunk), at.candidate.dependencies
+	depth, dependencies := target.depth.getInChunk(at.chunk), at.transaction.dependencies
 	switch {
 	case t.parameters.RulesVersion < protocol.Rules2:
 		if call.kind == callWrite {
@@ -87,7 +87,7 @@ func (t *transition) recordDepth(at position, call *hostCall, target *slot) {
 		depth.record = max(depth.record, dependencies.sender+1)
 	case call.kind == callAllocate:
 		depth.counter = max(depth.counter, dependencies.all+1)
-	case call.kind == callCredit && target != at.candidate.inputs[0]:
+	case call.kind == callCredit && target != at.transaction.inputs[0]:
 		depth.counter = max(depth.counter, dependencies.all+1)
 		depth.credited += min(call.amount, math.MaxUint64-depth.credited)
 	}

@@ -79,7 +79,7 @@ func (e *Engine) SpeculateNext(batch *protocol.Batch) {
 	e.env.Go(func() { speculations = prepareSpeculations(&e.config, batch, getTimeMs(e.env)) }, func() {
 		e.speculator.addBacklog(author, -backlog)
 		for _, next := range speculations {
-			if e.current.findCandidate(next.task.id) == nil {
+			if e.current.findTransaction(next.task.id) == nil {
 				e.speculator.add(author, next)
 			}
 		}
@@ -127,7 +127,7 @@ func (e *Engine) RetainRuns() (release func()) {
 
 func (e *Engine) isAwaited(job *Job) bool {
 	for index := 0; e.current != nil && index < len(job.tasks); index++ {
-		if e.current.findCandidate(job.tasks[index].id) != nil {
+		if e.current.findTransaction(job.tasks[index].id) != nil {
 			return true
 		}
 	}
@@ -148,8 +148,8 @@ func (e *Engine) deliverResults(job *Job, results []taskResult) {
 		if job.priority == prioritySpeculative {
 			e.speculator.acceptResult(job.tasks[index].speculation, result)
 		}
-		if c := e.current.findCandidate(job.tasks[index].id); c != nil {
-			e.current.inbox = append(e.current.inbox, delivery{c, result})
+		if tx := e.current.findTransaction(job.tasks[index].id); tx != nil {
+			e.current.inbox = append(e.current.inbox, delivery{tx, result})
 		}
 	}
 	e.metrics.runs.Add(float64(runCount))

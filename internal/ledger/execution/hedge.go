@@ -36,15 +36,15 @@ func (s *stallCounter) recordStall(chunk int32, congestionLimit int) {
 
 // planHedge returns inputs that the transaction at positionIndex may get and for which it has no valid run.
 func (t *transition) planHedge(positionIndex int) (inputs inputValues, found bool) {
-	c := t.positions[positionIndex].candidate
-	if c.Code != protocol.CodeNone || c.IsCostly || c.hedgeCount == maxHedgeCount {
+	tx := t.positions[positionIndex].transaction
+	if tx.Code != protocol.CodeNone || tx.IsCostly || tx.hedgeCount == maxHedgeCount {
 		return inputs, false
 	}
-	declared := c.GetInputs()
+	declared := tx.GetInputs()
 	var searchFrom func(index int) bool
 	searchFrom = func(index int) bool {
 		if index == len(declared) {
-			return !slices.ContainsFunc(c.runs, func(run *contractRun) bool { return run.isValidFor(declared, &inputs, t.timeMs) })
+			return !slices.ContainsFunc(tx.runs, func(run *contractRun) bool { return run.isValidFor(declared, &inputs, t.timeMs) })
 		}
 		return slices.ContainsFunc(t.listPossibleValues(positionIndex, index, declared[index].Access), func(value []byte) bool {
 			inputs[index] = value
@@ -52,7 +52,7 @@ func (t *transition) planHedge(positionIndex int) (inputs inputValues, found boo
 		})
 	}
 	if found = searchFrom(0); found {
-		c.hedgeCount++
+		tx.hedgeCount++
 	}
 	return inputs, found
 }
@@ -63,13 +63,13 @@ func (t *transition) listPossibleValues(positionIndex, index int, access contrac
 		// The first leaves room for the increments of a run, so that a counter without a limit costs no hedge.
 		return [][]byte{contract.EncodeCounter(math.MaxUint64 - contract.MaxHostCalls), contract.EncodeCounter(0)}
 	}
-	input := t.positions[positionIndex].candidate.inputs[index]
+	input := t.positions[positionIndex].transaction.inputs[index]
 	values := [][]byte{input.value, input.old.Value}
 	for _, earlier := range t.positions[max(t.committedCount, positionIndex-t.parameters.ChunkTransactions):positionIndex] {
-		if !slices.Contains(earlier.candidate.inputs[:], input) {
+		if !slices.Contains(earlier.transaction.inputs[:], input) {
 			continue
 		}
-		for _, run := range earlier.candidate.runs {
+		for _, run := range earlier.transaction.runs {
 			if write := run.findWrite(&input.key); write != nil && len(values) < maxHedgeCount {
 				values = append(values, write.value)
 			}

@@ -28,7 +28,7 @@ type localDriver struct {
 	// transition is nil until commitTransition.
 	transition *transition
 	requests   []request
-	// checks holds the signature checks that have not updated their candidates, which are the last
+	// checks holds the signature checks that have not updated their transactions, which are the last
 	// uncheckedCount of the transition. No unchecked transaction is run.
 	checks         []*signatureCheck
 	uncheckedCount int
@@ -41,13 +41,13 @@ func newLocalDriver(threadCount int) *localDriver {
 	return d
 }
 
-// prepareCheck returns the signature check of candidates, which the caller runs concurrently with
+// prepareCheck returns the signature check of transactions, which the caller runs concurrently with
 // commitTransition. Successive calls must cover the end of the transition in order, before commitTransition.
-func (d *localDriver) prepareCheck(candidates []candidate) (run func()) {
-	check := newSignatureCheck(candidates)
+func (d *localDriver) prepareCheck(transactions []transactionState) (run func()) {
+	check := newSignatureCheck(transactions)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.checks, d.uncheckedCount = append(d.checks, check), d.uncheckedCount+len(candidates)
+	d.checks, d.uncheckedCount = append(d.checks, check), d.uncheckedCount+len(transactions)
 	return func() {
 		check.verifySignatures()
 		d.mutex.Lock()
@@ -82,9 +82,9 @@ func (d *localDriver) serveRequests() {
 			d.changed.Signal()
 		}
 		d.mutex.Unlock()
-		run := runContract(t.application, &next.candidate.DeclaredTransaction, &next.inputs, makeRunEnvironment(t.committee, t.parameters, t.timeMs))
+		run := runContract(t.application, &next.transaction.DeclaredTransaction, &next.inputs, makeRunEnvironment(t.committee, t.parameters, t.timeMs))
 		d.mutex.Lock()
-		if t.acceptResult(next.candidate, taskResult{run: run}); len(d.requests) == 0 {
+		if t.acceptResult(next.transaction, taskResult{run: run}); len(d.requests) == 0 {
 			d.advanceTransition()
 		}
 	}
@@ -93,8 +93,8 @@ func (d *localDriver) serveRequests() {
 func (d *localDriver) advanceTransition() {
 	t := d.transition
 	for ; len(d.checks) > 0 && d.checks[0].isFinished; d.checks = d.checks[1:] {
-		d.checks[0].updateCandidates()
-		d.uncheckedCount -= d.checks[0].candidateCount
+		d.checks[0].updateTransactions()
+		d.uncheckedCount -= d.checks[0].transactionCount
 	}
 	if d.isFinished = t.commitPrefix(); d.isFinished {
 		d.changed.Broadcast()

@@ -41,17 +41,17 @@ type strategy struct {
 	allowsHedging bool
 }
 
-// request asks for the signature check of an unchecked candidate, for a run, or for both.
+// request asks for the signature check of an unchecked transaction, for a run, or for both.
 type request struct {
-	candidate *candidate
-	needsRun  bool
-	inputs    inputValues
+	transaction *transactionState
+	needsRun    bool
+	inputs      inputValues
 }
 
 // countBlocked returns how many transactions of the latest plan wait for the keys that r may write.
 func (r *request) countBlocked() (count int) {
 	if r.needsRun {
-		for written := range r.candidate.selectInputs(contract.AccessWrite) {
+		for written := range r.transaction.selectInputs(contract.AccessWrite) {
 			count += written.conflict.blockedCount
 		}
 	}
@@ -72,32 +72,32 @@ func (t *transition) planRequests(horizon int, strategy strategy) []request {
 	stalls := &t.lookahead.stalls
 	hedgeEnd := stalls.hedgeEnd
 	for index, at := range positions {
-		c := at.candidate
-		next := request{candidate: c}
+		tx := at.transaction
+		next := request{transaction: tx}
 		forecast := t.forecastTransaction(at, strategy)
 		switch {
-		case c.isInFlight:
+		case tx.isInFlight:
 		case forecast == forecastUnresolved:
-			next.needsRun, next.inputs = true, c.getInputs()
-			if isRefuted = isRefuted || c.wasRefused; index == 0 {
+			next.needsRun, next.inputs = true, tx.getInputs()
+			if isRefuted = isRefuted || tx.wasRefused; index == 0 {
 				stalls.recordStall(at.chunk, t.parameters.CongestionLimit)
 			}
 		case forecast == forecastRefused:
-			c.wasRefused = true
-			if isHedging && !c.isHedged {
-				next.needsRun, next.inputs, c.isHedged = true, c.getInputs(), true
+			tx.wasRefused = true
+			if isHedging && !tx.isHedged {
+				next.needsRun, next.inputs, tx.isHedged = true, tx.getInputs(), true
 				next.inputs[0] = t.arena.replaceCounter(next.inputs[0], math.MaxUint64)
 			}
 		}
-		if strategy.allowsHedging && at.chunk < hedgeEnd && !c.isInFlight && !next.needsRun {
+		if strategy.allowsHedging && at.chunk < hedgeEnd && !tx.isInFlight && !next.needsRun {
 			next.inputs, next.needsRun = t.planHedge(t.committedCount + index)
 		}
-		if !c.isInFlight && (next.needsRun || !c.isChecked) {
+		if !tx.isInFlight && (next.needsRun || !tx.isChecked) {
 			requests = append(requests, next)
 			t.recordRequest(next)
 		}
 		if forecast == forecastUnresolved {
-			t.assumeAllocation(c)
+			t.assumeAllocation(tx)
 		}
 	}
 	if isRefuted {
@@ -122,14 +122,14 @@ const (
 
 // forecastTransaction applies what is known about the transaction to the working set.
 func (t *transition) forecastTransaction(at position, strategy strategy) forecast {
-	c := at.candidate
+	tx := at.transaction
 	if code := t.admitTransaction(at); code.IsConditional() {
 		return forecastRefused
 	} else if code != protocol.CodeNone {
 		return forecastSettled
 	}
 	result := forecastSettled
-	if !t.waitForWriters(c, contract.AccessRead, strategy) && !t.waitForWriters(c, contract.AccessWrite, strategy) {
+	if !t.waitForWriters(tx, contract.AccessRead, strategy) && !t.waitForWriters(tx, contract.AccessWrite, strategy) {
 		if run, _ := t.applyValidRun(at); run != nil && run.lacksFunds() {
 			return forecastRefused
 		} else if run != nil {
@@ -137,15 +137,15 @@ func (t *transition) forecastTransaction(at position, strategy strategy) forecas
 		}
 		result = forecastUnresolved
 	}
-	for written := range c.selectInputs(contract.AccessWrite) {
+	for written := range tx.selectInputs(contract.AccessWrite) {
 		t.getConflict(written).writerCount++
 	}
 	return result
 }
 
-// waitForWriters reports whether one of the inputs of c with access blocks it.
-func (t *transition) waitForWriters(c *candidate, access contract.Access, strategy strategy) bool {
-	for target := range c.selectInputs(access) {
+// waitForWriters reports whether one of the inputs of tx with access blocks it.
+func (t *transition) waitForWriters(tx *transactionState, access contract.Access, strategy strategy) bool {
+	for target := range tx.selectInputs(access) {
 		if current := t.getConflict(target); current.writerCount > 0 && current.writerCount >= strategy.getWriterLimit(int(target.unchangedCount)) {
 			current.blockedCount++
 			return true
@@ -162,27 +162,27 @@ func (t *transition) getConflict(target *slot) *conflict {
 }
 
 func (t *transition) recordRequest(next request) {
-	c := next.candidate
-	c.isInFlight = true
+	tx := next.transaction
+	tx.isInFlight = true
 	if next.needsRun {
-		if c.requestedRunCount++; c.requestedRunCount > 1 {
+		if tx.requestedRunCount++; tx.requestedRunCount > 1 {
 			t.lookahead.wastedRunCount++
 		}
 	}
 }
 
-// assumeAllocation assumes that the first run of c allocates its index, so that the buyers after a
+// assumeAllocation assumes that the first run of tx allocates its index, so that the buyers after a
 // sell-out run once. A rerun assumes nothing: if most buyers fail, the guess would reveal only one
 // index per plan.
-func (t *transition) assumeAllocation(c *candidate) {
-	if c.allocator != nil && len(c.runs) == 0 {
-		counter := t.access(c.allocator)
+func (t *transition) assumeAllocation(tx *transactionState) {
+	if tx.allocator != nil && len(tx.runs) == 0 {
+		counter := t.access(tx.allocator)
 		counter.value = t.arena.replaceCounter(counter.value, contract.GetCounter(counter.value)+1)
 	}
 }
 
-func (c *candidate) getInputs() (inputs inputValues) {
-	for index, input := range c.inputs {
+func (tx *transactionState) getInputs() (inputs inputValues) {
+	for index, input := range tx.inputs {
 		if input != nil {
 			inputs[index] = input.value
 		}

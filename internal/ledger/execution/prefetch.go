@@ -12,21 +12,21 @@ import (
 // prefetchChunks loads the state pages that chunks will probably access, before the caller takes the lock.
 func prefetchChunks(config *Config, chunks []*chunkExecution) {
 	if !config.State.IsResident() {
-		parallel.ForEach(len(chunks), func(index int) { prefetchCandidates(config, chunks[index].candidates) })
+		parallel.ForEach(len(chunks), func(index int) { prefetchTransactions(config, chunks[index].transactions) })
 	}
 }
 
-func prefetchCandidates(config *Config, candidates []candidate) {
-	keys := make([]state.Key, 0, maxDeclaredSlots*len(candidates))
+func prefetchTransactions(config *Config, transactions []transactionState) {
+	keys := make([]state.Key, 0, maxDeclaredSlots*len(transactions))
 	// sources holds the inputs whose values name further keys. Most transactions share theirs.
 	var sources []contract.Input
-	for index := range candidates {
-		c := &candidates[index]
-		if c.Code != protocol.CodeNone {
+	for index := range transactions {
+		tx := &transactions[index]
+		if tx.Code != protocol.CodeNone {
 			continue
 		}
-		keys = contract.AppendAdmissionKeys(keys, &c.Transaction)
-		for _, input := range c.GetInputs()[1:] {
+		keys = contract.AppendAdmissionKeys(keys, &tx.Transaction)
+		for _, input := range tx.GetInputs()[1:] {
 			if input.Access == contract.AccessDeferred || input.Access == contract.AccessIncrement {
 				keys = append(keys, input.Key)
 			} else if !slices.Contains(sources, input) {

@@ -2,39 +2,39 @@ package execution
 
 import "github.com/remint/remint/internal/protocol"
 
-// signatureCheck verifies the signatures of candidateCount consecutive candidates as one batch.
+// signatureCheck verifies the signatures of transactionCount consecutive transactions as one batch.
 type signatureCheck struct {
-	candidateCount int
-	// unchecked omits the malformed candidates. isValid is indexed like it.
-	unchecked []*candidate
+	transactionCount int
+	// unchecked omits the malformed transactions. isValid is indexed like it.
+	unchecked []*transactionState
 	isValid   []bool
 	// isFinished is set by the caller of verifySignatures, under its lock.
 	isFinished bool
 }
 
-func newSignatureCheck(candidates []candidate) *signatureCheck {
-	check := &signatureCheck{candidateCount: len(candidates), unchecked: make([]*candidate, 0, len(candidates))}
-	for index := range candidates {
-		if c := &candidates[index]; !c.isChecked {
-			check.unchecked = append(check.unchecked, c)
+func newSignatureCheck(transactions []transactionState) *signatureCheck {
+	check := &signatureCheck{transactionCount: len(transactions), unchecked: make([]*transactionState, 0, len(transactions))}
+	for index := range transactions {
+		if tx := &transactions[index]; !tx.isChecked {
+			check.unchecked = append(check.unchecked, tx)
 		}
 	}
 	return check
 }
 
-// verifySignatures reads only the parsed transactions, so a transition may use the candidates meanwhile.
+// verifySignatures reads only the parsed fields, so a transition may use the transactions meanwhile.
 func (s *signatureCheck) verifySignatures() {
 	batch := protocol.NewSignatureBatch(len(s.unchecked))
-	for _, c := range s.unchecked {
-		batch.Add(&c.Transaction, c.raw)
+	for _, tx := range s.unchecked {
+		batch.Add(&tx.Transaction, tx.raw)
 	}
 	s.isValid = batch.Verify()
 }
 
-func (s *signatureCheck) updateCandidates() {
-	for index, c := range s.unchecked {
-		if c.isChecked = true; !s.isValid[index] {
-			c.Code = protocol.CodeBadSignature
+func (s *signatureCheck) updateTransactions() {
+	for index, tx := range s.unchecked {
+		if tx.isChecked = true; !s.isValid[index] {
+			tx.Code = protocol.CodeBadSignature
 		}
 	}
 }

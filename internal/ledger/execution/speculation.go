@@ -117,7 +117,7 @@ var reusableTransitions = sync.Pool{New: func() any { return &transition{chunks:
 func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) (speculations []*speculation) {
 	t := reusableTransitions.Get().(*transition)
 	defer reusableTransitions.Put(t)
-	t.chunks[0].parseCandidates(config.Application, config.Committee.ChainID, batch.Transactions)
+	t.chunks[0].parseTransactions(config.Application, config.Committee.ChainID, batch.Transactions)
 	prefetchChunks(config, t.chunks)
 	config.State.Read(func(trie *state.Trie) {
 		t.reset(config.Application, config.Committee, 0, timeMs, t.chunks, trie.GetMany)
@@ -130,18 +130,18 @@ func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) (
 func (t *transition) makeSpeculations() []*speculation {
 	speculations := make([]*speculation, 0, len(t.positions))
 	for _, at := range t.positions {
-		c := at.candidate
-		if c.isChecked {
+		tx := at.transaction
+		if tx.isChecked {
 			continue
 		}
 		next := &speculation{
-			task: task{id: c.ID, raw: c.raw, needsCheck: true}, copyCount: 1, byteCount: speculationOverheadBytes + len(c.raw),
-			deadlineMs: min(c.ExpiryMs, t.timeMs+uint64(maxSpeculationAge.Milliseconds())),
+			task: task{id: tx.ID, raw: tx.raw, needsCheck: true}, copyCount: 1, byteCount: speculationOverheadBytes + len(tx.raw),
+			deadlineMs: min(tx.ExpiryMs, t.timeMs+uint64(maxSpeculationAge.Milliseconds())),
 		}
 		// Only the chunk of a costly transaction decides whether its run is needed.
-		if !c.IsCostly && t.admitTransaction(at) == protocol.CodeNone {
-			next.task.needsRun, next.task.inputs = true, c.getInputs()
-			for index, input := range c.GetInputs() {
+		if !tx.IsCostly && t.admitTransaction(at) == protocol.CodeNone {
+			next.task.needsRun, next.task.inputs = true, tx.getInputs()
+			for index, input := range tx.GetInputs() {
 				next.dependencies[index].Input = input
 			}
 		}
@@ -223,18 +223,18 @@ func (s *speculator) attachResults(t *transition) {
 	// Nearly all of the time is cache misses, so the chunks are read in parallel.
 	canceled := make([][]*speculation, len(t.chunks))
 	parallel.ForEach(len(t.chunks), func(chunkIndex int) {
-		candidates := t.chunks[chunkIndex].candidates
-		for index := range candidates {
-			c := &candidates[index]
-			c.speculation = s.speculations[c.ID]
-			switch current := c.speculation; {
-			case current == nil || c.isChecked || c.copyCount == 0:
+		transactions := t.chunks[chunkIndex].transactions
+		for index := range transactions {
+			tx := &transactions[index]
+			tx.speculation = s.speculations[tx.ID]
+			switch current := tx.speculation; {
+			case current == nil || tx.isChecked || tx.copyCount == 0:
 			case current.stage <= stageQueued:
 				canceled[chunkIndex] = append(canceled[chunkIndex], current)
 			case current.stage == stageInFlight:
-				c.isInFlight = true
+				tx.isInFlight = true
 			default:
-				t.acceptResult(c, current.result)
+				t.acceptResult(tx, current.result)
 			}
 		}
 	})
@@ -247,7 +247,7 @@ func (s *speculator) attachResults(t *transition) {
 // retainsRuns is true, drops those that have no further copy.
 func (s *speculator) retireTransactions(t *transition, retainsRuns bool) {
 	for _, at := range t.positions {
-		if current := s.findSpeculation(at.candidate); current != nil {
+		if current := s.findSpeculation(at.transaction); current != nil {
 			if s.detachPredictions(current); retainsRuns {
 				continue
 			}
@@ -258,12 +258,12 @@ func (s *speculator) retireTransactions(t *transition, retainsRuns bool) {
 	}
 }
 
-// findSpeculation returns the speculation with the ID of c, or nil.
-func (s *speculator) findSpeculation(c *candidate) *speculation {
-	if c.speculation != nil && c.speculation.stage != stageRemoved {
-		return c.speculation
+// findSpeculation returns the speculation with the ID of tx, or nil.
+func (s *speculator) findSpeculation(tx *transactionState) *speculation {
+	if tx.speculation != nil && tx.speculation.stage != stageRemoved {
+		return tx.speculation
 	}
-	return s.speculations[c.ID]
+	return s.speculations[tx.ID]
 }
 
 func (s *speculator) remove(current *speculation) {

@@ -17,8 +17,8 @@ const (
 	maxDeclaredSlots = contract.MaxInputs + 5
 )
 
-// candidate is a distinct transaction of a block. All of its copies share it.
-type candidate struct {
+// transactionState is a distinct transaction of a block. All of its copies share it.
+type transactionState struct {
 	contract.DeclaredTransaction
 	raw protocol.RawTransaction
 	// copyCount is 0 in every copy but the first, which stands for all of them.
@@ -37,7 +37,7 @@ type candidate struct {
 	// payer is the account that pays the fee. keyring is the sender's, or nil without a passkey.
 	payer, keyring *slot
 	// allocated, if not nil, is the slot that the transaction allocates if the allocationRank earlier
-	// candidates with its allocator all succeed.
+	// transactions with its allocator all succeed.
 	allocated      *slot
 	allocationRank int32
 	// dependencies is that of the latest admission.
@@ -50,8 +50,8 @@ type candidate struct {
 
 // position is one ordered copy of a transaction.
 type position struct {
-	candidate *candidate
-	chunk     int32
+	transaction *transactionState
+	chunk       int32
 }
 
 // transition is the state transition function of consecutive chunks of one block. It performs no
@@ -65,7 +65,7 @@ type transition struct {
 	height, timeMs uint64
 	chunks         []*chunkExecution
 	positions      []position
-	candidates     map[protocol.Hash]*candidate
+	transactions   map[protocol.Hash]*transactionState
 	feePool        *slot
 	committedCount int
 	lookahead      lookahead
@@ -87,22 +87,22 @@ func newTransition(application Application, committee *protocol.Committee, heigh
 func (t *transition) reset(application Application, committee *protocol.Committee, height, timeMs uint64, chunks []*chunkExecution, source leafSource) {
 	count := 0
 	for _, chunk := range chunks {
-		count += len(chunk.candidates)
+		count += len(chunk.transactions)
 	}
-	if clear(t.candidates); t.candidates == nil {
-		t.candidates = make(map[protocol.Hash]*candidate, count)
+	if clear(t.transactions); t.transactions == nil {
+		t.transactions = make(map[protocol.Hash]*transactionState, count)
 	}
 	*t = transition{
 		workingSet:  workingSet{source: source, table: t.table, loader: t.loader, journal: t.journal[:0], accessed: t.accessed[:0]},
 		application: application, committee: committee, parameters: &committee.Parameters, height: height, timeMs: timeMs, chunks: chunks,
-		positions: slices.Grow(t.positions[:0], count), candidates: t.candidates,
+		positions: slices.Grow(t.positions[:0], count), transactions: t.transactions,
 	}
 	t.table.reset(maxDeclaredSlots * count)
 	t.loader.reset()
 	parallel.ForEach(len(chunks), func(index int) { t.loadInputs(chunks[index]) })
 	for chunkIndex, chunk := range chunks {
-		for index := range chunk.candidates {
-			t.positions = append(t.positions, position{t.addCandidate(&chunk.candidates[index]), int32(chunkIndex)})
+		for index := range chunk.transactions {
+			t.positions = append(t.positions, position{t.addTransaction(&chunk.transactions[index]), int32(chunkIndex)})
 		}
 	}
 	if len(chunks) > 1 {
@@ -114,44 +114,44 @@ func (t *transition) reset(application Application, committee *protocol.Committe
 	t.feePool = t.getSlot(contract.MakeFeePoolKey())
 }
 
-// addCandidate returns the first copy of c.
-func (t *transition) addCandidate(c *candidate) *candidate {
-	if first := t.candidates[c.ID]; first != nil {
+// addTransaction returns the first copy of tx.
+func (t *transition) addTransaction(tx *transactionState) *transactionState {
+	if first := t.transactions[tx.ID]; first != nil {
 		first.copyCount++
 		return first
 	}
-	t.candidates[c.ID], c.copyCount = c, 1
-	if c.allocator != nil {
-		c.allocationRank = c.allocator.allocationCount
-		c.allocator.allocationCount++
+	t.transactions[tx.ID], tx.copyCount = tx, 1
+	if tx.allocator != nil {
+		tx.allocationRank = tx.allocator.allocationCount
+		tx.allocator.allocationCount++
 	}
-	return c
+	return tx
 }
 
-// loadInputs links the candidates of chunk to their slots. Calls for different chunks may be
+// loadInputs links the transactions of chunk to their slots. Calls for different chunks may be
 // concurrent, and the slots are loaded when all have returned.
 func (t *transition) loadInputs(chunk *chunkExecution) {
 	loader := &chunk.loader
 	loader.reset()
-	for index := range chunk.candidates {
-		c := &chunk.candidates[index]
-		if c.Code != protocol.CodeNone {
+	for index := range chunk.transactions {
+		tx := &chunk.transactions[index]
+		if tx.Code != protocol.CodeNone {
 			continue
 		}
-		c.nonceWord = loader.declareSlot(&t.table, contract.MakeNonceKey(c.Account, c.Nonce))
+		tx.nonceWord = loader.declareSlot(&t.table, contract.MakeNonceKey(tx.Account, tx.Nonce))
 		if t.parameters.RulesVersion >= protocol.Rules2 {
-			c.nonceBucket = loader.declareSlot(&t.table, contract.MakeNonceBucketKey(c.Account, c.Nonce, 0))
+			tx.nonceBucket = loader.declareSlot(&t.table, contract.MakeNonceBucketKey(tx.Account, tx.Nonce, 0))
 		}
-		for inputIndex, input := range c.GetInputs() {
-			if c.inputs[inputIndex] = loader.declareSlot(&t.table, input.Key); input.Access == contract.AccessAllocate {
-				c.allocator = c.inputs[inputIndex]
+		for inputIndex, input := range tx.GetInputs() {
+			if tx.inputs[inputIndex] = loader.declareSlot(&t.table, input.Key); input.Access == contract.AccessAllocate {
+				tx.allocator = tx.inputs[inputIndex]
 			}
 		}
-		if c.payer = c.inputs[0]; c.Sponsor != nil {
-			c.payer = loader.declareSlot(&t.table, contract.MakeAccountKey(c.Sponsor.Account))
+		if tx.payer = tx.inputs[0]; tx.Sponsor != nil {
+			tx.payer = loader.declareSlot(&t.table, contract.MakeAccountKey(tx.Sponsor.Account))
 		}
-		if c.Passkey != nil {
-			c.keyring = loader.declareSlot(&t.table, contract.MakeKeyringKey(c.Account))
+		if tx.Passkey != nil {
+			tx.keyring = loader.declareSlot(&t.table, contract.MakeKeyringKey(tx.Account))
 		}
 		if len(loader.unloaded) >= loadGroupSize {
 			loader.loadSlots(t.source)
@@ -163,34 +163,34 @@ func (t *transition) loadInputs(chunk *chunkExecution) {
 // loadAllocations loads the slots that chunk will probably allocate, which commitPrefix would
 // otherwise do on one core. Calls for different chunks may be concurrent.
 func (t *transition) loadAllocations(chunk *chunkExecution) {
-	for index := range chunk.candidates {
-		if c := &chunk.candidates[index]; c.allocator != nil && c.copyCount > 0 {
-			allocatedIndex := contract.GetCounter(c.allocator.value) + uint64(c.allocationRank)
-			c.allocated = chunk.loader.declareSlot(&t.table, t.application.MakeAllocatedKey(c.allocator.key, allocatedIndex))
+	for index := range chunk.transactions {
+		if tx := &chunk.transactions[index]; tx.allocator != nil && tx.copyCount > 0 {
+			allocatedIndex := contract.GetCounter(tx.allocator.value) + uint64(tx.allocationRank)
+			tx.allocated = chunk.loader.declareSlot(&t.table, t.application.MakeAllocatedKey(tx.allocator.key, allocatedIndex))
 		}
 	}
 	chunk.loader.loadSlots(t.source)
 }
 
-// selectInputs yields the slots of the inputs that c declared with access.
-func (c *candidate) selectInputs(access contract.Access) iter.Seq[*slot] {
+// selectInputs yields the slots of the inputs that tx declared with access.
+func (tx *transactionState) selectInputs(access contract.Access) iter.Seq[*slot] {
 	return func(yield func(*slot) bool) {
-		declared := c.GetInputs()
+		declared := tx.GetInputs()
 		for index := range declared {
-			if declared[index].Access == access && !yield(c.inputs[index]) {
+			if declared[index].Access == access && !yield(tx.inputs[index]) {
 				return
 			}
 		}
 	}
 }
 
-// acceptResult records the answer to a request for c, or a speculative result.
-func (t *transition) acceptResult(c *candidate, result taskResult) {
-	if !c.isChecked {
-		c.isChecked, c.Code = true, result.code
+// acceptResult records the answer to a request for tx, or a speculative result.
+func (t *transition) acceptResult(tx *transactionState, result taskResult) {
+	if !tx.isChecked {
+		tx.isChecked, tx.Code = true, result.code
 	}
 	if result.run != nil {
-		c.runs = append(c.runs, result.run)
+		tx.runs = append(tx.runs, result.run)
 	}
-	c.isInFlight = false
+	tx.isInFlight = false
 }

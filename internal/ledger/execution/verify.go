@@ -57,7 +57,7 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	driver := newLocalDriver(min(runtime.GOMAXPROCS(0), maxVerifyThreads))
 	var checking sync.WaitGroup
 	defer checking.Wait()
-	for _, part := range splitSignatures(execution.candidates, driver.threadCount) {
+	for _, part := range splitSignatures(execution.transactions, driver.threadCount) {
 		checking.Go(driver.prepareCheck(part))
 	}
 	partial, err := state.OpenProof(chunk.StartRoot, decoded.Proof)
@@ -82,13 +82,13 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	return &summary, nil
 }
 
-// splitSignatures returns the batches in which the signatures of candidates are verified. One batch costs
+// splitSignatures returns the batches in which the signatures of transactions are verified. One batch costs
 // least, but with several threads a small first one lets the runs start sooner.
-func splitSignatures(candidates []candidate, threadCount int) [][]candidate {
-	if threadCount == 1 || len(candidates) < 2*leadingSignatureCount {
-		return [][]candidate{candidates}
+func splitSignatures(transactions []transactionState, threadCount int) [][]transactionState {
+	if threadCount == 1 || len(transactions) < 2*leadingSignatureCount {
+		return [][]transactionState{transactions}
 	}
-	return [][]candidate{candidates[:leadingSignatureCount], candidates[leadingSignatureCount:]}
+	return [][]transactionState{transactions[:leadingSignatureCount], transactions[leadingSignatureCount:]}
 }
 
 func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data []byte) (*protocol.ChunkData, error) {

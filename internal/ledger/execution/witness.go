@@ -15,9 +15,9 @@ func BuildChunkData(application Application, committee *protocol.Committee, trie
 	chunks := input.parseChunks(false)
 	for chunkIndex, chunk := range chunks {
 		for index, outcome := range sealed.Effects[chunkIndex].Outcomes {
-			c := &chunk.candidates[index]
-			if c.isChecked = true; outcome.Reason == protocol.CodeBadSignature {
-				c.Code = protocol.CodeBadSignature
+			tx := &chunk.transactions[index]
+			if tx.isChecked = true; outcome.Reason == protocol.CodeBadSignature {
+				tx.Code = protocol.CodeBadSignature
 			}
 		}
 	}

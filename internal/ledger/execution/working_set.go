@@ -23,7 +23,7 @@ type slot struct {
 	key state.Key
 	// isAccessed is set while the slot is in workingSet.accessed.
 	isAccessed bool
-	// allocationCount counts the candidates that have the slot as their allocator.
+	// allocationCount counts the transactions that have the slot as their allocator.
 	allocationCount int32
 	// old is the leaf at the start of the open chunk.
 	old      state.Leaf

@@ -129,7 +129,7 @@ func (b *board) advance(inbox map[peer.ID]*update, report *Report) (faults []fau
 	for _, s := range b.sessions {
 		err = errors.Join(err, s.advance(report))
 		if s.resharing != nil {
-			resharings = append(resharings, resharingState{s.proposalID, s.digests, s.candidate.changeID})
+			resharings = append(resharings, resharingState{s.proposalID, s.digests, s.complete.changeID})
 		}
 	}
 	b.self.state.lacksShare, b.self.state.resharings = b.shares.lacksOwnShare(), resharings

@@ -25,12 +25,12 @@ type session struct {
 	// digests are those of the last tick.
 	digests []protocol.Hash
 
-	candidate candidate
+	complete completeChange
 }
 
-// candidate is a complete change, or the zero value. A resharing replaces it when its outcome changes, and
+// completeChange is a change with all its fields, or the zero value. A resharing replaces it when its outcome changes, and
 // the first that gets a quorum of votes ends the epoch.
-type candidate struct {
+type completeChange struct {
 	changeData []byte
 	changeID   protocol.Hash
 	hasVote    bool
@@ -54,7 +54,7 @@ func (s *session) loadProposal() (err error) {
 	if s.change, err = proposal.ParseChange(b.committee); err != nil {
 		return err
 	} else if !proposal.Reshares {
-		s.setCandidate(nil)
+		s.setCompleteChange(nil)
 		return nil
 	}
 	config := dkg.ResharingConfig{ID: s.proposalID, Dealers: b.committee.Consensus, Holders: b.committee.ListNextMembers(s.change, peer.Consensus)}
@@ -65,9 +65,9 @@ func (s *session) loadProposal() (err error) {
 	return err
 }
 
-func (s *session) setCandidate(shareKeys []*bls.PublicKey) {
+func (s *session) setCompleteChange(shareKeys []*bls.PublicKey) {
 	changeData := EncodeChange(*s.change, shareKeys)
-	s.candidate = candidate{changeData: changeData, changeID: protocol.MakeEndDecision(changeData).ChangeID}
+	s.complete = completeChange{changeData: changeData, changeID: protocol.MakeEndDecision(changeData).ChangeID}
 }
 
 // advance deals and votes only while the operator and a quorum approve, and enough nodes have the binary.
@@ -81,16 +81,16 @@ func (s *session) advance(report *Report) error {
 		if isApproved {
 			s.dealShare()
 		}
-		if isCurrent, err := s.updateCandidate(); err != nil || !isCurrent || !s.countConfirmations().IsEnough() {
+		if isCurrent, err := s.updateCompleteChange(); err != nil || !isCurrent || !s.countConfirmations().IsEnough() {
 			return err
 		}
 	}
-	if !isApproved || s.candidate.hasVote {
+	if !isApproved || s.complete.hasVote {
 		return nil
 	}
-	s.candidate.hasVote = true
-	b.env.Logger().Info("the approved proposal is complete", "proposal", s.proposalID.String(), "change", s.candidate.changeID.String())
-	return b.directory.AddChange(s.change.Epoch, s.candidate.changeData)
+	s.complete.hasVote = true
+	b.env.Logger().Info("the approved proposal is complete", "proposal", s.proposalID.String(), "change", s.complete.changeID.String())
+	return b.directory.AddChange(s.change.Epoch, s.complete.changeData)
 }
 
 func (s *session) dealShare() {
@@ -102,9 +102,9 @@ func (s *session) dealShare() {
 	}
 }
 
-// updateCandidate syncs a new outcome. It waits for a tick without new records, because each may replace the
+// updateCompleteChange syncs a new outcome. It waits for a tick without new records, because each may replace the
 // outcome, which is costly. A dealer causes at most two.
-func (s *session) updateCandidate() (isCurrent bool, err error) {
+func (s *session) updateCompleteChange() (isCurrent bool, err error) {
 	if digests := s.resharing.ListDigests(); !slices.Equal(digests, s.digests) {
 		s.digests = digests
 		return false, nil
@@ -113,11 +113,11 @@ func (s *session) updateCandidate() (isCurrent bool, err error) {
 	if err != nil || outcome == s.outcome {
 		return true, err
 	}
-	if s.outcome, s.candidate = outcome, (candidate{}); outcome == nil {
+	if s.outcome, s.complete = outcome, (completeChange{}); outcome == nil {
 		return true, nil
 	}
-	s.setCandidate(outcome.ShareKeys)
-	return true, s.board.shares.saveOutcome(s.candidate.changeData, outcome)
+	s.setCompleteChange(outcome.ShareKeys)
+	return true, s.board.shares.saveOutcome(s.complete.changeData, outcome)
 }
 
 func (s *session) countDeals() Count {
@@ -128,7 +128,7 @@ func (s *session) countDeals() Count {
 // shares of all correct ones, so a silent holder must leave in the change (I2).
 func (s *session) countConfirmations() Count {
 	confirmations := countParticipants(s.holders, func(index int) bool {
-		return s.outcome != nil && s.holders[index].state.getResharing(s.proposalID).changeID == s.candidate.changeID
+		return s.outcome != nil && s.holders[index].state.getResharing(s.proposalID).changeID == s.complete.changeID
 	})
 	confirmations.Required = len(s.holders)
 	return confirmations

@@ -35,9 +35,9 @@ func (s *Sealer) keepRecoveredHeights() {
 
 // voteToKeep votes for the KeepHeight decision of state, and returns false if it has no approved result.
 func (s *Sealer) voteToKeep(state *heightState) bool {
-	c := state.findApproved()
-	if c != nil {
-		s.decisions.castVote(protocol.Decision{Kind: protocol.KeepHeight, Height: state.height, Index: c.result.Header.Voided.Count()})
+	r := state.findApproved()
+	if r != nil {
+		s.decisions.castVote(protocol.Decision{Kind: protocol.KeepHeight, Height: state.height, Index: r.result.Header.Voided.Count()})
 	}
-	return c != nil
+	return r != nil
 }

@@ -7,8 +7,8 @@ func (s *Sealer) needsApprovals(height uint64, resultID protocol.Hash) bool {
 	if state == nil {
 		return false
 	}
-	c := state.findCandidate(resultID)
-	return c == nil || c.approved == nil
+	r := state.findResult(resultID)
+	return r == nil || r.approved == nil
 }
 
 // acceptApproved records the verified approved result with resultID.
@@ -18,12 +18,12 @@ func (s *Sealer) acceptApproved(resultID protocol.Hash, approved *protocol.Appro
 		return
 	}
 	state := s.getHeight(height)
-	c := state.addCandidate(resultID, &approved.Result)
-	c.approved, c.approvedAt = approved, s.env.Now()
+	r := state.addResult(resultID, &approved.Result)
+	r.approved, r.approvedAt = approved, s.env.Now()
 	s.advanceHeights()
 	// No draw limits the number of results without chunks, so only a live one is kept.
-	if len(c.result.Chunks) == 0 && !c.live && !s.commitments.HasVoted(height, resultID) {
-		c.approved = nil
+	if len(r.result.Chunks) == 0 && !r.live && !s.commitments.HasVoted(height, resultID) {
+		r.approved = nil
 		state.dropUnsupported()
 	}
 }

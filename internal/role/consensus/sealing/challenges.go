@@ -170,8 +170,8 @@ func (s *Sealer) refuteResult(height uint64, key chunkKey) {
 	s.env.Logger().Info("challenge refuted a result", "height", height, "result", key.resultID.String(), "chunk", key.chunkIndex)
 	state.refuted = append(state.refuted, key.resultID)
 	s.env.Persist(s.store, s.makeHeightBatch(state, kindRefutation, key.resultID, &key.resultID), nil)
-	if c := state.findCandidate(key.resultID); c != nil {
-		s.convictSigners(c)
+	if r := state.findResult(key.resultID); r != nil {
+		s.convictSigners(r)
 	}
 	s.aggregator.ScheduleAudit(key.resultID)
 	s.advanceHeights()

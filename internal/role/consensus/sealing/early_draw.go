@@ -29,17 +29,17 @@ func (s *Sealer) shareEarlyDraws() {
 	}
 	block := state.votedBlock
 	blockID := block.Header.ComputeID()
-	for _, c := range state.candidates {
-		header, parentHeader := &c.result.Header, s.findLiveParent(c)
+	for _, r := range state.results {
+		header, parentHeader := &r.result.Header, s.findLiveParent(r)
 		if header.BlockID != blockID || header.Voided.Count() > 0 || parentHeader == nil || parentHeader.BlockID != block.Header.Parent ||
-			len(c.signatures) < s.committee.GetResultQuorum() || slices.Contains(state.refuted, c.id) {
+			len(r.signatures) < s.committee.GetResultQuorum() || slices.Contains(state.refuted, r.id) {
 			continue
 		}
-		if !c.checked {
-			c.checked, c.valid = true, s.committee.CheckResult(&c.result, parentHeader, block) == nil
+		if !r.checked {
+			r.checked, r.valid = true, s.committee.CheckResult(&r.result, parentHeader, block) == nil
 		}
-		if c.valid {
-			s.shareDraw(state, c)
+		if r.valid {
+			s.shareDraw(state, r)
 		}
 	}
 }

@@ -22,7 +22,7 @@ type heightState struct {
 	votedBlock *protocol.Block
 	// finalVoided is the voided set, once the tip's ChainState has pruned it.
 	finalVoided *bitmap.Bitmap
-	candidates  []*candidate
+	results     []*resultState
 	// refuted holds the IDs of the results that failed a challenge.
 	refuted []protocol.Hash
 	// votes holds the latest seal vote of each consensus node, by index.
@@ -35,8 +35,8 @@ type heightState struct {
 	storedKeys [][]byte
 }
 
-// candidate is a result whose chunks match its header.
-type candidate struct {
+// resultState is all that the node knows about a result whose chunks match its header.
+type resultState struct {
 	id     protocol.Hash
 	result protocol.Result
 	// signatures holds the verified executor signatures, in ascending order of Index.
@@ -61,34 +61,34 @@ type candidate struct {
 	voteSigning bool
 }
 
-func (c *candidate) hasSigner(executor int) bool {
-	return slices.ContainsFunc(c.signatures, func(signature protocol.NodeSignature) bool { return signature.Index == executor })
+func (r *resultState) hasSigner(executor int) bool {
+	return slices.ContainsFunc(r.signatures, func(signature protocol.NodeSignature) bool { return signature.Index == executor })
 }
 
-func (h *heightState) findCandidate(resultID protocol.Hash) *candidate {
-	for _, c := range h.candidates {
-		if c.id == resultID {
-			return c
+func (h *heightState) findResult(resultID protocol.Hash) *resultState {
+	for _, r := range h.results {
+		if r.id == resultID {
+			return r
 		}
 	}
 	return nil
 }
 
-// addCandidate returns the candidate of result, whose chunks must match its header.
-func (h *heightState) addCandidate(resultID protocol.Hash, result *protocol.Result) *candidate {
-	c := h.findCandidate(resultID)
-	if c == nil {
-		c = &candidate{id: resultID, result: *result}
-		h.candidates = append(h.candidates, c)
+// addResult returns the state of result, whose chunks must match its header.
+func (h *heightState) addResult(resultID protocol.Hash, result *protocol.Result) *resultState {
+	r := h.findResult(resultID)
+	if r == nil {
+		r = &resultState{id: resultID, result: *result}
+		h.results = append(h.results, r)
 	}
-	return c
+	return r
 }
 
-// findApproved returns the live, approved candidate, or nil.
-func (h *heightState) findApproved() *candidate {
-	for _, c := range h.candidates {
-		if c.live && c.approved != nil {
-			return c
+// findApproved returns the live, approved result, or nil.
+func (h *heightState) findApproved() *resultState {
+	for _, r := range h.results {
+		if r.live && r.approved != nil {
+			return r
 		}
 	}
 	return nil

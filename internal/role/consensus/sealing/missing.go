@@ -134,8 +134,8 @@ func (s *Sealer) attestVoid(void protocol.Void) {
 	}
 	isStored := s.commitments.GetAttested(void.Height).Has(void.BatchIndex)
 	if !s.commitments.AttestVoid(s.getChain(), void, s.decisions.countVotes(decision), func(resultID protocol.Hash) bool {
-		c := state.findCandidate(resultID)
-		return c != nil && c.superseded
+		r := state.findResult(resultID)
+		return r != nil && r.superseded
 	}) {
 		return
 	}

@@ -25,14 +25,14 @@ func (s *Sealer) HandleAccepted(block *protocol.Block) {
 // the share can leave ahead of the Finalize vote. The attempts for an abandoned block are refunded only
 // with the seal of its height, so a node prepares one share per height.
 func (s *Sealer) prepareShare(state *heightState) {
-	for _, c := range state.candidates {
-		if state.hasPreparedShare || c.shared || c.result.Header.BlockID != state.acceptedID || len(c.result.Chunks) == 0 {
+	for _, r := range state.results {
+		if state.hasPreparedShare || r.shared || r.result.Header.BlockID != state.acceptedID || len(r.result.Chunks) == 0 {
 			continue
 		}
-		if record := s.commitments.SpendAttempts(s.getChain(), &c.result.Header, c.signatures); record != nil {
+		if record := s.commitments.SpendAttempts(s.getChain(), &r.result.Header, r.signatures); record != nil {
 			state.hasPreparedShare = true
-			signatures := slices.DeleteFunc(slices.Clone(c.signatures), func(signature protocol.NodeSignature) bool { return !record.Executors.Has(signature.Index) })
-			s.signDraw(state, c, record, func(share *protocol.DrawShare) { c.prepared = &preparedShare{share, signatures} })
+			signatures := slices.DeleteFunc(slices.Clone(r.signatures), func(signature protocol.NodeSignature) bool { return !record.Executors.Has(signature.Index) })
+			s.signDraw(state, r, record, func(share *protocol.DrawShare) { r.prepared = &preparedShare{share, signatures} })
 		}
 	}
 }

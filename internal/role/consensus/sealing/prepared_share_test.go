@@ -26,7 +26,7 @@ func TestPreparedShareLeavesWithTheFinalizeVoteUnlessTheNodeAbstains(t *testing.
 	n.sealers[0].Start(1)
 	n.reportFinalizeVotes(block)
 	for index, sealer := range n.sealers {
-		require.Equal(t, index > 0, sealer.getHeight(1).findCandidate(r.id).drawShare != nil, "node %d", index)
+		require.Equal(t, index > 0, sealer.getHeight(1).findResult(r.id).drawShare != nil, "node %d", index)
 	}
 }
 

@@ -66,9 +66,9 @@ func (s *Sealer) retryStalledHeights() {
 	isVotable := true
 	for _, state := range s.listLowestHeights(heightCount) {
 		s.repeatAttestations(state)
-		c := state.findApproved()
-		if isVotable = isVotable && c != nil; isVotable {
-			s.repeatVote(state, c)
+		approved := state.findApproved()
+		if isVotable = isVotable && approved != nil; isVotable {
+			s.repeatVote(state, approved)
 		}
 	}
 	if s.decisions.hasVoidVotes(lowest.height) {
@@ -84,20 +84,20 @@ func (s *Sealer) repeatAttestations(state *heightState) {
 	}
 }
 
-// repeatVote repeats the node's vote for the approved candidate c, and forwards the approved result
+// repeatVote repeats the node's vote for the approved result r, and forwards the approved result
 // to the peers that have not voted for it.
-func (s *Sealer) repeatVote(state *heightState, c *candidate) {
-	if state.seal != nil || s.env.Now().Sub(c.approvedAt) < probeInterval/2 {
+func (s *Sealer) repeatVote(state *heightState, r *resultState) {
+	if state.seal != nil || s.env.Now().Sub(r.approvedAt) < probeInterval/2 {
 		return
 	}
-	if c.vote != nil {
-		s.env.Send(c.vote, s.peers...)
+	if r.vote != nil {
+		s.env.Send(r.vote, s.peers...)
 	}
 	recipients := slices.DeleteFunc(slices.Clone(s.peers), func(id peer.ID) bool {
 		vote := state.votes[id.Index]
-		return vote != nil && vote.ResultID == c.id
+		return vote != nil && vote.ResultID == r.id
 	})
-	s.env.Send(&approvedNotice{Approved: *c.approved}, recipients...)
+	s.env.Send(&approvedNotice{Approved: *r.approved}, recipients...)
 }
 
 func (s *Sealer) makeSealStatus() *sealStatus {

@@ -32,10 +32,10 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 		}
 		return
 	}
-	c := state.findCandidate(resultID)
-	if c != nil && c.hasSigner(sender.Index) {
-		if c.drawShare != nil {
-			s.env.Send(c.drawShare, sender)
+	r := state.findResult(resultID)
+	if r != nil && r.hasSigner(sender.Index) {
+		if r.drawShare != nil {
+			s.env.Send(r.drawShare, sender)
 		}
 		return
 	}
@@ -45,16 +45,16 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 	if state.isProvenWrong(sender.Index, header, resultID) {
 		s.decisions.voteToConvict(protocol.ConvictWrongResult, sender.Index)
 	}
-	if (c == nil && message.Result.CheckChunksRoot() != nil) || !state.reserveResult(sender.Index) {
+	if (r == nil && message.Result.CheckChunksRoot() != nil) || !state.reserveResult(sender.Index) {
 		return
 	}
-	c = state.addCandidate(resultID, &message.Result)
-	c.signatures = append(c.signatures, protocol.NodeSignature{Index: sender.Index, Signature: message.Signature})
-	slices.SortFunc(c.signatures, func(a, b protocol.NodeSignature) int { return cmp.Compare(a.Index, b.Index) })
-	if len(c.signatures) == s.committee.GetResultQuorum() {
+	r = state.addResult(resultID, &message.Result)
+	r.signatures = append(r.signatures, protocol.NodeSignature{Index: sender.Index, Signature: message.Signature})
+	slices.SortFunc(r.signatures, func(a, b protocol.NodeSignature) int { return cmp.Compare(a.Index, b.Index) })
+	if len(r.signatures) == s.committee.GetResultQuorum() {
 		trace.Record(s.env, trace.ResultQuorum, state.height)
 	}
-	if len(c.signatures) >= s.committee.GetResultQuorum() && !c.shared {
+	if len(r.signatures) >= s.committee.GetResultQuorum() && !r.shared {
 		s.advanceHeights()
 		s.prepareShare(state)
 		s.aggregator.StartAggregations(state.height)
@@ -74,7 +74,7 @@ func (s *Sealer) isPlausible(state *heightState, result *protocol.Result) bool {
 // dropAbandoned removes the results of other blocks than the finalized one with blockID. Honest
 // executors sign before finalization, so such a result is no fault and must not use their quota.
 func (h *heightState) dropAbandoned(blockID protocol.Hash) {
-	h.candidates = slices.DeleteFunc(h.candidates, func(c *candidate) bool { return c.result.Header.BlockID != blockID })
+	h.results = slices.DeleteFunc(h.results, func(r *resultState) bool { return r.result.Header.BlockID != blockID })
 }
 
 // contradictsSeal reports whether header differs from a recently sealed result of the same input.
@@ -90,21 +90,21 @@ func (s *Sealer) contradictsSeal(header *protocol.ResultHeader, resultID protoco
 // isProvenWrong reports whether signing header convicts executor: the result is refuted, or the
 // executor signed another one for the same input.
 func (h *heightState) isProvenWrong(executor int, header *protocol.ResultHeader, resultID protocol.Hash) bool {
-	return slices.Contains(h.refuted, resultID) || slices.ContainsFunc(h.candidates, func(c *candidate) bool {
-		return c.id != resultID && c.result.Header.HasSameInput(header) && c.hasSigner(executor)
+	return slices.Contains(h.refuted, resultID) || slices.ContainsFunc(h.results, func(r *resultState) bool {
+		return r.id != resultID && r.result.Header.HasSameInput(header) && r.hasSigner(executor)
 	})
 }
 
 // reserveResult reports whether executor may add a result. At the limit it evicts the executor's
 // oldest signature on a result that is not live. Honest executors sign again after each void.
 func (h *heightState) reserveResult(executor int) bool {
-	var evicted *candidate
+	var evicted *resultState
 	count := 0
-	for _, c := range h.candidates {
-		if c.hasSigner(executor) {
+	for _, r := range h.results {
+		if r.hasSigner(executor) {
 			count++
-			if evicted == nil && !c.live {
-				evicted = c
+			if evicted == nil && !r.live {
+				evicted = r
 			}
 		}
 	}
@@ -119,19 +119,19 @@ func (h *heightState) reserveResult(executor int) bool {
 	return true
 }
 
-// dropUnsupported removes the candidates that have neither a signature nor approvals.
+// dropUnsupported removes the results that have neither a signature nor approvals.
 func (h *heightState) dropUnsupported() {
-	h.candidates = slices.DeleteFunc(h.candidates, func(c *candidate) bool { return len(c.signatures) == 0 && c.approved == nil })
+	h.results = slices.DeleteFunc(h.results, func(r *resultState) bool { return len(r.signatures) == 0 && r.approved == nil })
 }
 
 // advanceHeights seals what it can, and then signs every share and vote that the rules allow.
 func (s *Sealer) advanceHeights() {
 	s.commitSeals()
 	for _, state := range s.listLowestHeights(maxPendingHeights) {
-		for _, c := range state.candidates {
-			if s.updateCandidate(state, c, s.findParent(c), s.getVoided(state)); c.live {
-				s.shareDraw(state, c)
-				s.voteForSeal(state, c)
+		for _, r := range state.results {
+			if s.updateResult(state, r, s.findParent(r), s.getVoided(state)); r.live {
+				s.shareDraw(state, r)
+				s.voteForSeal(state, r)
 			}
 		}
 	}
@@ -139,89 +139,89 @@ func (s *Sealer) advanceHeights() {
 	s.keepRecoveredHeights()
 }
 
-// findParent returns the unsealed parent of c, or nil if it is sealed or unknown.
-func (s *Sealer) findParent(c *candidate) *candidate {
-	if state := s.heights[c.result.Header.Height-1]; state != nil {
-		return state.findCandidate(c.result.Header.Parent)
+// findParent returns the unsealed parent of r, or nil if it is sealed or unknown.
+func (s *Sealer) findParent(r *resultState) *resultState {
+	if state := s.heights[r.result.Header.Height-1]; state != nil {
+		return state.findResult(r.result.Header.Parent)
 	}
 	return nil
 }
 
-// findLiveParent returns the header of c's parent if that is the latest sealed result or live, or nil.
-func (s *Sealer) findLiveParent(c *candidate) *protocol.ResultHeader {
-	if c.result.Header.Parent == s.sealedID {
+// findLiveParent returns the header of r's parent if that is the latest sealed result or live, or nil.
+func (s *Sealer) findLiveParent(r *resultState) *protocol.ResultHeader {
+	if r.result.Header.Parent == s.sealedID {
 		return &s.seal.Header
 	}
-	if parent := s.findParent(c); parent != nil && parent.live {
+	if parent := s.findParent(r); parent != nil && parent.live {
 		return &parent.result.Header
 	}
 	return nil
 }
 
-// updateCandidate recomputes c.live and c.superseded, after those of parent.
-func (s *Sealer) updateCandidate(state *heightState, c, parent *candidate, voided bitmap.Bitmap) {
-	header := &c.result.Header
-	c.live, c.superseded = false, !isSubset(voided, header.Voided)
+// updateResult recomputes r.live and r.superseded, after those of parent.
+func (s *Sealer) updateResult(state *heightState, r, parent *resultState, voided bitmap.Bitmap) {
+	header := &r.result.Header
+	r.live, r.superseded = false, !isSubset(voided, header.Voided)
 	if state.height == s.getSealedHeight()+1 {
-		c.superseded = c.superseded || header.Parent != s.sealedID
+		r.superseded = r.superseded || header.Parent != s.sealedID
 	} else if parent != nil {
-		c.superseded = c.superseded || parent.superseded
+		r.superseded = r.superseded || parent.superseded
 	}
-	parentHeader := s.findLiveParent(c)
-	if parentHeader == nil || c.superseded || !header.Voided.Equal(voided) || slices.Contains(state.refuted, c.id) {
+	parentHeader := s.findLiveParent(r)
+	if parentHeader == nil || r.superseded || !header.Voided.Equal(voided) || slices.Contains(state.refuted, r.id) {
 		return
 	}
-	if c.approved == nil && c.committedAt.IsZero() && len(s.commitments.ListUsableSigners(s.getChain(), header, c.signatures)) < s.committee.GetResultQuorum() {
+	if r.approved == nil && r.committedAt.IsZero() && len(s.commitments.ListUsableSigners(s.getChain(), header, r.signatures)) < s.committee.GetResultQuorum() {
 		return
 	}
-	if !c.checked {
+	if !r.checked {
 		block := s.loadBlock(state)
-		c.checked, c.valid = true, block != nil && s.committee.CheckResult(&c.result, parentHeader, block) == nil
+		r.checked, r.valid = true, block != nil && s.committee.CheckResult(&r.result, parentHeader, block) == nil
 	}
-	if c.live = c.valid; c.live && c.committedAt.IsZero() {
-		s.commitCandidate(state, c)
-	}
-}
-
-// commitCandidate records that c became live. A result without chunks needs no approvals.
-func (s *Sealer) commitCandidate(state *heightState, c *candidate) {
-	c.committedAt = s.env.Now()
-	observeSince(s.metrics.resultQuorum, state.finalizedAt, c.committedAt)
-	if len(c.result.Chunks) == 0 && c.approved == nil {
-		c.approved, c.approvedAt = &protocol.ApprovedResult{Result: c.result, Executors: slices.Clone(c.signatures)}, c.committedAt
+	if r.live = r.valid; r.live && r.committedAt.IsZero() {
+		s.commitResult(state, r)
 	}
 }
 
-// shareDraw sends the draw share of the valid candidate c, if its signers have the attempts.
-func (s *Sealer) shareDraw(state *heightState, c *candidate) {
-	if c.shared || len(c.result.Chunks) == 0 {
+// commitResult records that r became live. A result without chunks needs no approvals.
+func (s *Sealer) commitResult(state *heightState, r *resultState) {
+	r.committedAt = s.env.Now()
+	observeSince(s.metrics.resultQuorum, state.finalizedAt, r.committedAt)
+	if len(r.result.Chunks) == 0 && r.approved == nil {
+		r.approved, r.approvedAt = &protocol.ApprovedResult{Result: r.result, Executors: slices.Clone(r.signatures)}, r.committedAt
+	}
+}
+
+// shareDraw sends the draw share of the valid result r, if its signers have the attempts.
+func (s *Sealer) shareDraw(state *heightState, r *resultState) {
+	if r.shared || len(r.result.Chunks) == 0 {
 		return
 	}
 	sendShare := func(share *protocol.DrawShare) {
-		c.drawShare = share
+		r.drawShare = share
 		s.env.Send(share, s.executors...)
 		trace.Record(s.env, trace.DrawShared, state.height)
 	}
 	// A conviction or an abstention may have come since the share was prepared.
-	if c.prepared != nil && s.commitments.SpendAttempts(s.getChain(), &c.result.Header, c.prepared.signatures) != nil {
-		c.shared = true
-		sendShare(c.prepared.share)
-	} else if record := s.commitments.SpendAttempts(s.getChain(), &c.result.Header, c.signatures); record != nil {
-		c.shared = true
-		s.signDraw(state, c, record, sendShare)
+	if r.prepared != nil && s.commitments.SpendAttempts(s.getChain(), &r.result.Header, r.prepared.signatures) != nil {
+		r.shared = true
+		sendShare(r.prepared.share)
+	} else if record := s.commitments.SpendAttempts(s.getChain(), &r.result.Header, r.signatures); record != nil {
+		r.shared = true
+		s.signDraw(state, r, record, sendShare)
 	}
 }
 
-// signDraw calls done with the draw share of c once record is synced.
-func (s *Sealer) signDraw(state *heightState, c *candidate, record *safety.AttemptRecord, done func(*protocol.DrawShare)) {
-	batch := s.makeHeightBatch(state, kindAttempt, c.id, record)
-	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeDrawStatement(c.id), func(share bls.Signature) {
-		done(&protocol.DrawShare{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()})
+// signDraw calls done with the draw share of r once record is synced.
+func (s *Sealer) signDraw(state *heightState, r *resultState, record *safety.AttemptRecord, done func(*protocol.DrawShare)) {
+	batch := s.makeHeightBatch(state, kindAttempt, r.id, record)
+	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeDrawStatement(r.id), func(share bls.Signature) {
+		done(&protocol.DrawShare{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()})
 	})
 }
 
-func (s *Sealer) convictSigners(c *candidate) {
-	for _, signature := range c.signatures {
+func (s *Sealer) convictSigners(r *resultState) {
+	for _, signature := range r.signatures {
 		s.decisions.voteToConvict(protocol.ConvictWrongResult, signature.Index)
 	}
 }

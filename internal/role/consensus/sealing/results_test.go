@@ -139,8 +139,8 @@ func TestEarlyResultIsSharedAtFinalizationAndAbandonedOnesAreDropped(t *testing.
 	if !n.world.RunUntil(func() bool { return finalized.draw != nil }, 200*time.Millisecond) {
 		t.Fatal("the early result was not drawn after the finalization")
 	}
-	if count := len(n.sealers[0].getHeight(1).candidates); count != 1 {
-		t.Errorf("found %d candidates, expected 1", count)
+	if count := len(n.sealers[0].getHeight(1).results); count != 1 {
+		t.Errorf("found %d results, expected 1", count)
 	}
 	n.world.SetFilter(nil)
 	signAbandoned()

@@ -22,16 +22,16 @@ func (s schedulerAccess) FindAwaited(height uint64, resultID protocol.Hash) (*pr
 	if s.heights[height] == nil {
 		return nil, nil
 	}
-	c := s.heights[height].findCandidate(resultID)
-	if c == nil || c.approved != nil || c.superseded || len(c.result.Chunks) == 0 || len(c.signatures) < s.committee.GetResultQuorum() {
+	r := s.heights[height].findResult(resultID)
+	if r == nil || r.approved != nil || r.superseded || len(r.result.Chunks) == 0 || len(r.signatures) < s.committee.GetResultQuorum() {
 		return nil, nil
 	}
-	for ancestor := c; ancestor != nil; ancestor = s.findParent(ancestor) {
+	for ancestor := r; ancestor != nil; ancestor = s.findParent(ancestor) {
 		if slices.Contains(s.heights[ancestor.result.Header.Height].refuted, ancestor.id) {
 			return nil, nil
 		}
 	}
-	return &c.result, c.signatures
+	return &r.result, r.signatures
 }
 
 func (s schedulerAccess) PublishApprovals(approved *protocol.ApprovedResult) {

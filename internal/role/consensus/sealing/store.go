@@ -155,8 +155,8 @@ func (s *Sealer) loadHeightValue(key, value []byte) error {
 	case kindVote:
 		approved := &protocol.ApprovedResult{}
 		err = decodeValue(value, approved)
-		c := state.addCandidate(approved.Result.Header.ComputeID(), &approved.Result)
-		c.approved = approved
+		r := state.addResult(approved.Result.Header.ComputeID(), &approved.Result)
+		r.approved = approved
 		s.commitments.RestoreVote(&approved.Result.Header)
 	case kindAttestations:
 		var attested bitmap.Bitmap

@@ -13,19 +13,19 @@ import (
 // recentSealCount is the number of sealed heights at which a late, wrong result still convicts.
 const recentSealCount = 64
 
-// voteForSeal votes for the live candidate c if it is approved and the rules allow it.
+// voteForSeal votes for the live result r if it is approved and the rules allow it.
 // The approved result is stored as the vote, so that it survives a restart of every node.
-func (s *Sealer) voteForSeal(state *heightState, c *candidate) {
-	if c.approved == nil || c.voteSigning || !s.commitments.CastVote(s.getChain(), &c.result.Header) {
+func (s *Sealer) voteForSeal(state *heightState, r *resultState) {
+	if r.approved == nil || r.voteSigning || !s.commitments.CastVote(s.getChain(), &r.result.Header) {
 		return
 	}
-	c.voteSigning = true
-	batch := s.makeHeightBatch(state, kindVote, c.id, c.approved)
-	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeSealStatement(c.id), func(share bls.Signature) {
-		c.vote = &sealVote{Height: state.height, ResultID: c.id, Share: share, Hint: share.ComputeHint()}
-		s.env.Send(c.vote, slices.DeleteFunc(s.combiner.listCombiners(state.height), func(id peer.ID) bool { return id == s.env.Self() })...)
+	r.voteSigning = true
+	batch := s.makeHeightBatch(state, kindVote, r.id, r.approved)
+	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeSealStatement(r.id), func(share bls.Signature) {
+		r.vote = &sealVote{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()}
+		s.env.Send(r.vote, slices.DeleteFunc(s.combiner.listCombiners(state.height), func(id peer.ID) bool { return id == s.env.Self() })...)
 		trace.Record(s.env, trace.SealVote, state.height)
-		s.combiner.handleSealVote(s.env.Self(), c.vote)
+		s.combiner.handleSealVote(s.env.Self(), r.vote)
 	})
 }
 
@@ -36,8 +36,8 @@ func (s *Sealer) commitSeals() {
 		if state == nil || state.seal == nil {
 			return
 		}
-		c := state.findCandidate(state.seal.ResultID)
-		if c == nil || c.approved == nil || !s.appendSeal(&protocol.SealRecord{Approved: *c.approved, Signature: state.seal.Signature}) {
+		r := state.findResult(state.seal.ResultID)
+		if r == nil || r.approved == nil || !s.appendSeal(&protocol.SealRecord{Approved: *r.approved, Signature: state.seal.Signature}) {
 			return
 		}
 	}
@@ -60,11 +60,11 @@ func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
 	now := s.env.Now()
 	trace.Record(s.env, trace.Sealed, state.height)
 	observeSince(s.metrics.finalizedToSealed, state.finalizedAt, now)
-	for _, c := range state.candidates {
-		if c.id == s.sealedID {
-			observeSince(s.metrics.approvedToSealed, c.approvedAt, now)
-		} else if c.result.Header.HasSameInput(header) {
-			s.convictSigners(c)
+	for _, r := range state.results {
+		if r.id == s.sealedID {
+			observeSince(s.metrics.approvedToSealed, r.approvedAt, now)
+		} else if r.result.Header.HasSameInput(header) {
+			s.convictSigners(r)
 		}
 	}
 	s.aggregator.HandleSealed(state.height)
