@@ -193,7 +193,7 @@ func (m *Approval) CodeStored(c *wire.Codec) {
 
 // Challenge is a verifier's signed claim that Data, which has the committed DataHash, does not
 // yield the chunk. It has the recipients of an Approval, and they forward it to the other consensus
-// nodes as evidence.
+// nodes as proof.
 type Challenge struct {
 	Ticket     ChunkTicket
 	Data       []byte

@@ -18,7 +18,7 @@ const windowBatches = 4
 
 func limitWindow(parameters *protocol.Parameters) { parameters.WindowTransactions = windowBatches * 64 }
 
-// makeProposal returns a child of parent with consistent totals, whatever the evidence.
+// makeProposal returns a child of parent with consistent totals, whatever its certificates.
 func makeProposal(parent *protocol.BlockHeader, batchCertificates ...protocol.Certificate) *simplex.Proposal {
 	block := protocol.Block{Header: *parent}
 	block.Header.Height++

@@ -24,7 +24,7 @@ const (
 	minTimeoutIntervals, maxTimeoutIntervals = 2, 10
 )
 
-// Sealer is the part of the node that holds results and judges evidence.
+// Sealer is the part of the node that holds results and audits tags.
 type Sealer interface {
 	GetSealedHeight() uint64
 	// IsPending reports whether height is unsealed and near enough to keep messages for.

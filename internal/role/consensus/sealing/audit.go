@@ -10,29 +10,29 @@ import (
 	"github.com/remint/remint/internal/role/consensus/aggregation"
 )
 
-// evidenceRepeatDelay gives peers time to decide the challenge that evidence depends on.
-const evidenceRepeatDelay = 3 * time.Second
+// accusationRepeatDelay gives peers time to decide the challenge that an accusation depends on.
+const accusationRepeatDelay = 3 * time.Second
 
 // AuditTags publishes the wrong tags among approvals. Only their signatures are verified.
 func (s schedulerAccess) AuditTags(ticket *protocol.ChunkTicket, workDigest protocol.Hash, approvals []aggregation.Approval) {
-	resultID, evidence := ticket.Header.ComputeID(), &tagEvidence{Header: ticket.Header, Proof: ticket.Proof, WorkDigest: workDigest}
+	resultID, accusation := ticket.Header.ComputeID(), &tagAccusation{Header: ticket.Header, Proof: ticket.Proof, WorkDigest: workDigest}
 	for _, approval := range approvals {
-		evidence.Tags = append(evidence.Tags, signedTag{Tag: approval.Tag, Signer: protocol.NodeSignature{Index: approval.Verifier, Signature: approval.TagSignature}})
+		accusation.Tags = append(accusation.Tags, signedTag{Tag: approval.Tag, Signer: protocol.NodeSignature{Index: approval.Verifier, Signature: approval.TagSignature}})
 	}
-	wrong := s.challenges.selectWrongTags(resultID, evidence)
+	wrong := s.challenges.selectWrongTags(resultID, accusation)
 	if len(wrong) == 0 {
 		return
 	}
-	s.env.Go(func() { evidence.Tags = selectSignedTags(s.committee, resultID, ticket.Proof.Path.Index, wrong) }, func() {
+	s.env.Go(func() { accusation.Tags = selectSignedTags(s.committee, resultID, ticket.Proof.Path.Index, wrong) }, func() {
 		for _, tag := range wrong {
-			if !slices.Contains(evidence.Tags, tag) {
+			if !slices.Contains(accusation.Tags, tag) {
 				s.faulty.addPeer(peer.ID{Role: peer.Verifier, Index: tag.Signer.Index}, "invalid tag signature")
 			}
 		}
-		if len(evidence.Tags) > 0 {
-			s.challenges.convictTagSigners(evidence.Tags)
-			s.env.Send(evidence, s.peers...)
-			s.env.After(evidenceRepeatDelay, func() { s.env.Send(evidence, s.peers...) })
+		if len(accusation.Tags) > 0 {
+			s.challenges.convictTagSigners(accusation.Tags)
+			s.env.Send(accusation, s.peers...)
+			s.env.After(accusationRepeatDelay, func() { s.env.Send(accusation, s.peers...) })
 		}
 	})
 }
@@ -56,16 +56,16 @@ func selectSignedTags(committee *protocol.Committee, resultID protocol.Hash, chu
 	return selected
 }
 
-// selectWrongTags returns the tags of evidence that convict a new verifier if they are signed.
-func (q *challengeQueue) selectWrongTags(resultID protocol.Hash, evidence *tagEvidence) []signedTag {
-	isRefuted := q.verdicts[chunkKey{resultID, evidence.Proof.Path.Index}] == verdictWrong
-	if !isRefuted && protocol.HashWorkDigest(evidence.WorkDigest) != evidence.Proof.Chunk.WorkHash {
+// selectWrongTags returns the tags of accusation that convict a new verifier if they are signed.
+func (q *challengeQueue) selectWrongTags(resultID protocol.Hash, accusation *tagAccusation) []signedTag {
+	isRefuted := q.verdicts[chunkKey{resultID, accusation.Proof.Path.Index}] == verdictWrong
+	if !isRefuted && protocol.HashWorkDigest(accusation.WorkDigest) != accusation.Proof.Chunk.WorkHash {
 		return nil
 	}
 	var selected []signedTag
-	for _, tag := range evidence.Tags {
+	for _, tag := range accusation.Tags {
 		verifier := tag.Signer.Index
-		if verifier < len(q.sealer.committee.Verifiers) && (isRefuted || tag.Tag != protocol.ComputeTag(evidence.WorkDigest, verifier)) &&
+		if verifier < len(q.sealer.committee.Verifiers) && (isRefuted || tag.Tag != protocol.ComputeTag(accusation.WorkDigest, verifier)) &&
 			!q.sealer.tip.ChainState.ConvictedVerifiers.Has(verifier) {
 			selected = append(selected, tag)
 		}
@@ -73,27 +73,27 @@ func (q *challengeQueue) selectWrongTags(resultID protocol.Hash, evidence *tagEv
 	return selected
 }
 
-// handleTagEvidence needs no draw: an honest verifier signs a tag only for a correct chunk, whose
+// handleTagAccusation needs no draw: an honest verifier signs a tag only for a correct chunk, whose
 // WorkHash commits to the digest of that tag.
-func (q *challengeQueue) handleTagEvidence(sender peer.ID, evidence *tagEvidence) {
-	const maxSenderEvidence = 16
+func (q *challengeQueue) handleTagAccusation(sender peer.ID, accusation *tagAccusation) {
+	const maxSenderAccusations = 16
 	s := q.sealer
-	if s.faulty.hasPeer(sender) || q.evidenceCounts[sender] >= maxSenderEvidence || evidence.Proof.Check(&evidence.Header) != nil {
+	if s.faulty.hasPeer(sender) || q.accusationCounts[sender] >= maxSenderAccusations || accusation.Proof.Check(&accusation.Header) != nil {
 		return
 	}
-	resultID := evidence.Header.ComputeID()
-	tags := slices.DeleteFunc(q.selectWrongTags(resultID, evidence), func(tag signedTag) bool {
+	resultID := accusation.Header.ComputeID()
+	tags := slices.DeleteFunc(q.selectWrongTags(resultID, accusation), func(tag signedTag) bool {
 		return s.decisions.hasVoted(protocol.Decision{Kind: protocol.ConvictWrongApproval, Index: tag.Signer.Index})
 	})
 	if len(tags) == 0 {
 		return
 	}
-	q.evidenceCounts[sender]++
+	q.accusationCounts[sender]++
 	var signed []signedTag
-	s.env.Go(func() { signed = selectSignedTags(s.committee, resultID, evidence.Proof.Path.Index, tags) }, func() {
-		q.evidenceCounts[sender]--
+	s.env.Go(func() { signed = selectSignedTags(s.committee, resultID, accusation.Proof.Path.Index, tags) }, func() {
+		q.accusationCounts[sender]--
 		if len(signed) < len(tags) {
-			s.faulty.addPeer(sender, "invalid tag evidence")
+			s.faulty.addPeer(sender, "invalid tag accusation")
 		}
 		q.convictTagSigners(signed)
 	})

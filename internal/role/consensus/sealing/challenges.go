@@ -45,21 +45,21 @@ type challengeQueue struct {
 	// verifyChunk is execution.VerifyChunk, except in tests.
 	verifyChunk func(execution.Application, *protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
 
-	queue                        []queuedChallenge
-	queuedBytes                  int
-	senderCounts, evidenceCounts map[peer.ID]int
-	running                      bool
-	verdicts                     map[chunkKey]verdict
-	verdictOrder                 []chunkKey
+	queue                          []queuedChallenge
+	queuedBytes                    int
+	senderCounts, accusationCounts map[peer.ID]int
+	running                        bool
+	verdicts                       map[chunkKey]verdict
+	verdictOrder                   []chunkKey
 }
 
 func newChallengeQueue(s *Sealer) *challengeQueue {
 	q := &challengeQueue{
 		sealer: s, verifyChunk: execution.VerifyChunk,
-		senderCounts: map[peer.ID]int{}, evidenceCounts: map[peer.ID]int{}, verdicts: map[chunkKey]verdict{},
+		senderCounts: map[peer.ID]int{}, accusationCounts: map[peer.ID]int{}, verdicts: map[chunkKey]verdict{},
 	}
 	node.Handle(s.env, q.handleChallenge, peer.Verifier, peer.Consensus)
-	node.Handle(s.env, q.handleTagEvidence, peer.Consensus)
+	node.Handle(s.env, q.handleTagAccusation, peer.Consensus)
 	return q
 }
 

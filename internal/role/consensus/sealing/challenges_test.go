@@ -78,7 +78,7 @@ func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
 }
 
 // A faulty consensus node must not be able to frame a verifier or an executor.
-func TestForgedEvidenceConvictsNobody(t *testing.T) {
+func TestForgedAccusationConvictsNobody(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{consensusCount: 10})
 	n.finalizeBlock(2)
@@ -100,8 +100,8 @@ func TestForgedEvidenceConvictsNobody(t *testing.T) {
 	}
 	n.world.RunFor(time.Second)
 	*votes = nil
-	n.nodes[0].Env().Send(&tagEvidence{Header: r.result.Header, Proof: tickets[0].Proof, Tags: []signedTag{tag}}, recipients...)
-	n.nodes[0].Env().Send(&tagEvidence{Header: r.result.Header, Proof: tickets[1].Proof, WorkDigest: computeWorkDigest(r.data[1]), Tags: []signedTag{tag}}, recipients...)
+	n.nodes[0].Env().Send(&tagAccusation{Header: r.result.Header, Proof: tickets[0].Proof, Tags: []signedTag{tag}}, recipients...)
+	n.nodes[0].Env().Send(&tagAccusation{Header: r.result.Header, Proof: tickets[1].Proof, WorkDigest: computeWorkDigest(r.data[1]), Tags: []signedTag{tag}}, recipients...)
 	n.nodes[1].Env().Send(otherData, recipients...)
 	n.nodes[2].Env().Send(unsigned, recipients...)
 	n.world.RunFor(5 * time.Second)

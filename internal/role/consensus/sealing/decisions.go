@@ -148,7 +148,7 @@ func (p *decisionPool) handleVotes(sender peer.ID, message *decisionVotes) {
 		if !b.tally.Add(sender.Index, vote.Signature) {
 			continue
 		}
-		// Senders are authenticated, so f+1 of them include an honest node that saw the evidence.
+		// Senders are authenticated, so f+1 of them include an honest node that saw the proof.
 		if isConviction(b.decision) && b.tally.Count() > s.committee.GetFaultBound(peer.Consensus) {
 			p.castVote(b.decision)
 		}

@@ -26,7 +26,7 @@
 //
 // A MissingBatch starts a search whose failure is a VoidBatch vote. If such votes and seal votes
 // split, holders of the approved result vote for KeepHeight. A Challenge is re-executed and
-// forwarded. Tags are audited after the seal, and wrong ones are forwarded as tagEvidence. A node
+// forwarded. Tags are audited after the seal, and wrong ones are forwarded as tagAccusation. A node
 // also joins any conviction that f+1 nodes voted for.
 //
 // # Faults

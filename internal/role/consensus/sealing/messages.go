@@ -110,9 +110,9 @@ func (t *signedTag) Code(c *wire.Codec) {
 	t.Signer.Code(c)
 }
 
-// tagEvidence convicts the signers of Tags: either the chunk failed a challenge, or WorkDigest has
+// tagAccusation convicts the signers of Tags: either the chunk failed a challenge, or WorkDigest has
 // the chunk's WorkHash and yields other tags.
-type tagEvidence struct {
+type tagAccusation struct {
 	Header     protocol.ResultHeader
 	Proof      protocol.ChunkProof
 	WorkDigest protocol.Hash
@@ -120,12 +120,12 @@ type tagEvidence struct {
 }
 
 // Spec implements node.Message.
-func (*tagEvidence) Spec() wire.MessageSpec {
+func (*tagAccusation) Spec() wire.MessageSpec {
 	return wire.MessageSpec{Type: 100, Bulk: true, MaxBytes: 512 << 10}
 }
 
 // Code implements wire.Coder.
-func (m *tagEvidence) Code(c *wire.Codec) {
+func (m *tagAccusation) Code(c *wire.Codec) {
 	m.Header.Code(c)
 	m.Proof.Code(c)
 	m.WorkDigest.Code(c)

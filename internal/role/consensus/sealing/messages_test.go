@@ -19,7 +19,7 @@ import (
 // listHandledMessages returns a zero value of each message that a Sealer handles.
 func listHandledMessages() []node.Message {
 	return []node.Message{
-		&approvedNotice{}, &sealVote{}, &sealNotice{}, &sealStatus{}, &decisionVotes{}, &demotion.Notice{}, &tagEvidence{},
+		&approvedNotice{}, &sealVote{}, &sealNotice{}, &sealStatus{}, &decisionVotes{}, &demotion.Notice{}, &tagAccusation{},
 		&protocol.SignedResult{}, &protocol.DrawNotice{}, &protocol.Approval{}, &protocol.Challenge{}, &protocol.WorkReveal{},
 		&protocol.MissingBatch{}, &protocol.BatchReply{}, &protocol.SealRequest{}, &protocol.SealRecords{},
 	}

@@ -136,7 +136,7 @@ func TestManyLateVerifiersAreReplacedAtOnceOnlyWithIdleCapacity(t *testing.T) {
 	}
 }
 
-func TestTimeOfReplacementFollowsTheEvidence(t *testing.T) {
+func TestTimeOfReplacementDependsOnSilentFraction(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		blockIntervalMs           uint64

@@ -61,7 +61,7 @@ type controller struct {
 	deferralLimit int
 	// hasRequest and hasRefused cover the time since the last update.
 	hasRequest, hasRefused bool
-	// confirmedAt is the time of the latest evidence of overload.
+	// confirmedAt is the time of the latest signal of overload.
 	confirmedAt time.Time
 }
 
