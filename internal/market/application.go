@@ -89,6 +89,6 @@ func (c runContext) chargeSender(amount uint64) bool {
 // payAccount omits a payment of 0, which would only enlarge the chunk's proof.
 func (c runContext) payAccount(account, amount uint64) {
 	if amount > 0 {
-		c.Credit(contract.MakeAccountKey(account), amount)
+		c.Increase(contract.MakeAccountKey(account), amount)
 	}
 }

@@ -14,7 +14,7 @@ import (
 type AccountReader func(first uint64, accounts []contract.Account) error
 
 // Genesis describes the state at height 0. The balances must sum to less than 2^64: funds are conserved,
-// so no credit can then overflow.
+// so no payment can then overflow.
 type Genesis struct {
 	AccountCount uint64
 	ReadAccounts AccountReader

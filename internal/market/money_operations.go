@@ -77,7 +77,7 @@ func (c runContext) recordPayment(reference string, payment Payment) protocol.Co
 	case c.Exists(key):
 		return CodeReferenceUsed
 	case !c.Exists(makeSupplyKey()):
-		c.Credit(makeSupplyKey(), c.Money.GenesisSupply)
+		c.Increase(makeSupplyKey(), c.Money.GenesisSupply)
 	}
 	c.Write(key, wire.Encode(&payment))
 	return protocol.CodeNone

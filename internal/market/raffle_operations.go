@@ -158,7 +158,7 @@ func settleEntry(c runContext, o Operation, drop Drop) protocol.Code {
 	case isWinner && o.Kind == AwardEntry && o.Serial == serial:
 		entry.Status = EntryAwarded
 		c.Write(MakeItemKey(o.Drop, serial), Item{Owner: entry.Account}.Encode())
-		c.Credit(MakeMintedKey(o.Drop), 1)
+		c.Increase(MakeMintedKey(o.Drop), 1)
 		c.payAccount(drop.Creator, drop.Price)
 	case !isWinner && o.Kind == RefundEntry:
 		entry.Status = EntryRefunded
@@ -168,6 +168,6 @@ func settleEntry(c runContext, o Operation, drop Drop) protocol.Code {
 	}
 	entry.price, entry.creator = drop.Price, drop.Creator
 	c.Write(key, wire.Encode(&entry))
-	c.Credit(makeSettledCountKey(o.Drop), 1)
+	c.Increase(makeSettledCountKey(o.Drop), 1)
 	return protocol.CodeNone
 }

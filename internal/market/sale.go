@@ -73,6 +73,6 @@ func (r *resaleRecord) Code(c *wire.Codec) {
 
 // logResale gives sale the next number. Numbers are odd, so that a receipt shows whether a record exists.
 func (c runContext) logResale(sale Sale) {
-	c.Credit(makeResaleNumberKey(), 1)
+	c.Increase(makeResaleNumberKey(), 1)
 	c.Allocate(makeResaleNumberKey(), math.MaxUint64, wire.Encode(&resaleRecord{sale, c.transaction.Nonce, c.transaction.ExpiryMs}))
 }

@@ -38,7 +38,7 @@ func (g *Genesis) validateMoney() error {
 		return errors.New("an issuer needs genesis_supply, the sum of the balances at height 0")
 	case p.MarketplaceFeeBps > MaxBps:
 		return fmt.Errorf("marketplace_fee_bps=%d, expected at most %d", p.MarketplaceFeeBps, MaxBps)
-	// A resale credits the account without reading it, so it must be known to exist.
+	// A resale pays the account without reading it, so it must be known to exist.
 	case p.MarketplaceFeeBps > 0 && (!p.MarketplaceAccount.IsSet || p.MarketplaceAccount.ID >= g.AccountCount):
 		return fmt.Errorf("marketplace_account=%s, expected one of the %d accounts of the genesis", p.MarketplaceAccount, g.AccountCount)
 	}

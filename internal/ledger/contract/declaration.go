@@ -47,7 +47,7 @@ type Declaration struct {
 	IsCostly bool
 }
 
-// AddInput declares key. A run passes no undeclared key to its Host, except to Credit.
+// AddInput declares key. A run passes no undeclared key to its Host, except to Increase.
 func (d *Declaration) AddInput(key state.Key, access Access) {
 	d.inputs[d.inputCount] = Input{key, access}
 	d.inputCount++

@@ -34,8 +34,8 @@ type Host interface {
 	Subtract(key state.Key, amount uint64) bool
 	// Add raises the counter of key by amount, unless it would exceed limit.
 	Add(key state.Key, amount, limit uint64) bool
-	// Credit raises the counter of key by an amount that cannot overflow it, such as funds that Subtract has removed.
-	Credit(key state.Key, amount uint64)
+	// Increase raises the counter of key by an amount that cannot overflow it, such as funds that Subtract has removed.
+	Increase(key state.Key, amount uint64)
 	// Allocate increments counter, unless it has reached limit, and stores record at the application's
 	// MakeAllocatedKey of its previous value. That index goes to the outcome, not to the contract.
 	Allocate(counter state.Key, limit uint64, record []byte) bool

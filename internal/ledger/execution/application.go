@@ -13,7 +13,7 @@ type Application interface {
 	// MakeAllocatedKey returns the key of the record with index in the sequence of counter, which is an
 	// input with contract.AccessAllocate. It is the only method that the serial commit calls.
 	MakeAllocatedKey(counter state.Key, index uint64) state.Key
-	// AppendReferencedKeys appends the keys that a run may credit because it reads value at key. The
+	// AppendReferencedKeys appends the keys that a run may increase because it reads value at key. The
 	// result serves only to prefetch state.
 	AppendReferencedKeys(keys []state.Key, key state.Key, value []byte) []state.Key
 }

@@ -20,7 +20,7 @@ const (
 	minCriticalBlockedCount = 2
 )
 
-// eagerStrategy resolves n failing buyers of one item in log4(n) passes.
+// eagerStrategy resolves n failing writers of one key in log4(n) passes.
 var eagerStrategy = strategy{
 	getWriterLimit: func(unchangedCount int) int { return 1 + 3*unchangedCount },
 	allowsHedging:  true,

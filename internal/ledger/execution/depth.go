@@ -12,12 +12,12 @@ import (
 type keyDepth struct {
 	chunk int32
 	// record is the depth of the transaction that created or replaced the record, and counter the
-	// highest depth of those that credited it or allocated from it.
+	// highest depth of those that increased it or allocated from it.
 	record, counter uint8
 	// costlyCount counts the executed transactions with IsCostly. Only the fee pool has one.
 	costlyCount uint8
-	// credited is the sum of the credits from other accounts, or the largest uint64.
-	credited uint64
+	// received is the sum of the payments from other accounts, or the largest uint64.
+	received uint64
 }
 
 func (d *keyDepth) getInChunk(chunk int32) keyDepth {
@@ -51,11 +51,11 @@ func (t *transition) measureDependencies(at position, accesses []journalEntry) (
 	return depth
 }
 
-// getFundingDepth returns the depth of the credits to the account s in chunk, or 0 if its other funds cover
+// getFundingDepth returns the depth of the payments to the account s in chunk, or 0 if its other funds cover
 // fee and payment. Its balance must cover fee.
 func (s *slot) getFundingDepth(chunk int32, fee, payment uint64) uint8 {
 	depth, balance := s.depth.getInChunk(chunk), contract.GetCounter(s.value)-fee
-	if balance < depth.credited || balance-depth.credited < payment {
+	if balance < depth.received || balance-depth.received < payment {
 		return depth.counter
 	}
 	return 0
@@ -87,9 +87,9 @@ func (t *transition) recordDepth(at position, call *hostCall, target *slot) {
 		depth.record = max(depth.record, dependencies.sender+1)
 	case call.kind == callAllocate:
 		depth.counter = max(depth.counter, dependencies.all+1)
-	case call.kind == callCredit && target != at.transaction.inputs[0]:
+	case call.kind == callIncrease && target != at.transaction.inputs[0]:
 		depth.counter = max(depth.counter, dependencies.all+1)
-		depth.credited += min(call.amount, math.MaxUint64-depth.credited)
+		depth.received += min(call.amount, math.MaxUint64-depth.received)
 	}
 	target.depth = depth
 }

@@ -145,7 +145,7 @@ func TestIndependentTrafficIsNeverCongested(t *testing.T) {
 		b.addTransaction(sponsor, market.Operation{Kind: market.Transfer, To: player, Amount: 11})
 		b.addTransaction(player, market.Operation{Kind: market.BuyDrop, Drop: 1, HasMaxPrice: true, MaxPrice: 10})
 		b.addTransaction(index+2, market.Operation{Kind: market.BuyDrop, Drop: 1})
-		// The creator has a credit of the highest depth, but does not need it.
+		// The creator has a payment of the highest depth, but does not need it.
 		b.addTransaction(creator, market.Operation{Kind: market.Transfer, To: sponsor, Amount: 13})
 		return 0
 	}, 4)

@@ -104,7 +104,7 @@ func TestEngineEqualsSequentialExecution(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		seed := rapid.Uint64().Draw(t, "seed")
 		s := generateScenario(seed)
-		// The estimated cost of this work exceeds the local credit, so that reruns also go to workers.
+		// The estimated cost of this work exceeds the local budget, so that reruns also go to workers.
 		s.committee.Parameters.Work = rapid.SampledFrom([]uint64{2, 2, 2000}).Draw(t, "work")
 		c := newCluster(t, s, seed, rapid.SampledFrom([]int{0, 1, 3}).Draw(t, "workerCount"))
 		if rapid.Bool().Draw(t, "hasFaults") {

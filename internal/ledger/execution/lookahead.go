@@ -171,9 +171,9 @@ func (t *transition) recordRequest(next request) {
 	}
 }
 
-// assumeAllocation assumes that the first run of tx allocates its index, so that the buyers after a
-// sell-out run once. A rerun assumes nothing: if most buyers fail, the guess would reveal only one
-// index per plan.
+// assumeAllocation assumes that the first run of tx allocates its index, so that the transactions after
+// the allocator's limit run once. A rerun assumes nothing: if most allocations fail, the guess would reveal
+// only one index per plan.
 func (t *transition) assumeAllocation(tx *transactionState) {
 	if tx.allocator != nil && len(tx.runs) == 0 {
 		counter := t.access(tx.allocator)

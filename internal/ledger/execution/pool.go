@@ -13,7 +13,7 @@ const (
 	// reservedCoreCount is the number of cores left to the rest of an executor that has workers.
 	reservedCoreCount = 3
 	// minJobCost and maxJobCost bound the core time of a job. A job takes at least minJobCost of
-	// credit, which bounds the number of outstanding jobs.
+	// the budget, which bounds the number of outstanding jobs.
 	minJobCost, maxJobCost = 4 * time.Millisecond, 16 * time.Millisecond
 	// maxSpeculativeJobCost is larger, because the executor pays for each message and a worker spreads
 	// a job over its cores. It fits 64 transactions with the default work.

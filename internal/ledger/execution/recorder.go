@@ -36,7 +36,7 @@ func (r *recorder) recordCall(call hostCall) bool {
 			call.value = *value
 		}
 		call.answer, *value = call.evaluate(*value, r.timeMs, &r.arena)
-	case call.kind == callCredit:
+	case call.kind == callIncrease:
 		call.answer = true
 	default:
 		panic(fmt.Sprintf("host call %d: key %x is not an input of the transaction", call.kind, call.key))
@@ -80,8 +80,8 @@ func (r *recorder) Add(key state.Key, amount, limit uint64) bool {
 	return r.recordCall(hostCall{kind: callAdd, key: key, amount: amount, limit: limit})
 }
 
-func (r *recorder) Credit(key state.Key, amount uint64) {
-	r.recordCall(hostCall{kind: callCredit, key: key, amount: amount})
+func (r *recorder) Increase(key state.Key, amount uint64) {
+	r.recordCall(hostCall{kind: callIncrease, key: key, amount: amount})
 }
 
 func (r *recorder) Allocate(counter state.Key, limit uint64, record []byte) bool {

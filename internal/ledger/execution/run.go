@@ -22,7 +22,7 @@ const (
 	callAmend
 	callSubtract
 	callAdd
-	callCredit
+	callIncrease
 	callAllocate
 	callHasPublicKey
 	callAttachRecord

@@ -22,8 +22,8 @@ const (
 	// A forgery has a bad signature, which makes its whole batch cost about three times as much.
 	forgeriesPerSecond = 20
 	forgeryBurst       = 2000
-	// maxCreditCount bounds the unpaid ordering that an address can save up for one burst.
-	maxCreditCount = 100_000
+	// maxPriorityTokenCount bounds the unpaid ordering that an address can save up for one burst.
+	maxPriorityTokenCount = 100_000
 )
 
 // clientLimits holds the budgets of one address. It is safe for concurrent use.
@@ -32,18 +32,20 @@ type clientLimits struct {
 	slots                                    workSlots
 	// receiptHeight is the highest height of which the address was sent a receipt at its seal.
 	receiptHeight atomic.Uint64
-	// creditCount grows by one for each fee that the address's transactions paid, and each credit orders
+	// priorityTokenCount grows by one for each fee that the address's transactions paid, and each token orders
 	// one conditional transaction outside the budgets. Only the loop writes it.
-	creditCount atomic.Int64
+	priorityTokenCount atomic.Int64
 	// skips is the fees of the address's transactions less their unexpected skips. Only the loop uses it.
 	skips credit.Balance
 }
 
-func (l *clientLimits) addCredit() { l.creditCount.Store(min(l.creditCount.Load()+1, maxCreditCount)) }
+func (l *clientLimits) addPriorityToken() {
+	l.priorityTokenCount.Store(min(l.priorityTokenCount.Load()+1, maxPriorityTokenCount))
+}
 
-func (l *clientLimits) takeCredit() bool {
-	count := l.creditCount.Load()
-	l.creditCount.Store(max(count-1, 0))
+func (l *clientLimits) takePriorityToken() bool {
+	count := l.priorityTokenCount.Load()
+	l.priorityTokenCount.Store(max(count-1, 0))
 	return count > 0
 }
 

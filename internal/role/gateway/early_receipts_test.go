@@ -110,7 +110,7 @@ func TestDependentTransactionIsNotRefusedFromAStateBelowItsReceipt(t *testing.T)
 	for account := range uint64(16) {
 		key := devkeys.DeriveAccountKey(protocol.Hash{}, account)
 		receipt, _ := n.obtainEarlyReceipt(g, account, market.Operation{Kind: market.CreateAccount, PublicKey: key.Public()})
-		g.SpendCredits("client")
+		g.SpendPriorityTokens("client")
 		dependent := protocol.Transaction{
 			ChainID: n.committee.ChainID, Account: receipt.Outcome.Allocated, Payload: market.Operation{Kind: market.Transfer}.Encode(),
 			ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()),

@@ -1,8 +1,10 @@
 package gateway
 
 // ExhaustConditionalBudget makes g refuse every transaction of the address "client" that its sealed state would skip,
-// unless the address has a credit.
+// unless the address has a priority token.
 func (g *Gateway) ExhaustConditionalBudget() { g.getClientLimits("client").conditional.SetBurst(0) }
 
-// SpendCredits removes the credits that client has earned with its fees.
-func (g *Gateway) SpendCredits(client string) { g.getClientLimits(client).creditCount.Store(0) }
+// SpendPriorityTokens removes the tokens that client has earned with its fees.
+func (g *Gateway) SpendPriorityTokens(client string) {
+	g.getClientLimits(client).priorityTokenCount.Store(0)
+}

@@ -95,7 +95,7 @@ func TestEachPaidFeeOrdersOneUnfundedTransaction(t *testing.T) {
 }
 
 // Between an early receipt and its commit, the screening accepts the executed transaction again.
-func TestResubmissionBeforeTheCommitEarnsNoCredit(t *testing.T) {
+func TestResubmissionBeforeTheCommitEarnsNoPriorityToken(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
 	g.ExhaustConditionalBudget()

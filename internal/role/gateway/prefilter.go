@@ -29,7 +29,7 @@ func (s *service) prefilter(ctx context.Context, client string, transactions []p
 	var refusals []Update
 	var repeated []int
 	limits, now := g.getClientLimits(client), g.env.Now()
-	conditionalCount := int(limits.conditional.TokensAt(now)) + int(limits.creditCount.Load())
+	conditionalCount := int(limits.conditional.TokensAt(now)) + int(limits.priorityTokenCount.Load())
 	for index, v := range verdicts {
 		switch {
 		case v.code == protocol.CodeNone:

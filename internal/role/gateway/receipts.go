@@ -27,7 +27,7 @@ type match struct {
 func (g *Gateway) handleAssembled(sealed *replica.Sealed) {
 	g.answeredHeight.Store(sealed.Block.Block.Header.Height)
 	if matches := make([][]match, len(sealed.Checked)); g.collectMatches(sealed, matches, false) {
-		addCredits(matches)
+		addPriorityTokens(matches)
 		g.sendReceipts(sealed, matches)
 	}
 }
@@ -39,9 +39,9 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	matches := make([][]match, len(sealed.Checked))
 	// An executed copy takes precedence over a skipped one, wherever each is in the block.
 	hasExecuted := g.collectMatches(sealed, matches, false)
-	// A match at a height that handleAssembled has passed may be a resubmission, whose fee has its credit.
+	// A match at a height that handleAssembled has passed may be a resubmission, whose fee has its token.
 	if sealed.Block.Block.Header.Height > g.answeredHeight.Load() {
-		addCredits(matches)
+		addPriorityTokens(matches)
 	}
 	if hasSkipped := g.collectMatches(sealed, matches, true); hasExecuted || hasSkipped {
 		g.sendReceipts(sealed, matches)
@@ -79,11 +79,11 @@ func (g *Gateway) collectMatches(sealed *replica.Sealed, matches [][]match, isSk
 	return hasMatch
 }
 
-// addCredits gives one credit for each executed transaction in matches, to the address of its first copy.
-func addCredits(matches [][]match) {
+// addPriorityTokens gives one token for each executed transaction in matches, to the address of its first copy.
+func addPriorityTokens(matches [][]match) {
 	for _, chunkMatches := range matches {
 		for index := range chunkMatches {
-			chunkMatches[index].pending.waiters[0].submission.limits.addCredit()
+			chunkMatches[index].pending.waiters[0].submission.limits.addPriorityToken()
 		}
 	}
 }

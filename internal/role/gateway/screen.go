@@ -19,7 +19,7 @@ const (
 	// A job with fewer than minScreenTransactions starts at least smallJobInterval after the previous job.
 	minScreenTransactions = 16
 	smallJobInterval      = 4 * time.Millisecond
-	// An address's budget, after its credits, for transactions that the sealed state would skip but an
+	// An address's budget, after its priority tokens, for transactions that the sealed state would skip but an
 	// unsealed one may fix.
 	conditionalPerSecond = 250
 	conditionalBurst     = 2000
@@ -176,8 +176,8 @@ func (g *Gateway) admitDoubtful(v *verdict, limits *clientLimits, now time.Time)
 	if !v.isConditional() {
 		return v.code == protocol.CodeNone && g.credits.spendCommon(false)
 	}
-	hasCredit := limits.takeCredit()
-	return (hasCredit || limits.conditional.AllowN(now, 1)) && !g.limiter.IsOverloaded() && g.credits.spendCommon(hasCredit)
+	hasPriority := limits.takePriorityToken()
+	return (hasPriority || limits.conditional.AllowN(now, 1)) && !g.limiter.IsOverloaded() && g.credits.spendCommon(hasPriority)
 }
 
 // makeRefusal returns the answer to a transaction that is not ordered. It is temporary if the address

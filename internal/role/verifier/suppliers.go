@@ -17,10 +17,10 @@ const (
 	// another site than their first return to that site. They do so together, so that executors which withhold
 	// pushes delay only a few blocks.
 	preferenceIntervals = 100
-	// The preferred supplier earns one credit per push, up to maxCredit, and a missing push costs missCost.
+	// The preferred supplier gains 1 in score per push, up to maxScore, and a missing push costs missCost.
 	// That push may have been due from a backup.
-	maxCredit, missCost = 32, 6
-	// earlyFailurePenalty is the penalty of a supplier that loses the preference before it reaches maxCredit.
+	maxScore, missCost = 32, 6
+	// earlyFailurePenalty is the penalty of a supplier that loses the preference before it reaches maxScore.
 	// That of any other is 1.
 	earlyFailurePenalty = 8
 )
@@ -28,14 +28,14 @@ const (
 // supplierChoice is the verifier's preference among its suppliers. The executors themselves replace
 // one that is slow or down, so the preference changes only when pushes are missing or invalid.
 type supplierChoice struct {
-	env                 node.Env
-	interval            time.Duration
-	suppliers           scheduling.Suppliers
-	executors           []protocol.Member
-	rank                int
-	changedAt           time.Time
-	credit              int
-	hasReachedMaxCredit bool
+	env                node.Env
+	interval           time.Duration
+	suppliers          scheduling.Suppliers
+	executors          []protocol.Member
+	rank               int
+	changedAt          time.Time
+	score              int
+	hasReachedMaxScore bool
 	// penalties is indexed by executor.
 	penalties []int
 	// lastPusher is the index of the executor that sent the latest valid push.
@@ -78,11 +78,11 @@ func (c *supplierChoice) changePreference(isAllowed func(rank int) bool) {
 			best = rank
 		}
 	}
-	c.rank, c.changedAt, c.credit, c.hasReachedMaxCredit = best, c.env.Now(), 0, false
+	c.rank, c.changedAt, c.score, c.hasReachedMaxScore = best, c.env.Now(), 0, false
 }
 
 func (c *supplierChoice) preferNext() {
-	if failed := c.getPreferred().Index; c.hasReachedMaxCredit {
+	if failed := c.getPreferred().Index; c.hasReachedMaxScore {
 		c.penalties[failed]++
 	} else {
 		c.penalties[failed] += earlyFailurePenalty
@@ -93,15 +93,15 @@ func (c *supplierChoice) preferNext() {
 
 func (c *supplierChoice) recordPush(sender peer.ID) {
 	if c.lastPusher = sender.Index; sender == c.getPreferred() {
-		c.credit = min(c.credit+1, maxCredit)
-		c.hasReachedMaxCredit = c.hasReachedMaxCredit || c.credit == maxCredit
+		c.score = min(c.score+1, maxScore)
+		c.hasReachedMaxScore = c.hasReachedMaxScore || c.score == maxScore
 	}
 }
 
 // recordMissingPush ignores a block with a time before the last change, which did not apply to it.
 func (c *supplierChoice) recordMissingPush(blockTimeMs uint64) {
 	if time.UnixMilli(int64(blockTimeMs)).Sub(c.changedAt) > c.interval {
-		if c.credit -= missCost; c.credit < 0 {
+		if c.score -= missCost; c.score < 0 {
 			c.preferNext()
 		}
 	}

@@ -68,7 +68,7 @@ func TestOnlyWidenedChunkIsPulledFromTheLastPusherFirst(t *testing.T) {
 func TestReliableSupplierSurvivesAFewMissingPushes(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
 	choice := f.verifier.choice
-	for range maxCredit {
+	for range maxScore {
 		choice.recordPush(choice.getPreferred())
 	}
 	missCount := 0

@@ -14,7 +14,7 @@ const (
 	effectWrite effectKind = iota
 	// effectRecord is any other creation or replacement of a record.
 	effectRecord
-	effectCredit
+	effectIncrease
 	effectAllocation
 )
 
@@ -55,12 +55,12 @@ func (l *Ledger) measureDepth(transaction *contract.DeclaredTransaction, admissi
 	charges[transaction.GetPayer()] = append(charges[transaction.GetPayer()], l.Parameters.Fee)
 	for account, amounts := range charges {
 		key := contract.MakeAccountKey(account)
-		_, creditDepth, required := l.summarizeEffects(effectCredit, key)
+		_, increaseDepth, required := l.summarizeEffects(effectIncrease, key)
 		for _, amount := range amounts {
 			required.Add(required, new(big.Int).SetUint64(amount))
 		}
 		if !required.IsUint64() || required.Uint64() > contract.GetCounter(l.Values[key]) {
-			depth = max(depth, creditDepth+1)
+			depth = max(depth, increaseDepth+1)
 		}
 	}
 	senderDepth = depth

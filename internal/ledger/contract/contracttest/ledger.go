@@ -73,7 +73,7 @@ func (l *Ledger) ExecuteTransaction(transaction *contract.DeclaredTransaction) (
 	}
 	contract.UseNonce(h.Read, func(key state.Key, value []byte) { h.changes[key] = value }, nil, &transaction.Transaction, l.TimeMs)
 	h.Subtract(contract.MakeAccountKey(transaction.GetPayer()), l.Parameters.Fee)
-	h.Credit(contract.MakeFeePoolKey(), l.Parameters.Fee)
+	h.Increase(contract.MakeFeePoolKey(), l.Parameters.Fee)
 	l.applyChanges(h.changes)
 	code, digest := contract.Run(l.application, h, &transaction.CheckedTransaction, contract.MakeEnvironment(l.Committee, &l.Parameters))
 	if code != protocol.CodeNone {
@@ -145,9 +145,9 @@ func (h *host) Add(key state.Key, amount, limit uint64) bool {
 	return true
 }
 
-func (h *host) Credit(key state.Key, amount uint64) {
+func (h *host) Increase(key state.Key, amount uint64) {
 	if h.setCounter(key, h.getCounter(key)+amount); key != h.sender {
-		h.effects = append(h.effects, effect{kind: effectCredit, key: key, depth: h.depth, amount: amount})
+		h.effects = append(h.effects, effect{kind: effectIncrease, key: key, depth: h.depth, amount: amount})
 	}
 }
 
