@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	"github.com/remint/remint/internal/role/gateway/admission"
 )
 
@@ -10,7 +8,7 @@ import (
 func (g *Gateway) applyBackpressure() {
 	signal := admission.Signal{NetworkBacklog: g.replica.Follower().GetBacklog()}
 	if g.limiter.NeedsQueueTime(signal.NetworkBacklog) {
-		signal.QueueTime = g.getScreenQueueTime() + g.router.GetAuthorQueueTime()
+		signal.QueueTime = g.screenQueue.getWaitTime() + g.router.GetAuthorQueueTime()
 		g.monitor.AddReports(&signal)
 		g.monitor.RequestReports()
 	}
@@ -19,11 +17,4 @@ func (g *Gateway) applyBackpressure() {
 	g.metrics.queueTime.Set(signal.QueueTime.Seconds())
 	g.metrics.inFlight.Set(float64(g.limiter.CountInFlight()))
 	g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit()))
-}
-
-func (g *Gateway) getScreenQueueTime() time.Duration {
-	if len(g.screenQueue) == 0 {
-		return 0
-	}
-	return max(g.env.Now().Sub(g.screenQueue[0].admittedAt), 0)
 }

@@ -27,23 +27,31 @@ func StartByzantine(env node.Env, config Config, behavior string) (*Gateway, err
 	if err != nil {
 		return nil, err
 	}
-	reportFault := node.NewFaultReporter(env, behavior)
-	var lieCount atomic.Uint64
-	g.alterUpdate = func(update *Update) {
-		if update.Receipt != nil {
-			forgeUpdate(update, lieCount.Add(1))
-			reportFault()
-		}
-	}
-	g.alterValue = func(value *ProvenValue) {
-		forgeValue(value, lieCount.Add(1))
-		reportFault()
-	}
-	g.alterLatest = func(proof *LatestProof) {
-		forgeLatest(proof, lieCount.Add(1))
-		reportFault()
-	}
+	g.forger.reportFault = node.NewFaultReporter(env, behavior)
 	return g, nil
+}
+
+// forger falsifies each answer before it leaves. It is safe for concurrent use.
+type forger struct {
+	// reportFault is nil in an honest gateway, whose answers stay unchanged.
+	reportFault  func()
+	forgeryCount atomic.Uint64
+}
+
+func (f *forger) alterUpdate(update *Update) {
+	if update.Receipt != nil {
+		alterAnswer(f, update, forgeUpdate)
+	}
+}
+
+func (f *forger) alterValue(value *ProvenValue)  { alterAnswer(f, value, forgeValue) }
+func (f *forger) alterLatest(proof *LatestProof) { alterAnswer(f, proof, forgeLatest) }
+
+func alterAnswer[T any](f *forger, answer *T, forgeAnswer func(answer *T, turn uint64)) {
+	if f.reportFault != nil {
+		forgeAnswer(answer, f.forgeryCount.Add(1))
+		f.reportFault()
+	}
 }
 
 func forgeUpdate(update *Update, turn uint64) {

@@ -76,9 +76,7 @@ func (s *service) convertEvent(chunk *eventChunk, event *market.Event, withProof
 		return nil, err
 	}
 	update := prover.makeUpdate(event.Index)
-	if s.gateway.alterUpdate != nil {
-		s.gateway.alterUpdate(&update)
-	}
+	s.gateway.forger.alterUpdate(&update)
 	message := chunk.makeMessage(event, &update)
 	message.AmountsProof, err = s.proveAmounts(prover, event)
 	return message, err

@@ -56,15 +56,12 @@ type Gateway struct {
 
 	archiveLookups *archiveLookups
 
-	screenQueue    []*submission
-	screenJobCount int
-	lastScreenAt   time.Time
-	hasScreenTimer bool
-	credits        *senderCredits
-	pending        map[protocol.Hash]*pendingTransaction
-	clients        *cache.Generational[string, *clientLimits]
-	clientBudget   resources.ClientBudget
-	diagnosis      http.Handler
+	screenQueue  screenQueue
+	credits      *senderCredits
+	pending      map[protocol.Hash]*pendingTransaction
+	clients      *cache.Generational[string, *clientLimits]
+	clientBudget resources.ClientBudget
+	diagnosis    http.Handler
 
 	// isReady repeats IsReady for other goroutines.
 	isReady atomic.Bool
@@ -73,10 +70,7 @@ type Gateway struct {
 	// nextSeal is closed and replaced at each sealed height.
 	nextSeal atomic.Pointer[chan struct{}]
 
-	// alterUpdate, alterValue and alterLatest, if not nil, edit each answer before it leaves.
-	alterUpdate func(*Update)
-	alterValue  func(*ProvenValue)
-	alterLatest func(*LatestProof)
+	forger forger
 }
 
 // Start restores the sealed state and starts to follow the network.
@@ -93,6 +87,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 		clients:   cache.NewGenerational[string, *clientLimits](clientGenerationSize),
 		pending:   map[protocol.Hash]*pendingTransaction{},
 	}
+	g.screenQueue = screenQueue{env: env, screenTransactions: g.screenTransactions, applyVerdicts: g.applyVerdicts}
 	g.latest.Store(config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))
 	var err error

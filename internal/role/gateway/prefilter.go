@@ -76,9 +76,8 @@ func (s *service) answerRepeated(ctx context.Context, client string, finder *pro
 // deliverDirectly delivers updates that bypass the loop. It is safe for concurrent use.
 func (g *Gateway) deliverDirectly(deliver func([]Update), updates ...Update) {
 	for index := range updates {
-		if g.countUpdate(&updates[index]); g.alterUpdate != nil {
-			g.alterUpdate(&updates[index])
-		}
+		g.countUpdate(&updates[index])
+		g.forger.alterUpdate(&updates[index])
 	}
 	if len(updates) > 0 {
 		deliver(updates)

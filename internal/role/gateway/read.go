@@ -58,9 +58,7 @@ func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height 
 		} else if *value, err = finder.proveOldValue(keys[index], height); err != nil {
 			return 0, nil, err
 		}
-		if g.alterValue != nil {
-			g.alterValue(value)
-		}
+		g.forger.alterValue(value)
 	}
 	g.metrics.reads.Add(float64(len(keys)))
 	return height, values, nil
@@ -88,8 +86,8 @@ func (g *Gateway) ProveLatest(keys []state.Key, minHeight uint64) (proof LatestP
 			g.metrics.reads.Add(float64(len(keys)))
 		}
 	})
-	if err == nil && g.alterLatest != nil {
-		g.alterLatest(&proof)
+	if err == nil {
+		g.forger.alterLatest(&proof)
 	}
 	return proof, err
 }
@@ -126,9 +124,7 @@ func (g *Gateway) FindReceipt(id protocol.Hash) (Update, error) {
 		return Update{}, err
 	}
 	update := chunk.makeUpdate(location.Index)
-	if g.alterUpdate != nil {
-		g.alterUpdate(&update)
-	}
+	g.forger.alterUpdate(&update)
 	return update, nil
 }
 

@@ -7,18 +7,9 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway/routing"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 const (
-	// While maxScreenJobs run, submissions queue and are then screened together, up to about
-	// screenJobTransactions, because signatures cost half as much in a batch.
-	maxScreenJobs         = 4
-	screenJobTransactions = 1024
-	signatureBatchSize    = 64
-	// A job with fewer than minScreenTransactions starts at least smallJobInterval after the previous job.
-	minScreenTransactions = 16
-	smallJobInterval      = 4 * time.Millisecond
 	// An address's budget, after its priority tokens, for transactions that the sealed state would skip but an
 	// unsealed one may fix.
 	conditionalPerSecond = 250
@@ -39,51 +30,6 @@ type verdict struct {
 	expiresSoon bool
 	// answer is set if the transaction has executed, or if the gateway cannot tell.
 	answer *Update
-}
-
-func (g *Gateway) startScreening() {
-	for g.screenJobCount < maxScreenJobs && len(g.screenQueue) > 0 && !g.deferSmallJob() {
-		g.lastScreenAt = g.env.Now()
-		var submissions []*submission
-		var transactions []protocol.RawTransaction
-		for len(g.screenQueue) > 0 && len(transactions) < screenJobTransactions {
-			submissions = append(submissions, g.screenQueue[0])
-			transactions = append(transactions, g.screenQueue[0].transactions...)
-			g.screenQueue[0], g.screenQueue = nil, g.screenQueue[1:]
-		}
-		g.screenJobCount++
-		verdicts := make([]verdict, len(transactions))
-		g.env.Go(func() {
-			parallel.ForEach((len(transactions)+signatureBatchSize-1)/signatureBatchSize, func(batchIndex int) {
-				start := batchIndex * signatureBatchSize
-				end := min(start+signatureBatchSize, len(transactions))
-				g.screenTransactions(transactions[start:end], verdicts[start:end])
-			})
-		}, func() {
-			g.screenJobCount--
-			g.applyVerdicts(submissions, verdicts)
-			g.startScreening()
-		})
-	}
-}
-
-// deferSmallJob reports whether screenQueue waits for more transactions, and then schedules its screening.
-func (g *Gateway) deferSmallJob() bool {
-	transactionCount := 0
-	for _, s := range g.screenQueue {
-		if transactionCount += len(s.transactions); transactionCount >= minScreenTransactions {
-			return false
-		}
-	}
-	delay := smallJobInterval - g.env.Now().Sub(g.lastScreenAt).Abs()
-	if delay > 0 && !g.hasScreenTimer {
-		g.hasScreenTimer = true
-		g.env.After(delay, func() {
-			g.hasScreenTimer = false
-			g.startScreening()
-		})
-	}
-	return delay > 0
 }
 
 // screenTransactions fills verdicts. It runs off the loop.

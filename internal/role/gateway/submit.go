@@ -112,8 +112,7 @@ func (g *Gateway) screenAdmitted(s *submission, transactions []protocol.RawTrans
 	for offset := range s.transactions {
 		s.transactions[offset] = transactions[s.getIndex(offset)]
 	}
-	g.screenQueue = append(g.screenQueue, s)
-	g.startScreening()
+	g.screenQueue.addSubmission(s)
 }
 
 // refuseRemainder answers the transactions that the ticket of s does not cover.
@@ -142,8 +141,8 @@ func (g *Gateway) sendUpdates(submissions ...*submission) {
 		if s.unsent = nil; len(updates) == 0 || s.deliver == nil {
 			continue
 		}
-		for index := 0; g.alterUpdate != nil && index < len(updates); index++ {
-			g.alterUpdate(&updates[index])
+		for index := range updates {
+			g.forger.alterUpdate(&updates[index])
 		}
 		s.deliver(updates)
 	}
