@@ -33,6 +33,8 @@ var operationFields = map[string]struct {
 	"limit":         {"the purchases per account (default: no limit)", true},
 	"royalty_bps":   {"the creator's share of each resale, in units of 0.01%", true},
 	"start_time_ms": {"the Unix time in milliseconds from which the drop sells", true},
+	"cosigner":      {"the account that must sponsor each purchase or entry (default: none)", true},
+	"creator":       {"the account that must have created the drop (default: any)", true},
 }
 
 // clockTimeout bounds the wait for the ledger's time before a transaction is signed.
@@ -49,7 +51,7 @@ type walletSend struct {
 
 func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 	command := &cobra.Command{Use: strings.ReplaceAll(kind.String(), "_", "-"), Short: kind.GetSummary(), Args: cobra.NoArgs}
-	send, flags := &walletSend{operation: client.Operation{Kind: kind, HasMaxPrice: kind == market.BuyDrop}}, command.Flags()
+	send, flags := &walletSend{operation: market.MakeOperation(kind, func(string) bool { return true })}, command.Flags()
 	send.signer, send.sponsor = addSignerFlags(command, "", "signs"), addSignerFlags(command, "sponsor-", "co-signs and pays the fee")
 	send.keyArgument = addKeyArgumentFlags(command, &send.operation)
 	addReceiptFlag(command, &send.receiptPath)
@@ -61,15 +63,12 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 			requireFlags(command, flagName)
 		}
 	})
-	switch kind {
-	case market.Issue, market.Redeem:
+	if send.operation.HasReference() {
 		flags.StringVar(&send.operation.Reference, "reference", "", "the payment's unique ID, at most 128 bytes of `TEXT`")
 		requireFlags(command, "reference")
-	case market.CreateDrop, market.CreateRaffle:
-		flags.Uint64Var(&send.operation.Cosigner, "cosigner", 0, "the account that must sponsor each purchase or entry (default: none)")
+	}
+	if send.operation.HasMetadata() {
 		flags.StringVar(&send.metadata, "metadata", "", "the drop's description, at most 512 bytes of `TEXT`")
-	case market.BuyDrop, market.EnterRaffle:
-		flags.Uint64Var(&send.operation.Creator, "creator", 0, "the account that must have created the drop (default: any)")
 	}
 	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, _ []string) error {
 		send.operation.HasCreator, send.operation.HasCosigner = flags.Changed("creator"), flags.Changed("cosigner")

@@ -88,7 +88,8 @@ var (
 type definition struct {
 	// name is "op" in JSON, and the wallet's command. summary is the help text of that command.
 	name, summary string
-	// layouts holds the encodings. An operation has the last one that selects it, or else the first.
+	// layouts holds the encodings, each of which appends a field to the previous one. An operation has the
+	// last one that selects it, or else the first.
 	layouts []layout
 	// allocatedName names Outcome.Allocated, if run allocates.
 	allocatedName string

@@ -57,6 +57,18 @@ type Operation struct {
 	Payload []byte
 }
 
+// MakeOperation returns an operation of kind whose fields are zero. It has the last layout for whose last
+// field isPresent returns true, or else the first.
+func MakeOperation(kind OperationKind, isPresent func(fieldName string) bool) (o Operation) {
+	for _, extended := range kind.getDefinition().layouts[1:] {
+		if isPresent(extended.fields[len(extended.fields)-1]) {
+			o = extended.preset
+		}
+	}
+	o.Kind = kind
+	return o
+}
+
 // findInteger returns the integer field with name, or nil.
 func (o *Operation) findInteger(name string) *uint64 {
 	switch name {
@@ -117,6 +129,15 @@ func (o *Operation) HasPublicKey() bool { return o.hasField(publicKeyField) }
 
 // HasKey reports whether the layout of o has Key.
 func (o *Operation) HasKey() bool { return o.hasField(keyField) }
+
+// HasMetadata reports whether the layout of o has Metadata.
+func (o *Operation) HasMetadata() bool { return o.hasField(metadataField) }
+
+// HasReference reports whether the layout of o has Reference.
+func (o *Operation) HasReference() bool { return o.hasField(referenceField) }
+
+// HasSeal reports whether the layout of o has Seal.
+func (o *Operation) HasSeal() bool { return o.hasField(sealField) }
 
 func (o *Operation) hasField(name string) bool { return slices.Contains(o.getLayout().fields, name) }
 

@@ -121,26 +121,20 @@ func (p *lineParser) parseDueTime() time.Duration {
 }
 
 func (p *lineParser) parseTransaction(name string, parsed *event) {
-	operation := &parsed.operation
-	var err error
-	if operation.Kind, err = market.ParseOperationKind(name); err != nil {
+	kind, err := market.ParseOperationKind(name)
+	if err != nil {
 		p.err = cmp.Or(p.err, fmt.Errorf(`field "op": %w, or %s, %s or %s`, err, getAccount, getItem, getDrop))
 	}
 	p.parseInteger("account", &parsed.account)
-	switch operation.Kind {
-	case market.CreateDrop, market.CreateRaffle:
-		operation.HasCosigner = p.hasField("cosigner")
-	case market.DrawRaffle:
+	parsed.operation = market.MakeOperation(kind, p.hasField)
+	operation := &parsed.operation
+	if operation.HasSeal() {
 		if operation.Seal, err = hex.DecodeString(p.parseString("seal")); err != nil {
 			p.reject("seal", "hexadecimal digits")
 		}
-	case market.Issue, market.Redeem:
+	}
+	if operation.HasReference() {
 		operation.Reference = p.parseString("reference")
-	case market.EnterRaffle:
-		operation.HasCreator = p.hasField("creator")
-	case market.BuyDrop:
-		operation.HasCreator = p.hasField("creator")
-		operation.HasMaxPrice = operation.HasCreator || p.hasField("max_price")
 	}
 	operation.VisitFields(func(name string, value *uint64) {
 		if name != "start_time_ms" || p.hasField(name) {
