@@ -66,6 +66,14 @@ func TestOnlyLateProposalsOrMoreThanFTimeoutsCauseBackoff(t *testing.T) {
 	require.Equal(t, 1, f.engine.pacemaker.proposedTimeoutCount)
 }
 
+func TestFinalizationEndsTheBackoff(t *testing.T) {
+	f := newFixture(t)
+	p := f.engine.pacemaker
+	p.timeoutCount, p.proposedTimeoutCount = 10, 10
+	f.finalizeView(t, -1)
+	require.Equal(t, p.getBaseTimeout(), p.getTimeout())
+}
+
 func TestNoIdleIntervalFollowsABlockWithBatches(t *testing.T) {
 	f := newFixture(t)
 	proposal := f.makeProposal(f.engine.Chain.GetTip())

@@ -96,7 +96,7 @@ func (e *Engine) addCertificate(certificate *Certificate) {
 	case Nullify:
 		e.metrics.nullifiedViews.Inc()
 	default:
-		e.pacemaker.timeoutCount = 0
+		e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount = 0, 0
 		e.reputation.recordSuccess(certificate.View)
 		e.views.closeViews(&batch, certificate.View)
 	}
