@@ -59,6 +59,18 @@ func TestSlowVerifierDeclinesAtOnceAndLaterTriesAgain(t *testing.T) {
 	f.requireVerified(2)
 }
 
+func TestSupplierCannotCauseDeclinesWithAShortTimeLimit(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	release, push := f.holdVerification(), f.makePush(1, true)
+	push.TimeLimitMs = 1
+	f.pushChunk(push)
+	f.runFor(40 * time.Millisecond)
+	release()
+	f.runFor(time.Second)
+	require.Empty(t, listSent[*protocol.Decline](f))
+	require.NotEmpty(t, f.listApprovalRecipients(push))
+}
+
 func TestVerifierListedAsSlowQueuesNothing(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
 	pushAsSlow := func(height uint64) {
