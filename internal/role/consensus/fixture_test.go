@@ -22,6 +22,10 @@ type networkOptions struct {
 	size       devkeys.Size
 	simulation simulation.Options
 	configure  func(parameters *protocol.Parameters)
+	// hasLinkState lets honest nodes see failed links and round trips.
+	hasLinkState bool
+	// getSite, if not nil, returns the site of the consensus node with index.
+	getSite func(index int) string
 	// faultyCount nodes, those with the lowest indexes, run startFaulty and are not audited.
 	faultyCount int
 	startFaulty func(env node.Env, config Config) error
@@ -72,6 +76,9 @@ func newNetwork(t testing.TB, seed uint64, options networkOptions) *network {
 	if options.configure != nil {
 		options.configure(&genesis.Parameters)
 	}
+	for index := 0; options.getSite != nil && index < len(genesis.Consensus); index++ {
+		genesis.Consensus[index].Site = options.getSite(index)
+	}
 	committee, err := protocol.NewCommittee(genesis)
 	if err != nil {
 		t.Fatal(err)
@@ -108,7 +115,10 @@ func (n *network) startNode(env node.Env) (err error) {
 	if index < n.options.faultyCount {
 		return n.options.startFaulty(undetectedFailureEnv{env}, config)
 	}
-	n.nodes[index], err = Start(undetectedFailureEnv{env}, config)
+	if !n.options.hasLinkState {
+		env = undetectedFailureEnv{env}
+	}
+	n.nodes[index], err = Start(env, config)
 	return err
 }
 

@@ -15,14 +15,7 @@ import (
 func TestVoteGoesToTheOwnSiteLaterOnlyIfThatHasNoQuorum(t *testing.T) {
 	t.Parallel()
 	for nearCount, isDelayExpected := range map[int]bool{2: true, 3: false} {
-		// Node 0 is honest, but unlike the others it sees the round trips of its links.
-		n := newNetwork(t, 1, networkOptions{size: makeSize(4), faultyCount: 1, startFaulty: func(env node.Env, config Config) error {
-			for index := range config.Committee.Consensus {
-				config.Committee.Consensus[index].Site = strconv.FormatBool(index < nearCount)
-			}
-			_, err := Start(env.(undetectedFailureEnv).Env, config)
-			return err
-		}})
+		n := newNetwork(t, 1, networkOptions{size: makeSize(4), hasLinkState: true, getSite: func(index int) string { return strconv.FormatBool(index < nearCount) }})
 		sentAt := map[int]time.Time{}
 		n.AddObserver(func(from, to peer.ID, message node.Message) {
 			if votes, isVotes := message.(*simplex.Votes); isVotes && from.Index == 0 && len(votes.Votes) > 0 && sentAt[to.Index].IsZero() {

@@ -16,8 +16,12 @@ import (
 	"github.com/remint/remint/internal/runtime/trace"
 )
 
-// maxPendingBlocks bounds the blocks of closed views that wait for their ancestors in a catch-up.
-const maxPendingBlocks = 1024
+const (
+	// maxPendingBlocks bounds the blocks of closed views that wait for their ancestors in a catch-up.
+	maxPendingBlocks = 1024
+	// usualClockError bounds the difference between two synchronized clocks.
+	usualClockError = 40 * time.Millisecond
+)
 
 // pendingBlock is a block that is not in the finalized chain, and whose payload matches its header.
 type pendingBlock struct {
@@ -163,12 +167,12 @@ func (s *blockStore) pruneBlocks() {
 	s.applyBatch(&batch)
 }
 
-// getAge returns the time since parent was proposed. Its arrival is a lower bound, so that a block
-// time ahead of this node's clock delays nothing.
-func (s *blockStore) getAge(parent *protocol.BlockHeader, now time.Time) time.Duration {
+// getAge returns a lower bound on the time since parent was proposed, which took transitTime to arrive. The
+// block time counts only for a parent that arrived late, because clock errors would make the intervals uneven.
+func (s *blockStore) getAge(parent *protocol.BlockHeader, transitTime time.Duration, now time.Time) time.Duration {
 	arrivedAt := s.tipArrivedAt
 	if pending := s.pending[parent.ComputeID()]; pending != nil {
 		arrivedAt = pending.arrivedAt
 	}
-	return max(now.Sub(arrivedAt), now.Sub(time.UnixMilli(int64(parent.TimeMs))), 0)
+	return max(now.Sub(arrivedAt.Add(-transitTime)), now.Sub(time.UnixMilli(int64(parent.TimeMs)).Add(usualClockError)), 0)
 }

@@ -182,6 +182,14 @@ func (e *Engine) findProposalSlot() (view uint64, parent protocol.Hash, found bo
 	return view, parent, found && e.schedule.GetLeader(view) == e.self && len(e.views.getRound(view).proposals) == 0
 }
 
+// getTransitTime returns the delay of a message from the leader of view, or 0 if that is unknown.
+func (e *Engine) getTransitTime(view uint64) time.Duration {
+	if link := e.env.GetLink(peer.ID{Role: peer.Consensus, Index: e.schedule.GetLeader(view)}); link.Up {
+		return link.RoundTrip / 2
+	}
+	return 0
+}
+
 // proposeBlock proposes once the block interval has passed and there is work, or once
 // getMaxProposalDelay has passed.
 func (e *Engine) proposeBlock() {
@@ -195,7 +203,7 @@ func (e *Engine) proposeBlock() {
 		return
 	}
 	parent, now := e.blocks.getHead(ancestors), e.env.Now()
-	age := e.blocks.getAge(parent, now)
+	age := e.blocks.getAge(parent, e.getTransitTime(parent.View), now)
 	if age < e.pacemaker.blockInterval {
 		e.proposalTimer.set(e.env, e.pacemaker.blockInterval-age, e.advance)
 		return
