@@ -56,6 +56,8 @@ type author struct {
 	minRoundTrip time.Duration
 	// excessDelay is the recent time by which its replies took longer than those of other authors.
 	excessDelay time.Duration
+	// replyDuration is the moving average of the time to its replies, or 0 before the first.
+	replyDuration time.Duration
 	// refusingSince is the start of the current run of refusals, or zero.
 	refusingSince, retryAt time.Time
 	// lastLateAt is the last check that found a late request, which suspends new ones.
@@ -134,6 +136,7 @@ func (p *authorPool) selectMember(c *cluster) {
 // probeAuthors makes each preferred collector keep its connections open, and finds silent ones
 // before they get transactions.
 func (p *authorPool) probeAuthors() {
+	p.decaySlowDurations()
 	recipients := make([]peer.ID, 0, len(p.clusters))
 	for _, c := range p.clusters {
 		if c.preferred.missedProbeCount >= maxMissedProbes {

@@ -78,12 +78,16 @@ func (p *authorPool) pickAuthor() *author {
 }
 
 // pickActive returns the next of the active authors with the fewest unanswered requests. One that stops
-// replying thus gets nothing more, long before any timeout.
+// replying thus gets nothing more, long before any timeout. Among equals, it passes over the slow ones.
 func (p *authorPool) pickActive() (best *author) {
-	firstIndex := p.nextIndex
+	firstIndex, slowDuration := p.nextIndex, p.computeSlowDuration()
+	isBetter := func(a *author) bool {
+		return best == nil || a.unansweredCount < best.unansweredCount ||
+			a.unansweredCount == best.unansweredCount && best.replyDuration > slowDuration && a.replyDuration <= slowDuration
+	}
 	for offset := range p.active {
 		index := (firstIndex + offset) % len(p.active)
-		if a := p.active[index]; (best == nil || a.unansweredCount < best.unansweredCount) && a.canAcceptRequest(p.env.Now()) && p.env.GetLink(a.id).Up {
+		if a := p.active[index]; isBetter(a) && a.canAcceptRequest(p.env.Now()) && p.env.GetLink(a.id).Up {
 			best, p.nextIndex = a, index+1
 		}
 	}

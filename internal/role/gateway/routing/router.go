@@ -226,6 +226,7 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 		r.requeueTransactions(q, max(len(q.transactions)-reply.ExcessCount, 0))
 		q.revokePenalty()
 		r.pool.recordExcessDelay(a, now.Sub(q.sentAt)-2*r.replyStage.median)
+		a.recordReplyDuration(now.Sub(q.sentAt))
 		r.recordPass(&r.replyStage, q, now)
 		q.hasReply, q.fingerprints, q.overtakenAt = true, reply.Fingerprints, time.Time{}
 		if q.isHome {

@@ -246,3 +246,24 @@ func TestSlowAuthorsAreAvoided(t *testing.T) {
 		t.Errorf("p95=%s batchedCount=%d, expected the wait of a fast author and no copies", p95, n.batchedCount)
 	}
 }
+
+func TestSlightlySlowAuthorIsPassedOverUntilItRecovers(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.runLoad(1000, 2*time.Second)
+	slowIndex := n.routers[0].pool.pickAuthor().id.Index
+	countRequests := func(serviceTime time.Duration) (requestCount int) {
+		n.getServiceTime = func(index int) time.Duration {
+			if index != slowIndex {
+				return 5 * time.Millisecond
+			}
+			requestCount++
+			return serviceTime
+		}
+		n.runLoad(1000, 10*time.Second)
+		return requestCount
+	}
+	const evenShare = int(10*time.Second/minFlushInterval) / maxActiveAuthors
+	if slowCount, recoveredCount := countRequests(18*time.Millisecond), countRequests(5*time.Millisecond); slowCount > evenShare/3 || recoveredCount < evenShare*2/3 {
+		t.Errorf("%d requests while slow and %d after, expected at most a third and at least two thirds of %d", slowCount, recoveredCount, evenShare)
+	}
+}
