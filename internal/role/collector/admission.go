@@ -22,6 +22,8 @@ const (
 	unavailableRetryDelay = 500 * time.Millisecond
 	backlogRetryDelay     = 250 * time.Millisecond
 	overloadRetryDelay    = 50 * time.Millisecond
+	// All collectors start together at a new epoch, so their gateways have no other author to use.
+	startRetryDelay = 50 * time.Millisecond
 )
 
 // connectPeers opens an author's connections, on the first call.
@@ -37,9 +39,13 @@ func (c *Collector) connectPeers() {
 	c.env.Send(&protocol.BatchReply{}, others...)
 }
 
+func (c *Collector) isConnecting() bool { return c.env.Now().Sub(c.connectedAt).Abs() < connectTimeout }
+
 // getRetryDelay returns 0 if the collector accepts a request from gateway.
 func (c *Collector) getRetryDelay(gateway peer.ID) time.Duration {
 	switch {
+	case !c.chain.IsCurrent() && c.isConnecting():
+		return startRetryDelay
 	case !c.chain.IsCurrent() || !c.canReachHolders():
 		return unavailableRetryDelay
 	case c.exceedsWindowShare(gateway):
@@ -61,7 +67,7 @@ func (c *Collector) exceedsWindowShare(gateway peer.ID) bool {
 // canReachHolders reports whether the votes of the reachable holders would form a certificate.
 func (c *Collector) canReachHolders() bool {
 	self := c.env.Self()
-	isConnecting := c.env.Now().Sub(c.connectedAt).Abs() < connectTimeout
+	isConnecting := c.isConnecting()
 	certificate := protocol.Certificate{Header: protocol.BatchHeader{Author: self.Index, TransactionCount: 1}}
 	for _, id := range c.holders {
 		if id == self || c.env.GetLink(id).Up || isConnecting {

@@ -117,7 +117,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	unfinished, fetches := g.router.ListUnfinished(), g.chunks.fetches
 	g.latest.Store(committee)
-	g.router, g.chunks = routing.NewRouter(epochEnv, committee), newChunkFetcher(epochEnv, committee)
+	g.router, g.chunks = g.router.StartSuccessor(epochEnv, committee), newChunkFetcher(epochEnv, committee)
 	g.monitor = admission.NewMonitor(epochEnv, committee)
 	g.limiter.SetConfig(admission.MakeConfig(&committee.Parameters))
 	g.replica.EnterEpoch(epochEnv, committee)

@@ -61,6 +61,10 @@ func (o *Orderer) listCandidates(d *draft) (pooled, imminent []*entry) {
 		return d.isDuplicate(e.certificate.Header) || !d.allowsExpiry(e.certificate.Header.ExpiryHeight)
 	})
 	parentAgeMs := max(uint64(o.env.Now().UnixMilli()), d.parent.TimeMs) - d.parent.TimeMs
+	// An epoch starts with a backlog, and with no usage that would entitle its authors to more than the common budget.
+	if o.Committee.Epoch > 0 && d.parent.Height-o.Committee.GetBaseHeight() < epochStartHeights {
+		parentAgeMs = max(parentAgeMs, epochStartAgeMs)
+	}
 	deferred := o.pacer.findDeferred(d.parent.Height+1, parentAgeMs, candidates)
 	for _, e := range candidates {
 		switch {

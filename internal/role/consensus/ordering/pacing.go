@@ -17,6 +17,8 @@ const (
 	minBudgetIntervalMs = 50
 	// A block gets the budget of at most maxBudgetAgeMs, unless the block interval is longer.
 	maxBudgetAgeMs = 500
+	// The first epochStartHeights blocks after an epoch change each get the budget of at least epochStartAgeMs.
+	epochStartHeights, epochStartAgeMs = 32, 150
 	// A batch counts as at least 1/smallBatchDivisor of a chunk, which bounds the certificates of a block.
 	smallBatchDivisor = 8
 )

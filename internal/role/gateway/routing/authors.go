@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/backoff"
@@ -42,6 +43,7 @@ const (
 // author is the gateway's view of one collector.
 type author struct {
 	id      peer.ID
+	key     eddsa.PublicKey
 	cluster *cluster
 	site    string
 	// failureCount counts lost requests. absenceCount counts replacements that lost none, which do not
@@ -105,20 +107,26 @@ type authorPool struct {
 	siteRoundTrips map[string]time.Duration
 }
 
-func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
+// newAuthorPool starts with the collectors that have preferredKeys, and ranks their clusters in that order.
+func newAuthorPool(env node.Env, committee *protocol.Committee, preferredKeys []eddsa.PublicKey) *authorPool {
 	p := &authorPool{env: env, authors: make([]*author, len(committee.Collectors))}
 	for _, indexes := range committee.Clusters {
 		c := &cluster{}
 		for _, index := range indexes {
-			p.authors[index] = &author{id: peer.ID{Role: peer.Collector, Index: index}, cluster: c, site: committee.Collectors[index].Site, window: maxWindow}
+			member := &committee.Collectors[index]
+			p.authors[index] = &author{id: peer.ID{Role: peer.Collector, Index: index}, key: member.NodeKey, cluster: c, site: member.Site, window: maxWindow}
 			c.members = append(c.members, p.authors[index])
 		}
 		p.clusters, p.homeCandidates = append(p.clusters, c), append(p.homeCandidates, c.members[0])
 	}
 	env.Random().Shuffle(len(p.clusters), func(i, j int) { p.clusters[i], p.clusters[j] = p.clusters[j], p.clusters[i] })
 	for _, c := range p.clusters {
-		p.selectMember(c)
+		index := slices.IndexFunc(c.members, func(a *author) bool { return slices.Contains(preferredKeys, a.key) })
+		p.preferMember(c.members[max(index, 0)])
 	}
+	slices.SortStableFunc(p.clusters, func(a, b *cluster) int {
+		return slices.Index(preferredKeys, a.preferred.key) - slices.Index(preferredKeys, b.preferred.key)
+	})
 	node.Repeat(env, probeInterval, p.probeAuthors)
 	node.Repeat(env, probeInterval, p.probeHomes)
 	node.Repeat(env, failureMemory, p.decayFailures)
@@ -127,10 +135,14 @@ func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
 
 func (p *authorPool) selectMember(c *cluster) {
 	if best := slices.MinFunc(c.members, p.compareMembers); best != c.preferred {
-		c.preferred, best.hasReplied, best.missedProbeCount, best.refusingSince = best, false, 0, time.Time{}
-		p.env.Connect(best.id)
-		p.env.Send(&protocol.SubmitRequest{}, best.id)
+		p.preferMember(best)
 	}
+}
+
+func (p *authorPool) preferMember(a *author) {
+	a.cluster.preferred, a.hasReplied, a.missedProbeCount, a.refusingSince = a, false, 0, time.Time{}
+	p.env.Connect(a.id)
+	p.env.Send(&protocol.SubmitRequest{}, a.id)
 }
 
 // probeAuthors makes each preferred collector keep its connections open, and finds silent ones

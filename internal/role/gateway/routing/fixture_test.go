@@ -54,6 +54,7 @@ type network struct {
 	routers    []*Router
 	isStalled  bool
 	getRegion  func(peer.ID) int
+	committee  *protocol.Committee
 	// getServiceTime, if not nil, returns the time that a collector takes for each request with transactions.
 	getServiceTime func(index int) time.Duration
 
@@ -93,7 +94,9 @@ func newNetworkInRegions(t *testing.T, gatewayCount int, getBehavior func(index 
 		Genesis:  protocol.Genesis{Parameters: protocol.GetDefaultParameters(), Collectors: make([]protocol.Member, len(n.behaviors))},
 		Clusters: make([][]int, clusterCount),
 	}
+	n.committee = committee
 	for index := range n.behaviors {
+		binary.BigEndian.PutUint64(committee.Collectors[index].NodeKey[:], uint64(index))
 		if getBehavior != nil {
 			n.behaviors[index] = getBehavior(index)
 		}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -113,8 +114,21 @@ type Router struct {
 
 // NewRouter starts a router and connects to collectors.
 func NewRouter(env node.Env, committee *protocol.Committee) *Router {
+	return newRouter(env, committee, nil)
+}
+
+// StartSuccessor starts the router of the next epoch. It keeps the authors of r, whose connections are open.
+func (r *Router) StartSuccessor(env node.Env, committee *protocol.Committee) *Router {
+	var keys []eddsa.PublicKey
+	for _, c := range r.pool.clusters {
+		keys = append(keys, c.preferred.key)
+	}
+	return newRouter(env, committee, keys)
+}
+
+func newRouter(env node.Env, committee *protocol.Committee, preferredKeys []eddsa.PublicKey) *Router {
 	r := &Router{
-		env: env, pool: newAuthorPool(env, committee),
+		env: env, pool: newAuthorPool(env, committee, preferredKeys),
 		pacer: newPacer(&committee.Parameters), cancelFlush: func() {}, cancelHomeFlush: func() {},
 		// Replies to an earlier process must not match the requests of this one.
 		lastRequestID:   env.Random().Uint64() >> 16,

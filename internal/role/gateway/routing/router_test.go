@@ -267,3 +267,14 @@ func TestSlightlySlowAuthorIsPassedOverUntilItRecovers(t *testing.T) {
 		t.Errorf("%d requests while slow and %d after, expected at most a third and at least two thirds of %d", slowCount, recoveredCount, evenShare)
 	}
 }
+
+func TestSuccessorKeepsTheAuthors(t *testing.T) {
+	n := newNetworkInRegions(t, 1, nil, func(id peer.ID) int { return id.Index % regionCount })
+	n.runLoad(1000, 3*time.Second)
+	env := n.world.AddNode(peer.ID{Role: peer.Gateway, Index: regionCount}, nil).Env()
+	for index, c := range n.routers[0].StartSuccessor(env, n.committee).pool.clusters {
+		if expected := n.routers[0].pool.clusters[index].preferred.id; c.preferred.id != expected {
+			t.Errorf("the cluster at rank %d prefers %s, expected %s", index, c.preferred.id, expected)
+		}
+	}
+}
