@@ -1,6 +1,4 @@
 // Package timeline merges the trace files of a network, and explains its slowest heights.
-//
-// The times of different machines are compared directly, so their clocks must agree.
 package timeline
 
 import (
@@ -92,8 +90,9 @@ func Load(directories ...string) (*Timeline, error) {
 	if len(t.events) == 0 {
 		return nil, fmt.Errorf("no *%s file under %v has an event: run the nodes with --trace-dir", trace.FileSuffix, directories)
 	}
+	t.alignClocks()
 	for _, height := range slices.Sorted(maps.Keys(t.events)) {
-		slices.SortStableFunc(t.events[height], func(a, b trace.Event) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
+		sortEvents(t.events[height])
 		for _, s := range stages {
 			t.addPoint(height, s)
 		}
@@ -108,6 +107,10 @@ func (t *Timeline) listEvents(height uint64, kind trace.Kind) (events []trace.Ev
 		}
 	}
 	return events
+}
+
+func sortEvents(events []trace.Event) {
+	slices.SortStableFunc(events, func(a, b trace.Event) int { return cmp.Compare(a.TimeMs, b.TimeMs) })
 }
 
 func getQuantile[T any](sorted []T, quantile float64) T {

@@ -3,6 +3,7 @@ package timeline
 import (
 	"log/slog"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -61,4 +62,18 @@ func TestReportAttributesLateHeightsToTheDelayOfAnEarlierOne(t *testing.T) {
 func TestLoadRejectsADirectoryWithoutTraces(t *testing.T) {
 	_, err := Load(t.TempDir())
 	require.ErrorContains(t, err, "--trace-dir")
+}
+
+func TestAlignmentRemovesAClockOffsetAndKeepsADelay(t *testing.T) {
+	loaded := &Timeline{events: map[uint64][]trace.Event{}}
+	for height := range uint64(20) {
+		for index, offsetMs := range []int64{0, -15, 12} {
+			loaded.events[height] = append(loaded.events[height], trace.Event{TimeMs: 50*int64(height) + offsetMs, Node: strconv.Itoa(index), Kind: trace.Drawn})
+		}
+	}
+	loaded.events[10][1].TimeMs += 200
+	loaded.alignClocks()
+	for index, expected := range []int64{500, 700, 500} {
+		require.Equal(t, expected, loaded.events[10][index].TimeMs)
+	}
 }
