@@ -110,7 +110,7 @@ func (m *AvailabilityVote) Code(c *wire.Codec) {
 // and the number of block intervals for which that lasts.
 const AnnouncementViews = 4
 
-// AnnouncementRequest asks an author for the BatchAnnouncement of each new batch.
+// AnnouncementRequest asks an author for the BatchAnnouncement and the CertificateNotice of each new batch.
 type AnnouncementRequest struct{}
 
 // Spec implements node.Message.
@@ -131,8 +131,8 @@ func (*BatchAnnouncement) Spec() wire.MessageSpec { return wire.MessageSpec{Type
 // Code implements wire.Coder.
 func (m *BatchAnnouncement) Code(c *wire.Codec) { m.Header.Code(c) }
 
-// CertificateNotice carries a certificate from its author to every consensus node, or from an
-// assembler to those of its site and perhaps of the author's.
+// CertificateNotice carries a certificate from its author or an assembler to consensus nodes. An
+// assembler sends the author a copy, to confirm that its site has the certificate.
 type CertificateNotice struct {
 	Certificate Certificate
 }

@@ -27,17 +27,18 @@ func splitConsensusNodes(committee *protocol.Committee, index int) (near, distan
 	return near, distant
 }
 
-// listAssemblyRecipients returns the consensus nodes of the collector's site. The assembler of the cluster's
-// first other site adds those of the author's, whose votes would otherwise wait through any pause of the author.
+// listAssemblyRecipients returns the consensus nodes of the collector's site, and the author. The assembler of the
+// cluster's first other site adds those of the author's, whose votes would otherwise wait through any pause of the author.
 func (c *Collector) listAssemblyRecipients(author int) []peer.ID {
 	members, cluster, self := c.committee.Collectors, c.committee.GetCluster(author), c.env.Self().Index
 	recipients, _ := splitConsensusNodes(c.committee, self)
+	recipients = append(recipients, peer.ID{Role: peer.Collector, Index: author})
 	first := slices.IndexFunc(cluster, func(index int) bool { return members[index].Site != members[author].Site })
-	if first < 0 || members[cluster[first]].Site != members[self].Site {
-		return recipients
+	if first >= 0 && members[cluster[first]].Site == members[self].Site {
+		nearAuthor, _ := splitConsensusNodes(c.committee, author)
+		recipients = append(recipients, nearAuthor...)
 	}
-	nearAuthor, _ := splitConsensusNodes(c.committee, author)
-	return append(recipients, nearAuthor...)
+	return recipients
 }
 
 // joinAssembly returns the tally for header, another author's batch that voter has signed. It returns

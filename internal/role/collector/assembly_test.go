@@ -56,7 +56,7 @@ func TestAssemblerSendsOneValidCertificateToItsSite(t *testing.T) {
 	f.setFault(forging, peer.Executor, 0, 1, 2)
 	var recipients []int
 	f.world.AddObserver(func(_, to peer.ID, message node.Message) {
-		if _, isNotice := message.(*protocol.CertificateNotice); isNotice {
+		if _, isNotice := message.(*protocol.CertificateNotice); isNotice && to.Role == peer.Consensus {
 			recipients = append(recipients, to.Index)
 		}
 	})

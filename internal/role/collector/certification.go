@@ -34,13 +34,16 @@ type certification struct {
 	offer       *protocol.BatchOffer
 	submissions []*submission
 	cancelTimer func()
+	// notifiedSites holds the sites of those assemblers that have confirmed their notices.
+	assemblers    []int
+	notifiedSites []string
 }
 
 func (c *Collector) startCertification(batch protocol.Batch, submissions []*submission) {
-	fingerprint := batch.Header.ComputeFingerprint()
+	fingerprint, assemblers := batch.Header.ComputeFingerprint(), c.assemblers.selectAssemblers()
 	state := &certification{
 		fingerprint: fingerprint, startedAt: c.env.Now(),
-		offer: &protocol.BatchOffer{Batch: batch, Assemblers: c.assemblers.selectAssemblers()}, submissions: submissions,
+		offer: &protocol.BatchOffer{Batch: batch, Assemblers: assemblers}, assemblers: assemblers, submissions: submissions,
 	}
 	state.tally = tally{header: batch.Header, onCertificate: func(certificate *protocol.Certificate) { c.publishCertificate(state, certificate) }}
 	// A resubmission can yield the same batch. It starts again, on behalf of both requests.
@@ -50,7 +53,7 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 	}
 	c.certifications[fingerprint] = state
 	c.sendOffer(state, 1)
-	if len(state.offer.Assemblers) > 0 {
+	if len(assemblers) > 0 {
 		c.announcer.announceBatch(batch.Header)
 	}
 	c.openSettlement(batch.Header, fingerprint, submissions)
@@ -102,7 +105,7 @@ func (c *Collector) publishCertificate(state *certification, certificate *protoc
 	if c.certifications[state.fingerprint] != state {
 		return
 	}
-	c.env.Send(&protocol.CertificateNotice{Certificate: *certificate}, c.consensusNodes...)
+	c.sendNotices(state, certificate)
 	if state.certificate == nil {
 		duration := c.env.Now().Sub(state.startedAt)
 		c.recordDuration(duration)

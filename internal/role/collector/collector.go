@@ -69,8 +69,6 @@ type Collector struct {
 	// holder has started.
 	assemblies     map[protocol.BatchHeader]*tally
 	assemblyCounts map[peer.ID]int
-	// consensusNodes has those of the collector's site first, because no assembler precedes the author there.
-	consensusNodes []peer.ID
 	announcer      *announcer
 	assemblers     *assemblerChoice
 
@@ -92,7 +90,6 @@ func Start(env node.Env, config Config) (*Collector, error) {
 		certifications: map[protocol.Hash]*certification{},
 		assemblies:     map[protocol.BatchHeader]*tally{},
 		assemblyCounts: map[peer.ID]int{},
-		consensusNodes: slices.Concat(splitConsensusNodes(config.Committee, env.Self().Index)),
 		announcer:      startAnnouncer(env, config.Committee),
 		assemblers:     newAssemblerChoice(env, config.Committee),
 		metrics: metrics{
@@ -121,6 +118,7 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	node.Handle(env, c.handleSubmit, peer.Gateway)
 	node.Handle(env, c.handleVote, peer.Collector, peer.Executor)
 	node.Handle(env, c.handleOutcomes, peer.Executor)
+	node.Handle(env, c.handleConfirmation, peer.Collector)
 	return c, nil
 }
 

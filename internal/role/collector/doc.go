@@ -31,7 +31,8 @@
 //
 // Gateways are untrusted, and any number of the cluster may be faulty (I1): a collector that cannot
 // gather a certificate refuses, and the gateway uses another cluster. A SubmitReply promises nothing.
-// A faulty assembler only leaves its site to wait for the author's certificate.
+// A silent assembler leaves its site to wait for the author's certificate. One that falsely confirms its notices
+// can fail a view that anticipates the batch, as a faulty author can, within the budget of package ordering.
 //
 // # Persisted state
 //

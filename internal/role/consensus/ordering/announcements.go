@@ -28,10 +28,11 @@ type announcer struct {
 	inactiveHeight uint64
 }
 
-// RequestAnnouncements is called when the node will soon build a block. It does nothing if all collectors share a site.
+// RequestAnnouncements is called when the node will soon build a block. The request also gets it the authors'
+// own certificates, so it is sent without credit too, but not if all collectors share a site.
 func (o *Orderer) RequestAnnouncements() {
 	members, tipHeight := o.Committee.Collectors, o.Chain.GetTip().Height
-	if !o.failures.hasCredit(tipHeight) || !slices.ContainsFunc(members, func(member protocol.Member) bool { return member.Site != members[0].Site }) {
+	if !slices.ContainsFunc(members, func(member protocol.Member) bool { return member.Site != members[0].Site }) {
 		return
 	}
 	var authors []peer.ID
