@@ -306,8 +306,12 @@ func TestEmptiedQuorumDoesNotOrderASecondChain(t *testing.T) {
 		deliverVotes := s.dropMessages(sealVoteType)
 		s.runFor(2 * time.Second)
 		members := s.listMembers(peer.Consensus)
+		// A quorum can exclude a single intact node, so the recovery needs that one to know the last notarized block.
+		deliverProposals := s.dropMessages(new(simplex.Proposal).Spec().Type)
+		s.runFor(time.Second)
 		restartIntactNode, lost := crashMembers(members[:1]), members[1:]
 		crashMembers(lost)
+		deliverProposals()
 		s.runFor(time.Second)
 		stopObserving := s.addFilter(func(_ peer.ID, message node.Message) bool {
 			if proposal, isProposal := message.(*simplex.Proposal); isProposal {
