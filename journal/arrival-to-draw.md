@@ -51,3 +51,24 @@ One faulty author can still switch the gain off.
 | One proposer in each site for every block | Reasoned: it saves a delay, but execution then becomes critical, so about 30 ms remain. Any of three proposers could fail a view |
 | Votes through three combiners in each site | Reasoned: under 10 ms and about 9 cores. The detection of old disks and of lagging leaders needs everyone's votes |
 | Timing batches to the proposals | Reasoned: 10 ms less a margin of about 6, and each miss costs a whole interval |
+
+## The trace of a real run
+
+On 900 real nodes (326099f, one run), the median height had its Notarize vote 52 ms after the proposal, its notarization after 98 and its draw after
+149. Of 84 heights with a wait above 510 ms, 41 had a late batch and 21 a late proposal. Neither cause was in the model.
+
+| Finding | Change | In the model, with that cause added |
+|---|---|---|
+| Clocks differed by up to 34 ms. A leader timed its proposal from the parent's block time, so intervals ranged from 43 ms (p10) to 86 (p99) | It counts from the parent's arrival, less half the round trip. The mean interval grows by about 3 ms where clocks agree | A median second's p99 fell from 409, 409 and 410 ms to 409, 395 and 395 |
+| One collector machine lost 31% of its time to other tenants. Its batches were proposed 20 ms later, but an author had to reply 40 ms late to be avoided | A gateway passes over the authors whose mean reply takes a quarter longer than the median author's | Arrival to draw fell from 229 / 295 and 225 / 270 to 225 / 282 and 222 / 255, together with the first change |
+| Collector machines were 47 to 77% busy, more than half of it outside the processes | An author omits its notices to a site whose assembler confirms its own | Collectors use 5.6 cores instead of 6.4 |
+
+A false confirmation can fail a view, within the same budget as a false announcement. With 93 forging assemblers, the model's p99 rose from 535 to 1,004 ms
+(5,000 tx/s, one seed). I accepted that because faulty authors could already fail those views. Upcoming leaders still get the author's notice.
+
+## An epoch change
+
+The same run had a gap of 1.1 s between seals at an epoch change, but a p99 of 4.2 s. Collectors made 6,800 handshakes, and leaders deferred some batches for 1.4 s
+because all usage had been reset. Gateways now keep their authors, a starting collector asks for a retry after 50 ms instead of 500, and the first 32 blocks have three
+times the common budget. These are reasoned from the trace. Three alternating runs of 80 nodes on a busy machine are too noisy to confirm them: the p99 was 818,
+1,899 and 1,103 ms before, and 1,013, 948 and 877 after. The credits of authors and gateways still restart with each epoch.

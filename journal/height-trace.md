@@ -28,3 +28,8 @@ collection, but the pauses of the other nodes on that machine can.
 
 The first traces of the model showed the race in [slow-leaders.md](slow-leaders.md#judging-a-leader-once), and that draw shares queued
 behind votes.
+
+## Clocks
+
+I assumed that the machines' clocks agree. In the first real trace they differed by up to 34 ms, and proposals seemed to take 59 ms at p90 instead of 49.
+The report now aligns the nodes of a role on an event that they record together. It uses each node's tenth percentile, so that occasional delays remain visible.
