@@ -36,7 +36,7 @@ type checkpointer struct {
 	latest manifest
 	// isStepping is true while a job owns the state's writeBack, and isEvicting while one evicts or preloads.
 	isStepping, isEvicting, isPreloaded bool
-	cancelStep                          func()
+	cancelStep, onPreloaded             func()
 	// replayBytes is the data archived since the last sweep began. The next begins at dueBytes.
 	replayBytes, dueBytes, minBytes int
 	// dueMissedBytes is the state's MissedBytes at which the next sweep begins.
@@ -50,11 +50,11 @@ type checkpointer struct {
 	waitCounter prometheus.Counter
 }
 
-func startCheckpointer(l *ledger, minBytes int) *checkpointer {
+func startCheckpointer(l *ledger, config *StateConfig) *checkpointer {
 	env, source := l.env, l.state
 	c := &checkpointer{
 		env: env, state: source, ledger: l, latest: source.writeBack.manifest,
-		minBytes: cmp.Or(minBytes, defaultCheckpointBytes), cancelStep: func() {},
+		minBytes: cmp.Or(config.CheckpointBytes, defaultCheckpointBytes), cancelStep: func() {}, onPreloaded: config.OnPreloaded,
 		heightGauge: node.NewGauge(env, "remint_state_checkpoint_height", "Height above which a restart replays the archive."),
 		waitCounter: node.NewCounter(env, "remint_state_write_waits_total", "Commits and snapshot pages that waited for the write-back of changed state pages."),
 	}
@@ -87,6 +87,9 @@ func (c *checkpointer) startEviction() {
 		}
 		database.Evict()
 	}, func() {
+		if isPreloaded && !c.isPreloaded && c.onPreloaded != nil {
+			c.onPreloaded()
+		}
 		if c.isEvicting, c.isPreloaded = false, isPreloaded; !isPreloaded {
 			c.startEviction()
 		}

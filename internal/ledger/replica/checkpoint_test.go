@@ -181,3 +181,14 @@ func TestArchiveIsLostAfterAReplayWrotePages(t *testing.T) {
 	n.runEmptyBlocks(20)
 	n.waitUntilCurrent(&e.primary.core)
 }
+
+func TestEachReplicaReportsItsPreloadOnce(t *testing.T) {
+	t.Parallel()
+	callCount := 0
+	n := newNetwork(t, sweptWorkload, Config{State: StateConfig{CacheBytes: 200_000, OnPreloaded: func() { callCount++ }}})
+	n.world.RunFor(time.Second)
+	n.runBlocks(20)
+	if callCount != len(n.executors) {
+		t.Errorf("OnPreloaded was called %d times, expected %d", callCount, len(n.executors))
+	}
+}

@@ -25,6 +25,8 @@ type StateConfig struct {
 	CacheBytes int64
 	// CheckpointBytes, if not 0, replaces defaultCheckpointBytes.
 	CheckpointBytes int
+	// OnPreloaded, if not nil, is called once on the loop, when the cache has loaded its initial pages.
+	OnPreloaded func()
 }
 
 // Memory holds the ledger of a process between epochs. The zero value is empty.
@@ -55,7 +57,7 @@ func (l *ledger) restoreState(config *Config) error {
 		return fmt.Errorf("restore state: %w", err)
 	}
 	l.durableSeal = l.seal
-	l.checkpointer = startCheckpointer(l, config.State.CheckpointBytes)
+	l.checkpointer = startCheckpointer(l, &config.State)
 	l.checkpointer.replayBytes = earlierBytes + byteCount
 	l.env.Logger().Info("restored state", "sealed_height", l.getHeight(), "checkpoint_height", stored.BaseHeight, "entry_count", l.state.countEntries())
 	return nil

@@ -110,6 +110,12 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
 
 	group, ctx := errgroup.WithContext(ctx)
+	if config.Role.HasState() {
+		// The state cache would take the pages of an earlier fill.
+		roleConfig.State.OnPreloaded = func() { go keepHeapResident(ctx, config.Role) }
+	} else {
+		go keepHeapResident(ctx, config.Role)
+	}
 	if options.TraceDirectory != "" {
 		if hostConfig.Logger, err = startTrace(ctx, group, hostConfig.Logger, options.TraceDirectory, directory.Path); err != nil {
 			return err
@@ -146,9 +152,6 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 				if partner.ID.Role == peer.Worker {
 					go queries.informWorker(ctx, partner)
 				}
-			}
-			if runtimeBudgets[config.Role].hasResidentHeap() {
-				go keepHeapResident(ctx, heapFillInterval)
 			}
 			running.Store(started)
 			if outages != nil {

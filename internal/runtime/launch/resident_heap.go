@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime/metrics"
 	"time"
+
+	"github.com/remint/remint/internal/protocol/peer"
 )
 
 const (
@@ -15,10 +17,13 @@ const (
 	heapFillBytes = 256 << 10
 )
 
-// keepHeapResident fills the heap at once, and after each interval without a collection, until ctx ends. A
-// virtual machine can take 5 ms to back each new megabyte, which a step in the load must not wait for.
+// keepHeapResident fills the heap at once, and after each heapFillInterval without a collection, until ctx ends.
+// A virtual machine can take 5 ms to back each new megabyte, which a step in the load must not wait for.
 // journal/resident-heap.md has the measurements.
-func keepHeapResident(ctx context.Context, interval time.Duration) {
+func keepHeapResident(ctx context.Context, role peer.Role) {
+	if budget := runtimeBudgets[role]; budget.maxGarbageBytes+budget.reservedGarbageBytes == 0 || os.Getenv("GOGC") != "" {
+		return
+	}
 	for collectionCount := countCollections(); ; {
 		if countCollections() == collectionCount {
 			fillHeap()
@@ -27,7 +32,7 @@ func keepHeapResident(ctx context.Context, interval time.Duration) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(interval):
+		case <-time.After(heapFillInterval):
 		}
 	}
 }

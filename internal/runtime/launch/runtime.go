@@ -72,11 +72,6 @@ func selectCacheBytes(config *nodedir.Config, options *Options) (int64, error) {
 	}
 }
 
-// hasResidentHeap reports whether b sizes the garbage space, which is then kept resident.
-func (b runtimeBudget) hasResidentHeap() bool {
-	return b.maxGarbageBytes+b.reservedGarbageBytes > 0 && os.Getenv("GOGC") == ""
-}
-
 // computeGCPercent returns the GOGC value for a live heap of liveBytes.
 func (b runtimeBudget) computeGCPercent(liveBytes uint64) int {
 	liveBytes, percent := max(liveBytes, minLiveBytes), uint64(b.gcPercent)
