@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/metrics"
 	"time"
 
@@ -37,10 +38,11 @@ func keepHeapResident(ctx context.Context, role peer.Role) {
 	}
 }
 
-// fillHeap writes garbage for a whole collection cycle, which touches the pages up to the heap goal. The
-// first collection does not count, because it may have started already.
+// fillHeap writes garbage until the heap reaches its goal or is collected.
 func fillHeap() {
-	for finalCount := countCollections() + 2; countCollections() < finalCount; {
+	runtime.GC() // The goal of the last collection does not include what has become live since.
+	collectionCount, goalBytes := countCollections(), readRuntimeMetric("/gc/heap/goal:bytes")
+	for countCollections() == collectionCount && readRuntimeMetric("/memory/classes/heap/objects:bytes") < goalBytes {
 		pages := make([]byte, heapFillBytes)
 		for offset := 0; offset < len(pages); offset += os.Getpagesize() {
 			pages[offset] = 1
@@ -48,8 +50,10 @@ func fillHeap() {
 	}
 }
 
-func countCollections() uint64 {
-	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+func countCollections() uint64 { return readRuntimeMetric("/gc/cycles/total:gc-cycles") }
+
+func readRuntimeMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
 	return samples[0].Value.Uint64()
 }
