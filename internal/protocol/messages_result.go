@@ -54,7 +54,7 @@ type DrawNotice struct {
 }
 
 // Spec implements node.Message.
-func (*DrawNotice) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 18, MaxBytes: 2 << 10} }
+func (*DrawNotice) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 18, MaxBytes: 3 << 10} }
 
 // Code implements wire.Coder.
 func (m *DrawNotice) Code(c *wire.Codec) {

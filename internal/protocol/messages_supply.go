@@ -14,8 +14,9 @@ type VerifierReport struct {
 	TimeMs uint64
 	// ChunkMs is the recent time to receive and verify one chunk, and QueueMs the time to verify all waiting ones.
 	ChunkMs, QueueMs uint16
-	// ByteTimeNs is the recent time to verify one byte of chunk data.
-	ByteTimeNs uint32
+	// ByteTimeNs is the recent time to verify one byte of chunk data. SustainedByteTimeNs averages more
+	// chunks, so that it shows which verifiers are slower than others.
+	ByteTimeNs, SustainedByteTimeNs uint32
 	// BusyPercent is the recent share of the time with a verification in progress.
 	BusyPercent uint8
 	// SupplierRank is the index in the verifier's list of suppliers of the one that it prefers.
@@ -25,7 +26,7 @@ type VerifierReport struct {
 }
 
 // Spec implements node.Message.
-func (*VerifierReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 19, MaxBytes: 32} }
+func (*VerifierReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 19, MaxBytes: 40} }
 
 // Code implements wire.Coder.
 func (m *VerifierReport) Code(c *wire.Codec) {
@@ -33,6 +34,7 @@ func (m *VerifierReport) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ChunkMs)
 	wire.Uint(c, &m.QueueMs)
 	wire.Uint(c, &m.ByteTimeNs)
+	wire.Uint(c, &m.SustainedByteTimeNs)
 	wire.Uint(c, &m.BusyPercent)
 	wire.Uint(c, &m.SupplierRank)
 	c.Bool(&m.IsListedAsSlow)
@@ -66,8 +68,10 @@ type VerificationPlan struct {
 	// Silent verifiers get no chunks. Slow ones get them, so that they keep measuring their speed, but no
 	// chunk counts on their approvals.
 	Silent, Slow bitmap.Bitmap
-	// SpareCount is the number of asked verifiers that a chunk can do without.
+	// SpareCount is the number of verifiers of its stage that a chunk can do without.
 	SpareCount uint8
+	// A chunk with several spare verifiers does not ask the first of its stage that is in Omitted.
+	Omitted bitmap.Bitmap
 	// DelayMs is the time that the median verifier needs for its queue and its chunks of the result.
 	DelayMs uint16
 	// ToleranceMs is the time that a verifier may take beyond twice DelayMs. It is 0 if the executor has no reports.
@@ -79,6 +83,7 @@ func (p *VerificationPlan) Code(c *wire.Codec) {
 	p.Silent.Code(c)
 	p.Slow.Code(c)
 	wire.Uint(c, &p.SpareCount)
+	p.Omitted.Code(c)
 	wire.Uint(c, &p.DelayMs)
 	wire.Uint(c, &p.ToleranceMs)
 }

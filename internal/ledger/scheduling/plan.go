@@ -10,10 +10,11 @@ import (
 )
 
 // ListPlanned returns the verifiers that get a chunk under plan: those of the shortest stage that they
-// satisfy without the slow and the spare ones, or else of the last.
+// satisfy without the slow and the spare ones, or else of the last. One of plan.Omitted may be left out.
 func ListPlanned(assignment *sampling.Assignment, chunkIndex int, plan *protocol.VerificationPlan) []int {
 	base := assignment.GetBaseStage()
 	spareCount := min(int(plan.SpareCount), base.SampleSize-base.ApprovalCount)
+	mayOmit := spareCount >= MaxSpareCount
 	planned, rank := make([]int, 0, base.SampleSize), 0
 	for _, stage := range assignment.Stages() {
 		for ; rank < stage.SampleSize; rank++ {
@@ -24,6 +25,9 @@ func ListPlanned(assignment *sampling.Assignment, chunkIndex int, plan *protocol
 			}
 		}
 		if len(planned) >= stage.ApprovalCount+spareCount {
+			if index := slices.IndexFunc(planned, plan.Omitted.Has); mayOmit && index >= 0 {
+				planned = slices.Delete(planned, index, index+1)
+			}
 			break
 		}
 	}
@@ -48,13 +52,14 @@ func MergePlans(plans []*protocol.VerificationPlan) protocol.VerificationPlan {
 	if len(plans) == 0 {
 		return protocol.VerificationPlan{}
 	}
-	var silent, slow []bitmap.Bitmap
+	var silent, slow, omitted []bitmap.Bitmap
 	for _, plan := range plans {
-		silent, slow = append(silent, plan.Silent), append(slow, plan.Slow)
+		silent, slow, omitted = append(silent, plan.Silent), append(slow, plan.Slow), append(omitted, plan.Omitted)
 	}
 	return protocol.VerificationPlan{
 		Silent:      SelectNamed(silent, len(plans)/2+1),
 		Slow:        SelectNamed(slow, len(plans)/2+1),
+		Omitted:     SelectNamed(omitted, len(plans)/2+1),
 		SpareCount:  findMedian(plans, func(p *protocol.VerificationPlan) uint8 { return p.SpareCount }),
 		DelayMs:     findMedian(plans, func(p *protocol.VerificationPlan) uint16 { return p.DelayMs }),
 		ToleranceMs: findMedian(plans, func(p *protocol.VerificationPlan) uint16 { return p.ToleranceMs }),

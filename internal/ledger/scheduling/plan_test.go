@@ -46,16 +46,25 @@ func TestPlanFollowsTheReports(t *testing.T) {
 	}
 }
 
-func TestBurstHasNoSpareVerifiersBeforeAnyReportShowsIt(t *testing.T) {
-	planner, view := &Planner{intervalMs: 200}, makeView(idleReport, 0, nil)
-	var spareCounts []uint8
-	for index, factor := range []int{1, 3, 1, 1, 1, 1} {
-		demand := Demand{factor * typicalDemand.CheckCount, factor * typicalDemand.ByteCount}
-		plan := planner.MakePlan(view, &protocol.ResultHeader{TimeMs: uint64(50 * index)}, demand)
-		spareCounts = append(spareCounts, plan.SpareCount)
-		require.Equal(t, plan.SpareCount == 0, plan.GetTimeLimitMs() > 300, "index=%d", index)
+func TestBurstHasNoSpareVerifiersUnlessItIsShortAndFewAreLost(t *testing.T) {
+	for _, c := range []struct {
+		burstFactor, silentCount int
+		expected                 []uint8
+	}{
+		{3, 0, []uint8{2, 2, 2, 2, 2, 2}},
+		{3, 20, []uint8{2, 0, 0, 0, 2, 2}},
+		{8, 0, []uint8{2, 0, 0, 2, 2, 2}},
+	} {
+		planner, view := &Planner{intervalMs: 200}, makeView(idleReport, c.silentCount, nil)
+		var spareCounts []uint8
+		for index, factor := range []int{1, c.burstFactor, 1, 1, 1, 1} {
+			demand := Demand{factor * typicalDemand.CheckCount, factor * typicalDemand.ByteCount}
+			plan := planner.MakePlan(view, &protocol.ResultHeader{TimeMs: uint64(50 * index)}, demand)
+			spareCounts = append(spareCounts, plan.SpareCount)
+			require.Equal(t, plan.SpareCount == 0, plan.ToleranceMs >= 250, "%+v: index=%d", c, index)
+		}
+		require.Equal(t, c.expected, spareCounts, "%+v", c)
 	}
-	require.Equal(t, []uint8{2, 0, 0, 0, 2, 2}, spareCounts)
 }
 
 func TestPlannedVerifiersSufficeWithoutAnySpareOnes(t *testing.T) {

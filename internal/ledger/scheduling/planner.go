@@ -27,6 +27,8 @@ const (
 	saturatedBusyPercent, uncontendedBusyPercent = 80, 30
 	// A result is a burst if it occupies the median verifier for more than 1/burstDivisor of a report interval.
 	burstDivisor = 5
+	// A burst shorter than a report interval keeps its spare verifiers while at most 1/intactDivisor of all are lost.
+	intactDivisor = 28
 	// retainedBacklogPercent is the part of an unreported backlog that the next plan still assumes.
 	retainedBacklogPercent = 80
 	// Below lightBusyPercent, a result that gives at most 1/lightDivisor of the verifiers a chunk has all spare ones.
@@ -37,8 +39,8 @@ const (
 	minToleranceDivisor, maxToleranceIntervals = 4, 5
 )
 
-// spareLimits holds, for each spare verifier of a chunk, the median BusyPercent from which it is omitted.
-var spareLimits = [MaxSpareCount]int{60, 45}
+// spareLimits holds, for each spare verifier of a chunk, the median BusyPercent from which it is not asked.
+var spareLimits = [MaxSpareCount]int{60, 55}
 
 // Demand is what the base stages of all chunks of a result ask for.
 type Demand struct{ CheckCount, ByteCount int }
@@ -71,10 +73,13 @@ func (p *Planner) MakePlan(view View, header *protocol.ResultHeader, demand Dema
 	plan.DelayMs = uint16(min(backlogMs+max(workMs, capacity.ChunkMs), math.MaxUint16))
 
 	isLight := capacity.BusyPercent < lightBusyPercent && demand.CheckCount <= countedCount/lightDivisor
+	// A result without spare verifiers waits for the slowest of all, which takes longer than a short backlog.
+	isShortBurst := capacity.QueueMs == 0 && backlogMs+workMs < p.intervalMs && len(view)-countedCount <= len(view)/intactDivisor
+	hasIdleTime := isShortBurst || !isBurst && backlogMs <= capacity.ChunkMs/2
 	for index, limit := range spareLimits {
 		// With each lost verifier, spare ones cost more and the others have less capacity for them.
 		hasFewLosses := len(view)-countedCount <= max(len(view)/maxAbsentDivisor/(index+1), 1)
-		if capacity.BusyPercent < limit && !isBurst && backlogMs <= capacity.ChunkMs/2 && (isLight || hasFewLosses) {
+		if capacity.BusyPercent < limit && hasIdleTime && (isLight || hasFewLosses) {
 			plan.SpareCount++
 		}
 	}

@@ -17,7 +17,7 @@ func (v View) OrderPushes(recipients, uncounted bitmap.Bitmap) (groups []bitmap.
 		if v == nil || v[verifier] == nil || uncounted.Has(verifier) {
 			return 0
 		}
-		return v[verifier].ByteTimeNs
+		return v[verifier].SustainedByteTimeNs
 	}
 	sorted := slices.SortedStableFunc(recipients.All(), func(a, b int) int { return cmp.Compare(getByteTimeNs(b), getByteTimeNs(a)) })
 	for index := range pushGroupCount {

@@ -13,7 +13,7 @@ import (
 func TestSlowestVerifierGetsItsChunksFirst(t *testing.T) {
 	n := newSupplyNetwork(t)
 	slowest := len(n.reports) - 1
-	n.reports[slowest].ByteTimeNs = 1
+	n.reports[slowest].SustainedByteTimeNs = 1
 	for _, executor := range n.nodes[1:] {
 		executor.Crash()
 	}

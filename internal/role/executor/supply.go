@@ -126,6 +126,7 @@ func (s *supplier) pushChunks(r *result) {
 		demand.ByteCount += sampleSize * len(data)
 	}
 	r.draw.plan = s.planner.MakePlan(view, header, demand)
+	r.draw.plan.Omitted = view.ChooseOmitted(r.draw.getAssignment(), header.Height, len(r.output.ChunkData), &r.draw.plan)
 	s.silence.recordDraw()
 	s.skippedGauge.Set(float64(r.draw.plan.Silent.Count() + r.draw.plan.Slow.Count()))
 	s.spareGauge.Set(float64(r.draw.plan.SpareCount))

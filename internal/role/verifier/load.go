@@ -8,8 +8,8 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// sampleWeight is the weight of one verification in the moving average of their time.
-const sampleWeight = 1.0 / 3
+// The weights of one verification in the recent and the sustained moving averages.
+const sampleWeight, sustainedSampleWeight = 1.0 / 3, 1.0 / 8
 
 // loadMeter measures how fast and how busy the verifier is.
 type loadMeter struct {
@@ -22,6 +22,8 @@ type loadMeter struct {
 	// chunkBytes is the average size of the chunks in chunkTime, the last of which ended at finishedAt.
 	chunkBytes float64
 	finishedAt time.Time
+	// sustainedTimeNs and sustainedBytes are chunkTime and chunkBytes with sustainedSampleWeight.
+	sustainedTimeNs, sustainedBytes float64
 	// running holds the verifications in progress, oldest first.
 	running []verification
 }
@@ -57,6 +59,8 @@ func (m *loadMeter) finishVerification(now time.Time) {
 	weight := max(sampleWeight, 1-m.getConfidence(now))
 	m.chunkTime += time.Duration(weight * float64(m.getElapsed(now)-m.chunkTime))
 	m.chunkBytes += weight * (float64(m.running[0].byteCount) - m.chunkBytes)
+	m.sustainedTimeNs += sustainedSampleWeight * (float64(m.getElapsed(now)) - m.sustainedTimeNs)
+	m.sustainedBytes += sustainedSampleWeight * (float64(m.running[0].byteCount) - m.sustainedBytes)
 	m.running, m.finishedAt = m.running[1:], now
 }
 
@@ -106,5 +110,6 @@ func (m *loadMeter) makeReport(now time.Time, waitingCount int) protocol.Verifie
 	return protocol.VerifierReport{
 		ChunkMs: uint16(min(chunkMs+m.intakeTime.Milliseconds(), math.MaxUint16)), QueueMs: uint16(min(chunkMs*int64(waitingCount), math.MaxUint16)),
 		BusyPercent: uint8(100 * m.busyShare), ByteTimeNs: uint32(min(m.getByteTime(), math.MaxUint32)),
+		SustainedByteTimeNs: uint32(min(m.sustainedTimeNs/max(m.sustainedBytes, 1), math.MaxUint32)),
 	}
 }

@@ -1,0 +1,43 @@
+package scheduling
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/sampling"
+)
+
+func TestOmissionRelievesTheSlowestVerifiersAndKeepsOneSpare(t *testing.T) {
+	const heightCount, chunkCount, laggingCount = 64, 21, 30
+	view := makeView(protocol.VerifierReport{SustainedByteTimeNs: 100}, laggingCount, &protocol.VerifierReport{SustainedByteTimeNs: 150})
+	view[0], view[laggingCount] = &protocol.VerifierReport{SustainedByteTimeNs: 190}, &protocol.VerifierReport{SustainedByteTimeNs: 120}
+	checkCounts := make([]int, len(view))
+	for height := range uint64(heightCount) {
+		assignment := sampling.NewAssignment([32]byte{byte(height)}, len(view), nil, 30)
+		require.Nil(t, view.ChooseOmitted(assignment, height, chunkCount, &protocol.VerificationPlan{SpareCount: 1}))
+		plan := &protocol.VerificationPlan{SpareCount: MaxSpareCount}
+		plan.Omitted = view.ChooseOmitted(assignment, height, chunkCount, plan)
+		for chunkIndex := range chunkCount {
+			planned := ListPlanned(assignment, chunkIndex, plan)
+			for index, verifier := range planned {
+				checkCounts[verifier]++
+				require.True(t, assignment.IsApproved(chunkIndex, bitmap.New(slices.Delete(slices.Clone(planned), index, index+1)...)))
+			}
+		}
+	}
+	require.Equal(t, heightCount/measurementPeriod, checkCounts[0])
+	require.Less(t, slices.Max(checkCounts[:laggingCount]), heightCount)
+	require.Equal(t, heightCount, slices.Min(checkCounts[laggingCount:]))
+}
+
+func TestChunkOmitsAtMostOneVerifier(t *testing.T) {
+	assignment, plan := sampling.NewAssignment([32]byte{}, 546, nil, 30), &protocol.VerificationPlan{SpareCount: MaxSpareCount}
+	stage := ListPlanned(assignment, 0, plan)
+	plan.Omitted = bitmap.New(stage...)
+	merged := MergePlans([]*protocol.VerificationPlan{plan})
+	require.Equal(t, stage[1:], ListPlanned(assignment, 0, &merged))
+}
