@@ -22,7 +22,7 @@ func (s *Sealer) acceptApproved(resultID protocol.Hash, approved *protocol.Appro
 	r.approved, r.approvedAt = approved, s.env.Now()
 	s.advanceHeights()
 	// No draw limits the number of results without chunks, so only a live one is kept.
-	if len(r.result.Chunks) == 0 && !r.live && !s.commitments.HasVoted(height, resultID) {
+	if len(r.result.Chunks) == 0 && !r.isLive() && !s.commitments.HasVoted(height, resultID) {
 		r.approved = nil
 		state.dropUnsupported()
 	}

@@ -8,31 +8,49 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/aggregation"
+	"github.com/remint/remint/internal/runtime/node"
 )
 
 // accusationRepeatDelay gives peers time to decide the challenge that an accusation depends on.
 const accusationRepeatDelay = 3 * time.Second
 
-// AuditTags publishes the wrong tags among approvals. Only their signatures are verified.
-func (s schedulerAccess) AuditTags(ticket *protocol.ChunkTicket, workDigest protocol.Hash, approvals []aggregation.Approval) {
+// tagAuditor convicts the verifiers that signed a wrong tag.
+type tagAuditor struct {
+	*localNode
+	*chainPosition
+	decisions *decisionPool
+	// isChunkWrong reports whether a chunk has failed a challenge.
+	isChunkWrong func(chunkKey) bool
+	// accusationCounts holds the number of each sender's accusations that are being verified.
+	accusationCounts map[peer.ID]int
+}
+
+func newTagAuditor(local *localNode, chain *chainPosition, decisions *decisionPool, isChunkWrong func(chunkKey) bool) *tagAuditor {
+	a := &tagAuditor{localNode: local, chainPosition: chain, decisions: decisions, isChunkWrong: isChunkWrong, accusationCounts: map[peer.ID]int{}}
+	node.Handle(a.env, a.handleTagAccusation, peer.Consensus)
+	return a
+}
+
+// auditTags publishes the wrong tags among approvals. Only their signatures are verified.
+func (a *tagAuditor) auditTags(ticket *protocol.ChunkTicket, workDigest protocol.Hash, approvals []aggregation.Approval) {
 	resultID, accusation := ticket.Header.ComputeID(), &tagAccusation{Header: ticket.Header, Proof: ticket.Proof, WorkDigest: workDigest}
 	for _, approval := range approvals {
 		accusation.Tags = append(accusation.Tags, signedTag{Tag: approval.Tag, Signer: protocol.NodeSignature{Index: approval.Verifier, Signature: approval.TagSignature}})
 	}
-	wrong := s.challenges.selectWrongTags(resultID, accusation)
+	wrong := a.selectWrongTags(resultID, accusation)
 	if len(wrong) == 0 {
 		return
 	}
-	s.env.Go(func() { accusation.Tags = selectSignedTags(s.committee, resultID, ticket.Proof.Path.Index, wrong) }, func() {
+	a.env.Go(func() { accusation.Tags = selectSignedTags(a.committee, resultID, ticket.Proof.Path.Index, wrong) }, func() {
 		for _, tag := range wrong {
 			if !slices.Contains(accusation.Tags, tag) {
-				s.faulty.addPeer(peer.ID{Role: peer.Verifier, Index: tag.Signer.Index}, "invalid tag signature")
+				a.faulty.addPeer(peer.ID{Role: peer.Verifier, Index: tag.Signer.Index}, "invalid tag signature")
 			}
 		}
 		if len(accusation.Tags) > 0 {
-			s.challenges.convictTagSigners(accusation.Tags)
-			s.env.Send(accusation, s.peers...)
-			s.env.After(accusationRepeatDelay, func() { s.env.Send(accusation, s.peers...) })
+			a.convictTagSigners(accusation.Tags)
+			a.env.Send(accusation, a.peers...)
+			a.env.After(accusationRepeatDelay, func() { a.env.Send(accusation, a.peers...) })
 		}
 	})
 }
@@ -57,16 +75,16 @@ func selectSignedTags(committee *protocol.Committee, resultID protocol.Hash, chu
 }
 
 // selectWrongTags returns the tags of accusation that convict a new verifier if they are signed.
-func (q *challengeQueue) selectWrongTags(resultID protocol.Hash, accusation *tagAccusation) []signedTag {
-	isRefuted := q.verdicts[chunkKey{resultID, accusation.Proof.Path.Index}] == verdictWrong
+func (a *tagAuditor) selectWrongTags(resultID protocol.Hash, accusation *tagAccusation) []signedTag {
+	isRefuted := a.isChunkWrong(chunkKey{resultID, accusation.Proof.Path.Index})
 	if !isRefuted && protocol.HashWorkDigest(accusation.WorkDigest) != accusation.Proof.Chunk.WorkHash {
 		return nil
 	}
 	var selected []signedTag
 	for _, tag := range accusation.Tags {
 		verifier := tag.Signer.Index
-		if verifier < len(q.sealer.committee.Verifiers) && (isRefuted || tag.Tag != protocol.ComputeTag(accusation.WorkDigest, verifier)) &&
-			!q.sealer.tip.ChainState.ConvictedVerifiers.Has(verifier) {
+		if verifier < len(a.committee.Verifiers) && (isRefuted || tag.Tag != protocol.ComputeTag(accusation.WorkDigest, verifier)) &&
+			!a.tip.ChainState.ConvictedVerifiers.Has(verifier) {
 			selected = append(selected, tag)
 		}
 	}
@@ -75,32 +93,31 @@ func (q *challengeQueue) selectWrongTags(resultID protocol.Hash, accusation *tag
 
 // handleTagAccusation needs no draw: an honest verifier signs a tag only for a correct chunk, whose
 // WorkHash commits to the digest of that tag.
-func (q *challengeQueue) handleTagAccusation(sender peer.ID, accusation *tagAccusation) {
+func (a *tagAuditor) handleTagAccusation(sender peer.ID, accusation *tagAccusation) {
 	const maxSenderAccusations = 16
-	s := q.sealer
-	if s.faulty.hasPeer(sender) || q.accusationCounts[sender] >= maxSenderAccusations || accusation.Proof.Check(&accusation.Header) != nil {
+	if a.faulty.hasPeer(sender) || a.accusationCounts[sender] >= maxSenderAccusations || accusation.Proof.Check(&accusation.Header) != nil {
 		return
 	}
 	resultID := accusation.Header.ComputeID()
-	tags := slices.DeleteFunc(q.selectWrongTags(resultID, accusation), func(tag signedTag) bool {
-		return s.decisions.hasVoted(protocol.Decision{Kind: protocol.ConvictWrongApproval, Index: tag.Signer.Index})
+	tags := slices.DeleteFunc(a.selectWrongTags(resultID, accusation), func(tag signedTag) bool {
+		return a.decisions.hasVoted(protocol.Decision{Kind: protocol.ConvictWrongApproval, Index: tag.Signer.Index})
 	})
 	if len(tags) == 0 {
 		return
 	}
-	q.accusationCounts[sender]++
+	a.accusationCounts[sender]++
 	var signed []signedTag
-	s.env.Go(func() { signed = selectSignedTags(s.committee, resultID, accusation.Proof.Path.Index, tags) }, func() {
-		q.accusationCounts[sender]--
+	a.env.Go(func() { signed = selectSignedTags(a.committee, resultID, accusation.Proof.Path.Index, tags) }, func() {
+		a.accusationCounts[sender]--
 		if len(signed) < len(tags) {
-			s.faulty.addPeer(sender, "invalid tag accusation")
+			a.faulty.addPeer(sender, "invalid tag accusation")
 		}
-		q.convictTagSigners(signed)
+		a.convictTagSigners(signed)
 	})
 }
 
-func (q *challengeQueue) convictTagSigners(tags []signedTag) {
+func (a *tagAuditor) convictTagSigners(tags []signedTag) {
 	for _, tag := range tags {
-		q.sealer.decisions.voteToConvict(protocol.ConvictWrongApproval, tag.Signer.Index)
+		a.decisions.voteToConvict(protocol.ConvictWrongApproval, tag.Signer.Index)
 	}
 }

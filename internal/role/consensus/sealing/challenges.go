@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
 )
 
@@ -38,28 +39,36 @@ type queuedChallenge struct {
 	challenge *protocol.Challenge
 }
 
+// refutableResults is all that a challengeQueue can do with the results of a Sealer.
+type refutableResults interface {
+	isRefuted(height uint64, resultID protocol.Hash) bool
+	refuteResult(height uint64, key chunkKey)
+}
+
 // challengeQueue decides challenges one at a time, with at most half of one core. Nothing waits
 // for it: an open challenge delays no share, vote or seal.
 type challengeQueue struct {
-	sealer *Sealer
+	*localNode
+	*chainPosition
+	decisions   *decisionPool
+	application execution.Application
+	results     refutableResults
 	// verifyChunk is execution.VerifyChunk, except in tests.
 	verifyChunk func(execution.Application, *protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
 
-	queue                          []queuedChallenge
-	queuedBytes                    int
-	senderCounts, accusationCounts map[peer.ID]int
-	running                        bool
-	verdicts                       map[chunkKey]verdict
-	verdictOrder                   []chunkKey
+	queue        []queuedChallenge
+	queuedBytes  int
+	senderCounts map[peer.ID]int
+	running      bool
+	verdicts     *cache.FIFO[chunkKey, verdict]
 }
 
-func newChallengeQueue(s *Sealer) *challengeQueue {
+func newChallengeQueue(local *localNode, chain *chainPosition, decisions *decisionPool, application execution.Application, results refutableResults) *challengeQueue {
 	q := &challengeQueue{
-		sealer: s, verifyChunk: execution.VerifyChunk,
-		senderCounts: map[peer.ID]int{}, accusationCounts: map[peer.ID]int{}, verdicts: map[chunkKey]verdict{},
+		localNode: local, chainPosition: chain, decisions: decisions, application: application, results: results, verifyChunk: execution.VerifyChunk,
+		senderCounts: map[peer.ID]int{}, verdicts: cache.NewFIFO[chunkKey, verdict](maxVerdicts),
 	}
-	node.Handle(s.env, q.handleChallenge, peer.Verifier, peer.Consensus)
-	node.Handle(s.env, q.handleTagAccusation, peer.Consensus)
+	node.Handle(q.env, q.handleChallenge, peer.Verifier, peer.Consensus)
 	return q
 }
 
@@ -84,20 +93,20 @@ func (q *challengeQueue) handleChallenge(sender peer.ID, challenge *protocol.Cha
 	}
 }
 
+func (q *challengeQueue) isChunkWrong(key chunkKey) bool { return q.verdicts.Get(key) == verdictWrong }
+
 // isOpen reports whether deciding entry can change anything.
 func (q *challengeQueue) isOpen(entry queuedChallenge) bool {
-	s, challenger := q.sealer, entry.challenge.Challenger.Index
-	if s.faulty.hasPeer(entry.sender) || s.tip.ChainState.ConvictedVerifiers.Has(challenger) || q.verdicts[entry.key] == verdictWrong ||
-		s.decisions.hasVoted(protocol.Decision{Kind: protocol.ConvictFalseChallenge, Index: challenger}) {
+	challenger := entry.challenge.Challenger.Index
+	if q.faulty.hasPeer(entry.sender) || q.tip.ChainState.ConvictedVerifiers.Has(challenger) || q.verdicts.Get(entry.key) == verdictWrong ||
+		q.decisions.hasVoted(protocol.Decision{Kind: protocol.ConvictFalseChallenge, Index: challenger}) {
 		return false
 	}
 	// One wrong chunk refutes a result. Forwarded ones are still executed, to convict their approvers.
-	state := s.heights[entry.challenge.Ticket.Header.Height]
-	return entry.sender.Role == peer.Consensus || state == nil || !slices.Contains(state.refuted, entry.key.resultID)
+	return entry.sender.Role == peer.Consensus || !q.results.isRefuted(entry.challenge.Ticket.Header.Height, entry.key.resultID)
 }
 
 func (q *challengeQueue) decideNext() {
-	s := q.sealer
 	for len(q.queue) > 0 {
 		entry := q.queue[0]
 		q.queue = slices.Delete(q.queue, 0, 1)
@@ -107,11 +116,11 @@ func (q *challengeQueue) decideNext() {
 			continue
 		}
 		q.running = true
-		startedAt, known := s.env.Now(), q.verdicts[entry.key]
+		startedAt, known := q.env.Now(), q.verdicts.Get(entry.key)
 		var outcome verdict
-		s.env.Go(func() { outcome = q.judgeChallenge(entry, known) }, func() {
+		q.env.Go(func() { outcome = q.judgeChallenge(entry, known) }, func() {
 			q.applyVerdict(entry, outcome)
-			s.env.After(max(s.env.Now().Sub(startedAt), minChallengeInterval), q.decideNext)
+			q.env.After(max(q.env.Now().Sub(startedAt), minChallengeInterval), q.decideNext)
 		})
 		return
 	}
@@ -121,7 +130,7 @@ func (q *challengeQueue) decideNext() {
 // judgeChallenge runs off the event loop. It returns verdictNone for a challenge that is not
 // signed, not about a drawn chunk or without the committed data.
 func (q *challengeQueue) judgeChallenge(entry queuedChallenge, known verdict) verdict {
-	committee, challenge, ticket := q.sealer.committee, entry.challenge, &entry.challenge.Ticket
+	committee, challenge, ticket := q.committee, entry.challenge, &entry.challenge.Ticket
 	challenger := peer.ID{Role: peer.Verifier, Index: challenge.Challenger.Index}
 	statement := committee.MakeChallengeStatement(entry.key.resultID, entry.key.chunkIndex)
 	if !committee.VerifyNodeSignature(challenger, statement, challenge.Challenger.Signature) || ticket.Proof.Check(&ticket.Header) != nil ||
@@ -131,34 +140,34 @@ func (q *challengeQueue) judgeChallenge(entry queuedChallenge, known verdict) ve
 	if known != verdictNone {
 		return known
 	}
-	q.sealer.metrics.executedChallenges.Inc()
-	if _, err := q.verifyChunk(q.sealer.config.Application, committee, &ticket.Header, &ticket.Proof.Chunk, challenge.Data); err != nil {
+	q.metrics.executedChallenges.Inc()
+	if _, err := q.verifyChunk(q.application, committee, &ticket.Header, &ticket.Proof.Chunk, challenge.Data); err != nil {
 		return verdictWrong
 	}
 	return verdictCorrect
 }
 
 func (q *challengeQueue) applyVerdict(entry queuedChallenge, outcome verdict) {
-	s := q.sealer
 	if outcome == verdictNone {
-		s.faulty.addPeer(entry.sender, "invalid challenge")
+		q.faulty.addPeer(entry.sender, "invalid challenge")
 		return
 	}
-	if q.verdicts[entry.key] == verdictNone {
-		q.verdicts[entry.key], q.verdictOrder = outcome, append(q.verdictOrder, entry.key)
-		if len(q.verdictOrder) > maxVerdicts {
-			delete(q.verdicts, q.verdictOrder[0])
-			q.verdictOrder = q.verdictOrder[1:]
-		}
+	if q.verdicts.Get(entry.key) == verdictNone {
+		q.verdicts.Add(entry.key, outcome, 1)
 	}
 	if entry.sender.Role == peer.Verifier {
-		s.env.Send(entry.challenge, s.peers...)
+		q.env.Send(entry.challenge, q.peers...)
 	}
 	if outcome == verdictCorrect {
-		s.decisions.voteToConvict(protocol.ConvictFalseChallenge, entry.challenge.Challenger.Index)
+		q.decisions.voteToConvict(protocol.ConvictFalseChallenge, entry.challenge.Challenger.Index)
 	} else {
-		s.refuteResult(entry.challenge.Ticket.Header.Height, entry.key)
+		q.results.refuteResult(entry.challenge.Ticket.Header.Height, entry.key)
 	}
+}
+
+func (s *Sealer) isRefuted(height uint64, resultID protocol.Hash) bool {
+	state := s.heights[height]
+	return state != nil && slices.Contains(state.refuted, resultID)
 }
 
 // refuteResult bars a result with a wrong chunk, and thereby its descendants, from being sealed.

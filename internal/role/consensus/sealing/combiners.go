@@ -8,7 +8,6 @@ import (
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/node"
 )
 
 // receivedSeal is an unverified sealNotice.
@@ -19,11 +18,7 @@ type receivedSeal struct {
 
 // combiner obtains the seal signature of each height, from a quorum of votes or from another node.
 type combiner struct {
-	env       node.Env
-	committee *protocol.Committee
-	// peers holds the other consensus nodes.
-	peers  []peer.ID
-	faulty *faultyPeers
+	*localNode
 	// getHeight is Sealer.getHeight.
 	getHeight func(height uint64) *heightState
 	// onSeal is called after a heightState has gained its seal.

@@ -9,6 +9,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/safety"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 )
@@ -35,7 +36,13 @@ type ballot struct {
 
 // decisionPool holds the ballots of the decisions that the finalized tip allows.
 type decisionPool struct {
-	sealer  *Sealer
+	*localNode
+	*chainPosition
+	commitments *safety.Commitments
+	voteKey     *bls.PrivateKey
+	// onCertified is Config.OnDecision.
+	onCertified func()
+
 	ballots map[protocol.Decision]*ballot
 	// ordered holds the ballots in order of creation.
 	ordered      []*ballot
@@ -45,9 +52,12 @@ type decisionPool struct {
 	repeatAt time.Time
 }
 
-func newDecisionPool(s *Sealer) *decisionPool {
-	p := &decisionPool{sealer: s, ballots: map[protocol.Decision]*ballot{}, openedCounts: map[int]int{}}
-	node.Handle(s.env, p.handleVotes, peer.Consensus)
+func newDecisionPool(local *localNode, chain *chainPosition, commitments *safety.Commitments, voteKey *bls.PrivateKey, onCertified func()) *decisionPool {
+	p := &decisionPool{
+		localNode: local, chainPosition: chain, commitments: commitments, voteKey: voteKey, onCertified: onCertified,
+		ballots: map[protocol.Decision]*ballot{}, openedCounts: map[int]int{},
+	}
+	node.Handle(p.env, p.handleVotes, peer.Consensus)
 	return p
 }
 
@@ -57,19 +67,18 @@ func isConviction(decision protocol.Decision) bool {
 
 // isUndecided reports whether decision is in range and allowed by the finalized tip.
 func (p *decisionPool) isUndecided(decision protocol.Decision) bool {
-	s := p.sealer
-	if !s.tip.ChainState.Allows(decision) {
+	if !p.tip.ChainState.Allows(decision) {
 		return false
 	}
 	switch decision.Kind {
 	case protocol.VoidBatch, protocol.KeepHeight:
-		return decision.Height > s.getSealedHeight() && decision.Height-s.getSealedHeight() <= maxPendingHeights
+		return decision.Height > p.getSealedHeight() && decision.Height-p.getSealedHeight() <= maxPendingHeights
 	case protocol.EndEpoch:
 		return true
 	case protocol.ConvictWrongResult:
-		return decision.Height == 0 && decision.Index < len(s.committee.Executors)
+		return decision.Height == 0 && decision.Index < len(p.committee.Executors)
 	default:
-		return decision.Height == 0 && decision.Index < len(s.committee.Verifiers)
+		return decision.Height == 0 && decision.Index < len(p.committee.Verifiers)
 	}
 }
 
@@ -97,7 +106,7 @@ func (p *decisionPool) countVotes(decision protocol.Decision) int {
 
 // canRepeatVote reports whether the node may sign decision again, for which it has a stored vote.
 func (p *decisionPool) canRepeatVote(decision protocol.Decision) bool {
-	return decision.Kind != protocol.VoidBatch || p.sealer.commitments.CanAttest(p.sealer.getChain(), decision.Height, p.countVotes(decision))
+	return decision.Kind != protocol.VoidBatch || p.commitments.CanAttest(p.getChain(), decision.Height, p.countVotes(decision))
 }
 
 // hasVoidVotes reports whether any node is known to have attested a batch of height.
@@ -113,31 +122,29 @@ func (p *decisionPool) voteToConvict(kind protocol.DecisionKind, index int) {
 
 // castVote signs decision, once. Only attestVoid may decide on a VoidBatch, and it stores that.
 func (p *decisionPool) castVote(decision protocol.Decision) {
-	s := p.sealer
 	if !p.isUndecided(decision) || p.hasVoted(decision) {
 		return
 	}
-	if !s.commitments.IsStarted() {
+	if !p.commitments.IsStarted() {
 		if !slices.Contains(p.deferred, decision) {
 			p.deferred = append(p.deferred, decision)
 		}
 		return
 	}
-	b := p.openBallot(decision, s.env.Self().Index)
+	b := p.openBallot(decision, p.env.Self().Index)
 	b.voted = true
-	s.env.Logger().Info("voting for decision", "kind", decision.Kind.String(), "height", decision.Height, "index", decision.Index)
+	p.env.Logger().Info("voting for decision", "kind", decision.Kind.String(), "height", decision.Height, "index", decision.Index)
 	batch := makeBatch(makeDecisionKey(decision), &decision)
-	s.signDurably(batch, s.config.Identity.VoteKey, s.committee.MakeDecisionStatement(decision), func(signature bls.Signature) {
+	p.signDurably(batch, p.voteKey, p.committee.MakeDecisionStatement(decision), func(signature bls.Signature) {
 		b.ownVote = &decisionVote{Decision: decision, Signature: signature}
 		message := &decisionVotes{Votes: []decisionVote{*b.ownVote}}
-		s.env.Send(message, s.peers...)
-		p.handleVotes(s.env.Self(), message)
+		p.env.Send(message, p.peers...)
+		p.handleVotes(p.env.Self(), message)
 	})
 }
 
 func (p *decisionPool) handleVotes(sender peer.ID, message *decisionVotes) {
-	s := p.sealer
-	if s.faulty.hasPeer(sender) {
+	if p.faulty.hasPeer(sender) {
 		return
 	}
 	for _, vote := range message.Votes {
@@ -149,7 +156,7 @@ func (p *decisionPool) handleVotes(sender peer.ID, message *decisionVotes) {
 			continue
 		}
 		// Senders are authenticated, so f+1 of them include an honest node that saw the proof.
-		if isConviction(b.decision) && b.tally.Count() > s.committee.GetFaultBound(peer.Consensus) {
+		if isConviction(b.decision) && b.tally.Count() > p.committee.GetFaultBound(peer.Consensus) {
 			p.castVote(b.decision)
 		}
 		p.certifyBallot(b)
@@ -157,8 +164,7 @@ func (p *decisionPool) handleVotes(sender peer.ID, message *decisionVotes) {
 }
 
 func (p *decisionPool) certifyBallot(b *ballot) {
-	s := p.sealer
-	if b.certified != nil || b.aggregating || b.tally.Count() < s.committee.GetQuorum() {
+	if b.certified != nil || b.aggregating || b.tally.Count() < p.committee.GetQuorum() {
 		return
 	}
 	b.aggregating = true
@@ -166,21 +172,21 @@ func (p *decisionPool) certifyBallot(b *ballot) {
 	var signature bls.Signature
 	var signers bitmap.Bitmap
 	var invalid []int
-	s.env.Go(func() {
-		signature, signers, invalid = bls.AggregateValid(s.committee.ConsensusKeys, s.committee.MakeDecisionStatement(b.decision), shares)
+	p.env.Go(func() {
+		signature, signers, invalid = bls.AggregateValid(p.committee.ConsensusKeys, p.committee.MakeDecisionStatement(b.decision), shares)
 	}, func() {
 		b.aggregating = false
 		b.tally.Reject(invalid)
 		for _, index := range invalid {
-			s.faulty.addPeer(peer.ID{Role: peer.Consensus, Index: index}, "invalid decision vote")
+			p.faulty.addPeer(peer.ID{Role: peer.Consensus, Index: index}, "invalid decision vote")
 		}
-		if signers.Count() < s.committee.GetQuorum() {
+		if signers.Count() < p.committee.GetQuorum() {
 			p.certifyBallot(b)
 			return
 		}
 		b.certified = &protocol.CertifiedDecision{Decision: b.decision, Quorum: protocol.QuorumSignature{Signers: signers, Signature: signature}}
-		if s.config.OnDecision != nil {
-			s.config.OnDecision()
+		if p.onCertified != nil {
+			p.onCertified()
 		}
 	})
 }
@@ -190,7 +196,7 @@ func (p *decisionPool) listCertified() []protocol.CertifiedDecision {
 	var blocking, convictions []protocol.CertifiedDecision
 	for _, b := range p.ordered {
 		switch {
-		case b.certified == nil || b.decision.Height > p.sealer.tip.Height:
+		case b.certified == nil || b.decision.Height > p.tip.Height:
 		case isConviction(b.decision):
 			convictions = append(convictions, *b.certified)
 		default:
@@ -219,16 +225,15 @@ func (p *decisionPool) pruneBallots() {
 func (p *decisionPool) deleteVote(decision protocol.Decision) {
 	var batch storage.Batch
 	batch.Delete(makeDecisionKey(decision))
-	p.sealer.env.Persist(p.sealer.store, &batch, nil)
+	p.env.Persist(p.store, &batch, nil)
 }
 
 // resendVotes casts the deferred votes and repeats the node's votes until the chain decides them.
 func (p *decisionPool) resendVotes() {
-	s := p.sealer
-	if !s.commitments.IsStarted() || s.env.Now().Before(p.repeatAt) {
+	if !p.commitments.IsStarted() || p.env.Now().Before(p.repeatAt) {
 		return
 	}
-	p.repeatAt = s.env.Now().Add(voteRepeatInterval)
+	p.repeatAt = p.env.Now().Add(voteRepeatInterval)
 	for _, decision := range p.deferred {
 		if p.isUndecided(decision) && p.canRepeatVote(decision) {
 			p.castVote(decision)
@@ -244,6 +249,6 @@ func (p *decisionPool) resendVotes() {
 		}
 	}
 	for part := range slices.Chunk(votes, maxMessageVotes) {
-		s.env.Send(&decisionVotes{Votes: part}, s.peers...)
+		p.env.Send(&decisionVotes{Votes: part}, p.peers...)
 	}
 }

@@ -35,10 +35,10 @@ func (s *Sealer) shareEarlyDraws() {
 			len(r.signatures) < s.committee.GetResultQuorum() || slices.Contains(state.refuted, r.id) {
 			continue
 		}
-		if !r.checked {
-			r.checked, r.valid = true, s.committee.CheckResult(&r.result, parentHeader, block) == nil
+		if r.validity == resultUnchecked {
+			r.checkValidity(s.committee, parentHeader, block)
 		}
-		if r.valid {
+		if r.validity == resultValid {
 			s.shareDraw(state, r)
 		}
 	}

@@ -35,19 +35,38 @@ type heightState struct {
 	storedKeys [][]byte
 }
 
+// resultValidity is the outcome of Committee.CheckResult.
+type resultValidity uint8
+
+const (
+	resultUnchecked resultValidity = iota
+	resultValid
+	resultInvalid
+)
+
+// resultStatus says whether a result can be sealed on the node's chain.
+type resultStatus uint8
+
+const (
+	// resultInactive is neither of the others, for example because the result is ahead of the node's chain.
+	resultInactive resultStatus = iota
+	// resultLive means that the result and its unsealed ancestors are valid, committed, not refuted and
+	// have the voided sets of the finalized chain.
+	resultLive
+	// resultSuperseded means that the result can never be sealed, because a finalized void or a seal
+	// replaced its input or an ancestor's.
+	resultSuperseded
+)
+
 // resultState is all that the node knows about a result whose chunks match its header.
 type resultState struct {
 	id     protocol.Hash
 	result protocol.Result
 	// signatures holds the verified executor signatures, in ascending order of Index.
 	signatures []protocol.NodeSignature
-	// checked means that CheckResult ran, and valid that it passed.
-	checked, valid bool
-	// live means that the result and its unsealed ancestors are valid, committed, not refuted and
-	// have the voided sets of the finalized chain. superseded means that the result can never be
-	// sealed, because a finalized void or a seal replaced its input or an ancestor's. A result that
-	// is ahead of the node's chain is neither. advanceHeights maintains both.
-	live, superseded bool
+	validity   resultValidity
+	// advanceHeights maintains status.
+	status resultStatus
 	// committedAt is zero until the result has an executor quorum.
 	committedAt time.Time
 	approved    *protocol.ApprovedResult
@@ -59,6 +78,17 @@ type resultState struct {
 	vote      *sealVote
 	// voteSigning means that this process has started to sign the vote.
 	voteSigning bool
+}
+
+func (r *resultState) isLive() bool       { return r.status == resultLive }
+func (r *resultState) isSuperseded() bool { return r.status == resultSuperseded }
+
+// checkValidity sets r.validity. block is nil if it could not be read.
+func (r *resultState) checkValidity(committee *protocol.Committee, parent *protocol.ResultHeader, block *protocol.Block) {
+	r.validity = resultInvalid
+	if block != nil && committee.CheckResult(&r.result, parent, block) == nil {
+		r.validity = resultValid
+	}
 }
 
 func (r *resultState) hasSigner(executor int) bool {
@@ -87,7 +117,7 @@ func (h *heightState) addResult(resultID protocol.Hash, result *protocol.Result)
 // findApproved returns the live, approved result, or nil.
 func (h *heightState) findApproved() *resultState {
 	for _, r := range h.results {
-		if r.live && r.approved != nil {
+		if r.isLive() && r.approved != nil {
 			return r
 		}
 	}

@@ -33,29 +33,28 @@ type batchSearch struct {
 
 // batchSearcher answers missing-batch challenges.
 type batchSearcher struct {
-	sealer   *Sealer
+	*localNode
+	// findBatch is Sealer.findMissingBatch.
+	findBatch func(peer.ID, protocol.Void) *protocol.BatchHeader
+	// onFailure is called when no holder has supplied a batch.
+	onFailure func(protocol.Void)
+
 	searches map[protocol.BatchHeader]*batchSearch
 	charges  map[peer.ID]int
 }
 
-func startBatchSearcher(s *Sealer) {
-	b := &batchSearcher{sealer: s, searches: map[protocol.BatchHeader]*batchSearch{}, charges: map[peer.ID]int{}}
-	node.Handle(s.env, b.handleMissingBatch, peer.Executor)
-	node.Handle(s.env, b.handleBatchReply, peer.Executor, peer.Collector)
+func startBatchSearcher(local *localNode, findBatch func(peer.ID, protocol.Void) *protocol.BatchHeader, onFailure func(protocol.Void)) {
+	b := &batchSearcher{localNode: local, findBatch: findBatch, onFailure: onFailure, searches: map[protocol.BatchHeader]*batchSearch{}, charges: map[peer.ID]int{}}
+	node.Handle(b.env, b.handleMissingBatch, peer.Executor)
+	node.Handle(b.env, b.handleBatchReply, peer.Executor, peer.Collector)
 }
 
 func (b *batchSearcher) handleMissingBatch(sender peer.ID, message *protocol.MissingBatch) {
-	s, void := b.sealer, message.Batch
-	state := s.getHeight(void.Height)
-	if state == nil || void.Height > s.tip.Height || s.tip.ChainState.ConvictedExecutors.Has(sender.Index) {
+	header := b.findBatch(sender, message.Batch)
+	if header == nil {
 		return
 	}
-	block := s.loadBlock(state)
-	if block == nil || void.BatchIndex >= len(block.Payload.Batches) || s.getVoided(state).Has(void.BatchIndex) {
-		return
-	}
-	header := block.Payload.Batches[void.BatchIndex]
-	if search := b.searches[header]; search != nil {
+	if search := b.searches[*header]; search != nil {
 		if !slices.Contains(search.requesters, sender) {
 			search.requesters = append(search.requesters, sender)
 		}
@@ -64,17 +63,17 @@ func (b *batchSearcher) handleMissingBatch(sender peer.ID, message *protocol.Mis
 	if b.charges[sender] >= searchBurst {
 		return
 	}
-	search := &batchSearch{void: void, header: header, requesters: []peer.ID{sender}, refund: b.chargeSearch(sender)}
-	b.searches[header] = search
+	search := &batchSearch{void: message.Batch, header: *header, requesters: []peer.ID{sender}, refund: b.chargeSearch(sender)}
+	b.searches[*header] = search
 	b.continueSearch(search)
 }
 
 func (b *batchSearcher) chargeSearch(executor peer.ID) (refund func()) {
 	b.charges[executor]++
-	cancel := b.sealer.env.After(searchCharge, func() { b.charges[executor]-- })
-	expiresAt := b.sealer.env.Now().Add(searchCharge)
+	cancel := b.env.After(searchCharge, func() { b.charges[executor]-- })
+	expiresAt := b.env.Now().Add(searchCharge)
 	return func() {
-		if b.sealer.env.Now().Before(expiresAt) {
+		if b.env.Now().Before(expiresAt) {
 			cancel()
 			b.charges[executor]--
 		}
@@ -83,27 +82,26 @@ func (b *batchSearcher) chargeSearch(executor peer.ID) (refund func()) {
 
 // continueSearch asks two random holders first, since the batch is usually available, then all.
 func (b *batchSearcher) continueSearch(search *batchSearch) {
-	s := b.sealer
 	if b.searches[search.header] != search {
 		return
 	}
 	if search.attemptCount == searchAttempts {
 		delete(b.searches, search.header)
 		search.refund()
-		s.attestVoid(search.void)
+		b.onFailure(search.void)
 		return
 	}
-	holders := slices.Clone(s.executors)
-	for _, collector := range s.committee.GetCluster(search.header.Author) {
+	holders := slices.Clone(b.executors)
+	for _, collector := range b.committee.GetCluster(search.header.Author) {
 		holders = append(holders, peer.ID{Role: peer.Collector, Index: collector})
 	}
 	if search.attemptCount == 0 {
-		s.env.Random().Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+		b.env.Random().Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
 		holders = holders[:2]
 	}
 	search.attemptCount++
-	s.env.Send(&protocol.BatchRequest{Header: search.header}, holders...)
-	s.env.After(searchInterval, func() { b.continueSearch(search) })
+	b.env.Send(&protocol.BatchRequest{Header: search.header}, holders...)
+	b.env.After(searchInterval, func() { b.continueSearch(search) })
 }
 
 func (b *batchSearcher) handleBatchReply(sender peer.ID, reply *protocol.BatchReply) {
@@ -113,34 +111,10 @@ func (b *batchSearcher) handleBatchReply(sender peer.ID, reply *protocol.BatchRe
 	}
 	search.repliers = append(search.repliers, sender)
 	var err error
-	b.sealer.env.Go(func() { err = reply.Batch.CheckContent() }, func() {
+	b.env.Go(func() { err = reply.Batch.CheckContent() }, func() {
 		if err == nil && b.searches[search.header] == search {
 			delete(b.searches, search.header)
-			b.sealer.env.Send(reply, search.requesters...)
+			b.env.Send(reply, search.requesters...)
 		}
 	})
-}
-
-// attestVoid attests that a batch is missing, if the rules allow it.
-func (s *Sealer) attestVoid(void protocol.Void) {
-	decision := protocol.Decision{Kind: protocol.VoidBatch, Height: void.Height, Index: void.BatchIndex}
-	state := s.getHeight(void.Height)
-	if state == nil || !s.decisions.isUndecided(decision) {
-		return
-	}
-	// The last entries of ChainState.Voids are reserved for the height whose seal frees entries.
-	if void.Height > s.getSealedHeight()+1 && len(s.tip.ChainState.Voids) >= protocol.MaxVoids/2 {
-		return
-	}
-	isStored := s.commitments.GetAttested(void.Height).Has(void.BatchIndex)
-	if !s.commitments.AttestVoid(s.getChain(), void, s.decisions.countVotes(decision), func(resultID protocol.Hash) bool {
-		r := state.findResult(resultID)
-		return r != nil && r.superseded
-	}) {
-		return
-	}
-	if attested := s.commitments.GetAttested(void.Height); !isStored {
-		s.env.Persist(s.store, s.makeHeightBatch(state, kindAttestations, protocol.Hash{}, &attested), nil)
-	}
-	s.decisions.castVote(decision)
 }

@@ -3,7 +3,6 @@ package sealing
 import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/node"
 )
 
 // maxSenderOffers bounds the unverified approved results of one sender.
@@ -18,9 +17,7 @@ type offer struct {
 // offerQueue holds the offers of each result. The first is being verified, and the others are
 // verified only if it is invalid.
 type offerQueue struct {
-	env       node.Env
-	committee *protocol.Committee
-	faulty    *faultyPeers
+	*localNode
 	// isNeeded reports whether the result with resultID at height still lacks approvals.
 	isNeeded   func(height uint64, resultID protocol.Hash) bool
 	onVerified func(resultID protocol.Hash, approved *protocol.ApprovedResult)

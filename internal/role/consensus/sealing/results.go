@@ -103,7 +103,7 @@ func (h *heightState) reserveResult(executor int) bool {
 	for _, r := range h.results {
 		if r.hasSigner(executor) {
 			count++
-			if evicted == nil && !r.live {
+			if evicted == nil && !r.isLive() {
 				evicted = r
 			}
 		}
@@ -129,7 +129,7 @@ func (s *Sealer) advanceHeights() {
 	s.commitSeals()
 	for _, state := range s.listLowestHeights(maxPendingHeights) {
 		for _, r := range state.results {
-			if s.updateResult(state, r, s.findParent(r), s.getVoided(state)); r.live {
+			if s.updateResult(state, r, s.findParent(r), s.getVoided(state)); r.isLive() {
 				s.shareDraw(state, r)
 				s.voteForSeal(state, r)
 			}
@@ -152,33 +152,38 @@ func (s *Sealer) findLiveParent(r *resultState) *protocol.ResultHeader {
 	if r.result.Header.Parent == s.sealedID {
 		return &s.seal.Header
 	}
-	if parent := s.findParent(r); parent != nil && parent.live {
+	if parent := s.findParent(r); parent != nil && parent.isLive() {
 		return &parent.result.Header
 	}
 	return nil
 }
 
-// updateResult recomputes r.live and r.superseded, after those of parent.
+// updateResult recomputes r.status, after that of parent.
 func (s *Sealer) updateResult(state *heightState, r, parent *resultState, voided bitmap.Bitmap) {
 	header := &r.result.Header
-	r.live, r.superseded = false, !isSubset(voided, header.Voided)
+	isParentSuperseded := parent != nil && parent.isSuperseded()
 	if state.height == s.getSealedHeight()+1 {
-		r.superseded = r.superseded || header.Parent != s.sealedID
-	} else if parent != nil {
-		r.superseded = r.superseded || parent.superseded
+		isParentSuperseded = header.Parent != s.sealedID
 	}
+	if isParentSuperseded || !isSubset(voided, header.Voided) {
+		r.status = resultSuperseded
+		return
+	}
+	r.status = resultInactive
 	parentHeader := s.findLiveParent(r)
-	if parentHeader == nil || r.superseded || !header.Voided.Equal(voided) || slices.Contains(state.refuted, r.id) {
+	if parentHeader == nil || !header.Voided.Equal(voided) || slices.Contains(state.refuted, r.id) {
 		return
 	}
 	if r.approved == nil && r.committedAt.IsZero() && len(s.commitments.ListUsableSigners(s.getChain(), header, r.signatures)) < s.committee.GetResultQuorum() {
 		return
 	}
-	if !r.checked {
-		block := s.loadBlock(state)
-		r.checked, r.valid = true, block != nil && s.committee.CheckResult(&r.result, parentHeader, block) == nil
+	if r.validity == resultUnchecked {
+		r.checkValidity(s.committee, parentHeader, s.loadBlock(state))
 	}
-	if r.live = r.valid; r.live && r.committedAt.IsZero() {
+	if r.validity != resultValid {
+		return
+	}
+	if r.status = resultLive; r.committedAt.IsZero() {
 		s.commitResult(state, r)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/aggregation"
 	"github.com/remint/remint/internal/role/consensus/demotion"
 	"github.com/remint/remint/internal/runtime/storage"
 )
@@ -23,7 +24,7 @@ func (s schedulerAccess) FindAwaited(height uint64, resultID protocol.Hash) (*pr
 		return nil, nil
 	}
 	r := s.heights[height].findResult(resultID)
-	if r == nil || r.approved != nil || r.superseded || len(r.result.Chunks) == 0 || len(r.signatures) < s.committee.GetResultQuorum() {
+	if r == nil || r.approved != nil || r.isSuperseded() || len(r.result.Chunks) == 0 || len(r.signatures) < s.committee.GetResultQuorum() {
 		return nil, nil
 	}
 	for ancestor := r; ancestor != nil; ancestor = s.findParent(ancestor) {
@@ -41,6 +42,10 @@ func (s schedulerAccess) PublishApprovals(approved *protocol.ApprovedResult) {
 	}
 	s.env.Send(&approvedNotice{Approved: *approved}, s.peers...)
 	s.acceptApproved(resultID, approved)
+}
+
+func (s schedulerAccess) AuditTags(ticket *protocol.ChunkTicket, workDigest protocol.Hash, approvals []aggregation.Approval) {
+	s.auditor.auditTags(ticket, workDigest, approvals)
 }
 
 func (s schedulerAccess) canSign() bool { return s.commitments.IsStarted() }

@@ -52,20 +52,12 @@ type Config struct {
 
 // Sealer is the sealing half of a consensus node. Its methods run on the event loop.
 type Sealer struct {
-	env       node.Env
-	config    Config
-	committee *protocol.Committee
-	store     storage.Store
-	metrics   metrics
-	// peers holds the other consensus nodes, the neighbors first.
-	peers, executors []peer.ID
-	faulty           *faultyPeers
+	*localNode
+	chainPosition
+	config Config
 
 	// commitments decides what the node may sign.
 	commitments *safety.Commitments
-	tip         protocol.BlockHeader
-	seal        protocol.Seal
-	sealedID    protocol.Hash
 	// record is that of seal, or nil if the epoch has no seal yet.
 	record *protocol.SealRecord
 	// recentSealed holds the latest sealed headers in height order, ending with seal's.
@@ -79,6 +71,7 @@ type Sealer struct {
 	silence    *demotion.Tracker
 	decisions  *decisionPool
 	challenges *challengeQueue
+	auditor    *tagAuditor
 }
 
 // OpenStore opens the store of a Sealer in epoch.
@@ -97,23 +90,24 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		return nil, err
 	}
 	committee := config.Committee
+	local := &localNode{
+		env: env, committee: committee, store: store, metrics: newMetrics(env),
+		peers: listPeers(committee, env.Self()), executors: committee.ListIDs(peer.Executor), faulty: &faultyPeers{env: env},
+	}
 	s := &Sealer{
-		env: env, config: config, committee: committee, store: store, metrics: newMetrics(env),
-		peers:     listPeers(committee, env.Self()),
-		executors: committee.ListIDs(peer.Executor),
-		faulty:    &faultyPeers{env: env},
-		tip:       *config.Chain.GetTip(),
-		heights:   map[uint64]*heightState{},
-		recovery:  recovery{peerHeights: map[peer.ID]uint64{}},
+		localNode: local, chainPosition: chainPosition{tip: *config.Chain.GetTip()}, config: config,
+		heights: map[uint64]*heightState{}, recovery: recovery{peerHeights: map[peer.ID]uint64{}},
 	}
 	s.commitments = safety.New(committee, config.IntactNodeCount)
 	s.silence = demotion.New(env, demotion.Config{Committee: committee, CanSign: schedulerAccess{s}.canSign, PublishReport: schedulerAccess{s}.publishReport, MarkFaulty: s.faulty.addPeer}, &s.tip)
-	s.aggregator, s.decisions = aggregation.New(env, committee, schedulerAccess{s}, s.silence), newDecisionPool(s)
-	startBatchSearcher(s)
-	s.challenges = newChallengeQueue(s)
-	s.combiner = &combiner{env: env, committee: committee, peers: s.peers, faulty: s.faulty, getHeight: s.getHeight, onSeal: s.advanceHeights}
+	s.aggregator = aggregation.New(env, committee, schedulerAccess{s}, s.silence)
+	s.decisions = newDecisionPool(local, &s.chainPosition, s.commitments, config.Identity.VoteKey, config.OnDecision)
+	startBatchSearcher(local, s.findMissingBatch, s.attestVoid)
+	s.challenges = newChallengeQueue(local, &s.chainPosition, s.decisions, config.Application, s)
+	s.auditor = newTagAuditor(local, &s.chainPosition, s.decisions, s.challenges.isChunkWrong)
+	s.combiner = &combiner{localNode: local, getHeight: s.getHeight, onSeal: s.advanceHeights}
 	s.offers = &offerQueue{
-		env: env, committee: committee, faulty: s.faulty, isNeeded: s.needsApprovals, onVerified: s.acceptApproved,
+		localNode: local, isNeeded: s.needsApprovals, onVerified: s.acceptApproved,
 		waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{},
 	}
 	if err := s.loadState(); err != nil {
@@ -185,12 +179,6 @@ func (s *Sealer) ListDecisions() []protocol.CertifiedDecision { return s.decisio
 // ListSilenceReports returns nil, or a quorum of reports that changes Demoted in a child of parent.
 func (s *Sealer) ListSilenceReports(parent *protocol.BlockHeader) []protocol.SilenceReport {
 	return s.silence.ListReports(parent)
-}
-
-func (s *Sealer) getSealedHeight() uint64 { return s.seal.Header.Height }
-
-func (s *Sealer) getChain() safety.Chain {
-	return safety.Chain{ChainState: &s.tip.ChainState, SealedID: s.sealedID}
 }
 
 func (s *Sealer) handleTick() {

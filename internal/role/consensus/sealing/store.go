@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/wire"
@@ -58,19 +57,6 @@ func (s *Sealer) makeHeightBatch(state *heightState, kind uint64, resultID proto
 
 func makeDecisionKey(decision protocol.Decision) []byte {
 	return storage.MakeKey(tableDecisions, uint64(decision.Kind), decision.Height, uint64(decision.Index))
-}
-
-// signDurably syncs batch while it signs statement, and calls release after both (I4).
-func (s *Sealer) signDurably(batch *storage.Batch, key *bls.PrivateKey, statement []byte, release func(bls.Signature)) {
-	var signature bls.Signature
-	pendingCount := 2
-	finishStep := func() {
-		if pendingCount--; pendingCount == 0 {
-			release(signature)
-		}
-	}
-	s.env.Persist(s.store, batch, finishStep)
-	s.env.Go(func() { signature = key.Sign(statement) }, finishStep)
 }
 
 // saveSeal replaces the values of state with record, atomically.
