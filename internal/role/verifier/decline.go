@@ -12,7 +12,7 @@ const maxDeclinedBytes = 4 << 20
 
 // acceptData gives t its data and its deadline.
 func (v *Verifier) acceptData(t *task, data []byte) {
-	if t.hasData {
+	if t.hasData() {
 		return
 	}
 	if t.setData(data, v.env.Now()); v.timeLimit > 0 {
@@ -27,14 +27,14 @@ func (v *Verifier) declineLateTasks() {
 	freeAt := now.Add(v.load.estimateRemainingTime(now))
 	for _, t := range slices.Clone(v.queue.tasks) {
 		finishAt, margin := now, time.Duration(0)
-		if !t.isStarted {
+		if !t.isStarted() {
 			finishAt = freeAt.Add(v.load.estimateTime(now, len(t.data)))
 			margin = freeAt.Sub(now) / 2 // Requests will overtake it, and a late decline delays its chunk most.
 		}
 		if !t.deadline.IsZero() && !t.isRequired && !finishAt.Add(margin).Before(t.deadline) {
-			t.isOverloaded = !t.isStarted && now.Before(t.deadline) && finishAt.After(t.deadline)
+			t.isOverloaded = !t.isStarted() && now.Before(t.deadline) && finishAt.After(t.deadline)
 			v.declineTask(t)
-		} else if t.isRegular && !t.isStarted {
+		} else if t.isRegular && !t.isStarted() {
 			freeAt = finishAt
 		}
 	}
@@ -44,7 +44,7 @@ func (v *Verifier) declineLateTasks() {
 func (v *Verifier) declineTask(t *task) {
 	v.declines.Inc()
 	v.sendDecline(t)
-	if t.deadline = (time.Time{}); !t.isStarted {
+	if t.deadline = (time.Time{}); !t.isStarted() {
 		v.queue.remove(t)
 		v.declined.Add(t.key, t, t.getCost())
 	}
@@ -61,7 +61,7 @@ func (t *task) makeDecline() *protocol.Decline {
 // requireTask exempts t from its deadline, and restores what it had when it was declined.
 func (v *Verifier) requireTask(t *task) {
 	t.isRequired = true
-	if declined := v.declined.Get(t.key); declined != nil && declined.hasData && !t.hasData {
+	if declined := v.declined.Get(t.key); declined != nil && declined.hasData() && !t.hasData() {
 		t.isPushed, t.isRegular, t.substitutes = declined.isPushed, declined.isRegular, declined.substitutes
 		for _, sender := range declined.senders {
 			t.senders = appendUnique(t.senders, sender)

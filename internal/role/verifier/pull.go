@@ -12,7 +12,7 @@ import (
 func (v *Verifier) pullData(t *task) {
 	t.cancelTimer()
 	if len(t.sources) == 0 {
-		t.asked, t.isPulling, t.isPullExhausted = peer.ID{}, false, true
+		t.asked, t.phase = peer.ID{}, phasePullExhausted
 		v.scheduleTasks()
 		return
 	}
@@ -25,7 +25,7 @@ func (v *Verifier) pullData(t *task) {
 
 func (v *Verifier) handleChunkReply(sender peer.ID, reply *protocol.ChunkReply) {
 	t := v.queue.get(chunkKey{ResultID: reply.ResultID, ChunkIndex: reply.ChunkIndex})
-	if t == nil || t.hasData {
+	if t == nil || t.hasData() {
 		return
 	}
 	// A wrong result may commit to empty data, which then must be challenged.

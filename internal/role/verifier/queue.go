@@ -27,6 +27,18 @@ const (
 	maxOvertakes, overtakeCost = 2, 3
 )
 
+// taskPhase is the progress of a task. Data may arrive in any phase before phaseReady.
+type taskPhase uint8
+
+const (
+	phaseAwaitingData taskPhase = iota
+	phasePulling
+	// phasePullExhausted lasts from the failure of the last executor until the next request.
+	phasePullExhausted
+	phaseReady
+	phaseStarted
+)
+
 // task is one chunk, from its valid ticket until its answer is synced.
 type task struct {
 	key    chunkKey
@@ -35,16 +47,14 @@ type task struct {
 	senders                       []peer.ID
 	addedAt, requestedAt, readyAt time.Time
 
-	data                          []byte
-	isPulling, hasData, isStarted bool
+	data  []byte
+	phase taskPhase
 	// isRegular means that the chunk was pushed within the base stage or by the preferred supplier, so that
 	// other faulty nodes cannot add such tasks.
 	isPushed, isRegular bool
 	// isPushOverdue is that of a request, and substitutes that of the push.
 	isPushOverdue bool
 	substitutes   bitmap.Bitmap
-	// isPullExhausted is true once every executor was asked, until the next request.
-	isPullExhausted bool
 	// sources holds the executors that the pull has not asked yet, and asked the last one it has.
 	sources []peer.ID
 	asked   peer.ID
@@ -60,12 +70,16 @@ type task struct {
 
 func (t *task) setData(data []byte, now time.Time) {
 	t.cancelTimer()
-	t.data, t.hasData, t.readyAt = data, true, now
+	t.data, t.phase, t.readyAt = data, phaseReady, now
 }
 
 func (t *task) getHeight() uint64 { return t.ticket.Header.Height }
 
-func (t *task) isReady() bool { return t.hasData && !t.isStarted }
+func (t *task) isReady() bool { return t.phase == phaseReady }
+
+func (t *task) hasData() bool { return t.phase >= phaseReady }
+
+func (t *task) isStarted() bool { return t.phase == phaseStarted }
 
 func (t *task) getCost() int { return len(t.data) + taskOverheadBytes }
 
@@ -118,7 +132,9 @@ func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, sender peer.
 		q.tasks = slices.Insert(q.tasks, index, t)
 	}
 	t.senders, t.requestedAt = appendUnique(t.senders, sender), q.env.Now()
-	t.isPullExhausted = false
+	if t.phase == phasePullExhausted {
+		t.phase = phaseAwaitingData
+	}
 	return t
 }
 
@@ -130,7 +146,7 @@ func (q *taskQueue) remove(t *task) {
 // dropTasks removes and returns the tasks that have not started and satisfy isObsolete.
 func (q *taskQueue) dropTasks(isObsolete func(*task) bool) (dropped []*task) {
 	q.tasks = slices.DeleteFunc(q.tasks, func(t *task) bool {
-		if t.isStarted || !isObsolete(t) {
+		if t.isStarted() || !isObsolete(t) {
 			return false
 		}
 		t.cancelTimer()
@@ -143,7 +159,7 @@ func (q *taskQueue) dropTasks(isObsolete func(*task) bool) (dropped []*task) {
 
 // hasWaitingTask reports whether a task of at most maxHeight has not started.
 func (q *taskQueue) hasWaitingTask(maxHeight uint64) bool {
-	return slices.ContainsFunc(q.tasks, func(t *task) bool { return !t.isStarted && t.getHeight() <= maxHeight })
+	return slices.ContainsFunc(q.tasks, func(t *task) bool { return !t.isStarted() && t.getHeight() <= maxHeight })
 }
 
 func (q *taskQueue) countReady() (readyCount int) {
@@ -169,7 +185,7 @@ func (q *taskQueue) takeReady() *task {
 	}
 	if next != nil {
 		q.turn++
-		next.isStarted, q.senderTurns[sender] = true, q.turn
+		next.phase, q.senderTurns[sender] = phaseStarted, q.turn
 	}
 	return next
 }
@@ -209,13 +225,13 @@ func (q *taskQueue) takePullable() (pullable []*task) {
 		}
 	}
 	for _, t := range q.tasks {
-		if t.hasData || t.isPulling {
+		if t.hasData() || t.phase == phasePulling {
 			countTask(t)
 		}
 	}
 	for _, t := range q.tasks {
-		if !t.hasData && !t.isPulling && !t.isPullExhausted && slices.ContainsFunc(t.senders, func(id peer.ID) bool { return activeCounts[id] < maxSenderPulls }) {
-			t.isPulling, pullable = true, append(pullable, t)
+		if t.phase == phaseAwaitingData && slices.ContainsFunc(t.senders, func(id peer.ID) bool { return activeCounts[id] < maxSenderPulls }) {
+			t.phase, pullable = phasePulling, append(pullable, t)
 			countTask(t)
 		}
 	}
@@ -231,7 +247,7 @@ func (q *taskQueue) shedTasks() {
 		sender := q.findHeaviestSender()
 		var oldest *task
 		for _, t := range q.tasks {
-			if !t.isStarted && slices.Contains(t.senders, sender) && (oldest == nil || t.requestedAt.Before(oldest.requestedAt)) {
+			if !t.isStarted() && slices.Contains(t.senders, sender) && (oldest == nil || t.requestedAt.Before(oldest.requestedAt)) {
 				oldest = t
 			}
 		}
@@ -244,7 +260,7 @@ func (q *taskQueue) shedTasks() {
 
 func (q *taskQueue) countWaitingBytes() (byteCount int) {
 	for _, t := range q.tasks {
-		if !t.isStarted {
+		if !t.isStarted() {
 			byteCount += t.getCost()
 		}
 	}
@@ -254,7 +270,7 @@ func (q *taskQueue) countWaitingBytes() (byteCount int) {
 func (q *taskQueue) findHeaviestSender() (heaviest peer.ID) {
 	byteCounts := map[peer.ID]int{}
 	for _, t := range q.tasks {
-		if t.isStarted {
+		if t.isStarted() {
 			continue
 		}
 		for _, sender := range t.senders {
