@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -69,4 +70,36 @@ func TestRemoteSponsorPaysForAPlayerWithoutFunds(t *testing.T) {
 	require.ErrorContains(t, err, "was removed")
 	_, err = c.ParseSponsorshipRequest(signOperation(t, c, 2, client.Transfer(3, 1)).Bytes())
 	require.ErrorContains(t, err, "no field for a sponsor")
+}
+
+func TestKeyOperationsChangeWhoMaySign(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	firstKey, err := c.DeriveDevelopmentKey(storefront)
+	require.NoError(t, err)
+	secondKey, recoveryKey := client.GenerateKey(), client.GenerateKey()
+	requireStatus := func(expected client.Status, key *client.PrivateKey, operation client.Operation) {
+		t.Helper()
+		transaction, err := c.SignSponsored(t.Context(), storefront, key, operation, time.Now().Add(client.DefaultLifetime), nil)
+		require.NoError(t, err)
+		receipt, err := c.VerifyReceipt(transaction.ID(), ledger.Seal(transaction.Bytes())[0])
+		require.NoError(t, err)
+		require.Equal(t, expected, receipt.Status, "%s has code %q", operation.Kind, receipt.Code)
+	}
+	requireStatus(client.StatusOK, firstKey, client.AddKey(client.MakeAccountKey(secondKey.Public())))
+	requireStatus(client.StatusOK, secondKey, client.LinkKey(client.MakeAccountKey(secondKey.Public())))
+	account, err := c.FindAccount(makeContext(t), client.MakeAccountKey(secondKey.Public()))
+	require.NoError(t, err)
+	require.EqualValues(t, storefront, account)
+	requireStatus(client.StatusOK, secondKey, client.RemoveKey(client.MakeAccountKey(firstKey.Public())))
+	requireStatus(client.StatusSkipped, firstKey, client.Transfer(2, 1))
+
+	requireStatus(client.StatusOK, secondKey, client.SetRecovery(client.MakeAccountKey(recoveryKey.Public()), time.Millisecond))
+	requireStatus(client.StatusOK, recoveryKey, client.StartRecovery())
+	requireStatus(client.StatusOK, secondKey, client.CancelRecovery())
+	requireStatus(client.StatusOK, recoveryKey, client.StartRecovery())
+	ledger.SetClockOffset(time.Second)
+	requireStatus(client.StatusOK, recoveryKey, client.FinishRecovery(client.MakeAccountKey(firstKey.Public())))
+	requireStatus(client.StatusSkipped, secondKey, client.Transfer(2, 1))
+	requireStatus(client.StatusOK, firstKey, client.Transfer(2, 1))
 }
