@@ -1,8 +1,6 @@
 package gateway
 
-import (
-	"github.com/remint/remint/internal/role/gateway/admission"
-)
+import "github.com/remint/remint/internal/role/gateway/admission"
 
 // applyBackpressure gives the limiter the queue times of all stages, and polls for the next ones.
 func (g *Gateway) applyBackpressure() {
