@@ -69,7 +69,7 @@ func TestSealingResumesAfterRegionalPartition(t *testing.T) {
 			r.world.Heal()
 			return r.checkLiveness()
 		}, useRegions(size))
-		if printTimes(seed, report); err != nil || report.MaxSealGap > maxGap {
+		if printReport(seed, report); err != nil || report.MaxSealGap > maxGap {
 			t.Errorf("seed %d: error=%v and MaxSealGap=%s, expected at most %s", seed, err, report.MaxSealGap, maxGap)
 		}
 	}
@@ -129,7 +129,7 @@ func TestAllExecutorsReturnFarBehind(t *testing.T) {
 		}
 		return r.checkLiveness()
 	}, useRegions(size))
-	if printTimes(*firstSeed, report); err != nil || report.MaxSealGap > maxGap {
+	if printReport(*firstSeed, report); err != nil || report.MaxSealGap > maxGap {
 		t.Errorf("error=%v and MaxSealGap=%s, expected at most %s", err, report.MaxSealGap, maxGap)
 	}
 }

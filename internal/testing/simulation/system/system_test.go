@@ -34,10 +34,13 @@ func getLog() io.Writer {
 	return nil
 }
 
-func printTimes(seed uint64, report Report) {
+func printReport(seed uint64, report Report) {
 	if *printsTimes && report.RecoveryTime > 0 {
 		fmt.Println(seed, report.FirstSealTime.Milliseconds(), report.MaxSealGap.Milliseconds(),
 			report.BacklogTime.Milliseconds(), report.RecoveryTime.Milliseconds())
+	}
+	if *printsTraceHashes {
+		fmt.Printf("trace %d %016x\n", seed, report.TraceHash)
 	}
 }
 
@@ -53,10 +56,7 @@ func TestSeeds(t *testing.T) {
 				return
 			}
 		}
-		printTimes(seed, report)
-		if *printsTraceHashes {
-			fmt.Printf("trace %d %016x\n", seed, report.TraceHash)
-		}
+		printReport(seed, report)
 		counts["seed"]++
 		for name, count := range report.Counts {
 			counts[name] += count
