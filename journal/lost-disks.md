@@ -84,4 +84,11 @@ takes the network to be new. The flag now excludes that. Without the flag it rem
 
 With one intact node, 4 of 750 seeds later failed the check that no view with a quorum of Finalize votes is nullified. In each, the emptied
 nodes alone were that quorum, and nothing was sealed there. No remaining disk records such a view, so the check demanded more than any
-procedure can give. It now covers the views with an intact voter, which is every finalized view once more than f nodes are intact.
+procedure can give. One seed of 300 failed with an abandoned draw for the same reason.
+
+A block whose notarization an intact node has is kept already. For a later block, that node cannot tell the run from one in which the block never
+existed. Executors could supply some such blocks, but they can lag too, and they keep no unsealed block on disk (reasoned). The limit costs no
+receipt, and the replacing block has its own draw. So if the emptied nodes are a quorum, the checker forgets the votes, draws and unsealed blocks above
+the intact nodes' last Finalize vote, and checks everything else. `TestBlocksThatNoIntactNodeHasAreReplaced` loses five finalized blocks on purpose,
+and 500 seeds resumed. A first draft restarted the nodes while messages of the lost blocks were in flight, and 8 of 20 seeds halted. The manual's step
+of stopping every node is therefore necessary.

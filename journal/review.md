@@ -48,3 +48,54 @@ test. All but those of rows 7 and 9 were also run before their fix, and failed.
 - From reading: a pruned node that loses only `data/checkpoint` forgets at its snapshot which blocks it holds. Those below the retention floor
   then stay on its disk, at most one retained range per such loss.
 - From reading: a crash forgets the obsolete state pages of a rollback, which then stay in the store.
+
+# A reading of the changes since `02981f1`
+
+A second reader covered approval groups, equal chunks, rules version 3, changes through the nodes, the binary switch, announcements,
+deadlines and service rates. Each fault has a test that failed before its fix.
+
+## Faults
+
+| | Fault | Evidence (measured) | Fix |
+|---|---|---|---|
+| 1 | The pacemaker never reset its count of timeouts with a proposal. Each one lengthened all later view timeouts by half, up to a minute, until the next restart or epoch. | A timeout of 24 s instead of 0.6 s after 10 such views and a finalization | A finalization resets both counts. |
+| 2 | A faulty dealer could leave a holder that was silent for 20 s without a share. | The first seed with a minute of silence | [Every holder must confirm](resharing.md#every-holder-confirms). |
+| 3 | Each failing `draw_raffle` cost a pairing for one fee. | 59 pairings in one chunk, and 4 afterwards | [A chunk executes at most 4 draws](raffles.md). |
+| 4 | A supplier could name a time limit of 1 ms. Its verifiers then declined every chunk, and still preferred it. | See below | Verifiers raise the limit to the lowest tolerance of any plan. |
+
+Row 4 in the model of network A at 25,000 tx/s for 8 s, seeds 1 and 2, with a temporary behaviour of three executors:
+
+| | p50 (ms) | p99 (ms) | CPU per transaction (ms) |
+|---|---|---|---|
+| No faulty executor | 405, 402 | 452, 472 | 27.5, 27.6 |
+| A limit of 1 ms | 471, 471 | 595, 592 | 30.7, 31.0 |
+| The same, with the lower bound | 403, 403 | 457, 464 | 27.5, 27.6 |
+
+Changing the supplier after a rejected decline was only reasoned about. An ordinary overload would then move verifiers to distant suppliers.
+
+## False alarms (from reading)
+
+- **An approval for another chunk.** The center of the reflection depends only on the lap and the signer, and both sides verify the draw first.
+- **A transaction at a cut.** Consensus derives each trim from the block, and `BatchesHash` covers it. A trim is below 128, and the chunk count stays within its list's bound.
+- **A choice among seeds.** The 22 honest votes that reveal a seal leave too few nodes to void its close. The longest seal fits in a transaction, and the longest drop in a value.
+- **Funds.** The supply bounds every balance and escrow, an entry settles once, and the payout is idempotent. The 128 resale records cannot wrap within a chunk.
+- **A zero share** would have made every consensus node exit, but it already gets a substitute key.
+- **A prepared draw share** leaves only through the check of an irrevocable block, and a restart restores only its attempts.
+- **One executor's rates** cannot raise the combined load above every honest report, and a low service rate only prevents shedding.
+
+## Replaced tests
+
+Most changed assertions follow a changed interface or are stricter. These allow more than before:
+
+| Test | Assessment |
+|---|---|
+| The check of lost disks | The exemption was necessary, but it also covered views below the intact node's last vote, and missed draws. [It is replaced](lost-disks.md). |
+| Overtaking verifier tasks, abandoned early blocks, and the pacer after failed views | Each bound was raised on purpose, and the test asserts the new one exactly. |
+| Replacements of a busy third | The bound now covers verifiers that decline. Another test covers late ones, which are replaced only with idle capacity. |
+| Partial results, and the resharing in rounds | The code is deleted. Tests of the new code cover forged sums, missing chunks and faulty dealers. |
+
+## Still open
+
+- The lower bound of row 4 protects idle verifiers. Near capacity a faulty supplier can still cause more declines than an honest one, which was not measured.
+- A client that pays for many draws can delay another draw, and a closed raffle whose seal is lost keeps its escrow.
+- On an older ledger, nothing checks the `genesis_supply` that the operators state. One that is too low lets the issuer overflow a balance.

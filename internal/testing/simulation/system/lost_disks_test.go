@@ -183,15 +183,16 @@ func TestSealingResumesAfterMoreThanFNodesAbstain(t *testing.T) {
 	})
 }
 
+func isFinalizeVote(slot signingSlot, blockID protocol.Hash) bool {
+	return strings.HasPrefix(slot.kind, "finalize") && blockID != protocol.Hash{}
+}
+
 // permitNullifyWithoutFinalization lets signers contradict their earlier Finalize votes, but only in a
-// view whose Finalize votes, the forgotten ones included, never reach a quorum. If signers are a quorum
-// themselves, a view in which no other node voted Finalize is also exempt, because no disk records it.
+// view whose Finalize votes, the forgotten ones included, never reach a quorum.
 func (s diskScenario) permitNullifyWithoutFinalization(signers map[peer.ID]bool) {
 	listFinalizeVotes := func() map[signingSlot]protocol.Hash {
 		votes := maps.Clone(s.checker.signed)
-		maps.DeleteFunc(votes, func(slot signingSlot, blockID protocol.Hash) bool {
-			return !strings.HasPrefix(slot.kind, "finalize") || blockID == protocol.Hash{}
-		})
+		maps.DeleteFunc(votes, func(slot signingSlot, blockID protocol.Hash) bool { return !isFinalizeVote(slot, blockID) })
 		return votes
 	}
 	votes := listFinalizeVotes()
@@ -207,22 +208,46 @@ func (s diskScenario) permitNullifyWithoutFinalization(signers map[peer.ID]bool)
 			}
 			votes[slot] = blockID
 		}
-		voteCounts, hasIntactVoter := map[uint64]int{}, map[uint64]bool{}
+		voteCounts := map[uint64]int{}
 		for slot := range votes {
 			voteCounts[slot.number]++
-			hasIntactVoter[slot.number] = hasIntactVoter[slot.number] || !signers[slot.signer]
 		}
 		for slot := range votes {
-			isFinal := voteCounts[slot.number] >= s.committee.GetQuorum() && hasIntactVoter[slot.number]
-			if blockID, found := s.checker.signed[slot]; found && blockID == (protocol.Hash{}) && isFinal {
+			if blockID, found := s.checker.signed[slot]; found && blockID == (protocol.Hash{}) && voteCounts[slot.number] >= s.committee.GetQuorum() {
 				s.t.Errorf("%s voted Nullify in view %d, which has a quorum of Finalize votes", slot.signer, slot.number)
 			}
 		}
 	})
 }
 
+// forgetUnrecordedViews makes the checker forget the Finalize votes, draws and finalizations above the last view
+// in which an intact node voted Finalize. It does nothing unless lost is a quorum, and never forgets a sealed block.
+func (s diskScenario) forgetUnrecordedViews(lost map[peer.ID]bool) {
+	if len(lost) < s.committee.GetQuorum() {
+		return
+	}
+	c, recordedView := s.checker, uint64(0)
+	for slot, blockID := range c.signed {
+		if isFinalizeVote(slot, blockID) && !lost[slot.signer] {
+			recordedView = max(recordedView, slot.number)
+		}
+	}
+	isUnrecorded := func(blockID protocol.Hash) bool { return c.blocks[blockID].Header.View > recordedView }
+	maps.DeleteFunc(c.signed, func(slot signingSlot, blockID protocol.Hash) bool {
+		return isFinalizeVote(slot, blockID) && isUnrecorded(blockID)
+	})
+	maps.DeleteFunc(c.draws.blockIDs, func(_ uint64, blockID protocol.Hash) bool { return isUnrecorded(blockID) })
+	for height := len(c.chain) - 1; height >= len(c.sealed) && isUnrecorded(c.chain[height]); height-- {
+		for _, header := range c.blocks[c.chain[height]].Payload.Batches {
+			delete(c.isOrdered, header)
+		}
+		c.chain = c.chain[:height]
+	}
+}
+
 // resumeOrdering empties the disks of lost at once, and follows the procedure of docs/operations.md.
 func (s diskScenario) resumeOrdering(lost []*member) {
+	s.forgetUnrecordedViews(collectIDs(lost))
 	s.permitNullifyWithoutFinalization(collectIDs(lost))
 	for _, m := range lost {
 		m.RestartWithEmptyDisk()
@@ -279,6 +304,33 @@ func TestOneIntactNodeWithEverySealSuffices(t *testing.T) {
 		s.resumeOrdering(lost)
 		deliverVotes()
 		s.waitUntilReady(lost...)
+	})
+}
+
+// The intact node has every seal, but none of the last blocks that the others finalized and drew.
+func TestBlocksThatNoIntactNodeHasAreReplaced(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 6*time.Second)
+		s.runFor(2 * time.Second)
+		deliverVotes := s.dropMessages(sealVoteType)
+		s.runFor(time.Second)
+		members := s.listMembers(peer.Consensus)
+		crashMembers(members[:1])
+		lostHeight := len(s.checker.chain) + 4
+		isFinalized, err := s.runUntil(func() bool { return len(s.checker.chain) > lostHeight }, time.Minute)
+		require.NoError(s.t, err)
+		require.True(s.t, isFinalized)
+		lostID := s.checker.chain[lostHeight]
+		restartMembers := crashMembers(s.members)
+		for _, m := range members[1:] {
+			m.RestoreDisk(nil)
+		}
+		s.runFor(time.Second) // No message in flight survives the stop of all nodes.
+		restartMembers()
+		s.resumeOrdering(members[1:])
+		deliverVotes()
+		s.waitUntilReady(members...)
+		require.NotEqual(s.t, lostID, s.checker.chain[lostHeight])
 	})
 }
 
