@@ -24,6 +24,7 @@ func runEpochSeeds(t *testing.T, genesisRules protocol.RulesVersion) {
 				return
 			}
 		}
+		printReport(seed, report)
 		counts["seed"]++
 		for name, count := range report.Counts {
 			counts[name] += count
