@@ -67,7 +67,7 @@ func (m *streamMonitor) checkProgress(progress *remintv1.Progress) error {
 }
 
 // checkCursor returns ErrStale if an event stream stands still for Config.MaxStaleness. Unlike a
-// submission, it moves at no cost to the ledger, so it needs no evidence against the gateway.
+// submission, it moves at no cost to the ledger, so it needs no reason to suspect the gateway.
 func (m *streamMonitor) checkCursor(cursor string) error {
 	if cursor != m.cursor {
 		m.cursor, m.cursorTime = cursor, m.waitedTime

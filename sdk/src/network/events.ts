@@ -124,7 +124,7 @@ export async function* followEvents(
             yield event;
             signal.throwIfAborted();
           }
-          // Unlike a submission, a stream moves at no cost to the ledger, so it needs no evidence against the gateway.
+          // Unlike a submission, a stream moves at no cost to the ledger, so it needs no reason to suspect the gateway.
           if (response.cursor !== claimedCursor) [claimedCursor, claimTimeMs] = [response.cursor, performance.now()];
           if (performance.now() - claimTimeMs > maxStalenessMs)
             throw new StaleAnswerError(`the stream stood still for maxStalenessMs=${maxStalenessMs}`);

@@ -6,7 +6,7 @@ const TRIAL_HEDGE_BURST = 20;
 /**
  * Decides which overdue transactions also go to another gateway. A late outcome alone does not show whether the
  * gateway or the network is slow, and copies make a slow network slower. So only a budget of transactions is hedged
- * as a trial, and the rest follow on evidence against their gateways. Times are those of performance.now.
+ * as a trial, and the rest follow once their gateways are suspected. Times are those of performance.now.
  */
 export class HedgePolicy {
   private tokenCount = TRIAL_HEDGE_BURST;
@@ -28,7 +28,7 @@ export class HedgePolicy {
 
   /** Reports whether a submission from startTimeMs, of which holders have a copy, may send another. */
   allowHedge(nowMs: number, startTimeMs: number, holders: Gateway[]): boolean {
-    // A stalled or overloaded network yields no evidence: it seals in order, and all gateways learn of a seal together.
+    // A stalled or overloaded network causes no suspicion: it seals in order, and all gateways learn of a seal together.
     const isOvertaken = this.executedStartTimeMs > startTimeMs + this.delayMs / 2;
     const isBypassed = (gateway: Gateway) =>
       (this.bypassTimesMs.get(gateway) ?? -Infinity) >

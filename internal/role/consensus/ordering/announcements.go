@@ -29,7 +29,7 @@ type announcer struct {
 }
 
 // RequestAnnouncements is called when the node will soon build a block. The request also gets it the authors'
-// own certificates, so it is sent without credit too, but not if all collectors share a site.
+// own certificates, so it is sent without a token too, but not if all collectors share a site.
 func (o *Orderer) RequestAnnouncements() {
 	members, tipHeight := o.Committee.Collectors, o.Chain.GetTip().Height
 	if !slices.ContainsFunc(members, func(member protocol.Member) bool { return member.Site != members[0].Site }) {
@@ -54,7 +54,7 @@ func (o *Orderer) handleAnnouncement(sender peer.ID, message *protocol.BatchAnno
 // listImminentBatches returns the announced batches that lack a certificate, unless that is overdue.
 func (o *Orderer) listImminentBatches() (headers []protocol.BatchHeader) {
 	now, tipHeight := o.env.Now(), o.Chain.GetTip().Height
-	if !o.failures.hasCredit(tipHeight) {
+	if !o.failures.hasToken(tipHeight) {
 		return nil
 	}
 	var imminent []announcement

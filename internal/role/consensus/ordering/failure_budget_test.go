@@ -9,14 +9,14 @@ import (
 func TestFailuresAreBoundedByFinalizedBlocks(t *testing.T) {
 	var budget failureBudget
 	var failedHeights []uint64
-	const firstHeight = 100 * creditHeights
-	for tipHeight := uint64(firstHeight); tipHeight <= firstHeight+2*creditHeights; tipHeight++ {
-		if budget.hasCredit(tipHeight) {
+	const firstHeight = 100 * heightsPerToken
+	for tipHeight := uint64(firstHeight); tipHeight <= firstHeight+2*heightsPerToken; tipHeight++ {
+		if budget.hasToken(tipHeight) {
 			failedHeights = append(failedHeights, tipHeight-firstHeight)
 		}
 		// A block is late and then replaced, also while only faulty leaders propose placeholders.
 		budget.chargeBlock(tipHeight+1, tipHeight)
 		budget.chargeBlock(tipHeight+1, tipHeight)
 	}
-	require.Equal(t, []uint64{0, 1, 2, creditHeights, 2 * creditHeights}, failedHeights)
+	require.Equal(t, []uint64{0, 1, 2, heightsPerToken, 2 * heightsPerToken}, failedHeights)
 }

@@ -88,7 +88,7 @@ func New(env node.Env, config Config) (*Orderer, error) {
 		proposalTimer:    node.NewStageTimer(env, "certificate_to_proposal"), chainStateGauges: newChainStateGauges(env),
 	}
 	tipHeight := config.Chain.GetTip().Height
-	o.failures.creditHeight = tipHeight
+	o.failures.tokenHeight = tipHeight
 	for height := tipHeight - min(tipHeight-config.Committee.GetBaseHeight(), protocol.MaxBatchLifetime); height <= tipHeight; height++ {
 		block, err := config.Chain.GetBlock(height)
 		if err != nil {

@@ -6,7 +6,7 @@
 // to reply, is late to get the promised batch finalized, or when the height of that batch seals
 // without the transactions. Late means overtaken by a newer request, so a stall of the whole
 // pipeline makes no request late: it causes only one retry per timeout, whose success is the
-// evidence against the rest. A retry may order a transaction twice, which its nonce makes harmless.
+// reason to suspect the rest. A retry may order a transaction twice, which its nonce makes harmless.
 //
 // Slowness must not multiply traffic. A request goes to an author with the fewest unanswered ones, and
 // a late author gets none. Its requests stay while it completes older ones, and for longer while
