@@ -1,6 +1,7 @@
 package availability
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,7 +64,8 @@ func (h *Holder) Fetch(header protocol.BatchHeader, done func(*protocol.Batch)) 
 // GetCached returns the batch with header if it is in memory, or nil. header may be untrusted. The
 // batch is shared and read-only.
 func (h *Holder) GetCached(header *protocol.BatchHeader) *protocol.Batch {
-	return h.cache.Get(header.ComputeFingerprint())
+	fingerprint := header.ComputeFingerprint()
+	return cmp.Or(h.cache.Get(fingerprint), h.getPrefetched(fingerprint))
 }
 
 func (h *Holder) startFetch(f *fetch) {
@@ -116,9 +118,9 @@ func (h *Holder) handleReply(sender peer.ID, reply *protocol.BatchReply) {
 	h.acceptFetched(sender, &reply.Batch, reply.Batch.Header.ComputeFingerprint())
 }
 
-// acceptFetched checks and stores batch if a fetch waits for it.
+// acceptFetched checks and delivers batch if a fetch or a prefetch waits for it.
 func (h *Holder) acceptFetched(sender peer.ID, batch *protocol.Batch, fingerprint protocol.Hash) {
-	if h.fetches[fingerprint] == nil || !hasDeclaredSize(batch) {
+	if h.fetches[fingerprint] == nil && h.getPendingPrefetch(fingerprint) == nil || !hasDeclaredSize(batch) {
 		return
 	}
 	release, ok := h.reserveWork(sender, &batch.Header)
@@ -127,17 +129,27 @@ func (h *Holder) acceptFetched(sender peer.ID, batch *protocol.Batch, fingerprin
 	}
 	var record []byte
 	h.env.Go(func() { record = checkAndEncode(batch) }, func() {
-		if release(); record == nil || h.fetches[fingerprint] == nil {
+		if release(); record == nil {
 			return
 		}
-		h.fetchedBatches.Inc()
-		if h.credits != nil {
-			h.credits.chargeBatch(batch, fingerprint)
+		if h.fetches[fingerprint] != nil {
+			h.storeOrdered(batch, fingerprint, record)
+		} else if p := h.getPendingPrefetch(fingerprint); p != nil {
+			p.batch = batch
+			p.done()
 		}
-		h.store.put(&batch.Header, fingerprint, record, nil)
-		h.cacheBatch(fingerprint, batch)
-		h.finishFetch(fingerprint, batch)
 	})
+}
+
+// storeOrdered stores a checked batch of a finalized block, and charges its author regardless of any limit.
+func (h *Holder) storeOrdered(batch *protocol.Batch, fingerprint protocol.Hash, record []byte) {
+	h.fetchedBatches.Inc()
+	if h.credits != nil {
+		h.credits.chargeBatch(batch, fingerprint)
+	}
+	h.store.put(&batch.Header, fingerprint, record, nil)
+	h.cacheBatch(fingerprint, batch)
+	h.finishFetch(fingerprint, batch)
 }
 
 func (h *Holder) removeFetch(f *fetch) {

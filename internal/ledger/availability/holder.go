@@ -61,6 +61,7 @@ type Holder struct {
 	replyLimits  map[peer.ID]*rate.Limiter
 	requestLimit *rate.Limiter
 	fetches      map[protocol.Hash]*fetch
+	prefetches   *cache.FIFO[protocol.Hash, *prefetch]
 
 	refusedOffers, servedBatches, fetchedBatches prometheus.Counter
 	storeTimer                                   node.StageTimer
@@ -78,6 +79,7 @@ func NewHolder(env node.Env, config Config) (*Holder, error) {
 		replyLimits:    map[peer.ID]*rate.Limiter{},
 		requestLimit:   rate.NewLimiter(requestsPerSecond, requestBurst),
 		fetches:        map[protocol.Hash]*fetch{},
+		prefetches:     cache.NewFIFO[protocol.Hash, *prefetch](prefetchCacheBytes),
 		refusedOffers:  node.NewCounter(env, "remint_availability_refused_offers_total", "Offers that were invalid or exceeded a bound."),
 		servedBatches:  node.NewCounter(env, "remint_availability_served_batches_total", "Batches sent in answer to a request."),
 		fetchedBatches: node.NewCounter(env, "remint_availability_fetched_batches_total", "Batches obtained by a request."),

@@ -43,14 +43,19 @@ func newAuthorCredits(committee *protocol.Committee) *authorCredits {
 	}
 }
 
+// isCharged is true from the arrival of a batch's offer, before its check.
+func (c *authorCredits) isCharged(fingerprint protocol.Hash) bool {
+	return c.batches.Get(fingerprint) != nil
+}
+
 // coversBatch reports whether the batch is charged already, or its author can afford it.
 func (c *authorCredits) coversBatch(header *protocol.BatchHeader, fingerprint protocol.Hash) bool {
-	return c.batches.Get(fingerprint) != nil || c.balances[header.Author].CanSpend(c.settledHeight, credit.GetBatchCost(header), c.debtLimit)
+	return c.isCharged(fingerprint) || c.balances[header.Author].CanSpend(c.settledHeight, credit.GetBatchCost(header), c.debtLimit)
 }
 
 // chargeBatch charges the author of batch, once.
 func (c *authorCredits) chargeBatch(batch *protocol.Batch, fingerprint protocol.Hash) {
-	if c.batches.Get(fingerprint) != nil {
+	if c.isCharged(fingerprint) {
 		return
 	}
 	cost, created := credit.GetBatchCost(&batch.Header), make([]origin, len(batch.Transactions))

@@ -93,6 +93,10 @@ func checkAndEncode(batch *protocol.Batch) []byte {
 	if batch.CheckContent() != nil {
 		return nil
 	}
+	return encodeRecord(batch)
+}
+
+func encodeRecord(batch *protocol.Batch) []byte {
 	return wire.Append(make([]byte, 0, getCost(&batch.Header)), codeRecord(batch))
 }
 

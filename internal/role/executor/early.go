@@ -67,6 +67,11 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 	}
 	e.early.blocks[height] = early
 	trace.Record(e.env, trace.BlockReceived, height, "view", block.Header.View, "sender", sender)
+	if early.transactionCount <= maxEarlyTransactions && height <= e.primary.GetHead().Height+maxEarlyHeights {
+		for index := range block.Payload.Batches {
+			e.holder.Prefetch(&block.Payload.Batches[index], e.executeNext)
+		}
+	}
 	e.executeNext()
 }
 
@@ -82,7 +87,7 @@ func (e *Executor) penalizeSource(sender peer.ID) {
 }
 
 // executeEarly executes the unfinalized block on top of parent, if there is one and all its batches
-// are in memory. It never fetches or challenges a batch, because the block may be forged.
+// are in memory. It never challenges a batch, because the block may be forged.
 func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
 	height := parent.Height + 1
 	early := e.early.blocks[height]

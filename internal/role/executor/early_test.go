@@ -170,9 +170,6 @@ func TestUnusableVotedBlockCausesNoWork(t *testing.T) {
 		"other parent":   func(_ *network, block *protocol.Block) { block.Header.Parent[0] ^= 1 },
 		"wrong payload":  func(_ *network, block *protocol.Block) { block.Payload.Batches = nil },
 		"distant height": func(_ *network, block *protocol.Block) { block.Header.Height += maxEarlyHeights },
-		"absent batch": func(n *network, block *protocol.Block) {
-			*block = *n.chain.MakeBlock(&n.chain.GetTip().Header, []protocol.BatchHeader{n.offerBatch(1)})
-		},
 	} {
 		n := newNetwork(t)
 		block := n.makeChild(n.chain.GetTip())
@@ -190,6 +187,40 @@ func TestUnusableVotedBlockCausesNoWork(t *testing.T) {
 		n.finalizeBatches(1)
 		n.sealAndCheck(nil)
 	}
+}
+
+func TestWithheldBatchIsFetchedBeforeTheFinalization(t *testing.T) {
+	n := newNetwork(t)
+	block := n.chain.MakeBlock(&n.chain.GetTip().Header, []protocol.BatchHeader{n.offerBatch(1)})
+	n.runFor(50 * time.Millisecond)
+	n.voteForBlock(0, block)
+	n.expectCounter("remint_executor_early_blocks_total", 1)
+	n.expectCounter("remint_availability_stored_bytes", 0)
+	n.appendBlock(block)
+	n.expectCounter("remint_availability_fetched_batches_total", 1)
+	n.sealAndCheck(nil)
+}
+
+func TestNonexistentBatchOfVotedBlockCausesOneRequestPerExecutor(t *testing.T) {
+	n := newNetwork(t)
+	n.voteForBlock(0, n.chain.MakeBlock(&n.chain.GetTip().Header, slices.Repeat([]protocol.BatchHeader{n.offerBatch()}, 2)))
+	n.runFor(3 * missingBatchDelay)
+	requestCount := 0
+	for _, sent := range n.sent {
+		switch sent.message.(type) {
+		case *protocol.SignedResult, *protocol.MissingBatch:
+			t.Fatalf("%s sent %T", sent.from, sent.message)
+		case *protocol.BatchRequest:
+			if sent.from.Index == 0 {
+				requestCount++
+			}
+		}
+	}
+	if expected := len(n.executors) - 1; requestCount != expected {
+		t.Fatalf("requestCount=%d, expected %d", requestCount, expected)
+	}
+	n.finalizeBatches(1)
+	n.sealAndCheck(nil)
 }
 
 func TestEarlyExecutionIsBounded(t *testing.T) {

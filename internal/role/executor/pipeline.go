@@ -77,6 +77,7 @@ func (e *Executor) handleBlock(block *protocol.Block) {
 	if block.Header.Height > e.primary.GetSealedHeight() {
 		pending := &pendingBlock{block: block, id: block.Header.ComputeID(), finalizedAt: e.env.Now(), cancelTimer: func() {}}
 		e.blocks.addBlock(pending)
+		e.holder.AdoptPrefetched(block.Payload.Batches)
 		e.resolveEarlyBlock(pending)
 		e.primary.RecordFinalized(block.Header.Height, pending.id)
 		e.confirmResult(block.Header.Height)

@@ -1,0 +1,57 @@
+package availability
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// prefetchCacheBytes bounds the batches that only an unfinalized block names.
+const prefetchCacheBytes = 16 * mebibyte
+
+// prefetch is one call of Prefetch. batch is nil until a valid reply arrives.
+type prefetch struct {
+	batch *protocol.Batch
+	done  func()
+}
+
+// Prefetch asks all other executors once for the batch with header, unless it was offered or requested
+// already. It calls done on the loop if the batch arrives, which GetCached then returns.
+//
+// header may be forged, so the batch is neither stored nor charged to its author before AdoptPrefetched.
+func (h *Holder) Prefetch(header *protocol.BatchHeader, done func()) {
+	committee, fingerprint := h.config.Committee, header.ComputeFingerprint()
+	if h.store.has(fingerprint) || h.prefetches.Get(fingerprint) != nil || committee.CheckBatchHeader(header) != nil ||
+		h.credits.isCharged(fingerprint) || !h.requestLimit.AllowN(h.env.Now(), len(committee.Executors)-1) {
+		return
+	}
+	h.prefetches.Add(fingerprint, &prefetch{done: done}, getCost(header))
+	others := slices.DeleteFunc(committee.ListIDs(peer.Executor), func(id peer.ID) bool { return id == h.env.Self() })
+	h.env.Send(&protocol.BatchRequest{Header: *header}, others...)
+}
+
+// AdoptPrefetched stores the prefetched batches among headers, which come from a finalized block.
+func (h *Holder) AdoptPrefetched(headers []protocol.BatchHeader) {
+	for index := range headers {
+		fingerprint := headers[index].ComputeFingerprint()
+		if batch := h.getPrefetched(fingerprint); batch != nil && !h.store.has(fingerprint) {
+			h.storeOrdered(batch, fingerprint, encodeRecord(batch))
+		}
+	}
+}
+
+func (h *Holder) getPrefetched(fingerprint protocol.Hash) *protocol.Batch {
+	if p := h.prefetches.Get(fingerprint); p != nil {
+		return p.batch
+	}
+	return nil
+}
+
+// getPendingPrefetch returns the prefetch that still lacks the batch with fingerprint, or nil.
+func (h *Holder) getPendingPrefetch(fingerprint protocol.Hash) *prefetch {
+	if p := h.prefetches.Get(fingerprint); p != nil && p.batch == nil && !h.store.has(fingerprint) {
+		return p
+	}
+	return nil
+}
