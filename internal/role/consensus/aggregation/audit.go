@@ -28,6 +28,7 @@ func (a *Aggregator) ScheduleAudit(resultID protocol.Hash) {
 		return
 	}
 	target.isAuditDue = true
+	target.scoreDeclines()
 	a.env.After(a.getMaxTimeout(), func() {
 		delete(a.aggregations, resultID)
 		workDigests := make([]protocol.Hash, len(target.chunks))
@@ -37,7 +38,7 @@ func (a *Aggregator) ScheduleAudit(resultID protocol.Hash) {
 			a.sealer.AuditTags(&target.tickets[chunkIndex], workDigests[chunkIndex], chunk.received)
 			planned, answered = planned.Union(chunk.planned), answered.Union(chunk.listAnswering())
 		}
-		if target.hasMedian && target.medianTime < a.interval {
+		if target.hasPromptMedian() {
 			a.tracker.RecordAbsences(planned, answered)
 		}
 	})

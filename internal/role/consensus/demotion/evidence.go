@@ -39,6 +39,8 @@ type verifierRecord struct {
 	missScore    float64
 	sampledAt    time.Time
 	absenceCount int
+	declineScore float64
+	declinedAt   time.Time
 	// wasReporting means that executors heard the verifier at its latest demotion.
 	wasReporting bool
 	// demotedUntil is the end of the latest of demotionCount demotions that followed each other closely.
@@ -58,7 +60,7 @@ type executorClaim struct {
 // still needs the same finding of f+1 nodes.
 func (t *Tracker) RecordAnswers(answered, missed, silent bitmap.Bitmap) {
 	now := t.env.Now()
-	isWidespread := silent.Count() > max(answered.Count()/8, minWidespreadCount) || t.chainState.Demoted.Count() > maxHarmlessCount
+	isWidespread := t.isWidespread(silent, answered)
 	for verifier := range answered.Union(missed).All() {
 		switch record := &t.verifiers[verifier]; {
 		case t.chainState.Demoted.Has(verifier):
@@ -70,6 +72,11 @@ func (t *Tracker) RecordAnswers(answered, missed, silent bitmap.Bitmap) {
 			}
 		}
 	}
+}
+
+// isWidespread reports whether too many verifiers have failed in one result, or are demoted, for the spare ones to cover.
+func (t *Tracker) isWidespread(failed, answered bitmap.Bitmap) bool {
+	return failed.Count() > max(answered.Count()/8, minWidespreadCount) || t.chainState.Demoted.Count() > maxHarmlessCount
 }
 
 // RecordAbsences notes which of the planned verifiers of a sealed result ever answered.
@@ -124,7 +131,7 @@ func (t *Tracker) adoptChainState(chainState *protocol.ChainState) {
 			if record.wasReporting = !listUnheard().Has(verifier); record.wasReporting {
 				record.demotionCount, t.readmissionAt = max(record.demotionCount, 1), now.Add(readmissionPause)
 			}
-			record.missScore, record.absenceCount = 0, 0
+			record.missScore, record.declineScore, record.absenceCount = 0, 0, 0
 			record.demotedUntil = now.Add(minDemotionTime << (3 * min(record.demotionCount, maxRepetitions)))
 			record.demotionCount++
 		}
@@ -155,7 +162,7 @@ func (t *Tracker) listSilent() bitmap.Bitmap {
 	for verifier := range t.verifiers {
 		switch record := &t.verifiers[verifier]; {
 		case t.chainState.ConvictedVerifiers.Has(verifier):
-		case unheard.Has(verifier) || record.missScore >= failingScore || record.absenceCount >= maxAbsenceCount:
+		case unheard.Has(verifier) || record.missScore >= failingScore || record.declineScore >= decliningScore || record.absenceCount >= maxAbsenceCount:
 			failing = append(failing, verifier)
 		case waiting.Has(verifier) || t.chainState.Demoted.Has(verifier) && now.Before(record.demotedUntil):
 			held = append(held, verifier)

@@ -1,0 +1,31 @@
+package sealing
+
+import (
+	"testing"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/role/consensus/demotion"
+)
+
+func TestPersistentDeclinersAreDemoted(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 25})
+	decliners := bitmap.New(n.breakVerifiers(decliningVerifier, 8)...)
+	n.runBlocksUntil("demotion", 2, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Equal(decliners) })
+}
+
+func TestDeclinesUnderGeneralOverloadAreNotReported(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 25})
+	n.breakVerifiers(busyVerifier, 25)
+	n.breakVerifiers(decliningVerifier, 8)
+	reports := recordMessages[*demotion.Notice](n)
+	for range 15 {
+		n.finalizeBlock(2)
+		n.waitUntilSealed()
+	}
+	if len(*reports) > 0 {
+		t.Errorf("%d silence reports, expected none", len(*reports))
+	}
+}
