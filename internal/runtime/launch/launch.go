@@ -84,7 +84,7 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	if api, roleConfig.ClientBudget, err = planAPI(directory, committee); err != nil {
 		return err
 	}
-	if roleConfig.State.CacheBytes, err = selectCacheBytes(config, &options); err != nil {
+	if roleConfig.State.CacheBytes, err = selectCacheBytes(config, &options, api.MaxConnections); err != nil {
 		return err
 	}
 	epochs, queries := &epochHost{Directory: directory, registry: newRegistry(committee)}, &queryService{key: hostConfig.Key, running: running}

@@ -58,13 +58,14 @@ func configureRuntime(role peer.Role) {
 	}
 }
 
-// selectCacheBytes returns the size of the state cache, or 0 for a role without one.
-func selectCacheBytes(config *nodedir.Config, options *Options) (int64, error) {
+// selectCacheBytes returns the size of the state cache, or 0 for a role without one. connectionCount is the
+// limit on a gateway's client connections.
+func selectCacheBytes(config *nodedir.Config, options *Options, connectionCount int) (int64, error) {
 	switch byteCount := int64(cmp.Or(config.StateCacheMebibytes, options.StateCacheMebibytes)) << 20; {
 	case !config.Role.HasState():
 		return 0, nil
 	case byteCount == 0:
-		return resources.GetStateCacheBytes(1), nil
+		return resources.LimitCacheForConnections(resources.GetStateCacheBytes(1), connectionCount), nil
 	case byteCount < resources.MinStateCacheBytes || byteCount > resources.MaxStateCacheBytes:
 		return 0, fmt.Errorf("state_cache_mib=%d, expected %d to %d", byteCount>>20, resources.MinStateCacheBytes>>20, resources.MaxStateCacheBytes>>20)
 	default:
@@ -72,20 +73,21 @@ func selectCacheBytes(config *nodedir.Config, options *Options) (int64, error) {
 	}
 }
 
-// computeGCPercent returns the GOGC value for a live heap of liveBytes.
-func (b runtimeBudget) computeGCPercent(liveBytes uint64) int {
+// computeGCPercent returns the GOGC value for a live heap of liveBytes. stackBytes count against maxGarbageBytes,
+// so that a gateway with many connections keeps less garbage.
+func (b runtimeBudget) computeGCPercent(liveBytes, stackBytes uint64) int {
 	liveBytes, percent := max(liveBytes, minLiveBytes), uint64(b.gcPercent)
 	if b.maxGarbageBytes != 0 {
-		percent = min(percent, 100*b.maxGarbageBytes/liveBytes)
+		percent = min(percent, 100*(b.maxGarbageBytes-min(stackBytes, b.maxGarbageBytes))/liveBytes)
 	}
 	return int(max(percent, 100*b.reservedGarbageBytes/liveBytes, minGCPercent))
 }
 
 // adjustGCPercent replaces currentPercent, now and after every collection.
 func (b runtimeBudget) adjustGCPercent(currentPercent int) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	percent := b.computeGCPercent(samples[0].Value.Uint64())
+	percent := b.computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
 	if percent != currentPercent { // SetGCPercent stops the world.
 		debug.SetGCPercent(percent)
 	}

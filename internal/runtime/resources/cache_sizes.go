@@ -11,6 +11,8 @@ const (
 	reservedBytes = 1536 << 20
 	// fullMemoryBytes is the memory from which every default has its full size.
 	fullMemoryBytes = reservedBytes + 2*maxDefaultCacheBytes
+	// A gateway's cache and connections share cacheAndConnectionBytes, of which the cache keeps minGatewayCacheBytes.
+	cacheAndConnectionBytes, minGatewayCacheBytes = 4 << 30, 1 << 30
 )
 
 // GetStateCacheBytes returns the cache size of each of processCount processes that share the memory of this
@@ -21,6 +23,11 @@ func GetStateCacheBytes(processCount int) int64 {
 
 func computeStateCacheBytes(memoryBytes int64) int64 {
 	return min(max((memoryBytes-reservedBytes)/2, minDefaultCacheBytes), maxDefaultCacheBytes)
+}
+
+// LimitCacheForConnections lowers cacheBytes so that a gateway with connectionCount idle connections stays within 6 GiB.
+func LimitCacheForConnections(cacheBytes int64, connectionCount int) int64 {
+	return min(cacheBytes, max(cacheAndConnectionBytes-int64(connectionCount)*IdleConnectionBytes, minGatewayCacheBytes))
 }
 
 // ScaleToMemory returns the size of a further cache or buffer of an executor or a gateway: fullBytes with

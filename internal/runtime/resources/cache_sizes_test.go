@@ -20,3 +20,17 @@ func TestOtherCachesFollowMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayCacheLeavesMemoryForItsConnections(t *testing.T) {
+	for connectionCount, expected := range map[int]int64{0: 3072, 34_000: 3072, 65_536: 2176, 100_000: 1166, 1_000_000: 1024} {
+		if actual := LimitCacheForConnections(maxDefaultCacheBytes, connectionCount) >> 20; actual != expected {
+			t.Errorf("connectionCount=%d gives a cache of %d MiB, expected %d", connectionCount, actual, expected)
+		}
+	}
+	if actual := LimitCacheForConnections(minDefaultCacheBytes, 100_000); actual != minDefaultCacheBytes {
+		t.Errorf("cacheBytes=%d became %d, expected no change", minDefaultCacheBytes, actual)
+	}
+	if byteCount := minGatewayCacheBytes + int64(DivideMemory(MaxDefaultClientBytes).ConnectionCount)*IdleConnectionBytes; byteCount > cacheAndConnectionBytes {
+		t.Errorf("the cache and the default connections take %d bytes, expected at most %d", byteCount, int64(cacheAndConnectionBytes))
+	}
+}

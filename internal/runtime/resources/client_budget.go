@@ -5,6 +5,9 @@ const (
 	MinClientBytes        = 128 * mebibyte
 	MaxDefaultClientBytes = 8192 * mebibyte
 
+	// IdleConnectionBytes is the heap and the stacks of an HTTP/2 connection over TLS after a browser's request.
+	IdleConnectionBytes = 30 * kibibyte
+
 	// The memory of one unit of each resource, with stacks. journal/players.md has the measurements.
 	connectionBytes = 40 * kibibyte
 	largeInputBytes = mebibyte
