@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"time"
@@ -15,16 +16,19 @@ const (
 	finalFlushTimeout = time.Second
 )
 
+var coalescingPool = sync.Pool{New: func() any { return new([maxCoalescedBytes]byte) }}
+
 // coalescingWriter merges the writes of the first maxCoalescedBytes bytes, and passes later ones through.
 // net/http sends nearly every HTTP/2 frame in its own system call and packet, and gives no signal that
 // another frame follows.
 type coalescingWriter struct {
 	socket net.Conn
 
-	mutex      sync.Mutex
+	mutex sync.Mutex
+	// buffer is nil, or from coalescingPool while a flush is scheduled.
 	buffer     []byte
 	totalBytes int64
-	// err is the first error of a flush, which every later Write returns.
+	// err is the first error of a flush or of rejectWrites, which every later Write returns.
 	err error
 }
 
@@ -48,11 +52,19 @@ func (w *coalescingWriter) bufferOrFlush(data []byte) (isBuffered bool, err erro
 		w.flushBufferLocked()
 		return false, w.err
 	}
-	if len(w.buffer) == 0 {
+	if w.buffer == nil {
+		w.buffer = coalescingPool.Get().(*[maxCoalescedBytes]byte)[:0]
 		time.AfterFunc(coalescingDelay, w.flushBuffer)
 	}
 	w.buffer = append(w.buffer, data...)
 	return true, nil
+}
+
+// rejectWrites makes every later Write fail. The bytes in the buffer are still flushed.
+func (w *coalescingWriter) rejectWrites(err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.err = cmp.Or(w.err, err)
 }
 
 // flushBeforeClose replaces the write deadline, which package tls sets to the past after its last alert.
@@ -68,8 +80,9 @@ func (w *coalescingWriter) flushBuffer() {
 }
 
 func (w *coalescingWriter) flushBufferLocked() {
-	if len(w.buffer) > 0 {
-		_, w.err = w.socket.Write(w.buffer)
-		w.buffer = nil
+	if w.buffer != nil {
+		_, err := w.socket.Write(w.buffer)
+		coalescingPool.Put((*[maxCoalescedBytes]byte)(w.buffer[:maxCoalescedBytes]))
+		w.buffer, w.err = nil, cmp.Or(w.err, err)
 	}
 }

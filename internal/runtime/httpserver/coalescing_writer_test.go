@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -69,5 +70,23 @@ func TestCloseInterruptsABlockedWrite(t *testing.T) {
 		if _, err := socket.Write(make([]byte, 2*maxCoalescedBytes)); !errors.Is(err, io.ErrClosedPipe) {
 			t.Errorf("err=%v, expected %v", err, io.ErrClosedPipe)
 		}
+	})
+}
+
+func TestAFailedReadStopsOnlyLaterWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, server := net.Pipe()
+		socket := &scheduledConnection{Conn: server, isHTTP2: true, coalescer: coalescingWriter{socket: server}}
+		var received strings.Builder
+		go func() { _, _ = io.Copy(&received, client) }()
+		_, err := io.WriteString(socket, "response")
+		require.NoError(t, errors.Join(err, socket.SetReadDeadline(time.Now())))
+		_, err = socket.Read(make([]byte, 1))
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		_, err = io.WriteString(socket, "alert")
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.NoError(t, socket.Close())
+		synctest.Wait()
+		require.Equal(t, "response", received.String())
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"sync"
 
 	"github.com/remint/remint/internal/protocol/peer"
 )
@@ -18,6 +19,8 @@ const (
 	// readAheadBytes fits a browser's ClientHello, which package tls reads in two parts.
 	readAheadBytes = 2304
 )
+
+var readAheadPool = sync.Pool{New: func() any { return new([readAheadBytes]byte) }}
 
 // handshakeListener returns connections whose TLS handshake has ended. net/http reports a failed one.
 //
@@ -137,8 +140,9 @@ type scheduledConnection struct {
 	turn *computeTurn
 	// isLastTurn is set in the turn that signs. The rest of the handshake does not queue behind new ones.
 	isLastTurn bool
-	// unread is the part of readAhead that Read has not returned yet.
-	readAhead, unread []byte
+	// readAhead is from readAheadPool, and unread is the part of it that Read has not returned yet.
+	readAhead *[readAheadBytes]byte
+	unread    []byte
 	// isHTTP2 is set after the handshake, and sends the writes through coalescer.
 	isHTTP2   bool
 	coalescer coalescingWriter
@@ -158,8 +162,7 @@ func markLastTurn(next certificateGetter) certificateGetter {
 func (c *scheduledConnection) Read(buffer []byte) (int, error) {
 	if len(c.unread) == 0 {
 		if c.turn == nil {
-			c.readAhead, c.unread = nil, nil
-			return c.Conn.Read(buffer)
+			return c.readAfterHandshake(buffer)
 		}
 		if err := c.readHandshakeInput(); err != nil {
 			return 0, err
@@ -170,12 +173,26 @@ func (c *scheduledConnection) Read(buffer []byte) (int, error) {
 	return byteCount, nil
 }
 
+// readAfterHandshake reads from the socket. A failure ends an HTTP/2 connection, so it also stops the writes:
+// the closing alert would cost a system call, and a SIGPIPE or a reset.
+func (c *scheduledConnection) readAfterHandshake(buffer []byte) (int, error) {
+	if c.readAhead != nil {
+		readAheadPool.Put(c.readAhead)
+		c.readAhead, c.unread = nil, nil
+	}
+	byteCount, err := c.Conn.Read(buffer)
+	if err != nil && c.isHTTP2 {
+		c.coalescer.rejectWrites(err)
+	}
+	return byteCount, err
+}
+
 // readHandshakeInput fills unread, and waits for the turn to process it.
 func (c *scheduledConnection) readHandshakeInput() error {
 	if c.turn.releaseSlots(); c.readAhead == nil {
-		c.readAhead = make([]byte, readAheadBytes)
+		c.readAhead = readAheadPool.Get().(*[readAheadBytes]byte)
 	}
-	byteCount, err := c.Conn.Read(c.readAhead)
+	byteCount, err := c.Conn.Read(c.readAhead[:])
 	if err == nil && !c.isLastTurn {
 		err = c.turn.acquireSlots()
 	}

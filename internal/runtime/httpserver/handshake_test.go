@@ -2,16 +2,12 @@ package httpserver
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"net"
 	"net/netip"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -55,29 +51,20 @@ func TestHandshakesTakeTurnsAmongAddresses(t *testing.T) {
 
 func TestAHandshakeFinishesWithoutASecondTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		publicKey, privateKey, err := ed25519.GenerateKey(nil)
-		require.NoError(t, err)
-		template := &x509.Certificate{DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(time.Hour)}
-		encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
-		require.NoError(t, err)
-		certificate, err := x509.ParseCertificate(encoded)
-		require.NoError(t, err)
-		roots := x509.NewCertPool()
-		roots.AddCert(certificate)
-
+		certificate, clientConfig := generateCertificate(t)
 		ctx, cancel := context.WithTimeout(t.Context(), headerTimeout)
 		defer cancel()
 		client, server := net.Pipe()
 		defer server.Close()
 		go func() {
-			_ = tls.Client(client, &tls.Config{RootCAs: roots, ServerName: "localhost"}).HandshakeContext(ctx)
+			_ = tls.Client(client, clientConfig).HandshakeContext(ctx)
 		}()
 		semaphores := newComputeSlots(1).listSemaphores(netip.Addr{})
 		config := &tls.Config{GetCertificate: markLastTurn(func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			// Another handshake queues for the only slot, and never releases it.
 			go func() { _ = (&computeTurn{ctx: ctx, semaphores: semaphores}).acquireSlots() }()
 			synctest.Wait()
-			return &tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}, nil
+			return certificate, nil
 		})}
 		scheduled := &scheduledConnection{Conn: server, turn: &computeTurn{ctx: ctx, semaphores: semaphores}, coalescer: coalescingWriter{socket: server}}
 		require.NoError(t, tls.Server(scheduled, config).HandshakeContext(ctx))

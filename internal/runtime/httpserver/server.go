@@ -22,6 +22,8 @@ const (
 	maxConnectionStreams = 512
 	// maxFrameBytes is the least that HTTP/2 allows. A frame's header alone allocates a buffer of its size.
 	maxFrameBytes = 16 << 10
+	// encoderTableBytes fits no entry, so a connection keeps no HPACK table of its responses. 0 would select 4 KiB.
+	encoderTableBytes = 1
 	// headerTimeout bounds a TLS handshake, and the header of a request.
 	headerTimeout = 10 * time.Second
 )
@@ -50,7 +52,7 @@ func Listen(ctx context.Context, address string, config *Config) (net.Listener, 
 	}
 	// Without TLS, a client with Nagle's algorithm would wait between its first header and body.
 	if config.CertificateFile != "" {
-		delayAcknowledgments(tcp)
+		setHandshakeOptions(tcp)
 	}
 	return tcp, nil
 }
@@ -73,7 +75,7 @@ func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxConnectionStreams, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: 1 << 20,
-			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
+			MaxEncoderHeaderTableSize: encoderTableBytes, SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
 		},
 	}
 	server.Protocols.SetHTTP1(true)

@@ -19,17 +19,21 @@ import (
 // closeTimeout is below ReadHeaderTimeout, so that only a limit can close a connection within it.
 const closeTimeout = 8 * time.Second
 
-// startServer serves config until the end of the test, by default with a handler that reads the body.
 func startServer(t *testing.T, config Config) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	serveUntilCleanup(t, listener, config)
+	return listener.Addr().String()
+}
+
+// serveUntilCleanup serves config until the end of the test, by default with a handler that reads the body.
+func serveUntilCleanup(t *testing.T, listener net.Listener, config Config) {
 	if config.Logger = slog.New(slog.DiscardHandler); config.Handler == nil {
 		config.Handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) })
 	}
 	served := make(chan error, 1)
 	go func() { served <- serveListener(t.Context(), listener, config) }()
 	t.Cleanup(func() { require.NoError(t, <-served) })
-	return listener.Addr().String()
 }
 
 // dialFrom connects from 127.1.0.sourceIndex and sends text.

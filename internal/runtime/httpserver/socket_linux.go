@@ -19,13 +19,18 @@ func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
-// delayAcknowledgments lets the first acknowledgments of listener's connections share the packets of the
-// responses. listen(2) resets the option, so it cannot be set with maxUnsentBytes.
-func delayAcknowledgments(listener net.Listener) {
-	// Without the option, a connection only sends more packets.
+// deferAcceptSeconds is how long the kernel withholds a connection that has sent nothing.
+const deferAcceptSeconds = 1
+
+// setHandshakeOptions makes listener accept a connection together with its ClientHello, and lets the first
+// acknowledgments share the packets of the responses. listen(2) resets TCP_QUICKACK, so it cannot be set
+// with maxUnsentBytes.
+func setHandshakeOptions(listener net.Listener) {
+	// Without the options, a connection only costs more packets and wake-ups.
 	if socket, err := listener.(syscall.Conn).SyscallConn(); err == nil {
 		_ = socket.Control(func(descriptor uintptr) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferAcceptSeconds)
 		})
 	}
 }

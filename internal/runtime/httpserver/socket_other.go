@@ -10,5 +10,5 @@ import (
 // limitUnsentBytes has an effect only on Linux.
 func limitUnsentBytes(string, string, syscall.RawConn) error { return nil }
 
-// delayAcknowledgments has an effect only on Linux.
-func delayAcknowledgments(net.Listener) {}
+// setHandshakeOptions has an effect only on Linux.
+func setHandshakeOptions(net.Listener) {}
