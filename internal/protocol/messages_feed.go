@@ -12,6 +12,9 @@ type Subscribe struct {
 	Blocks bool
 	Seals  bool
 	Status bool
+	// CombinedSeals asks only for the records of the heights whose seal votes the node combines. This
+	// subscription is independent of the other topics, and has no answer.
+	CombinedSeals bool
 }
 
 // Spec implements node.Message.
@@ -22,6 +25,7 @@ func (m *Subscribe) Code(c *wire.Codec) {
 	c.Bool(&m.Blocks)
 	c.Bool(&m.Seals)
 	c.Bool(&m.Status)
+	c.Bool(&m.CombinedSeals)
 }
 
 // ChainStatus is a consensus node's latest finalized header and seal. Subscribers get it every

@@ -130,6 +130,29 @@ func TestSourcesBecomeNearAndOldOnesAreCancelled(t *testing.T) {
 	}
 }
 
+func TestGatewaySubscribesToTheCombinersOfItsSite(t *testing.T) {
+	f, gatewayID := newFixture(t, false), peer.ID{Role: peer.Gateway}
+	isFar := func(id peer.ID) bool { return id.Role == peer.Consensus && id.Index > feedSourceCount }
+	f.world.SetLinkDelay(func(from, to peer.ID) time.Duration {
+		if isFar(from) || isFar(to) {
+			return 40 * time.Millisecond
+		}
+		return 0
+	})
+	gateway := New(f.world.AddNode(gatewayID, nil).Env(), Config{Committee: f.committee, OnSeal: func(*protocol.SealRecord) {}})
+	var actual []peer.ID
+	f.world.AddObserver(func(_, to peer.ID, message node.Message) {
+		if topics, isSubscribe := message.(*protocol.Subscribe); isSubscribe && topics.CombinedSeals {
+			actual = append(actual, to)
+		}
+	})
+	f.world.RunFor(renewalTicks*protocol.StatusInterval + protocol.StatusInterval/2)
+	expected := slices.DeleteFunc(f.committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return isFar(id) || gateway.IsSource(id) })
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("subscribed to the combined seals of %v, expected %v", actual, expected)
+	}
+}
+
 func TestOneSourceCannotInflateBacklog(t *testing.T) {
 	f := newFixture(t, true)
 	for index, backlog := range []uint64{1 << 60, 7} {

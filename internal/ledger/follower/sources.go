@@ -28,6 +28,8 @@ const (
 
 	// roundTripTolerance is the difference in round trip within which load is spread at random.
 	roundTripTolerance = 10 * time.Millisecond
+	// siteRoundTrip is the difference in round trip within which nodes count as one site.
+	siteRoundTrip = 20 * time.Millisecond
 	// downPenalty ranks a node whose link is down after all others.
 	downPenalty = time.Hour
 )
@@ -61,6 +63,19 @@ func (f *Follower) sendSubscribe(s *source) {
 	f.env.Send(&protocol.Subscribe{Blocks: f.config.OnBlock != nil, Seals: f.config.OnSeal != nil, Status: true}, s.id)
 }
 
+// subscribeToCombiners asks the near nodes that are not sources for the seals that they combine. A source
+// has a seal one hop and one pairing later than the combiners of its site.
+func (f *Follower) subscribeToCombiners() {
+	candidates, minRoundTrip := f.config.Committee.ListIDs(peer.Consensus), downPenalty
+	candidates = slices.DeleteFunc(candidates, func(id peer.ID) bool { return !f.env.GetLink(id).Up || f.isBanned(id) })
+	for _, id := range candidates {
+		minRoundTrip = min(minRoundTrip, f.env.GetLink(id).RoundTrip)
+	}
+	f.env.Send(&protocol.Subscribe{CombinedSeals: true}, slices.DeleteFunc(candidates, func(id peer.ID) bool {
+		return f.IsSource(id) || f.env.GetLink(id).RoundTrip > minRoundTrip+siteRoundTrip
+	})...)
+}
+
 func (f *Follower) findSource(id peer.ID) int {
 	return slices.IndexFunc(f.sources, func(s *source) bool { return s.id == id })
 }
@@ -85,6 +100,9 @@ func (f *Follower) handleTick() {
 		if age := f.tickCount - s.startTick; age > 0 && (age%renewalTicks == 0 || s.status == nil || f.tickCount-s.heardTick > 1) {
 			f.sendSubscribe(s)
 		}
+	}
+	if f.config.OnSeal != nil && f.env.Self().Role == peer.Gateway && f.tickCount%renewalTicks == 0 {
+		f.subscribeToCombiners()
 	}
 	copy(f.recentTipHeights[:], f.recentTipHeights[1:])
 	f.recentTipHeights[lagTicks-1] = f.tip.Height

@@ -76,7 +76,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	if n.chain, err = chain.Open(env, store, config.Committee); err != nil {
 		return nil, err
 	}
-	n.feed = newFeed(env, n.GetStatus)
+	n.feed = newFeed(env, config.Committee, n.GetStatus)
 	n.sealer, err = sealing.New(env, sealing.Config{
 		Application: config.Application, Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
 		IntactNodeCount: config.IntactNodeCount, LowestHeight: n.chain.GetLowestHeight(), RetainedHeights: n.retainedHeights,

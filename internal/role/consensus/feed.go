@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 
+	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -14,14 +15,18 @@ const maxGatewaySubscribers = 256
 // feed pushes blocks, seals and status to subscribers.
 type feed struct {
 	env           node.Env
+	committee     *protocol.Committee
 	getStatus     func() *protocol.ChainStatus
 	started       bool
 	subscriptions *node.Leases[protocol.Subscribe]
+	// combinedSealSubscriptions has its own bound, so that it displaces no subscription that a node depends on.
+	combinedSealSubscriptions *node.Leases[struct{}]
 }
 
-func newFeed(env node.Env, getStatus func() *protocol.ChainStatus) *feed {
-	f := &feed{env: env, getStatus: getStatus}
+func newFeed(env node.Env, committee *protocol.Committee, getStatus func() *protocol.ChainStatus) *feed {
+	f := &feed{env: env, committee: committee, getStatus: getStatus}
 	f.subscriptions = node.NewLeases[protocol.Subscribe](env, protocol.SubscriptionLease, maxGatewaySubscribers)
+	f.combinedSealSubscriptions = node.NewLeases[struct{}](env, protocol.SubscriptionLease, maxGatewaySubscribers)
 	node.Handle(env, f.handleSubscribe, peer.Collector, peer.Executor, peer.Verifier, peer.Gateway)
 	return f
 }
@@ -40,7 +45,9 @@ func (f *feed) handleSubscribe(sender peer.ID, topics *protocol.Subscribe) {
 	if !sender.Role.HasState() {
 		topics = &protocol.Subscribe{Status: topics.Status}
 	}
-	if f.subscriptions.RenewLease(sender, *topics) && f.started {
+	if topics.CombinedSeals {
+		f.combinedSealSubscriptions.RenewLease(sender, struct{}{})
+	} else if f.subscriptions.RenewLease(sender, *topics) && f.started {
 		f.env.Send(f.getStatus(), sender)
 	}
 }
@@ -77,7 +84,12 @@ func (f *feed) pushVotedBlock(block *protocol.Block) {
 }
 
 func (f *feed) pushSeal(record *protocol.SealRecord) {
-	if subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Seals }); len(subscribers) > 0 {
+	subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Seals })
+	combiners := scheduling.ListCandidateAggregators(f.committee, record.Approved.Result.Header.Height)
+	if f.started && slices.Contains(combiners, f.env.Self()) {
+		subscribers = append(f.combinedSealSubscriptions.ListHolders(nil), subscribers...)
+	}
+	if len(subscribers) > 0 {
 		f.env.Send(&protocol.SealRecords{Records: []protocol.SealRecord{*record}}, subscribers...)
 	}
 }

@@ -3,16 +3,21 @@ package consensus
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 func TestOnlyRolesWithStateGetBlocksAndSeals(t *testing.T) {
 	source := simulation.NewWorld(1, simulation.Options{}).AddNode(peer.ID{Role: peer.Consensus}, func(node.Env) error { return nil })
-	f := newFeed(source.Env(), func() *protocol.ChainStatus { return &protocol.ChainStatus{} })
+	f := newFeed(source.Env(), nil, func() *protocol.ChainStatus { return &protocol.ChainStatus{} })
 	f.start()
 	subscribers := []peer.ID{{Role: peer.Executor}, {Role: peer.Gateway}, {Role: peer.Collector}, {Role: peer.Verifier}}
 	for _, id := range subscribers {
@@ -21,4 +26,31 @@ func TestOnlyRolesWithStateGetBlocksAndSeals(t *testing.T) {
 	if actual := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Blocks || topics.Seals }); !slices.Equal(actual, subscribers[:2]) {
 		t.Errorf("%v get blocks or seals, expected %v", actual, subscribers[:2])
 	}
+}
+
+func TestCombinedSealsSubscriberGetsOnlyTheHeightsThatTheNodeCombines(t *testing.T) {
+	genesis, _ := devkeys.Deal(protocol.Hash{1}, makeSize(18))
+	committee, err := protocol.NewCommittee(genesis)
+	require.NoError(t, err)
+	world := simulation.NewWorld(1, simulation.Options{})
+	source, gateway := world.AddNode(peer.ID{Role: peer.Consensus}, nil), world.AddNode(peer.ID{Role: peer.Gateway}, nil)
+	var actual, expected []uint64
+	node.Handle(gateway.Env(), func(_ peer.ID, message *protocol.SealRecords) {
+		actual = append(actual, message.Records[0].Approved.Result.Header.Height)
+	}, peer.Consensus)
+	f := newFeed(source.Env(), committee, func() *protocol.ChainStatus { return &protocol.ChainStatus{} })
+	f.start()
+	f.handleSubscribe(gateway.ID(), &protocol.Subscribe{CombinedSeals: true})
+	const heightCount = 20
+	for height := range uint64(heightCount) {
+		var record protocol.SealRecord
+		record.Approved.Result.Header.Height = height
+		if f.pushSeal(&record); slices.Contains(scheduling.ListCandidateAggregators(committee, height), source.ID()) {
+			expected = append(expected, height)
+		}
+	}
+	world.RunFor(time.Second)
+	require.NotEmpty(t, expected)
+	require.Less(t, len(expected), heightCount)
+	require.ElementsMatch(t, expected, actual)
 }
