@@ -29,8 +29,26 @@ can have helped only for seconds. Each verifier's heap grew by about 40 MiB at t
 |---|---|
 | Verifiers, consensus nodes and workers keep a fixed amount of garbage space, and touch it at the start | Chosen (9c7584d) |
 | A longer warm-up in the benchmark | Reasoned. The heap goal follows the live heap, which follows the load, so a real drop would still pay |
-| The same for executors and gateways | Not built. Their goal is already 1 GiB above a live heap that does not depend on the load |
+| The same for executors and gateways | Left out at first, because their goal is already 1 GiB above the live heap. That was wrong, as the next section shows |
 
 The next run (265a400) had 630 ms in its first second and 580 ms in its second. That commit also raised the relay's threshold, so the two
 were not measured apart. An idle verifier now holds 68 MiB instead of 36, and a busy one on H 82 MiB instead of 96. A machine
 with 16 or more nodes per core keeps the old behaviour.
+
+## Executors and gateways
+
+A goal is not resident memory. On network A (326099f) an executor grew from 2,405 to 3,971 MiB during the step, and a gateway from 2,285 to 3,531. The median
+execution of a block took 40, 30, 28, 28, 22 and 23 ms in the first six seconds, and 17 afterwards.
+
+These roles and the three above now write garbage up to their heap goal in the background. They repeat that after 50 s without a collection, because the runtime's periodic
+collection released the reserve: an idle verifier fell from 65 to 34 MiB after two minutes.
+
+| Attempt, measured on an idle local network with 2,000,000 accounts | Executor (MiB) | Verifier (MiB) |
+|---|---|---|
+| Before | 984 | 65 |
+| Fill when the role has started. The state cache was still loading, and took the pages | 903 | 76 |
+| Fill after the preload, through two collections. The first counted garbage as live, and raised the goal | 1,488 | 85 |
+| Fill up to the current goal, which was from before the end of the preload | 948 | 69 |
+| **Collect, then fill up to the goal** | 1,408 | 70 |
+
+The effect on a step has not been measured on virtual machines yet.
