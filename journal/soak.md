@@ -10,7 +10,7 @@ The longest recorded run of that design had 1,620,000 transactions.
 ### Runs (measured)
 
 Both used `bench/soak.sh`: 25 nodes on about 6 cores, `market` at 3,000 tx/s with 300 reads/s, a new client every minute, 100,000
-accounts, 3,000,000 entries and a cache of 128 MiB. The samples are in `bench/results/soak-*`.
+accounts, 3,000,000 entries and a cache of 128 MiB. The samples are in `runs/soak`.
 
 | | First | Second |
 |---|---|---|
@@ -87,9 +87,23 @@ In the first run, an executor's blocks took 580 B per transaction until the firs
 from minute 20. The hour is shorter than two default limits, so the consensus stores grew to 65 MiB, and nonce buckets were never evicted. In the
 second run, a consensus node's stores stayed at 11 to 12 MiB from minute 8.
 
+### Ninety minutes with both fixes
+
+The unmodified `02981f1` ran for 90 minutes. [The manual](../docs/state.md#a-long-run) has the table. Blocks of 40 ms let consensus nodes reach their
+limit of 112,500 heights, after which their stores moved between 131 and 149 MiB.
+
+| MiB in minute | 30 | 40 | 50 | 60 | 70 | 80 | 90 |
+|---|---|---|---|---|---|---|---|
+| `executor-0`: outside the Go runtime, state cache with free slots | 388, 149 | 400, 150 | 421, 151 | 417, 154 | 448, 155 | 455, 155 | 471, 184 |
+| `gateway-0` | 426, 157 | 473, 163 | 490, 163 | 495, 165 | 494, 167 | 501, 167 | 528, 167 |
+
+The first figure still rose by about 1 MiB a minute, which the garbage hides in the resident memory. On the executor it has just reached the sum of
+Pebble's caches, so only a longer run can show that it stops there. In the last minutes other jobs raised the load average above 400, the executor's cache overflowed,
+and it kept the slots. Two of the 90 clients were refused during their setup and sent nothing. Of the sealed transactions 22% failed, as in the first run.
+
 ### Limits
 
-No hour has run with the fixes. `DISRUPTIONS=1`, which keeps the epoch changes and restarts of the run below, has not run in its present form.
+`DISRUPTIONS=1`, which keeps the epoch changes and restarts of the run below, has not run in its present form.
 
 ## With the state in memory, through bursts, epoch changes and restarts
 

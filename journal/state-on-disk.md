@@ -127,3 +127,5 @@ not the limit. I suspect the CPU time of misses on a machine that six replicas s
 3,000 tx/s, the state cost an executor per transaction: 17 µs in Pebble's `Get`, 12 to build pages, 12 to capture, 5 to evict, 4 to find
 missing pages, and up to 25 for the writes and compactions of all stores. Not tried: multi-buffer SHA-256 for page loads, building only
 the requested path of a page, one iterator for a batch's sorted reads, and skipping the second prefetch of a speculated batch.
+
+[aged-ledger.md](aged-ledger.md) continues from here.
