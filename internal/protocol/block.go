@@ -50,6 +50,14 @@ func (p *Payload) Code(c *wire.Codec) {
 	wire.List(c, &p.SilenceReports, MaxRoleSize)
 }
 
+// CountTransactions returns the number of transactions in Batches.
+func (p *Payload) CountTransactions() (transactionCount int) {
+	for _, batch := range p.Batches {
+		transactionCount += batch.TransactionCount
+	}
+	return transactionCount
+}
+
 // ComputeHash returns the PayloadHash of the block.
 func (p *Payload) ComputeHash() Hash { return HashValue(DomainBlockPayload, p) }
 

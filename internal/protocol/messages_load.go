@@ -16,8 +16,8 @@ func (*LoadRequest) Code(*wire.Codec) {}
 type LoadReport struct {
 	// ExecutorQueueMs covers the sender and its workers, and VerifierQueueMs the median verifier.
 	ExecutorQueueMs, VerifierQueueMs uint16
-	// ArrivalRate and ServiceRate are the transactions per second that the sender and its workers are given
-	// and finish. Both are 0 unless they have a lasting queue, so ServiceRate is their capacity.
+	// ArrivalRate and ServiceRate are the transactions per second that the sender and its workers, or the verifiers,
+	// are given and finish. Only a stage with a queue counts, so ServiceRate is a capacity. Both are 0 without one.
 	ArrivalRate, ServiceRate uint32
 }
 

@@ -91,12 +91,17 @@ func startLoadReporter(e *Executor) {
 func (r *loadReporter) handleRequest(sender peer.ID, _ *protocol.LoadRequest) {
 	e := r.executor
 	if now := e.env.Now(); now.Sub(r.reportedAt).Abs() >= reportLifetime {
-		speculation := e.engine.GetSpeculationProgress()
+		speculation, verifiers := e.engine.GetSpeculationProgress(), e.GetVerifierCapacity()
 		queueTime := max(r.speculationMeter.measureQueueTime(now, speculation), r.blockMeter.measureQueueTime(now, e.getBlockProgress()))
 		r.reportedAt, r.report = now, protocol.LoadReport{
-			ExecutorQueueMs: uint16(min(queueTime.Milliseconds(), math.MaxUint16)), VerifierQueueMs: uint16(e.GetVerifierCapacity().QueueMs),
+			ExecutorQueueMs: uint16(min(queueTime.Milliseconds(), math.MaxUint16)), VerifierQueueMs: uint16(verifiers.QueueMs),
 		}
 		r.report.ArrivalRate, r.report.ServiceRate = r.rateMeter.measureRates(now, speculation.WaitingCount > 0, e.engine.GetTaskCounts())
+		if arrivalRate, serviceRate := e.supplier.demandMeter.measureRates(now, verifiers); r.report.ServiceRate == 0 {
+			r.report.ArrivalRate, r.report.ServiceRate = arrivalRate, serviceRate
+		} else if serviceRate != 0 {
+			r.report.ServiceRate = min(r.report.ServiceRate, serviceRate)
+		}
 	}
 	e.env.Send(&r.report, sender)
 }
@@ -108,10 +113,7 @@ func (e *Executor) getBlockProgress() execution.Progress {
 	if next == nil || !e.engine.IsExecuting() {
 		return execution.Progress{}
 	}
-	servedCount := next.block.Header.OrderedTransactions
-	for _, batch := range next.block.Payload.Batches {
-		servedCount -= uint64(batch.TransactionCount)
-	}
+	servedCount := next.block.Header.OrderedTransactions - uint64(next.block.Payload.CountTransactions())
 	orderedCount := max(e.primary.Follower().GetTip().OrderedTransactions, next.block.Header.OrderedTransactions)
 	return execution.Progress{WaitingCount: int(orderedCount - servedCount), ServedCount: servedCount}
 }

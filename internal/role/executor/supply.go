@@ -28,8 +28,10 @@ type supplier struct {
 	primary   *replica.Primary
 	reports   *scheduling.ReportTable
 	planner   *scheduling.Planner
-	relay     *relay
-	silence   *silenceNotifier
+	// demandMeter is read by the loadReporter.
+	demandMeter demandMeter
+	relay       *relay
+	silence     *silenceNotifier
 	// peers holds the other executors. promises is indexed by executor, and suppliers by verifier.
 	peers     []peer.ID
 	promises  []promiseRing
@@ -128,6 +130,7 @@ func (s *supplier) pushChunks(r *result) {
 	r.draw.plan = s.planner.MakePlan(view, header, demand)
 	r.draw.plan.Omitted = view.ChooseOmitted(r.draw.getAssignment(), header.Height, len(r.output.ChunkData), &r.draw.plan)
 	s.silence.recordDraw()
+	s.demandMeter.addSample(demandSample{s.env.Now(), r.output.Executed.Block.Payload.CountTransactions(), demand.ByteCount})
 	s.skippedGauge.Set(float64(r.draw.plan.Silent.Count() + r.draw.plan.Slow.Count()))
 	s.spareGauge.Set(float64(r.draw.plan.SpareCount))
 	s.relay.dropSilentRoutes(view)

@@ -52,7 +52,7 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	g.router.HandleSealed(&sealed.Block.Block)
 	g.credits.height = sealed.Block.Block.Header.Height
 	g.router.Route(g.credits.takeFunded()...)
-	g.limiter.RecordSeal(int(countTransactions(sealed.Block.Block.Payload.Batches)))
+	g.limiter.RecordSeal(sealed.Block.Block.Payload.CountTransactions())
 	g.IsReady()
 	close(*g.nextSeal.Swap(new(make(chan struct{}))))
 }

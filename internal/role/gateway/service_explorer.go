@@ -118,16 +118,9 @@ func (s *service) ListDecisions(ctx context.Context, request *connect.Request[re
 func summarizeHeight(head *protocol.SealedBlock) *remintv1.HeightSummary {
 	header, payload := &head.Block.Header, &head.Block.Payload
 	return &remintv1.HeightSummary{
-		Height: header.Height, TimeMs: header.TimeMs, TransactionCount: countTransactions(payload.Batches), BatchCount: uint32(len(payload.Batches)),
+		Height: header.Height, TimeMs: header.TimeMs, TransactionCount: uint32(payload.CountTransactions()), BatchCount: uint32(len(payload.Batches)),
 		ChunkCount: uint32(len(head.Record.Approved.Result.Chunks)), DecisionCount: uint32(len(payload.Decisions)),
 	}
-}
-
-func countTransactions(batches []protocol.BatchHeader) (count uint32) {
-	for _, batch := range batches {
-		count += uint32(batch.TransactionCount)
-	}
-	return count
 }
 
 func convertDecisions(block *protocol.Block) (messages []*remintv1.Decision) {

@@ -37,9 +37,9 @@ type Signal struct {
 	QueueTime time.Duration
 	// NetworkBacklog is the number of unsealed transactions from all gateways.
 	NetworkBacklog uint64
-	// ServiceRate is the transactions per second that executors finish, and ExecutorLoad the ratio of their
-	// arrival rate to it. Both are 0 unless executors have a lasting queue.
-	ServiceRate, ExecutorLoad float64
+	// ServiceRate is the transactions per second that executors and verifiers finish, and Load the ratio of the
+	// arrival rate to it. Both are 0 unless either has a lasting queue.
+	ServiceRate, Load float64
 }
 
 // controller derives the state of the pipeline and the gateway's limit from signals and seals.
@@ -101,7 +101,7 @@ func (c *controller) applySignal(now time.Time, signal Signal, inFlight *backlog
 
 func (c *controller) updateShedder(elapsed time.Duration, signal Signal) {
 	if !c.hasRequest {
-		signal.ExecutorLoad = 0 // The reported rates still include a burst that has ended.
+		signal.Load = 0 // The reported rates still include a burst that has ended.
 	}
 	if c.isIdle() {
 		c.shedder = shedder{priorSealRate: c.latency.peakRate}

@@ -11,7 +11,7 @@
 // times the target wait, which by Little's law bounds the wait at any capacity, for any number of
 // gateways and whichever stage is the bottleneck. Under that limit, clients get max-min fair shares.
 //
-// Executors with a lasting queue also report their arrival and service rates. Until the limit applies, a
+// Executors also report the arrival and service rates of their queue or the verifiers'. Until the limit applies, a
 // gateway refuses the share of a new load that exceeds that service rate. A reported queue time alone never
 // causes a refusal, and without any report the limit applies from maxAllowedWait.
 //

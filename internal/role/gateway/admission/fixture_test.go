@@ -205,7 +205,7 @@ func (m *model) makeReport(queueTime time.Duration) Signal {
 	if start := len(m.admittedCounts) - int(rateWindow/tick); m.reportsRates && start >= 0 {
 		report.ServiceRate = float64(m.capacity)
 		for _, count := range m.admittedCounts[start:] {
-			report.ExecutorLoad += float64(count) / rateWindow.Seconds() / report.ServiceRate
+			report.Load += float64(count) / rateWindow.Seconds() / report.ServiceRate
 		}
 	}
 	return report

@@ -55,7 +55,7 @@ func (m *Monitor) AddReports(signal *Signal) {
 		}
 	}
 	signal.QueueTime += combineReports(queueTimes, m.faultBound)
-	signal.ServiceRate, signal.ExecutorLoad = combineReports(serviceRates, m.faultBound), combineReports(loads, m.faultBound)
+	signal.ServiceRate, signal.Load = combineReports(serviceRates, m.faultBound), combineReports(loads, m.faultBound)
 }
 
 // combineReports sorts values and returns their median, or a lower value if faultBound of them

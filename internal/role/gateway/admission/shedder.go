@@ -14,7 +14,7 @@ const (
 	spareLoad = 0.7
 )
 
-// shedder refuses the share of the submissions that exceeds the executors' reported service rate. A small
+// shedder refuses the share of the submissions that exceeds the reported service rate. A small
 // excess would take seconds to build the backlog that the controller takes for an overload.
 type shedder struct {
 	refusedShare float64
@@ -26,7 +26,7 @@ type shedder struct {
 // applySignal ends an interval in which the pipeline is not idle. A service rate below what the network has
 // sealed before starts no shedding, because it is due to a fault.
 func (s *shedder) applySignal(elapsed time.Duration, signal Signal) {
-	load := signal.ExecutorLoad
+	load := signal.Load
 	if load == 0 || signal.QueueTime < idleQueueTime {
 		load = spareLoad
 	}

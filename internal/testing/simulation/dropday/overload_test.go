@@ -18,3 +18,11 @@ func TestReportedQueuesBoundTheWaitInOverload(t *testing.T) {
 		t.Errorf("FirstRefusal=%s AdmittedP99=%s, expected at most %s", report.FirstRefusal, report.AdmittedP99, maxWait)
 	}
 }
+
+// The verifiers limit this network. From their queue time alone, the first refusal would take over 3 s.
+func TestMildOverloadOfVerifiersIsRefusedEarly(t *testing.T) {
+	const maxFirstRefusal = 1500 * time.Millisecond
+	report, err := Run(Config{Seed: 1, Network: "small", Scenario: "healthy", Rate: 17_000, CopyCount: 1, Duration: maxFirstRefusal, FaultPeriod: time.Second})
+	require.NoError(t, err)
+	require.LessOrEqual(t, report.FirstRefusal, maxFirstRefusal)
+}
