@@ -94,3 +94,35 @@ alone is 2.2 cores, and with the kernel and the ledger the roofline is about 3.5
 The hard descriptor limit was again 20,000, so the most that a gateway held was 13,000 HTTP/2 connections. Each took 16.1 KiB of heap and 12 KiB
 of stacks, and 44 KiB resident with garbage. By extrapolation 100,000 take 2.7 GiB, and 6 GiB then allow a state cache of about 1.25 GiB. The
 default stays larger, because a state that exceeds the cache costs CPU time, which is what players exhaust first.
+
+## Third round: one gateway saturated on network A
+
+At 25,000 players per second, two regions had a p99 of 700 to 770 ms. The third had 2.9 s, because of `gateway-5`.
+
+| In the busiest 4 s | `gateway-5` | The other gateway of its region |
+|---|---|---|
+| User time of the machine (cores) | 4.9 | 4.1 |
+| Idle | 8% | 20% |
+| Pauses of the process in the whole phase, and the longest | 20, 130 ms | 3, 29 ms |
+
+Its machine was out of CPU time. Its `arrival_to_screened` also reached 917 ms at 40,000 tx/s without players, which looked like the same stall.
+But the trace has no pause there and no commit took over 87 ms. That stage includes the time for which admission holds a request, and the network was
+overloaded, so deferral is the probable cause.
+
+I guessed that handshakes overtake the ledger's work, because Go runs a goroutine that was handed a slot ahead of its run queue. So a
+handshake that had waited called `runtime.Gosched`. At 1,100 players per second on one core, in three simultaneous pairs on a busy host:
+
+| | Mean arrival to screened (ms) | p99 (s) |
+|---|---|---|
+| Without yielding (kept) | 6.6, 5.3, 4.8 | 4.2, 2.5, 2.0 |
+| With yielding | 4.7, 4.0, 3.8 | 5.8, 3.7, 2.1 |
+
+Screening gained under 2 ms, and players waited longer. Four small changes remain, which were not measured apart:
+
+- `TCP_DEFER_ACCEPT` returns a connection with its ClientHello, which saves a failed read and a wake-up.
+- A client that has left gets no closing alert, which saves a write and a timer.
+- The read-ahead and coalescing buffers are pooled. They were 4 KiB of a player's garbage.
+- Responses use no HPACK table.
+
+The certificate is a single P-256 one, and the generator requests no session ticket, so the handshake has no extras to remove. Holding
+the first message of `Submit` until the receipt would save about 3 of 12 packets (reasoned), but clients detect a stale gateway from it.
