@@ -8,7 +8,8 @@ import (
 
 const (
 	// A verifier is omitted only if it takes more than minOmittedPercent of the median time.
-	minOmittedPercent = 125
+	// A lower value gains nothing, and lets a paused machine delay more chunks.
+	minOmittedPercent = 150
 	// A verifier is not omitted at one height in measurementPeriod, so that its report stays current.
 	measurementPeriod = 8
 )

@@ -13,8 +13,8 @@ import (
 
 func TestOmissionRelievesTheSlowestVerifiersAndKeepsOneSpare(t *testing.T) {
 	const heightCount, chunkCount, laggingCount = 64, 21, 30
-	view := makeView(protocol.VerifierReport{SustainedByteTimeNs: 100}, laggingCount, &protocol.VerifierReport{SustainedByteTimeNs: 150})
-	view[0], view[laggingCount] = &protocol.VerifierReport{SustainedByteTimeNs: 190}, &protocol.VerifierReport{SustainedByteTimeNs: 120}
+	view := makeView(protocol.VerifierReport{SustainedByteTimeNs: 100}, laggingCount, &protocol.VerifierReport{SustainedByteTimeNs: 160})
+	view[0], view[laggingCount] = &protocol.VerifierReport{SustainedByteTimeNs: 190}, &protocol.VerifierReport{SustainedByteTimeNs: 150}
 	checkCounts := make([]int, len(view))
 	for height := range uint64(heightCount) {
 		assignment := sampling.NewAssignment([32]byte{byte(height)}, len(view), nil, 30)
