@@ -20,6 +20,8 @@ const membershipFirstPort, membershipBlockPortCount, membershipBlockCount = 2800
 // changingNetwork is a network whose members change through `remint membership`.
 type changingNetwork struct {
 	*network
+	// New addresses have nextHost, by default 127.0.0.1, and the ports after nextPort.
+	nextHost string
 	nextPort int
 	// networkName and clientFlags are empty for a development network. clientFlags select the genesis
 	// file and the gateways.
@@ -48,7 +50,7 @@ func startChangingNetwork(t *testing.T, faults ...fault) *changingNetwork {
 
 func (c *changingNetwork) takeAddress() string {
 	c.nextPort++
-	return fmt.Sprintf("127.0.0.1:%d", c.nextPort)
+	return fmt.Sprintf("%s:%d", cmp.Or(c.nextHost, "127.0.0.1"), c.nextPort)
 }
 
 func (c *changingNetwork) beginChange() { c.epoch, c.registrationFlags = c.epoch+1, nil }
@@ -126,8 +128,10 @@ func (c *changingNetwork) runOperatorStep(step string, names ...string) (output 
 // startJoin returns the join command of a consensus node, once that waits for its share.
 func (c *changingNetwork) startJoin(name string) *process {
 	c.Helper()
-	require.NoError(c.T, os.RemoveAll(c.getLogPath(name)))
-	join := startProcess(c.T, newCommand(c.Context(), c.makeStepArguments("join", name)...), c.getLogPath(name))
+	require.NoError(c.T, os.WriteFile(c.getLogPath(name), nil, 0o600))
+	command := newCommand(c.Context(), c.makeStepArguments("join", name)...)
+	c.adaptCommand(name, command)
+	join := startProcess(c.T, command, c.getLogPath(name))
 	c.waitUntil("join waits for the share", func() bool { return join.hasExited() || c.countLogLines("waiting for another epoch", name) > 0 })
 	return join
 }

@@ -124,13 +124,19 @@ func signTransfer(ledger *client.Client, account uint64, lifetime time.Duration)
 	return signedTransfer{transaction, account}, err
 }
 
-// submitTransfer retries temporary refusals, and records the outcome.
-func (p *probe) submitTransfer(ctx context.Context, ledger *client.Client, transfer signedTransfer) (*client.Receipt, error) {
-	receipt, err := ledger.Submit(ctx, transfer.Transaction)
+// submitUntilAdmitted retries temporary refusals.
+func submitUntilAdmitted(ctx context.Context, ledger *client.Client, transaction *client.Transaction) (*client.Receipt, error) {
+	receipt, err := ledger.Submit(ctx, transaction)
 	for refusal := new(client.RefusalError); errors.As(err, &refusal) && refusal.IsTemporary(); {
 		time.Sleep(max(refusal.RetryDelay, pollInterval))
-		receipt, err = ledger.Submit(ctx, transfer.Transaction)
+		receipt, err = ledger.Submit(ctx, transaction)
 	}
+	return receipt, err
+}
+
+// submitTransfer records the outcome of transfer.
+func (p *probe) submitTransfer(ctx context.Context, ledger *client.Client, transfer signedTransfer) (*client.Receipt, error) {
+	receipt, err := submitUntilAdmitted(ctx, ledger, transfer.Transaction)
 	if err != nil {
 		return nil, fmt.Errorf("submit %s: %w", formatID(transfer.Transaction), err)
 	}

@@ -5,6 +5,7 @@ package test
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,18 +19,21 @@ const (
 	// EXT4_IOC_SHUTDOWN with EXT4_GOING_FLAGS_NOLOGFLUSH stops a file system without writing its cache or journal.
 	ext4ShutdownRequest, ext4NoLogFlush = 0x8004587d, 2
 	loopDeviceMajor                     = 7
-	volumeName, volumeImageName         = "volume", "volume.img"
+	volumeName, volumeImageName         = "nodes", "volume.img"
 )
 
-// createVolume puts the data directory of every node on a new ext4 file system, for cutPower.
+// createVolume moves the directory of every node to a new ext4 file system, for cutPower.
 func (s *scenario) createVolume() {
-	s.runTool("", "mkfs.ext4", "-q", s.getPath(volumeImageName), "16G")
-	require.NoError(s.T, os.Mkdir(s.getPath(volumeName), 0o700))
+	s.runTool("", "mkfs.ext4", "-q", "-d", s.getPath(volumeName), s.getPath(volumeImageName), "16G")
 	s.mountVolume()
 	s.Cleanup(func() { _ = unix.Unmount(s.getPath(volumeName), unix.MNT_DETACH) })
-	for _, name := range s.listNodes() {
-		require.NoError(s.T, os.Mkdir(s.getPath(volumeName, name), 0o700))
-		require.NoError(s.T, os.Symlink(s.getPath(volumeName, name), s.getDataPath(name)))
+	s.redirectLogs(s.listNodes()...)
+}
+
+// redirectLogs keeps the logs of names outside the volume.
+func (s *scenario) redirectLogs(names ...string) {
+	for _, name := range names {
+		require.NoError(s.T, os.Symlink(s.getPath(name+".log"), s.getLogPath(name)))
 	}
 	s.syncVolume()
 }
@@ -53,7 +57,7 @@ func (s *scenario) sumVolumeBytes() (byteCount int64) {
 
 // cutPower kills all nodes and discards their unsynced writes. It returns by how much the files shrank.
 func (s *scenario) cutPower() (lostByteCount int64) {
-	s.killNodes(s.listNodes()...)
+	s.killNodes(slices.Collect(maps.Keys(s.running))...)
 	byteCount := s.sumVolumeBytes()
 	descriptor, err := unix.Open(s.getPath(volumeName), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	require.NoError(s.T, err)

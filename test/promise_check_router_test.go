@@ -61,19 +61,23 @@ func (s *scenario) getNodeAddress(name string) string {
 
 // createHosts creates a namespace for each node of roleCounts, and returns the hosts file.
 func (s *scenario) createHosts(roleCounts map[string]int) (hosts []byte) {
-	router, hostNumber := s.getAddress(honestClientHost), 0
-	s.runTool(fmt.Sprintf("link set lo up\naddress add %s dev lo\naddress add %s dev lo\n", router, s.getAddress(abusiveClientHost)), "ip", "-batch", "-")
+	s.runTool(fmt.Sprintf("link set lo up\naddress add %s dev lo\naddress add %s dev lo\n", s.getAddress(honestClientHost), s.getAddress(abusiveClientHost)), "ip", "-batch", "-")
 	for role, count := range roleCounts {
 		for range count {
-			hostNumber++
-			address := s.getAddress(hostNumber)
-			expander := strings.NewReplacer("NODE", address, "ROUTER", router, "LINK", fmt.Sprintf("veth%d-%d", s.subnet, hostNumber))
-			s.runTool(expander.Replace("netns add NODE\nlink add LINK up type veth peer name eth0 netns NODE\nroute add NODE dev LINK src ROUTER\n"), "ip", "-batch", "-")
-			s.runTool(expander.Replace("link set lo up\nlink set eth0 up\naddress add NODE peer ROUTER dev eth0\nroute add default via ROUTER\n"), "ip", "-netns", address, "-batch", "-")
-			hosts = fmt.Appendf(hosts, "%s %s=1\n", address, role)
+			hosts = fmt.Appendf(hosts, "%s %s=1\n", s.createHost(), role)
 		}
 	}
 	return hosts
+}
+
+// createHost returns the address of a new namespace.
+func (s *scenario) createHost() string {
+	s.hostCount++
+	address := s.getAddress(s.hostCount)
+	expander := strings.NewReplacer("NODE", address, "ROUTER", s.getAddress(honestClientHost), "LINK", fmt.Sprintf("veth%d-%d", s.subnet, s.hostCount))
+	s.runTool(expander.Replace("netns add NODE\nlink add LINK up type veth peer name eth0 netns NODE\nroute add NODE dev LINK src ROUTER\n"), "ip", "-batch", "-")
+	s.runTool(expander.Replace("link set lo up\nlink set eth0 up\naddress add NODE peer ROUTER dev eth0\nroute add default via ROUTER\n"), "ip", "-netns", address, "-batch", "-")
+	return address
 }
 
 // dropPackets silently discards what senders send to receivers, until healPartitions. Clients reach every node.

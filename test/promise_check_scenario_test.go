@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -29,8 +30,8 @@ var (
 type scenario struct {
 	changingNetwork
 	// random selects the faults and their delays. The timing of the processes still varies.
-	random                *rand.Rand
-	subnet, dropRuleCount int
+	random                           *rand.Rand
+	subnet, hostCount, dropRuleCount int
 	// binaryPath and replicaFlags apply to the processes that start next. The flags are for executors and gateways.
 	binaryPath   string
 	replicaFlags []string
@@ -38,6 +39,8 @@ type scenario struct {
 	sdkClients   []*load
 	// abusiveIDs holds the transactions whose sender does not wait for an answer.
 	abusiveIDs map[string]bool
+	// No history has the transactions of firstUnrecordedAccount and later accounts. Their scenario checks them.
+	firstUnrecordedAccount int
 }
 
 // runScenario calls run for each seed. run must call generateNetwork.
@@ -49,7 +52,7 @@ func runScenario(t *testing.T, run func(*scenario)) {
 			s := &scenario{
 				changingNetwork: changingNetwork{network: newNetwork(t, reserveSlots(t, 1))},
 				random:          rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(t.Name()))))),
-				subnet:          int(subnetCount.Add(1)), binaryPath: binaryPath, abusiveIDs: map[string]bool{},
+				subnet:          int(subnetCount.Add(1)), binaryPath: binaryPath, abusiveIDs: map[string]bool{}, firstUnrecordedAccount: math.MaxInt,
 			}
 			s.adaptCommand = s.selectBinaryAndNamespace
 			defer s.logUnreadyNodes()
@@ -149,10 +152,10 @@ func (s *scenario) requireReceiptsOfExecuted() (executedIDs []string) {
 		}
 	}
 	for line := range bytes.Lines(readFile(s.T, s.getPath("gateway-1.jsonl"))) {
-		if exported := decodeJSON[struct{ ID, Op, Status string }](s.T, line); exported.Status != "skipped" {
+		if exported := decodeJSON[historyRecord](s.T, line); exported.Status != "skipped" {
 			answer, isRecorded := answers[exported.ID]
 			isWorkloadSetup := !isRecorded && exported.Op == "create_drop"
-			if answer.Status != exported.Status && !isWorkloadSetup && !s.abusiveIDs[exported.ID] {
+			if answer.Status != exported.Status && !isWorkloadSetup && !s.abusiveIDs[exported.ID] && exported.Account < s.firstUnrecordedAccount {
 				s.Errorf("the export has %s, but the client's answer is status=%q code=%q", bytes.TrimSpace(line), answer.Status, answer.Code)
 			}
 			executedIDs = append(executedIDs, exported.ID)
