@@ -125,6 +125,18 @@ func TestDependentTransactionIsNotRefusedFromAStateBelowItsReceipt(t *testing.T)
 	t.Fatal("every screening followed the commit, expected one to precede it")
 }
 
+// A client may hold another gateway's receipt of the later height, and compares only the progress with it.
+func TestConditionalRefusalIsNotSentWithLaterProgress(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	g.ExhaustConditionalBudget()
+	updates := n.submitAndWait(g, n.signUnfunded(0), []byte{1})
+	require.Equal(t, protocol.CodeUnknownAccount.String(), g.GetSentRefusal(updates[0]))
+	n.submitAndWait(g, n.signTransfer(1, 0, 1))
+	require.Equal(t, gateway.RefusalOverloaded, g.GetSentRefusal(updates[0]))
+	require.Equal(t, protocol.CodeMalformed.String(), g.GetSentRefusal(updates[1]))
+}
+
 func TestRestartedGatewayIsNotReadyBelowItsReceipt(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)

@@ -8,3 +8,8 @@ func (g *Gateway) ExhaustConditionalBudget() { g.getClientLimits("client").condi
 func (g *Gateway) SpendPriorityTokens(client string) {
 	g.getClientLimits(client).priorityTokenCount.Store(0)
 }
+
+// GetSentRefusal returns the code that a client gets if g sends update now.
+func (g *Gateway) GetSentRefusal(update Update) string {
+	return convertUpdates([]Update{update}, g.getProgress()).Updates[0].GetRefusal().GetCode()
+}

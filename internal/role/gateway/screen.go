@@ -135,5 +135,5 @@ func (v *verdict) makeRefusal(limits *clientLimits) Update {
 	if v.isConditional() && v.height < limits.receiptHeight.Load() {
 		return Update{Refusal: RefusalOverloaded, RetryDelay: minRetryDelay}
 	}
-	return Update{Refusal: v.code.String()}
+	return Update{Refusal: v.code.String(), Height: v.height, isConditional: v.isConditional()}
 }

@@ -91,10 +91,8 @@ func (s *service) streamUpdates(ctx context.Context, stream *connect.ServerStrea
 	defer keepAlive.Stop()
 	var updates []Update
 	for {
-		response := convertUpdates(updates)
-		response.Progress = s.gateway.getProgress()
 		getResponseMeter(ctx).writer.isEnding = len(updates) == count
-		if err := stream.Send(response); err != nil {
+		if err := stream.Send(convertUpdates(updates, s.gateway.getProgress())); err != nil {
 			return err
 		}
 		if count -= len(updates); count == 0 {
@@ -111,11 +109,16 @@ func (s *service) streamUpdates(ctx context.Context, stream *connect.ServerStrea
 	}
 }
 
-func convertUpdates(updates []Update) *remintv1.SubmitResponse {
-	response := &remintv1.SubmitResponse{Updates: make([]*remintv1.TransactionUpdate, len(updates))}
+// convertUpdates returns the message with updates and progress. A client takes a skip code to hold at that
+// height, so a conditional one from a lower height becomes a temporary refusal.
+func convertUpdates(updates []Update, progress *remintv1.Progress) *remintv1.SubmitResponse {
+	response := &remintv1.SubmitResponse{Updates: make([]*remintv1.TransactionUpdate, len(updates)), Progress: progress}
 	for index := range updates {
 		update := &updates[index]
 		converted := &remintv1.TransactionUpdate{Index: uint32(update.Index)}
+		if update.isConditional && update.Height < progress.GetHeight() {
+			update = &Update{Refusal: RefusalOverloaded, RetryDelay: minRetryDelay}
+		}
 		if update.Receipt != nil {
 			converted.Update = &remintv1.TransactionUpdate_Outcome{Outcome: convertOutcome(update)}
 		} else {

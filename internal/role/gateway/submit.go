@@ -36,6 +36,8 @@ type Update struct {
 	// Refusal is a Refusal constant, with a RetryDelay, or the name of a skip code.
 	Refusal    string
 	RetryDelay time.Duration
+	// isConditional marks a skip code of the state at Height, which a later state may not give.
+	isConditional bool
 }
 
 // submission is one call of Submit.
