@@ -49,7 +49,7 @@ Two more changes were only reasoned from the traces. Aggregators now come from w
 
 The model's machines differ less than the real ones: its verifications have a p99 of 46 ms instead of 64. It shows no gain from omissions in the median. Runs of 8 s, as p50/p99 in ms:
 
-| | Push order and sites | Also omissions and spares |
+| | Push order and sites | Also spares, and omissions from 1.25 times the median |
 |---|---|---|
 | Healthy, seeds 1 and 2 | 405/452, 402/472 | 405/472, 402/467 |
 | 30,000 tx/s | 418/546 | 417/480 |
@@ -59,6 +59,19 @@ The model's machines differ less than the real ones: its verifications have a p9
 | 181 Byzantine verifiers | 2,886/3,896 | 2,848/3,928 |
 | A quarter silent, 12 s, seeds 1 to 3: p99 | 2,020, 2,253, 2,578 | 2,116, 1,682, 2,378 |
 | The longest seal gap of those runs | 702, 777, 457 | 1,041, 605, 965 |
+
+## The threshold for an omission
+
+The first threshold, 1.25 times the median, made the model's tail worse. Its machines pause at random for up to 250 ms, and a chunk with an omission then waits if two of its verifiers share that machine.
+The real verifiers had no pause above 59 ms in 49 s, where the model has nine, but other hosts may differ.
+
+| Threshold | Replay: mean and p99 of the stage (ms) | Checks | Model, 12 s, seeds 3 to 6: p99 of the wait (ms) |
+|---|---|---|---|
+| No omissions | 120.9, 197 | | 480, 471, 430, 447 |
+| 1.25 | 114.0, 172 | -3.9% | 445, 576, 568, 539 |
+| **1.5** | 114.1, 167 | -2.1% | 453, 436, 436, 473 |
+
+The outage's seal gap does not depend on omissions: 649, 850 and 808 ms at 1.25 against 667, 580 and 937 without them, in three further runs.
 
 ## Not built (reasoned)
 
