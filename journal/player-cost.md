@@ -124,5 +124,12 @@ Screening gained under 2 ms, and players waited longer. Four small changes remai
 - The read-ahead and coalescing buffers are pooled. They were 4 KiB of a player's garbage.
 - Responses use no HPACK table.
 
+| Per player at 1,000 per second, three alternating pairs on a busy host | Writes | Reads | Allocated (KiB) | CPU (µs) |
+|---|---|---|---|---|
+| Before | 4.7, 5.0, 4.9 | 8.0, 7.9, 7.9 | 96, 97, 96 | 1,366, 1,200, 1,272 |
+| `f818cf9` | 4.1, 3.8, 4.3 | 7.5, 7.5, 7.5 | 92, 91, 92 | 1,215, 1,154, 1,375 |
+
+The difference in CPU time is within the noise.
+
 The certificate is a single P-256 one, and the generator requests no session ticket, so the handshake has no extras to remove. Holding
 the first message of `Submit` until the receipt would save about 3 of 12 packets (reasoned), but clients detect a stale gateway from it.
