@@ -72,3 +72,15 @@ The same run had a gap of 1.1 s between seals at an epoch change, but a p99 of 4
 because all usage had been reset. Gateways now keep their authors, a starting collector asks for a retry after 50 ms instead of 500, and the first 32 blocks have three
 times the common budget. These are reasoned from the trace. Three alternating runs of 80 nodes on a busy machine are too noisy to confirm them: the p99 was 818,
 1,899 and 1,103 ms before, and 1,013, 948 and 877 after. The credits of authors and gateways still restart with each epoch.
+
+## Real processes on one machine
+
+Three alternating runs on 32 quiet but nearly saturated cores, with 140 collectors, 22 consensus nodes, `--work 1`, an emulated 80 ms round trip and 5,000 tx/s for
+9 s. The commits also differ in other roles. The wait as p50 / p99 in ms:
+
+| | 326099f | 91a278e |
+|---|---|---|
+| `step` | 744 / 1,225, 517 / 659, 513 / 665 | 470 / 598, 480 / 698, 433 / 583 |
+| `epoch` | 710 / 2,022, 541 / 1,693, 539 / 1,672 | 540 / 1,827, 593 / 1,800, 545 / 1,692 |
+
+So the changes for an epoch have no measured gain at this size.
