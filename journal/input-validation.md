@@ -32,5 +32,11 @@ Samples were rewritten with other line ends, encodings, number forms and common 
 | Accounts | 59 | 27 | 32 | 0 |
 | `config.json` | 30 | 13 | 17 | 0 |
 | Trace | 24 | 13 | 11 | 0 |
+| Payout accounts | 22 | 12 | 10 | 0 |
+| Registration with an operator and a contact | 43 | 14 | 29 | 0 |
 
 Files whose lines end with CR alone are refused. An optional member that is `null` counts as absent, and an empty trace sends nothing.
+
+A registration is signed, so any change to its text is refused, including a change of its Unicode normalization. Ten further payout files
+found one misread: a node key that was listed twice, in different letter case, silently got the later account. Duplicates were found by
+their text. They are now found by the decoded map key, which also gives a malformed key its line number.

@@ -3,6 +3,7 @@ package fileio
 import (
 	"bytes"
 	"cmp"
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -112,7 +113,7 @@ func (c *jsonChecker) visitChildren(checkChild func() error) error {
 }
 
 func (c *jsonChecker) checkObject(objectType reflect.Type) error {
-	startOffset, members, isPresent := c.findNextToken(), listMembers(objectType), map[string]bool{}
+	startOffset, members, isPresent := c.findNextToken(), listMembers(objectType), map[any]bool{}
 	err := c.visitChildren(func() error {
 		offset := c.findNextToken()
 		token, err := c.Token()
@@ -121,10 +122,14 @@ func (c *jsonChecker) checkObject(objectType reflect.Type) error {
 		}
 		name := token.(string)
 		label := fmt.Sprintf("field %.64q", name)
-		if isPresent[name] {
+		key, err := decodeKey(objectType, name)
+		if err != nil {
+			return c.newError(offset, "the name of %s: %w", label, err)
+		}
+		if isPresent[key] {
 			return c.newError(offset, "duplicate %s", label)
 		}
-		isPresent[name] = true
+		isPresent[key] = true
 		if objectType.Kind() == reflect.Map {
 			return c.checkValue(label, objectType.Elem(), false)
 		}
@@ -140,6 +145,21 @@ func (c *jsonChecker) checkObject(objectType reflect.Type) error {
 		}
 	}
 	return err
+}
+
+// decodeKey returns the map key that name encodes, or name itself if objectType has no encoded keys.
+// Different names can encode one key, such as hexadecimal digits in either letter case.
+func decodeKey(objectType reflect.Type, name string) (any, error) {
+	if objectType.Kind() != reflect.Map {
+		return name, nil
+	}
+	key := reflect.New(objectType.Key())
+	unmarshaler, isEncoded := reflect.TypeAssert[encoding.TextUnmarshaler](key)
+	if !isEncoded {
+		return name, nil
+	}
+	err := unmarshaler.UnmarshalText([]byte(name))
+	return key.Elem().Interface(), err
 }
 
 // jsonMember is a struct field as encoding/json sees it.

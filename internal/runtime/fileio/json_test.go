@@ -19,6 +19,7 @@ type nestedSettings struct {
 	Host    netip.Addr           `json:"host,omitzero"`
 	Backups []settings           `json:"backups,omitempty"`
 	Sites   map[string]*settings `json:"sites,omitempty"`
+	Weights map[netip.Addr]int   `json:"weights,omitempty"`
 }
 
 // expectedErrors maps a text to a part of its error, which is empty for a valid text with port 7.
@@ -30,7 +31,7 @@ var expectedErrors = map[string]string{
 	"{\n\"port\": 7,\n}\n":         "line 3: invalid JSON",
 	"{\"port\": 7}\n{\"port\": 8}": "line 2: invalid JSON: invalid character '{' after top-level value",
 	"{\"port\": 7,\n\"sites\": {\"\xfc\": {}}}": "line 2: invalid UTF-8",
-	"{\n\"prot\": 7}":                    `line 2: unknown field "prot", expected one of [port host backups sites]`,
+	"{\n\"prot\": 7}":                    `line 2: unknown field "prot", expected one of [port host backups sites weights]`,
 	`{"Port": 7}`:                        `unknown field "Port"`,
 	"{\"port\": 7,\n\"port\": 8}":        `line 2: duplicate field "port"`,
 	"{\n\"port\": \"7\"}":                `line 2: field "port": json: cannot unmarshal string`,
@@ -40,6 +41,10 @@ var expectedErrors = map[string]string{
 	`{}`:                                 `required field "port"`,
 	"{\"port\": 7, \"backups\": [\n{}]}": `line 2: the object lacks the required field "port"`,
 	`{"port": 7, "sites": {"a": null}}`:  `field "a" is null`,
+
+	`{"port": 7, "weights": {"::a": 1, "::B": 2}}`: "",
+	`{"port": 7, "weights": {"::a": 1, "::A": 2}}`: `line 1: duplicate field "::A"`,
+	`{"port": 7, "weights": {"a": 1}}`:             `line 1: the name of field "a": ParseAddr`,
 }
 
 func readSettings(t *testing.T, text string) (actual nestedSettings, _ error) {
