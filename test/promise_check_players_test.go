@@ -194,6 +194,10 @@ func (o *accountOwner) resellItem(drop, serial uint64) uint64 {
 	o.submitOperation(client.ListItem(drop, serial, 200), "")
 	receipt := o.newGenesisOwner(buyerAccount).submitOperation(client.BuyItem(drop, serial, 250), "")
 	sale := callOnEveryServer(o.storefront, func(ctx context.Context, server *client.Client) (*client.Sale, error) {
+		// A lookup must reflect only the receipts that its own client holds.
+		if _, err := server.VerifyReceipt(receipt.TransactionID, receipt.Proof); err != nil {
+			return nil, err
+		}
 		event, err := server.GetTransaction(ctx, receipt.TransactionID)
 		return event.Sale, err
 	})
