@@ -245,6 +245,17 @@ func (s diskScenario) forgetUnrecordedViews(lost map[peer.ID]bool) {
 	}
 }
 
+// resumeOrderingAfterFullStop is resumeOrdering with the further step for at most f intact nodes.
+func (s diskScenario) resumeOrderingAfterFullStop(lost []*member) {
+	restartMembers := crashMembers(s.members)
+	for _, m := range lost {
+		m.RestoreDisk(nil)
+	}
+	s.runFor(time.Second) // No message in flight survives the stop of all nodes.
+	restartMembers()
+	s.resumeOrdering(lost)
+}
+
 // resumeOrdering empties the disks of lost at once, and follows the procedure of docs/operations.md.
 func (s diskScenario) resumeOrdering(lost []*member) {
 	s.forgetUnrecordedViews(collectIDs(lost))
@@ -321,13 +332,7 @@ func TestBlocksThatNoIntactNodeHasAreReplaced(t *testing.T) {
 		require.NoError(s.t, err)
 		require.True(s.t, isFinalized)
 		lostID := s.checker.chain[lostHeight]
-		restartMembers := crashMembers(s.members)
-		for _, m := range members[1:] {
-			m.RestoreDisk(nil)
-		}
-		s.runFor(time.Second) // No message in flight survives the stop of all nodes.
-		restartMembers()
-		s.resumeOrdering(members[1:])
+		s.resumeOrderingAfterFullStop(members[1:])
 		deliverVotes()
 		s.waitUntilReady(members...)
 		require.NotEqual(s.t, lostID, s.checker.chain[lostHeight])
@@ -358,12 +363,8 @@ func TestEmptiedQuorumDoesNotOrderASecondChain(t *testing.T) {
 		deliverVotes := s.dropMessages(sealVoteType)
 		s.runFor(2 * time.Second)
 		members := s.listMembers(peer.Consensus)
-		// A quorum can exclude a single intact node, so the recovery needs that one to know the last notarized block.
-		deliverProposals := s.dropMessages(new(simplex.Proposal).Spec().Type)
-		s.runFor(time.Second)
 		restartIntactNode, lost := crashMembers(members[:1]), members[1:]
 		crashMembers(lost)
-		deliverProposals()
 		s.runFor(time.Second)
 		stopObserving := s.addFilter(func(_ peer.ID, message node.Message) bool {
 			if proposal, isProposal := message.(*simplex.Proposal); isProposal {
@@ -377,7 +378,7 @@ func TestEmptiedQuorumDoesNotOrderASecondChain(t *testing.T) {
 		s.runFor(10 * time.Second)
 		stopObserving()
 		restartIntactNode()
-		s.resumeOrdering(lost)
+		s.resumeOrderingAfterFullStop(lost)
 		deliverVotes()
 		s.waitUntilReady(lost...)
 	})
