@@ -30,8 +30,6 @@ const (
 type clientLimits struct {
 	requests, unpaid, forgeries, conditional *rate.Limiter
 	slots                                    workSlots
-	// receiptHeight is the highest height of which the address was sent a receipt at its seal.
-	receiptHeight atomic.Uint64
 	// priorityTokenCount grows by one for each fee that the address's transactions paid, and each token orders
 	// one conditional transaction outside the budgets. Only the loop writes it.
 	priorityTokenCount atomic.Int64

@@ -115,7 +115,7 @@ func TestDependentTransactionIsNotRefusedFromAStateBelowItsReceipt(t *testing.T)
 			ChainID: n.committee.ChainID, Account: receipt.Outcome.Allocated, Payload: market.Operation{Kind: market.Transfer}.Encode(),
 			ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()),
 		}
-		switch refusal := n.submitAndWait(g, dependent.Sign(key))[0].Refusal; refusal {
+		switch refusal := g.GetSentRefusal(n.submitAndWait(g, dependent.Sign(key))[0]); refusal {
 		case gateway.RefusalOverloaded:
 			return
 		case protocol.CodeUnknownAccount.String():

@@ -42,7 +42,7 @@ func (s *service) prefilter(ctx context.Context, client string, transactions []p
 		case v.isNonceUsed:
 			repeated = append(repeated, index)
 		default:
-			refusal := v.makeRefusal(limits)
+			refusal := v.makeRefusal()
 			refusal.Index = index
 			refusals = append(refusals, refusal)
 		}

@@ -128,9 +128,6 @@ func (g *Gateway) answerMatches(matches []match) {
 				submissions = append(submissions, w.submission)
 			}
 			g.addUpdate(w, matches[index].update)
-			if receiptHeight, height := &w.submission.limits.receiptHeight, matches[index].update.Height; height > receiptHeight.Load() {
-				receiptHeight.Store(height)
-			}
 			g.limiter.Complete(w.submission.ticket)
 			g.metrics.receiptTimer.Observe(now.Sub(w.submission.arrivedAt))
 		}

@@ -99,7 +99,7 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 				}
 			default:
 				g.limiter.Cancel(s.ticket)
-				g.addUpdate(w, v.makeRefusal(s.limits))
+				g.addUpdate(w, v.makeRefusal())
 			}
 		}
 		verdicts, s.transactions = verdicts[len(s.transactions):], nil
@@ -126,14 +126,10 @@ func (g *Gateway) admitDoubtful(v *verdict, limits *clientLimits, now time.Time)
 	return (hasPriority || limits.conditional.AllowN(now, 1)) && !g.limiter.IsOverloaded() && g.credits.spendCommon(hasPriority)
 }
 
-// makeRefusal returns the answer to a transaction that is not ordered. It is temporary if the address
-// with limits holds a receipt above v.height, whose transaction may have fixed this one.
-func (v *verdict) makeRefusal(limits *clientLimits) Update {
+// makeRefusal returns the answer to a transaction that is not ordered.
+func (v *verdict) makeRefusal() Update {
 	if v.code == protocol.CodeNone {
 		return Update{Refusal: RefusalRateLimited, RetryDelay: minRetryDelay}
-	}
-	if v.isConditional() && v.height < limits.receiptHeight.Load() {
-		return Update{Refusal: RefusalOverloaded, RetryDelay: minRetryDelay}
 	}
 	return Update{Refusal: v.code.String(), Height: v.height, isConditional: v.isConditional()}
 }
