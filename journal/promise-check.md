@@ -3,7 +3,7 @@
 ## The committed driver
 
 Both earlier drivers were lost, so this one is in the repository: `test/promise_check.sh`. Its author wrote none of the code under
-test, except the two fixes below. [Guarantees](../docs/guarantees.md#the-promise-check) maps the promises to its nine scenarios.
+test, except the two fixes below. [Guarantees](../docs/guarantees.md#the-promise-check) maps the promises to its scenarios.
 
 | Need | Choice | Rejected, by reasoning only |
 |---|---|---|
@@ -68,6 +68,50 @@ a call. The driver would report that, but saw it only with a planted bug.
 Not covered: a wrong clock in the Go client, which has no setting for it, or on nodes; random packet loss; S3; replaced members; the
 renewal of draws by voids; more than 4 consensus nodes; and rates above 1,300 tx/s. The unread responses are 1,200, too few to test the
 gateway's bound on memory.
+
+## Rules version 3, resharing and staged binaries
+
+A second author, who had written none of these features, added two scenarios. The nine earlier ones passed unchanged, with 183,325
+receipts and 121,976 reads.
+
+| Need | Choice | Rejected, by reasoning only |
+|---|---|---|
+| Unsynced keys, approvals, epochs and binaries | The ext4 image holds each node's whole directory, not only `data/` | A second image for those files |
+| Faults at an epoch boundary | A fault follows the proposal, each approval, the first vote and the first saved transition | Random times alone rarely hit a boundary of about a second |
+| Retries that are signed anew | Two servers repeat each call, with timeouts that start at 50 ms | Resubmitting the same bytes tests only the nonce |
+| A check besides the model | Each player computes its balance from its receipts and redeems it, so all end at 0. Proven balances must sum to the supply around each payout and at each height of a raffle | Histories, because `Settler` and `FindOrOpenAccount` do not return their transactions |
+
+### The defect
+
+At a load average above 400, `Storefront` with seed 6 got `wrong_key` twice, for a key whose `add_key` receipt the client held. The cause
+was inferred from the code. A client ignores a refusal if the progress in its message is below the client's receipts. But the gateway
+screened the transaction at one height, and attached its progress at a later one. It guarded only against receipts that it had itself sent
+to that address, and a balancer had given the receipt from another gateway. The SDK proves each refusal, so it was not affected.
+
+| Option, all only reasoned | Why not |
+|---|---|
+| Make every such refusal temporary | During a flood, a player without funds would get a timeout and not the reason |
+| Add the height to `Refusal` | Every client would need a second comparison |
+| **Send `overloaded` if the progress has passed the screened height** | Chosen. It costs a retry, and replaces the height kept for each address |
+
+`gateway.TestConditionalRefusalIsNotSentWithLaterProgress` covers it.
+
+Three later runs failed by an error of the driver. One server looked up a transaction whose receipt only the other held, and its gateway
+was one height behind. The server now verifies the receipt first, and `not_found` remains a failure.
+
+| Planted bug | Result |
+|---|---|
+| An eighth of the accounts can reuse a reference | Detected by `Storefront`: 6 second payments |
+| Files outside `data/` are renamed without a sync | Detected by `ReplacementsAndStagedBinary`: the joining node could not start |
+| The directory of a staged binary is not synced | **Missed.** On ext4, probably any node's sync commits that name too |
+
+### Review of replaced tests
+
+`TestEmptiedQuorumDoesNotOrderASecondChain` had been changed to stop proposals before its crash. With its first schedule, sealing stalled in
+1 of 300 seeds, but the test omitted the manual's stop of all nodes. With the first schedule and that step, all 300 pass, so it has both now.
+
+Not covered: passkeys and the SDK's new calls under faults, a canceled raffle, a payout to a convicted node, and a Byzantine dealer among
+real processes.
 
 ## After the changes for speed
 
