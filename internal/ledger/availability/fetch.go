@@ -136,7 +136,7 @@ func (h *Holder) acceptFetched(sender peer.ID, batch *protocol.Batch, fingerprin
 			h.storeOrdered(batch, fingerprint, record)
 		} else if p := h.getPendingPrefetch(fingerprint); p != nil {
 			p.batch = batch
-			p.done()
+			p.done(batch)
 		}
 	})
 }

@@ -61,7 +61,9 @@ type Holder struct {
 	replyLimits  map[peer.ID]*rate.Limiter
 	requestLimit *rate.Limiter
 	fetches      map[protocol.Hash]*fetch
-	prefetches   *cache.FIFO[protocol.Hash, *prefetch]
+
+	prefetches     *cache.FIFO[protocol.Hash, *prefetch]
+	prefetchLimits map[peer.ID]*rate.Limiter
 
 	refusedOffers, servedBatches, fetchedBatches prometheus.Counter
 	storeTimer                                   node.StageTimer
@@ -80,6 +82,7 @@ func NewHolder(env node.Env, config Config) (*Holder, error) {
 		requestLimit:   rate.NewLimiter(requestsPerSecond, requestBurst),
 		fetches:        map[protocol.Hash]*fetch{},
 		prefetches:     cache.NewFIFO[protocol.Hash, *prefetch](prefetchCacheBytes),
+		prefetchLimits: map[peer.ID]*rate.Limiter{},
 		refusedOffers:  node.NewCounter(env, "remint_availability_refused_offers_total", "Offers that were invalid or exceeded a bound."),
 		servedBatches:  node.NewCounter(env, "remint_availability_served_batches_total", "Batches sent in answer to a request."),
 		fetchedBatches: node.NewCounter(env, "remint_availability_fetched_batches_total", "Batches obtained by a request."),

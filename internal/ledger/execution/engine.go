@@ -58,8 +58,17 @@ func NewEngine(env node.Env, config Config) *Engine {
 // that Execute leaves, so that Execute has only to validate them. It may ignore batch, and never
 // affects a result. batch must have passed CheckBatchHeader and CheckContent, and must not change.
 func (e *Engine) Speculate(batch *protocol.Batch) {
-	if e.speculator.hasCapacity(&e.speculator.authors[batch.Header.Author]) {
-		e.SpeculateNext(batch)
+	e.speculateWithinShare(&e.speculator.authors[batch.Header.Author], batch)
+}
+
+// SpeculateUnattributed is Speculate for a batch whose author may be forged. All such batches have one share.
+func (e *Engine) SpeculateUnattributed(batch *protocol.Batch) {
+	e.speculateWithinShare(&e.speculator.unattributed, batch)
+}
+
+func (e *Engine) speculateWithinShare(author *authorQueue, batch *protocol.Batch) {
+	if e.speculator.hasCapacity(author) {
+		e.startSpeculation(author, batch)
 	} else {
 		e.metrics.shedTransactions.Add(float64(len(batch.Transactions)))
 	}
@@ -68,7 +77,11 @@ func (e *Engine) Speculate(batch *protocol.Batch) {
 // SpeculateNext is Speculate for a batch of the block after the one being executed, and never ignores
 // it. The runs of an executor with a backlog thus still overlap its commits. A repeated batch has no effect.
 func (e *Engine) SpeculateNext(batch *protocol.Batch) {
-	fingerprint, author := batch.Header.ComputeFingerprint(), &e.speculator.authors[batch.Header.Author]
+	e.startSpeculation(&e.speculator.authors[batch.Header.Author], batch)
+}
+
+func (e *Engine) startSpeculation(author *authorQueue, batch *protocol.Batch) {
+	fingerprint := batch.Header.ComputeFingerprint()
 	if e.speculator.recentBatches.Get(fingerprint) {
 		return
 	}

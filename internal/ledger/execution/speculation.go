@@ -70,6 +70,7 @@ type speculator struct {
 	speculations map[protocol.Hash]*speculation
 	predictions  map[state.Key]*prediction
 	authors      []authorQueue
+	unattributed authorQueue
 	// recentBatches holds the fingerprints of the batches that were speculated on.
 	recentBatches *cache.FIFO[protocol.Hash, bool]
 	// rotation holds the authors with queued speculations, in round-robin order.

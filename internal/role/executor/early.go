@@ -51,8 +51,10 @@ func newEarlyQueue() earlyQueue {
 func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock) {
 	block, nextHeight := &message.Block, e.blocks.nextHeight
 	height := block.Header.Height
-	if height < nextHeight || height-nextHeight >= maxEarlyHeights || e.early.blocks[height] != nil ||
-		!e.primary.Follower().IsSource(sender) || e.early.bans.IsBanned(e.env, sender) {
+	if height < nextHeight || height-nextHeight >= maxEarlyHeights || !e.primary.Follower().IsSource(sender) || e.early.bans.IsBanned(e.env, sender) {
+		return
+	}
+	if e.prefetchWithheld(sender, block); e.early.blocks[height] != nil {
 		return
 	}
 	if err := block.CheckPayloadHash(); err != nil {
@@ -67,12 +69,22 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 	}
 	e.early.blocks[height] = early
 	trace.Record(e.env, trace.BlockReceived, height, "view", block.Header.View, "sender", sender)
-	if early.transactionCount <= maxEarlyTransactions && height <= e.primary.GetHead().Height+maxEarlyHeights {
-		for index := range block.Payload.Batches {
-			e.holder.Prefetch(&block.Payload.Batches[index], e.executeNext)
-		}
-	}
 	e.executeNext()
+}
+
+// prefetchWithheld requests the batches of a voted block that their authors did not offer. It includes a block
+// that follows a failed view, which is executed only after its finalization.
+func (e *Executor) prefetchWithheld(source peer.ID, block *protocol.Block) {
+	height := block.Header.Height
+	if first := e.early.blocks[height]; first != nil && first.block.Header.PayloadHash == block.Header.PayloadHash || height > e.primary.GetHead().Height+readAheadHeights {
+		return
+	}
+	for index := range block.Payload.Batches {
+		e.holder.Prefetch(source, &block.Payload.Batches[index], func(batch *protocol.Batch) {
+			e.engine.SpeculateUnattributed(batch)
+			e.executeNext()
+		})
+	}
 }
 
 // penalizeSource also drops the waiting blocks of sender, which would keep out those of other sources.

@@ -36,6 +36,7 @@ type Config struct {
 // engine is the part of execution.Engine that an executor uses.
 type engine interface {
 	Speculate(batch *protocol.Batch)
+	SpeculateUnattributed(batch *protocol.Batch)
 	SpeculateNext(batch *protocol.Batch)
 	SkipBlock(effects []protocol.ChunkEffects)
 	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
