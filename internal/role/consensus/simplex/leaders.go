@@ -111,6 +111,11 @@ func (l *leaderReputation) penalizeLeader(view uint64) {
 	state.skipThroughView = view + uint64(len(l.penalties))<<(2*state.failureCount)
 }
 
+// recordEquivocation makes the next penalty of the leader of view the longest, because no delay explains its failure.
+func (l *leaderReputation) recordEquivocation(view uint64) {
+	l.penalties[l.schedule.GetLeader(view)].failureCount = maxFailureCount
+}
+
 // recordSuccess clears the penalty of the leader of a finalized view, unless it failed.
 func (l *leaderReputation) recordSuccess(view uint64) {
 	if r := l.views.rounds[view]; r != nil && !r.failed {

@@ -86,3 +86,18 @@ func TestNoIdleIntervalFollowsABlockWithBatches(t *testing.T) {
 		t.Errorf("sentVotes=%v, expected Nullify in view 2", f.sentVotes)
 	}
 }
+
+func TestSplitVotesGiveTheLongestPenaltyUnlessTheLeaderProposedAgain(t *testing.T) {
+	for proposalCount, expected := range map[int]int{1: maxFailureCount, 2: 1} {
+		f := newFixture(t)
+		for index := range proposalCount {
+			proposal := f.makeProposal(f.engine.Chain.GetTip())
+			proposal.Block.Header.Parent[0] ^= byte(index)
+			f.sendProposal(proposal)
+		}
+		leader := f.engine.schedule.GetLeader(1)
+		require.True(t, f.hasSent(Notarize, 1))
+		f.sendVotes(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}}, leader)
+		require.Equal(t, expected, f.engine.reputation.penalties[leader].failureCount)
+	}
+}

@@ -195,6 +195,10 @@ func (e *Engine) nullifyIfFailing(view uint64) {
 	case r.voters[Nullify].Count() > e.getFaultBound():
 		e.voteToNullify(view, "joined")
 	case r.countDissenters() > e.getFaultBound():
+		// An honest leader splits the votes only with a second proposal, which it sends to every node.
+		if len(r.proposals) == 1 {
+			e.reputation.recordEquivocation(view)
+		}
 		e.failView(view)
 	}
 }
