@@ -106,13 +106,19 @@ func (q *challengeQueue) isOpen(entry queuedChallenge) bool {
 	return entry.sender.Role == peer.Consensus || !q.results.isRefuted(entry.challenge.Ticket.Header.Height, entry.key.resultID)
 }
 
+// lacksData reports whether entry was forwarded without its data, and this node has no verdict that replaces it.
+func (q *challengeQueue) lacksData(entry queuedChallenge) bool {
+	isOmitted := len(entry.challenge.Data) == 0 && protocol.HashChunkData(nil) != entry.challenge.Ticket.Proof.Chunk.DataHash
+	return entry.sender.Role == peer.Consensus && isOmitted && q.verdicts.Get(entry.key) != verdictCorrect
+}
+
 func (q *challengeQueue) decideNext() {
 	for len(q.queue) > 0 {
 		entry := q.queue[0]
 		q.queue = slices.Delete(q.queue, 0, 1)
 		q.senderCounts[entry.sender]--
 		q.queuedBytes -= len(entry.challenge.Data)
-		if !q.isOpen(entry) {
+		if !q.isOpen(entry) || q.lacksData(entry) {
 			continue
 		}
 		q.running = true
@@ -128,13 +134,13 @@ func (q *challengeQueue) decideNext() {
 }
 
 // judgeChallenge runs off the event loop. It returns verdictNone for a challenge that is not
-// signed, not about a drawn chunk or without the committed data.
+// signed, not about a drawn chunk or without the committed data, which a chunk known to be correct does not need.
 func (q *challengeQueue) judgeChallenge(entry queuedChallenge, known verdict) verdict {
 	committee, challenge, ticket := q.committee, entry.challenge, &entry.challenge.Ticket
 	challenger := peer.ID{Role: peer.Verifier, Index: challenge.Challenger.Index}
 	statement := committee.MakeChallengeStatement(entry.key.resultID, entry.key.chunkIndex)
 	if !committee.VerifyNodeSignature(challenger, statement, challenge.Challenger.Signature) || ticket.Proof.Check(&ticket.Header) != nil ||
-		protocol.HashChunkData(challenge.Data) != ticket.Proof.Chunk.DataHash || committee.VerifyDraw(entry.key.resultID, ticket.Draw) != nil {
+		known != verdictCorrect && protocol.HashChunkData(challenge.Data) != ticket.Proof.Chunk.DataHash || committee.VerifyDraw(entry.key.resultID, ticket.Draw) != nil {
 		return verdictNone
 	}
 	if known != verdictNone {
@@ -152,11 +158,14 @@ func (q *challengeQueue) applyVerdict(entry queuedChallenge, outcome verdict) {
 		q.faulty.addPeer(entry.sender, "invalid challenge")
 		return
 	}
+	forwarded := *entry.challenge
 	if q.verdicts.Get(entry.key) == verdictNone {
 		q.verdicts.Add(entry.key, outcome, 1)
+	} else if outcome == verdictCorrect {
+		forwarded.Data = nil // The first challenge of the chunk has carried it to every node.
 	}
 	if entry.sender.Role == peer.Verifier {
-		q.env.Send(entry.challenge, q.peers...)
+		q.env.Send(&forwarded, q.peers...)
 	}
 	if outcome == verdictCorrect {
 		q.decisions.voteToConvict(protocol.ConvictFalseChallenge, entry.challenge.Challenger.Index)

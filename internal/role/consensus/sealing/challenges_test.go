@@ -77,6 +77,45 @@ func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
 	}
 }
 
+func TestFalseChallengesOfOneChunkForwardItsDataOnce(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.finalizeBlock(1)
+	n.waitUntilSealed()
+	r, challenges := n.executors.getCorrect(1), recordMessages[*protocol.Challenge](n)
+	for challenger := range 4 {
+		n.verifiers.setBehavior(falseChallengeVerifier, challenger)
+		n.verifiers.nodes[challenger].Env().Send(n.verifiers.computeAnswer(challenger, &r.result.MakeTickets(*r.draw)[0]), n.nodes[0].ID())
+	}
+	n.world.RunFor(3 * time.Second)
+	n.runBlocks(1, 0)
+	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 0, 1, 2, 3)
+	dataCount := 0
+	for _, sent := range *challenges {
+		if sent.sender.Role == peer.Consensus && len(sent.message.Data) > 0 {
+			dataCount++
+		}
+	}
+	if expected := len(n.nodes) - 1; dataCount != expected {
+		t.Errorf("%d forwarded challenges have data, expected %d", dataCount, expected)
+	}
+}
+
+func TestForwardedChallengeWithoutDataOrVerdictIsIgnored(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.finalizeBlock(1)
+	n.waitUntilSealed()
+	r, votes := n.executors.getCorrect(1), recordMessages[*decisionVotes](n)
+	n.verifiers.setBehavior(falseChallengeVerifier, 1)
+	challenge := n.verifiers.computeAnswer(1, &r.result.MakeTickets(*r.draw)[0]).(*protocol.Challenge)
+	challenge.Data = nil
+	n.nodes[0].Env().Send(challenge, n.nodes[1].ID())
+	if n.world.RunFor(time.Second); len(*votes) > 0 || len(n.listFaultyPeers(1)) > 0 {
+		t.Fatalf("%d decision votes and faulty=%v, expected none", len(*votes), n.listFaultyPeers(1))
+	}
+}
+
 // A faulty consensus node must not be able to frame a verifier or an executor.
 func TestForgedAccusationConvictsNobody(t *testing.T) {
 	t.Parallel()
