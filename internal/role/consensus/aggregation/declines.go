@@ -3,7 +3,7 @@ package aggregation
 import (
 	"time"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/role/consensus/demotion"
 )
 
 // A result is light if it plans checks for at most 1/lightDivisor of the verifiers, and the median one needs
@@ -16,14 +16,23 @@ func (a *aggregation) hasPromptMedian() bool { return a.hasMedian && a.medianTim
 // scoreDeclines is called at the seal, after which verifiers decline what is still queued. The approval of a
 // required chunk does not count, because it has cost the result a further round.
 func (a *aggregation) scoreDeclines() {
-	if !a.hasPromptMedian() {
+	if !a.hasMedian {
 		return
 	}
-	var approvers, decliners bitmap.Bitmap
+	declines := demotion.Declines{Slow: a.plan.Slow, Load: a.classifyLoad()}
 	for _, chunk := range a.chunks {
-		approvers = approvers.Union(chunk.approvers.Without(chunk.required).Without(chunk.declined))
-		decliners = decliners.Union(chunk.declined).Union(chunk.required)
+		decliners := chunk.declined.Union(chunk.required)
+		declines.Approvers, declines.Decliners = declines.Approvers.Union(chunk.approvers.Without(decliners)), declines.Decliners.Union(decliners)
 	}
-	isLight := a.plannedCount <= len(a.committee.Verifiers)/lightDivisor && time.Duration(a.plan.DelayMs)*time.Millisecond <= a.interval/lightDivisor
-	a.tracker.RecordDeclines(approvers, decliners.Without(approvers), isLight)
+	a.tracker.RecordDeclines(declines)
+}
+
+func (a *aggregation) classifyLoad() demotion.Load {
+	switch {
+	case !a.hasPromptMedian():
+		return demotion.Overload
+	case a.plannedCount <= len(a.committee.Verifiers)/lightDivisor && time.Duration(a.plan.DelayMs)*time.Millisecond <= a.interval/lightDivisor:
+		return demotion.LightLoad
+	}
+	return demotion.NormalLoad
 }

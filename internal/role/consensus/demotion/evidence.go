@@ -89,8 +89,12 @@ func (t *Tracker) RecordAbsences(planned, answered bitmap.Bitmap) {
 	}
 }
 
-// ListSuspected returns the verifiers that fail to answer this node and are not demoted yet.
+// ListSuspected returns the verifiers that fail to answer this node and are not demoted yet. It returns none
+// while f are demoted, because further ones are then only late, and each replacement costs about five checks.
 func (t *Tracker) ListSuspected() (suspected bitmap.Bitmap) {
+	if t.chainState.Demoted.Count() >= t.config.Committee.GetFaultBound(peer.Verifier) {
+		return nil
+	}
 	for verifier := range t.verifiers {
 		if t.verifiers[verifier].missScore >= failingScore {
 			suspected.Set(verifier)
@@ -155,21 +159,23 @@ func (t *Tracker) listAwaitingReadmission() bitmap.Bitmap {
 }
 
 // listSilent returns at most f verifiers: the convicted, then those that fail now, then those whose
-// demotion has not lasted its minimum time.
+// demotion has not lasted its minimum time, then those that decline.
 func (t *Tracker) listSilent() bitmap.Bitmap {
 	now, unheard, waiting := t.env.Now(), t.listUnheard(), t.listAwaitingReadmission()
-	var failing, held []int
+	var failing, held, declining []int
 	for verifier := range t.verifiers {
 		switch record := &t.verifiers[verifier]; {
 		case t.chainState.ConvictedVerifiers.Has(verifier):
-		case unheard.Has(verifier) || record.missScore >= failingScore || record.declineScore >= decliningScore || record.absenceCount >= maxAbsenceCount:
+		case unheard.Has(verifier) || record.missScore >= failingScore || record.absenceCount >= maxAbsenceCount:
 			failing = append(failing, verifier)
 		case waiting.Has(verifier) || t.chainState.Demoted.Has(verifier) && now.Before(record.demotedUntil):
 			held = append(held, verifier)
+		case record.declineScore >= decliningScore:
+			declining = append(declining, verifier)
 		}
 	}
 	slices.SortStableFunc(held, func(a, b int) int { return t.verifiers[b].demotedUntil.Compare(t.verifiers[a].demotedUntil) })
-	t.silentGauge.Set(float64(len(failing) + len(held)))
-	silent := slices.Concat(slices.Collect(t.chainState.ConvictedVerifiers.All()), failing, held)
+	t.silentGauge.Set(float64(len(failing) + len(held) + len(declining)))
+	silent := slices.Concat(slices.Collect(t.chainState.ConvictedVerifiers.All()), failing, held, declining)
 	return bitmap.New(silent[:min(len(silent), t.config.Committee.GetFaultBound(peer.Verifier))]...)
 }

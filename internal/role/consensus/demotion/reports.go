@@ -2,9 +2,8 @@
 // silence reports from which a block does so. The sampling bound holds for any demoted set, so nothing
 // here affects safety.
 //
-// A verifier is silent if most executors have stopped hearing it, or if it repeatedly fails to answer
-// in the results that this node aggregates.
-// One that reports its slowness is skipped, and not demoted.
+// A verifier is silent if most executors have stopped hearing it, or if it repeatedly declines or fails to answer
+// in the results that this node aggregates. One that plans skip as slow is not demoted.
 package demotion
 
 import (
@@ -71,6 +70,8 @@ type Tracker struct {
 	reportedAt, changedAt time.Time
 	// readmissionAt is the earliest return of the next verifier that awaits its turn.
 	readmissionAt time.Time
+	// excessSince is the time since which every result had an excess of declines, or zero.
+	excessSince time.Time
 
 	silentGauge prometheus.Gauge
 }

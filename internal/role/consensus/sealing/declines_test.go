@@ -15,13 +15,13 @@ func TestPersistentDeclinersAreDemoted(t *testing.T) {
 	n.runBlocksUntil("demotion", 2, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Equal(decliners) })
 }
 
-func TestDeclinesUnderGeneralOverloadAreNotReported(t *testing.T) {
+func TestChangingDeclinersUnderGeneralOverloadAreNotReported(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{verifierCount: 25})
-	n.breakVerifiers(busyVerifier, 25)
-	n.breakVerifiers(decliningVerifier, 8)
 	reports := recordMessages[*demotion.Notice](n)
 	for range 15 {
+		n.breakVerifiers(busyVerifier, 25)
+		n.breakVerifiers(decliningVerifier, 8)
 		n.finalizeBlock(2)
 		n.waitUntilSealed()
 	}
