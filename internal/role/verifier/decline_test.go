@@ -71,6 +71,17 @@ func TestSupplierCannotCauseDeclinesWithAShortTimeLimit(t *testing.T) {
 	require.NotEmpty(t, f.listApprovalRecipients(push))
 }
 
+func TestShortTimeLimitIsRaisedAboveTheUsualTimePerChunk(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	for range 4 * usualTimeDivisor {
+		f.recordSlowVerification()
+	}
+	push := f.pushWithLimit(1)
+	f.runFor(time.Second)
+	require.Empty(t, listSent[*protocol.Decline](f))
+	require.NotEmpty(t, f.listApprovalRecipients(push))
+}
+
 func TestVerifierListedAsSlowQueuesNothing(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
 	pushAsSlow := func(height uint64) {

@@ -11,6 +11,9 @@ import (
 // The weights of one verification in the recent and the sustained moving averages.
 const sampleWeight, sustainedSampleWeight = 1.0 / 3, 1.0 / 8
 
+// usualTimeDivisor is the number of verifications over which usualTime follows a rise of their time.
+const usualTimeDivisor = 16
+
 // loadMeter measures how fast and how busy the verifier is.
 type loadMeter struct {
 	// window is the time constant of busyShare.
@@ -24,6 +27,8 @@ type loadMeter struct {
 	finishedAt time.Time
 	// sustainedTimeNs and sustainedBytes are chunkTime and chunkBytes with sustainedSampleWeight.
 	sustainedTimeNs, sustainedBytes float64
+	// usualTime is chunkTime without a recent slowdown.
+	usualTime time.Duration
 	// running holds the verifications in progress, oldest first.
 	running []verification
 }
@@ -61,6 +66,7 @@ func (m *loadMeter) finishVerification(now time.Time) {
 	m.chunkBytes += weight * (float64(m.running[0].byteCount) - m.chunkBytes)
 	m.sustainedTimeNs += sustainedSampleWeight * (float64(m.getElapsed(now)) - m.sustainedTimeNs)
 	m.sustainedBytes += sustainedSampleWeight * (float64(m.running[0].byteCount) - m.sustainedBytes)
+	m.usualTime = min(m.chunkTime, m.usualTime+(m.chunkTime-m.usualTime)/usualTimeDivisor)
 	m.running, m.finishedAt = m.running[1:], now
 }
 

@@ -117,7 +117,7 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 			v.intakeTimer.Observe(v.env.Now().Sub(receivedAt))
 			t := v.queue.add(key, &push.Ticket, sender)
 			t.isPushed, t.isRegular, t.substitutes = true, isInBase || sender == v.choice.getPreferred(), push.Substitutes
-			v.timeLimit = scheduling.ClampTimeLimit(v.config.Committee, push.TimeLimitMs)
+			v.timeLimit = scheduling.ClampTimeLimit(v.config.Committee, push.TimeLimitMs, v.load.usualTime)
 			v.acceptData(t, push.Data)
 			v.scheduleTasks()
 		}
