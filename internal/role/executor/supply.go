@@ -18,8 +18,22 @@ import (
 // A promise is overdue at least 1/takeoverDivisor of a report interval after the own pushes.
 const takeoverDivisor = 16
 
+// maxTrailingHeights is the number of heights by which an executor may trail while others withhold pushes,
+// and still supply its own verifiers.
+const maxTrailingHeights = 4
+
 // promiseRing holds the latest promises of one executor, by height modulo its length.
 type promiseRing [maxShareDistance]protocol.SupplyPromise
+
+// hasPromiseBefore reports whether the ring has one of the maxTrailingHeights heights below height.
+func (p *promiseRing) hasPromiseBefore(height uint64) bool {
+	for earlier := height - 1; earlier > 0 && earlier+maxTrailingHeights >= height; earlier-- {
+		if p[earlier%maxShareDistance].Height == earlier {
+			return true
+		}
+	}
+	return false
+}
 
 // supplier pushes the chunks of drawn results to this executor's share of the verifiers.
 type supplier struct {
@@ -80,13 +94,18 @@ func (s *supplier) promiseChunks(r *result) {
 
 // listReady returns the executors that have promised r, or the connected ones if none has, but never a
 // convicted one. A promise that is still in flight causes a second push, and never a missing one.
-func (s *supplier) listReady(r *result) bitmap.Bitmap {
+//
+// With the signatures of rejected executors, the first honest result suffices for the draw. That executor cannot
+// supply all verifiers, so this one and those that trail only a little then count as ready too.
+func (s *supplier) listReady(r *result, view scheduling.View) bitmap.Bitmap {
+	hasRejected := scheduling.ListRejected(s.suppliers, view, r.output.Executed.Result.Header.Demoted) != nil
 	var ready, connected bitmap.Bitmap
 	convicted := s.primary.Follower().GetTip().ChainState.ConvictedExecutors
 	for _, id := range s.committee.ListIDs(peer.Executor) {
 		switch {
 		case convicted.Has(id.Index):
-		case s.promises[id.Index][r.getHeight()%maxShareDistance].ResultID == r.id:
+		case s.promises[id.Index][r.getHeight()%maxShareDistance].ResultID == r.id,
+			hasRejected && (id == s.env.Self() || s.promises[id.Index].hasPromiseBefore(r.getHeight())):
 			ready.Set(id.Index)
 		case id == s.env.Self() || s.env.GetLink(id).Up:
 			connected.Set(id.Index)
@@ -134,7 +153,7 @@ func (s *supplier) pushChunks(r *result) {
 	s.skippedGauge.Set(float64(r.draw.plan.Silent.Count() + r.draw.plan.Slow.Count()))
 	s.spareGauge.Set(float64(r.draw.plan.SpareCount))
 	s.relay.dropSilentRoutes(view)
-	ready, startedAt := s.listReady(r), s.env.Now()
+	ready, startedAt := s.listReady(r, view), s.env.Now()
 	supplied := s.listSupplied(r, ready, view)
 	if s.suppliedGauge.Set(float64(supplied.Count())); !ready.Has(s.env.Self().Index) {
 		return

@@ -87,8 +87,8 @@ func TestBackupPushesAtTheDrawInPlaceOfStoppedExecutor(t *testing.T) {
 	n.requireSuppliers(map[int]int{0: 1})
 }
 
-func TestExecutorThatFinishesAfterTheDrawPushesNothing(t *testing.T) {
-	n := newSupplyNetwork(t)
+// drawBeforeFirstSupplier draws a block that the first supplier of verifier 0 executes only afterwards.
+func (n *supplyNetwork) drawBeforeFirstSupplier() {
 	late := n.suppliers[0][0]
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
 		_, isReply := message.(*protocol.BatchReply)
@@ -102,10 +102,25 @@ func TestExecutorThatFinishesAfterTheDrawPushesNothing(t *testing.T) {
 	n.sendShares(&n.executeNext(nil).Executed.Result.Header)
 	n.runFor(50 * time.Millisecond)
 	n.world.SetFilter(nil)
-	if n.runFor(2 * time.Second); n.executors[late].results.getResult(1).draw == nil {
-		t.Fatalf("executor %d has no draw", late)
+	if n.runFor(2 * time.Second); n.executors[late].results.getResult(n.chain.GetTip().Header.Height).draw == nil {
+		n.Fatalf("executor %d has no draw", late)
 	}
+}
+
+func TestExecutorThatFinishesAfterTheDrawPushesNothing(t *testing.T) {
+	n := newSupplyNetwork(t)
+	n.drawBeforeFirstSupplier()
 	n.requireSuppliers(map[int]int{0: 1})
+}
+
+func TestTrailingExecutorKeepsItsVerifiersWhileAnotherIsRejected(t *testing.T) {
+	n := newSupplyNetwork(t)
+	n.reports[1].SupplierRank = 1
+	n.runFor(time.Second)
+	n.chain.SealResult(n.drawBlock())
+	n.sent = nil
+	n.drawBeforeFirstSupplier()
+	n.requireSuppliers(map[int]int{1: 1})
 }
 
 func TestConvictedExecutorSuppliesNobody(t *testing.T) {
