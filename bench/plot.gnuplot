@@ -11,7 +11,7 @@ set y2range [0:*]
 set y2tics
 set ytics nomirror
 
-do for [name in "1-step 3-slow 6-outage"] {
+do for [name in "1-step 2-slow 3-outage"] {
     set output "docs/performance-".name[3:].".svg"
     timeline = "< awk '$7 == \"ms\" && $2 > 0' bench/results/a/".name.".txt"
     plot timeline using 1:3 axes x1y2 with lines linecolor "#bbbbbb" title "sealed tx/s", \

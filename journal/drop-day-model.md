@@ -54,7 +54,7 @@ The rows with faults therefore overstate the released code's waits by an unknown
 
 ## Calibration on network A
 
-The runs of de1cd74 in `bench/results` showed the model to be optimistic: 397 / 433 ms against a real median of 466 and a typical second's
+The runs of de1cd74 in `runs/a-de1cd74` showed the model to be optimistic: 397 / 433 ms against a real median of 466 and a typical second's
 p99 of 546, and no refusals with Byzantine nodes. These inputs changed:
 
 | Input | Value | Source |

@@ -134,7 +134,7 @@ In the run with a p99 of 981 ms, a third of the requests went to another region.
 
 ## After the redesign of verification
 
-These runs used `remint bench`. [runs/](runs) and `bench/results` have their timelines, statistics and audits. Figures are p50 / p99 in ms.
+These runs used `remint bench`. [runs/](runs) has their timelines, statistics and audits. Figures are p50 / p99 in ms.
 
 | Network, commit | Step | Three copies | Slow tenth | Outage of a quarter |
 |---|---|---|---|---|
@@ -161,3 +161,28 @@ Even without the stalls the p99 would be near 560 ms. The one known change that 
 
 With the costliest Byzantine mix, H sealed 37% on 265a400, and A 75% on de1cd74, where the model of H had no refusal. At most 172 of 181
 stalling verifiers were demoted, 212 chunks a second were widened, and a transaction took 43 checks. The milder mix of the earlier runs was not repeated.
+
+## With a trace of each height
+
+Two more runs on A, with TLS for clients, each on a new set of machines. Figures are p50 / p99 in ms.
+
+| Commit | Step | Slow tenth | Outage of a quarter for 10 s | Data |
+|---|---|---|---|---|
+| 326099f | 444 / 583 over 40 s | 596 / 954 | No refusal, worst 10 s 2,675, gap 1.02 s | `runs/a-326099f` |
+| 0a79a78 | 404 / 491 over 70 s | 518 / 1,069 | No refusal, up to 3,072 in one second | `bench/results/a` |
+
+The first has [approval groups](approval-groups.md), [equal chunks](equal-chunks.md), [deadlines](deadlines.md) and the first
+[changes to ordering](arrival-to-draw.md). The stalls of several hundred ms were gone. Its trace showed a cold start of 7 s, gateways that kept
+using authors on one starved machine, proposals timed by clocks that differed by 35 ms, and a few verifiers that were always last.
+The second has the answers to those ([draw-to-receipt.md](draw-to-receipt.md)). **No change was measured by itself at this size**, and the second set of
+machines was better: its busiest collector machine lost 15% of its time to other tenants, against 32%. Part of the gain may be that.
+
+So the guess above was wrong: 500 ms was reached without the earlier draw, by about ten changes of 2 to 20 ms each. The margin is 9 ms, in a run of
+70 s in which one second had a p99 of 650 ms.
+
+The faults did not improve. With slow machines the median fell from 636 to 518 ms, but the p99 is set by the second in which the slow set
+changes, and the 23 s runs have two such seconds. **The outage got worse.** On de1cd74, no second exceeded 1.21 s from 6 s after the onset. On
+326099f the median stayed at 1.4 s, and on 0a79a78 it rose to 2.5 s, although the model had predicted a gain. The seeds differ, and so do the lost
+machines. The cause is unknown: that scenario has neither traces nor statistics, because I shut the operators' machines down 0.8 s before its end,
+having miscounted the schedule. I then also shut down the generators before the audit had finished. Fetching the first run's traces one machine at a time
+had already cost a minute and a half of the full network.
