@@ -27,6 +27,8 @@ const (
 	// The time limit of a plan covers all but an eighth of the verifiers. Only a burst makes more than
 	// 1/excessDivisor decline, and it does not last from one result of an aggregator to the next.
 	excessDivisor = 6
+	// With more than 1/outageDivisor of the verifiers demoted, the rest of a faulty third is no excess.
+	outageDivisor = 5
 )
 
 // Declines describes the answers to one result.
@@ -63,12 +65,12 @@ func (t *Tracker) RecordDeclines(declines Declines) {
 	}
 }
 
-// trackExcess reports whether an excess of declines has outlasted a burst. None starts after many demotions,
+// trackExcess reports whether an excess of declines has outlasted a burst. None starts after an outage,
 // because the slowest of the remaining verifiers then decline much of their work.
 func (t *Tracker) trackExcess(approvers, decliners bitmap.Bitmap) bool {
 	if decliners.Count() <= max(approvers.Union(decliners).Count()/excessDivisor, minWidespreadCount) {
 		t.excessSince = time.Time{}
-	} else if t.excessSince.IsZero() && t.chainState.Demoted.Count() <= maxHarmlessCount {
+	} else if t.excessSince.IsZero() && t.chainState.Demoted.Count() <= len(t.verifiers)/outageDivisor {
 		t.excessSince = t.env.Now()
 	}
 	return !t.excessSince.IsZero() && t.env.Now().Sub(t.excessSince) >= sampleInterval/2
