@@ -121,6 +121,8 @@ instead of 165. Executors fetch a withheld batch only after its finalization, an
 
 ## Known limits
 
+[A later entry](byzantine-mix.md) addresses the withheld batches, false slowness and short time limits.
+
 - Without spare capacity, faulty verifiers can report long queues and so raise the tolerance to 1 s. They may then answer that late without being demoted.
 - **False slowness costs more than before.** With 181 `report-busy` verifiers the old scheduler had a p99 of 820 ms. If they also decline every chunk
   at once, it is now 1,157. The committed behaviour does the work and then declines, which also takes cores from the honest verifiers of its
