@@ -51,6 +51,7 @@ usual time more, on a later commit, it was 0.2. Three further verifiers were dem
 The onset of 181 false challengers stalls ordering for almost 4 s, once. The guess was the chunk data, which aggregators forwarded for every challenger.
 Forwarding it once, and replacing nobody on suspicion while f are demoted, took seed 1 from a p99 of 4,430 to 710 ms. But the stall remained, and seed 2 went from
 1,046 ms to 6 s of refusals, with other changes in between. The cause is one broadcast for each vote: 45,000 messages per consensus machine, by calculation.
+With new votes sent at most every 100 ms, the longest finalization fell from about 4,200 ms to at most 475. Three seeds had p99s of 684, 606 and 688 ms, and no refusal.
 
 ## Other scenarios
 

@@ -77,12 +77,12 @@ func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
 	}
 }
 
-func TestFalseChallengesOfOneChunkForwardItsDataOnce(t *testing.T) {
+func TestFalseChallengesOfOneChunkShareItsDataAndTheVoteMessages(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.finalizeBlock(1)
 	n.waitUntilSealed()
-	r, challenges := n.executors.getCorrect(1), recordMessages[*protocol.Challenge](n)
+	r, challenges, votes := n.executors.getCorrect(1), recordMessages[*protocol.Challenge](n), recordMessages[*decisionVotes](n)
 	for challenger := range 4 {
 		n.verifiers.setBehavior(falseChallengeVerifier, challenger)
 		n.verifiers.nodes[challenger].Env().Send(n.verifiers.computeAnswer(challenger, &r.result.MakeTickets(*r.draw)[0]), n.nodes[0].ID())
@@ -90,6 +90,10 @@ func TestFalseChallengesOfOneChunkForwardItsDataOnce(t *testing.T) {
 	n.world.RunFor(3 * time.Second)
 	n.runBlocks(1, 0)
 	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 0, 1, 2, 3)
+	// Each node broadcasts its first vote, then the others together, and one repeat per second.
+	if limit := (2 + 3) * len(n.nodes) * (len(n.nodes) - 1); len(*votes) > limit {
+		t.Errorf("%d vote messages, expected at most %d", len(*votes), limit)
+	}
 	dataCount := 0
 	for _, sent := range *challenges {
 		if sent.sender.Role == peer.Consensus && len(sent.message.Data) > 0 {

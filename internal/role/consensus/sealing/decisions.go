@@ -19,6 +19,9 @@ const (
 	maxOpenedBallots = 256
 	// voteRepeatInterval is the time between repeats of the node's undecided votes.
 	voteRepeatInterval = time.Second
+	// minVoteInterval is the least time between two broadcasts of new votes. One broadcast for each of f
+	// convictions would delay the messages of ordering by seconds.
+	minVoteInterval = 100 * time.Millisecond
 )
 
 // ballot collects the votes for one decision.
@@ -50,6 +53,9 @@ type decisionPool struct {
 	// deferred holds the stored votes and those decided before Start.
 	deferred []protocol.Decision
 	repeatAt time.Time
+	// unsent holds the new votes that wait while isThrottled.
+	unsent      []decisionVote
+	isThrottled bool
 }
 
 func newDecisionPool(local *localNode, chain *chainPosition, commitments *safety.Commitments, voteKey *bls.PrivateKey, onCertified func()) *decisionPool {
@@ -137,10 +143,22 @@ func (p *decisionPool) castVote(decision protocol.Decision) {
 	batch := makeBatch(makeDecisionKey(decision), &decision)
 	p.signDurably(batch, p.voteKey, p.committee.MakeDecisionStatement(decision), func(signature bls.Signature) {
 		b.ownVote = &decisionVote{Decision: decision, Signature: signature}
-		message := &decisionVotes{Votes: []decisionVote{*b.ownVote}}
-		p.env.Send(message, p.peers...)
-		p.handleVotes(p.env.Self(), message)
+		if p.unsent = append(p.unsent, *b.ownVote); !p.isThrottled {
+			p.sendNewVotes()
+		}
+		p.handleVotes(p.env.Self(), &decisionVotes{Votes: []decisionVote{*b.ownVote}})
 	})
+}
+
+func (p *decisionPool) sendNewVotes() {
+	if p.isThrottled = len(p.unsent) > 0; !p.isThrottled {
+		return
+	}
+	for votes := range slices.Chunk(p.unsent, maxMessageVotes) {
+		p.env.Send(&decisionVotes{Votes: votes}, p.peers...)
+	}
+	p.unsent = nil
+	p.env.After(minVoteInterval, p.sendNewVotes)
 }
 
 func (p *decisionPool) handleVotes(sender peer.ID, message *decisionVotes) {
