@@ -152,7 +152,10 @@ func (s *scenario) requireReceiptsOfExecuted() (executedIDs []string) {
 		}
 	}
 	for line := range bytes.Lines(readFile(s.T, s.getPath("gateway-1.jsonl"))) {
-		if exported := decodeJSON[historyRecord](s.T, line); exported.Status != "skipped" {
+		if exported := decodeJSON[struct {
+			ID, Op, Status string
+			Account        int
+		}](s.T, line); exported.Status != "skipped" {
 			answer, isRecorded := answers[exported.ID]
 			isWorkloadSetup := !isRecorded && exported.Op == "create_drop"
 			if answer.Status != exported.Status && !isWorkloadSetup && !s.abusiveIDs[exported.ID] && exported.Account < s.firstUnrecordedAccount {
