@@ -56,6 +56,7 @@ func PauseDrop(drop uint64) Operation { return Operation{Kind: market.PauseDrop,
 func ResumeDrop(drop uint64) Operation { return Operation{Kind: market.ResumeDrop, Drop: drop} }
 
 // EndDrop is a PauseDrop for good. It cancels a raffle that is not closed yet, so that every entry can be refunded.
+// Any account can cancel a raffle that is still undrawn 30 days after its end time.
 func EndDrop(drop uint64) Operation { return Operation{Kind: market.EndDrop, Drop: drop} }
 
 // AnyPrice is the only maxPrice of BuyDrop that rules version 1 accepts. Whoever creates a drop sets

@@ -93,23 +93,24 @@ var ErrNoRaffle = errors.New("no such raffle")
 // also checks that its seed follows from the seal of its close, which the ledger has checked too.
 func (c *Client) GetRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
 	answer, err := c.readRaffle(ctx, drop)
-	return answer.Raffle, err
+	if err != nil || !answer.Raffle.IsDrawn() {
+		return answer.Raffle, err
+	}
+	seal, err := c.GetSeal(ctx, answer.Raffle.CloseHeight)
+	if err != nil {
+		return nil, err
+	}
+	if expected := market.ComputeSeed(drop, seal); answer.Raffle.Seed != expected {
+		return nil, newProofError("raffle %d has seed %s, expected %s", drop, answer.Raffle.Seed, expected)
+	}
+	return answer.Raffle, nil
 }
 
+// readRaffle returns the proven state of the raffle drop, or ErrNoRaffle. It needs no history.
 func (c *Client) readRaffle(ctx context.Context, drop uint64) (Answer, error) {
 	answer, err := c.Read(ctx, QueryRaffle(drop))
 	if err == nil && answer.Raffle == nil {
 		err = fmt.Errorf("%w: drop=%d at height=%d", ErrNoRaffle, drop, answer.Height)
 	}
-	if err != nil || !answer.Raffle.IsDrawn() {
-		return answer, err
-	}
-	seal, err := c.GetSeal(ctx, answer.Raffle.CloseHeight)
-	if err != nil {
-		return Answer{}, err
-	}
-	if expected := market.ComputeSeed(drop, seal); answer.Raffle.Seed != expected {
-		return Answer{}, newProofError("raffle %d has seed %s, expected %s", drop, answer.Raffle.Seed, expected)
-	}
-	return answer, nil
+	return answer, err
 }

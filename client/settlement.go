@@ -43,7 +43,8 @@ func (s *Settler) sendOperation(ctx context.Context, operation Operation, expect
 	return nil
 }
 
-// DrawRaffle closes and draws the raffle drop, and returns its drawn or canceled state. It fails before the end time.
+// DrawRaffle closes and draws the raffle drop, and returns its drawn or canceled state. It fails before the end time,
+// and cancels a raffle that is still undrawn 30 days after it.
 func (s *Settler) DrawRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
 	for {
 		answer, err := s.Client.readRaffle(ctx, drop)
@@ -59,12 +60,14 @@ func (s *Settler) DrawRaffle(ctx context.Context, drop uint64) (*Raffle, error) 
 // advanceRaffle takes the next step of the raffle in answer. It closes only after a seal has passed the end time.
 func (s *Settler) advanceRaffle(ctx context.Context, drop uint64, answer Answer) error {
 	switch endTime := convertExpiry(answer.Raffle.EndTimeMs); {
+	case answer.sealedTime.Sub(endTime) >= market.DrawWindowMs*time.Millisecond:
+		return s.sendOperation(ctx, EndDrop(drop), market.CodeDropEnded)
 	case answer.Raffle.CloseHeight > 0:
 		seal, err := s.Client.GetSeal(ctx, answer.Raffle.CloseHeight)
 		if err != nil {
 			return err
 		}
-		return s.sendOperation(ctx, DrawRaffle(drop, seal), market.CodeAlreadyDrawn)
+		return s.sendOperation(ctx, DrawRaffle(drop, seal), market.CodeAlreadyDrawn, market.CodeDropEnded)
 	case !answer.sealedTime.Before(endTime):
 		return s.sendOperation(ctx, CloseRaffle(drop), market.CodeRaffleClosed, market.CodeDropEnded)
 	case s.Client.Now().Before(endTime):
@@ -106,5 +109,5 @@ func (s *Settler) SettleRaffle(ctx context.Context, drop uint64) (*Raffle, error
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return s.Client.GetRaffle(ctx, drop)
+	return s.DrawRaffle(ctx, drop)
 }

@@ -18,8 +18,7 @@ choose, and a settlement with no step that grows with the entries. A run sees on
 
 A node never both votes to seal a result and attests a void that would replace it. So when f nodes can first compute a seal, no other result of that
 height can be sealed any more. BLS signatures are unique, and verification checks the subgroup, so the sender of `draw_raffle` cannot vary it either.
-The close also ends the creator's right to cancel, which would otherwise be a second choice. There is no deadline after which
-entries are refunded undrawn, because anyone can draw, and a deadline would reward censoring the draw.
+The close also ends the creator's right to cancel, which would otherwise be a second choice.
 
 The cost is a pairing inside a run, 1.7 ms on the loaded machine below, which a failing `draw_raffle` on a closed raffle also incurs for one fee.
 A chunk therefore executes at most `congestion_limit` draws, and executors do not speculate on them. A chunk with 60 failing draws now verifies 4 seals
@@ -42,6 +41,20 @@ Entries take dense indexes through the allocation that serials use. The escrow i
 - **Status and draw are in the drop's record.** A key of their own would add a read to every `buy_drop`, and a fifth input to an award. The price is
   that a client of `198a0f1` cannot read a paused, ended, cosigned or raffle drop. A resumed drop has its old bytes again.
 - **The cosigner is the sponsor,** which needs no third signature.
+
+## Expiry (reasoned; the last was built)
+
+The first design had no deadline, because anyone can draw and a deadline rewards censoring the draw. A review showed that the escrow
+is then locked for good if the seal of the close is lost everywhere. Censoring every sender for 30 days is the smaller risk.
+
+| Option | Assessment |
+|---|---|
+| A second close after 30 days | It gives a second seed to whoever dislikes the first |
+| Anyone cancels after 30 days, and a draw stays possible until then | A loser who knows the seal races the winners' draw |
+| `refund_entry` itself compares the time | The state does not show the result, so every reader needs the time rule |
+| Draws fail after 30 days, and then anyone can send `end_drop` | Time alone decides the result. It needs no new encoding, and readers see an ordinary canceled raffle |
+
+Both settlers also fetched the lost seal to recheck the seed of a *drawn* raffle, so they could not have settled one. They now rely on the proven state.
 
 ## Measured
 

@@ -41,7 +41,7 @@ var codeAdvice = map[protocol.Code]string{
 
 	market.CodeNotCreator:       "sign as the creator that `remint get drop ID` shows",
 	market.CodeDropPaused:       "wait until the creator resumes the drop",
-	market.CodeDropEnded:        "the creator has ended the drop; `remint wallet settle-raffle` refunds the entries of a raffle",
+	market.CodeDropEnded:        "the drop was ended or has expired; `remint wallet settle-raffle` refunds the entries of a raffle",
 	market.CodeCosignerRequired: "go through the drop's storefront, or sign with the cosigner that `remint get drop ID` shows as --sponsor-key",
 	market.CodeWrongDropKind:    "use `remint wallet enter-raffle` for a raffle, and `remint wallet buy-drop` for any other drop",
 	market.CodeRaffleOpen:       "wait for the end time that `remint get raffle DROP` shows",

@@ -137,7 +137,7 @@ func (c runContext) chargePurchase(dropID uint64, drop *Drop) protocol.Code {
 var (
 	pauseDropDefinition  = defineStatusChange("pause_drop", "Suspend a drop's purchases or entries, as its creator", 42, DropPaused)
 	resumeDropDefinition = defineStatusChange("resume_drop", "Resume a paused drop, as its creator", 43, DropActive)
-	endDropDefinition    = defineStatusChange("end_drop", "End a drop for good or cancel a raffle, as its creator", 44, DropEnded)
+	endDropDefinition    = defineStatusChange("end_drop", "End a drop for good or cancel a raffle, as its creator or after the raffle's expiry", 44, DropEnded)
 )
 
 func defineStatusChange(name, summary string, number byte, status DropStatus) definition {
@@ -150,14 +150,14 @@ func defineStatusChange(name, summary string, number byte, status DropStatus) de
 		},
 		run: func(c runContext, o Operation) protocol.Code {
 			drop, err := DecodeDrop(c.Read(MakeDropKey(o.Drop)))
-			switch {
+			switch cancelsExpiredRaffle := status == DropEnded && c.isExpiredRaffle(&drop); {
 			case err != nil:
 				return CodeUnknownDrop
-			case drop.Creator != c.sender:
+			case !cancelsExpiredRaffle && drop.Creator != c.sender:
 				return CodeNotCreator
 			case drop.Status == DropEnded:
 				return CodeDropEnded
-			case c.Exists(makeCloseHeightKey(o.Drop)): // The creator may know the winners by now.
+			case !cancelsExpiredRaffle && c.Exists(makeCloseHeightKey(o.Drop)): // The creator may know the winners by now.
 				return CodeRaffleClosed
 			}
 			drop.Status = status

@@ -13,7 +13,7 @@ import (
 type Raffle struct {
 	Supply    uint64 `json:"supply"`
 	EndTimeMs uint64 `json:"end_time_ms"`
-	// IsCanceled is true if the creator ended the raffle before it was closed. No entry wins then.
+	// IsCanceled is true if the raffle was ended before its close or after its expiry. No entry wins then.
 	IsCanceled   bool   `json:"canceled"`
 	EntryCount   uint64 `json:"entry_count"`
 	SettledCount uint64 `json:"settled_count"`

@@ -20,8 +20,18 @@ var createRaffleDefinition = definition{
 	},
 }
 
-// maxEntryWindowMs is 30 days. It bounds how long an entry's price can stay in escrow against its owner's will.
-const maxEntryWindowMs = 30 * 24 * 3600 * 1000
+// Each window is 30 days. Together they bound how long an entry's price can stay in escrow against its owner's will.
+const (
+	maxEntryWindowMs = 30 * 24 * 3600 * 1000
+	// DrawWindowMs is the time after Raffle.EndTimeMs at which an undrawn raffle expires.
+	DrawWindowMs = 30 * 24 * 3600 * 1000
+)
+
+// isExpiredRaffle reports whether drop is a raffle that was not drawn within DrawWindowMs. It can then never be drawn,
+// and any account can cancel it. The comparison with EndTimeMs excludes an overflow of the sum.
+func (c runContext) isExpiredRaffle(drop *Drop) bool {
+	return drop.IsRaffle() && !drop.Draw.IsDrawn() && c.HasTimeReached(drop.EndTimeMs) && c.HasTimeReached(drop.EndTimeMs+DrawWindowMs)
+}
 
 // isValidWindow reports whether what remains of the window is neither empty nor longer than maxEntryWindowMs.
 func (c runContext) isValidWindow(startTimeMs, endTimeMs uint64) bool {
@@ -76,7 +86,7 @@ var closeRaffleDefinition = definition{
 	},
 	run: requireRaffle(func(c runContext, o Operation, drop Drop) protocol.Code {
 		switch {
-		case drop.Status == DropEnded:
+		case drop.Status == DropEnded || c.isExpiredRaffle(&drop):
 			return CodeDropEnded
 		case !c.HasTimeReached(drop.EndTimeMs):
 			return CodeRaffleOpen
@@ -100,6 +110,8 @@ var drawRaffleDefinition = definition{
 	run: requireRaffle(func(c runContext, o Operation, drop Drop) protocol.Code {
 		var seal protocol.Seal
 		switch closeHeight := contract.GetCounter(c.Read(makeCloseHeightKey(o.Drop))); {
+		case drop.Status == DropEnded || c.isExpiredRaffle(&drop):
+			return CodeDropEnded
 		case closeHeight == 0:
 			return CodeRaffleOpen
 		case drop.Draw.IsDrawn():

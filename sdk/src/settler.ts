@@ -3,7 +3,7 @@ import { RemintError } from "./errors.js";
 import { waitForDelay } from "./network/timing.js";
 import type { Signer } from "./protocol/key.js";
 import type { Operation } from "./protocol/operation.js";
-import { makeSettlement, type Raffle } from "./protocol/raffle.js";
+import { DRAW_WINDOW_MS, makeSettlement, queryRaffle, type Raffle } from "./protocol/raffle.js";
 import type { OutcomeCode } from "./protocol/receipt.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
 
@@ -24,15 +24,20 @@ export class Settler {
     private readonly options: SubmitOptions = {},
   ) {}
 
-  /** Closes and draws the raffle drop, and returns its drawn or canceled state. It throws before the end time. */
+  /**
+   * Closes and draws the raffle drop, and returns its drawn or canceled state. It throws before the end time, and
+   * cancels a raffle that is still undrawn 30 days after it.
+   */
   async drawRaffle(drop: Uint64): Promise<Raffle> {
     for (;;) {
-      const { value: raffle, height, seal } = await this.client.getRaffle(drop, this.options);
+      const { value: raffle, height, seal } = await this.client.readValue(queryRaffle(drop), this.options);
       if (!raffle) throw new RemintError(`no such raffle: drop=${drop} at height=${height}`);
       if (raffle.seed !== null || raffle.isCanceled) return raffle;
-      if (raffle.closeHeight !== null) {
+      if (seal.timeMs >= raffle.endTimeMs + DRAW_WINDOW_MS) {
+        await this.sendOperation({ op: "end_drop", drop }, "drop_ended");
+      } else if (raffle.closeHeight !== null) {
         const { encoding } = await this.client.getSeal(raffle.closeHeight, this.options);
-        await this.sendOperation({ op: "draw_raffle", drop, seal: encoding }, "already_drawn");
+        await this.sendOperation({ op: "draw_raffle", drop, seal: encoding }, "already_drawn", "drop_ended");
       } else if (seal.timeMs >= raffle.endTimeMs) {
         await this.sendOperation({ op: "close_raffle", drop }, "raffle_closed", "drop_ended");
       } else if (this.client.getTime() >= raffle.endTimeMs) {

@@ -214,6 +214,8 @@ func listKeys(query *remintv1.Query) []state.Key {
 		return []state.Key{market.MakeItemKey(target.Item.Drop, target.Item.Serial)}
 	case *remintv1.Query_Drop:
 		return []state.Key{market.MakeDropKey(target.Drop), market.MakeMintedKey(target.Drop)}
+	case *remintv1.Query_Raffle:
+		return market.ListRaffleKeys(target.Raffle)
 	case *remintv1.Query_Nonce:
 		return contract.AppendNonceKeys(nil, target.Nonce.Account, target.Nonce.Nonce)
 	}

@@ -92,6 +92,10 @@ func (m *model) changeStatus(operation *Operation) string {
 	switch {
 	case target == nil:
 		return "unknown_drop"
+	case operation.Op == "end_drop" && target.raffle != nil && target.raffle.isExpired(m.minTimeMs):
+		if target.isEnded {
+			return "drop_ended"
+		}
 	case target.creator != operation.Account:
 		return "not_creator"
 	case target.isEnded:

@@ -9,6 +9,7 @@ import (
 
 const (
 	maxEntryWindowMs = 30 * 24 * 3600 * 1000
+	drawWindowMs     = 30 * 24 * 3600 * 1000
 	shuffleRounds    = 90
 	signatureBytes   = 48
 	// The prefixes of the hashes of a seed and of the shuffle.
@@ -22,6 +23,10 @@ type raffle struct {
 	// seed is nil until the draw.
 	seed    []byte
 	entries []entry
+}
+
+func (r *raffle) isExpired(timeMs uint64) bool {
+	return r.seed == nil && timeMs >= r.endTimeMs && timeMs-r.endTimeMs >= drawWindowMs
 }
 
 type entry struct {
@@ -57,6 +62,8 @@ func (m *model) updateRaffle(record *Record) string {
 		return "unknown_drop"
 	case target.raffle == nil:
 		return "wrong_drop_kind"
+	case (record.Op == "close_raffle" || record.Op == "draw_raffle") && (target.isEnded || target.raffle.isExpired(m.minTimeMs)):
+		return "drop_ended"
 	case record.Op == "close_raffle":
 		return m.closeRaffle(target, record.Height)
 	case record.Op == "draw_raffle":
@@ -68,8 +75,6 @@ func (m *model) updateRaffle(record *Record) string {
 
 func (m *model) closeRaffle(target *drop, height uint64) string {
 	switch {
-	case target.isEnded:
-		return "drop_ended"
 	case m.minTimeMs < target.raffle.endTimeMs:
 		return "raffle_open"
 	case target.raffle.closeHeight != 0:

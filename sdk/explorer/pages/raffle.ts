@@ -1,4 +1,5 @@
 import { findSerial, findWinner, type Answer, type Raffle } from "../../src/index.js";
+import { DRAW_WINDOW_MS } from "../../src/protocol/raffle.js";
 import {
   renderCard,
   renderEntryLink,
@@ -17,6 +18,7 @@ import { makeReadOptions, renderValue } from "./value.js";
 function describePhase(raffle: Raffle, timeMs: bigint): string {
   if (raffle.isCanceled) return "Canceled";
   if (raffle.seed !== null) return raffle.settledCount === raffle.entryCount ? "Settled" : "Drawn";
+  if (timeMs >= raffle.endTimeMs + DRAW_WINDOW_MS) return "Expired";
   return timeMs < raffle.endTimeMs ? "Before the end time" : "Waiting for the draw";
 }
 

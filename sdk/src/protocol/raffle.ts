@@ -10,13 +10,15 @@ import { convertUint64, encodeBigEndian, type Uint64 } from "./wire.js";
 const RAFFLE_FIELDS = { entryCount: 3, entry: 4, settledCount: 5, closeHeight: 6 };
 const ENTRY_STATUSES = ["pending", "awarded", "refunded"] as const;
 const ROUND_COUNT = 90;
+/** The time after Raffle.endTimeMs at which an undrawn raffle expires: 30 days. */
+export const DRAW_WINDOW_MS = 30n * 24n * 3600n * 1000n;
 
 /** The progress of a raffle. Its other terms are those of its drop. */
 export interface Raffle {
   readonly drop: bigint;
   readonly supply: bigint;
   readonly endTimeMs: bigint;
-  /** true if the creator ended the raffle before it was closed. No entry wins then. */
+  /** true if the raffle was ended before its close or after its expiry. No entry wins then. */
   readonly isCanceled: boolean;
   readonly entryCount: bigint;
   readonly settledCount: bigint;

@@ -1,0 +1,27 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import * as sdk from "../src/index.js";
+import { genesisText } from "./vectors.js";
+
+const EXPIRY_MS = 1000n + 30n * 24n * 3600n * 1000n;
+
+test("a settler needs no seal for an expired or a drawn raffle", async (context) => {
+  const listSentOperations = async (timeMs: bigint, seed: string | null) => {
+    const counts = { supply: 1n, entryCount: 1n, settledCount: 0n };
+    const raffle = { ...counts, drop: 1n, endTimeMs: 1000n, closeHeight: 5n, seed, isCanceled: false };
+    const client = new sdk.Client({ genesis: genesisText, gateways: ["http://127.0.0.1/unused"] });
+    const operations: string[] = [];
+    context.mock.method(client, "readValue", () => Promise.resolve({ value: raffle, seal: { timeMs } }));
+    context.mock.method(client, "getSeal", () => Promise.reject(new sdk.NotFoundError("height 5 is pruned")));
+    context.mock.method(client, "submitOperation", (_account: number, _signer: sdk.Signer, { op }: sdk.Operation) => {
+      operations.push(op);
+      raffle.isCanceled ||= op === "end_drop";
+      return Promise.resolve({ status: "ok" });
+    });
+    await new sdk.Settler(client, 2, new sdk.PrivateKey()).settleRaffle(raffle.drop);
+    return operations;
+  };
+  await assert.rejects(listSentOperations(EXPIRY_MS - 1n, null), sdk.NotFoundError);
+  assert.deepEqual(await listSentOperations(EXPIRY_MS, null), ["end_drop", "refund_entry"]);
+  assert.deepEqual(await listSentOperations(EXPIRY_MS, "01".repeat(32)), ["award_entry"]);
+});
