@@ -21,8 +21,11 @@ Shares are equal per node, although an executor costs more to run than a verifie
 ## The supply
 
 An overflow check needs the total, which the genesis state does not hold. Adding it there would not help released networks, so it is a parameter,
-and the first issue or redemption copies it into a counter. Building a genesis state checks a stated supply against the balances. For a value that a change
-sets, only the approving operators and an audit from the genesis state check it.
+and the first issue or redemption copies it into a counter. Building a genesis state checks a stated supply against the balances.
+
+An operator first typed the value for a change, so a typo gave a wrong proven supply, and a low one let the issuer overflow a balance. Consensus nodes hold no state and cannot
+check it. Summing the state at the first issue would be a run without a bound. So `propose` derives the value from the genesis accounts, and every approval
+rebuilds the genesis state root with it. A quorum of approvals includes an honest one.
 
 ## Smaller decisions
 

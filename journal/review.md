@@ -98,4 +98,3 @@ Most changed assertions follow a changed interface or are stricter. These allow 
 
 - The lower bound of row 4 protects idle verifiers. Near capacity a faulty supplier can still cause more declines than an honest one, which was not measured.
 - A client that pays for many draws can delay another draw.
-- On an older ledger, nothing checks the `genesis_supply` that the operators state. One that is too low lets the issuer overflow a balance.

@@ -82,8 +82,11 @@ func TestStoredLedgerActivatesMoney(t *testing.T) {
 	require.NoError(t, err)
 	supply, payoutPath := genesis.AccountCount*devkeys.AccountBalance, c.getPath("payout.json")
 	require.NoError(t, os.WriteFile(payoutPath, fmt.Appendf(nil, `{"%s":50}`, genesis.Consensus[0].NodeKey), 0o600))
-	c.requireRefusedProposal("an issuer needs genesis_supply", "--rules-version", "3", "--issuer", "44")
-	applyChange(fmt.Sprintf("--rules-version 3 --issuer 44 --genesis-supply %d --marketplace-account 45 --marketplace-fee-bps 250 --payout-accounts %s", supply, payoutPath))
+	wrongAccounts, wrongAccountsPath := genesisfile.DeriveAccounts(&genesis.Genesis), c.getPath("wrong-accounts.bin")
+	wrongAccounts[0].Balance++
+	require.NoError(t, genesisfile.WriteAccounts(wrongAccountsPath, wrongAccounts))
+	c.requireRefusedProposal("gives state root", "--rules-version", "3", "--issuer", "44", "--accounts", wrongAccountsPath)
+	applyChange("--rules-version 3 --issuer 44 --marketplace-account 45 --marketplace-fee-bps 250 --payout-accounts " + payoutPath)
 	require.Contains(t, resellItem(42, 43), " paid=200 seller=42 royalty=20 marketplace_fee=5 ")
 	require.Regexp(t, "(?s) paid=200 .* unproven_paid=200 .* paid=10 ", c.runWalletLine("item-history 70 0"))
 	require.Regexp(t, "(?s) royalty=20 .* paid=10 seller=40 ", c.runWalletLine("history 40"))

@@ -17,7 +17,6 @@ func newParameterFlags(parameters *protocol.Parameters) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("parameters", pflag.ContinueOnError)
 	addParameterFlags(flags, parameters)
 	flags.Uint64Var(&parameters.Fee, "fee", parameters.Fee, "the fee of a transaction")
-	flags.Uint64Var(&parameters.GenesisSupply, "genesis-supply", 0, "the sum of the balances at height 0, if the genesis file does not state it")
 	return flags
 }
 

@@ -24,6 +24,10 @@ func setApproverAction(command *cobra.Command, action func(*ceremony.Approver) e
 	}
 }
 
+func addSupplyAccountsFlag(command *cobra.Command) *string {
+	return command.Flags().String("accounts", "", "the accounts.bin `FILE` of the launch, for the first issuer of a network without genesis_supply")
+}
+
 func newProposeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "propose --dir DIRECTORY", Short: "Publish and approve a change, in which the convicted nodes leave too"}
 	var terms ceremony.ProposalTerms
@@ -35,9 +39,13 @@ func newProposeCommand() *cobra.Command {
 	flags.Uint64Var(&terms.PeerProtocol, "peer-protocol", 0, "the peer protocol `VERSION` of the staged binaries (default: unchanged)")
 	addParameterChangeFlags(flags)
 	addPayoutFlag(flags, &terms.PayoutAccounts)
+	accountsPath := addSupplyAccountsFlag(command)
 	setApproverAction(command, func(approver *ceremony.Approver) (err error) {
 		committee := approver.Committee
 		if terms.Parameters, err = applyParameterFlags(flags, committee.Parameters); err != nil {
+			return err
+		}
+		if err := ceremony.DeriveSupply(committee, terms.Parameters, *accountsPath); err != nil {
 			return err
 		}
 		for _, name := range *leavingNames {
@@ -65,7 +73,7 @@ func newProposeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return approveProposal(command, approver, proposal, report)
+		return approveProposal(command, approver, proposal, report, *accountsPath)
 	})
 	return command
 }
@@ -81,10 +89,13 @@ func findNodeKey(committee *protocol.Committee, name string) (nodeKey eddsa.Publ
 	return nodeKey, false
 }
 
-// approveProposal checks proposal against report, approves it, and prints it with its tally.
-func approveProposal(command *cobra.Command, approver *ceremony.Approver, proposal *membership.Proposal, report *membership.Report) error {
+// approveProposal checks proposal against report and the genesis accounts, approves it, and prints it with its tally.
+func approveProposal(command *cobra.Command, approver *ceremony.Approver, proposal *membership.Proposal, report *membership.Report, accountsPath string) error {
 	change, err := ceremony.CheckProposal(proposal, approver.Committee, report.GetChainState())
 	if err != nil {
+		return err
+	}
+	if err := ceremony.CheckSupply(approver.Committee, change.Parameters, accountsPath); err != nil {
 		return err
 	}
 	tally, err := approver.Approve(command.Context(), proposal)
@@ -105,12 +116,13 @@ func newApproveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "approve --dir DIRECTORY --proposal ID", Short: "Approve a proposal instead of any other; a quorum of approvals ends the epoch"}
 	path, idText := addDirectoryFlag(command, "the consensus node's directory"), command.Flags().String("proposal", "", "the `ID` of the proposal that the operator has read in show")
 	requireFlags(command, "proposal")
+	accountsPath := addSupplyAccountsFlag(command)
 	command.Args, command.RunE = cobra.NoArgs, func(*cobra.Command, []string) error {
 		var id protocol.Hash
 		if err := id.UnmarshalText([]byte(*idText)); err != nil {
 			return fmt.Errorf("--proposal: %w", err)
 		}
-		err := approvePendingProposal(command, *path, id)
+		err := approvePendingProposal(command, *path, *accountsPath, id)
 		if err != nil && ceremony.HasTakenEffect(*path, id) {
 			_, err = fmt.Fprintln(command.OutOrStdout(), "the proposal has already taken effect")
 		}
@@ -119,7 +131,7 @@ func newApproveCommand() *cobra.Command {
 	return command
 }
 
-func approvePendingProposal(command *cobra.Command, path string, id protocol.Hash) error {
+func approvePendingProposal(command *cobra.Command, path, accountsPath string, id protocol.Hash) error {
 	approver, err := ceremony.OpenApprover(path)
 	if err != nil {
 		return err
@@ -132,7 +144,7 @@ func approvePendingProposal(command *cobra.Command, path string, id protocol.Has
 	if err != nil {
 		return err
 	}
-	return approveProposal(command, approver, proposal, report)
+	return approveProposal(command, approver, proposal, report, accountsPath)
 }
 
 func newWithdrawCommand() *cobra.Command {

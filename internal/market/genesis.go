@@ -98,6 +98,14 @@ func (g Genesis) EmitSections(emit func(state.Section) bool) error {
 	return nil
 }
 
+// SumBalances may overflow only for accounts that Genesis rejects.
+func SumBalances(accounts []contract.Account) (total uint64) {
+	for _, account := range accounts {
+		total += account.Balance
+	}
+	return total
+}
+
 // totalSupply sums the balances of concurrent sections.
 type totalSupply struct {
 	mutex                           sync.Mutex

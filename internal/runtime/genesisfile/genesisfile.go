@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
@@ -41,13 +42,8 @@ var ErrNoAccountsFile = errors.New("no path is set")
 // used. With an empty path, it derives the accounts of a development network.
 func MakeSource(path string, genesis *protocol.Genesis) state.Source {
 	return func(emit func(state.Section) bool) (err error) {
-		content := market.Genesis{AccountCount: genesis.AccountCount, ReadAccounts: makeDerivingReader(genesis), IsDevelopment: genesis.Development, Supply: genesis.Parameters.GenesisSupply}
-		if path != "" {
-			content.AccountCount, content.ReadAccounts, err = openAccounts(path)
-		} else if !genesis.Development {
-			err = fmt.Errorf("network %q needs its accounts file, %s, but %w", genesis.Name, AccountsName, ErrNoAccountsFile)
-		}
-		if err != nil {
+		content := market.Genesis{IsDevelopment: genesis.Development, Supply: genesis.Parameters.GenesisSupply}
+		if content.AccountCount, content.ReadAccounts, err = openGenesisAccounts(path, genesis); err != nil {
 			return err
 		}
 		if content.Aging, err = market.PlanAging(genesis.AccountCount, genesis.AgedEntryCount); err != nil {
@@ -57,7 +53,28 @@ func MakeSource(path string, genesis *protocol.Genesis) state.Source {
 	}
 }
 
-// CheckState checks that the state of MakeSource has the root of genesis.
+func openGenesisAccounts(path string, genesis *protocol.Genesis) (accountCount uint64, _ market.AccountReader, _ error) {
+	switch {
+	case path != "":
+		return openAccounts(path)
+	case !genesis.Development:
+		return 0, nil, fmt.Errorf("network %q needs its accounts file, %s, but %w", genesis.Name, AccountsName, ErrNoAccountsFile)
+	}
+	return genesis.AccountCount, makeDerivingReader(genesis), nil
+}
+
+// SumBalances returns the sum of the balances of MakeSource, in bounded memory. Only CheckState verifies them.
+func SumBalances(path string, genesis *protocol.Genesis) (total uint64, _ error) {
+	accountCount, read, err := openGenesisAccounts(path, genesis)
+	for first := uint64(0); first < accountCount && err == nil; first += groupAccounts {
+		accounts := make([]contract.Account, min(groupAccounts, accountCount-first))
+		err = read(first, accounts)
+		total += market.SumBalances(accounts)
+	}
+	return total, err
+}
+
+// CheckState checks that the state of MakeSource has the root of genesis, and its GenesisSupply if that is stated.
 func CheckState(path string, genesis *protocol.Genesis) error {
 	root, err := state.ComputeRoot(MakeSource(path, genesis))
 	return cmp.Or(err, checkRoot(path, genesis, root))

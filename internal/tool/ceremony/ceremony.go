@@ -96,7 +96,7 @@ func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremon
 	}
 	roster := Roster{Version: formatVersion, Terms: terms, AccountCount: uint64(len(accounts)), Registrations: registrations}
 	if terms.Parameters.RulesVersion >= protocol.Rules3 {
-		roster.Parameters.GenesisSupply = sumBalances(accounts)
+		roster.Parameters.GenesisSupply = market.SumBalances(accounts)
 	}
 	if err := roster.validate(func(index int) string { return sources[index] }); err != nil {
 		return nil, err
@@ -197,16 +197,8 @@ func (c *Ceremony) CheckAccounts(path string, accounts []contract.Account) error
 		return fmt.Errorf("%s has %d accounts with state root %s, but the roster has %d with %s",
 			path, len(accounts), root, c.Roster.AccountCount, c.Roster.StateRoot)
 	}
-	if stated, total := c.Roster.Parameters.GenesisSupply, sumBalances(accounts); stated != 0 && stated != total {
+	if stated, total := c.Roster.Parameters.GenesisSupply, market.SumBalances(accounts); stated != 0 && stated != total {
 		return fmt.Errorf("the balances of %s sum to %d, but the roster has genesis_supply=%d", path, total, stated)
 	}
 	return nil
-}
-
-// sumBalances may overflow only for accounts that market.Genesis rejects.
-func sumBalances(accounts []contract.Account) (total uint64) {
-	for _, account := range accounts {
-		total += account.Balance
-	}
-	return total
 }
