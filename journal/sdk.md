@@ -15,6 +15,10 @@ The SDK does the last. The order matters: a nonce that is unused at the later he
 itself cause the state of the account, as a key rotation would. Skipped receipts take the same path, so a submission
 returns only an executed receipt.
 
+A balance of 0 first counted as proof of `cannot_pay_fee` if the genesis had a fee, which is wrong once an epoch sets the fee to 0. Following the
+transitions would not help, because a seal does not name its epoch and a gateway can withhold the last one (reasoned). So every balance now needs a skipped
+receipt above its first read. That costs a second skipped copy, and an empty account gets a `TimeoutError` while no gateway orders one.
+
 ## The cost of a seal
 
 Medians with Node.js 20 on a shared AMD EPYC machine: signing 0.99 ms, a receipt under a new seal 35 ms, under a cached

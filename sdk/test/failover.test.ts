@@ -194,6 +194,25 @@ test("a refusal for the fee follows the receipts, not the fee of the genesis", a
   await assert.rejects(submitUnexecuted(withLoweredFee, 300), sdk.TimeoutError);
 });
 
+test("an empty account does not prove a refusal, because the fee may have changed to 0", async (context) => {
+  let requestCount = 0;
+  const getUpdate = (): Update =>
+    ++requestCount < 4 ? { case: "refusal", value: { code: "cannot_pay_fee" } } : { case: "outcome", value: outcome };
+  const client = createScriptedClient(context, [scriptSubmissions(getUpdate)]);
+  assert.ok(client.genesis.fee > 0n);
+  const verifyAnswer = client.verifier.verifyAnswer.bind(client.verifier);
+  context.mock.method(
+    client.verifier,
+    "verifyAnswer",
+    (...parameters: Parameters<typeof verifyAnswer<() => object>>) => {
+      const answer = verifyAnswer(...parameters);
+      return { ...answer, value: () => ({ ...answer.value(), balance: 0n, isUsed: false }) };
+    },
+  );
+  assert.equal((await client.submitTransaction(transfer)).status, "ok");
+  assert.ok(requestCount >= 4);
+});
+
 test("an overloaded or unavailable gateway does not confirm a false refusal", async (context) => {
   const scriptRefusal = (code: string) => scriptSubmissions(() => ({ case: "refusal", value: { code } }));
   for (const code of ["overloaded", "rate_limited", "unavailable"]) {

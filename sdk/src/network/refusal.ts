@@ -81,9 +81,8 @@ export class RefusalProver {
     const balance = answer.value?.balance ?? 0n;
     // An epoch can change the fee, so the proof is a copy that was skipped between two reads of one balance.
     if (this.balanceRead?.value?.balance !== balance) this.balanceRead = answer;
-    const isUnpaid =
-      this.unpaidHeight > this.balanceRead.height || (balance === 0n && this.session.verifier.genesis.fee > 0n);
+    if (this.unpaidHeight <= this.balanceRead.height) return undefined;
     const reason = `account ${payer} has balance ${balance}, which is below the fee`;
-    return isUnpaid ? new RefusalError(this.unpaidCode, answer.height, reason) : undefined;
+    return new RefusalError(this.unpaidCode, this.unpaidHeight, reason);
   }
 }
