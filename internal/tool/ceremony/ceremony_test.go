@@ -94,6 +94,20 @@ func TestInitializeRejectsBadRegistration(t *testing.T) {
 	require.ErrorContains(f, err, "have the same address")
 }
 
+func TestInitializeRejectsAbsentAccounts(t *testing.T) {
+	f := newFixture(t)
+	initializeCeremony := func(issuer, payoutAccount uint64) error {
+		moneyTerms := terms
+		moneyTerms.Parameters.Issuer = protocol.MakeOptionalAccount(issuer)
+		moneyTerms.PayoutAccounts = protocol.PayoutAccounts{f.nodes[peer.Verifier][0].Identity.NodeKey.Public(): payoutAccount}
+		_, err := Initialize(f.shared, moneyTerms, accounts)
+		return err
+	}
+	require.ErrorContains(t, initializeCeremony(0, 1), "payout_accounts has account=1")
+	require.ErrorContains(t, initializeCeremony(1, 0), "issuer=1")
+	require.NoError(t, initializeCeremony(0, 0))
+}
+
 // The zero signature is valid for the zero key under ZIP-215.
 func TestNodeKeyOfSmallOrderIsRejected(t *testing.T) {
 	registration := Registration{Version: formatVersion, Network: "test", Role: peer.Executor, Member: protocol.Member{Address: "executor.invalid:1"}}

@@ -76,9 +76,25 @@ func (r *Roster) validate(getSource func(index int) string) error {
 	if count := len(r.ListRegistrations(peer.Collector)); r.ClusterSize < 1 || r.ClusterSize > count {
 		return fmt.Errorf("cluster-size=%d, expected 1 to the %d registered collectors", r.ClusterSize, count)
 	}
+	if err := r.checkNamedAccounts(); err != nil {
+		return err
+	}
 	placeholder := bls.NewPrivateKey([32]byte{}).Public()
 	_, err := r.makeGenesis(&dkg.Key{GroupKey: placeholder, ShareKeys: slices.Repeat([]*bls.PublicKey{placeholder}, len(r.Registrations))}, bls.Signature{})
 	return err
+}
+
+// checkNamedAccounts checks that the issuer and the payout accounts exist. Anyone could create an absent one.
+func (r *Roster) checkNamedAccounts() error {
+	if issuer := r.Parameters.Issuer; issuer.IsSet && issuer.ID >= r.AccountCount {
+		return fmt.Errorf("issuer=%s, expected one of the %d accounts of the genesis", issuer, r.AccountCount)
+	}
+	for nodeKey, account := range r.PayoutAccounts {
+		if account >= r.AccountCount {
+			return fmt.Errorf("payout_accounts has account=%d for node_key=%s, expected one of the %d accounts of the genesis", account, nodeKey, r.AccountCount)
+		}
+	}
+	return nil
 }
 
 // makeGenesis combines the roster with the outcome of the key generation. The collectors are
