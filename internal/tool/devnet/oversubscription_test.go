@@ -12,16 +12,20 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-func TestOnlyOversubscriptionLimitsThreads(t *testing.T) {
+func TestNodeDensityLimitsThreads(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for _, test := range []struct {
-		nodeCount           int
-		userValue, expected string
+		coreCount, nodeCount int
+		userValue, expected  string
 	}{
-		{oversubscribedNodesPerCore - 1, "", ""},
-		{oversubscribedNodesPerCore, "", "1"},
-		{oversubscribedNodesPerCore, "3", "3"},
+		{1, oversubscribedNodesPerCore - 1, "", ""},
+		{1, oversubscribedNodesPerCore, "", "1"},
+		{1, oversubscribedNodesPerCore, "3", "3"},
+		{minDenseCoreCount, minDenseCoreCount*denseNodesPerCore - 1, "", ""},
+		{minDenseCoreCount, minDenseCoreCount * denseNodesPerCore, "", "2"},
+		{minDenseCoreCount, minDenseCoreCount * oversubscribedNodesPerCore, "", "1"},
 	} {
+		runtime.GOMAXPROCS(test.coreCount)
 		if t.Setenv("GOMAXPROCS", test.userValue); test.userValue == "" {
 			require.NoError(t, os.Unsetenv("GOMAXPROCS"))
 		}

@@ -88,8 +88,8 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 		return err
 	}
 	var counts [peer.RoleCount]int
-	isOversubscribed := n.Manifest.countNodes(options.Host) >= oversubscribedNodesPerCore*runtime.GOMAXPROCS(0)
-	if isOversubscribed {
+	environments := selectEnvironments(n.Manifest.countNodes(options.Host), runtime.GOMAXPROCS(0))
+	if environments != nil {
 		defer raiseTimerSlack()()
 	}
 	for index := range n.Manifest.Nodes {
@@ -112,9 +112,9 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 			arguments = append(arguments, options.GetFlags(id)...)
 		}
 		command := exec.Command(options.Executable, arguments...)
-		if isOversubscribed {
+		if environments != nil {
 			// Of duplicate variables the last applies, so the user's setting takes precedence.
-			command.Env = slices.Concat(oversubscribedEnvironments[entry.Role], os.Environ())
+			command.Env = slices.Concat(environments[entry.Role], os.Environ())
 		}
 		started, err := startProcess(entry, command)
 		if err != nil {
