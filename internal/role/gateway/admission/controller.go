@@ -149,7 +149,8 @@ func (c *controller) updateRates(elapsed time.Duration, hasBackpressure bool, in
 
 func (c *controller) updateLatency(elapsed, age time.Duration, waitingCount int, hasBackpressure bool) {
 	queueAge, sealRate := age-c.getNormalLatency(), c.sealRate.getRate()
-	if c.isOverloaded || hasBackpressure && c.latency.isSurge(waitingCount, age) && !c.latency.isStalled() {
+	isSurge := c.latency.isSurge(waitingCount, age) && float64(waitingCount) > c.getMinCapacity()*age.Seconds()
+	if c.isOverloaded || hasBackpressure && isSurge && !c.latency.isStalled() {
 		c.latency.endOverloadedInterval(elapsed, queueAge, c.isIdle() && sealRate <= underusedShare*c.peakSealRate)
 	} else {
 		isUnloaded := c.isIdle() && float64(waitingCount) <= maxUnloadedRatio*sealRate*age.Seconds()
@@ -194,9 +195,15 @@ func (c *controller) getAllowedWait() time.Duration {
 // getTargetWait returns the wait in a steady overload.
 func (c *controller) getTargetWait() time.Duration { return c.getAllowedWait() - waitMargin }
 
+// getMinCapacity returns the transactions per second that any network is assumed to seal. The seal rate of a
+// lighter load equals its arrival rate, and so does not measure the capacity.
+func (c *controller) getMinCapacity() float64 {
+	return float64(c.config.BatchSize) / c.getMinAllowedWait().Seconds()
+}
+
 // countSealable returns the most transactions that the gateway can expect to get sealed within wait.
 func (c *controller) countSealable(wait time.Duration) int {
-	return max(c.config.BatchSize, int(max(c.capacity.getRate(), c.peakSealRate)*wait.Seconds()))
+	return max(c.config.BatchSize, int(max(c.capacity.getRate(), c.peakSealRate, c.getMinCapacity())*wait.Seconds()))
 }
 
 // computeLimit returns the number of transactions that the gateway gets sealed within duration in overload.
