@@ -22,7 +22,7 @@ var codedValues = []wire.Coder{
 	&SubmitRequest{}, &SubmitReply{}, &BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
 	&MissingBatch{}, &BatchOutcomes{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
 	&SignedResult{}, &DrawShare{}, &DrawNotice{}, &VerifierReport{}, &SupplyPromise{}, &ChunkPush{}, &VerifyRequest{}, &SilentVerifiers{},
-	&Decline{},
+	&Decline{}, &CertificateRequest{},
 	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{}, &RelayOffer{}, &RelayRequest{}, &RelayAcknowledgement{}, &RelayedPush{},
 	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{}, &Transition{},
 	&LoadReport{}, &SealedHeightReply{},

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
@@ -82,36 +84,61 @@ func TestFalseAnnouncementsAreNeverOrderedAndFailOneView(t *testing.T) {
 	}
 }
 
+// certifyForMinority sends 600 announcements and certificates to two nodes, and returns the views that then fail.
+func (n *network) certifyForMinority() map[uint64]bool {
+	failedViews, minority := map[uint64]bool{}, n.committee.ListIDs(peer.Consensus)[:2]
+	n.AddObserver(func(_, _ peer.ID, message node.Message) {
+		if proposal, isProposal := message.(*simplex.Proposal); isProposal {
+			failedViews[proposal.Block.Header.View] = true
+		}
+	})
+	for range 600 {
+		certificate := n.makeCertificate(n.tipHeight + protocol.MaxBatchLifetime/2)
+		env := n.collectors[certificate.Header.Author].Env()
+		env.Send(&protocol.BatchAnnouncement{Header: certificate.Header}, minority...)
+		n.After(certificationDelay, func() { env.Send(&protocol.CertificateNotice{Certificate: certificate}, minority...) })
+		n.RunFor(10 * time.Millisecond)
+	}
+	n.RunFor(2 * time.Second)
+	// A proposal on top of the failed one is replaced within its view, which does not fail.
+	for _, block := range n.blocks {
+		delete(failedViews, block.Header.View)
+	}
+	// If the leader has the next view too, the same Nullify message skips that one.
+	schedule := simplex.NewLeaderSchedule(n.committee)
+	maps.DeleteFunc(failedViews, func(view uint64, _ bool) bool {
+		return view > n.blocks[n.tipHeight].Header.View || failedViews[view-1] && schedule.GetLeader(view-1) == schedule.GetLeader(view)
+	})
+	return failedViews
+}
+
 // The leaders that get every certificate never wait for one, but their proposals lack a quorum.
-func TestCertificatesForAMinorityFailOneView(t *testing.T) {
+func TestCertificatesForAMinorityFailOneViewIfRequestsAreLost(t *testing.T) {
 	forEachSeed(t, 2, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, seed, networkOptions{size: makeSize(4)})
 		n.requireProgress()
-		failedViews, minority := map[uint64]bool{}, n.committee.ListIDs(peer.Consensus)[:2]
-		n.AddObserver(func(_, _ peer.ID, message node.Message) {
-			if proposal, isProposal := message.(*simplex.Proposal); isProposal {
-				failedViews[proposal.Block.Header.View] = true
-			}
+		n.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+			_, isRequest := message.(*protocol.CertificateRequest)
+			return !isRequest
 		})
-		for range 600 {
-			certificate := n.makeCertificate(n.tipHeight + protocol.MaxBatchLifetime/2)
-			env := n.collectors[certificate.Header.Author].Env()
-			env.Send(&protocol.BatchAnnouncement{Header: certificate.Header}, minority...)
-			n.After(certificationDelay, func() { env.Send(&protocol.CertificateNotice{Certificate: certificate}, minority...) })
-			n.RunFor(10 * time.Millisecond)
-		}
-		n.RunFor(2 * time.Second)
-		// A proposal on top of the failed one is replaced within its view, which does not fail.
-		for _, block := range n.blocks {
-			delete(failedViews, block.Header.View)
-		}
-		// If the leader has the next view too, the same Nullify message skips that one.
-		schedule := simplex.NewLeaderSchedule(n.committee)
-		maps.DeleteFunc(failedViews, func(view uint64, _ bool) bool {
-			return view > n.blocks[n.tipHeight].Header.View || failedViews[view-1] && schedule.GetLeader(view-1) == schedule.GetLeader(view)
-		})
-		if len(failedViews) != 1 {
+		if failedViews := n.certifyForMinority(); len(failedViews) != 1 {
 			t.Errorf("views %v have a proposal and no block, expected one view", failedViews)
 		}
+	})
+}
+
+func TestCertificatesForAMinorityAreFetchedAndPauseAnticipation(t *testing.T) {
+	forEachSeed(t, 2, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, seed, networkOptions{size: makeSize(4)})
+		n.requireProgress()
+		var requestTimes []time.Time
+		n.AddObserver(func(_, _ peer.ID, message node.Message) {
+			if _, isRequest := message.(*protocol.CertificateRequest); isRequest {
+				requestTimes = append(requestTimes, n.Now())
+			}
+		})
+		require.Empty(t, n.certifyForMinority(), "views with a proposal and no block")
+		require.NotEmpty(t, requestTimes)
+		require.WithinDuration(t, requestTimes[0], requestTimes[len(requestTimes)-1], time.Second, "first and last CertificateRequest")
 	})
 }

@@ -84,7 +84,10 @@ func Start(env node.Env, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.orderer, err = ordering.New(env, ordering.Config{Committee: config.Committee, Chain: chain.Recent{Chain: n.chain}, Sealer: n.sealer, OnWork: n.notifyWork})
+	n.orderer, err = ordering.New(env, ordering.Config{
+		Committee: config.Committee, Chain: chain.Recent{Chain: n.chain}, Sealer: n.sealer, OnWork: n.notifyWork,
+		GetNotarizedView: func() uint64 { return n.engine.GetNotarizedView() },
+	})
 	if err != nil {
 		return nil, err
 	}

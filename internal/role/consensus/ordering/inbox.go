@@ -18,7 +18,7 @@ const (
 // notice is a certificate whose signatures are not verified.
 type notice struct {
 	certificate *protocol.Certificate
-	sender      int
+	sender      peer.ID
 	arrivedAt   time.Time
 	// rank is the number of the sender's notices that were pending on arrival.
 	rank int
@@ -29,24 +29,25 @@ type notice struct {
 type inbox struct {
 	// queue is sorted by rank, then by arrival, so that a sender's backlog delays only that sender.
 	queue []notice
-	// pendingCounts is indexed by sender.
-	pendingCounts []int
+	// pendingCounts is keyed by sender.
+	pendingCounts map[peer.ID]int
 	bans          node.BanList
 	isVerifying   bool
 }
 
-// handleNotice queues a certificate from a member of its author's cluster.
+// handleNotice queues a certificate from a member of its author's cluster, or an awaited one from a consensus node.
 func (o *Orderer) handleNotice(sender peer.ID, message *protocol.CertificateNotice) {
-	certificate, pendingCount := &message.Certificate, o.inbox.pendingCounts[sender.Index]
+	certificate, pendingCount := &message.Certificate, o.inbox.pendingCounts[sender]
 	if pendingCount >= o.pool.getAuthorQuota() || o.inbox.bans.IsBanned(o.env, sender) || !o.needsCertificate(certificate) {
 		return
 	}
 	cluster := o.Committee.GetCluster(certificate.Header.Author)
-	if !slices.Contains(cluster, sender.Index) || len(certificate.Collectors) > len(cluster) || len(certificate.Executors) > len(o.Committee.Executors) {
+	isExpected := sender.Role == peer.Collector && slices.Contains(cluster, sender.Index) || sender.Role == peer.Consensus && o.isAwaited(certificate.Header)
+	if !isExpected || len(certificate.Collectors) > len(cluster) || len(certificate.Executors) > len(o.Committee.Executors) {
 		return
 	}
-	added := notice{certificate: certificate, sender: sender.Index, arrivedAt: o.env.Now(), rank: pendingCount}
-	o.inbox.pendingCounts[sender.Index]++
+	added := notice{certificate: certificate, sender: sender, arrivedAt: o.env.Now(), rank: pendingCount}
+	o.inbox.pendingCounts[sender]++
 	index, _ := slices.BinarySearchFunc(o.inbox.queue, added.rank+1, func(n notice, rank int) int { return cmp.Compare(n.rank, rank) })
 	o.inbox.queue = slices.Insert(o.inbox.queue, index, added)
 	o.verifyNotices()
@@ -69,11 +70,11 @@ func (o *Orderer) verifyNotices() {
 	if o.inbox.isVerifying = len(group) > 0; !o.inbox.isVerifying {
 		return
 	}
-	var invalidSenders []int
+	var invalidSenders []peer.ID
 	o.env.Go(func() { invalidSenders = findInvalidSenders(o.Committee, group) }, func() {
 		o.inbox.isVerifying = false
-		for _, index := range invalidSenders {
-			o.inbox.bans.BanPeer(o.env, peer.ID{Role: peer.Collector, Index: index}, node.TemporaryBan, "invalid certificate")
+		for _, sender := range invalidSenders {
+			o.inbox.bans.BanPeer(o.env, sender, node.TemporaryBan, "invalid certificate")
 		}
 		for _, n := range group {
 			o.inbox.pendingCounts[n.sender]--
@@ -96,7 +97,7 @@ func (o *Orderer) takeNotices() (group []notice) {
 		isCopy := slices.ContainsFunc(group, func(other notice) bool {
 			return other.sender == n.sender && other.certificate.Header == n.certificate.Header
 		})
-		if isCopy || o.inbox.bans.IsBanned(o.env, peer.ID{Role: peer.Collector, Index: n.sender}) || !o.needsCertificate(n.certificate) {
+		if isCopy || o.inbox.bans.IsBanned(o.env, n.sender) || !o.needsCertificate(n.certificate) {
 			o.inbox.pendingCounts[n.sender]--
 		} else {
 			group = append(group, n)
@@ -107,7 +108,7 @@ func (o *Orderer) takeNotices() (group []notice) {
 }
 
 // findInvalidSenders returns the senders of the notices that have an invalid signature.
-func findInvalidSenders(committee *protocol.Committee, group []notice) (senders []int) {
+func findInvalidSenders(committee *protocol.Committee, group []notice) (senders []peer.ID) {
 	certificates := make([]*protocol.Certificate, len(group))
 	for index, n := range group {
 		certificates[index] = n.certificate

@@ -17,7 +17,9 @@ type emptyChain struct{ Chain }
 func (emptyChain) GetTip() *protocol.BlockHeader            { return &protocol.BlockHeader{} }
 func (emptyChain) GetBlock(uint64) (*protocol.Block, error) { return &protocol.Block{}, nil }
 
-func TestCopiesOfANoticeAreVerifiedOncePerSender(t *testing.T) {
+// newPausedOrderer returns an Orderer that queues notices without verifying them, and a notice that it needs.
+func newPausedOrderer(t *testing.T) (*Orderer, *protocol.CertificateNotice) {
+	t.Helper()
 	genesis, _ := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 1, ClusterSize: 2, Consensus: 1, Executors: 2, Verifiers: 1})
 	committee, err := protocol.NewCommittee(genesis)
 	require.NoError(t, err)
@@ -29,12 +31,29 @@ func TestCopiesOfANoticeAreVerifiedOncePerSender(t *testing.T) {
 	header := protocol.NewBatch(0, 1, []protocol.RawTransaction{{1}}).Header
 	message := &protocol.CertificateNotice{Certificate: protocol.Certificate{Header: header, Collectors: signatures, Executors: signatures}}
 	o.inbox.isVerifying = true
+	return o, message
+}
+
+func TestNoticeFromAConsensusNodeIsQueuedOnlyIfAwaited(t *testing.T) {
+	o, message := newPausedOrderer(t)
+	sender := peer.ID{Role: peer.Consensus}
+	o.handleNotice(sender, message)
+	require.Empty(t, o.inbox.queue)
+
+	o.awaitCertificates(&waitingBlock{batches: []protocol.BatchHeader{message.Certificate.Header}, parent: o.Chain.GetTip()})
+	o.handleNotice(sender, message)
+	require.Len(t, o.inbox.queue, 1)
+}
+
+func TestCopiesOfANoticeAreVerifiedOncePerSender(t *testing.T) {
+	o, message := newPausedOrderer(t)
 	for range verificationBatchSize {
-		for _, sender := range committee.ListIDs(peer.Collector) {
+		for _, sender := range o.Committee.ListIDs(peer.Collector) {
 			o.handleNotice(sender, message)
 		}
 	}
-	if group := o.takeNotices(); len(group) != len(committee.Collectors) || o.inbox.pendingCounts[0] != 1 {
-		t.Fatalf("%d notices in the group and pendingCount=%d, expected 2 and 1", len(group), o.inbox.pendingCounts[0])
+	firstSender := peer.ID{Role: peer.Collector}
+	if group := o.takeNotices(); len(group) != len(o.Committee.Collectors) || o.inbox.pendingCounts[firstSender] != 1 {
+		t.Fatalf("%d notices in the group and pendingCount=%d, expected 2 and 1", len(group), o.inbox.pendingCounts[firstSender])
 	}
 }

@@ -4,7 +4,8 @@
 // A block is valid on top of its ancestors if:
 //   - each batch has a certificate that passes CheckHolders under the parent's ChainState and whose
 //     signatures verify. The proposal carries one, which a voter verifies unless its pool has one. For a
-//     batch that was only announced to the leader it carries none, and a voter waits until its pool has one;
+//     batch that was only announced to the leader it carries none, and a voter waits until its pool has one.
+//     It requests a late one from other consensus nodes;
 //   - Height <= ExpiryHeight <= Height+MaxBatchLifetime for each batch;
 //   - no batch appears twice in the block or appears in an ancestor;
 //   - it has at most MaxBlockBatches batches and MaxBlockTransactions transactions, and its totals
@@ -50,6 +51,8 @@ type Config struct {
 	Sealer    Sealer
 	// OnWork is called when the pool has new verified certificates.
 	OnWork func()
+	// GetNotarizedView returns the highest view with a notarization.
+	GetNotarizedView func() uint64
 }
 
 // Orderer builds and verifies blocks.
@@ -80,7 +83,7 @@ type Orderer struct {
 func New(env node.Env, config Config) (*Orderer, error) {
 	o := &Orderer{
 		env: env, Config: config, ordered: map[uint64]map[protocol.BatchHeader]struct{}{},
-		inbox:            inbox{pendingCounts: make([]int, len(config.Committee.Collectors))},
+		inbox:            inbox{pendingCounts: map[peer.ID]int{}},
 		pool:             newPool(len(config.Committee.Collectors)),
 		pacer:            burstPacer{parameters: &config.Committee.Parameters, usages: make([]credit.Balance, len(config.Committee.Collectors))},
 		announcers:       make([]announcer, len(config.Committee.Collectors)),
@@ -96,7 +99,8 @@ func New(env node.Env, config Config) (*Orderer, error) {
 		}
 		o.HandleFinalized(block)
 	}
-	node.Handle(env, o.handleNotice, peer.Collector)
+	node.Handle(env, o.handleNotice, peer.Collector, peer.Consensus)
+	node.Handle(env, o.handleCertificateRequest, peer.Consensus)
 	node.Handle(env, o.handleAnnouncement, peer.Collector)
 	return o, nil
 }

@@ -35,7 +35,7 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 		return
 	}
 	var unverified []*protocol.Certificate
-	waiting := &waitingBlock{parent: o.getParent(ancestors), onValid: func() { done(nil) }}
+	waiting := &waitingBlock{view: block.Header.View, parent: o.getParent(ancestors), onValid: func() { done(nil) }}
 	if block.Header.View > o.anticipating.View {
 		if o.detectFailedAnticipation(waiting.parent); slices.ContainsFunc(batchCertificates, func(c protocol.Certificate) bool { return isPlaceholder(&c) }) {
 			o.anticipating = block.Header

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 )
 
 const (
@@ -11,10 +12,14 @@ const (
 	maxWaitingBlocks = 32
 	// A certificate is late if a proposal waits maxWaitIntervals block intervals for it.
 	maxWaitIntervals = 2
+	// Up to maxRequestedCertificates late certificates of a proposal are requested from requestFanout random
+	// nodes. If a quarter of all nodes can answer, the request succeeds in about 97% of the cases.
+	maxRequestedCertificates, requestFanout = 8, 12
 )
 
 // waitingBlock is a proposal that is valid once the pool has a certificate for each of batches.
 type waitingBlock struct {
+	view    uint64
 	batches []protocol.BatchHeader
 	parent  *protocol.BlockHeader
 	onValid func()
@@ -26,9 +31,37 @@ func (o *Orderer) awaitCertificates(block *waitingBlock) {
 		if len(block.batches) > 0 {
 			o.lateCertificates.Inc()
 			o.failures.chargeBlock(block.parent.Height+1, o.Chain.GetTip().Height)
+			o.requestCertificates(block)
 		}
 	})
 	o.releaseWaitingBlocks()
+}
+
+// requestCertificates asks other consensus nodes for the certificates that block lacks. When an author or an
+// assembler fails after the announcement, only the other sites have the certificate.
+func (o *Orderer) requestCertificates(block *waitingBlock) {
+	peers := slices.DeleteFunc(o.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == o.env.Self() })
+	o.env.Random().Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
+	for _, header := range block.batches[:min(len(block.batches), maxRequestedCertificates)] {
+		o.env.Send(&protocol.CertificateRequest{View: block.view, Header: header}, peers[:min(len(peers), requestFanout)]...)
+	}
+}
+
+// handleCertificateRequest also charges the budget if request.View still lacks a quorum. Otherwise an
+// author could delay every block of the leaders to which it does send its certificates.
+func (o *Orderer) handleCertificateRequest(sender peer.ID, request *protocol.CertificateRequest) {
+	e := o.pool.entries[request.Header]
+	if e == nil {
+		return
+	}
+	o.env.Send(&protocol.CertificateNotice{Certificate: *e.certificate}, sender)
+	if request.View > o.GetNotarizedView() {
+		o.failures.chargeBlock(o.anticipating.Height, o.Chain.GetTip().Height)
+	}
+}
+
+func (o *Orderer) isAwaited(header protocol.BatchHeader) bool {
+	return slices.ContainsFunc(o.waitingBlocks, func(block *waitingBlock) bool { return slices.Contains(block.batches, header) })
 }
 
 // detectFailedAnticipation charges the budget if a child of parent replaces a proposal with a placeholder.

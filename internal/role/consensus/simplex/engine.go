@@ -185,6 +185,9 @@ func (e *Engine) startVoting(finalized, highest *Certificate) {
 	e.voter.resendVotes()
 }
 
+// GetNotarizedView returns the highest view with a notarization.
+func (e *Engine) GetNotarizedView() uint64 { return e.views.notarized.View }
+
 // NotifyWork tells the engine that Application.BuildBlock may now report work.
 func (e *Engine) NotifyWork() {
 	if e.awaitingWork {
