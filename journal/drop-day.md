@@ -183,6 +183,6 @@ So the guess above was wrong: 500 ms was reached without the earlier draw, by ab
 The faults did not improve. With slow machines the median fell from 636 to 518 ms, but the p99 is set by the second in which the slow set
 changes, and the 23 s runs have two such seconds. **The outage got worse.** On de1cd74, no second exceeded 1.21 s from 6 s after the onset. On
 326099f the median stayed at 1.4 s, and on 0a79a78 it rose to 2.5 s, although the model had predicted a gain. The seeds differ, and so do the lost
-machines. The cause is unknown: that scenario has neither traces nor statistics, because I shut the operators' machines down 0.8 s before its end,
+machines. [outage-onset.md](outage-onset.md) has the probable cause. That scenario has no statistics and only the gateways' traces, because I shut the operators' machines down 0.8 s before its end,
 having miscounted the schedule. I then also shut down the generators before the audit had finished. Fetching the first run's traces one machine at a time
 had already cost a minute and a half of the full network.
