@@ -81,7 +81,7 @@ Real, three alternating runs on 32 cores, at 6,000 tx/s offered with `--work 100
 | `medium`: cores of all nodes | 21, 30, 30 | 28, 26, 26 |
 
 The host was contended in the first run of 198a0f1. The small network now seals all that was offered. On `medium` the new code makes fewer checks
-but leaves cores idle, and its chunks hold 85 transactions instead of 102. The cause of the idle cores is not known.
+but leaves cores idle, and its chunks hold 85 transactions instead of 102. [one-machine-capacity.md](one-machine-capacity.md) examines the idle cores.
 
 ## Results
 
