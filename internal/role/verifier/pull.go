@@ -36,6 +36,7 @@ func (v *Verifier) handleChunkReply(sender peer.ID, reply *protocol.ChunkReply) 
 		return
 	}
 	v.intake.checkData(sender, &t.ticket, reply.Data, func() {
+		v.choice.recordReply(sender)
 		v.acceptData(t, reply.Data)
 		v.scheduleTasks()
 	})

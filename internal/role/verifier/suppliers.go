@@ -38,8 +38,9 @@ type supplierChoice struct {
 	hasReachedMaxScore bool
 	// penalties is indexed by executor.
 	penalties []int
-	// lastPusher is the index of the executor that sent the latest valid push.
-	lastPusher int
+	// lastSource is the index of the executor that sent the latest valid data, in a push if isLastSourcePusher.
+	lastSource         int
+	isLastSourcePusher bool
 
 	changes prometheus.Counter
 }
@@ -49,9 +50,9 @@ func makeExecutorID(index int) peer.ID { return peer.ID{Role: peer.Executor, Ind
 func newSupplierChoice(env node.Env, committee *protocol.Committee) *supplierChoice {
 	suppliers := scheduling.AssignSuppliers(committee)[env.Self().Index]
 	return &supplierChoice{
-		env: env, interval: scheduling.GetReportInterval(committee), suppliers: suppliers, executors: committee.Executors, lastPusher: suppliers[0],
-		penalties: make([]int, len(suppliers)),
-		changes:   node.NewCounter(env, "remint_verifier_supplier_changes_total", "Changes of the preferred supplier after a missing or invalid push."),
+		env: env, interval: scheduling.GetReportInterval(committee), suppliers: suppliers, executors: committee.Executors,
+		penalties: make([]int, len(suppliers)), lastSource: suppliers[0], isLastSourcePusher: true,
+		changes: node.NewCounter(env, "remint_verifier_supplier_changes_total", "Changes of the preferred supplier after a missing or invalid push."),
 	}
 }
 
@@ -92,10 +93,14 @@ func (c *supplierChoice) preferNext() {
 }
 
 func (c *supplierChoice) recordPush(sender peer.ID) {
-	if c.lastPusher = sender.Index; sender == c.getPreferred() {
+	if c.lastSource, c.isLastSourcePusher = sender.Index, true; sender == c.getPreferred() {
 		c.score = min(c.score+1, maxScore)
 		c.hasReachedMaxScore = c.hasReachedMaxScore || c.score == maxScore
 	}
+}
+
+func (c *supplierChoice) recordReply(sender peer.ID) {
+	c.lastSource, c.isLastSourcePusher = sender.Index, false
 }
 
 // recordMissingPush ignores a block with a time before the last change, which did not apply to it.
@@ -113,18 +118,18 @@ func (c *supplierChoice) recordInvalidMessage(sender peer.ID) {
 	}
 }
 
-// listSources returns all executors in the order in which a pull asks them. The last pusher is known
-// to work, so it is first, unless the pull replaces a missing push.
+// listSources returns all executors in the order in which a pull asks them. lastSource is known
+// to work, so it is first, unless it is a pusher and the pull replaces a missing push.
 func (c *supplierChoice) listSources(isPushMissing bool) []peer.ID {
 	var sources []peer.ID
 	for _, executor := range c.suppliers {
-		if executor != c.lastPusher {
+		if executor != c.lastSource {
 			sources = append(sources, makeExecutorID(executor))
 		}
 	}
 	index := 0
-	if isPushMissing {
+	if isPushMissing && c.isLastSourcePusher {
 		index = min(1, len(sources))
 	}
-	return slices.Insert(sources, index, makeExecutorID(c.lastPusher))
+	return slices.Insert(sources, index, makeExecutorID(c.lastSource))
 }

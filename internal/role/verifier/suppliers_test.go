@@ -79,3 +79,21 @@ func TestReliableSupplierSurvivesAFewMissingPushes(t *testing.T) {
 		t.Fatalf("the preference changed after %d missing pushes, expected 6", missCount)
 	}
 }
+
+func TestPullStartsAtTheExecutorThatServedThePreviousOne(t *testing.T) {
+	for _, isPushMissing := range []bool{false, true} {
+		f := newFixture(t, widenableCount, simulation.Options{})
+		for rank, executor := range f.verifier.choice.suppliers {
+			f.executors[executor].withholds = rank < 3
+		}
+		f.requestChunk(0, f.makePush(1, isPushMissing))
+		f.runFor(2 * time.Second)
+		f.sent = nil
+		f.requestChunk(0, f.makePush(2, isPushMissing))
+		f.runFor(2 * time.Second)
+		f.requireVerified(1, 2)
+		if requestCount := len(listSent[*protocol.ChunkRequest](f)); requestCount != 1 {
+			t.Errorf("isPushMissing=%t: the second pull has requestCount=%d, expected 1", isPushMissing, requestCount)
+		}
+	}
+}
