@@ -31,3 +31,28 @@ They normally sign nothing at or above a missing batch, so a void costs them no 
 is free. After a second, the affected heights are drawn one at a time. In the reproduction, where they sign all 20 inputs, the backlog
 of 30 heights was sealed in 9.9 s instead of 0.4 s (simulated time, 80 ms round trip). The window bounds that backlog. An executor
 that has exhausted its budget waits at most 256 blocks, and each seal then returns the attempt that it used.
+
+### With withheld pushes
+
+Heights that are drawn one at a time also pay their timeouts in sequence. In `TestUnservedBatchIsVoidedAndExecutesOnce`, three of four executors sign
+above every void and push nothing. On an overloaded machine, the honest collectors started late, so the voids covered about 50 heights. The history
+showed 3 to 6 s per height, and transactions exceeded their 90 s. The first guess was the prefetch of withheld batches, but the test also failed on 6fc2742, which has none.
+
+Two timeouts recurred at every height (calculated for blocks of 200 ms):
+
+| Timeout | Change |
+|---|---|
+| Up to 2.4 s per pull, which asked the same silent executors first. Only a push changed the order. | A valid reply changes it too. |
+| 1.6 s until the first request. With less than a quarter of the approvals, an aggregator assumed a backlog and sent no reminder. | If no lower height is unsealed at the draw, it sends the reminder after 0.4 s plus twice the reported delay. |
+
+**Measured** with the honest collectors stopped until height 55, in one concurrent run each, at a load average of 380 to 520 on 32 cores:
+
+| Version | Outcome |
+|---|---|
+| 6fc2742 | 30 of 125 transactions timed out |
+| Before these changes | 33 of 122 timed out |
+| The order of pulls alone | Passed in 139 s |
+| Both changes | Passed in 105 s |
+
+An early reminder at every height was rejected by reasoning, because it adds requests under an overload. More pipelined attempts would weaken the bound above.
+In [the model](drop-day-model.md), one seed of 4 s kept its p99 of 439 ms when healthy, and went from 438 to 439 ms with three withholding executors.

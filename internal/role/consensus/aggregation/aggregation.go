@@ -35,6 +35,8 @@ type aggregation struct {
 	overloaded bitmap.Bitmap
 
 	drawnAt time.Time
+	// isLowestAtDraw means that the height was the lowest unsealed one when the aggregation started.
+	isLowestAtDraw bool
 	// tickAge is the time since the draw without the delays of ticks, so that a pause of this node makes no
 	// verifier overdue. repeatAge is its value at the last repeated requests.
 	tickAge, repeatAge time.Duration
@@ -89,6 +91,7 @@ func newAggregation(aggregator *Aggregator, in *intake, drawn *protocol.Approved
 
 func (a *aggregation) start(drawnAt time.Time, early []answer) {
 	a.drawnAt, a.pushes = drawnAt, &wave{timeoutPercent: 100}
+	a.isLowestAtDraw = a.intake.height == a.sealer.GetSealedHeight()+1
 	a.suspected = a.tracker.ListSuspected()
 	a.tickAge, a.waves = a.getAge(), []*wave{a.pushes}
 	if a.loadPlan(); a.intake.hasJoined {

@@ -13,5 +13,6 @@
 // from a verifier that has declined, is silent or is overdue. The verifiers that are asked together form a
 // wave, whose timeout follows the time in which half of the pushes were approved, so a general backlog makes
 // nobody overdue. If hardly anyone answers, the cause is not the verifiers, so the requests are only
-// repeated. Later rounds of aggregators join at the interval of those repeats.
+// repeated, the first time early if no lower height was unsealed at the draw. Later rounds of aggregators
+// join at the interval of those repeats.
 package aggregation

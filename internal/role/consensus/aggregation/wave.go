@@ -49,6 +49,15 @@ func (a *aggregation) getAnswerTimeout() (timeout time.Duration, isKnown bool) {
 	return min(max(timeout, a.interval*3/4), a.medianTime+a.getMaxTimeout()), true
 }
 
+// isReminderDue reports whether the pushes to the verifiers that have not answered are probably missing. If hardly
+// any has answered, a backlog is the more likely cause, unless all lower heights were sealed at the draw.
+func (a *aggregation) isReminderDue() bool {
+	if a.medianTime > 0 {
+		return a.tickAge >= max(a.medianTime*3/2, a.interval/2)
+	}
+	return a.isLowestAtDraw && a.tickAge >= a.interval/2+2*time.Duration(a.plan.DelayMs)*time.Millisecond
+}
+
 func (a *aggregation) scheduleTick() {
 	delay := min(max(a.interval/ticksPerInterval, a.tickAge/(2*ticksPerInterval)), a.interval)
 	a.env.After(delay, func() {
@@ -67,7 +76,7 @@ func (a *aggregation) handleTick() {
 	if timeout, isKnown := a.getAnswerTimeout(); isKnown {
 		a.waves = slices.DeleteFunc(a.waves, func(w *wave) bool { return a.advanceWave(w, timeout*time.Duration(w.timeoutPercent)/100) })
 	}
-	if !a.isReminded && a.medianTime > 0 && a.tickAge >= max(a.medianTime*3/2, a.interval/2) {
+	if !a.isReminded && a.isReminderDue() {
 		a.isReminded = true
 		a.sendReminders()
 	} else if a.tickAge-a.repeatAge >= a.getRepeatInterval(a.intake) && a.isActive() {

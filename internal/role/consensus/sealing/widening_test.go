@@ -71,6 +71,18 @@ func TestReminderReplacesLostPush(t *testing.T) {
 	}
 }
 
+func TestOnlyTheLowestHeightGetsRemindersWithoutAnyApproval(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{blockIntervalMs: 200})
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ChunkPush](message) })
+	n.finalizeBlock(1)
+	n.drawBlock(1)
+	// Requests are repeated only after two report intervals.
+	n.world.RunFor(2 * scheduling.GetReportInterval(n.committee))
+	n.expectSealedHeight(1)
+	n.waitUntilSealed()
+}
+
 // drawBlock finalizes a block and runs until its draw.
 func (n *testNetwork) drawBlock(chunkCount int) *sampling.Assignment {
 	n.finalizeBlock(chunkCount)
