@@ -80,3 +80,8 @@ The outage's seal gap does not depend on omissions: 649, 850 and 808 ms at 1.25 
 | Give the chunks to the workers before the draw | The verifiers that matter now get the first pushes, and a worker adds a hop on a busier machine. |
 | More threads than cores on executors | Pushes arrive 5 ms later while the executor runs a block, but only 22% of the draws meet one. It cannot be measured on one machine. |
 | Send the approved result before checking its sums | It saves 2 ms, but an invalid notice would no longer prove its sender faulty. |
+
+## A panic that 1 of 6,400 seeds found
+
+When only demoted verifiers reported, the plan named nobody as silent, and the choice of omissions read an absent report. Every executor
+with that view would have crashed. An absent report now counts as no measured time, as it already did for the order of pushes.

@@ -29,7 +29,7 @@ func (v View) ChooseOmitted(assignment *sampling.Assignment, height uint64, chun
 		slowest, slowestNs := -1, uint64(medianNs)*minOmittedPercent/100
 		for _, verifier := range ListPlanned(assignment, chunkIndex, plan) {
 			isEligible := !plan.Slow.Has(verifier) && (height+uint64(verifier))%measurementPeriod != 0
-			if byteTimeNs := uint64(v[verifier].SustainedByteTimeNs); isEligible && byteTimeNs > slowestNs {
+			if byteTimeNs := uint64(v.getByteTimeNs(verifier)); isEligible && byteTimeNs > slowestNs {
 				slowest, slowestNs = verifier, byteTimeNs
 			}
 		}

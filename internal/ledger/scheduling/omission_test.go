@@ -41,3 +41,10 @@ func TestChunkOmitsAtMostOneVerifier(t *testing.T) {
 	merged := MergePlans([]*protocol.VerificationPlan{plan})
 	require.Equal(t, stage[1:], ListPlanned(assignment, 0, &merged))
 }
+
+func TestNobodyIsOmittedWhenOnlyDemotedVerifiersReport(t *testing.T) {
+	view, header := make(View, 546), &protocol.ResultHeader{Demoted: bitmap.New(0)}
+	view[0] = &protocol.VerifierReport{SustainedByteTimeNs: 1}
+	plan := new(Planner).MakePlan(view, header, Demand{})
+	require.Empty(t, view.ChooseOmitted(sampling.NewAssignment([32]byte{}, len(view), header.Demoted, 30), 1, 1, &plan))
+}

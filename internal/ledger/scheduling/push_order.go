@@ -14,10 +14,10 @@ const pushGroupCount = 4
 // for its slowest verifiers, so those come first. Those in uncounted come last. v may be nil.
 func (v View) OrderPushes(recipients, uncounted bitmap.Bitmap) (groups []bitmap.Bitmap) {
 	getByteTimeNs := func(verifier int) uint32 {
-		if v == nil || v[verifier] == nil || uncounted.Has(verifier) {
+		if uncounted.Has(verifier) {
 			return 0
 		}
-		return v[verifier].SustainedByteTimeNs
+		return v.getByteTimeNs(verifier)
 	}
 	sorted := slices.SortedStableFunc(recipients.All(), func(a, b int) int { return cmp.Compare(getByteTimeNs(b), getByteTimeNs(a)) })
 	for index := range pushGroupCount {

@@ -150,6 +150,14 @@ func (v View) ComputeCapacity(demoted bitmap.Bitmap) Capacity {
 	}
 }
 
+// getByteTimeNs returns the SustainedByteTimeNs of verifier, or 0 without a report. v may be nil.
+func (v View) getByteTimeNs(verifier int) uint32 {
+	if v == nil || v[verifier] == nil {
+		return 0
+	}
+	return v[verifier].SustainedByteTimeNs
+}
+
 func (v View) listReports(excluded bitmap.Bitmap) []*protocol.VerifierReport {
 	reports := make([]*protocol.VerifierReport, 0, len(v))
 	for verifier, report := range v {
