@@ -69,6 +69,8 @@ func TestClientsThroughNginx(t *testing.T) {
 		t.Skip("needs -nginx")
 	}
 	directory, basePort := reserveResources(t, singleGateway.slotCount)
+	sdkDirectoryMutex.Lock()
+	defer sdkDirectoryMutex.Unlock()
 	n := newNetwork(t, directory)
 	n.generateAndStart(singleGateway, basePort+1, nil)
 	n.restartGateway(map[string]any{"trusted_proxies": []string{"127.0.0.1"}}, 4096)

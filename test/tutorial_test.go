@@ -25,7 +25,7 @@ const (
 	outputWildcard = "…"
 )
 
-// sdkDirectoryMutex serializes the tutorials, because each runs npm ci in the SDK's directory.
+// sdkDirectoryMutex serializes the tests that use the SDK's directory, because each tutorial runs npm ci there.
 var sdkDirectoryMutex sync.Mutex
 
 var codeBlockPattern = regexp.MustCompile("(?ms)^```([^\n]*)\n(.*?)^```$")
