@@ -216,3 +216,8 @@ of the matching promise. Binaries with a planted bug showed more than that did: 
 Not covered: the loss of unsynced writes, random packet loss (the kernel had no `netem`), clock skew, snapshots, pruning, chunks
 forwarded by workers, the SDK, the launch ceremony, and more than 7 consensus nodes. Samples include most verifiers at this size,
 so the bound of 2^-30 and the README's performance figures are not tested either.
+
+## All scenarios on one commit
+
+All eleven scenarios passed together on ac883aa, in 241 s. So did the simulator's seeds 20,000 to 39,199, and 1,920 seeds each
+with an epoch change and with an activation.
