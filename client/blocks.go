@@ -9,9 +9,9 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/wire"
 )
 
 // SealedBlock is the complete record of one sealed height.

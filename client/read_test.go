@@ -13,8 +13,8 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/wire"
 )
 
 func TestReadReturnsProvenValues(t *testing.T) {

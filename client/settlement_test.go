@@ -9,9 +9,9 @@ import (
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/testing/ledgertest"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 // A gateway of ledgertest serves no past seals.

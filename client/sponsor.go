@@ -7,7 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Sponsor returns the result of request.Approve, possibly from another machine, or the reason for which it

@@ -12,8 +12,8 @@ import (
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/wire"
 )
 
 func TestSubmitReportsEachStatus(t *testing.T) {

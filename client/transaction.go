@@ -13,7 +13,7 @@ import (
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/protocol/devkeys"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
 // The state is 17 times the cache, so pages are evicted and written back throughout.

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/protocol/devkeys"
 )
 
 // The storefront's accounts follow those of the load.

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/runtime/genesisfile"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/protocol/devkeys"
 )
 
 func (n *network) runWalletLine(format string, arguments ...any) string {

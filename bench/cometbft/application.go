@@ -7,11 +7,11 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/genesisfile"
 )
 
 // blockReport is what clients learn about a committed block.

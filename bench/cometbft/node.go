@@ -15,8 +15,8 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/proxy"
 
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/fileio"
 )
 
 // mempoolSize is the number of transactions that Remint's ordering window also admits.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/parallel"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/tool/load"
 )
 

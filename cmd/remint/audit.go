@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/tool/audit"
 )
 

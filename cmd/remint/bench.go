@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/runtime/launch"
+	"github.com/remint/remint/internal/assembly/launch"
 	"github.com/remint/remint/internal/tool/benchmark"
 	"github.com/remint/remint/internal/tool/devnet"
 )

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/remint/remint/internal/assembly/launch"
+	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/launch"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/runtime/roles"
 )
 
 // addBehaviorFlag adds the flag that makes one node misbehave.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/runtime/genesisfile"
 	"github.com/remint/remint/internal/tool/history"
 )
 

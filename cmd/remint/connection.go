@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/tool/devnet"
 )
 

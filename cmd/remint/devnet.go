@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/remint/remint/internal/runtime/launch"
+	"github.com/remint/remint/internal/assembly/launch"
 	"github.com/remint/remint/internal/tool/devnet"
 )
 

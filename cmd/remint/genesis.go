@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/crypto/dkg"
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/genesisfile"
-	"github.com/remint/remint/internal/runtime/nodedir"
+	"github.com/remint/remint/internal/protocol/dkg"
 	"github.com/remint/remint/internal/tool/ceremony"
 )
 

@@ -5,8 +5,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/remint/remint/internal/assembly/launch"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/launch"
 )
 
 // The default binary has no Byzantine behaviours, so it has none of the flags in byzantine.go.

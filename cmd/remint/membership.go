@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/remint/remint/internal/assembly/launch"
+	"github.com/remint/remint/internal/assembly/nodedir"
+	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/launch"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/runtime/nodedir"
-	"github.com/remint/remint/internal/runtime/roles"
 	"github.com/remint/remint/internal/tool/ceremony"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/fileio"
 )
 
 func addMoneyFlags(flags *pflag.FlagSet, money *protocol.Money) {

@@ -6,10 +6,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/remint/remint/internal/assembly/launch"
+	"github.com/remint/remint/internal/assembly/nodedir"
+	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/launch"
-	"github.com/remint/remint/internal/runtime/nodedir"
-	"github.com/remint/remint/internal/runtime/roles"
 	"github.com/remint/remint/internal/runtime/upgrade"
 )
 

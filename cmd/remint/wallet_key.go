@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/fileio"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/runtime/fileio"
-	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/fileio"
 )
 
 // A receipt file has amountsFileVersion if it has Amounts.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // shuffleRounds is the number of rounds of the swap-or-not shuffle (Hoang, Morris and Rogaway, 2012). Each

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 func makeDraw(entryCount, seed uint64) *market.Draw {

@@ -5,7 +5,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // layoutsByNumber holds copies of the layouts, with preset.Kind set, by the first byte of their prefix.

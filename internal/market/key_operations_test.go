@@ -9,9 +9,9 @@ import (
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/crypto/passkey"
 	"github.com/remint/remint/internal/ledger/contract"
-	"github.com/remint/remint/internal/ledger/contract/contracttest"
 	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/contracttest"
 )
 
 var (

@@ -3,7 +3,7 @@ package market
 import (
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Payment is the record of a MakePaymentKey: the Issue or Redeem that has used a reference.

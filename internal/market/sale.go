@@ -5,7 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Sale says who paid whom for an item. Seller gets Price less Royalty and MarketplaceFee. In a first sale,

@@ -6,7 +6,7 @@ import (
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/crypto/passkey"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // AccountKey is a public key that can sign for an account: the byte 0 and an Ed25519 key, or a

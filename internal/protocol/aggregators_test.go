@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/protocol/devkeys"
 )
 
 // makeSiteCommittee returns a committee with nodeCounts[i] consensus nodes in site i.

@@ -6,7 +6,7 @@ import (
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/protocol/sampling"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // MakeResultStatement returns an executor's claim that the result with resultID is correct.

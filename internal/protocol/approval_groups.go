@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/crypto/bls"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/sampling"
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // maxApprovalGroups covers the chunks of a result and the rest of their last lap.

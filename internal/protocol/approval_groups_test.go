@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/crypto/bls"
-	"github.com/remint/remint/internal/ledger/replica/chaintest"
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/testing/chaintest"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // drawnResult is a result of a committee of 546 verifiers, with the base sample of each chunk.

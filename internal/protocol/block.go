@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // BlockHeader is the part of a block that its ID covers directly.

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (

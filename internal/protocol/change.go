@@ -9,8 +9,8 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/fileio"
 )
 
 // MaxChangeBytes bounds the JSON form of a Change. It admits about 400 joining verifiers.

@@ -3,9 +3,9 @@ package protocol
 import (
 	"slices"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/sampling"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // trimMarker starts the encoding of a Trim. No length of a chunk's list of batches starts with it.

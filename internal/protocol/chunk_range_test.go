@@ -9,7 +9,7 @@ import (
 
 	"github.com/remint/remint/internal/crypto/merkle"
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // makeSplitter returns a committee that suffices for SplitChunks under Rules2.

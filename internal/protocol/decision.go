@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/remint/remint/internal/protocol/wire"
+import "github.com/remint/remint/internal/wire"
 
 // DecisionKind says what a consensus quorum attests. The numbers are part of the format.
 type DecisionKind uint8

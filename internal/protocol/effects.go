@@ -5,7 +5,7 @@ import (
 
 	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/state"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // maxChunkWrites bounds the distinct keys that a chunk writes.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/remint/remint/internal/ledger/state"
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // codedValues has every message, and every other type that is decoded on its own.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // Transition proves the end of an epoch and the members of the next.

@@ -10,11 +10,11 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/eddsa"
-	"github.com/remint/remint/internal/ledger/replica/chaintest"
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/testing/chaintest"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // candidates holds nodes that are not members.

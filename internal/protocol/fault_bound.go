@@ -3,8 +3,8 @@ package protocol
 import (
 	"fmt"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // checkFaultBound checks that role works through the change to the members next. A leaving node takes its data

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // makeMoves returns a change that moves the last count nodes of role.

@@ -6,13 +6,13 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/merkle"
-	"github.com/remint/remint/internal/ledger/replica/chaintest"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/testing/chaintest"
+	"github.com/remint/remint/internal/wire"
 )
 
 // The key of the sample block has oldValue from height 2, and newValue from sampleHeight.

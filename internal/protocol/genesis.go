@@ -6,8 +6,8 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/eddsa"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Limits of the protocol. Parameters may only be stricter.

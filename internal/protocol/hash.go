@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/remint/remint/internal/crypto/merkle"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Version is the version of every signed and hashed format. Versions has that of the peer protocol.

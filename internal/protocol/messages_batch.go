@@ -5,7 +5,7 @@ import (
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // SubmitRequest carries transactions from a gateway to a collector, which keeps those that it accepts in

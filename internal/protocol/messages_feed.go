@@ -3,7 +3,7 @@ package protocol
 import (
 	"time"
 
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Subscribe asks a consensus node for its new blocks, seal records or status for SubscriptionLease.

@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/remint/remint/internal/protocol/wire"
+import "github.com/remint/remint/internal/wire"
 
 // LoadRequest asks an executor for a LoadReport. A gateway polls, so executors keep no state for it.
 type LoadRequest struct{}

@@ -3,8 +3,8 @@ package protocol
 import (
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/eddsa"
-	"github.com/remint/remint/internal/protocol/bitmap"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // SignedResult carries a result from an executor to every consensus node. It is repeated until the

@@ -3,8 +3,8 @@ package protocol
 import (
 	"math"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // VerifierReport carries a verifier's capacity to every executor. It is unproven, and affects only

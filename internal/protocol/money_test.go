@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/protocol/devkeys"
 )
 
 func TestMoneyInTheGenesis(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 const maxOperatorTextBytes = 100

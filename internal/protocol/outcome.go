@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/remint/remint/internal/crypto/merkle"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Code is the reason why a transaction was skipped or failed. The numbers are part of the format.

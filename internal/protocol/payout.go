@@ -7,7 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // maxPayoutAccounts bounds the distinct accounts of a Payout, all of which one chunk writes.

@@ -2,8 +2,8 @@ package protocol
 
 import (
 	"github.com/remint/remint/internal/crypto/merkle"
-	"github.com/remint/remint/internal/protocol/bitmap"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // ResultHeader is the part of a result that its ID covers directly. A seal signs that ID.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/ledger/replica/chaintest"
 	. "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/testing/chaintest"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 func checkCertificate(certificate *Certificate) error {

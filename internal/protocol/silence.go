@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // SilenceReport lists the verifiers that a consensus node, at finalized Height, finds silent.

@@ -2,7 +2,7 @@ package protocol
 
 import (
 	"github.com/remint/remint/internal/crypto/eddsa"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // The formats of a transaction, besides Version. A transaction has the first one that can hold it.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/crypto/passkey"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Sponsorship is the consent of Account to pay the fee of one transaction. Signature covers every field

@@ -7,8 +7,8 @@ import (
 
 	blst "github.com/supranational/blst/bindings/go"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/parallel"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // maxPartTerms is the most shares that one core bisects.

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/meter"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // This file replaces the curve with the integers modulo 2^64, to speed up simulations. A signature

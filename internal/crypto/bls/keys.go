@@ -9,7 +9,7 @@ import (
 
 	blst "github.com/supranational/blst/bindings/go"
 
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 var (

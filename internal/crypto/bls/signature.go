@@ -8,8 +8,8 @@ package bls
 import (
 	"encoding/hex"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // Signature is a compressed G1 point. It is validated by each verification, not by decoding.

@@ -10,7 +10,7 @@ import (
 
 	blst "github.com/supranational/blst/bindings/go"
 
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/parallel"
 )
 
 // scalarBits is the bit length of the group order.

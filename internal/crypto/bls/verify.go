@@ -9,7 +9,7 @@ import (
 
 	blst "github.com/supranational/blst/bindings/go"
 
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/parallel"
 )
 
 const (

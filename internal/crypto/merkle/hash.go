@@ -16,7 +16,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

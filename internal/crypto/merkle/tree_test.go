@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 func makeLeaves(count int) []Hash {

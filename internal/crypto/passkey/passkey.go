@@ -16,7 +16,7 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"runtime"
 
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/meter"
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // Output is an executed block with the encoded protocol.ChunkData and the work digest of each chunk.

@@ -14,9 +14,9 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/resources"
+	"github.com/remint/remint/internal/wire"
 )
 
 // workerEnv is a threadEnv with one worker, whose jobs wait in encodedJobs.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/contract"
-	"github.com/remint/remint/internal/ledger/contract/contracttest"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/contracttest"
 )
 
 // chainBuilder signs transactions that it executes at once, so that each can depend on the earlier ones.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // State is the executor's latest state. An Engine calls its methods off the event loop.

@@ -2,7 +2,7 @@ package execution
 
 import (
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // EpochUpdate gives a worker the transition that ends its epoch.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // DelegateEvidence asks a worker whether approved passes Committee.VerifyApprovedResult, which costs

@@ -13,11 +13,11 @@ import (
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/contract"
-	"github.com/remint/remint/internal/ledger/contract/contracttest"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/contracttest"
 )
 
 const (

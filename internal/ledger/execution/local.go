@@ -3,7 +3,7 @@ package execution
 import (
 	"sync"
 
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/parallel"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/parallel"
 	p "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/wire"
 )
 
 // transferLoad is random transfers, whose nonces come from instanceCount client instances.

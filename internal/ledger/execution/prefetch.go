@@ -5,8 +5,8 @@ import (
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 // prefetchChunks loads the state pages that chunks will probably access, before the caller takes the lock.

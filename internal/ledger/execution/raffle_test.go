@@ -12,8 +12,8 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/testing/droptraffic"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 func TestDropTrafficEqualsSequentialExecution(t *testing.T) {

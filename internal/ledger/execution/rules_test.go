@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	p "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Commit 198a0f1, which knows only rules version 1, computed the expected ID from the same transactions.

@@ -6,8 +6,8 @@ import (
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/meter"
+	"github.com/remint/remint/internal/wire"
 )
 
 // callKind is a method of contract.Host. The numbers are part of the worker protocol.

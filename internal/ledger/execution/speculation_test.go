@@ -6,7 +6,7 @@ import (
 
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Each faulty author in turn offers transactions that are never ordered, until one of its batches is shed.

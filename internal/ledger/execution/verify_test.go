@@ -12,7 +12,7 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 func TestVerifyChunkAcceptsOnlyHonestFields(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 // traffic generates the blocks of a workload.

@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 // RecordFetcherConfig holds the dependencies of a RecordFetcher. The callbacks run on the event loop.

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/heights"
-	"github.com/remint/remint/internal/ledger/replica/chaintest"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/testing/chaintest"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 const maxRangeCount = 1 << 16

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/remint/remint/internal/ledger/heights"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 // blockServer answers each BlocksRequest from the local archive.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 // newAgedNetwork returns a network in which a node with an empty disk takes a snapshot.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/ledger/state"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire"
 )
 
 // A checkpoint of version 1 is a whole copy of the state, as lists of entries.

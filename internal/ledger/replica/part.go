@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/wire"
 )
 
 // checkedPart is a part whose block and effects match the result with resultID. Only a seal on

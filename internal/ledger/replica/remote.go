@@ -7,8 +7,8 @@ import (
 
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/cache"
+	"github.com/remint/remint/internal/wire"
 )
 
 // remoteGenerationSize bounds the verified blocks in memory, each usually below 1 MB.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // slot collects the seal record and the parts of one height, which arrive in any order.

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/wire"
 )
 
 // errShortReply reports that a peer no longer holds all that it claimed.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 // ApplyWrites writes the effects of block to trie, the state of its parent, without executing it.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // ListPlanned returns the verifiers that get a chunk under plan: those of the shortest stage that they

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // makeView returns 546 typical reports, of which the first count are replaced with other.

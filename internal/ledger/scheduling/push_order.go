@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // pushGroupCount bounds the number of times that an executor encodes a chunk.

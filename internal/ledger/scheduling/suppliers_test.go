@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // makeCommittee deals 10 executors and 546 verifiers to their numbers of sites in turn.

@@ -10,8 +10,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/remint/remint/internal/ledger/heights"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/cache"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

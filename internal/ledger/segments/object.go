@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/objectstore"
+	"github.com/remint/remint/internal/wire"
 )
 
 // An object is its pages, their table of contents, the length of that table in 4 bytes, and magic.

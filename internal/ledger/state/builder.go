@@ -1,6 +1,6 @@
 package state
 
-import "github.com/remint/remint/internal/runtime/parallel"
+import "github.com/remint/remint/internal/parallel"
 
 // hashJobBranchCount is the size of the subtrees that Finish distributes over the cores.
 const hashJobBranchCount = 1 << 14

@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/parallel"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/parallel"
 )
 
 const (

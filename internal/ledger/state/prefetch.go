@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/parallel"
 )
 
 // prefetchGroupKeys bounds the lookups under one hold of the read lock to about a millisecond.

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/remint/remint/internal/crypto/merkle"
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/parallel"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // runSeeds runs test with generators and sizes from empty tries to ones that are sharded.

@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"github.com/remint/remint/internal/ledger/heights"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package sampling
 import (
 	"math/rand/v2"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // Assignment orders the verifiers for every chunk of one result. It is immutable and safe for

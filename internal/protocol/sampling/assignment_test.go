@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 func TestPermutationIsPinned(t *testing.T) {

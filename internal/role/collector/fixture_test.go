@@ -11,10 +11,10 @@ import (
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 // siteCount is the number of sites. A node is in the site of its index modulo siteCount.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/remint/remint/internal/ledger/credit"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // settlement is one of the collector's batches, until it has expired.

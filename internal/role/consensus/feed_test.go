@@ -9,10 +9,10 @@ import (
 
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 func TestOnlyRolesWithStateGetBlocksAndSeals(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/trace"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (

@@ -3,9 +3,9 @@ package executor
 import (
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // silenceRepeatTicks is the number of ticks after which an unchanged set is sent again.

@@ -7,8 +7,8 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/cache"
+	"github.com/remint/remint/internal/wire"
 )
 
 // dropGenerationSize proven drops take about 2 MB.

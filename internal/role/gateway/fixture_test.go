@@ -6,18 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/runtime/roles"
 	"github.com/remint/remint/internal/testing/simulation"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 // keyedAccountCount is the number of accounts that can sign. The others only fill the state.

@@ -11,8 +11,8 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/wire"
 )
 
 // exhaustBudget submits 3,000 copies of the unpaid transaction from address.

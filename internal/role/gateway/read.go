@@ -7,7 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // sealBufferBytes fits a value proof without its state proof.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/role/gateway"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 func TestReadsAreProvenAtEveryHeight(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/runtime/parallel"
 	"github.com/remint/remint/internal/runtime/trace"
+	"github.com/remint/remint/internal/wire"
 )
 
 // receiptBufferBytes fits the receipt of a large block, so that encoding allocates once.

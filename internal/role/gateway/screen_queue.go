@@ -3,9 +3,9 @@ package gateway
 import (
 	"time"
 
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 const (

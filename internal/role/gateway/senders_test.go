@@ -8,10 +8,10 @@ import (
 	"github.com/remint/remint/internal/ledger/credit"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 // requirePayingBurst requires that 600 transfers of one account, more than all initial credit, execute.

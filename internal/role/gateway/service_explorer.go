@@ -12,7 +12,7 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 func (s *service) GetGenesis(ctx context.Context, request *connect.Request[remintv1.GetGenesisRequest]) (*connect.Response[remintv1.GetGenesisResponse], error) {

@@ -20,9 +20,9 @@ import (
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/role/gateway"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 // serveAPI runs the simulator in another goroutine until the test ends, and returns a client of g.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/role/gateway"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 const sponsorAccount = 1

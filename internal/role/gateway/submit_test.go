@@ -12,10 +12,10 @@ import (
 
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 func TestResubmissionReturnsFirstReceipt(t *testing.T) {

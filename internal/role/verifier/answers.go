@@ -5,10 +5,10 @@ import (
 	"fmt"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // pushWithLimit pushes a chunk with a time limit of 70 ms.

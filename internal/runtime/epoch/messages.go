@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Envelope is a role's message followed by the sender's epoch, which is omitted if it is 0.

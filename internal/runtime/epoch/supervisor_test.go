@@ -12,11 +12,11 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 const sendInterval = 100 * time.Millisecond

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // replayInterval is the time between two bursts of a ReplayingEnv.

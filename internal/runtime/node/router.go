@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // The reasons for which a Router refuses a message before decoding it.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/fileio"
 )
 
 // Directory is a Store in the directory of that path, which it never creates: an absent one may be an

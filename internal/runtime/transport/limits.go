@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 var firstID, secondID = peer.ID{Role: peer.Consensus}, peer.ID{Role: peer.Consensus, Index: 1}

@@ -18,8 +18,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/fileio"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 func TestThreadsShareCoresAtTheCurrentSpeed(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 // reorderFactor is the multiple of the normal delay by which a reordered message may be late.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/wire"
 )
 
 type note struct{ Data []byte }

@@ -9,8 +9,8 @@ import (
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 // signerVector is a transaction of account 1. If it has a Request, account 2 sponsors it.

@@ -8,16 +8,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/execution"
-	"github.com/remint/remint/internal/ledger/replica/chaintest"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/testing/chaintest"
 	"github.com/remint/remint/internal/testing/simulation"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

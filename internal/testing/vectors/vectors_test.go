@@ -16,8 +16,8 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 const vectorsPath = "../../../sdk/testdata/vectors.json"

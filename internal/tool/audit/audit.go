@@ -24,8 +24,8 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 // ErrMismatch reports a sealed height that contradicts its parent or its execution.

@@ -12,8 +12,8 @@ import (
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 // Export writes every ordered transaction of the heights from fromHeight to toHeight, inclusive, as

@@ -11,12 +11,12 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/contract"
-	"github.com/remint/remint/internal/ledger/contract/contracttest"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/testing/contracttest"
 	"github.com/remint/remint/internal/testing/droptraffic"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 // exportDropTraffic executes blocks in several epochs. It requires that each chunk verifies and conserves the funds.

@@ -11,11 +11,11 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/contract"
-	"github.com/remint/remint/internal/ledger/contract/contracttest"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/testing/contracttest"
 	"github.com/remint/remint/internal/testing/keytraffic"
-	"github.com/remint/remint/internal/tool/devkeys"
 	"github.com/remint/remint/internal/tool/history"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/testing/droptraffic"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 // The ledger must give each expected code, and the reference model must accept the export.

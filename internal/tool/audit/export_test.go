@@ -13,9 +13,9 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/testing/ledgertest"
 	"github.com/remint/remint/internal/tool/history"
+	"github.com/remint/remint/internal/wire"
 )
 
 func TestExportMatchesTheModel(t *testing.T) {

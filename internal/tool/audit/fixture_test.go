@@ -14,15 +14,15 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/ledger/execution"
-	"github.com/remint/remint/internal/ledger/replica/chaintest"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/runtime/genesisfile"
+	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/testing/chaintest"
 	"github.com/remint/remint/internal/testing/simulation"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 // The chunks in progress and their rate stay below the limits of one gateway.

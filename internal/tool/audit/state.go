@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/genesisfile"
 	"github.com/remint/remint/internal/runtime/resources"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/runtime/storage/pebblestore"

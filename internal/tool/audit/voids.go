@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // voidChecker compares the voided set of each result with the decisions of the chain, which are

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/remint/remint/internal/runtime/fileio"
-	"github.com/remint/remint/internal/runtime/membership"
+	"github.com/remint/remint/internal/assembly/membership"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/tool/devnet"
 	"github.com/remint/remint/internal/tool/load"
 )

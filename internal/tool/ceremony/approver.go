@@ -10,12 +10,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/assembly/membership"
+	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
-	"github.com/remint/remint/internal/runtime/genesisfile"
-	"github.com/remint/remint/internal/runtime/membership"
-	"github.com/remint/remint/internal/runtime/nodedir"
 	"github.com/remint/remint/internal/runtime/transport"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

@@ -19,16 +19,16 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/remint/remint/internal/crypto/dkg"
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/dkg"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/fileio"
-	"github.com/remint/remint/internal/runtime/genesisfile"
-	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
 const (

@@ -12,13 +12,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/crypto/bls"
-	"github.com/remint/remint/internal/crypto/dkg"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/dkg"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/genesisfile"
-	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
 var (

@@ -8,12 +8,12 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/assembly/membership"
+	"github.com/remint/remint/internal/assembly/nodedir"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/fileio"
-	"github.com/remint/remint/internal/runtime/genesisfile"
-	"github.com/remint/remint/internal/runtime/membership"
-	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
 // CheckAdmission returns nil if node is a member of committee, joins in a pending proposal, or does not register.

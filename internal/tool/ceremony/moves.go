@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/fileio"
-	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
 func hasSameDetails(a, b protocol.Member) bool {

@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/assembly/membership"
+	"github.com/remint/remint/internal/assembly/nodedir"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/fileio"
-	"github.com/remint/remint/internal/runtime/genesisfile"
-	"github.com/remint/remint/internal/runtime/membership"
-	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
 // storedPath holds files that commit 198a0f1 wrote, and is never regenerated. After launch/, the registrations

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/assembly/nodedir"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/fileio"
-	"github.com/remint/remint/internal/runtime/genesisfile"
-	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
 // checkNode checks that the keys of node are for this network and, if its role registers, in the roster.

@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/remint/remint/internal/assembly/membership"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/fileio"
-	"github.com/remint/remint/internal/runtime/membership"
 )
 
 // ProposalTerms are the choices of the operator who proposes a change.

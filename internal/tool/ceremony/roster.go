@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/crypto/bls"
-	"github.com/remint/remint/internal/crypto/dkg"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/dkg"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 // Terms are the choices that define a network, apart from its nodes and accounts.

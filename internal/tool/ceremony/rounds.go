@@ -7,13 +7,13 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/remint/remint/internal/crypto/dkg"
+	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/dkg"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/fileio"
-	"github.com/remint/remint/internal/runtime/nodedir"
-	"github.com/remint/remint/internal/runtime/parallel"
 )
 
 // Rounds is a key generation whose messages are files in a shared directory.

@@ -3,8 +3,8 @@ package ceremony
 import (
 	"fmt"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/genesisfile"
 )
 
 // DeriveSupply sets the GenesisSupply of proposed, which may be nil, if it has an issuer and no supply.

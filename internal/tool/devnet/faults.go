@@ -7,7 +7,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/remint/remint/internal/runtime/nodedir"
+	"github.com/remint/remint/internal/assembly/nodedir"
 )
 
 // SignalNodes sends signal to those of names that Start started.

@@ -12,13 +12,13 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/genesisfile"
-	"github.com/remint/remint/internal/runtime/nodedir"
-	"github.com/remint/remint/internal/runtime/parallel"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 // maxAccountCount keeps the accounts file within 4 GB.

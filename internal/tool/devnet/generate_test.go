@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/nodedir"
 )
 
 // makeSpec describes 4 nodes on host a and 18 on host b. No test connects to these addresses.

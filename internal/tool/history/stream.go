@@ -8,7 +8,7 @@ import (
 	"os"
 	"runtime"
 
-	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/fileio"
 )
 
 const (

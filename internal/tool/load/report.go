@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/fileio"
 )
 
 const reportVersion = 1

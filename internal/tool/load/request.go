@@ -10,7 +10,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/protocol/devkeys"
 )
 
 // The statuses of a request without a verified answer.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/runtime/fileio"
+	"github.com/remint/remint/internal/fileio"
 )
 
 // recordSchedule records 100 transactions per second, whose results setResult may change.

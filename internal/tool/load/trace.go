@@ -13,8 +13,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/runtime/fileio"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/sampling"
 	"github.com/remint/remint/internal/runtime/trace"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // maxUnaskedFactor times the base sample size bounds the rank of an approval that this node has not

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 func (a *Aggregator) handleWorkReveal(_ peer.ID, reveal *protocol.WorkReveal) {

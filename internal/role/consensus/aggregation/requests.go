@@ -2,8 +2,8 @@ package aggregation
 
 import (
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // sendReminders asks the planned verifiers that have answered nothing, because their pushes may be missing.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/ledger/scheduling"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (

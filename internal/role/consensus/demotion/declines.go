@@ -3,7 +3,7 @@ package demotion
 import (
 	"time"
 
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // Load is the load of the verifiers during one result.

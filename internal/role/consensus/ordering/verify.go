@@ -7,8 +7,8 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/trace"
+	"github.com/remint/remint/internal/wire"
 )
 
 // sealKey identifies a seal together with its signature.

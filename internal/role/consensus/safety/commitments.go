@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // Chain is what the rules need to know about the finalized blocks and the seals.

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/role/consensus/demotion"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 func TestPersistentDeclinersAreDemoted(t *testing.T) {

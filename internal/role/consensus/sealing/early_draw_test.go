@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // withholdNextBlock creates a block of one chunk that no node has finalized, and returns it.

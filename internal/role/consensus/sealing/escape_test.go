@@ -5,12 +5,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/ledger/replica/chaintest"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/sampling"
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/testing/chaintest"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // computeEscapeProbability returns the probability that the faulty verifiers alone satisfy a stage.

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (

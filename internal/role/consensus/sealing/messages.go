@@ -3,7 +3,7 @@ package sealing
 import (
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // maxMessageVotes bounds the votes of a decisionVotes message.

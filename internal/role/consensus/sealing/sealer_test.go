@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // listFaultyPeers returns the nodes that the sealer with index ignores, in any order.

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/role/consensus/safety"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const storeVersion = 1

@@ -6,11 +6,11 @@ import (
 
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/sampling"
 	"github.com/remint/remint/internal/role/consensus/demotion"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // breakVerifiers gives behavior to count random verifiers and returns them.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire"
 )
 
 // forgottenViews bounds, for each kind, how far beyond rejoinRecord.floor a node may have voted

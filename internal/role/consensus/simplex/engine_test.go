@@ -8,13 +8,13 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/role/consensus/chain"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/testing/simulation"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 // fixture runs one engine among three scripted peers. It is also the engine's Application, which

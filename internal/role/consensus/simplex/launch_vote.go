@@ -2,9 +2,9 @@ package simplex
 
 import (
 	"github.com/remint/remint/internal/crypto/bls"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/role/consensus/chain"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire"
 )
 
 // launchBallot is the ballot of a launch vote, which proves that its signer had a rejoin record.

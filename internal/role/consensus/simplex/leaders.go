@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // A leader is skipped for 4^failureCount cycles, with failureCount at most maxFailureCount.

@@ -3,7 +3,7 @@ package simplex
 import (
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Kind is the kind of a vote or certificate. The numbers are part of the format.

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/crypto/bls"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/chain"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (

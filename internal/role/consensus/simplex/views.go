@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // viewTable holds the certificates, votes and proposals of the open views. It does no I/O.

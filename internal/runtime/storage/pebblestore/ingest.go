@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/remint/remint/internal/runtime/parallel"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/runtime/storage"
 )
 

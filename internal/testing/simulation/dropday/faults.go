@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 const (

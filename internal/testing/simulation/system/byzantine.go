@@ -5,8 +5,8 @@ package system
 import (
 	"slices"
 
+	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/roles"
 )
 
 var startByzantine = roles.StartByzantine

@@ -8,10 +8,10 @@ import (
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/testing/droptraffic"
-	"github.com/remint/remint/internal/tool/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (

@@ -2,8 +2,8 @@ package system
 
 import (
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/bitmap"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // drawRecord tracks the draws that anyone could compute from the sent shares and the faulty nodes' keys.

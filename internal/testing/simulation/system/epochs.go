@@ -9,8 +9,8 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 // proposalTimeout is the time after which a change that has not taken effect gets a competitor.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/remint/remint/internal/ledger/credit"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 func TestFloodingCollectorsDoNotDelayPayingTransactions(t *testing.T) {

@@ -5,9 +5,9 @@ package system
 import (
 	"fmt"
 
+	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/runtime/roles"
 )
 
 func listBehaviors(peer.Role) []string { return nil }

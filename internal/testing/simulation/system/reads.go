@@ -11,8 +11,8 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/wire"
 	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/wire"
 )
 
 // readValue reads a key at a random sealed height from a gateway, if that one is honest (I13).

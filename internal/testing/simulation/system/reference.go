@@ -8,10 +8,10 @@ import (
 
 	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/contract"
-	"github.com/remint/remint/internal/ledger/contract/contracttest"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/contracttest"
 	"github.com/remint/remint/internal/testing/droptraffic"
 )
 

@@ -10,12 +10,12 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/roles"
 	"github.com/remint/remint/internal/testing/simulation"
-	"github.com/remint/remint/internal/tool/devkeys"
 )
 
 const (

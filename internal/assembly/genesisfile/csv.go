@@ -1,0 +1,170 @@
+package genesisfile
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/remint/remint/internal/fileio"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/parallel"
+)
+
+// columnNames are the required columns of an accounts table, in the order of parseRow's fields.
+var columnNames = [...]string{"account", "public_key", "balance"}
+
+// tableLayout is what the header row says about the rows below it.
+type tableLayout struct {
+	delimiter              rune
+	headerLine, fieldCount int
+	// fieldIndexes holds the index of each of columnNames.
+	fieldIndexes [len(columnNames)]int
+}
+
+type accountRow struct {
+	contract.Account
+	id   uint64
+	line int
+}
+
+// ImportAccounts reads the CSV file at path, which has the columns account, public_key and
+// balance. The account IDs must be 0 to N-1, in any order.
+func ImportAccounts(path string) ([]contract.Account, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("import accounts: %w", err)
+	}
+	defer file.Close()
+	accounts, err := parseAccounts(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return accounts, nil
+}
+
+func parseAccounts(source io.Reader) ([]contract.Account, error) {
+	text := bufio.NewReader(fileio.NewTextReader(source))
+	layout, err := findHeader(text)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := layout.readRows(text)
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 {
+		return nil, fmt.Errorf("no account follows the header on line %d", layout.headerLine)
+	}
+	accounts, lines, isKeyValid := make([]contract.Account, len(rows)), make([]int, len(rows)), make([]bool, len(rows))
+	parallel.ForEach(len(rows), func(index int) { isKeyValid[index] = rows[index].PublicKey.IsSecure() })
+	for index, row := range rows {
+		switch {
+		case !isKeyValid[index]:
+			return nil, fmt.Errorf("line %d: public_key=%s is not a curve point or has small order, so nobody or anybody could sign for it", row.line, row.PublicKey)
+		case row.id >= uint64(len(rows)):
+			return nil, fmt.Errorf("line %d: account=%d, expected 0 to %d: number the %d accounts from 0 without gaps", row.line, row.id, len(rows)-1, len(rows))
+		case lines[row.id] != 0:
+			return nil, fmt.Errorf("line %d: account=%d is already on line %d", row.line, row.id, lines[row.id])
+		}
+		accounts[row.id], lines[row.id] = row.Account, row.line
+	}
+	return accounts, nil
+}
+
+func newTableReader(source io.Reader, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(source)
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
+	reader.TrimLeadingSpace = delimiter != '\t'
+	return reader
+}
+
+// trimFields removes the space around each field, and the empty fields at the end.
+func trimFields(record []string) []string {
+	fieldCount := 0
+	for index, field := range record {
+		if record[index] = strings.TrimSpace(field); record[index] != "" {
+			fieldCount = index + 1
+		}
+	}
+	return record[:fieldCount]
+}
+
+// findHeader consumes text up to the first line that has all of columnNames under some delimiter.
+func findHeader(text *bufio.Reader) (tableLayout, error) {
+	normalizer := strings.NewReplacer(" ", "", "_", "", "-", "")
+	normalizeName := func(name string) string { return normalizer.Replace(strings.ToLower(name)) }
+	const maxTitleLines = 100
+	for number := 1; number <= maxTitleLines; number++ {
+		line, err := text.ReadString('\n')
+		if err != nil && !errors.Is(err, io.EOF) {
+			return tableLayout{}, err
+		}
+		for _, delimiter := range ",;\t|" {
+			names, _ := newTableReader(strings.NewReader(line), delimiter).Read() // A title need not be valid CSV.
+			names = trimFields(names)
+			for index, name := range names {
+				names[index] = normalizeName(name)
+			}
+			layout := tableLayout{delimiter: delimiter, headerLine: number, fieldCount: len(names)}
+			for column, name := range columnNames {
+				index := slices.Index(names, normalizeName(name))
+				if index >= 0 && slices.Contains(names[index+1:], names[index]) {
+					return layout, fmt.Errorf("line %d: the header has two columns named %s", number, name)
+				}
+				layout.fieldIndexes[column] = index
+			}
+			if !slices.Contains(layout.fieldIndexes[:], -1) {
+				return layout, nil
+			}
+		}
+	}
+	return tableLayout{}, fmt.Errorf("no header row, expected a line with the columns %s that ends with LF or CRLF", strings.Join(columnNames[:], ","))
+}
+
+func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
+	reader := newTableReader(text, l.delimiter)
+	for {
+		record, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		}
+		if parseErr, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
+			return nil, fmt.Errorf("line %d: %w", l.headerLine+parseErr.StartLine, parseErr.Err)
+		} else if err != nil {
+			return nil, err
+		}
+		line, _ := reader.FieldPos(0)
+		if record = trimFields(record); len(record) == 0 {
+			continue
+		}
+		row, err := l.parseRow(record)
+		if row.line = l.headerLine + line; err != nil {
+			return nil, fmt.Errorf("line %d: %w", row.line, err)
+		}
+		rows = append(rows, row)
+	}
+}
+
+// parseRow accepts only digits in numbers, because 1.000 and 1,000 each have two readings.
+func (l tableLayout) parseRow(record []string) (row accountRow, err error) {
+	if len(record) > l.fieldCount || len(record) <= slices.Max(l.fieldIndexes[:]) {
+		return row, fmt.Errorf("%d fields, but the header has %d", len(record), l.fieldCount)
+	}
+	id, key, balance := record[l.fieldIndexes[0]], record[l.fieldIndexes[1]], record[l.fieldIndexes[2]]
+	if row.id, err = strconv.ParseUint(id, 10, 64); err != nil {
+		return row, fmt.Errorf("account=%q, expected a whole number in digits only", id)
+	}
+	if row.Balance, err = strconv.ParseUint(balance, 10, 64); err != nil {
+		return row, fmt.Errorf("balance=%q, expected a whole number below 2^64 in digits only, without separators, decimals or a unit", balance)
+	}
+	if row.PublicKey.UnmarshalText([]byte(strings.TrimPrefix(key, "0x"))) != nil {
+		return row, fmt.Errorf("public_key=%q, expected 64 hexadecimal digits", key)
+	}
+	return row, nil
+}

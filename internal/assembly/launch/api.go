@@ -1,0 +1,70 @@
+package launch
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/remint/remint/internal/assembly/nodedir"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/httpserver"
+	"github.com/remint/remint/internal/runtime/resources"
+	"github.com/remint/remint/internal/runtime/upgrade"
+)
+
+const (
+	// maxClientHold is how long an upgraded gateway lets its clients wait for it, before it refuses them.
+	maxClientHold         = 30 * time.Second
+	readinessPollInterval = 20 * time.Millisecond
+)
+
+// planAPI returns the listener of a gateway, without its Handler, Logger and Metrics, and the budget of its
+// clients. Both are zero for other roles.
+func planAPI(directory *nodedir.Directory, committee *protocol.Committee) (server httpserver.Config, budget resources.ClientBudget, err error) {
+	config := &directory.Config
+	if config.Role != peer.Gateway {
+		return server, budget, nil
+	}
+	proxies, err := httpserver.ParseProxies(config.TrustedProxies)
+	if err != nil {
+		return server, budget, err
+	}
+	memoryBytes := int64(config.ClientMemoryMebibytes) << 20
+	if memoryBytes == 0 {
+		memoryBytes = resources.GetDefaultClientBytes()
+	}
+	peerCount := 0
+	for _, role := range []peer.Role{peer.Collector, peer.Consensus, peer.Executor} {
+		peerCount += len(committee.GetMembers(role))
+	}
+	budget, err = resources.ComputeClientBudget(memoryBytes, resources.GetDescriptorLimit(), peerCount, len(proxies) > 0)
+	return httpserver.Config{
+		ServesHTTP2: true, MaxConnections: budget.ConnectionCount, MaxLargeInputs: budget.LargeInputCount, TrustedProxies: proxies,
+		CertificateFile: directory.ResolvePath(config.TLSCertificateFile), KeyFile: directory.ResolvePath(config.TLSKeyFile),
+	}, budget, err
+}
+
+// startAPI serves a gateway's clients in group. After an upgrade they wait in the accept queue of the
+// inherited listener until the gateway is ready, because all gateways restart at once and would refuse them.
+func (n *runningNode) startAPI(ctx context.Context, group *errgroup.Group, address string, config httpserver.Config) error {
+	listener, err := upgrade.ImportListener()
+	isInherited := listener != nil
+	if err == nil && !isInherited {
+		listener, err = httpserver.Listen(ctx, address, &config)
+	}
+	if err != nil {
+		return err
+	}
+	n.apiListener = listener
+	group.Go(func() error {
+		holdContext, cancel := context.WithTimeout(ctx, maxClientHold)
+		defer cancel()
+		for isInherited && n.checkReady(holdContext) != nil && holdContext.Err() == nil {
+			time.Sleep(readinessPollInterval)
+		}
+		return httpserver.Serve(ctx, listener, config)
+	})
+	return nil
+}

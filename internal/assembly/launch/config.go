@@ -1,0 +1,47 @@
+package launch
+
+import (
+	"fmt"
+
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/assembly/nodedir"
+	"github.com/remint/remint/internal/assembly/roles"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/host"
+	"github.com/remint/remint/internal/runtime/transport"
+)
+
+// makeConfigs lists the partners of the node. The members of the network are added with each epoch.
+func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (host.Config, roles.Config, error) {
+	config, nodeKey := &directory.Config, directory.Identity.NodeKey
+	hostConfig := host.Config{
+		Self: peer.ID{Role: config.Role}, Key: nodeKey.Standard(), ChainID: committee.GenesisHash, DataDirectory: directory.GetDataPath(),
+		AllowAnonymous: config.Role == peer.Collector || config.Role == peer.Consensus || config.Role == peer.Executor,
+	}
+	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity}
+	roleConfig.State.Genesis = genesisfile.MakeSource(directory.ResolvePath(config.AccountsFile), &committee.FindByEpoch(0).Genesis)
+	if config.Role != peer.Gateway {
+		hostConfig.ListenAddress = config.Listen
+	}
+	if config.Role < peer.Gateway {
+		if !directory.IsExpectedIn(committee) {
+			return hostConfig, roleConfig, fmt.Errorf("node key %s is not registered as a %s in %s, and has not run `remint membership join`",
+				nodeKey.Public(), config.Role, config.GenesisFile)
+		}
+		roleConfig.ListChanges = directory.ListChanges
+	} else if id, isMember := committee.FindMember(nodeKey.Public()); isMember {
+		return hostConfig, roleConfig, fmt.Errorf("role=%s, but node key %s is registered as %s", config.Role, nodeKey.Public(), id)
+	}
+	partnerRole := peer.Executor
+	if config.Role != peer.Worker {
+		partnerRole, roleConfig.Workers = peer.Worker, peer.ListIDs(peer.Worker, len(config.Partners))
+	}
+	for index, partner := range config.Partners {
+		hostConfig.Peers = append(hostConfig.Peers, transport.Peer{ID: peer.ID{Role: partnerRole, Index: index}, Address: partner.Address, Key: partner.NodeKey})
+		if partnerRole == peer.Worker {
+			roleConfig.WorkerKeys = append(roleConfig.WorkerKeys, partner.NodeKey)
+		}
+	}
+	return hostConfig, roleConfig, nil
+}

@@ -1,0 +1,78 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+
+	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/assembly/membership"
+	"github.com/remint/remint/internal/assembly/nodedir"
+	"github.com/remint/remint/internal/assembly/roles"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/outage"
+	"github.com/remint/remint/internal/runtime/upgrade"
+)
+
+// runningNode is a role with the parts of its process that outlive epochs.
+type runningNode struct {
+	env      node.Env
+	role     roles.Running
+	isWorker bool
+	switcher *upgrade.Switcher
+	// isSuspended is true once the node has a transition that it cannot enter.
+	isSuspended atomic.Bool
+	// agent is nil except on a consensus node, and apiListener except on a gateway.
+	agent       *membership.Agent
+	apiListener net.Listener
+	// outages is nil on a worker.
+	outages *outage.Monitor
+}
+
+// loadSupportedCommittee returns the latest saved epoch. If that needs the staged binary, a crash has
+// interrupted the switch, which it completes.
+func loadSupportedCommittee(ctx context.Context, directory *nodedir.Directory) (*protocol.Committee, error) {
+	committee, err := directory.LoadCommittee()
+	if unsupported, isUnsupported := errors.AsType[*protocol.UnsupportedEpochError](err); isUnsupported {
+		return nil, upgrade.ExecuteStaged(ctx, directory.Path, unsupported.Required)
+	} else if err == nil && !protocol.Implemented.Covers(committee.GetVersions()) {
+		return nil, upgrade.ExecuteStaged(ctx, directory.Path, committee.GetVersions())
+	}
+	return committee, err
+}
+
+// startNode runs on the loop of epochs.env.
+func startNode(ctx context.Context, epochs *epochHost, config roles.Config, startRole func(node.Env, roles.Config) (roles.Running, error)) (_ *runningNode, err error) {
+	env, directory := epochs.env, epochs.Directory
+	n, announce := &runningNode{env: env, isWorker: directory.Config.Role == peer.Worker}, func(protocol.Versions) {}
+	if directory.Config.Role < peer.Gateway {
+		announcer := membership.NewAnnouncer(env)
+		epochs.observers, announce = append(epochs.observers, announcer.EnterEpoch), announcer.Announce
+	}
+	if directory.Config.Role == peer.Consensus {
+		n.agent = membership.StartAgent(env, directory, func() *protocol.ChainState { return n.role.GetChainState() })
+		epochs.observers = append(epochs.observers, n.agent.EnterEpoch)
+	}
+	n.switcher = upgrade.StartSwitcher(ctx, env, directory.Path, announce)
+	config.OnUnsupportedEpoch = func(epoch uint64, required protocol.Versions, transition *protocol.Transition) {
+		n.isSuspended.Store(true)
+		// The transition is saved only with a binary that can load it, and which then erases the obsolete keys.
+		n.switcher.RequireVersions(required, func() error {
+			if err := genesisfile.SaveTransition(directory.Path, epoch, transition); err != nil || n.apiListener == nil {
+				return err
+			}
+			return upgrade.ExportListener(n.apiListener)
+		})
+	}
+	n.role, err = roles.Supervise(env, config, epochs, startRole)
+	return n, err
+}
+
+// upgradeWorker saves nothing, because a worker learns the epochs from its executor after each start.
+func (n *runningNode) upgradeWorker(required protocol.Versions) {
+	n.role.CheckReady = required.CheckImplemented
+	n.switcher.RequireVersions(required, func() error { return nil })
+}

@@ -1,0 +1,91 @@
+package launch
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/remint/remint/internal/assembly/membership"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/transport"
+	"github.com/remint/remint/internal/wire"
+)
+
+const workerNoticeInterval = 2 * time.Second
+
+// queryService implements transport.QueryHooks, which run off the loop.
+type queryService struct {
+	key     ed25519.PrivateKey
+	running *atomic.Pointer[runningNode]
+	// committee is the latest that the node has entered.
+	committee atomic.Pointer[protocol.Committee]
+	// encodedTransitions maps an epoch to the bytes that all answers for it share.
+	encodedTransitions sync.Map
+}
+
+func (q *queryService) enterEpoch(committee *protocol.Committee, _ membership.ProcessIDs) {
+	q.committee.Store(committee)
+}
+
+func (q *queryService) answerQuery(sender peer.ID, data []byte) []byte {
+	var request membership.Request
+	switch n := q.running.Load(); {
+	case n == nil || json.Unmarshal(data, &request) != nil:
+	case n.isWorker:
+		if sender.Role == peer.Executor && !protocol.Implemented.Covers(request.Required) {
+			n.env.Post(func() { n.upgradeWorker(request.Required) })
+		}
+	case request.TransitionEpoch > 0:
+		return q.encodeTransition(request.TransitionEpoch)
+	case request.Stalls:
+		return n.outages.GetEncodedReport()
+	case n.agent != nil:
+		return n.agent.AnswerRequest(&request)
+	}
+	return nil
+}
+
+func (q *queryService) encodeTransition(epoch uint64) []byte {
+	committee := q.committee.Load()
+	if epoch > committee.Epoch {
+		return nil
+	}
+	encoded, isKnown := q.encodedTransitions.Load(epoch)
+	if !isKnown {
+		encoded, _ = q.encodedTransitions.LoadOrStore(epoch, wire.Encode(committee.FindByEpoch(epoch).Transition))
+	}
+	return encoded.([]byte)
+}
+
+// handleMismatch asks a peer of another protocol version for the next transition, which exists if this node
+// is the late one.
+func (q *queryService) handleMismatch(ctx context.Context, entry transport.Peer) {
+	n, committee := q.running.Load(), q.committee.Load()
+	if n == nil || n.isWorker || n.isSuspended.Load() {
+		return
+	}
+	request := membership.Request{TransitionEpoch: committee.Epoch + 1}
+	var transition protocol.Transition
+	// After a failure, the next refused dial repeats the request.
+	if answer, err := request.Send(ctx, q.key, committee.GenesisHash, entry); err == nil && wire.Decode(answer, &transition) == nil {
+		n.env.Post(func() { n.role.SubmitTransition(entry.ID, committee.Epoch, &transition) })
+	}
+}
+
+// informWorker keeps telling the worker of entry which versions this executor runs, until ctx ends. A worker
+// that lacks them accepts none of the executor's messages, and it has no other source of epochs.
+func (q *queryService) informWorker(ctx context.Context, entry transport.Peer) {
+	for ticks := time.Tick(workerNoticeInterval); ; {
+		committee := q.committee.Load()
+		_, _ = membership.Request{Required: committee.GetRunningVersions()}.Send(ctx, q.key, committee.GenesisHash, entry) // The worker may be down.
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package membership
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/remint/remint/internal/assembly/nodedir"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const tickInterval = 250 * time.Millisecond
+
+// ProcessIDs holds the IDs of an epoch's members in the process's Env, by role and index.
+type ProcessIDs = [peer.Gateway][]peer.ID
+
+// Agent runs in the process of a consensus node, also while that has no role. It collects messages on the
+// loop, and passes them to its board off the loop once per tick.
+type Agent struct {
+	env           node.Env
+	directory     *nodedir.Directory
+	getChainState func() *protocol.ChainState
+
+	committee  *protocol.Committee
+	processIDs ProcessIDs
+	inbox      map[peer.ID]*update
+	offers     *offerTable
+	board      *board
+	snapshot   atomic.Pointer[snapshot]
+}
+
+// snapshot holds the answers to queries until the next tick.
+type snapshot struct {
+	encodeReport func() []byte
+	proposals    map[protocol.Hash][]byte
+}
+
+// StartAgent returns an Agent on which the caller must call EnterEpoch before it returns to the loop.
+// getChainState returns that of the finalized tip, or nil while the node has no role.
+func StartAgent(env node.Env, directory *nodedir.Directory, getChainState func() *protocol.ChainState) *Agent {
+	a := &Agent{env: env, directory: directory, getChainState: getChainState, inbox: map[peer.ID]*update{}, offers: newOfferTable(env)}
+	node.Handle(env, func(sender peer.ID, message *update) { a.inbox[sender] = message }, peer.Consensus)
+	env.After(0, a.runTick)
+	return a
+}
+
+// EnterEpoch takes effect at the next tick.
+func (a *Agent) EnterEpoch(committee *protocol.Committee, processIDs ProcessIDs) {
+	a.committee, a.processIDs = committee, processIDs
+}
+
+// AnswerRequest returns the report or the proposal that request asks for, or nil. It is safe for concurrent use.
+func (a *Agent) AnswerRequest(request *Request) []byte {
+	switch latest := a.snapshot.Load(); {
+	case latest == nil:
+		return nil
+	case request.Report:
+		return latest.encodeReport()
+	default:
+		return latest.proposals[request.ProposalID]
+	}
+}
+
+func (a *Agent) runTick() {
+	if a.board == nil || a.board.committee != a.committee {
+		a.replaceBoard()
+	}
+	inbox, report := a.inbox, a.makeReport()
+	a.inbox = map[peer.ID]*update{}
+	var faults []fault
+	var err error
+	a.env.Go(func() { faults, err = a.board.advance(inbox, report) }, func() {
+		if err != nil {
+			a.env.Fail(fmt.Errorf("prepare epoch %d: %w", report.Epoch+1, err))
+			return
+		}
+		for _, found := range faults {
+			node.BlamePeer(a.env, found.id, found.reason)
+		}
+		for _, joiner := range a.board.joiners {
+			// It fails for a former member, which cannot join, and for a node that has joined meanwhile.
+			_ = a.env.BindPeer(joiner.id, joiner.NodeKey, joiner.Address)
+		}
+		a.board.sendUpdates()
+		a.publishSnapshot(report)
+		a.env.After(tickInterval, a.runTick)
+	})
+}
+
+func (a *Agent) replaceBoard() {
+	if a.board != nil {
+		for _, joiner := range a.board.joiners {
+			_ = a.env.BindPeer(joiner.id, [32]byte{}, "") // Ending a binding cannot fail.
+		}
+	}
+	a.board = newBoard(a.env, rand.New(rand.NewPCG(a.env.Random().Uint64(), 0)), a.directory, a.committee, a.processIDs[peer.Consensus])
+}
+
+// makeReport returns a report without Proposals.
+func (a *Agent) makeReport() *Report {
+	report := &Report{Epoch: a.committee.Epoch, Versions: a.committee.GetRunningVersions(), Offers: a.offers.listOffers(a.processIDs)}
+	if chainState := a.getChainState(); chainState != nil {
+		report.ConvictedExecutors, report.ConvictedVerifiers = chainState.ConvictedExecutors, chainState.ConvictedVerifiers
+	}
+	return report
+}
+
+func (a *Agent) publishSnapshot(report *Report) {
+	report.Proposals = a.board.listTallies()
+	a.snapshot.Store(&snapshot{proposals: a.board.proposals, encodeReport: sync.OnceValue(func() []byte {
+		data, _ := json.Marshal(report) // No field of a Report can fail.
+		return data
+	})})
+}

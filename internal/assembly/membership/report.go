@@ -1,0 +1,139 @@
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+// maxListedUpgrades bounds the versions that faulty members can add to ListUpgrades. A member offers two, so
+// at most three are offered by enough members.
+const maxListedUpgrades = 3
+
+// Report is one consensus node's view of the next change. Nothing in it is proven.
+type Report struct {
+	// Reporter names the node that answered. The recipient sets it.
+	Reporter string `json:"-"`
+	Epoch    uint64 `json:"epoch"`
+	// Versions holds the peer protocol that the node speaks, and the rules of Epoch.
+	Versions           protocol.Versions `json:"versions"`
+	ConvictedExecutors bitmap.Bitmap     `json:"convicted_executors"`
+	ConvictedVerifiers bitmap.Bitmap     `json:"convicted_verifiers"`
+	// Offers holds the later versions that each member is ready to run, by role and index.
+	Offers    [peer.Gateway][][]protocol.Versions `json:"offers"`
+	Proposals []Tally                             `json:"proposals"`
+}
+
+// Tally is the progress of one proposal.
+type Tally struct {
+	ID        protocol.Hash `json:"id"`
+	Approvals Count         `json:"approvals"`
+	// Deals and Confirmations are nil until the node takes part in a resharing.
+	Deals         *Count `json:"deals,omitempty"`
+	Confirmations *Count `json:"confirmations,omitempty"`
+}
+
+// Count describes the nodes of a set that have completed a step.
+type Count struct {
+	Count    int      `json:"count"`
+	Required int      `json:"required"`
+	Missing  []string `json:"missing"`
+}
+
+// countNodes requires all but f of nodeCount nodes.
+func countNodes(nodeCount int, getName func(index int) string, isPresent func(index int) bool) Count {
+	missing := []string{}
+	for index := range nodeCount {
+		if !isPresent(index) {
+			missing = append(missing, getName(index))
+		}
+	}
+	return Count{Count: nodeCount - len(missing), Required: nodeCount - peer.ComputeFaultBound(nodeCount), Missing: missing}
+}
+
+// IsEnough reports whether the step is complete without the missing nodes.
+func (c Count) IsEnough() bool { return c.Count >= c.Required }
+
+func (c Count) String() string {
+	return fmt.Sprintf("%d of %d (%d required)", c.Count, c.Count+len(c.Missing), c.Required)
+}
+
+// Readiness counts the members that are ready to run Versions.
+type Readiness struct {
+	protocol.Versions
+	Roles   map[peer.Role]Count `json:"roles"`
+	IsReady bool                `json:"ready"`
+}
+
+// GetChainState returns the convictions.
+func (r *Report) GetChainState() *protocol.ChainState {
+	return &protocol.ChainState{ConvictedExecutors: r.ConvictedExecutors, ConvictedVerifiers: r.ConvictedVerifiers}
+}
+
+// FindTally returns the tally of the proposal with id, or nil.
+func (r *Report) FindTally(id protocol.Hash) *Tally {
+	if index := slices.IndexFunc(r.Proposals, func(tally Tally) bool { return tally.ID == id }); index >= 0 {
+		return &r.Proposals[index]
+	}
+	return nil
+}
+
+func (r *Report) computeReadiness(target protocol.Versions) Readiness {
+	readiness := Readiness{Versions: target, Roles: map[peer.Role]Count{}, IsReady: true}
+	canRunTarget := func(offered protocol.Versions) bool {
+		return offered.PeerProtocol == target.PeerProtocol && offered.Covers(target)
+	}
+	for role := range peer.Gateway {
+		count := countNodes(len(r.Offers[role]),
+			func(index int) string { return peer.ID{Role: role, Index: index}.String() },
+			func(index int) bool { return slices.ContainsFunc(r.Offers[role][index], canRunTarget) })
+		readiness.Roles[role], readiness.IsReady = count, readiness.IsReady && count.IsEnough()
+	}
+	return readiness
+}
+
+// ListUpgrades returns the readiness for the versions that most members offer.
+func (r *Report) ListUpgrades() []Readiness {
+	offerCounts := map[protocol.Versions]int{}
+	for _, versions := range slices.Concat(slices.Concat(r.Offers[:]...)...) {
+		if !r.Versions.Covers(versions) {
+			offerCounts[versions]++
+		}
+	}
+	targets := slices.SortedFunc(maps.Keys(offerCounts), func(a, b protocol.Versions) int {
+		return cmp.Or(offerCounts[b]-offerCounts[a], cmp.Compare(a.PeerProtocol, b.PeerProtocol), cmp.Compare(a.Rules, b.Rules))
+	})
+	upgrades := make([]Readiness, min(len(targets), maxListedUpgrades))
+	for index := range upgrades {
+		upgrades[index] = r.computeReadiness(targets[index])
+	}
+	return upgrades
+}
+
+// CheckReadiness returns an error if change raises a version, and more than f members of a role are not ready.
+func (r *Report) CheckReadiness(change *protocol.Change) error {
+	target := protocol.Versions{PeerProtocol: max(r.Versions.PeerProtocol, change.PeerProtocol), Rules: r.Versions.Rules}
+	if change.Parameters != nil {
+		target.Rules = max(target.Rules, change.Parameters.RulesVersion)
+	}
+	if target == r.Versions {
+		return nil
+	}
+	readiness := r.computeReadiness(target)
+	if readiness.IsReady {
+		return nil
+	}
+	var counts []string
+	for role := range peer.Gateway {
+		if count := readiness.Roles[role]; !count.IsEnough() {
+			counts = append(counts, fmt.Sprint(role, " ", count))
+		}
+	}
+	return fmt.Errorf("too few nodes have a binary with %s: %s", target, strings.Join(counts, ", "))
+}
