@@ -17,8 +17,10 @@ const (
 	Rules2
 	// Rules3 adds sponsored fees, several keys per account, co-signed drops, raffles and issuance.
 	Rules3
+	// Rules4 bounds what the creator of a raffle can do once it has entries.
+	Rules4
 	// LatestRules is the highest version that this binary implements.
-	LatestRules = Rules3
+	LatestRules = Rules4
 )
 
 // ErrUnsupportedRules reports a genesis or an epoch whose rules this binary lacks.
