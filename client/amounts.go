@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
@@ -74,7 +75,7 @@ func openAmountsProof(event *market.Event, location protocol.Location, data []by
 		return nil, nil, err
 	}
 	if key, source := event.LocateAmounts(); source == market.AmountsInDrop {
-		value, err = proof.GetValue(key, proof.Seal.Header.Height)
+		value, err = state.GetProvenValue(&proof, key, proof.Seal.Header.Height)
 	} else {
 		value, err = proof.GetWrittenValue(key, location)
 	}

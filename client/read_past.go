@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -48,7 +49,7 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 		var proof protocol.ValueProof
 		err := wire.Decode(proofs[index], &proof)
 		if err == nil {
-			values[index], err = proof.GetValue(key, answer.Height)
+			values[index], err = state.GetProvenValue(&proof, key, answer.Height)
 		}
 		if err != nil {
 			return Answer{}, newProofError("value at height %d: %w", answer.Height, err)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/crypto/merkle"
-	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -14,8 +13,8 @@ const maxChunkWrites = 16*MaxBatchTransactions + maxPayoutAccounts
 // Write is a chunk's net change to one key. The new leaf has Value and the chunk's height. Old,
 // the leaf before the chunk, proves the key's value at the heights from Old.Height until this one.
 type Write struct {
-	Key   state.Key
-	Old   state.Leaf
+	Key   StateKey
+	Old   StateLeaf
 	Value []byte
 }
 
@@ -23,7 +22,7 @@ type Write struct {
 func (w *Write) Code(c *wire.Codec) {
 	w.Key.Code(c)
 	w.Old.Code(c)
-	c.Bytes(&w.Value, state.MaxValueBytes)
+	c.Bytes(&w.Value, MaxStateValueBytes)
 }
 
 // HashWrite returns the leaf of a chunk's WritesRoot.
@@ -167,8 +166,8 @@ func (s *SealedBlock) Code(c *wire.Codec) {
 }
 
 // SearchWrites returns the index of the write of key among the writes of one chunk.
-func SearchWrites(writes []Write, key state.Key) (index int, found bool) {
-	return slices.BinarySearchFunc(writes, key, func(write Write, key state.Key) int {
-		return state.CompareKeys(write.Key, key)
+func SearchWrites(writes []Write, key StateKey) (index int, found bool) {
+	return slices.BinarySearchFunc(writes, key, func(write Write, key StateKey) int {
+		return CompareStateKeys(write.Key, key)
 	})
 }

@@ -95,7 +95,7 @@ func FuzzValueProof(f *testing.F) {
 		if wire.Decode(data, &proof) != nil {
 			return
 		}
-		value, err := proof.GetValue(sampleKey, height)
+		value, err := state.GetProvenValue(&proof, sampleKey, height)
 		if expected, isProvable := expectedValues[height]; err == nil && committee.VerifySeal(&proof.Seal) == nil && (!isProvable || string(value) != expected) {
 			t.Fatalf("proved %q at height %d, expected %q", value, height, expected)
 		}
@@ -118,7 +118,7 @@ func TestValueProofsCoverTheirHeightsAndKey(t *testing.T) {
 		{&s.stateProof, otherKey, 1, "", true},
 		{&s.stateProof, otherKey, sampleHeight + 1, "", false},
 	} {
-		if value, err := test.proof.GetValue(test.key, test.height); (err == nil) != test.isValid || string(value) != test.expected {
+		if value, err := state.GetProvenValue(test.proof, test.key, test.height); (err == nil) != test.isValid || string(value) != test.expected {
 			t.Errorf("key %x at height %d: value %q and error %v, expected %q and isValid=%t", test.key, test.height, value, err, test.expected, test.isValid)
 		}
 	}

@@ -3,7 +3,6 @@ package protocol
 import (
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/merkle"
-	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -115,46 +114,21 @@ func (p *ValueProof) Code(c *wire.Codec) {
 	}
 }
 
-// GetValue returns the value of key at height, or nil for a proven absence. The caller verifies
-// p.Seal.
-func (p *ValueProof) GetValue(key state.Key, height uint64) ([]byte, error) {
-	leaf, limit, err := p.getLeaf(key)
-	if err != nil {
-		return nil, err
-	}
-	if height < leaf.Height || height >= limit {
-		return nil, newInvalidError("value proof: it covers heights %d to below %d, expected %d", leaf.Height, limit, height)
-	}
-	return leaf.Value, nil
-}
-
 // GetWrittenValue returns the value that the chunk of location wrote to key. The caller verifies p.Seal.
-func (p *ValueProof) GetWrittenValue(key state.Key, location Location) ([]byte, error) {
+func (p *ValueProof) GetWrittenValue(key StateKey, location Location) ([]byte, error) {
 	if p.NextWrite == nil || p.Seal.Header.Height != location.Height || p.NextWrite.Chunk.Path.Index != location.ChunkIndex {
 		return nil, newInvalidError("value proof: expected a write of chunk %d at height %d", location.ChunkIndex, location.Height)
 	}
-	_, _, err := p.getLeaf(key)
-	return p.NextWrite.Write.Value, err
+	return p.NextWrite.Write.Value, p.NextWrite.Check(key, &p.Seal.Header)
 }
 
-// getLeaf returns the proven leaf and the first height for which it is not proven.
-func (p *ValueProof) getLeaf(key state.Key) (leaf state.Leaf, limit uint64, err error) {
-	header, next := &p.Seal.Header, p.NextWrite
-	if next == nil {
-		partial, err := state.OpenProof(header.StateRoot, p.StateProof)
-		if err == nil {
-			leaf, err = partial.Get(key)
-		}
-		if err != nil {
-			return leaf, 0, newInvalidError("state proof: %v", err)
-		}
-		return leaf, header.Height + 1, nil
+// Check returns nil if p proves a write of key in the result with header.
+func (p *WriteProof) Check(key StateKey, header *ResultHeader) error {
+	if p.Write.Key != key {
+		return newInvalidError("write proof: key %x, expected %x", p.Write.Key, key)
 	}
-	if next.Write.Key != key {
-		return leaf, 0, newInvalidError("write proof: key %x, expected %x", next.Write.Key, key)
+	if err := checkPath("write", &p.Path, HashWrite(&p.Write), p.Chunk.Chunk.WritesRoot); err != nil {
+		return err
 	}
-	if err := checkPath("write", &next.Path, HashWrite(&next.Write), next.Chunk.Chunk.WritesRoot); err != nil {
-		return leaf, 0, err
-	}
-	return next.Write.Old, header.Height, next.Chunk.Check(header)
+	return p.Chunk.Check(header)
 }

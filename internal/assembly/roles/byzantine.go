@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/collector"
 	"github.com/remint/remint/internal/role/consensus"
@@ -34,7 +35,8 @@ func StartByzantine(env node.Env, config Config, behavior string) (Running, erro
 	}
 	switch role := env.Self().Role; role {
 	case peer.Collector:
-		return Running{}, collector.StartByzantine(env, config.forCollector(), behavior)
+		floodPayload := market.Operation{Kind: market.Transfer}.Encode()
+		return Running{}, collector.StartByzantine(env, config.forCollector(), behavior, floodPayload)
 	case peer.Consensus:
 		return Running{}, consensus.StartByzantine(env, config.forConsensus(), behavior)
 	case peer.Executor:

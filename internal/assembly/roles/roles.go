@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/remint/remint/internal/assembly/storefront"
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/replica"
@@ -97,7 +98,10 @@ func (c Config) forVerifier() verifier.Config {
 }
 
 func (c Config) forGateway() gateway.Config {
-	return gateway.Config{Application: application, Committee: c.Committee, ClientBudget: c.ClientBudget, Diagnosis: c.Diagnosis, ProcessEnv: c.processEnv, History: c.History, State: c.State}
+	return gateway.Config{
+		Application: application, Storefront: storefront.Storefront{}, Committee: c.Committee, State: c.State,
+		ClientBudget: c.ClientBudget, Diagnosis: c.Diagnosis, ProcessEnv: c.processEnv, History: c.History,
+	}
 }
 
 // Start constructs the role of env.Self().

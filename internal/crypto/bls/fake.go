@@ -9,7 +9,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/runtime/meter"
+	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/wire"
 	"github.com/remint/remint/internal/wire/bitmap"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/remint/remint/internal/runtime/meter"
+	"github.com/remint/remint/internal/meter"
 )
 
 // This file replaces signatures with hashes, which anyone can forge, to speed up simulations.

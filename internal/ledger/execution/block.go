@@ -4,9 +4,9 @@ import (
 	"runtime"
 
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/meter"
 	"github.com/remint/remint/internal/wire"
 	"github.com/remint/remint/internal/wire/bitmap"
 )

@@ -5,8 +5,8 @@ import (
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/runtime/meter"
 	"github.com/remint/remint/internal/wire"
 )
 

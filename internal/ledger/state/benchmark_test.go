@@ -41,7 +41,7 @@ func newMarketplace(b *testing.B) *marketplace {
 func (m *marketplace) drawStep() (step Step) {
 	m.height++
 	addWrite := func(key Key, length int) {
-		step.Writes = append(step.Writes, Entry{key, Leaf{make([]byte, length), m.height}})
+		step.Writes = append(step.Writes, Entry{key, Leaf{Value: make([]byte, length), Height: m.height}})
 	}
 	for index := range 192 {
 		id := m.random.Uint64N(*accountCount)

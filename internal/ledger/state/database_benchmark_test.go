@@ -32,7 +32,7 @@ func makeAgedEntry(index uint64, random *rand.Rand) Entry {
 	if serial := index - *accountCount*agedAccountEntries; index >= *accountCount*agedAccountEntries {
 		key, length = makeKey(2, serial/agedDropSupply, 2, serial%agedDropSupply), 8
 	}
-	return Entry{key, Leaf{binary.BigEndian.AppendUint64(make([]byte, length-8, length), random.Uint64()), random.Uint64N(1 << 28)}}
+	return Entry{key, Leaf{Value: binary.BigEndian.AppendUint64(make([]byte, length-8, length), random.Uint64()), Height: random.Uint64N(1 << 28)}}
 }
 
 func emitAgedSections(emit func(Section) bool) error {

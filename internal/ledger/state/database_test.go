@@ -296,10 +296,10 @@ func TestMemoryIsBoundedWhileStateGrows(t *testing.T) {
 	for round := range uint64(500) {
 		var writes []Entry
 		for id := random.Uint64N(5000); id < accountCount; id += 1 + random.Uint64N(5000) {
-			writes = append(writes, Entry{makeKey(1, id, 0, 0), Leaf{make([]byte, 40), round}})
+			writes = append(writes, Entry{makeKey(1, id, 0, 0), Leaf{Value: make([]byte, 40), Height: round}})
 		}
 		for serial := range uint64(400) {
-			writes = append(writes, Entry{makeKey(2, 0, 2, round*400+serial), Leaf{make([]byte, 8), round}})
+			writes = append(writes, Entry{makeKey(2, 0, 2, round*400+serial), Leaf{Value: make([]byte, 8), Height: round}})
 		}
 		database.Prefetch(listKeys(writes))
 		database.Write(func(trie *Trie) { trie.Update(writes) })
@@ -383,7 +383,7 @@ func TestReadersRunConcurrentlyWithMaintenance(t *testing.T) {
 	for round := range uint64(200) {
 		var writes []Entry
 		for id := random.Uint64N(100); id < 3000; id += 1 + random.Uint64N(100) {
-			writes = append(writes, Entry{makeKey(1, id, 1, 0), Leaf{make([]byte, 32*(round/50%2^1)), round}})
+			writes = append(writes, Entry{makeKey(1, id, 1, 0), Leaf{Value: make([]byte, 32*(round/50%2^1)), Height: round}})
 		}
 		expected.Update(writes)
 		database.Write(func(trie *Trie) { trie.Update(writes) })

@@ -1,20 +1,20 @@
 package state
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
 
 const (
 	// KeySize is the length of every key in bytes.
-	KeySize = 18
+	KeySize = protocol.StateKeySize
 	// MaxValueBytes is the length of the longest value.
-	MaxValueBytes = 1024
+	MaxValueBytes = protocol.MaxStateValueBytes
 
 	keyBits = 8 * KeySize
 )
@@ -22,30 +22,14 @@ const (
 // ErrInvalidEntry reports a key that is out of order or a value whose length is out of range.
 var ErrInvalidEntry = errors.New("invalid state entry")
 
-// Key is [table 1][id 8][field 1][sub-id 8] with big-endian integers. The trie does not hash keys,
-// so keys with a common prefix share most of a proof.
-type Key [KeySize]byte
+// The protocol defines keys and leaves, because sealed effects contain them.
+type (
+	Key  = protocol.StateKey
+	Leaf = protocol.StateLeaf
+)
 
-// Code implements wire.Coder.
-func (k *Key) Code(c *wire.Codec) { c.Fixed(k[:]) }
-
-// CompareKeys orders keys lexicographically, as the leaves of the trie are ordered.
-func CompareKeys(a, b Key) int {
-	for _, offset := range [...]int{0, 8, KeySize - 8} {
-		if left, right := binary.BigEndian.Uint64(a[offset:]), binary.BigEndian.Uint64(b[offset:]); left != right {
-			return cmp.Compare(left, right)
-		}
-	}
-	return 0
-}
-
-// Equal reports whether k == other. It is inlined, whereas the operator calls a function.
-func (k *Key) Equal(other *Key) bool {
-	return [8]byte(k[2:]) == [8]byte(other[2:]) && [8]byte(k[10:]) == [8]byte(other[10:]) && [2]byte(k[:]) == [2]byte(other[:])
-}
-
-// getBit returns the bit at index, where index 0 is the most significant bit of the first byte.
-func (k *Key) getBit(index uint8) uint8 { return k[index/8] >> (7 - index%8) & 1 }
+// CompareKeys orders keys as the leaves of the trie are ordered. A wrapper would add a call to each step of a sort.
+var CompareKeys = protocol.CompareStateKeys
 
 // findCritBit returns the index of the first bit in which a and b differ, or keyBits.
 func findCritBit(a, b *Key) uint8 {
@@ -55,23 +39,6 @@ func findCritBit(a, b *Key) uint8 {
 		}
 	}
 	return keyBits
-}
-
-// Leaf is the state of one key. The zero Leaf is an absent key.
-type Leaf struct {
-	Value  []byte // At most MaxValueBytes long, and empty if the key is absent.
-	Height uint64 // The height of the last write.
-}
-
-// Exists reports whether the key is present.
-func (l Leaf) Exists() bool { return len(l.Value) > 0 }
-
-// Code implements wire.Coder. An absent leaf has no Height, so that it has one encoding.
-func (l *Leaf) Code(c *wire.Codec) {
-	c.Bytes(&l.Value, MaxValueBytes)
-	if l.Exists() {
-		wire.Uint(c, &l.Height)
-	}
 }
 
 // Entry is a key with its state.
@@ -87,7 +54,7 @@ func (e *Entry) Code(c *wire.Codec) {
 }
 
 func checkKeyOrder(previous, key *Key) error {
-	if critBit := findCritBit(previous, key); critBit == keyBits || key.getBit(critBit) == 0 {
+	if critBit := findCritBit(previous, key); critBit == keyBits || key.GetBit(critBit) == 0 {
 		return fmt.Errorf("%w: key %x is not above the previous key %x", ErrInvalidEntry, *key, *previous)
 	}
 	return nil

@@ -122,7 +122,7 @@ func (i *item) computeHash() merkle.Hash {
 // precedes reports whether every key of i is below every key of next.
 func (i *item) precedes(next *item) bool {
 	critBit := findCritBit(&i.id.prefix, &next.id.prefix)
-	return critBit < min(i.id.bit, next.id.bit) && next.id.prefix.getBit(critBit) == 1
+	return critBit < min(i.id.bit, next.id.bit) && next.id.prefix.GetBit(critBit) == 1
 }
 
 // splitItems returns the bit of the top branch of at least two ordered items, and the number on its left.

@@ -151,7 +151,7 @@ func (d *pageDecoder) readItem(header uint64, result *item) {
 	}
 	if length > 0 {
 		height := d.readVarint()
-		*result = makeLeafItem(&d.previousKey, Leaf{d.readBytes(int(length)), height})
+		*result = makeLeafItem(&d.previousKey, Leaf{Value: d.readBytes(int(length)), Height: height})
 		return
 	}
 	fields := d.readBytes(3)

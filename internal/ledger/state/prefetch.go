@@ -72,7 +72,7 @@ func (d *Database) markPath(key *Key) edge {
 	for node := d.trie.root.node; node.isBranch(); {
 		current := d.nodes.getBranch(node)
 		current.status.markReferenced()
-		last, side = node, key.getBit(current.bit)
+		last, side = node, key.GetBit(current.bit)
 		node = current.children[side].load()
 	}
 	if last == noNode {

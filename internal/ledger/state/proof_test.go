@@ -163,12 +163,12 @@ type vectorLookup struct {
 
 func TestGoldenVectors(t *testing.T) {
 	entries := []Entry{
-		{makeKey(1, 0, 0, 0), Leaf{[]byte("first"), 0}},
-		{makeKey(1, 5, 0, 0), Leaf{bytes.Repeat([]byte{0xab}, 40), 300}},
-		{makeKey(1, 5, 1, 9), Leaf{[]byte("nonces"), 300}},
-		{makeKey(1, 1<<60, 0, 0), Leaf{[]byte("sparse"), 1<<64 - 1}},
-		{makeKey(2, 7, 1, 1000), Leaf{[]byte("item 1000"), 2}},
-		{makeKey(2, 7, 1, 1001), Leaf{[]byte("item 1001"), 2}},
+		{makeKey(1, 0, 0, 0), Leaf{Value: []byte("first"), Height: 0}},
+		{makeKey(1, 5, 0, 0), Leaf{Value: bytes.Repeat([]byte{0xab}, 40), Height: 300}},
+		{makeKey(1, 5, 1, 9), Leaf{Value: []byte("nonces"), Height: 300}},
+		{makeKey(1, 1<<60, 0, 0), Leaf{Value: []byte("sparse"), Height: 1<<64 - 1}},
+		{makeKey(2, 7, 1, 1000), Leaf{Value: []byte("item 1000"), Height: 2}},
+		{makeKey(2, 7, 1, 1001), Leaf{Value: []byte("item 1001"), Height: 2}},
 	}
 	var vectors []vector
 	for _, entryCount := range []int{0, 1, len(entries)} {

@@ -71,7 +71,7 @@ func splitKeys(keys []Key, bit uint8) (left, right []Key) {
 	}
 	critBit := findCritBit(&keys[0], &keys[len(keys)-1])
 	if critBit > bit {
-		leftCount := len(keys) * int(1-keys[0].getBit(bit))
+		leftCount := len(keys) * int(1-keys[0].GetBit(bit))
 		return keys[:leftCount], keys[leftCount:]
 	}
 	if critBit == bit {
@@ -81,7 +81,7 @@ func splitKeys(keys []Key, bit uint8) (left, right []Key) {
 	// Absent keys that differ in a bit which the trie skips interleave the two sides.
 	leftCount := len(keys)
 	for index := range keys {
-		leftCount -= int(keys[index].getBit(bit))
+		leftCount -= int(keys[index].GetBit(bit))
 	}
 	if leftCount == 0 || leftCount == len(keys) {
 		return keys[:leftCount], keys[leftCount:]
@@ -89,7 +89,7 @@ func splitKeys(keys []Key, bit uint8) (left, right []Key) {
 	buffer := make([]Key, len(keys))
 	next := [2]int{0, leftCount}
 	for index := range keys {
-		side := keys[index].getBit(bit)
+		side := keys[index].GetBit(bit)
 		buffer[next[side]] = keys[index]
 		next[side]++
 	}
@@ -98,5 +98,5 @@ func splitKeys(keys []Key, bit uint8) (left, right []Key) {
 
 // countLeftKeys returns how many of count ascending keys, equal in all earlier bits, have 0 at bit.
 func countLeftKeys(count int, bit uint8, getKey func(index int) *Key) int {
-	return sort.Search(count, func(index int) bool { return getKey(index).getBit(bit) == 1 })
+	return sort.Search(count, func(index int) bool { return getKey(index).GetBit(bit) == 1 })
 }

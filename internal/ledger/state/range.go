@@ -46,12 +46,12 @@ func (t *Trie) findFloor(key Key) Key {
 	var floor edge
 	critBit := findCritBit(nodes.getKey(nodes.loadLeaf(top, &key)), &key)
 	for ; node.isBranch() && nodes.getBranch(node).bit < critBit; node = nodes.resolveNode(top) {
-		side := key.getBit(nodes.getBranch(node).bit)
+		side := key.GetBit(nodes.getBranch(node).bit)
 		if top = nodes.getChildEdge(node, side); side == 1 {
 			floor = nodes.getChildEdge(node, 0)
 		}
 	}
-	if critBit == keyBits || key.getBit(critBit) == 1 {
+	if critBit == keyBits || key.GetBit(critBit) == 1 {
 		floor = top
 	}
 	if floor.node == nil {

@@ -14,7 +14,7 @@ const (
 func (s *store) findLeaf(node nodeID, key *Key) nodeID {
 	for node.isBranch() {
 		current := s.getBranch(node)
-		node = current.children[key.getBit(current.bit)].load()
+		node = current.children[key.GetBit(current.bit)].load()
 	}
 	return node
 }
@@ -26,7 +26,7 @@ func (s *store) loadLeaf(top edge, key *Key) nodeID {
 		return node
 	}
 	for node = s.resolveNode(top); node.isBranch(); {
-		node = s.resolveNode(s.getChildEdge(node, key.getBit(s.getBranch(node).bit)))
+		node = s.resolveNode(s.getChildEdge(node, key.GetBit(s.getBranch(node).bit)))
 	}
 	return node
 }
@@ -79,7 +79,7 @@ func (s *store) advanceLookups(nodes *[interleavedKeyCount]nodeID, keys []Key, e
 			if current.bit >= endBit {
 				continue
 			}
-			node := current.children[keys[index].getBit(current.bit)].load()
+			node := current.children[keys[index].GetBit(current.bit)].load()
 			if nodes[index] = node; node.isBranch() {
 				next := s.getBranch(node)
 				indexes[nextCount], branches[nextCount], nextCount = index, next, nextCount+1
@@ -134,11 +134,11 @@ func (s *store) scanFrom(top edge, start *Key, sharedBits uint8, visit residentV
 	}
 	switch {
 	case sharedBits < prefixBits:
-		return start.getBit(sharedBits) == 1 || s.scanAll(top, visit)
+		return start.GetBit(sharedBits) == 1 || s.scanAll(top, visit)
 	case !node.isBranch():
 		return visit(top, node)
 	}
-	side := start.getBit(prefixBits)
+	side := start.GetBit(prefixBits)
 	return s.scanFrom(s.getChildEdge(node, side), start, prefixBits+1, visit) && (side == 1 || s.scanAll(s.getChildEdge(node, 1), visit))
 }
 

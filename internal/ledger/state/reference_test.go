@@ -150,7 +150,7 @@ func (g generator) drawWrites(keys []Key, share float64) (writes []Entry) {
 		for index := range value {
 			value[index] = byte(g.Uint32())
 		}
-		writes = append(writes, Entry{key, Leaf{value, g.Uint64() >> g.IntN(65)}})
+		writes = append(writes, Entry{key, Leaf{Value: value, Height: g.Uint64() >> g.IntN(65)}})
 	}
 	return writes
 }

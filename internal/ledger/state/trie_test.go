@@ -113,7 +113,7 @@ func TestLargeBuildMatchesReference(t *testing.T) {
 	entries, expected := make([]Entry, 1<<18+1000), reference{}
 	for index := range entries {
 		key := makeKey(1, uint64(index)*3, 0, 0)
-		entries[index] = Entry{key, Leaf{bytes.Repeat(key[1:9], 1+index%13), uint64(index)}}
+		entries[index] = Entry{key, Leaf{Value: bytes.Repeat(key[1:9], 1+index%13), Height: uint64(index)}}
 	}
 	expected.applyWrites(entries)
 	requireState(t, buildTrie(t, entries), expected)
@@ -172,7 +172,7 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 }
 
 func TestEntryEncodingRoundTrips(t *testing.T) {
-	for _, expected := range []Entry{{Key: Key{1}}, {Key{2}, Leaf{[]byte("value"), 1 << 63}}} {
+	for _, expected := range []Entry{{Key: Key{1}}, {Key{2}, Leaf{Value: []byte("value"), Height: 1 << 63}}} {
 		var actual Entry
 		if err := wire.Decode(wire.Encode(&expected), &actual); err != nil || actual.Key != expected.Key {
 			t.Fatalf("decoded key %x with error %v, expected %x", actual.Key, err, expected.Key)

@@ -59,7 +59,7 @@ func (s *store) putEntry(top edge, entry *Entry) {
 
 // insertLeaf puts a branch at target, whose children are entry and the subtree that was there.
 func (s *store) insertLeaf(target edge, critBit uint8, entry *Entry) {
-	node, side := s.allocateBranch(), entry.Key.getBit(critBit)
+	node, side := s.allocateBranch(), entry.Key.GetBit(critBit)
 	*s.getBranch(node) = branch{bit: critBit, flags: isDirty}
 	s.leafCount.Add(1)
 	s.getChildEdge(node, side).storeSubtree(subtree{node: s.allocateLeaf(entry)})
@@ -109,7 +109,7 @@ func (s *store) invalidatePath(top edge, key *Key, endBit uint8) (target, parent
 			break
 		}
 		*target.hash = merkle.Hash{}
-		side := key.getBit(current.bit)
+		side := key.GetBit(current.bit)
 		current.flags |= isLeftDirty << side
 		parent, target = target, edge{&current.children[side], &s.getHashes(*target.node)[side]}
 	}

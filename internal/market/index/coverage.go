@@ -11,12 +11,9 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// ErrRemote reports that a lookup needs the external archive, which its caller does not allow.
-var ErrRemote = errors.New("the answer is in the external archive")
-
 // Matcher reports whether the ledger holds the sought entry at location. The postings may name
 // locations of other keys, and a lookup ends at the first location that its Matcher accepts.
-type Matcher func(location protocol.Location) (bool, error)
+type Matcher = func(location protocol.Location) (bool, error)
 
 // postingQuery selects the postings of one key. Those of another key match with probability 2^-46
 // each, so the caller checks every location.
@@ -120,11 +117,11 @@ func (c coverage) searchSource(source postingSource, query postingQuery, isMatch
 	case source == localSource:
 		err = c.segment.scanPostings(x.store, query, visit)
 		if !x.OpenLists().local.ContainsRange(query.heights) {
-			gapErr = fmt.Errorf("%w: heights from %d have just moved to the archive", ErrLagging, query.heights.First)
+			gapErr = fmt.Errorf("%w: heights from %d have just moved to the archive", replica.ErrIndexLagging, query.heights.First)
 		}
 	case x.ledger.GetExternalArchive() == nil, source == noSource && !query.isUnique:
 	case query.isLocal:
-		err = ErrRemote
+		err = replica.ErrRemote
 	default:
 		err = x.searchArchive(query, source == archiveSource, visit)
 	}

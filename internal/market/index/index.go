@@ -137,7 +137,7 @@ func (x *Index) IsBusy() bool {
 // CheckComplete returns an error while the lists are being built or local blocks wait to be indexed.
 func (x *Index) CheckComplete() error {
 	if pending := x.history.listPendingHeights(); len(pending) > 0 {
-		return fmt.Errorf("%w: it lacks heights %s", ErrLagging, pending)
+		return fmt.Errorf("%w: it lacks heights %s", replica.ErrIndexLagging, pending)
 	}
 	return x.build.checkComplete()
 }

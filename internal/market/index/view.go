@@ -15,13 +15,10 @@ import (
 // after each seal, because the state includes a height before the loop calls Add.
 const maxGapHeights = 16
 
-// ErrLagging reports that the index is still catching up with the ledger.
-var ErrLagging = errors.New("the index is catching up")
-
 // View answers lookups over exactly the heights up to one sealed height. It is safe for concurrent
 // use.
 type View struct {
-	// IsLocal makes a lookup return ErrRemote instead of reading the external archive.
+	// IsLocal makes a lookup return replica.ErrRemote instead of reading the external archive.
 	IsLocal bool
 	coverage
 	// indexedHeight is the highest height of the view that has postings.
@@ -30,13 +27,13 @@ type View struct {
 	recent []*replica.Sealed
 }
 
-// OpenView returns the view up to height, which the ledger must hold, or ErrLagging.
+// OpenView returns the view up to height, which the ledger must hold, or replica.ErrIndexLagging.
 func (x *Index) OpenView(height uint64) (*View, error) {
 	x.mutex.Lock()
 	indexedHeight, coveredHeight, recent, current := x.indexedHeight, x.getCoveredHeight(), x.recent, x.getCoverage()
 	x.mutex.Unlock()
 	if height > coveredHeight+maxGapHeights {
-		return nil, fmt.Errorf("%w: it is at height %d of %d", ErrLagging, coveredHeight, height)
+		return nil, fmt.Errorf("%w: it is at height %d of %d", replica.ErrIndexLagging, coveredHeight, height)
 	}
 	recentCount := min(max(height, indexedHeight), coveredHeight) - indexedHeight
 	view := &View{coverage: current, indexedHeight: min(indexedHeight, height), recent: slices.Clip(recent[:recentCount])}
@@ -71,7 +68,7 @@ func (v *View) FindTransaction(id protocol.Hash, baseHeight uint64, isMatch Matc
 			}
 		}
 	}
-	if query.isLocal = v.IsLocal; !v.IsLocal && errors.Is(err, ErrRemote) {
+	if query.isLocal = v.IsLocal; !v.IsLocal && errors.Is(err, replica.ErrRemote) {
 		return v.findPosting(query, isMatch)
 	}
 	return false, err

@@ -21,8 +21,9 @@ import (
 //   - flood also offers batches that pay no fee, without end. No block may order every second one yet.
 var Behaviors = []string{"withhold", "garbage", "silent", "drop", "forge", "flood"}
 
-// StartByzantine starts a collector with one of Behaviors.
-func StartByzantine(env node.Env, config Config, behavior string) error {
+// StartByzantine starts a collector with one of Behaviors. floodPayload is an operation of the application,
+// which only the behavior flood uses.
+func StartByzantine(env node.Env, config Config, behavior string, floodPayload []byte) error {
 	if !slices.Contains(Behaviors, behavior) {
 		return fmt.Errorf("unknown collector behavior %q: expected one of %v", behavior, Behaviors)
 	}
@@ -32,7 +33,7 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		c.newBatch = faulty.newGarbageBatch
 	}
 	if err == nil && behavior == "flood" {
-		startFlood(c, faulty.report)
+		startFlood(c, floodPayload, faulty.report)
 	}
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
-	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
 )
@@ -22,7 +21,7 @@ const (
 )
 
 // startFlood makes c offer batches that pay no fee, and calls report for each.
-func startFlood(c *Collector, report func()) {
+func startFlood(c *Collector, payload []byte, report func()) {
 	key, batchCount := eddsa.NewPrivateKey([32]byte{1}), 0
 	node.Repeat(c.env, floodInterval, func() {
 		if !c.chain.IsCurrent() || c.countUncertified() >= maxFloodOffers {
@@ -31,7 +30,7 @@ func startFlood(c *Collector, report func()) {
 		c.connectPeers()
 		batchCount++
 		lifetime := [...]uint64{batchLifetime, unorderableLifetime}[batchCount%2]
-		c.startCertification(protocol.NewBatch(c.env.Self().Index, c.chain.GetTip().Height+lifetime, c.makeUnpaidTransactions(key)), nil)
+		c.startCertification(protocol.NewBatch(c.env.Self().Index, c.chain.GetTip().Height+lifetime, c.makeUnpaidTransactions(key, payload)), nil)
 		report()
 	})
 }
@@ -47,12 +46,12 @@ func (c *Collector) countUncertified() (count int) {
 
 // makeUnpaidTransactions returns a full batch for random accounts, signed with the wrong key. Each
 // transaction costs a verifier a signature check and a state proof.
-func (c *Collector) makeUnpaidTransactions(key *eddsa.PrivateKey) []protocol.RawTransaction {
+func (c *Collector) makeUnpaidTransactions(key *eddsa.PrivateKey, payload []byte) []protocol.RawTransaction {
 	transactions, random := make([]protocol.RawTransaction, c.committee.Parameters.ChunkTransactions), c.env.Random()
 	for index := range transactions {
 		transaction := protocol.Transaction{
 			ChainID: c.committee.ChainID, Account: random.Uint64N(c.committee.AccountCount + 1), Nonce: random.Uint64(),
-			ExpiryMs: math.MaxUint64, Payload: market.Operation{Kind: market.Transfer}.Encode(),
+			ExpiryMs: math.MaxUint64, Payload: payload,
 		}
 		transactions[index] = transaction.Sign(key)
 	}

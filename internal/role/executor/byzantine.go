@@ -14,7 +14,6 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
-	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -204,7 +203,7 @@ func (f forgingEngine) forgeLastChunk(executed *protocol.ExecutedBlock) bool {
 }
 
 func forgeOutcome(chunk *protocol.Chunk, effects *protocol.ChunkEffects) {
-	forged := protocol.Outcome{Reason: market.CodeSoldOut}
+	forged := protocol.Outcome{Reason: protocol.FirstFailureCode}
 	if effects.Outcomes[0].Reason != protocol.CodeNone {
 		forged.Reason = protocol.CodeNone
 	}

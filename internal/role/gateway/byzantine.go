@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire"
@@ -60,7 +59,7 @@ func forgeUpdate(update *Update, turn uint64) {
 		return
 	}
 	if update.Outcome = (protocol.Outcome{}); receipt.Outcome.Reason == protocol.CodeNone {
-		update.Outcome.Reason = market.CodeSoldOut
+		update.Outcome.Reason = protocol.FirstFailureCode
 	}
 	switch turn % 4 {
 	case 0: // The receipt is genuine, and only the fields beside it are false.

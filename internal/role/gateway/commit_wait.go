@@ -52,7 +52,7 @@ func (g *Gateway) delayUntilAnswered(next connect.UnaryFunc) connect.UnaryFunc {
 			}
 		}
 		if err := g.waitForAnswered(ctx, maxHeight); err != nil {
-			return nil, convertError(err)
+			return nil, ConvertError(err)
 		}
 		return next(ctx, request)
 	}

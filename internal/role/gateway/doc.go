@@ -28,7 +28,8 @@
 //	ChunkRequest   to executors      the data of a sealed chunk, for a client
 //	ChunkReply     from executors    checked against the sealed DataHash
 //
-// Packages replica and follower supply the blocks, seals and state.
+// Packages replica and follower supply the blocks, seals and state. A Storefront supplies everything
+// that depends on the application: the index, the meaning of queries, and the storefront and explorer services.
 //
 // # Concurrency
 //
@@ -37,6 +38,6 @@
 //
 // # Persisted state
 //
-// The stores of packages replica and index. Pending submissions are not persisted: after a crash,
+// The stores of package replica and of the Index. Pending submissions are not persisted: after a crash,
 // clients submit again and get the first outcome.
 package gateway

@@ -11,5 +11,5 @@ func (g *Gateway) SpendPriorityTokens(client string) {
 
 // GetSentRefusal returns the code that a client gets if g sends update now.
 func (g *Gateway) GetSentRefusal(update Update) string {
-	return convertUpdates([]Update{update}, g.getProgress()).Updates[0].GetRefusal().GetCode()
+	return convertUpdates([]Update{update}, g.getProgress(), g.storefront.GetCodeName).Updates[0].GetRefusal().GetCode()
 }

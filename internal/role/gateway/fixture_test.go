@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/assembly/roles"
+	"github.com/remint/remint/internal/assembly/storefront"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
@@ -87,7 +88,9 @@ func (n *network) addGateway(start func(node.Env, gateway.Config) (*gateway.Gate
 	n.Helper()
 	g := &testGateway{posted: make(chan func(), 1024)}
 	g.node = n.world.AddNode(peer.ID{Role: peer.Gateway, Index: n.nextIndex}, func(env node.Env) (err error) {
-		g.Gateway, err = start(postingEnv{env, g.posted}, gateway.Config{Application: market.Application{}, Committee: n.committee, State: n.stateConfig})
+		g.Gateway, err = start(postingEnv{env, g.posted}, gateway.Config{
+			Application: market.Application{}, Storefront: storefront.Storefront{}, Committee: n.committee, State: n.stateConfig,
+		})
 		return err
 	})
 	n.nextIndex++
@@ -167,5 +170,5 @@ func (n *network) verifyValue(data []byte, key state.Key, height uint64) ([]byte
 	if err := n.committee.VerifySeal(&proof.Seal); err != nil {
 		return nil, err
 	}
-	return proof.GetValue(key, height)
+	return state.GetProvenValue(&proof, key, height)
 }

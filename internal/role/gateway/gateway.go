@@ -10,8 +10,6 @@ import (
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/replica"
-	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway/admission"
 	"github.com/remint/remint/internal/role/gateway/routing"
@@ -26,6 +24,7 @@ const readinessInterval = 200 * time.Millisecond
 // Config configures a gateway.
 type Config struct {
 	Application contract.Declarer
+	Storefront  Storefront
 	Committee   *protocol.Committee
 	State       replica.StateConfig
 	// ClientBudget bounds the requests of each Handler. The zero value selects the largest default budget.
@@ -41,13 +40,14 @@ type Config struct {
 // documented otherwise.
 type Gateway struct {
 	application contract.Declarer
+	storefront  Storefront
 
 	env node.Env
 	// committee is that of epoch 0, and latest that of the current epoch.
 	committee *protocol.Committee
 	latest    atomic.Pointer[protocol.Committee]
 	replica   *replica.Replica
-	index     *index.Index
+	index     Index
 	router    *routing.Router
 	limiter   *admission.Limiter
 	monitor   *admission.Monitor
@@ -78,14 +78,14 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	env := cmp.Or(config.ProcessEnv, epochEnv)
 	g := &Gateway{
 		env: env, application: config.Application, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(), clientBudget: config.ClientBudget,
-		diagnosis: config.Diagnosis,
-		router:    routing.NewRouter(epochEnv, config.Committee),
-		limiter:   admission.NewLimiter(admission.MakeConfig(&config.Committee.Parameters), env.Random()),
-		monitor:   admission.NewMonitor(epochEnv, config.Committee),
-		chunks:    newChunkFetcher(epochEnv, config.Committee),
-		credits:   newSenderCredits(config.Committee),
-		clients:   cache.NewGenerational[string, *clientLimits](clientGenerationSize),
-		pending:   map[protocol.Hash]*pendingTransaction{},
+		diagnosis: config.Diagnosis, storefront: config.Storefront,
+		router:  routing.NewRouter(epochEnv, config.Committee),
+		limiter: admission.NewLimiter(admission.MakeConfig(&config.Committee.Parameters), env.Random()),
+		monitor: admission.NewMonitor(epochEnv, config.Committee),
+		chunks:  newChunkFetcher(epochEnv, config.Committee),
+		credits: newSenderCredits(config.Committee),
+		clients: cache.NewGenerational[string, *clientLimits](clientGenerationSize),
+		pending: map[protocol.Hash]*pendingTransaction{},
 	}
 	g.screenQueue = screenQueue{env: env, screenTransactions: g.screenTransactions, applyVerdicts: g.applyVerdicts}
 	g.latest.Store(config.Committee)
@@ -100,11 +100,8 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start replica: %w", err)
 	}
-	aging, err := market.PlanAging(g.committee.AccountCount, g.committee.AgedEntryCount)
+	g.index, err = config.Storefront.OpenIndex(env, g.replica, g.committee)
 	if err != nil {
-		return nil, err
-	}
-	if g.index, err = index.Open(env, agedLedger{g.replica, aging}, g.replica.GetSeal().Header.Height); err != nil {
 		return nil, fmt.Errorf("open index: %w", err)
 	}
 	node.Repeat(env, readinessInterval, func() { g.IsReady() })

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
-	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -18,18 +18,16 @@ const maxCachedChunks = 32
 type proofFinder struct {
 	gateway *Gateway
 	height  uint64
-	// isLocal makes a lookup return index.ErrRemote instead of reading the external archive.
+	// isLocal makes a lookup return replica.ErrRemote instead of reading the external archive.
 	isLocal bool
-	view    *index.View
+	view    IndexView
 	chunks  map[protocol.Location]*sealedChunk
 }
 
 func (f *proofFinder) openView() (err error) {
 	if f.view == nil {
 		f.chunks = map[protocol.Location]*sealedChunk{}
-		if f.view, err = f.gateway.index.OpenView(f.height); err == nil {
-			f.view.IsLocal = f.isLocal
-		}
+		f.view, err = f.gateway.index.OpenView(f.height, f.isLocal)
 	}
 	return err
 }
@@ -40,7 +38,7 @@ func (f *proofFinder) loadChunk(location protocol.Location) (*sealedChunk, error
 		return chunk, nil
 	}
 	if f.isLocal && f.gateway.replica.IsRemote(location.Height) {
-		return nil, index.ErrRemote
+		return nil, replica.ErrRemote
 	}
 	record, effects, err := f.gateway.replica.GetChunk(location.Height, location.ChunkIndex)
 	if err != nil {
@@ -88,11 +86,11 @@ func (f *proofFinder) findTransaction(id protocol.Hash, baseHeight uint64) (chun
 func (f *proofFinder) findFirstAnswer(id protocol.Hash) *Update {
 	f.isLocal = true
 	update, err := f.findReceipt(id, 0)
-	if errors.Is(err, index.ErrRemote) {
+	if errors.Is(err, replica.ErrRemote) {
 		if lookup := f.gateway.archiveLookups.requestLookup(id); lookup != nil && lookup.update != nil {
 			update, err = *lookup.update, nil
 		} else if lookup != nil {
-			if update, err = f.findReceipt(id, lookup.height); errors.Is(err, index.ErrRemote) {
+			if update, err = f.findReceipt(id, lookup.height); errors.Is(err, replica.ErrRemote) {
 				f.gateway.archiveLookups.results.Remove(id)
 			}
 		}

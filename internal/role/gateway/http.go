@@ -9,10 +9,8 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
-	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway/explorer"
-	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/resources"
 )
 
@@ -25,36 +23,30 @@ const (
 	maxQueryBytes = 4 << 10
 )
 
-// service implements the Connect API on top of a Gateway.
+// service implements LedgerService on top of a Gateway.
 type service struct {
 	gateway *Gateway
 	quotas
-	slots workSlots
-	// The values of these caches load on first use.
-	chunks      *cache.Generational[protocol.Location, func() (*eventChunk, error)]
-	chunkCounts *cache.Generational[uint64, func() (int, error)]
-	drops       *cache.Generational[state.Key, func() (ProvenValue, error)]
-	pipeline    pipelineMonitor
+	slots    workSlots
+	pipeline pipelineMonitor
 }
 
 // Handler returns the client API, which serves Connect, gRPC and gRPC-Web. Each handler has its own
 // quotas. It is safe for concurrent use.
 func (g *Gateway) Handler() http.Handler {
 	s := &service{
-		gateway:     g,
-		quotas:      newQuotas(cmp.Or(g.clientBudget, resources.DivideMemory(resources.MaxDefaultClientBytes))),
-		slots:       newWorkSlots(),
-		chunks:      cache.NewGenerational[protocol.Location, func() (*eventChunk, error)](chunkGenerationSize),
-		chunkCounts: cache.NewGenerational[uint64, func() (int, error)](chunkGenerationSize),
-		drops:       cache.NewGenerational[state.Key, func() (ProvenValue, error)](dropGenerationSize),
+		gateway: g,
+		quotas:  newQuotas(cmp.Or(g.clientBudget, resources.DivideMemory(resources.MaxDefaultClientBytes))),
+		slots:   newWorkSlots(),
 	}
+	services := g.index.NewServices(Backend{s})
 	// Proofs are hashes, which compression would spend CPU on without shrinking.
 	uncompressed, smallRequests := connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxQueryBytes)
 	shared := connect.WithHandlerOptions(uncompressed, withBoundedCodecs(), connect.WithInterceptors(responseLimiter{}, connect.UnaryInterceptorFunc(g.delayUntilAnswered)))
 	mux := http.NewServeMux()
 	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, shared, connect.WithReadMaxBytes(maxRequestBytes)))
-	mux.Handle(remintv1connect.NewStorefrontServiceHandler(s, shared, smallRequests))
-	mux.Handle(remintv1connect.NewExplorerServiceHandler(s, shared, smallRequests))
+	mux.Handle(remintv1connect.NewStorefrontServiceHandler(services, shared, smallRequests))
+	mux.Handle(remintv1connect.NewExplorerServiceHandler(services, shared, smallRequests))
 	reflector := grpcreflect.NewStaticReflector(remintv1connect.LedgerServiceName, remintv1connect.StorefrontServiceName, remintv1connect.ExplorerServiceName)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, shared, smallRequests))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, shared, smallRequests))

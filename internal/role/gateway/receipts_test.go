@@ -32,7 +32,7 @@ func BenchmarkReceipts(b *testing.B) {
 			for index := range updates {
 				updates[index] = chunkMatches[index].update
 			}
-			if _, err := proto.Marshal(convertUpdates(updates, nil)); err != nil {
+			if _, err := proto.Marshal(convertUpdates(updates, nil, protocol.Code.String)); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -23,7 +23,7 @@ func (s *service) GetStatus(ctx context.Context, _ *connect.Request[remintv1.Get
 	if sealed.Height >= g.replica.GetFirstHeight() {
 		head, err := g.replica.GetHead(sealed.Height)
 		if err != nil {
-			return nil, convertError(err)
+			return nil, ConvertError(err)
 		}
 		sealed = &head.Block.Header
 	} else if sealed.Height > 0 {
@@ -37,13 +37,14 @@ func (s *service) GetStatus(ctx context.Context, _ *connect.Request[remintv1.Get
 		GenesisHash: g.committee.GenesisHash[:], Ready: status.IsReady, Seal: wire.Encode(&status.Seal),
 		OrderedHeight: tip.Height, OrderedTransactions: tip.OrderedTransactions,
 		SealedHeight: sealed.Height, SealedTransactions: sealed.OrderedTransactions,
-		ConvictedExecutors: listMembers(tip.ChainState.ConvictedExecutors),
-		ConvictedVerifiers: listMembers(tip.ChainState.ConvictedVerifiers),
-		DemotedVerifiers:   listMembers(tip.ChainState.Demoted),
+		ConvictedExecutors: ListMembers(tip.ChainState.ConvictedExecutors),
+		ConvictedVerifiers: ListMembers(tip.ChainState.ConvictedVerifiers),
+		DemotedVerifiers:   ListMembers(tip.ChainState.Demoted),
 	}), nil
 }
 
-func listMembers(members bitmap.Bitmap) (indexes []uint32) {
+// ListMembers returns the indexes in members, as the API states them.
+func ListMembers(members bitmap.Bitmap) (indexes []uint32) {
 	for index := range members.All() {
 		indexes = append(indexes, uint32(index))
 	}
@@ -58,10 +59,10 @@ func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[rem
 	if request.Msg.ToHeight != nil {
 		lastHeight = *request.Msg.ToHeight
 		if err := s.gateway.waitForAnswered(ctx, lastHeight); err != nil {
-			return convertError(err)
+			return ConvertError(err)
 		}
 		if err := s.gateway.checkSealed(lastHeight, s.gateway.getSealedHeight()); err != nil {
-			return convertError(err)
+			return ConvertError(err)
 		}
 	}
 	client := identifyClient(request.Peer().Addr)
@@ -73,7 +74,7 @@ func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[rem
 	for height := request.Msg.FromHeight; height <= lastHeight; height++ {
 		data, err := s.waitForBlock(ctx, client, height)
 		if err != nil {
-			return convertError(err)
+			return ConvertError(err)
 		}
 		if err := stream.Send(&remintv1.StreamBlocksResponse{Block: data}); err != nil {
 			return err
@@ -105,7 +106,7 @@ func (s *service) GetChunkData(ctx context.Context, request *connect.Request[rem
 		return err
 	})
 	if err != nil {
-		return nil, convertError(err)
+		return nil, ConvertError(err)
 	}
 	type fetched struct {
 		data []byte
@@ -118,7 +119,7 @@ func (s *service) GetChunkData(ctx context.Context, request *connect.Request[rem
 		return nil, err
 	}
 	if result.err != nil {
-		return nil, convertError(result.err)
+		return nil, ConvertError(result.err)
 	}
 	return connect.NewResponse(&remintv1.GetChunkDataResponse{Data: result.data}), nil
 }

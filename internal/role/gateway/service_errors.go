@@ -9,22 +9,21 @@ import (
 
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/segments"
-	"github.com/remint/remint/internal/market/index"
 )
 
 func newError(code connect.Code, format string, arguments ...any) error {
 	return connect.NewError(code, fmt.Errorf(format, arguments...))
 }
 
-// convertError gives an error of the Gateway its Connect code.
-func convertError(err error) error {
+// ConvertError gives an error of the Gateway its Connect code.
+func ConvertError(err error) error {
 	code := connect.CodeInternal
 	switch {
 	case errors.Is(err, segments.ErrUnavailable):
 		code = connect.CodeUnavailable
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return err
-	case errors.Is(err, ErrNotReady), errors.Is(err, index.ErrLagging), errors.Is(err, replica.ErrIncomplete):
+	case errors.Is(err, ErrNotReady), errors.Is(err, replica.ErrIndexLagging), errors.Is(err, replica.ErrIncomplete):
 		code = connect.CodeUnavailable
 	case errors.Is(err, replica.ErrNotRetained), errors.Is(err, segments.ErrDamaged):
 		code = connect.CodeFailedPrecondition

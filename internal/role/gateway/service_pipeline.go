@@ -40,7 +40,11 @@ type pipelineMonitor struct {
 	respondedAt            time.Time
 }
 
-func (s *service) GetPipeline(ctx context.Context, _ *connect.Request[remintv1.GetPipelineRequest]) (*connect.Response[remintv1.GetPipelineResponse], error) {
+// SamplePipeline answers GetPipeline. getIndexedHeight returns the height that the storefront's lists include.
+func (b Backend) SamplePipeline(
+	ctx context.Context, getIndexedHeight func() uint64,
+) (*connect.Response[remintv1.GetPipelineResponse], error) {
+	s := b.service
 	m := &s.pipeline
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -53,7 +57,7 @@ func (s *service) GetPipeline(ctx context.Context, _ *connect.Request[remintv1.G
 	}
 	m.advanceWindow(sample)
 	m.response, m.respondedAt = compareSamples(m.windowStart, sample), time.Now()
-	m.response.IndexedHeight = min(s.gateway.index.OpenLists().Height, m.response.SealedHeight)
+	m.response.IndexedHeight = min(getIndexedHeight(), m.response.SealedHeight)
 	return connect.NewResponse(m.response), nil
 }
 

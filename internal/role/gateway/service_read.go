@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -16,7 +17,7 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 		return nil, err
 	}
 	defer release()
-	keys, keyCounts, err := listKeys(queries)
+	keys, keyCounts, err := s.listKeys(queries)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +38,7 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 		}
 	}
 	if err != nil {
-		return nil, convertError(err)
+		return nil, ConvertError(err)
 	}
 	return connect.NewResponse(response), nil
 }
@@ -49,7 +50,7 @@ func (s *service) ProveLatest(ctx context.Context, request *connect.Request[remi
 		return nil, err
 	}
 	defer release()
-	keys, _, err := listKeys(request.Msg.Queries)
+	keys, _, err := s.listKeys(request.Msg.Queries)
 	if err != nil {
 		return nil, err
 	}
@@ -59,8 +60,35 @@ func (s *service) ProveLatest(ctx context.Context, request *connect.Request[remi
 		return err
 	})
 	if err != nil {
-		return nil, convertError(err)
+		return nil, ConvertError(err)
 	}
 	g.metrics.readTimer.Observe(g.env.Now().Sub(arrivedAt))
 	return connect.NewResponse(&remintv1.ProveLatestResponse{Seal: wire.Encode(&proof.Seal), StateProof: proof.StateProof}), nil
+}
+
+// listKeys returns the concatenated state keys of queries, and their number for each query.
+func (s *service) listKeys(queries []*remintv1.Query) (keys []state.Key, keyCounts []int, err error) {
+	keys, keyCounts = make([]state.Key, 0, 2*len(queries)), make([]int, len(queries))
+	for index, query := range queries {
+		previousCount := len(keys)
+		keys = s.gateway.storefront.AppendQueryKeys(keys, query)
+		if keyCounts[index] = len(keys) - previousCount; keyCounts[index] == 0 {
+			return nil, nil, newError(connect.CodeInvalidArgument, "query %d has no target, such as account or item, or its key_link is not a public key of 32 or 33 bytes", index)
+		}
+	}
+	return keys, keyCounts, nil
+}
+
+// makeAnswer decodes values, those of the keys of query, and attaches their proofs.
+func (s *service) makeAnswer(query *remintv1.Query, values []ProvenValue) (*remintv1.Answer, error) {
+	records, proofs := make([][]byte, len(values)), make([][]byte, len(values))
+	for index, value := range values {
+		records[index], proofs[index] = value.Value, value.Proof
+	}
+	answer, err := s.gateway.storefront.DecodeAnswer(query, records, &s.gateway.committee.Parameters)
+	if err != nil {
+		return nil, err
+	}
+	answer.Proofs = proofs
+	return answer, nil
 }

@@ -8,13 +8,12 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
-// keepAliveInterval is the longest silence on a Submit stream, from which a client detects a dead
+// KeepAliveInterval is the longest silence on a stream, from which a client detects a dead
 // gateway.
-const keepAliveInterval = 500 * time.Millisecond
+const KeepAliveInterval = 500 * time.Millisecond
 
 // updateQueue passes updates from the loop to a stream without blocking. The submission's size
 // bounds it.
@@ -87,18 +86,18 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.
 
 // streamUpdates sends count updates as they arrive, and the gateway's progress at once and in between.
 func (s *service) streamUpdates(ctx context.Context, stream *connect.ServerStream[remintv1.SubmitResponse], queue *updateQueue, count int) error {
-	keepAlive := time.NewTimer(keepAliveInterval)
+	keepAlive := time.NewTimer(KeepAliveInterval)
 	defer keepAlive.Stop()
 	var updates []Update
 	for {
 		getResponseMeter(ctx).writer.isEnding = len(updates) == count
-		if err := stream.Send(convertUpdates(updates, s.gateway.getProgress())); err != nil {
+		if err := stream.Send(convertUpdates(updates, s.gateway.getProgress(), s.gateway.storefront.GetCodeName)); err != nil {
 			return err
 		}
 		if count -= len(updates); count == 0 {
 			return nil
 		}
-		keepAlive.Reset(keepAliveInterval)
+		keepAlive.Reset(KeepAliveInterval)
 		select {
 		case <-queue.wake:
 		case <-keepAlive.C:
@@ -111,7 +110,7 @@ func (s *service) streamUpdates(ctx context.Context, stream *connect.ServerStrea
 
 // convertUpdates returns the message with updates and progress. A client takes a skip code to hold at that
 // height, so a conditional one from a lower height becomes a temporary refusal.
-func convertUpdates(updates []Update, progress *remintv1.Progress) *remintv1.SubmitResponse {
+func convertUpdates(updates []Update, progress *remintv1.Progress, getCodeName CodeNamer) *remintv1.SubmitResponse {
 	response := &remintv1.SubmitResponse{Updates: make([]*remintv1.TransactionUpdate, len(updates)), Progress: progress}
 	for index := range updates {
 		update := &updates[index]
@@ -120,7 +119,7 @@ func convertUpdates(updates []Update, progress *remintv1.Progress) *remintv1.Sub
 			update = &Update{Refusal: RefusalOverloaded, RetryDelay: minRetryDelay}
 		}
 		if update.Receipt != nil {
-			converted.Update = &remintv1.TransactionUpdate_Outcome{Outcome: convertOutcome(update)}
+			converted.Update = &remintv1.TransactionUpdate_Outcome{Outcome: ConvertOutcome(update, getCodeName)}
 		} else {
 			converted.Update = &remintv1.TransactionUpdate_Refusal{
 				Refusal: &remintv1.Refusal{Code: update.Refusal, RetryDelayMs: uint32(update.RetryDelay.Milliseconds())},
@@ -131,25 +130,27 @@ func convertUpdates(updates []Update, progress *remintv1.Progress) *remintv1.Sub
 	return response
 }
 
-func convertOutcome(update *Update) *remintv1.SealedOutcome {
+// ConvertOutcome returns the message of an update with an outcome.
+func ConvertOutcome(update *Update, getCodeName CodeNamer) *remintv1.SealedOutcome {
 	return &remintv1.SealedOutcome{
-		Receipt: update.Receipt, Status: string(update.Outcome.Reason.Status()), Code: market.GetCodeName(update.Outcome.Reason),
+		Receipt: update.Receipt, Status: string(update.Outcome.Reason.Status()), Code: getCodeName(update.Outcome.Reason),
 		Height: update.Height, Allocated: update.Outcome.Allocated,
 	}
 }
 
 func (s *service) GetReceipt(ctx context.Context, request *connect.Request[remintv1.GetReceiptRequest]) (*connect.Response[remintv1.GetReceiptResponse], error) {
-	id, err := parseTransactionID(request.Msg.TransactionId)
+	id, err := ParseTransactionID(request.Msg.TransactionId)
 	if err != nil {
 		return nil, err
 	}
-	return answerFromArchive(ctx, s, request, 1, func() (*remintv1.GetReceiptResponse, error) {
+	return AnswerFromArchive(ctx, Backend{s}, request, 1, func() (*remintv1.GetReceiptResponse, error) {
 		update, err := s.gateway.FindReceipt(id)
-		return &remintv1.GetReceiptResponse{Outcome: convertOutcome(&update)}, err
+		return &remintv1.GetReceiptResponse{Outcome: ConvertOutcome(&update, s.gateway.storefront.GetCodeName)}, err
 	})
 }
 
-func parseTransactionID(data []byte) (id protocol.Hash, err error) {
+// ParseTransactionID returns the ID in data, or an invalid_argument error.
+func ParseTransactionID(data []byte) (id protocol.Hash, err error) {
 	if len(data) != len(id) {
 		return id, newError(connect.CodeInvalidArgument, "transaction_id has %d bytes, expected %d (base64 in JSON)", len(data), len(id))
 	}

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/meter"
 	"github.com/remint/remint/internal/runtime/node"
 )
 

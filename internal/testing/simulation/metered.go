@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/remint/remint/internal/runtime/meter"
+	"github.com/remint/remint/internal/meter"
 )
 
 // meteredLoop is the event loop of a process on a Machine. Each callback occupies it for its cost.

@@ -105,7 +105,7 @@ func (v *vectorFile) addReads(c *chain, query string, ids []uint64, keys ...stat
 		}
 		for height := range vector.Values {
 			for index, proof := range proofs {
-				value, err := proof.GetValue(keys[index], uint64(height))
+				value, err := state.GetProvenValue(&proof, keys[index], uint64(height))
 				if err != nil {
 					vector.Values[height] = nil
 					break

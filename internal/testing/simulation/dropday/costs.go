@@ -7,9 +7,9 @@ import (
 
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/meter"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 )

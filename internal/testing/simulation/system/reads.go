@@ -9,7 +9,6 @@ import (
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/wire"
@@ -24,7 +23,7 @@ func (c *client) readValue() {
 	}
 	source.Env().Post(func() {
 		_, values, err := source.role.(*gateway.Gateway).ReadValues([]state.Key{key}, &height)
-		if errors.Is(err, gateway.ErrNotReady) || errors.Is(err, gateway.ErrNotSealed) || errors.Is(err, index.ErrLagging) {
+		if errors.Is(err, gateway.ErrNotReady) || errors.Is(err, gateway.ErrNotSealed) || errors.Is(err, replica.ErrIndexLagging) {
 			return
 		}
 		if errors.Is(err, replica.ErrIncomplete) || errors.Is(err, replica.ErrNotRetained) {
@@ -50,7 +49,7 @@ func (c *client) checkValue(key state.Key, height uint64, answer gateway.ProvenV
 		return err
 	}
 	c.checker.recordSealed(proof.Seal.Header.ComputeID())
-	expected, err := proof.GetValue(key, height)
+	expected, err := state.GetProvenValue(&proof, key, height)
 	if err == nil && !bytes.Equal(answer.Value, expected) {
 		return fmt.Errorf("the value is %x, expected the proven %x", answer.Value, expected)
 	}

@@ -1,9 +1,7 @@
-package gateway
+package storefront
 
 import (
 	"errors"
-
-	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/contract"
@@ -12,21 +10,8 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// listKeys returns the concatenated state keys of queries, and their number for each query.
-func listKeys(queries []*remintv1.Query) (keys []state.Key, keyCounts []int, err error) {
-	keys, keyCounts = make([]state.Key, 0, 2*len(queries)), make([]int, len(queries))
-	for index, query := range queries {
-		previousCount := len(keys)
-		keys = appendKeys(keys, query)
-		if keyCounts[index] = len(keys) - previousCount; keyCounts[index] == 0 {
-			return nil, nil, newError(connect.CodeInvalidArgument, "query %d has no target, such as account or item, or its key_link is not a public key of 32 or 33 bytes", index)
-		}
-	}
-	return keys, keyCounts, nil
-}
-
-// appendKeys appends the state keys of query, in the order of its proofs.
-func appendKeys(keys []state.Key, query *remintv1.Query) []state.Key {
+// AppendQueryKeys implements gateway.Storefront.
+func (Storefront) AppendQueryKeys(keys []state.Key, query *remintv1.Query) []state.Key {
 	switch target := query.GetTarget().(type) {
 	case *remintv1.Query_Account:
 		return append(keys, contract.MakeAccountKey(target.Account))
@@ -57,20 +42,17 @@ func appendKeys(keys []state.Key, query *remintv1.Query) []state.Key {
 	return keys
 }
 
-// makeAnswer decodes values, those of the keys of query.
-func (s *service) makeAnswer(query *remintv1.Query, values []ProvenValue) (*remintv1.Answer, error) {
-	answer := &remintv1.Answer{}
-	records := make([][]byte, len(values))
-	for index, value := range values {
-		answer.Proofs, records[index] = append(answer.Proofs, value.Proof), value.Value
-	}
-	value := values[0].Value
+// DecodeAnswer implements gateway.Storefront.
+func (Storefront) DecodeAnswer(
+	query *remintv1.Query, records [][]byte, parameters *protocol.Parameters,
+) (*remintv1.Answer, error) {
+	answer, value := &remintv1.Answer{}, records[0]
 	if nonce := query.GetNonce(); nonce != nil {
 		answer.Value = &remintv1.Answer_NonceUsed{NonceUsed: contract.DecodeNonceStatus(records, nonce.Nonce).IsUsed}
 		return answer, nil
 	}
 	if _, isFunds := query.Target.(*remintv1.Query_Funds); isFunds {
-		funds := market.DecodeFunds(records, s.gateway.committee.Parameters.GenesisSupply)
+		funds := market.DecodeFunds(records, parameters.GenesisSupply)
 		answer.Value = &remintv1.Answer_Funds{Funds: &remintv1.Funds{Supply: funds.Supply, FeePool: funds.FeePool}}
 		return answer, nil
 	}
@@ -83,7 +65,7 @@ func (s *service) makeAnswer(query *remintv1.Query, values []ProvenValue) (*remi
 		answer.Value = &remintv1.Answer_Account{Account: &remintv1.Account{Balance: account.Balance, PublicKey: account.PublicKey[:]}}
 		return answer, err
 	case *remintv1.Query_Keys:
-		keys, err := market.DecodeAccountKeys(value, values[1].Value)
+		keys, err := market.DecodeAccountKeys(value, records[1])
 		answer.Value = &remintv1.Answer_Keys{Keys: convertAccountKeys(keys)}
 		return answer, err
 	case *remintv1.Query_KeyLink:
@@ -114,7 +96,7 @@ func (s *service) makeAnswer(query *remintv1.Query, values []ProvenValue) (*remi
 		return answer, err
 	default:
 		drop, dropErr := market.DecodeDrop(value)
-		minted, mintedErr := contract.DecodeCounter(values[1].Value)
+		minted, mintedErr := contract.DecodeCounter(records[1])
 		answer.Value = &remintv1.Answer_Drop{Drop: convertDrop(&drop, minted)}
 		return answer, errors.Join(dropErr, mintedErr)
 	}
@@ -134,6 +116,17 @@ func convertRaffle(raffle *market.Raffle) *remintv1.Raffle {
 	}
 	if raffle.IsDrawn() {
 		message.Seed = raffle.Seed[:]
+	}
+	return message
+}
+
+func convertAccountKeys(keys market.AccountKeys) *remintv1.AccountKeys {
+	message := new(remintv1.AccountKeys)
+	for _, key := range keys.Keys {
+		message.Keys = append(message.Keys, key.Bytes())
+	}
+	if recovery := keys.Recovery; recovery != nil {
+		message.Recovery = &remintv1.Recovery{Key: recovery.Key.Bytes(), DelayMs: recovery.DelayMs, DueTimeMs: recovery.DueTimeMs}
 	}
 	return message
 }

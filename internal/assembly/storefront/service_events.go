@@ -1,4 +1,4 @@
-package gateway
+package storefront
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/cache"
 )
 
@@ -20,12 +21,12 @@ const (
 )
 
 func (s *service) GetTransaction(ctx context.Context, request *connect.Request[remintv1.GetTransactionRequest]) (*connect.Response[remintv1.GetTransactionResponse], error) {
-	id, err := parseTransactionID(request.Msg.TransactionId)
+	id, err := gateway.ParseTransactionID(request.Msg.TransactionId)
 	if err != nil {
 		return nil, err
 	}
-	return answerFromArchive(ctx, s, request, 1, func() (*remintv1.GetTransactionResponse, error) {
-		_, expected, err := s.gateway.findTransaction(id)
+	return gateway.AnswerFromArchive(ctx, s.backend, request, 1, func() (*remintv1.GetTransactionResponse, error) {
+		expected, err := s.backend.LocateTransaction(id)
 		if err != nil {
 			return nil, err
 		}
@@ -38,15 +39,15 @@ func (s *service) GetTransaction(ctx context.Context, request *connect.Request[r
 }
 
 func (s *service) StreamEvents(ctx context.Context, request *connect.Request[remintv1.StreamEventsRequest], stream *connect.ServerStream[remintv1.StreamEventsResponse]) error {
-	if request.Msg.Cursor == "" && !s.gateway.isReady.Load() {
-		return convertError(ErrNotReady)
+	if request.Msg.Cursor == "" && !s.backend.IsReady() {
+		return gateway.ConvertError(gateway.ErrNotReady)
 	}
-	cursor, err := parseLocation(request.Msg.Cursor, s.gateway.getSealedHeight())
+	cursor, err := parseLocation(request.Msg.Cursor, s.backend.GetSealedHeight())
 	if err != nil {
 		return err
 	}
-	client := identifyClient(request.Peer().Addr)
-	release, err := s.eventStreams.acquire(client, 1)
+	client := gateway.IdentifyCaller(request)
+	release, err := s.backend.AcquireEventStream(client)
 	if err != nil {
 		return err
 	}
@@ -54,16 +55,16 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 	var messages []*remintv1.Event
 	var sentAt time.Time
 	for {
-		if len(messages) > 0 || time.Since(sentAt) >= keepAliveInterval {
-			if err := stream.Send(&remintv1.StreamEventsResponse{Events: messages, Cursor: cursor.FormatCursor(), Progress: s.gateway.getProgress()}); err != nil {
+		if len(messages) > 0 || time.Since(sentAt) >= gateway.KeepAliveInterval {
+			if err := stream.Send(&remintv1.StreamEventsResponse{Events: messages, Cursor: cursor.FormatCursor(), Progress: s.backend.GetProgress()}); err != nil {
 				return err
 			}
 			messages, sentAt = nil, time.Now()
 		}
-		waitCtx, cancel := context.WithDeadline(ctx, sentAt.Add(keepAliveInterval))
-		err := s.gateway.waitForSeal(waitCtx, getNextChunk(cursor).Height)
+		waitCtx, cancel := context.WithDeadline(ctx, sentAt.Add(gateway.KeepAliveInterval))
+		err := s.backend.WaitForSeal(waitCtx, getNextChunk(cursor).Height)
 		if cancel(); err == nil {
-			err = s.runWork(ctx, client, s.selectWorkClass(getNextChunk(cursor).Height), func() (err error) {
+			err = s.backend.RunArchiveWork(ctx, client, getNextChunk(cursor).Height, func() (err error) {
 				messages, cursor, err = s.readEvents(request.Msg, cursor)
 				return err
 			})
@@ -71,7 +72,7 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 			err = ctx.Err()
 		}
 		if err != nil {
-			return convertError(err)
+			return gateway.ConvertError(err)
 		}
 	}
 }
@@ -111,7 +112,7 @@ func (s *service) countChunks(height uint64) (int, error) {
 		return 0, nil
 	}
 	return cache.LoadValue(s.chunkCounts, height, func() (int, error) {
-		head, err := s.gateway.replica.GetHead(height)
+		head, err := s.backend.GetHead(height)
 		if err != nil {
 			return 0, err
 		}

@@ -1,4 +1,4 @@
-package gateway
+package storefront
 
 import (
 	"context"
@@ -12,14 +12,22 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/wire"
 )
 
 func (s *service) GetGenesis(ctx context.Context, request *connect.Request[remintv1.GetGenesisRequest]) (*connect.Response[remintv1.GetGenesisResponse], error) {
-	return answerFromArchive(ctx, s, request, noHeight, func() (*remintv1.GetGenesisResponse, error) {
-		text, err := json.Marshal(&s.gateway.committee.Genesis)
-		return &remintv1.GetGenesisResponse{Genesis: string(text), GenesisHash: s.gateway.committee.GenesisHash[:]}, err
+	return gateway.AnswerFromArchive(ctx, s.backend, request, noHeight, func() (*remintv1.GetGenesisResponse, error) {
+		committee := s.backend.GetCommittee().FindByEpoch(0)
+		text, err := json.Marshal(&committee.Genesis)
+		return &remintv1.GetGenesisResponse{Genesis: string(text), GenesisHash: committee.GenesisHash[:]}, err
 	})
+}
+
+func (s *service) GetPipeline(
+	ctx context.Context, _ *connect.Request[remintv1.GetPipelineRequest],
+) (*connect.Response[remintv1.GetPipelineResponse], error) {
+	return s.backend.SamplePipeline(ctx, func() uint64 { return s.index.OpenLists().Height })
 }
 
 func (s *service) ListHeights(ctx context.Context, request *connect.Request[remintv1.ListHeightsRequest]) (*connect.Response[remintv1.ListHeightsResponse], error) {
@@ -28,10 +36,10 @@ func (s *service) ListHeights(ctx context.Context, request *connect.Request[remi
 	if err != nil {
 		return nil, err
 	}
-	return answerFromArchive(ctx, s, request, height-min(height, uint64(limit)), func() (*remintv1.ListHeightsResponse, error) {
+	return gateway.AnswerFromArchive(ctx, s.backend, request, height-min(height, uint64(limit)), func() (*remintv1.ListHeightsResponse, error) {
 		response := &remintv1.ListHeightsResponse{}
-		for height = min(height, s.gateway.getSealedHeight()); height > 0 && len(response.Heights) < limit; height-- {
-			head, err := s.gateway.replica.GetHead(height)
+		for height = min(height, s.backend.GetSealedHeight()); height > 0 && len(response.Heights) < limit; height-- {
+			head, err := s.backend.GetHead(height)
 			if err != nil {
 				return nil, err
 			}
@@ -45,8 +53,8 @@ func (s *service) ListHeights(ctx context.Context, request *connect.Request[remi
 }
 
 func (s *service) GetHeight(ctx context.Context, request *connect.Request[remintv1.GetHeightRequest]) (*connect.Response[remintv1.GetHeightResponse], error) {
-	return answerFromArchive(ctx, s, request, request.Msg.Height, func() (*remintv1.GetHeightResponse, error) {
-		head, err := s.gateway.getSealedHead(request.Msg.Height)
+	return gateway.AnswerFromArchive(ctx, s.backend, request, request.Msg.Height, func() (*remintv1.GetHeightResponse, error) {
+		head, err := s.backend.GetSealedHead(request.Msg.Height)
 		if err != nil {
 			return nil, err
 		}
@@ -54,18 +62,18 @@ func (s *service) GetHeight(ctx context.Context, request *connect.Request[remint
 		resultID := seal.Header.ComputeID()
 		response := &remintv1.GetHeightResponse{
 			Summary: summarizeHeight(head), Seal: wire.Encode(&seal), BlockId: seal.Header.BlockID[:], ResultId: resultID[:],
-			StateRoot: seal.Header.StateRoot[:], VoidedBatches: listMembers(seal.Header.Voided), Decisions: convertDecisions(&head.Block),
+			StateRoot: seal.Header.StateRoot[:], VoidedBatches: gateway.ListMembers(seal.Header.Voided), Decisions: convertDecisions(&head.Block),
 		}
 		for _, signature := range approved.Executors {
 			response.Executors = append(response.Executors, uint32(signature.Index))
 		}
-		committee := s.gateway.latest.Load().FindByHeight(seal.Header.Height)
+		committee := s.backend.GetCommittee().FindByHeight(seal.Header.Height)
 		approvers, _ := committee.ListApprovers(approved) // The seal does not cover the evidence, so it may be invalid.
 		for chunkIndex, chunkRange := range committee.SplitChunks(&head.Block, seal.Header.Voided) {
 			chunk := &approved.Result.Chunks[chunkIndex]
 			summary := &remintv1.ChunkSummary{StartRoot: chunk.StartRoot[:], EndRoot: chunk.EndRoot[:], TransactionCount: uint32(chunkRange.CountTransactions())}
 			if chunkIndex < len(approvers) {
-				summary.Approvers = listMembers(approvers[chunkIndex])
+				summary.Approvers = gateway.ListMembers(approvers[chunkIndex])
 			}
 			for _, batch := range chunkRange.Headers {
 				summary.Authors = append(summary.Authors, uint32(batch.Author))
@@ -78,13 +86,13 @@ func (s *service) GetHeight(ctx context.Context, request *connect.Request[remint
 
 func (s *service) ListChunkEvents(ctx context.Context, request *connect.Request[remintv1.ListChunkEventsRequest]) (*connect.Response[remintv1.ListChunkEventsResponse], error) {
 	location := protocol.Location{Height: request.Msg.Height, ChunkIndex: int(request.Msg.ChunkIndex)}
-	return answerFromArchive(ctx, s, request, location.Height, func() (*remintv1.ListChunkEventsResponse, error) {
-		head, err := s.gateway.getSealedHead(location.Height)
+	return gateway.AnswerFromArchive(ctx, s.backend, request, location.Height, func() (*remintv1.ListChunkEventsResponse, error) {
+		head, err := s.backend.GetSealedHead(location.Height)
 		if err != nil {
 			return nil, err
 		}
 		if chunkCount := len(head.Record.Approved.Result.Chunks); location.ChunkIndex >= chunkCount {
-			return nil, fmt.Errorf("%w: chunk_index=%d, but height %d has %d chunks", ErrNotFound, location.ChunkIndex, location.Height, chunkCount)
+			return nil, fmt.Errorf("%w: chunk_index=%d, but height %d has %d chunks", gateway.ErrNotFound, location.ChunkIndex, location.Height, chunkCount)
 		}
 		messages, err := s.listEvents(nil, location, false, func(protocol.Location, *market.Event) bool { return true })
 		return &remintv1.ListChunkEventsResponse{Events: messages}, err
@@ -105,7 +113,7 @@ func (s *service) ListDecisions(ctx context.Context, request *connect.Request[re
 				response.NextCursor = formatCursor(height)
 				break
 			}
-			head, err := s.gateway.replica.GetHead(height)
+			head, err := s.backend.GetHead(height)
 			if err != nil {
 				return nil, err
 			}
@@ -128,7 +136,7 @@ func convertDecisions(block *protocol.Block) (messages []*remintv1.Decision) {
 		decision := certified.Decision
 		messages = append(messages, &remintv1.Decision{
 			Height: block.Header.Height, Kind: decision.Kind.String(), Index: uint32(decision.Index),
-			SubjectHeight: decision.Height, Signers: listMembers(certified.Quorum.Signers),
+			SubjectHeight: decision.Height, Signers: gateway.ListMembers(certified.Quorum.Signers),
 		})
 	}
 	return messages

@@ -1,4 +1,4 @@
-package gateway
+package storefront
 
 import (
 	"sync"
@@ -6,6 +6,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/cache"
 )
 
@@ -18,14 +19,14 @@ type eventChunk struct {
 	timeMs   uint64
 	events   []market.Event
 	// getProver hashes the chunk on first use.
-	getProver func() (*sealedChunk, error)
+	getProver func() (gateway.ChunkProver, error)
 }
 
 // loadEvents returns the chunk of location.
 func (s *service) loadEvents(location protocol.Location) (*eventChunk, error) {
 	location.Index = 0
 	return cache.LoadValue(s.chunks, location, func() (*eventChunk, error) {
-		record, effects, err := s.gateway.replica.GetChunk(location.Height, location.ChunkIndex)
+		record, effects, err := s.backend.GetChunk(location.Height, location.ChunkIndex)
 		if err != nil {
 			return nil, err
 		}
@@ -35,9 +36,8 @@ func (s *service) loadEvents(location protocol.Location) (*eventChunk, error) {
 		}
 		return &eventChunk{
 			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events,
-			getProver: sync.OnceValues(func() (*sealedChunk, error) {
-				chunk := newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
-				return chunk, s.gateway.checkStoredChunk(chunk, location)
+			getProver: sync.OnceValues(func() (gateway.ChunkProver, error) {
+				return s.backend.NewChunkProver(record, effects, location)
 			}),
 		}, nil
 	})
@@ -69,24 +69,24 @@ func (s *service) listEvents(messages []*remintv1.Event, location protocol.Locat
 
 func (s *service) convertEvent(chunk *eventChunk, event *market.Event, withProofs bool) (*remintv1.Event, error) {
 	if !withProofs {
-		return chunk.makeMessage(event, &Update{Outcome: event.Outcome, Height: chunk.location.Height}), nil
+		return chunk.makeMessage(event, &gateway.Update{Outcome: event.Outcome, Height: chunk.location.Height}), nil
 	}
 	prover, err := chunk.getProver()
 	if err != nil {
 		return nil, err
 	}
-	update := prover.makeUpdate(event.Index)
-	s.gateway.forger.alterUpdate(&update)
+	update := prover.ProveOutcome(event.Index)
 	message := chunk.makeMessage(event, &update)
 	message.AmountsProof, err = s.proveAmounts(prover, event)
 	return message, err
 }
 
-func (c *eventChunk) makeMessage(event *market.Event, update *Update) *remintv1.Event {
+func (c *eventChunk) makeMessage(event *market.Event, update *gateway.Update) *remintv1.Event {
 	id := event.Raw.ComputeID()
 	message := &remintv1.Event{
 		Cursor: c.getLocation(event).FormatCursor(), TransactionId: id[:], Transaction: event.Raw, Account: event.Account,
-		Nonce: event.Nonce, Operation: convertOperation(event.Operation), Outcome: convertOutcome(update), TimeMs: c.timeMs,
+		Nonce: event.Nonce, Operation: convertOperation(event.Operation), TimeMs: c.timeMs,
+		Outcome: gateway.ConvertOutcome(update, market.GetCodeName),
 	}
 	if event.Sponsor != nil {
 		message.Sponsor = &event.Sponsor.Account

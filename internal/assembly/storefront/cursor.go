@@ -1,6 +1,7 @@
-package gateway
+package storefront
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -16,6 +17,10 @@ const (
 	// maxCursorBytes fits three numbers.
 	maxCursorBytes = 64
 )
+
+func newArgumentError(format string, arguments ...any) error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, arguments...))
+}
 
 // formatCursor joins numbers with dots.
 func formatCursor(numbers ...uint64) string {
@@ -38,7 +43,7 @@ func parseCursor(cursor string, numbers ...*uint64) (err error) {
 		isValid = err == nil
 	}
 	if !isValid {
-		return newError(connect.CodeInvalidArgument, "cursor=%.64q, expected a next_cursor of this method", cursor)
+		return newArgumentError("cursor=%.64q, expected a next_cursor of this method", cursor)
 	}
 	return nil
 }
@@ -59,7 +64,7 @@ func parseLocation(cursor string, defaultHeight uint64) (protocol.Location, erro
 func getPageLimit(page *remintv1.Page) (int, error) {
 	switch limit := page.GetLimit(); {
 	case limit > maxPageRows:
-		return 0, newError(connect.CodeInvalidArgument, "page.limit=%d, expected at most %d", limit, maxPageRows)
+		return 0, newArgumentError("page.limit=%d, expected at most %d", limit, maxPageRows)
 	case limit > 0:
 		return int(limit), nil
 	}

@@ -1,4 +1,4 @@
-package gateway
+package storefront
 
 import (
 	"slices"

@@ -1,31 +1,19 @@
-package gateway
+package storefront
 
 import (
-	"slices"
-
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
-	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/cache"
-	"github.com/remint/remint/internal/wire"
 )
 
 // dropGenerationSize proven drops take about 2 MB.
 const dropGenerationSize = 1024
 
 // loadDrop proves the existing drop with key at some sealed height, which suffices for its terms.
-func (s *service) loadDrop(key state.Key) (ProvenValue, error) {
-	return cache.LoadValue(s.drops, key, func() (drop ProvenValue, err error) {
-		keys := []state.Key{key}
-		err = s.gateway.replica.ReadSealed(keys, func(trie *state.Trie, seal *protocol.Seal) {
-			drop = ProvenValue{slices.Clone(trie.Get(key).Value), wire.Encode(&protocol.ValueProof{Seal: *seal, StateProof: trie.Prove(keys)})}
-		})
-		if err == nil && len(drop.Value) == 0 {
-			err = ErrNotReady
-		}
-		return drop, err
-	})
+func (s *service) loadDrop(key state.Key) (gateway.ProvenValue, error) {
+	return cache.LoadValue(s.drops, key, func() (gateway.ProvenValue, error) { return s.backend.ProveExistingValue(key) })
 }
 
 // applyDropTerms completes the events whose amounts follow from their drop.
@@ -40,21 +28,20 @@ func (s *service) applyDropTerms(events []market.Event) error {
 			return err
 		}
 		if err := events[offset].ApplyAmounts(drop.Value); err != nil {
-			return s.gateway.reportInvalidRecord(key, err)
+			return s.backend.ReportInvalidRecord(key, err)
 		}
 	}
 	return nil
 }
 
 // proveAmounts returns the value proof of the amounts of event, which is in chunk, or nil if there is none.
-func (s *service) proveAmounts(chunk *sealedChunk, event *market.Event) ([]byte, error) {
+func (s *service) proveAmounts(chunk gateway.ChunkProver, event *market.Event) ([]byte, error) {
 	switch key, source := event.LocateAmounts(); source {
 	case market.AmountsInDrop:
 		drop, err := s.loadDrop(key)
 		return drop.Proof, err
 	case market.AmountsInWrite:
-		index, _ := protocol.SearchWrites(chunk.effects.Writes, key)
-		return chunk.proveWrite(index), nil
+		return chunk.ProveWrite(key), nil
 	}
 	return nil, nil
 }

@@ -1,4 +1,4 @@
-package gateway
+package storefront
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
+	"github.com/remint/remint/internal/role/gateway"
 )
 
 const (
@@ -22,33 +23,19 @@ const (
 	noHeight = math.MaxUint64
 )
 
-// answerFromArchive returns the response of answer, which reads blocks from firstHeight on.
-func answerFromArchive[T any](ctx context.Context, s *service, request connect.AnyRequest, firstHeight uint64, answer func() (*T, error)) (*connect.Response[T], error) {
-	var response *T
-	err := s.runWork(ctx, identifyClient(request.Peer().Addr), s.selectWorkClass(firstHeight), func() (err error) {
-		response, err = answer()
-		return err
-	})
-	if err != nil {
-		return nil, convertError(err)
-	}
-	return connect.NewResponse(response), nil
-}
-
-// answerList is answerFromArchive for an answer from the index.
+// answerList is gateway.AnswerFromArchive for an answer from the index.
 func answerList[T any](ctx context.Context, s *service, request connect.AnyRequest, firstHeight uint64, answer func(index.Lists) (*T, error)) (*connect.Response[T], error) {
-	g := s.gateway
-	if !g.isReady.Load() {
-		return nil, convertError(ErrNotReady)
+	if !s.backend.IsReady() {
+		return nil, gateway.ConvertError(gateway.ErrNotReady)
 	}
-	sealedHeight, deadline := g.getSealedHeight(), time.Now().Add(maxIndexWait)
-	for g.index.OpenLists().Height < sealedHeight && time.Now().Before(deadline) {
+	sealedHeight, deadline := s.backend.GetSealedHeight(), time.Now().Add(maxIndexWait)
+	for s.index.OpenLists().Height < sealedHeight && time.Now().Before(deadline) {
 		time.Sleep(indexPollInterval)
 	}
-	return answerFromArchive(ctx, s, request, firstHeight, func() (*T, error) {
-		lists := g.index.OpenLists()
+	return gateway.AnswerFromArchive(ctx, s.backend, request, firstHeight, func() (*T, error) {
+		lists := s.index.OpenLists()
 		// After a crash, the index may be ahead of the archive.
-		lists.Height = min(lists.Height, g.getSealedHeight())
+		lists.Height = min(lists.Height, s.backend.GetSealedHeight())
 		return answer(lists)
 	})
 }
@@ -63,14 +50,14 @@ func (s *service) ListItems(ctx context.Context, request *connect.Request[remint
 	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListItemsResponse, error) {
 		owned, err := lists.ListItems(account, first, limit+1)
 		if err == nil {
-			owned, err = s.gateway.removeGenesisItem(account, owned)
+			owned, err = s.removeGenesisItem(account, owned)
 		}
 		if err != nil {
 			return nil, err
 		}
 		response := &remintv1.ListItemsResponse{IndexedHeight: lists.Height}
 		owned, response.NextCursor = splitPage(owned, limit, func(item market.ItemID) string { return formatCursor(item.Drop, item.Serial) })
-		response.Height, response.Items, err = s.gateway.readItemRows(owned, request.Msg.WithProofs, func(_ int, item market.Item) bool { return item.Owner == account })
+		response.Height, response.Items, err = s.readItemRows(owned, request.Msg.WithProofs, func(_ int, item market.Item) bool { return item.Owner == account })
 		return response, err
 	})
 }
@@ -92,7 +79,7 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 		for offset, listing := range listings {
 			items[offset] = market.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
 		}
-		response.Height, response.Items, err = s.gateway.readItemRows(items, request.Msg.WithProofs, func(offset int, item market.Item) bool {
+		response.Height, response.Items, err = s.readItemRows(items, request.Msg.WithProofs, func(offset int, item market.Item) bool {
 			return item.Listed && item.Price == listings[offset].Price
 		})
 		return response, err
@@ -123,12 +110,12 @@ func makeItemKeys(items []market.ItemID) []state.Key {
 
 // removeGenesisItem removes from items the one that a development genesis gives account, unless account
 // owns it in the sealed state.
-func (g *Gateway) removeGenesisItem(account uint64, items []market.ItemID) ([]market.ItemID, error) {
+func (s *service) removeGenesisItem(account uint64, items []market.ItemID) ([]market.ItemID, error) {
 	offset := slices.Index(items, market.ItemID{Serial: account})
 	if offset < 0 {
 		return items, nil
 	}
-	_, rows, err := g.readItemRows(items[offset:offset+1], false, func(_ int, item market.Item) bool { return item.Owner == account })
+	_, rows, err := s.readItemRows(items[offset:offset+1], false, func(_ int, item market.Item) bool { return item.Owner == account })
 	if len(rows) == 0 {
 		items = slices.Delete(items, offset, offset+1)
 	}
@@ -137,13 +124,13 @@ func (g *Gateway) removeGenesisItem(account uint64, items []market.ItemID) ([]ma
 
 // readItemRows returns the items that isCurrent accepts at the latest sealed height, which it also
 // returns. A lagging index can therefore omit a row, but cannot return an outdated one.
-func (g *Gateway) readItemRows(items []market.ItemID, withProofs bool, isCurrent func(offset int, item market.Item) bool) (height uint64, rows []*remintv1.ItemRow, err error) {
+func (s *service) readItemRows(items []market.ItemID, withProofs bool, isCurrent func(offset int, item market.Item) bool) (height uint64, rows []*remintv1.ItemRow, err error) {
 	keys := makeItemKeys(items)
-	height, values, err := g.ReadValues(keys, nil)
+	height, values, err := s.backend.ReadValues(keys, nil)
 	for offset, value := range values {
 		item, decodeErr := market.DecodeItem(value.Value)
 		if decodeErr != nil && len(value.Value) > 0 {
-			return 0, nil, g.reportInvalidRecord(keys[offset], decodeErr)
+			return 0, nil, s.backend.ReportInvalidRecord(keys[offset], decodeErr)
 		}
 		if decodeErr != nil || !isCurrent(offset, item) {
 			continue
