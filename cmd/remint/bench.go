@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/assembly/launch"
 	"github.com/remint/remint/internal/tool/benchmark"
 	"github.com/remint/remint/internal/tool/devnet"
 )
@@ -27,6 +26,7 @@ func newBenchCommand() *cobra.Command {
 	config, flags := benchmark.Config{Log: os.Stderr}, command.Flags()
 	directory := addDirectoryFlag(command, "the network's directory")
 	readSpec, getStartOptions := addHostsFlags(command), addStartFlags(command)
+	makeSiteFunc := addLabelFlag(command)
 	flags.StringVar(&config.ResultDirectory, "results", "", "the `DIRECTORY` for the results")
 	requireFlags(command, "results")
 	host := flags.String("host", "", "this machine's `ADDRESS` in the hosts file")
@@ -51,7 +51,9 @@ func newBenchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		config.Start = getStartOptions(*host)
+		if config.Start, err = getStartOptions(*host); err != nil {
+			return err
+		}
 		if config.Start.Executable = *executable; *executable == "" {
 			if config.Start.Executable, err = os.Executable(); err != nil {
 				return err
@@ -61,8 +63,8 @@ func newBenchCommand() *cobra.Command {
 		if *host != "" {
 			config.StartTime = time.Unix(*startUnixTime, 0)
 		} else if !devnet.IsGenerated(*directory) {
-			if flags.Changed("emulate-round-trip") {
-				spec.GetSite = launch.GetEmulatedSite
+			if spec.GetSite, err = makeSiteFunc(); err != nil {
+				return err
 			}
 			if err := generateNetwork(command.Context(), *directory, spec); err != nil {
 				return err

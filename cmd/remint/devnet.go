@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/remint/remint/internal/assembly/launch"
 	"github.com/remint/remint/internal/tool/devnet"
 )
 
@@ -34,7 +33,7 @@ func newDevnetCommand() *cobra.Command {
 	flags.Lookup("workers").Usage = "workers of each executor"
 	flags.Lookup("block-interval-ms").Usage += "; by default 400 in the full profile, and up to 400 in the small one on fewer than 8 cores"
 	command.Flags().AddFlagSet(flags)
-	runNodes := addRunFlags(command)
+	runNodes, makeSiteFunc := addRunFlags(command), addLabelFlag(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if profile, err = devnet.GetProfile(*profileName); err != nil {
@@ -50,8 +49,8 @@ func newDevnetCommand() *cobra.Command {
 			}
 		}
 		applyProfile(&spec, profile, flags)
-		if command.Flags().Changed("emulate-round-trip") {
-			spec.GetSite = launch.GetEmulatedSite
+		if spec.GetSite, err = makeSiteFunc(); err != nil {
+			return err
 		}
 		if err := generateNetwork(command.Context(), *directory, spec); err != nil {
 			return ignoreInterruption(command.Context(), err)

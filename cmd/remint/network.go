@@ -131,7 +131,7 @@ func newStartCommand() *cobra.Command {
 
 // addStartFlags adds the flags for running nodes to command. The returned function gives the options
 // that start the nodes of host (all, if it is empty).
-func addStartFlags(command *cobra.Command) func(host string) devnet.StartOptions {
+func addStartFlags(command *cobra.Command) func(host string) (devnet.StartOptions, error) {
 	nodeFlags := newNodeFlags(new(launch.Options))
 	command.Flags().AddFlagSet(nodeFlags)
 	var faultyCounts [peer.RoleCount]int
@@ -139,14 +139,19 @@ func addStartFlags(command *cobra.Command) func(host string) devnet.StartOptions
 	getFlags := func(id peer.ID) []string {
 		arguments := getFaultFlags(id)
 		nodeFlags.VisitAll(func(flag *pflag.Flag) {
-			if flag.Changed {
+			if flag.Changed && flag.Name != sitesFlag {
 				arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
 			}
 		})
 		return arguments
 	}
-	return func(host string) devnet.StartOptions {
-		return devnet.StartOptions{Host: host, GetFlags: getFlags, MinNodeCounts: faultyCounts}
+	return func(host string) (devnet.StartOptions, error) {
+		options := devnet.StartOptions{Host: host, GetFlags: getFlags, MinNodeCounts: faultyCounts}
+		sites, err := readEmulatedSites(nodeFlags)
+		if nodeFlags.Changed(sitesFlag) {
+			options.EmulatedSites = sites
+		}
+		return options, err
 	}
 }
 
@@ -156,7 +161,11 @@ func addRunFlags(command *cobra.Command) func(directory, host string) error {
 	getStartOptions := addStartFlags(command)
 	return func(directory, host string) error {
 		ctx := command.Context()
-		network, err := startNetwork(command, directory, getStartOptions(host))
+		options, err := getStartOptions(host)
+		if err != nil {
+			return err
+		}
+		network, err := startNetwork(command, directory, options)
 		if err != nil {
 			return ignoreInterruption(ctx, err)
 		}

@@ -20,7 +20,7 @@ func newNodeFlags(options *launch.Options) *pflag.FlagSet {
 	flags.TextVar(&options.LogLevel, "log-level", options.LogLevel, "debug, info, warn or error")
 	flags.BoolVar(&options.LogJSON, "log-json", false, "log one JSON object per line")
 	flags.StringVar(&options.TraceDirectory, "trace-dir", "", "record the stages of each height in a file in this `DIRECTORY`, for remint trace")
-	flags.DurationVar(&options.Emulation.RoundTrip, "emulate-round-trip", 0, "delay messages as if the nodes were in three regions this far apart")
+	addEmulationFlags(flags)
 	flags.Uint32Var(&options.StateCacheMebibytes, "state-cache-mib", 0, "the state cache of an executor or a gateway, unless config.json sets it (default: by the available memory)")
 	return flags
 }
@@ -56,6 +56,9 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 		}
 		if options.IntactNodeCount != 0 && directory.Config.Role != peer.Consensus {
 			return fmt.Errorf("--intact-nodes is for consensus nodes, but %s is the directory of a %s", *path, directory.Config.Role)
+		}
+		if options.EmulatedSites, err = readEmulatedSites(command.Flags()); err != nil {
+			return err
 		}
 		return launch.Run(command.Context(), directory, options)
 	}

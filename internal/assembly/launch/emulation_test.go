@@ -4,21 +4,31 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/topology"
+	"github.com/remint/remint/internal/runtime/transport"
 )
 
-func TestEmulationDelaysOnlyBetweenRegions(t *testing.T) {
-	self := peer.ID{Role: peer.Executor, Index: 1}
-	if (Emulation{}).makeDelayFunc(self) != nil {
-		t.Error("RoundTrip=0 has a delay function, expected nil")
+func TestEmulationDelaysByTrueSite(t *testing.T) {
+	makePeer := func(role peer.Role, index int, keyByte byte) transport.Peer {
+		return transport.Peer{ID: peer.ID{Role: role, Index: index}, Key: [32]byte{keyByte}}
 	}
-	getDelay := Emulation{RoundTrip: 80 * time.Millisecond}.makeDelayFunc(self)
-	for to, expected := range map[peer.ID]time.Duration{
-		{Role: peer.Verifier, Index: 4}: 0, {Role: peer.Verifier, Index: 5}: 40 * time.Millisecond,
-		{Role: peer.Worker, Index: 0}: 0, {Role: peer.Gateway, Index: 1}: 40 * time.Millisecond,
+	self := makePeer(peer.Executor, 1, 0)
+	require.Nil(t, makeDelayFunc(nil, self))
+	sites := &topology.Topology{
+		Sites:        []string{"a", "b", "c"},
+		RoundTripsMs: [][]float64{{0, 80, 20}, {80, 0, 200}, {20, 200, 0}},
+		Placements:   []topology.Placement{{NodeKey: [32]byte{1}, Site: 2}},
+	}
+	getDelay := makeDelayFunc(sites, self)
+	for to, expectedMs := range map[transport.Peer]time.Duration{
+		makePeer(peer.Verifier, 4, 0): 0, makePeer(peer.Verifier, 5, 0): 100,
+		makePeer(peer.Gateway, 1, 1): 100, makePeer(peer.Gateway, 1, 2): 40,
+		makePeer(peer.Worker, 0, 1): 100, makePeer(peer.Worker, 0, 2): 0,
 	} {
-		if actual := getDelay(to); actual != expected {
-			t.Errorf("the delay from %s to %s is %s, expected %s", self, to, actual, expected)
-		}
+		require.Equal(t, expectedMs*time.Millisecond, getDelay(to), "to=%v", to)
 	}
+	require.Equal(t, 100*time.Millisecond, makeDelayFunc(sites, makePeer(peer.Gateway, 0, 1))(self))
 }

@@ -21,6 +21,8 @@ import (
 	"github.com/remint/remint/internal/runtime/httpserver"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/outage"
+	"github.com/remint/remint/internal/runtime/topology"
+	"github.com/remint/remint/internal/runtime/transport"
 )
 
 // Options are the choices of one run that are not in the node's configuration.
@@ -29,7 +31,9 @@ type Options struct {
 	Profiling bool
 	LogLevel  slog.Level
 	LogJSON   bool
-	Emulation Emulation
+	// EmulatedSites, if not nil, delays messages as if the nodes of one machine were in those sites. It is off by
+	// default, because it only adds delay; set it to study latency without separate machines (journal/transport.md).
+	EmulatedSites *topology.Topology
 	// TraceDirectory, if not empty, gets a trace file, which explains late heights. It is off by default because
 	// the file grows without bound. Set it for benchmarks; see journal/height-trace.md.
 	TraceDirectory string
@@ -107,7 +111,8 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 		hostConfig.Registry.MustRegister(outages)
 		roleConfig.Diagnosis = outages
 	}
-	hostConfig.GetDelay = options.Emulation.makeDelayFunc(hostConfig.Self)
+	self := transport.Peer{ID: hostConfig.Self, Key: directory.Identity.NodeKey.Public()}
+	hostConfig.GetDelay = makeDelayFunc(options.EmulatedSites, self)
 
 	group, ctx := errgroup.WithContext(ctx)
 	if config.Role.HasState() {

@@ -43,7 +43,7 @@ type Config struct {
 	Registry         *prometheus.Registry
 	// GetDelay returns a constant delay for every frame to a peer. It emulates regions in experiments
 	// on one machine, and is nil in a deployment. See journal/transport.md.
-	GetDelay func(to peer.ID) time.Duration
+	GetDelay func(to transport.Peer) time.Duration
 	transport.QueryHooks
 }
 

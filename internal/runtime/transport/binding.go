@@ -51,4 +51,5 @@ func (t *Transport) setBinding(entry Peer) {
 	defer r.mutex.Unlock()
 	r.closeConnections()
 	r.Address, r.Key, r.isBound = entry.Address, entry.Key, true
+	r.updateDelay()
 }

@@ -30,13 +30,18 @@ type remote struct {
 
 func newRemote(t *Transport, entry Peer, limits *[laneCount]laneLimits) *remote {
 	r := &remote{Peer: entry, transport: t, probe: probe{onDemand: usesOnDemandProbes(t.config.Self.Role)}}
-	if t.config.GetDelay != nil {
-		r.delay = t.config.GetDelay(entry.ID)
-	}
+	r.updateDelay()
 	for index := range r.links {
 		r.links[index] = newLink(r, lane(index), &limits[index])
 	}
 	return r
+}
+
+// updateDelay follows each change of Key. The caller holds the mutex.
+func (r *remote) updateDelay() {
+	if getDelay := r.transport.config.GetDelay; getDelay != nil {
+		r.delay = getDelay(r.Peer)
+	}
 }
 
 // keepConnected makes the peer persistent and reports whether it was not already.

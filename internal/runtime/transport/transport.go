@@ -40,7 +40,7 @@ type Config struct {
 	// AllowAnonymous admits inbound keys that are not in Peers, as gateways.
 	AllowAnonymous bool
 	// GetDelay returns a constant delay for every frame to a peer, to emulate distance.
-	GetDelay func(to peer.ID) time.Duration
+	GetDelay func(to Peer) time.Duration
 	Router   *node.Router
 	// Receive is called concurrently for each decoded message and must not block. The sender's
 	// later messages are held back once too many are unreleased, so release must be called once.

@@ -130,7 +130,7 @@ func TestSilentPeerIsReportedAndReplacedAfterRestart(t *testing.T) {
 	address := configs[0].Peers[1].Address
 	route := startProxy(t, address)
 	configs[0].Peers[1].Address = route.address
-	configs[0].GetDelay = func(peer.ID) time.Duration { return 30 * time.Millisecond }
+	configs[0].GetDelay = func(Peer) time.Duration { return 30 * time.Millisecond }
 	first, second := startNode(t, configs[0]), startNode(t, configs[1])
 	first.Connect(secondID)
 	first.sendText(bulkSpec, "before", secondID)

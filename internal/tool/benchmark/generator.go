@@ -2,6 +2,7 @@ package benchmark
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,40 +24,69 @@ type generator struct {
 	gatewayFlags []string
 }
 
-// findGenerator returns the generator of config.Start.Host, or nil if that machine has nodes.
-func findGenerator(config *Config, manifest *devnet.Manifest) (*generator, error) {
-	if config.Start.Host == "" {
-		return &generator{Config: config, count: 1}, nil
+// listGenerators returns the generators that run on this machine. If that is the only machine, each site
+// with a gateway has one.
+func listGenerators(config *Config, manifest *devnet.Manifest) (generators []*generator, err error) {
+	// The manifest lists the gateways first, in the order of their URLs.
+	gatewaySites := config.listNodeSites(manifest)[:len(manifest.Gateways)]
+	addGenerator := func(index, count int, site string) {
+		flags := makeGatewayFlags(manifest.Gateways, gatewaySites, site)
+		generators = append(generators, &generator{Config: config, index: index, count: count, gatewayFlags: flags})
 	}
-	sites := map[string]string{}
-	var addresses []string
-	for _, host := range config.Hosts {
-		if sites[host.Address] = host.Site; host.Counts == [peer.RoleCount]int{} {
-			addresses = append(addresses, host.Address)
+	if config.Start.Host == "" {
+		sites := slices.Compact(slices.Sorted(slices.Values(gatewaySites)))
+		for index, site := range sites {
+			addGenerator(index, len(sites), site)
+		}
+		return generators, nil
+	}
+	hasNodes := func(host devnet.Host) bool { return host.Counts != [peer.RoleCount]int{} }
+	hosts := slices.DeleteFunc(slices.Clone(config.Hosts), hasNodes)
+	if len(hosts) == 0 {
+		return nil, errors.New("the hosts file has no load generator, expected a line with only an address and site=NAME")
+	}
+	for index, host := range hosts {
+		if host.Address == config.Start.Host {
+			addGenerator(index, len(hosts), host.Site)
 		}
 	}
-	if len(addresses) == 0 {
-		return nil, fmt.Errorf("the hosts file has no load generator, expected a line with only an address and site=NAME")
-	}
-	g := &generator{Config: config, index: slices.Index(addresses, config.Start.Host), count: len(addresses)}
-	if g.index < 0 {
-		return nil, nil
-	}
+	return generators, nil
+}
+
+// makeGatewayFlags returns the flags of a client that prefers the gateways in site.
+func makeGatewayFlags(urls, gatewaySites []string, site string) []string {
 	var near, distant []string
-	// The manifest lists the gateways first, in the order of their URLs.
-	for index, url := range manifest.Gateways {
-		if sites[manifest.Nodes[index].Host] == sites[config.Start.Host] {
+	for index, url := range urls {
+		if gatewaySites[index] == site {
 			near = append(near, "--gateway="+url)
 		} else {
 			distant = append(distant, "--gateway="+url)
 		}
 	}
-	g.gatewayFlags = append(slices.Concat(near, distant), fmt.Sprint("--prefer=", len(near)))
-	return g, nil
+	return append(slices.Concat(near, distant), fmt.Sprint("--prefer=", len(near)))
 }
 
 func (g *generator) getHistoryPath(p *period) string {
 	return filepath.Join(g.Directory, fmt.Sprintf("%s-history-%d.jsonl", p.name, g.index))
+}
+
+func (g *generator) getReportPath(p *period) string {
+	return g.getResultPath("%s-report-%d.json", p.name, g.index)
+}
+
+// mergeReports writes the summary of each period over all generators.
+func mergeReports(ctx context.Context, generators []*generator, periods []period) error {
+	for _, p := range periods {
+		arguments := []string{"load", "merge"}
+		for _, g := range generators {
+			arguments = append(arguments, g.getReportPath(&p))
+		}
+		first := generators[0]
+		if err := first.runExecutable(ctx, first.getResultPath("%s-summary.txt", p.name), arguments...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // offerLoad runs the load of p. The first generator also measures the nodes.
@@ -78,21 +108,25 @@ func (g *generator) offerLoad(ctx context.Context, p *period) error {
 			"load", "--workload=drop", "--timeline", fmt.Sprint("--rate=", g.Rate), fmt.Sprint("--duration=", p.Duration),
 			fmt.Sprint("--warmup=", g.Warmup), fmt.Sprint("--warmup-rate=", g.WarmupRate),
 			fmt.Sprintf("--shard=%d/%d", g.index, g.count), fmt.Sprint("--start-at=", p.warmupTime.Unix()),
-			"--report=" + g.getResultPath("%s-report-%d.json", p.name, g.index), "--history=" + g.getHistoryPath(p),
+			"--report=" + g.getReportPath(p), "--history=" + g.getHistoryPath(p),
 		}, g.gatewayFlags, p.loadFlags)...)
 	})
 	return group.Wait()
 }
 
-// checkLedger compares the generator's histories with a replay of the ledger. The first generator also audits it.
-func (g *generator) checkLedger(ctx context.Context, periods []period) error {
+// checkLedger compares the histories of this machine's generators with a replay of the ledger. The machine of
+// the first generator also audits it.
+func checkLedger(ctx context.Context, generators []*generator, periods []period) error {
+	g := generators[0]
 	exportPath := filepath.Join(g.Directory, fmt.Sprintf("export-%d.jsonl", g.index))
 	if err := g.runCommand(ctx, exportPath, append([]string{"export"}, g.gatewayFlags...)...); err != nil {
 		return err
 	}
 	arguments := []string{"check", "--export=" + exportPath}
 	for index := range periods {
-		arguments = append(arguments, g.getHistoryPath(&periods[index]))
+		for _, sender := range generators {
+			arguments = append(arguments, sender.getHistoryPath(&periods[index]))
+		}
 	}
 	if err := g.runCommand(ctx, g.getResultPath("check-%d.txt", g.index), arguments...); err != nil || g.index > 0 {
 		return err
@@ -102,12 +136,16 @@ func (g *generator) checkLedger(ctx context.Context, periods []period) error {
 
 // runCommand runs a command on the network's directory, with its standard output in a new file at outputPath.
 func (g *generator) runCommand(ctx context.Context, outputPath string, arguments ...string) error {
+	return g.runExecutable(ctx, outputPath, append(arguments, "--dir="+g.Directory)...)
+}
+
+func (g *generator) runExecutable(ctx context.Context, outputPath string, arguments ...string) error {
 	output, err := os.Create(outputPath)
 	if err != nil {
 		return err
 	}
 	defer output.Close()
-	command := exec.CommandContext(ctx, g.Start.Executable, append(arguments, "--dir="+g.Directory)...)
+	command := exec.CommandContext(ctx, g.Start.Executable, arguments...)
 	command.Stdout, command.Stderr = output, g.Log
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("remint %s, with output in %s: %w", arguments[0], outputPath, err)

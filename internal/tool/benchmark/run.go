@@ -44,6 +44,22 @@ func (c *Config) getResultPath(format string, arguments ...any) string {
 	return filepath.Join(c.ResultDirectory, fmt.Sprintf(format, arguments...))
 }
 
+// listNodeSites returns the site of each node of manifest: the emulated one, or else that of its host.
+func (c *Config) listNodeSites(manifest *devnet.Manifest) (sites []string) {
+	hostSites := map[string]string{}
+	for _, host := range c.Hosts {
+		hostSites[host.Address] = host.Site
+	}
+	for index, id := range manifest.ListIDs() {
+		if emulated := c.Start.EmulatedSites; emulated != nil {
+			sites = append(sites, emulated.Sites[emulated.GetSite(id.Index)])
+		} else {
+			sites = append(sites, hostSites[manifest.Nodes[index].Host])
+		}
+	}
+	return sites
+}
+
 // period is a scheduled scenario.
 type period struct {
 	Scenario
@@ -75,12 +91,12 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	g, err := findGenerator(&config, manifest)
+	generators, err := listGenerators(&config, manifest)
 	if err = errors.Join(err, os.MkdirAll(config.ResultDirectory, 0o755)); err != nil {
 		return err
 	}
 	var network *devnet.Network
-	if g == nil || config.Start.Host == "" {
+	if len(generators) == 0 || config.Start.Host == "" {
 		if network, err = devnet.Start(ctx, config.Directory, config.Start); err != nil {
 			return err
 		}
@@ -94,18 +110,23 @@ func Run(ctx context.Context, config Config) error {
 		config.StartTime = time.Now().Truncate(time.Second)
 	}
 	periods := config.schedulePeriods(manifest)
-	if err := runPeriods(ctx, &config, periods, network, g); err != nil {
+	if err := runPeriods(ctx, &config, periods, network, generators); err != nil {
 		return err
 	}
-	if g == nil {
+	if len(generators) == 0 {
 		<-ctx.Done()
 		return nil
 	}
-	return g.checkLedger(ctx, periods)
+	if config.Start.Host == "" {
+		if err := mergeReports(ctx, generators, periods); err != nil {
+			return err
+		}
+	}
+	return checkLedger(ctx, generators, periods)
 }
 
-// runPeriods continues after a failed period, since the other machines do. network or g may be nil.
-func runPeriods(ctx context.Context, config *Config, periods []period, network *devnet.Network, g *generator) error {
+// runPeriods continues after a failed period, since the other machines do. network may be nil.
+func runPeriods(ctx context.Context, config *Config, periods []period, network *devnet.Network, generators []*generator) error {
 	var group errgroup.Group
 	for _, p := range periods {
 		for _, f := range p.faults {
@@ -118,14 +139,16 @@ func runPeriods(ctx context.Context, config *Config, periods []period, network *
 				group.Go(func() error { return config.runOperator(ctx, &p, node.Name, index == 0) })
 			}
 		}
-		if g == nil {
+		for _, g := range generators {
+			group.Go(func() error { return g.offerLoad(ctx, &p) })
+		}
+		if len(generators) == 0 || generators[0].index > 0 {
 			continue
 		}
-		if p.changesEpoch && g.index == 0 {
+		if p.changesEpoch {
 			group.Go(func() error { return config.recordChange(ctx, &p) })
 		}
-		group.Go(func() error { return g.offerLoad(ctx, &p) })
-		if g.index == 0 && len(p.faults) > 0 {
+		if len(p.faults) > 0 {
 			group.Go(func() error { return fileio.WriteJSON(config.getResultPath("%s-faults.json", p.name), p.faults, 0o644) })
 		}
 	}

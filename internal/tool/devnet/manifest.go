@@ -43,6 +43,16 @@ func ReadManifest(directory string) (*Manifest, error) {
 	return &manifest, err
 }
 
+// ListIDs returns the ID of each entry of Nodes.
+func (m *Manifest) ListIDs() (ids []peer.ID) {
+	var counts [peer.RoleCount]int
+	for _, entry := range m.Nodes {
+		ids = append(ids, peer.ID{Role: entry.Role, Index: counts[entry.Role]})
+		counts[entry.Role]++
+	}
+	return ids
+}
+
 func (m *Manifest) checkNodeCounts(minCounts [peer.RoleCount]int) error {
 	var counts [peer.RoleCount]int
 	for _, entry := range m.Nodes {

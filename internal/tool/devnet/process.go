@@ -16,6 +16,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/resources"
+	"github.com/remint/remint/internal/runtime/topology"
 	"github.com/remint/remint/internal/runtime/transport"
 )
 
@@ -41,6 +42,8 @@ type StartOptions struct {
 	GetFlags func(id peer.ID) []string
 	// MinNodeCounts is the number of nodes of each role that those flags need in the whole network.
 	MinNodeCounts [peer.RoleCount]int
+	// EmulatedSites, if set, spreads each role over those sites, and delays the messages between them.
+	EmulatedSites *topology.Topology
 }
 
 // Network is the running nodes of a network on this machine.
@@ -87,15 +90,20 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 	if err != nil {
 		return err
 	}
-	var counts [peer.RoleCount]int
+	var commonFlags []string
+	if options.EmulatedSites != nil {
+		path, err := n.Manifest.writeEmulatedSites(directory, *options.EmulatedSites)
+		if err != nil {
+			return err
+		}
+		commonFlags = []string{"--emulate-sites=" + path}
+	}
 	environments := selectEnvironments(n.Manifest.countNodes(options.Host), runtime.GOMAXPROCS(0))
 	if environments != nil {
 		defer raiseTimerSlack()()
 	}
-	for index := range n.Manifest.Nodes {
+	for index, id := range n.Manifest.ListIDs() {
 		entry := &n.Manifest.Nodes[index]
-		id := peer.ID{Role: entry.Role, Index: counts[entry.Role]}
-		counts[entry.Role]++
 		if options.Host != "" && entry.Host != options.Host {
 			continue
 		}
@@ -104,7 +112,7 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 				entry.Monitor, entry.Name)
 		}
 		entry.Dir = GetNodePath(directory, entry.Name)
-		arguments := []string{"node", "--dir", entry.Dir}
+		arguments := append([]string{"node", "--dir", entry.Dir}, commonFlags...)
 		if entry.Role.HasState() {
 			arguments = append(arguments, stateFlags...)
 		}
