@@ -20,6 +20,9 @@ type Network struct {
 	Delay, Jitter time.Duration
 	// The probabilities, from 0 to 1, that a message is lost, delivered twice or much delayed.
 	LossRate, DuplicationRate, ReorderRate float64
+	// PacketLossRate is the probability that a packet is lost. Its message, and the later ones of its
+	// connection, then wait for the retransmission.
+	PacketLossRate float64
 }
 
 // SetNetwork replaces the condition of the network for later messages.
@@ -142,11 +145,14 @@ func (w *World) scheduleArrival(sent *packet, recipient *Node) {
 		sent.sender.chargeMessage(sent)
 		delay += machine.reserveEgress(sent)
 	}
-	w.scheduleEvent(delay, func() {
+	deliver := func() {
 		if p := recipient.process; !w.isBlocked(sent.sender, recipient) {
 			p.runCallback(func() { p.receivePacket(sent) })
 		}
-	})
+	}
+	if !w.holdForRetransmission(sent, recipient, delay, deliver) {
+		w.scheduleEvent(delay, deliver)
+	}
 }
 
 func (p *process) receivePacket(received *packet) {

@@ -51,6 +51,7 @@ type World struct {
 	err        error
 
 	blocked   map[[2]*Node]bool
+	stalled   map[connectionKey]*stalledConnection
 	filter    func(from, to peer.ID, message node.Message) bool
 	observers []func(from, to peer.ID, message node.Message)
 	linkDelay func(from, to peer.ID) time.Duration
@@ -68,6 +69,7 @@ func NewWorld(seed uint64, options Options) *World {
 		random:     rand.New(rand.NewPCG(seed, 0)),
 		nodesByID:  map[peer.ID][]*Node{},
 		nodesByKey: map[[32]byte]*Node{},
+		stalled:    map[connectionKey]*stalledConnection{},
 		blocked:    map[[2]*Node]bool{},
 	}
 }

@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// scale is the number of transactions for which a simulated one stands.
-	scale = 16
-
 	iterationCost = 124 * time.Nanosecond
 	// The costs of a transaction apart from the contract. A verifier also opens and updates a proof, and
 	// an executor does a part of each commit on one thread.
@@ -37,23 +34,23 @@ var fixedCosts = [len(meter.Counts{})]time.Duration{
 	meter.ShareInterpolation:  35 * time.Microsecond,
 }
 
-// makeCosts returns the costs on an average machine of docs/performance.md, for a contract of work iterations.
-func makeCosts(work int) *simulation.Costs {
+// makeCosts returns the costs on an average machine of docs/performance.md.
+func makeCosts(shape layout) *simulation.Costs {
 	return &simulation.Costs{
 		ComputeWork: func(role peer.Role, counts meter.Counts) (serial, parallel time.Duration) {
-			return computeWork(role, counts, time.Duration(work)*iterationCost)
+			return computeWork(role, counts, time.Duration(shape.work)*iterationCost, time.Duration(shape.scale))
 		},
-		CountBytes: countBytes,
+		CountBytes: func(message node.Message, byteCount int) int { return getByteScale(message, shape.scale) * byteCount },
 		PerMessage: 45 * time.Microsecond, PerEvent: 8 * time.Microsecond, PerKilobyte: 4400 * time.Nanosecond,
 		MachineBitsPerSecond: 2.9e9, ConnectionBitsPerSecond: 0.4e9, MessageInterval: 70 * time.Microsecond,
 	}
 }
 
-func computeWork(role peer.Role, counts meter.Counts, contractCost time.Duration) (serial, parallel time.Duration) {
+func computeWork(role peer.Role, counts meter.Counts, contractCost, scale time.Duration) (serial, parallel time.Duration) {
 	for operation, cost := range fixedCosts {
 		serial += time.Duration(counts[operation]) * cost
 	}
-	runs, commits := time.Duration(scale*counts[meter.ContractRun]), time.Duration(scale*counts[meter.Commit])
+	runs, commits := scale*time.Duration(counts[meter.ContractRun]), scale*time.Duration(counts[meter.Commit])
 	serial += commits * serialCommitCost
 	parallel = runs*contractCost + commits*parallelCommitCost
 	checks := time.Duration(counts[meter.BatchedCheck])
@@ -69,13 +66,13 @@ func computeWork(role peer.Role, counts meter.Counts, contractCost time.Duration
 	return serial, parallel + scale*checks*signatureCost
 }
 
-// countBytes scales the messages that consist of transactions or their effects.
-func countBytes(message node.Message, byteCount int) int {
+// getByteScale returns scale for the messages that consist of transactions or their effects, and otherwise 1.
+func getByteScale(message node.Message, scale int) int {
 	switch message.(type) {
 	case *protocol.SubmitRequest, *protocol.BatchOffer, *protocol.BatchReply, *execution.Job, *execution.JobResult,
 		*protocol.ChunkPush, *protocol.ChunkReply, *protocol.RelayRequest, *protocol.RelayedPush, *protocol.Challenge,
 		*replica.BlockPart, *replica.BlocksFragment, *replica.StatePage:
-		return scale * byteCount
+		return scale
 	}
-	return byteCount
+	return 1
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/testing/simulation"
 )
 
 const (
@@ -33,6 +34,7 @@ var scenarios = map[string]func(n *network, period time.Duration){
 	"healthy": func(*network, time.Duration) {},
 	"slow":    (*network).slowMachines,
 	"outage":  (*network).scheduleOutage,
+	"region":  (*network).scheduleRegionOutage,
 	"pauses":  func(n *network, _ time.Duration) { n.pauseRoles(peer.Executor, peer.Consensus, peer.Verifier) },
 }
 
@@ -115,6 +117,23 @@ func (n *network) scheduleOutage(period time.Duration) {
 		n.world.After(period/2, func() { m.CrashSilently(linkTimeout) })
 		n.world.After(period/2+period, restart)
 	}
+}
+
+// scheduleRegionOutage separates one site from the others for period, starting after half of it.
+func (n *network) scheduleRegionOutage(period time.Duration) {
+	site := n.world.Random().IntN(len(n.sites.Sites))
+	var inside, outside []*simulation.Node
+	for _, m := range slices.Concat(n.members[:]...) {
+		if m.machine.site != site {
+			outside = append(outside, m.Node)
+			continue
+		}
+		inside = append(inside, m.Node)
+		n.world.After(period/2, func() { m.machine.isCutOff = true })
+		n.world.After(period/2+period, func() { m.machine.isCutOff = false })
+	}
+	n.world.After(period/2, func() { n.world.Partition(inside, outside) })
+	n.world.After(period/2+period, n.world.Heal)
 }
 
 // assignBehaviors gives the behaviours of list, which is ROLE:BEHAVIOR:COUNT,..., to the nodes with the lowest

@@ -59,7 +59,7 @@ func (g *generator) scheduleLoad(rate int, duration time.Duration) {
 	if duration <= 0 {
 		return
 	}
-	interval := scale * time.Second / time.Duration(rate)
+	interval := time.Duration(g.scale) * time.Second / time.Duration(rate)
 	g.world.After(interval, func() {
 		operation := market.Operation{Kind: market.BuyDrop, Drop: dropID, MaxPrice: 1}
 		if random := g.world.Random(); random.IntN(100) >= 85 {
@@ -95,10 +95,10 @@ func (g *generator) submitRequest(r *request, gatewayIndex int) {
 	gateways := g.members[peer.Gateway]
 	gatewayIndex %= len(gateways)
 	rotated := slices.Concat(gateways[gatewayIndex:], gateways[:gatewayIndex])
-	target := rotated[max(slices.IndexFunc(rotated, func(m *member) bool { return m.IsRunning() && m.role.(*gateway.Gateway).IsReady() }), 0)]
+	target := rotated[max(slices.IndexFunc(rotated, func(m *member) bool { return m.isReachable() && m.role.(*gateway.Gateway).IsReady() }), 0)]
 	env := target.Env()
 	env.Post(func() {
-		target.role.(*gateway.Gateway).Submit(strconv.Itoa(gatewayIndex%siteCount), []protocol.RawTransaction{r.raw}, func(updates []gateway.Update) {
+		target.role.(*gateway.Gateway).Submit(strconv.Itoa(g.sites.GetSite(gatewayIndex)), []protocol.RawTransaction{r.raw}, func(updates []gateway.Update) {
 			switch update := &updates[0]; {
 			case update.Receipt != nil:
 				r.wait = min(r.wait, g.world.Now().Sub(r.sentAt))
@@ -113,7 +113,7 @@ func (g *generator) submitRequest(r *request, gatewayIndex int) {
 	checkGateway = func() {
 		switch {
 		case r.isAnswered():
-		case target.IsRunning() && target.Env() == env:
+		case target.isReachable() && target.Env() == env:
 			g.world.After(failoverDelay, checkGateway)
 		default:
 			g.submitRequest(r, gatewayIndex+1)
@@ -121,5 +121,7 @@ func (g *generator) submitRequest(r *request, gatewayIndex int) {
 	}
 	g.world.After(failoverDelay, checkGateway)
 }
+
+func (m *member) isReachable() bool { return m.IsRunning() && !m.machine.isCutOff }
 
 func (r *request) isAnswered() bool { return !r.refusedAt.IsZero() || r.wait != infiniteWait }

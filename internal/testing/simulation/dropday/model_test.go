@@ -10,18 +10,23 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/runtime/topology"
 )
 
 var (
 	flagConfig     Config
 	printsCounters = flag.Bool("counters", false, "print all counters and gauges")
+	sitesPath      = flag.String("sites", "", "a file like those in bench/sites (default: three sites 80 ms apart)")
 	printsLogs     = flag.Bool("log", false, "print the logs of all nodes")
 )
 
 func init() {
 	flag.Uint64Var(&flagConfig.Seed, "seed", 1, "seed of the machines, faults and load")
-	flag.StringVar(&flagConfig.Network, "network", "", "A, H or small")
-	flag.StringVar(&flagConfig.Scenario, "scenario", "healthy", "healthy, slow (a changing tenth at quarter speed), outage (a quarter is silent and returns) or pauses (one machine each second)")
+	flag.StringVar(&flagConfig.Network, "network", "", "A, H, W or small")
+	flag.TextVar(&flagConfig.Labeling, "site-labels", topology.TrueLabels, "true, none, wrong or unique")
+	flag.Float64Var(&flagConfig.PacketLossRate, "loss", 0, "share of the packets that are lost")
+	flag.StringVar(&flagConfig.Scenario, "scenario", "healthy", "healthy, slow (a changing tenth at quarter speed), outage (a quarter is silent and returns), region (one site is cut off) or pauses (one machine each second)")
 	flag.StringVar(&flagConfig.Byzantine, "byzantine", "", "ROLE:BEHAVIOR:COUNT,...")
 	flag.BoolVar(&flagConfig.FaultsOnlyVerifiers, "only-verifiers", false, "limit the slow and outage scenarios to verifier machines")
 	flag.IntVar(&flagConfig.Rate, "rate", 25_000, "transactions per second")
@@ -39,6 +44,11 @@ func TestModel(t *testing.T) {
 	}
 	if *printsLogs {
 		flagConfig.Logger = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	if *sitesPath != "" {
+		var err error
+		flagConfig.Sites, err = topology.Read(*sitesPath)
+		require.NoError(t, err)
 	}
 	enableTrace(t, &flagConfig)
 	report, err := Run(flagConfig)

@@ -5,7 +5,6 @@ package dropday
 import (
 	"encoding/binary"
 	"math"
-	"strconv"
 	"time"
 
 	"github.com/remint/remint/internal/assembly/roles"
@@ -17,13 +16,14 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/worker"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/topology"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
 const (
-	siteCount, coreCount = 3, 8
-	accountCount         = 20_000
-	wideAreaDelay        = 39 * time.Millisecond
+	accountCount = 20_000
+	// localDelay is the least delay of any message. It is part of the round trips between sites.
+	localDelay = time.Millisecond
 	// The contract takes 0.6 to 1.2 times its mean on the reference machines.
 	maxSlowness, slownessRange = 1.2, 0.6
 	// Other tenants and the kernel take 6 to 24% of a machine, and mostly near the lower end.
@@ -34,19 +34,37 @@ const (
 type layout struct {
 	size                  devkeys.Size
 	gateways, workersEach int
-	work                  int
-	machineCounts         [peer.RoleCount]int
+	work, coreCount       int
+	// scale is the number of transactions for which a simulated one stands.
+	scale         int
+	machineCounts roleCounts
+	sites         *topology.Topology
+	labeling      topology.Labeling
 }
+
+type roleCounts [peer.RoleCount]int
 
 var fullSize = devkeys.Size{Clusters: 40, ClusterSize: 7, Consensus: 64, Executors: 10, Verifiers: 546}
 
-// layouts holds the networks A and H of docs/performance.md, and a small one for tests.
+// layouts holds the networks A, H and W of docs/performance.md, and a small one for tests.
 var layouts = map[string]layout{
-	"A": {fullSize, 6, 3, 5000, [...]int{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 110, peer.Gateway: 6, peer.Worker: 30}},
-	"H": {fullSize, 6, 1, 1000, [...]int{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 39, peer.Gateway: 6, peer.Worker: 10}},
+	"A": {
+		size: fullSize, gateways: 6, workersEach: 3, work: 5000, coreCount: 8, scale: 16,
+		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 110, peer.Gateway: 6, peer.Worker: 30},
+	},
+	"H": {
+		size: fullSize, gateways: 6, workersEach: 1, work: 1000, coreCount: 8, scale: 16,
+		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 39, peer.Gateway: 6, peer.Worker: 10},
+	},
+	"W": {
+		size:     devkeys.Size{Clusters: 4, ClusterSize: 7, Consensus: 16, Executors: 10, Verifiers: 96},
+		gateways: 6, work: 500, coreCount: 2, scale: 2,
+		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 24, peer.Gateway: 6},
+	},
 	"small": {
-		devkeys.Size{Clusters: 6, ClusterSize: 3, Consensus: 13, Executors: 10, Verifiers: 150}, 3, 1, 5000,
-		[...]int{peer.Collector: 6, peer.Consensus: 13, peer.Executor: 10, peer.Verifier: 30, peer.Gateway: 3, peer.Worker: 10},
+		size:     devkeys.Size{Clusters: 6, ClusterSize: 3, Consensus: 13, Executors: 10, Verifiers: 150},
+		gateways: 3, workersEach: 1, work: 5000, coreCount: 8, scale: 16,
+		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 13, peer.Executor: 10, peer.Verifier: 30, peer.Gateway: 3, peer.Worker: 10},
 	},
 }
 
@@ -56,7 +74,8 @@ type machine struct {
 	site    int
 	members []*member
 	// speed is the product of the processor's speed and of the current faults.
-	speed float64
+	speed    float64
+	isCutOff bool
 }
 
 func (m *machine) multiplySpeed(factor float64) {
@@ -73,6 +92,7 @@ type member struct {
 
 // network is a running network.
 type network struct {
+	layout
 	world               *simulation.World
 	committee           *protocol.Committee
 	machines            [peer.RoleCount][]*machine
@@ -82,16 +102,13 @@ type network struct {
 
 // startNetwork starts the nodes of shape. behaviors names the Byzantine ones.
 func startNetwork(world *simulation.World, shape layout, behaviors map[peer.ID]string) (*network, error) {
-	n := &network{world: world}
+	n := &network{layout: shape, world: world}
 	var secret protocol.Hash
 	binary.BigEndian.PutUint64(secret[:], world.Random().Uint64())
 	genesis, identities := devkeys.Deal(secret, shape.size)
 	n.assignMachines(shape, genesis)
 	world.SetLinkDelay(func(from, to peer.ID) time.Duration {
-		if n.getSite(from) == n.getSite(to) {
-			return 0
-		}
-		return wideAreaDelay
+		return max(n.sites.GetDelay(n.getSite(from), n.getSite(to))-localDelay, 0)
 	})
 	config, err := n.completeGenesis(genesis)
 	if err != nil {
@@ -105,7 +122,7 @@ func startNetwork(world *simulation.World, shape layout, behaviors map[peer.ID]s
 				workerID := peer.ID{Role: peer.Worker, Index: index*shape.workersEach + offset}
 				config.Workers, config.WorkerKeys = append(config.Workers, workerID), append(config.WorkerKeys, devkeys.DeriveNodeKey(secret, workerID).Public())
 			}
-			m.Node = m.machine.AddNode(id, func(env node.Env) error { return m.startRole(env, config, behaviors[id]) })
+			m.Node = m.machine.AddNode(id, func(env node.Env) error { return m.startRole(env, config, behaviors[id], n.coreCount) })
 			m.SetKey(devkeys.DeriveNodeKey(secret, id).Public())
 		}
 	}
@@ -116,13 +133,13 @@ func (n *network) getSite(id peer.ID) int { return n.members[id.Role][id.Index].
 
 // assignMachines deals machines to sites and nodes to machines in turn. A worker is in its executor's site.
 func (n *network) assignMachines(shape layout, genesis *protocol.Genesis) {
-	costs := makeCosts(shape.work)
+	costs := makeCosts(shape)
 	nodeCounts := [peer.RoleCount]int{peer.Gateway: shape.gateways, peer.Worker: shape.workersEach * shape.size.Executors}
 	for role := range peer.RoleCount {
 		for index := range shape.machineCounts[role] {
-			m := &machine{Machine: n.world.NewMachine(coreCount, costs), site: index % siteCount, speed: 1}
+			m := &machine{Machine: n.world.NewMachine(n.coreCount, costs), site: n.sites.GetSite(index), speed: 1}
 			if role == peer.Worker {
-				m.site = index / shape.workersEach % siteCount
+				m.site = n.sites.GetSite(index / shape.workersEach)
 			}
 			fraction := (math.Pow(n.world.Random().Float64(), 2) + math.Pow(n.world.Random().Float64(), 2)) / 2
 			m.multiplySpeed(1 / (maxSlowness - slownessRange*fraction))
@@ -134,7 +151,7 @@ func (n *network) assignMachines(shape layout, genesis *protocol.Genesis) {
 			m := &member{machine: n.machines[role][index%len(n.machines[role])]}
 			m.machine.members, n.members[role] = append(m.machine.members, m), append(n.members[role], m)
 			if registered != nil {
-				registered[index].Site = strconv.Itoa(m.machine.site)
+				registered[index].Site = n.sites.GetLabel(n.labeling, index, m.machine.site)
 			}
 		}
 	}
@@ -154,15 +171,15 @@ func (n *network) completeGenesis(genesis *protocol.Genesis) (config roles.Confi
 	genesis.TimeMs, genesis.AccountCount, genesis.StateRoot = uint64(n.world.Now().UnixMilli()), accountCount, trie.Root()
 	parameters := &genesis.Parameters
 	parameters.Work = 1
-	parameters.ChunkTransactions /= scale
-	parameters.WindowTransactions /= scale
-	parameters.WindowBytes /= scale
+	parameters.ChunkTransactions /= n.scale
+	parameters.WindowTransactions /= uint64(n.scale)
+	parameters.WindowBytes /= uint64(n.scale)
 	n.committee, err = protocol.NewCommittee(genesis)
 	config.Committee = n.committee
 	return config, err
 }
 
-func (m *member) startRole(env node.Env, config roles.Config, behavior string) (err error) {
+func (m *member) startRole(env node.Env, config roles.Config, behavior string, coreCount int) (err error) {
 	var running roles.Running
 	switch {
 	case behavior != "":

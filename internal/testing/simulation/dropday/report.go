@@ -17,6 +17,7 @@ const windowSeconds = 10
 
 // Report is the outcome of a run. A refused or unanswered transaction has an infinite wait.
 type Report struct {
+	scale int
 	// The counts are scaled to real transactions.
 	TransactionCount, RefusedCount, TimeoutCount int
 	P50, P99, WorstWindowP99, MaxSealGap         time.Duration
@@ -55,18 +56,18 @@ func (r *Report) addRequests(requests []*request) {
 		offset := sent.sentAt.Sub(requests[0].sentAt)
 		second := &r.Seconds[min(int(offset/time.Second), len(r.Seconds)-1)]
 		second.waits = append(second.waits, sent.wait)
-		switch r.TransactionCount += scale; {
+		switch r.TransactionCount += r.scale; {
 		case sent.wait != infiniteWait:
 			receiptTimes = append(receiptTimes, offset+sent.wait)
 			admitted.waits = append(admitted.waits, sent.wait)
 			if index := int((offset + sent.wait) / time.Second); index < len(r.Seconds) {
-				r.Seconds[index].ReceiptCount += scale
+				r.Seconds[index].ReceiptCount += r.scale
 			}
 		case !sent.refusedAt.IsZero():
 			r.FirstRefusal = min(r.FirstRefusal, sent.refusedAt.Sub(requests[0].sentAt))
-			r.RefusedCount += scale
+			r.RefusedCount += r.scale
 		default:
-			r.TimeoutCount += scale
+			r.TimeoutCount += r.scale
 			admitted.waits = append(admitted.waits, sent.wait)
 		}
 	}
@@ -83,7 +84,7 @@ func (r *Report) addRequests(requests []*request) {
 
 // GetChecksPerTransaction returns the mean number of verifiers that executed a transaction.
 func (r *Report) GetChecksPerTransaction() float64 {
-	return r.Roles[peer.Verifier].Rates["remint_verifier_transactions_total"] * float64(len(r.Seconds)) * scale / float64(r.TransactionCount)
+	return r.Roles[peer.Verifier].Rates["remint_verifier_transactions_total"] * float64(len(r.Seconds)) * float64(r.scale) / float64(r.TransactionCount)
 }
 
 func formatMs(wait time.Duration) string {
@@ -108,7 +109,9 @@ func (r *Report) Write(output io.Writer, verbose bool) error {
 	}
 	cores := 0.0
 	for role := range peer.RoleCount {
-		cores += r.Roles[role].Cores
+		if measured := r.Roles[role]; measured != nil {
+			cores += measured.Cores
+		}
 	}
 	_, err := fmt.Fprintf(output, "\nmodel: p50_ms=%s p99_ms=%s worst_window_p99_ms=%s max_seal_gap_ms=%s refused=%d timeout=%d checks=%.1f cpu_ms=%.1f\n",
 		formatMs(r.P50), formatMs(r.P99), formatMs(r.WorstWindowP99), formatMs(r.MaxSealGap), r.RefusedCount, r.TimeoutCount,

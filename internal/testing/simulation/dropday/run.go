@@ -16,6 +16,7 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus"
+	"github.com/remint/remint/internal/runtime/topology"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/tool/monitor"
 )
@@ -33,8 +34,13 @@ const (
 // Config describes one run.
 type Config struct {
 	Seed uint64
-	// Network is A, H or small, and Scenario is healthy, slow, outage or pauses.
+	// Network is A, H, W or small, and Scenario is healthy, slow, outage, region or pauses.
 	Network, Scenario string
+	// Sites is nil for three sites 80 ms apart. Labeling selects what the nodes register.
+	Sites    *topology.Topology
+	Labeling topology.Labeling
+	// PacketLossRate is that of simulation.Network.
+	PacketLossRate float64
 	// FaultsOnlyVerifiers limits the slow and outage scenarios to verifier machines.
 	FaultsOnlyVerifiers bool
 	// Byzantine is a list of ROLE:BEHAVIOR:COUNT, separated by commas.
@@ -58,13 +64,15 @@ func Run(config Config) (*Report, error) {
 		return nil, fmt.Errorf("network=%q and scenario=%q, expected one of %v and one of %v",
 			config.Network, config.Scenario, slices.Sorted(maps.Keys(layouts)), slices.Sorted(maps.Keys(scenarios)))
 	}
-	if config.Rate < scale || config.CopyCount < 1 || config.Duration < time.Second || config.FaultPeriod <= 0 {
-		return nil, fmt.Errorf("%+v: expected a Rate of at least %d, a Duration of at least 1s, and a positive CopyCount and FaultPeriod", config, scale)
+	if config.Rate < shape.scale || config.CopyCount < 1 || config.Duration < time.Second || config.FaultPeriod <= 0 {
+		return nil, fmt.Errorf("%+v: expected a Rate of at least %d, a Duration of at least 1s, and a positive CopyCount and FaultPeriod", config, shape.scale)
 	}
-	credit.ConfigureModel(scale)
-	execution.ConfigureModel(coreCount, scale, shape.work)
+	shape.sites, shape.labeling = cmp.Or(config.Sites, topology.NewEquidistant(3, 80*time.Millisecond)), config.Labeling
+	credit.ConfigureModel(uint64(shape.scale))
+	execution.ConfigureModel(shape.coreCount, shape.scale, shape.work)
 	world := simulation.NewWorld(config.Seed, simulation.Options{
-		Network: simulation.Network{Delay: time.Millisecond, Jitter: 3 * time.Millisecond}, MaxSyncDelay: 3500 * time.Microsecond, Logger: config.Logger,
+		Network:      simulation.Network{Delay: localDelay, Jitter: 3 * time.Millisecond, PacketLossRate: config.PacketLossRate},
+		MaxSyncDelay: 3500 * time.Microsecond, Logger: config.Logger,
 	})
 	behaviors, err := assignBehaviors(config.Byzantine, shape.size)
 	if err != nil {
@@ -92,7 +100,7 @@ func Run(config Config) (*Report, error) {
 
 // measureLoad runs the load, and then until every transaction has an answer.
 func (g *generator) measureLoad(duration time.Duration) (*Report, error) {
-	report := &Report{Roles: monitor.Report{}}
+	report := &Report{scale: g.scale, Roles: monitor.Report{}}
 	before, err := g.takeSnapshots()
 	if err != nil {
 		return nil, err
