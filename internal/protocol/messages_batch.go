@@ -145,10 +145,9 @@ func (*CertificateNotice) Spec() wire.MessageSpec {
 // Code implements wire.Coder.
 func (m *CertificateNotice) Code(c *wire.Codec) { m.Certificate.Code(c) }
 
-// CertificateRequest asks a consensus node for the CertificateNotice of a proposed batch. One that lacks it does not answer.
+// CertificateRequest asks a consensus node for the CertificateNotice of a proposed batch. One that lacks it,
+// or has already sent it to the requester, does not answer.
 type CertificateRequest struct {
-	// View is that of the proposal.
-	View   uint64
 	Header BatchHeader
 }
 
@@ -156,10 +155,7 @@ type CertificateRequest struct {
 func (*CertificateRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 13, MaxBytes: 144} }
 
 // Code implements wire.Coder.
-func (m *CertificateRequest) Code(c *wire.Codec) {
-	wire.Uint(c, &m.View)
-	m.Header.Code(c)
-}
+func (m *CertificateRequest) Code(c *wire.Codec) { m.Header.Code(c) }
 
 // BatchRequest asks a collector or executor for a batch. One that lacks it does not answer.
 type BatchRequest struct {

@@ -13,7 +13,7 @@ type EpochUpdate struct {
 
 // Spec implements node.Message.
 func (*EpochUpdate) Spec() wire.MessageSpec {
-	return wire.MessageSpec{Type: 130, Bulk: true, MaxBytes: 2 * protocol.MaxChangeBytes}
+	return wire.MessageSpec{Type: 134, Bulk: true, MaxBytes: 2 * protocol.MaxChangeBytes}
 }
 
 // Code implements wire.Coder.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (
@@ -23,8 +24,12 @@ type entry struct {
 	certificate *protocol.Certificate
 	arrivedAt   time.Time
 	// tag is the virtual start time of start-time fair queuing.
-	tag               uint64
-	proposed, removed bool
+	tag uint64
+	// proposedView is that of the latest verified proposal with the batch, or 0.
+	proposedView uint64
+	// requesters holds the consensus nodes whose CertificateRequest has been answered.
+	requesters bitmap.Bitmap
+	removed    bool
 }
 
 type authorState struct {

@@ -49,9 +49,11 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 		default:
 			unverified = append(unverified, &batchCertificates[index])
 		}
-		if e := o.pool.entries[certificate.Header]; e != nil && !e.proposed {
-			e.proposed = true
-			o.proposalTimer.Observe(o.env.Now().Sub(e.arrivedAt))
+		if e := o.pool.entries[certificate.Header]; e != nil {
+			if e.proposedView == 0 {
+				o.proposalTimer.Observe(o.env.Now().Sub(e.arrivedAt))
+			}
+			e.proposedView = block.Header.View
 		}
 	}
 	seal := block.Payload.Seal

@@ -43,19 +43,21 @@ func (o *Orderer) requestCertificates(block *waitingBlock) {
 	peers := slices.DeleteFunc(o.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == o.env.Self() })
 	o.env.Random().Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
 	for _, header := range block.batches[:min(len(block.batches), maxRequestedCertificates)] {
-		o.env.Send(&protocol.CertificateRequest{View: block.view, Header: header}, peers[:min(len(peers), requestFanout)]...)
+		o.env.Send(&protocol.CertificateRequest{Header: header}, peers[:min(len(peers), requestFanout)]...)
 	}
 }
 
-// handleCertificateRequest also charges the budget if request.View still lacks a quorum. Otherwise an
-// author could delay every block of the leaders to which it does send its certificates.
+// handleCertificateRequest sends each certificate at most once to each node. It also charges the budget if the
+// batch's proposal still lacks a quorum. Otherwise an author could delay every block of the leaders to which it does
+// send its certificates.
 func (o *Orderer) handleCertificateRequest(sender peer.ID, request *protocol.CertificateRequest) {
 	e := o.pool.entries[request.Header]
-	if e == nil {
+	if e == nil || e.requesters.Has(sender.Index) {
 		return
 	}
+	e.requesters.Set(sender.Index)
 	o.env.Send(&protocol.CertificateNotice{Certificate: *e.certificate}, sender)
-	if request.View > o.GetNotarizedView() {
+	if e.proposedView > o.GetNotarizedView() {
 		o.failures.chargeBlock(o.anticipating.Height, o.Chain.GetTip().Height)
 	}
 }
@@ -75,7 +77,13 @@ func (o *Orderer) detectFailedAnticipation(parent *protocol.BlockHeader) {
 func (o *Orderer) releaseWaitingBlocks() {
 	var released []*waitingBlock
 	o.waitingBlocks = slices.DeleteFunc(o.waitingBlocks, func(block *waitingBlock) bool {
-		block.batches = slices.DeleteFunc(block.batches, func(header protocol.BatchHeader) bool { return o.hasCertificate(header, block.parent) })
+		block.batches = slices.DeleteFunc(block.batches, func(header protocol.BatchHeader) bool {
+			isCertified := o.hasCertificate(header, block.parent)
+			if isCertified {
+				o.pool.entries[header].proposedView = block.view
+			}
+			return isCertified
+		})
 		if len(block.batches) == 0 {
 			released = append(released, block)
 		}

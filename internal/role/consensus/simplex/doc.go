@@ -11,7 +11,8 @@
 //   - A node is in the lowest view above its highest notarization that has no nullification.
 //   - It signs Notarize at most once in a view, and only in its current one: for a valid block whose
 //     parent is notarized, if every view between the two is nullified, and once the block's time is at
-//     most ClockSkewMs ahead of its clock. Block times increase by at least BlockIntervalMs.
+//     most ClockSkewMs ahead of its clock. Block times increase by at least BlockIntervalMs, and
+//     proposalAges rejects a backdated one.
 //   - It signs Finalize on a notarization, and Nullify on a timeout, but never both in one view.
 //   - A finalization makes its block and the ancestors final. Its view cannot be nullified, so every
 //     later notarized block descends from it. Synced Finalize votes of q-f honest nodes already exclude

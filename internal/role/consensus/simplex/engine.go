@@ -116,6 +116,8 @@ type Engine struct {
 	schedule   *LeaderSchedule
 	pacemaker  *pacemaker
 
+	proposalAges proposalAges
+
 	// awaitingWork is true while the node, as a leader, delays a block that has no work.
 	awaitingWork                        bool
 	viewTimer, proposalTimer, skewTimer timer

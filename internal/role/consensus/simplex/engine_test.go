@@ -87,7 +87,8 @@ func (f *fixture) VerifyBlock(_ []*protocol.Block, block *protocol.Block, _ []pr
 func (f *fixture) makeProposal(parent *protocol.BlockHeader) *Proposal {
 	proposal := &Proposal{ParentView: parent.View}
 	proposal.Block.Header = protocol.BlockHeader{
-		View: parent.View + 1, Height: parent.Height + 1, Parent: parent.ComputeID(), TimeMs: parent.TimeMs + 1000,
+		View: parent.View + 1, Height: parent.Height + 1, Parent: parent.ComputeID(),
+		TimeMs:      max(parent.TimeMs+f.engine.Committee.Parameters.BlockIntervalMs, uint64(f.Now().UnixMilli())),
 		PayloadHash: proposal.Block.Payload.ComputeHash(),
 	}
 	return proposal

@@ -109,7 +109,7 @@ func (e *Engine) checkHeader(c *pendingProposal, parent *protocol.BlockHeader) e
 		return fmt.Errorf("%w header: ParentView=%d, Height=%d and TimeMs=%d, expected %d, %d and at least %d",
 			protocol.ErrInvalid, c.parentView, c.Header.Height, c.Header.TimeMs, parent.View, parent.Height+1, minTimeMs)
 	}
-	return nil
+	return e.proposalAges.checkAge(e.Committee, e.schedule.GetLeader(c.Header.View), c.Header.TimeMs, c.arrivedAt)
 }
 
 // voteForProposal votes for the first proposal of the current view that is valid and justified.
