@@ -38,6 +38,8 @@ type fixture struct {
 	machines   []*machine
 	// alterUpdate may modify the update from the machine with index sender, and returns false to drop it.
 	alterUpdate func(sender, recipient int, message *update) bool
+	// wrapEnv, if not nil, applies to each process that starts.
+	wrapEnv func(node.Env) node.Env
 }
 
 // machineEnv routes the ID to which an Agent binds the joining node, and applies alterUpdate.
@@ -80,6 +82,9 @@ func (f *fixture) addMachine(identity protocol.Identity) {
 	m := &machine{directory: &nodedir.Directory{Path: f.TempDir(), Identity: identity, Config: nodedir.Config{Role: peer.Consensus}}}
 	require.NoError(f, m.directory.Write())
 	m.Node = f.AddNode(peer.ID{Role: peer.Consensus, Index: len(f.machines)}, func(env node.Env) error {
+		if f.wrapEnv != nil {
+			env = f.wrapEnv(env)
+		}
 		m.agent = StartAgent(machineEnv{env, f}, m.directory, func() *protocol.ChainState { return nil })
 		m.agent.EnterEpoch(f.committee, f.processIDs)
 		return nil

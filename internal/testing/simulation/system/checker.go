@@ -79,7 +79,8 @@ func retainCopy[K comparable, V any, P wire.Pointer[V]](values map[K]*V, key K, 
 	}
 }
 
-func (c *checker) observeMessage(id peer.ID, epoch uint64, sender *member, message node.Message) {
+// retainProposed keeps the batch, block or result that message proposes.
+func (c *checker) retainProposed(message node.Message) {
 	switch m := message.(type) {
 	case *protocol.BatchOffer:
 		retainCopy(c.batches, m.Batch.Header, &m.Batch)
@@ -88,6 +89,10 @@ func (c *checker) observeMessage(id peer.ID, epoch uint64, sender *member, messa
 	case *protocol.SignedResult:
 		retainCopy(c.results, m.Result.Header.ComputeID(), &m.Result)
 	}
+}
+
+func (c *checker) observeMessage(id peer.ID, epoch uint64, sender *member, message node.Message) {
+	c.retainProposed(message)
 	if sender.behavior != "" {
 		return
 	}

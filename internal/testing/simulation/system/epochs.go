@@ -196,7 +196,11 @@ func (r *run) drawChange(current *protocol.Committee) *protocol.Change {
 }
 
 func (r *run) findMember(entry protocol.Member) *member {
-	return r.members[slices.IndexFunc(r.members, func(m *member) bool { return m.ID() == r.checker.idsByKey[entry.NodeKey] })]
+	return r.findMemberByID(r.checker.idsByKey[entry.NodeKey])
+}
+
+func (r *run) findMemberByID(id peer.ID) *member {
+	return r.members[slices.IndexFunc(r.members, func(m *member) bool { return m.ID() == id })]
 }
 
 func (r *run) drawLeavingMember(role peer.Role, entries []protocol.Member) (leaving protocol.Member, found bool) {

@@ -156,6 +156,8 @@ func (r *run) drawMembers(role peer.Role, count int) []*member {
 		switch choice := r.random.IntN(10); {
 		case r.isCollusion && role == peer.Executor:
 			m.behavior = forgery
+		case r.mutator != nil && !r.isCollusion && rank == 0:
+			m.behavior = fieldMutation
 		case rank >= faultBound || r.isFaultFree:
 		case r.isCollusion && role == peer.Verifier:
 			m.behavior = "approve-all"
@@ -182,7 +184,8 @@ func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 	}
 	m.identity, m.committee = identity, r.checker.committee
 	startRole := func(env node.Env, config roles.Config) (running roles.Running, err error) {
-		if env = (observedEnv{env, id, config.Committee.Epoch, m, r.checker}); m.behavior == "" {
+		env = observedEnv{env, id, config.Committee.Epoch, m, r.checker}
+		if m.behavior == "" || m.behavior == fieldMutation {
 			running, err = roles.Start(env, config)
 		} else if running, err = startByzantine(env, config, m.behavior); err != nil {
 			err = errors.Join(err, errByzantineStop)
@@ -193,6 +196,9 @@ func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 	m.Node = r.world.AddNode(id, func(env node.Env) error {
 		config, host := r.config, operator{r, m}
 		config.Committee, config.Identity, config.ListChanges, m.role = m.committee, identity, host.listChanges, nil
+		if r.mutator != nil {
+			env = r.prepareMutation(env, m, &config)
+		}
 		_, err := roles.Supervise(env, config, host, startRole)
 		return err
 	})

@@ -104,6 +104,19 @@ func TestMissingHandoverIsCaught(t *testing.T) {
 	}
 }
 
+func TestUncheckedFieldIsCaught(t *testing.T) {
+	overlay := writeOverlay(t, mutation{
+		file:        "protocol/block_bounds.go",
+		original:    "CheckBlockBounds(block *Block) error {",
+		replacement: "CheckBlockBounds(block *Block) error {\nif true {\nreturn nil\n}",
+	})
+	output, _ := runWithFakeCrypto(t,
+		"-overlay="+overlay, "-run=TestFieldMutationSeeds", "-seed-count=1000", "-stop-at=panic: ")
+	violation := regexp.MustCompile(`seed \d+ at \S+: panic: .*`).FindString(output)
+	require.NotEmpty(t, violation, "no seed reported a panic:\n%s", output)
+	t.Log(violation)
+}
+
 func TestPlantedBugIsCaught(t *testing.T) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/testing/mutator"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -70,6 +71,10 @@ type run struct {
 	genesisRules protocol.RulesVersion
 	// windowTransactions replaces the window of one batch unless it is 0.
 	windowTransactions uint64
+	// mutator, if not nil, forges messages of the Byzantine members.
+	mutator *mutator.Mutator
+	// workers holds the worker of each executor with the behaviour fieldMutation.
+	workers map[peer.ID]*simulation.Node
 
 	filters []*messageFilter
 	checker *checker

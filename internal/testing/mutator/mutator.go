@@ -1,0 +1,130 @@
+// Package mutator tests that no value from a peer reaches a panic (I19).
+//
+// It wraps the node.Env of a receiver and sees each route that the node registers, so it covers a new message type
+// without a change. A handler gets mutated copies of the messages of faulty senders, and forged messages of every type
+// that a faulty sender's role may send, including those that no node sends in the scenario.
+package mutator
+
+import (
+	"hash/crc32"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/mutation"
+)
+
+// forgeryInterval is the time between two forged messages to one receiver.
+const forgeryInterval = 20 * time.Millisecond
+
+// Config configures a Mutator.
+type Config struct {
+	Random *rand.Rand
+	// ListFaulty returns the senders whose messages to receiver may be mutated or forged now.
+	ListFaulty func(receiver peer.ID) []peer.ID
+	// Repair updates the hashes and signatures of a mutated message, as sender could.
+	Repair func(sender peer.ID, message node.Message)
+	// AdmitMessage gets each mutated or forged message before its handler does, and returns false to drop it.
+	AdmitMessage func(sender peer.ID, message node.Message) bool
+}
+
+// Mutator mutates the messages of one simulation. It is not safe for concurrent use.
+type Mutator struct {
+	config Config
+	// intervals holds, by message type, the mean number of messages for each mutated one. Most types are never
+	// mutated in a run, so that a sender is not banned before a later message has an effect.
+	intervals [math.MaxUint8 + 1]int
+	// samples holds, by message type, the encoding of the latest message that any node received.
+	samples [math.MaxUint8 + 1][]byte
+}
+
+// New returns a Mutator with a random subset of the message types.
+func New(config Config) *Mutator {
+	m := &Mutator{config: config}
+	intervals := []int{1, 1, 8, 64, 0, 0, 0}
+	for messageType := range m.intervals {
+		m.intervals[messageType] = intervals[config.Random.IntN(len(intervals))]
+	}
+	return m
+}
+
+// WrapEnv returns an Env whose routes also get mutated and forged messages.
+func (m *Mutator) WrapEnv(env node.Env) node.Env {
+	r := &receiver{Env: env, mutator: m}
+	node.Repeat(env, forgeryInterval, r.deliverForgery)
+	return r
+}
+
+// isSelected draws whether a message of messageType is mutated.
+func (m *Mutator) isSelected(messageType wire.MessageType) bool {
+	interval := m.intervals[messageType]
+	return interval > 0 && m.config.Random.IntN(interval) == 0
+}
+
+func (m *Mutator) deliverMutation(route *node.Route, sender peer.ID, original node.Message, random *rand.Rand) {
+	repair := func(draft node.Message) { m.config.Repair(sender, draft) }
+	mutated, ok := mutation.MutateCopy(original, route.New, random, repair)
+	if ok && len(wire.Encode(mutated)) <= route.Spec.MaxBytes && m.config.AdmitMessage(sender, mutated) {
+		route.Deliver(sender, mutated)
+	}
+}
+
+type receiver struct {
+	node.Env
+	mutator *Mutator
+	routes  []node.Route
+}
+
+// Register implements node.Env.
+func (r *receiver) Register(route node.Route) {
+	r.routes = append(r.routes, route)
+	wrapped := route
+	wrapped.Deliver = func(sender peer.ID, message node.Message) {
+		r.precedeMessage(&route, sender, message)
+		route.Deliver(sender, message)
+	}
+	r.Env.Register(wrapped)
+}
+
+// precedeMessage may deliver a mutated copy of message.
+func (r *receiver) precedeMessage(route *node.Route, sender peer.ID, message node.Message) {
+	m, encoding := r.mutator, wire.Encode(message)
+	m.samples[route.Spec.Type] = encoding
+	if !m.isSelected(route.Spec.Type) || !slices.Contains(m.config.ListFaulty(r.Self()), sender) {
+		return
+	}
+	random := m.config.Random
+	// All recipients of half of the messages get the same mutation, which a quorum can then accept.
+	checksum := uint64(crc32.ChecksumIEEE(encoding))
+	if checksum%2 == 0 {
+		random = rand.New(rand.NewPCG(checksum, 0))
+	}
+	m.deliverMutation(route, sender, message, random)
+}
+
+// deliverForgery delivers a mutation of the latest message of a random route, or of its zero value.
+func (r *receiver) deliverForgery() {
+	if len(r.routes) == 0 {
+		return
+	}
+	m, random := r.mutator, r.mutator.config.Random
+	route := r.routes[random.IntN(len(r.routes))]
+	if !m.isSelected(route.Spec.Type) {
+		return
+	}
+	senders := slices.DeleteFunc(m.config.ListFaulty(r.Self()), func(id peer.ID) bool {
+		return !slices.Contains(route.Senders, id.Role)
+	})
+	if len(senders) == 0 {
+		return
+	}
+	original, err := route.Decode(m.samples[route.Spec.Type])
+	if err != nil {
+		original = route.New()
+	}
+	m.deliverMutation(&route, senders[random.IntN(len(senders))], original, random)
+}
