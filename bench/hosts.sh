@@ -1,23 +1,26 @@
 #!/usr/bin/env bash
-# Prints the hosts file of a network of docs/performance.md. It reads one machine address per line.
+# Prints the hosts file of a network of docs/benchmarks.md. It reads one machine address per line.
 # Each line of the output ends with a comment that gives the cores that its machine needs.
+# SITES names a sites file, whose sites replace the network's own.
 #
-# Usage: hosts.sh A|H|S <addresses
+# Usage: hosts.sh A|H|S|R|W|P <addresses
 set -euo pipefail
-sites=(east west south)
+[[ ${1:-} == W ]] && default_sites=six-regions || default_sites=three-equidistant
+sites_line=$(jq -r '.sites | join(" ")' "${SITES:-$(dirname "$0")/sites/$default_sites.json}")
+read -ra sites <<<"$sites_line"
 
 # Usage: print_hosts MACHINE_COUNT CORE_COUNT [ROLE ROLE_SIZE]
 print_hosts() {
   local machine_count=$1 core_count=$2 role=${3:-} role_size=${4:-0} index address
   for ((index = 0; index < machine_count; index++)); do
     read -r address || { echo "hosts.sh: too few addresses" >&2 && exit 1; }
-    echo "$address site=${sites[index % 3]} ${role:+$role=$(((role_size + machine_count - 1 - index) / machine_count)) }# $core_count"
+    echo "$address site=${sites[index % ${#sites[@]}]} ${role:+$role=$(((role_size + machine_count - 1 - index) / machine_count)) }# $core_count"
   done
 }
 
 case ${1:-} in
 A | H)
-  print_hosts 3 8
+  print_hosts ${#sites[@]} 8
   print_hosts 6 8 gateway 6
   print_hosts 16 8 consensus 64
   print_hosts 12 4 collector 280
@@ -32,12 +35,35 @@ A | H)
   fi
   ;;
 S)
-  print_hosts 3 2
+  print_hosts ${#sites[@]} 2
   print_hosts 6 2 gateway 6
   print_hosts 8 2 consensus 16
   print_hosts 4 2 collector 28
   print_hosts 10 4 executor 10
   print_hosts 15 4 verifier 120
   ;;
-*) echo "usage: hosts.sh A|H|S <addresses" >&2 && exit 2 ;;
+R)
+  print_hosts ${#sites[@]} 2
+  print_hosts 6 2 gateway 6
+  print_hosts 16 2 consensus 16
+  print_hosts 6 2 collector 28
+  print_hosts 10 3 executor 10
+  print_hosts 16 4 verifier 96
+  ;;
+W)
+  print_hosts ${#sites[@]} 2
+  print_hosts 6 2 gateway 6
+  print_hosts 16 2 consensus 16
+  print_hosts 6 2 collector 28
+  print_hosts 10 2 executor 10
+  print_hosts 24 2 verifier 96
+  ;;
+P)
+  print_hosts 6 0.33 gateway 6
+  print_hosts 16 0.38 consensus 16
+  print_hosts 12 0.17 collector 28
+  print_hosts 8 1 executor 8
+  print_hosts 12 1 verifier 96
+  ;;
+*) echo "usage: hosts.sh A|H|S|R|W|P <addresses" >&2 && exit 2 ;;
 esac

@@ -37,7 +37,7 @@ func newBenchCommand() *cobra.Command {
 	flags.Uint64Var(&config.WarmupRate, "warmup-rate", 3000, "transactions per second before the step, at most --rate")
 	flags.DurationVar(&config.Warmup, "warmup", 10*time.Second, "whole seconds before the step of each scenario")
 	duration := flags.Duration("duration", 300*time.Second, "length of each scenario after the step")
-	flags.Uint64Var(&config.Seed, "seed", 1, "selects the machines that fail")
+	flags.Uint64Var(&config.Seed, "seed", 1, "selects the machines that fail, and when")
 	flags.Float64Var(&config.AuditFraction, "audit-sample", 1, "the `FRACTION` of the heights that the audit executes again")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if fraction := config.AuditFraction; !(fraction > 0 && fraction <= 1) {

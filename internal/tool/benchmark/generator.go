@@ -27,8 +27,7 @@ type generator struct {
 // listGenerators returns the generators that run on this machine. If that is the only machine, each site
 // with a gateway has one.
 func listGenerators(config *Config, manifest *devnet.Manifest) (generators []*generator, err error) {
-	// The manifest lists the gateways first, in the order of their URLs.
-	gatewaySites := config.listNodeSites(manifest)[:len(manifest.Gateways)]
+	gatewaySites := config.listGatewaySites(manifest)
 	addGenerator := func(index, count int, site string) {
 		flags := makeGatewayFlags(manifest.Gateways, gatewaySites, site)
 		generators = append(generators, &generator{Config: config, index: index, count: count, gatewayFlags: flags})

@@ -24,7 +24,11 @@ func (f *fault) inject(ctx context.Context, network *devnet.Network, startTime t
 		if err := load.SleepUntil(ctx, endTime); err != nil {
 			return err
 		}
-		return network.RestartNodes(f.NodeNames, f.EmptiedNames)
+		if f.Restarts {
+			return network.RestartNodes(f.NodeNames, f.EmptiedNames)
+		}
+		network.SignalNodes(f.NodeNames, syscall.SIGCONT)
+		return nil
 	}
 	// Each pause makes up for the measured running time, so late timers do not change the speed.
 	throttledAt, runningTime := time.Now(), time.Duration(0)

@@ -10,9 +10,12 @@ import (
 )
 
 const (
-	slowPeriod     = 20 * time.Second
-	slowSpeed      = 0.25
-	outageDuration = 30 * time.Second
+	slowPeriod           = 20 * time.Second
+	slowSpeed            = 0.25
+	outageDuration       = 30 * time.Second
+	regionOutageDuration = 25 * time.Second
+	// maxOnsetJitter spans many views, so that each seed meets another leader and phase.
+	maxOnsetJitter = 2 * time.Second
 )
 
 // mixedSpeeds spans the factor of 2 that is common between the processors of one cloud.
@@ -23,49 +26,64 @@ type machine struct {
 	name      string
 	role      peer.Role
 	nodeNames []string
+	// nodeNamesBySite has several entries only if the sites are emulated.
+	nodeNamesBySite map[string][]string
 }
 
 // listMachines groups nodes by host. If all are on one host, each node counts as a machine.
-func listMachines(nodes []devnet.NodeEntry) (machines []*machine) {
+func listMachines(nodes []devnet.NodeEntry, nodeSites []string) (machines []*machine) {
 	hasSeveralHosts := slices.ContainsFunc(nodes, func(node devnet.NodeEntry) bool { return node.Host != nodes[0].Host })
 	machinesByName := map[string]*machine{}
-	for _, node := range nodes {
+	for index, node := range nodes {
 		name := node.Name
 		if hasSeveralHosts {
 			name = node.Host
 		}
 		if machinesByName[name] == nil {
-			machinesByName[name] = &machine{name: name, role: node.Role}
+			machinesByName[name] = &machine{name: name, role: node.Role, nodeNamesBySite: map[string][]string{}}
 			machines = append(machines, machinesByName[name])
 		}
-		machinesByName[name].nodeNames = append(machinesByName[name].nodeNames, node.Name)
+		m, site := machinesByName[name], nodeSites[index]
+		m.nodeNames = append(m.nodeNames, node.Name)
+		m.nodeNamesBySite[site] = append(m.nodeNamesBySite[site], node.Name)
 	}
 	return machines
 }
 
-// fault runs the nodes of one machine at a fraction of their speed. Its times count from the end of the
-// warm-up. After a Speed of 0 the nodes are killed and restarted, those in EmptiedNames without their data.
+// fault runs the nodes of one machine at a fraction of their speed. Its times count from the end of the warm-up.
 type fault struct {
-	Machine      string        `json:"machine"`
-	NodeNames    []string      `json:"nodes"`
-	Start        time.Duration `json:"start_ns"`
-	End          time.Duration `json:"end_ns"`
-	Speed        float64       `json:"speed"`
-	EmptiedNames []string      `json:"emptied_nodes,omitempty"`
+	Machine   string        `json:"machine"`
+	NodeNames []string      `json:"nodes"`
+	Start     time.Duration `json:"start_ns"`
+	End       time.Duration `json:"end_ns"`
+	Speed     float64       `json:"speed"`
+	// Restarts kills and restarts the nodes at the end, those in EmptiedNames without their data.
+	Restarts     bool     `json:"restarts,omitempty"`
+	EmptiedNames []string `json:"emptied_nodes,omitempty"`
 }
 
-// faultPlanner returns the faults of the shuffled machines of one role. Those of one machine do not overlap.
-type faultPlanner func(machines []*machine, duration time.Duration) []fault
+// faultSchedule holds what the faults of all roles have in common.
+type faultSchedule struct {
+	duration time.Duration
+	// onset is the start of an outage, and site is the one that a regional outage affects.
+	onset time.Duration
+	site  string
+}
+
+// faultPlanner returns the faults of the shuffled machines of one role. Those of one node do not overlap.
+type faultPlanner func(machines []*machine, schedule faultSchedule) []fault
 
 // listFaults returns the same faults for the same arguments.
-func (s *Scenario) listFaults(machines []*machine, random *rand.Rand) (faults []fault) {
+func (s *Scenario) listFaults(machines []*machine, gatewaySites []string, random *rand.Rand) (faults []fault) {
 	if s.planFaults == nil {
 		return nil
 	}
+	schedule := faultSchedule{duration: s.Duration, site: gatewaySites[random.IntN(len(gatewaySites))]}
+	schedule.onset = s.Duration/10 + time.Duration(random.Int64N(int64(min(maxOnsetJitter, s.Duration/10))))
 	for role := range peer.RoleCount {
 		ofRole := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.role != role })
 		random.Shuffle(len(ofRole), func(a, b int) { ofRole[a], ofRole[b] = ofRole[b], ofRole[a] })
-		faults = append(faults, s.planFaults(ofRole, s.Duration)...)
+		faults = append(faults, s.planFaults(ofRole, schedule)...)
 	}
 	return faults
 }
@@ -75,34 +93,47 @@ func (m *machine) makeFault(start, end time.Duration, speed float64) fault {
 }
 
 // planSlowTenths slows a tenth of machines, rounded up, and the next tenth in each slowPeriod.
-func planSlowTenths(machines []*machine, duration time.Duration) (faults []fault) {
-	for start := time.Duration(0); start < duration; start += slowPeriod {
+func planSlowTenths(machines []*machine, schedule faultSchedule) (faults []fault) {
+	for start := time.Duration(0); start < schedule.duration; start += slowPeriod {
 		for range (len(machines) + 9) / 10 {
-			faults = append(faults, machines[len(faults)%len(machines)].makeFault(start, min(start+slowPeriod, duration), slowSpeed))
+			faults = append(faults, machines[len(faults)%len(machines)].makeFault(start, min(start+slowPeriod, schedule.duration), slowSpeed))
 		}
 	}
 	return faults
 }
 
-func planMixedSpeeds(machines []*machine, duration time.Duration) (faults []fault) {
+func planMixedSpeeds(machines []*machine, schedule faultSchedule) (faults []fault) {
 	for index, m := range machines {
 		if speed := mixedSpeeds[index%len(mixedSpeeds)]; speed < 1 {
-			faults = append(faults, m.makeFault(0, duration, speed))
+			faults = append(faults, m.makeFault(0, schedule.duration, speed))
 		}
 	}
 	return faults
 }
 
-// planOutage silences a quarter of machines, rounded down, after a tenth of duration. They return after
-// outageDuration, or a third of duration if that is shorter. The first executor returns without its data.
-func planOutage(machines []*machine, duration time.Duration) (faults []fault) {
-	start := duration / 10
+// planOutage silences a quarter of machines, rounded down. They restart after outageDuration, or a third
+// of the scenario if that is shorter. The first executor returns without its data.
+func planOutage(machines []*machine, schedule faultSchedule) (faults []fault) {
 	for index, m := range machines[:len(machines)/4] {
-		outage := m.makeFault(start, start+min(outageDuration, duration/3), 0)
+		outage := m.makeFault(schedule.onset, schedule.onset+min(outageDuration, schedule.duration/3), 0)
+		outage.Restarts = true
 		if index == 0 && m.role == peer.Executor {
 			outage.EmptiedNames = m.nodeNames[:1]
 		}
 		faults = append(faults, outage)
+	}
+	return faults
+}
+
+// planRegionOutage silences the nodes of one site. They resume after regionOutageDuration, or half of the
+// scenario if that is shorter.
+func planRegionOutage(machines []*machine, schedule faultSchedule) (faults []fault) {
+	for _, m := range machines {
+		outage := m.makeFault(schedule.onset, schedule.onset+min(regionOutageDuration, schedule.duration/2), 0)
+		outage.NodeNames = m.nodeNamesBySite[schedule.site]
+		if len(outage.NodeNames) > 0 {
+			faults = append(faults, outage)
+		}
 	}
 	return faults
 }

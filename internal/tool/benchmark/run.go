@@ -30,7 +30,7 @@ type Config struct {
 	Scenarios []Scenario
 	// StartTime begins the first scenario. If it is zero, that begins when the network is ready.
 	StartTime time.Time
-	// Seed selects the machines that fail.
+	// Seed selects the machines that fail, and when.
 	Seed uint64
 	// Each scenario steps from WarmupRate to Rate after Warmup.
 	Rate, WarmupRate uint64
@@ -50,7 +50,14 @@ func (c *Config) listNodeSites(manifest *devnet.Manifest) (sites []string) {
 	for _, host := range c.Hosts {
 		hostSites[host.Address] = host.Site
 	}
+	executorCount := 0
 	for index, id := range manifest.ListIDs() {
+		// The executors precede the workers, which were dealt to them in turn.
+		if id.Role == peer.Executor {
+			executorCount++
+		} else if id.Role == peer.Worker {
+			id.Index %= executorCount
+		}
 		if emulated := c.Start.EmulatedSites; emulated != nil {
 			sites = append(sites, emulated.Sites[emulated.GetSite(id.Index)])
 		} else {
@@ -58,6 +65,21 @@ func (c *Config) listNodeSites(manifest *devnet.Manifest) (sites []string) {
 		}
 	}
 	return sites
+}
+
+// listGatewaySites returns the site of each of manifest.Gateways, which are the first nodes of a manifest.
+func (c *Config) listGatewaySites(manifest *devnet.Manifest) []string {
+	return c.listNodeSites(manifest)[:len(manifest.Gateways)]
+}
+
+func (c *Config) checkSites(manifest *devnet.Manifest) error {
+	sites := c.listGatewaySites(manifest)
+	for _, scenario := range c.Scenarios {
+		if scenario.needsSites && slices.Min(sites) == slices.Max(sites) {
+			return fmt.Errorf("scenario %s needs gateways in at least two sites: use --emulate-sites, or site=NAME in the hosts file", scenario.Name)
+		}
+	}
+	return nil
 }
 
 // period is a scheduled scenario.
@@ -72,10 +94,11 @@ type period struct {
 }
 
 func (c *Config) schedulePeriods(manifest *devnet.Manifest) (periods []period) {
-	machines, nextTime := listMachines(manifest.Nodes), c.StartTime
+	machines, nextTime := listMachines(manifest.Nodes, c.listNodeSites(manifest)), c.StartTime
 	for index, scenario := range c.Scenarios {
 		p := period{Scenario: scenario, name: fmt.Sprintf("%d-%s", index+1, scenario.Name), warmupTime: nextTime.Add(setupTime)}
-		p.startTime, p.faults = p.warmupTime.Add(c.Warmup), scenario.listFaults(machines, rand.New(rand.NewPCG(c.Seed, uint64(index))))
+		p.startTime = p.warmupTime.Add(c.Warmup)
+		p.faults = scenario.listFaults(machines, c.listGatewaySites(manifest), rand.New(rand.NewPCG(c.Seed, uint64(index))))
 		if scenario.changesEpoch {
 			p.approvers = slices.DeleteFunc(slices.Clone(manifest.Nodes), func(node devnet.NodeEntry) bool { return node.Role != peer.Consensus })
 		}
@@ -92,7 +115,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	generators, err := listGenerators(&config, manifest)
-	if err = errors.Join(err, os.MkdirAll(config.ResultDirectory, 0o755)); err != nil {
+	if err = errors.Join(err, config.checkSites(manifest), os.MkdirAll(config.ResultDirectory, 0o755)); err != nil {
 		return err
 	}
 	var network *devnet.Network

@@ -17,6 +17,8 @@ type Scenario struct {
 	loadFlags    []string
 	planFaults   faultPlanner
 	changesEpoch bool
+	// needsSites requires gateways in at least two sites.
+	needsSites bool
 }
 
 var scenarios = map[string]Scenario{
@@ -26,6 +28,7 @@ var scenarios = map[string]Scenario{
 	"slow":    {planFaults: planSlowTenths},
 	"mixed":   {planFaults: planMixedSpeeds},
 	"outage":  {planFaults: planOutage},
+	"region":  {planFaults: planRegionOutage, needsSites: true},
 	"epoch":   {changesEpoch: true},
 }
 

@@ -46,7 +46,7 @@ type roleCounts [peer.RoleCount]int
 
 var fullSize = devkeys.Size{Clusters: 40, ClusterSize: 7, Consensus: 64, Executors: 10, Verifiers: 546}
 
-// layouts holds the networks A, H and W of docs/performance.md, and a small one for tests.
+// layouts holds the networks A, H, R and W of docs/performance.md, and a small one for tests.
 var layouts = map[string]layout{
 	"A": {
 		size: fullSize, gateways: 6, workersEach: 3, work: 5000, coreCount: 8, scale: 16,
@@ -60,6 +60,11 @@ var layouts = map[string]layout{
 		size:     devkeys.Size{Clusters: 4, ClusterSize: 7, Consensus: 16, Executors: 10, Verifiers: 96},
 		gateways: 6, work: 500, coreCount: 2, scale: 2,
 		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 24, peer.Gateway: 6},
+	},
+	"R": {
+		size:     devkeys.Size{Clusters: 4, ClusterSize: 7, Consensus: 16, Executors: 10, Verifiers: 96},
+		gateways: 6, work: 5000, coreCount: 4, scale: 2,
+		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 16, peer.Gateway: 6},
 	},
 	"small": {
 		size:     devkeys.Size{Clusters: 6, ClusterSize: 3, Consensus: 13, Executors: 10, Verifiers: 150},

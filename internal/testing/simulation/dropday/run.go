@@ -34,7 +34,7 @@ const (
 // Config describes one run.
 type Config struct {
 	Seed uint64
-	// Network is A, H, W or small, and Scenario is healthy, slow, outage, region or pauses.
+	// Network is A, H, R, W or small, and Scenario is healthy, slow, outage, region or pauses.
 	Network, Scenario string
 	// Sites is nil for three sites 80 ms apart. Labeling selects what the nodes register.
 	Sites    *topology.Topology
