@@ -9,7 +9,9 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/remint/remint/internal/ledger/blocktable"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/wire"
@@ -17,7 +19,7 @@ import (
 
 const (
 	// blockTable is the only key prefix that the chain uses in its store.
-	blockTable = 'b'
+	blockTable = blocktable.Prefix
 	// cacheSize is the number of recent blocks held in memory.
 	cacheSize     = 512
 	recordVersion = 1
@@ -31,16 +33,6 @@ func DecodeRecord(data []byte, value wire.Coder) error { return wire.Decode(data
 
 func addVersion(value wire.Coder) wire.Coder {
 	return wire.AddVersion("consensus record", recordVersion, value)
-}
-
-type blockRecord struct {
-	block        protocol.Block
-	finalization *protocol.QuorumSignature
-}
-
-func (r *blockRecord) Code(c *wire.Codec) {
-	r.block.Code(c)
-	wire.Optional(c, &r.finalization)
 }
 
 // Chain is the finalized chain of one epoch. Its methods run on the loop, and the blocks it returns are
@@ -62,22 +54,22 @@ func Open(env node.Env, store storage.Store, committee *protocol.Committee) (*Ch
 	c := &Chain{store: store, transition: committee.Transition, first: first, tip: first}
 	var decodeErr error
 	err := store.ScanReverse([]byte{blockTable}, []byte{blockTable + 1}, func(_, value []byte) bool {
-		var record blockRecord
-		if decodeErr = DecodeRecord(value, &record); decodeErr != nil {
+		var record blocktable.Record
+		if decodeErr = wire.Decode(value, &record); decodeErr != nil {
 			return false
 		}
-		if c.tip == first && record.finalization != nil {
-			c.tip, c.finalization = &record.block, *record.finalization
+		if c.tip == first && record.Finalization != nil {
+			c.tip, c.finalization = &record.Block, *record.Finalization
 		}
-		height := record.block.Header.Height
-		c.cache[height%cacheSize] = &record.block
+		height := record.Block.Header.Height
+		c.cache[height%cacheSize] = &record.Block
 		return c.tip.Header.Height-height < cacheSize-1
 	})
 	if err := cmp.Or(err, decodeErr, c.loadLowestHeight()); err != nil {
 		return nil, fmt.Errorf("load finalized blocks: %w", err)
 	}
 	c.tipID = c.tip.Header.ComputeID()
-	startServer(env, c)
+	blocktable.StartServer(env, store, func() uint64 { return c.tip.Header.Height }, peer.Consensus, peer.Executor, peer.Gateway)
 	return c, nil
 }
 
@@ -105,14 +97,14 @@ func (c *Chain) GetBlock(height uint64) (*protocol.Block, error) {
 	if err == nil && !found {
 		return nil, fmt.Errorf("read block %d: not found, the tip has height %d", height, c.tip.Header.Height)
 	}
-	var record blockRecord
+	var record blocktable.Record
 	if err == nil {
-		err = DecodeRecord(data, &record)
+		err = wire.Decode(data, &record)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read block %d: %w", height, err)
 	}
-	return &record.block, nil
+	return &record.Block, nil
 }
 
 // FindRecentBlock returns the cached block with id, or nil.
@@ -139,12 +131,8 @@ func (c *Chain) Append(blocks []*protocol.Block, finalization protocol.QuorumSig
 		return fmt.Errorf("finalized block %d has parent %s, expected the tip %s", first.Height, first.Parent, c.tipID)
 	}
 	last := blocks[len(blocks)-1]
+	blocktable.PutBlocks(&batch, blocks, finalization)
 	for _, block := range blocks {
-		record := blockRecord{block: *block}
-		if block == last {
-			record.finalization = &finalization
-		}
-		batch.Set(storage.MakeKey(blockTable, block.Header.Height), EncodeRecord(&record))
 		c.cache[block.Header.Height%cacheSize] = block
 	}
 	if err := c.store.Apply(&batch); err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/remint/remint/internal/ledger/blocktable"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/storage"
 )
@@ -22,7 +23,7 @@ func (c *Chain) loadLowestHeight() error {
 
 func (c *Chain) addDeletion(batch *storage.Batch, lowestHeight uint64) {
 	c.lowestHeight = lowestHeight
-	batch.DeleteRange(storage.MakeKey(blockTable, 0), storage.MakeKey(blockTable, lowestHeight))
+	blocktable.DeleteBelow(batch, lowestHeight)
 }
 
 // DeleteBelow deletes the blocks below height, which is at most the tip's.
