@@ -49,7 +49,7 @@ func CreateDrop(drop uint64, terms DropTerms) Operation {
 	return operation
 }
 
-// PauseDrop suspends the purchases or entries of the sender's drop. Resales continue.
+// PauseDrop suspends the purchases of the sender's drop. Resales continue. A raffle cannot be paused.
 func PauseDrop(drop uint64) Operation { return Operation{Kind: market.PauseDrop, Drop: drop} }
 
 // ResumeDrop undoes PauseDrop.

@@ -3,6 +3,7 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -98,6 +99,15 @@ func TestStoredLedgerActivatesMoney(t *testing.T) {
 	require.Equal(t, client.Payment{IsRedemption: true, Account: 46, Amount: 200}, getValue[client.Payment](c.network, "payment wire-1"))
 	funds, balance := getValue[client.Funds](c.network, "funds"), getValue[client.Account](c.network, "account 50").Balance
 	require.Equal(t, supply+300, *funds.Supply)
+
+	newAccount := fmt.Sprint(genesis.AccountCount + 1000)
+	c.requireRefusedProposal("pass --gateway", "--issuer", newAccount)
+	c.requireRefusedProposal("issuer "+newAccount+" does not exist", "--issuer", newAccount, "--gateway", c.Gateways[0])
+	c.requireRefusedProposal("block_interval_ms=50000", "--block-interval-ms", "50000")
+	creation := c.runWalletLine("create-account --dev-account 44 --json --new-key %s", c.getPath("issuer.key"))
+	newAccount = string(decodeJSON[map[string]json.RawMessage](t, []byte(creation))["new_account"])
+	c.proposeChange("--issuer", newAccount, "--gateway", c.Gateways[0])
+	funds = getValue[client.Funds](c.network, "funds")
 
 	applyChange("--issuer none")
 	c.requireWalletRefusal("not_issuer", "issue --dev-account 44 --to 46 --amount 500 --reference card-2")

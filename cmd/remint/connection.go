@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/assembly/genesisfile"
@@ -35,9 +36,14 @@ func addConnectionFlags(command *cobra.Command) *connection {
 func addGatewayFlags(command *cobra.Command) *connection {
 	c, flags := &connection{}, command.Flags()
 	flags.StringVar(&c.genesisPath, "genesis", "", "the genesis `FILE`")
+	c.addEndpointFlags(flags)
+	return c
+}
+
+// addEndpointFlags adds the flags that select the gateways.
+func (c *connection) addEndpointFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.config.Gateways, "gateway", nil, "a gateway's `URL` (repeatable)")
 	flags.StringVar(&c.caPath, "ca-file", "", "a PEM `FILE` with the authorities of https gateways, instead of the system's")
-	return c
 }
 
 // fetchCommittee returns the latest epoch that a gateway proves.

@@ -24,10 +24,6 @@ func setApproverAction(command *cobra.Command, action func(*ceremony.Approver) e
 	}
 }
 
-func addSupplyAccountsFlag(command *cobra.Command) *string {
-	return command.Flags().String("accounts", "", "the accounts.bin `FILE` of the launch, for the first issuer of a network without genesis_supply")
-}
-
 func newProposeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "propose --dir DIRECTORY", Short: "Publish and approve a change, in which the convicted nodes leave too"}
 	var terms ceremony.ProposalTerms
@@ -39,13 +35,13 @@ func newProposeCommand() *cobra.Command {
 	flags.Uint64Var(&terms.PeerProtocol, "peer-protocol", 0, "the peer protocol `VERSION` of the staged binaries (default: unchanged)")
 	addParameterChangeFlags(flags)
 	addPayoutFlag(flags, &terms.PayoutAccounts)
-	accountsPath := addSupplyAccountsFlag(command)
+	state := addStateFlags(command)
 	setApproverAction(command, func(approver *ceremony.Approver) (err error) {
 		committee := approver.Committee
 		if terms.Parameters, err = applyParameterFlags(flags, committee.Parameters); err != nil {
 			return err
 		}
-		if err := ceremony.DeriveSupply(committee, terms.Parameters, *accountsPath); err != nil {
+		if err := ceremony.DeriveSupply(committee, terms.Parameters, state.accountsPath); err != nil {
 			return err
 		}
 		for _, name := range *leavingNames {
@@ -73,7 +69,7 @@ func newProposeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return approveProposal(command, approver, proposal, report, *accountsPath)
+		return approveProposal(command, approver, proposal, report, state)
 	})
 	return command
 }
@@ -89,13 +85,13 @@ func findNodeKey(committee *protocol.Committee, name string) (nodeKey eddsa.Publ
 	return nodeKey, false
 }
 
-// approveProposal checks proposal against report and the genesis accounts, approves it, and prints it with its tally.
-func approveProposal(command *cobra.Command, approver *ceremony.Approver, proposal *membership.Proposal, report *membership.Report, accountsPath string) error {
+// approveProposal checks proposal against report and the state, approves it, and prints it with its tally.
+func approveProposal(command *cobra.Command, approver *ceremony.Approver, proposal *membership.Proposal, report *membership.Report, state *stateFlags) error {
 	change, err := ceremony.CheckProposal(proposal, approver.Committee, report.GetChainState())
 	if err != nil {
 		return err
 	}
-	if err := ceremony.CheckSupply(approver.Committee, change.Parameters, accountsPath); err != nil {
+	if err := state.checkChange(command.Context(), approver, change); err != nil {
 		return err
 	}
 	tally, err := approver.Approve(command.Context(), proposal)
@@ -116,13 +112,13 @@ func newApproveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "approve --dir DIRECTORY --proposal ID", Short: "Approve a proposal instead of any other; a quorum of approvals ends the epoch"}
 	path, idText := addDirectoryFlag(command, "the consensus node's directory"), command.Flags().String("proposal", "", "the `ID` of the proposal that the operator has read in show")
 	requireFlags(command, "proposal")
-	accountsPath := addSupplyAccountsFlag(command)
+	state := addStateFlags(command)
 	command.Args, command.RunE = cobra.NoArgs, func(*cobra.Command, []string) error {
 		var id protocol.Hash
 		if err := id.UnmarshalText([]byte(*idText)); err != nil {
 			return fmt.Errorf("--proposal: %w", err)
 		}
-		err := approvePendingProposal(command, *path, *accountsPath, id)
+		err := approvePendingProposal(command, *path, state, id)
 		if err != nil && ceremony.HasTakenEffect(*path, id) {
 			_, err = fmt.Fprintln(command.OutOrStdout(), "the proposal has already taken effect")
 		}
@@ -131,7 +127,7 @@ func newApproveCommand() *cobra.Command {
 	return command
 }
 
-func approvePendingProposal(command *cobra.Command, path, accountsPath string, id protocol.Hash) error {
+func approvePendingProposal(command *cobra.Command, path string, state *stateFlags, id protocol.Hash) error {
 	approver, err := ceremony.OpenApprover(path)
 	if err != nil {
 		return err
@@ -144,7 +140,7 @@ func approvePendingProposal(command *cobra.Command, path, accountsPath string, i
 	if err != nil {
 		return err
 	}
-	return approveProposal(command, approver, proposal, report, accountsPath)
+	return approveProposal(command, approver, proposal, report, state)
 }
 
 func newWithdrawCommand() *cobra.Command {

@@ -77,6 +77,7 @@ type operationFailure struct {
 var operationAdvice = map[operationFailure]string{
 	{market.CreateDrop, "invalid_argument"}:   dropTermsAdvice,
 	{market.CreateRaffle, "invalid_argument"}: dropTermsAdvice + ", and a future --end-time-ms in Unix milliseconds, at most 30 days after the start",
+	{market.PauseDrop, "wrong_drop_kind"}:     "a raffle cannot be paused; cancel it with `remint wallet end-drop`",
 	{market.SetRecovery, "invalid_argument"}:  "use a --delay-ms from 1 to a year",
 	{market.Redeem, "not_issuer"}:             "add the issuer that `remint membership show` prints as --sponsor-key, because the signer's funds are destroyed",
 }

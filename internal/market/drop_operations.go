@@ -135,7 +135,7 @@ func (c runContext) chargePurchase(dropID uint64, drop *Drop) protocol.Code {
 }
 
 var (
-	pauseDropDefinition  = defineStatusChange("pause_drop", "Suspend a drop's purchases or entries, as its creator", 42, DropPaused)
+	pauseDropDefinition  = defineStatusChange("pause_drop", "Suspend a drop's purchases, as its creator", 42, DropPaused)
 	resumeDropDefinition = defineStatusChange("resume_drop", "Resume a paused drop, as its creator", 43, DropActive)
 	endDropDefinition    = defineStatusChange("end_drop", "End a drop for good or cancel a raffle, as its creator or after the raffle's expiry", 44, DropEnded)
 )
@@ -159,6 +159,9 @@ func defineStatusChange(name, summary string, number byte, status DropStatus) de
 				return CodeDropEnded
 			case !cancelsExpiredRaffle && c.Exists(makeCloseHeightKey(o.Drop)): // The creator may know the winners by now.
 				return CodeRaffleClosed
+			case status == DropPaused && drop.IsRaffle() && c.Rules >= protocol.Rules4:
+				// A pause would let the creator admit only its own entries.
+				return CodeWrongDropKind
 			}
 			drop.Status = status
 			c.Write(MakeDropKey(o.Drop), drop.Encode())

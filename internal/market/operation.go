@@ -106,7 +106,7 @@ func (o *Operation) findInteger(name string) *uint64 {
 	return nil
 }
 
-// Validate returns an error if the encoding of o would be malformed.
+// Validate returns an error if the encoding of o would be malformed, or if a value is almost certainly a mistake.
 func (o *Operation) Validate() error {
 	switch {
 	case !o.Kind.IsDefined():
@@ -118,7 +118,7 @@ func (o *Operation) Validate() error {
 	case len(o.Reference) > maxReferenceBytes || !utf8.ValidString(o.Reference):
 		return fmt.Errorf("reference has %d bytes, expected valid UTF-8 of at most %d", len(o.Reference), maxReferenceBytes)
 	}
-	return nil
+	return o.checkMistakes()
 }
 
 // IsUnknown reports whether this version cannot decode o. Only Payload is then set.

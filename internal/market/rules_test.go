@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/contract"
@@ -82,4 +83,28 @@ func TestFormatsShareNoncesAcrossActivation(t *testing.T) {
 			t.Errorf("step %+v has code=%q", step, outcome.Reason)
 		}
 	}
+}
+
+func TestRaffleCannotBePausedFromRules4(t *testing.T) {
+	const raffle = 77
+	ledger, nonce := newLedger(t), uint64(0)
+	requireCode := func(expected p.Code, rules p.RulesVersion, operation market.Operation) {
+		t.Helper()
+		nonce++
+		transaction := makeTransaction(creator, operation)
+		ledger.Parameters.RulesVersion, transaction.Nonce = rules, nonce
+		outcome, _ := ledger.ExecuteTransaction(transaction)
+		require.Equal(t, market.GetCodeName(expected), market.GetCodeName(outcome.Reason), operation.Kind)
+	}
+	creation := market.Operation{Kind: market.CreateRaffle, Drop: raffle, Supply: 1, EndTimeMs: ledger.TimeMs + 1000}
+	pause := market.Operation{Kind: market.PauseDrop, Drop: raffle}
+	entry := market.Operation{Kind: market.EnterRaffle, Drop: raffle}
+	requireCode(p.CodeNone, p.Rules3, creation)
+	requireCode(p.CodeNone, p.Rules3, pause)
+	requireCode(market.CodeDropPaused, p.Rules4, entry)
+	requireCode(p.CodeNone, p.Rules4, market.Operation{Kind: market.ResumeDrop, Drop: raffle})
+	requireCode(market.CodeWrongDropKind, p.Rules4, pause)
+	requireCode(p.CodeNone, p.Rules4, entry)
+	requireCode(p.CodeNone, p.Rules4, market.Operation{Kind: market.PauseDrop, Drop: openDrop})
+	requireCode(p.CodeNone, p.Rules4, market.Operation{Kind: market.EndDrop, Drop: raffle})
 }

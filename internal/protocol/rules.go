@@ -17,7 +17,7 @@ const (
 	Rules2
 	// Rules3 adds sponsored fees, several keys per account, co-signed drops, raffles and issuance.
 	Rules3
-	// Rules4 bounds what the creator of a raffle can do once it has entries.
+	// Rules4 forbids the pause of a raffle.
 	Rules4
 	// LatestRules is the highest version that this binary implements.
 	LatestRules = Rules4

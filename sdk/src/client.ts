@@ -7,6 +7,7 @@ import { parseGenesis, type Genesis } from "./protocol/genesis.js";
 import { isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
 import { queryKeyLink, queryKeys, type AccountKeys } from "./protocol/keyring.js";
 import { queryFunds, queryPayment, type Funds, type Payment } from "./protocol/money.js";
+import { checkMistakes } from "./protocol/mistakes.js";
 import { getRequiredRules, type Operation } from "./protocol/operation.js";
 import {
   queryAccount,
@@ -146,6 +147,7 @@ export class Client {
   /** minRules is the rules version that the signatures need. */
   private makeUnsigned(account: Uint64, operation: Operation, options: SignOptions, minRules = 1): UnsignedTransaction {
     const rules = Math.max(this.rulesVersion, getRequiredRules(operation), minRules);
+    checkMistakes(operation, options.expiryMs);
     return {
       account,
       nonce: options.nonce ?? this.nonces.allocateNonce(convertUint64("account", account)),

@@ -28,7 +28,7 @@ test("the pipeline page shows waits, refusals and a verified seal", async () => 
     2,
     deriveDevelopmentKey(client.genesis, 2),
     { op: "buy_drop", drop: 1, maxPrice: 1000 },
-    { expiryMs: 1 },
+    { expiryMs: 10 ** 12 },
   );
   await assert.rejects(client.submitTransaction(expired), ExpiredError);
   await explorer.waitForText("expired");

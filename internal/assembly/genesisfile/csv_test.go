@@ -54,7 +54,7 @@ func TestImportNamesLineAndCause(t *testing.T) {
 		header + "0,\"KEY0,1":                          "line 2: extraneous",
 		header + "1,KEY0,1":                            "line 2: account=1, expected 0 to 0",
 		header + "0,KEY0,1\n0,KEY1,1":                  "line 3: account=0 is already on line 2",
-		header + "0," + strings.Repeat("0", 64) + ",1": "small order",
+		header + "0," + strings.Repeat("0", 64) + ",1": "not a curve point of prime order",
 	} {
 		if _, err := parseAccounts(strings.NewReader(keyReplacer.Replace(text))); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q gives error %v, expected one with %q", text, err, expected)

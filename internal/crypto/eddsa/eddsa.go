@@ -25,6 +25,12 @@ func (k PublicKey) IsSecure() bool {
 	return err == nil && !point.IsSmallOrder()
 }
 
+// HasPrimeOrder reports whether the key belongs to a private key. That is true of a sixteenth of all 32-byte strings.
+func (k PublicKey) HasPrimeOrder() bool {
+	point, err := k.decompress()
+	return err == nil && !point.IsIdentity() && point.IsTorsionFree()
+}
+
 // HasSmallOrder reports whether the key is any encoding of a point of small order, such as the zero
 // value. Under ZIP-215 anybody can sign for such a key.
 func (k PublicKey) HasSmallOrder() bool {

@@ -37,7 +37,7 @@ func exportKeyTraffic(t *testing.T, seed uint64) (export []byte) {
 func checkExport(t *testing.T, accountCount uint64, export []byte) *history.Report {
 	path := filepath.Join(t.TempDir(), "export.jsonl")
 	require.NoError(t, os.WriteFile(path, export, 0o600))
-	report, err := history.Check(history.Genesis{AccountCount: accountCount, RulesVersion: 3, Fee: 1}, []string{path}, nil)
+	report, err := history.Check(history.Genesis{AccountCount: accountCount, RulesVersion: uint64(protocol.LatestRules), Fee: 1}, []string{path}, nil)
 	require.NoError(t, err)
 	return report
 }

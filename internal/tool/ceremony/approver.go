@@ -62,6 +62,9 @@ func OpenLocalClient(node *nodedir.Directory) (client *membership.Client, isVote
 	return client, offset >= 0, nil
 }
 
+// GetGenesisPath returns the path of the node's genesis file.
+func (a *Approver) GetGenesisPath() string { return a.node.ResolvePath(a.node.Config.GenesisFile) }
+
 // HasTakenEffect reports whether the latest epoch of the node at path began with the proposal with id, even
 // if this binary lacks the rules of that epoch.
 func HasTakenEffect(path string, id protocol.Hash) bool {

@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/assembly/nodedir"
@@ -89,6 +90,9 @@ func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremon
 	rosterPath := filepath.Join(path, rosterName)
 	if _, err := os.Stat(rosterPath); !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s exists: a new ceremony needs a new shared directory", rosterPath)
+	}
+	if err := terms.checkMistakes(time.Now()); err != nil {
+		return nil, err
 	}
 	registrations, sources, err := readRegistrations(path)
 	if err != nil {

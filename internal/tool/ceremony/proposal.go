@@ -100,6 +100,11 @@ func CheckProposal(proposal *membership.Proposal, committee *protocol.Committee,
 	if err := cmp.Or(err, checkRegistrations(proposal, committee)); err != nil {
 		return nil, err
 	}
+	if change.Parameters != nil {
+		if err := checkParameters(change.Parameters, &committee.Parameters); err != nil {
+			return nil, err
+		}
+	}
 	placeholders := slices.Repeat(committee.ShareKeys[:1], len(committee.ListNextMembers(change, peer.Consensus)))
 	draft, err := protocol.ParseChange(membership.EncodeChange(*change, placeholders))
 	if err != nil {

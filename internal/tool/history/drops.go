@@ -102,6 +102,8 @@ func (m *model) changeStatus(operation *Operation) string {
 		return "drop_ended"
 	case target.raffle != nil && target.raffle.closeHeight != 0:
 		return "raffle_closed"
+	case target.raffle != nil && operation.Op == "pause_drop" && m.rulesVersion >= 4:
+		return "wrong_drop_kind"
 	}
 	target.isPaused, target.isEnded = operation.Op == "pause_drop", operation.Op == "end_drop"
 	return ""

@@ -1,0 +1,105 @@
+package market
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+)
+
+// A plausible Unix time in milliseconds is in the years 2001 to 5138. The present in seconds is below that range,
+// and in microseconds above it.
+const (
+	minPlausibleTimeMs = 1e12
+	maxPlausibleTimeMs = 1e14
+)
+
+const (
+	secondsPerHour = 3600
+	minuteMs       = 60_000
+	hourMs         = 60 * minuteMs
+)
+
+// missingValueTexts are what programming languages print for a missing value.
+var missingValueTexts = []string{"undefined", "null", "NaN", "[object Object]", "[object Promise]", "None", "<nil>"}
+
+// checkMistakes returns an error for a value that the ledger may accept for good, but that is almost certainly not
+// what the caller meant. The SDK's checkMistakes has the same conditions.
+func (o *Operation) checkMistakes() error {
+	return cmp.Or(
+		checkUnixTime("start_time_ms", o.StartTimeMs),
+		checkUnixTime("end_time_ms", o.EndTimeMs),
+		checkDelay(o.DelayMs),
+		checkReference(o.Reference),
+		checkMetadata(o.Metadata),
+		o.checkNewKey(),
+	)
+}
+
+// checkUnixTime accepts 0 and math.MaxUint64, which mean "at once" and "never".
+func checkUnixTime(name string, timeMs uint64) error {
+	switch {
+	case timeMs > 0 && timeMs < minPlausibleTimeMs:
+		year := time.UnixMilli(int64(timeMs)).UTC().Year()
+		return fmt.Errorf("%s=%d is in %d, expected a Unix time in milliseconds, not in seconds or a duration",
+			name, timeMs, year)
+	case timeMs >= maxPlausibleTimeMs && timeMs != math.MaxUint64:
+		return fmt.Errorf("%s=%d is after the year 5000, expected a Unix time in milliseconds, not in a smaller unit",
+			name, timeMs)
+	}
+	return nil
+}
+
+// checkDelay rejects a short delay that is whole hours if read as seconds, unless it is also whole minutes.
+func checkDelay(delayMs uint64) error {
+	if delayMs < hourMs && delayMs%secondsPerHour == 0 && delayMs%minuteMs != 0 {
+		return fmt.Errorf("delay_ms=%d is only %s, expected milliseconds: %d hours are %d",
+			delayMs, time.Duration(delayMs)*time.Millisecond, delayMs/secondsPerHour, delayMs*1000)
+	}
+	return nil
+}
+
+func checkReference(reference string) error {
+	switch {
+	case strings.TrimSpace(reference) != reference || strings.ContainsFunc(reference, isInvisible):
+		return fmt.Errorf("reference=%+q has surrounding space or an invisible character, "+
+			"so a retry without it would pay again", reference)
+	case slices.Contains(missingValueTexts, reference):
+		return fmt.Errorf("reference=%q is the text of a missing value, expected the ID of the payment", reference)
+	}
+	return nil
+}
+
+func checkMetadata(metadata []byte) error {
+	if !utf8.Valid(metadata) {
+		return errors.New("metadata is not valid UTF-8: it has another encoding, or is truncated inside a character")
+	}
+	return nil
+}
+
+func isInvisible(character rune) bool { return unicode.In(character, unicode.Cc, unicode.Cf) }
+
+// checkNewKey leaves keys of small order and passkeys to the ledger, which validates them.
+func (o *Operation) checkNewKey() error {
+	var key eddsa.PublicKey
+	switch {
+	case o.HasPublicKey():
+		key = o.PublicKey
+	case o.HasKey() && !o.Key.IsPasskey() && o.Kind != RemoveKey:
+		key = o.Key.GetEd25519()
+	default:
+		return nil
+	}
+	if key.HasPrimeOrder() || key.HasSmallOrder() {
+		return nil
+	}
+	// The message omits the key, which may be a secret.
+	return fmt.Errorf("the key of %s belongs to no private key: it is mistyped, or is not a public key", o.Kind)
+}

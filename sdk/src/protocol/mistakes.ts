@@ -1,0 +1,82 @@
+// Values that the ledger may accept for good, but that are almost certainly not what the caller meant.
+import { ed25519 } from "@noble/curves/ed25519.js";
+import type { Operation } from "./operation.js";
+import { convertUint64, type Uint64 } from "./wire.js";
+
+// The years 2001 to 5138. The present in seconds is below that range, and in microseconds above it.
+const MIN_PLAUSIBLE_TIME_MS = 10n ** 12n;
+const MAX_PLAUSIBLE_TIME_MS = 10n ** 14n;
+const NEVER = 2n ** 64n - 1n;
+
+const SECONDS_PER_HOUR = 3600n;
+const MINUTE_MS = 60_000n;
+const HOUR_MS = 60n * MINUTE_MS;
+
+const MISSING_VALUE_TEXTS = ["undefined", "null", "NaN", "[object Object]", "[object Promise]", "None", "<nil>"];
+
+function checkUnixTime(name: string, value: Uint64 | undefined): void {
+  const timeMs = convertUint64(name, value ?? 0);
+  const expectation = "expected a Unix time in milliseconds";
+  if (timeMs > 0n && timeMs < MIN_PLAUSIBLE_TIME_MS) {
+    const year = new Date(Number(timeMs)).getUTCFullYear();
+    throw new RangeError(`${name}=${timeMs} is in ${year}, ${expectation}, not in seconds or a duration`);
+  }
+  if (timeMs >= MAX_PLAUSIBLE_TIME_MS && timeMs !== NEVER)
+    throw new RangeError(`${name}=${timeMs} is after the year 5000, ${expectation}, not in a smaller unit`);
+}
+
+/** Rejects a short delay that is whole hours if read as seconds, unless it is also whole minutes. */
+function checkDelay(delayMs: bigint): void {
+  if (delayMs < HOUR_MS && delayMs % SECONDS_PER_HOUR === 0n && delayMs % MINUTE_MS !== 0n) {
+    const correction = `${delayMs / SECONDS_PER_HOUR} hours are ${delayMs * 1000n}`;
+    throw new RangeError(
+      `delayMs=${delayMs} is only ${Number(delayMs) / 1000} s, expected milliseconds: ${correction}`,
+    );
+  }
+}
+
+function checkReference(reference: string): void {
+  const field = `reference=${JSON.stringify(reference)}`;
+  if (/^\s|\s$|[\p{Cc}\p{Cf}]/u.test(reference))
+    throw new RangeError(
+      `${field} has surrounding space or an invisible character, so a retry without it would pay again`,
+    );
+  if (MISSING_VALUE_TEXTS.includes(reference))
+    throw new RangeError(`${field} is the text of a missing value, expected the ID of the payment`);
+}
+
+/** Rejects half of a surrogate pair, which String.slice can leave and which would be signed as U+FFFD. */
+function checkText(name: string, text: string | undefined): void {
+  if (/\p{Cs}/u.test(text ?? "")) throw new RangeError(`${name} has an unpaired surrogate, expected whole characters`);
+}
+
+function hasPrimeOrSmallOrder(publicKey: string): boolean {
+  try {
+    const point = ed25519.Point.fromHex(publicKey, true);
+    return point.isSmallOrder() || point.isTorsionFree();
+  } catch {
+    return false;
+  }
+}
+
+/** Leaves keys of small order and passkeys to the ledger, and malformed text to encodeOperation. */
+function checkNewKey(name: string, publicKey: string): void {
+  if (!/^[0-9a-f]{64}$/i.test(publicKey) || hasPrimeOrSmallOrder(publicKey)) return;
+  // The message omits the key, which may be a secret.
+  throw new RangeError(`${name} belongs to no private key: it is mistyped, or is not a public key`);
+}
+
+/** Throws a RangeError that names the cause. Operation.Validate in Go has the same conditions for an operation. */
+export function checkMistakes(operation: Operation, expiryMs: Uint64 | undefined): void {
+  checkUnixTime("expiryMs", expiryMs);
+  if ("startTimeMs" in operation) checkUnixTime("startTimeMs", operation.startTimeMs);
+  if ("endTimeMs" in operation) checkUnixTime("endTimeMs", operation.endTimeMs);
+  if ("delayMs" in operation) checkDelay(convertUint64("delayMs", operation.delayMs));
+  if ("metadata" in operation) checkText("metadata", operation.metadata);
+  if ("reference" in operation && typeof operation.reference === "string") {
+    checkText("reference", operation.reference);
+    checkReference(operation.reference);
+  }
+  if ("publicKey" in operation) checkNewKey("publicKey", operation.publicKey);
+  if ("key" in operation && operation.op !== "remove_key") checkNewKey("key", operation.key);
+}
