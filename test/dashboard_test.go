@@ -15,7 +15,7 @@ import (
 // The test reads the source, because a node exports some metrics only with an archive, a stall or a refusal.
 func TestDashboardAndAlertsNameExistingMetrics(t *testing.T) {
 	literalPattern, isDefined := regexp.MustCompile(`"(remint_\w+)"`), map[string]bool{}
-	for _, directory := range []string{"ledger", "market", "role", "runtime"} {
+	for _, directory := range []string{"assembly", "ledger", "market", "role", "runtime"} {
 		require.NoError(t, filepath.WalkDir(filepath.Join("../internal", directory), func(path string, _ fs.DirEntry, err error) error {
 			if strings.HasSuffix(path, ".go") && !strings.HasSuffix(path, "_test.go") {
 				for _, match := range literalPattern.FindAllSubmatch(readFile(t, path), -1) {
