@@ -22,6 +22,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/remint/remint/internal/testing/long"
 )
 
 const (
@@ -40,6 +42,13 @@ var (
 	slotCount = int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxSlotCount))
 	slots     = semaphore.NewWeighted(slotCount)
 )
+
+// defaultScenarios run without the tag long. Every other test that reserves slots is a long one.
+var defaultScenarios = []string{
+	"TestDemo", "TestEveryOperationAndFailureCode", "TestKilledNodes", "TestRestartWithoutSomeNodes",
+	"TestReturnWithEmptyDisk", "TestStoredLedgersResume", "TestByzantineNodesInEveryRole",
+	"TestLyingExecutorWithEveryVerifierApproving",
+}
 
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "remint-binary-")
@@ -80,9 +89,13 @@ func reserveResources(t *testing.T, requestedSlots int64) (directory string, bas
 	return reserveSlots(t, requestedSlots), lockPortBlock(t, firstPort, blockPortCount, portBlockCount)
 }
 
-// reserveSlots makes t parallel, waits for requestedSlots and returns a new directory.
+// reserveSlots makes t parallel, waits for requestedSlots and returns a new directory. It skips a long test.
 func reserveSlots(t *testing.T, requestedSlots int64) string {
 	t.Helper()
+	testName, _, _ := strings.Cut(t.Name(), "/")
+	if !slices.Contains(defaultScenarios, testName) {
+		long.SkipByDefault(t)
+	}
 	t.Parallel()
 	require.NoError(t, buildBinary())
 	requestedSlots = min(requestedSlots, slotCount)

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/sampling"
 	"github.com/remint/remint/internal/testing/chaintest"
+	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
@@ -38,6 +39,7 @@ func computeEscapeProbability(stages []sampling.Stage, verifierCount, faultyCoun
 // of the verifiers approve anything and the others never get the data. Each trial is another wrong
 // result with a real draw, and it escapes if VerifyApprovedResult, the voters' check, accepts it.
 func TestEscapeRateMatchesCalculation(t *testing.T) {
+	long.SkipByDefault(t)
 	t.Parallel()
 	const verifierCount, faultyCount, securityBits, trialCount = 546, 181, 7, 30000
 	// The draw of a single consensus node is its share, which saves the interpolation.

@@ -34,7 +34,7 @@
 // A run depends only on its seed, the build tags and GOMAXPROCS, which the tests set to 1. The
 // fakecrypto tag replaces signatures with a fast, forgeable double.
 //
-//	go test -tags byzantine ./internal/testing/simulation/system    # quick set and planted bugs
-//	internal/testing/simulation/system/sweep.sh 0 100000            # a seed range, on all cores
+//	go test -tags byzantine,long ./internal/testing/simulation/system   # quick set and planted bugs
+//	internal/testing/simulation/system/sweep.sh 0 100000                # a seed range, on all cores
 //	go test -tags byzantine,fakecrypto ./internal/testing/simulation/system -run TestSeeds -first-seed 7 -seed-count 1 -log
 package system

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/testing/long"
 )
 
 // mutation is a planted bug: a replacement in one file under internal/, applied by a build overlay.
@@ -57,11 +59,9 @@ var mutations = []mutation{
 // runWithFakeCrypto runs this package's tests with the signature double and the given arguments.
 func runWithFakeCrypto(t *testing.T, arguments ...string) (output string, err error) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("the test compiles the package again")
-	}
+	long.SkipByDefault(t)
 	t.Parallel()
-	arguments = append([]string{"test", "-tags=byzantine,fakecrypto", "-vet=off", "-count=1", "-v"}, arguments...)
+	arguments = append([]string{"test", "-tags=byzantine,fakecrypto,long", "-vet=off", "-count=1", "-v"}, arguments...)
 	data, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	return string(data), err
 }
