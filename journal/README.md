@@ -1,0 +1,151 @@
+# Journal
+
+Each entry records one design decision when it was made: the problem, the options with their figures, and what failed. The last column names
+what a later entry replaced, and [the manual](../docs/architecture.md) describes the present design. [`runs/`](runs) holds raw results.
+
+## Submission and admission
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [gateway](gateway.md) | Fill requests to the network's rate, resend only overtaken ones, and send receipts before the commit | Admission: [overload](overload.md) |
+| [overload](overload.md) | Hedge on evidence, and infer overload from growing waits | Detection: [backpressure](backpressure.md); hedges: [client-freshness](client-freshness.md) |
+| [backpressure](backpressure.md) | Admit by reported queue times and the gateway's own seal rate | Stalls and slots: [overload-or-stall](overload-or-stall.md) |
+| [overload-or-stall](overload-or-stall.md) | Recognize a stall by the deficit of the network's seals | |
+| [service-rate](service-rate.md) | Refuse the share by which arrivals exceed the executors' service rate | |
+| [verifier-service-rate](verifier-service-rate.md) | Estimate the verifiers' rate from drawn bytes and their time per byte | |
+| [light-load-refusals](light-load-refusals.md) | Assume a capacity of at least one batch per allowed wait | |
+| [author-choice](author-choice.md) | Rank collectors by faults and round trip, and use the one with the fewest open requests | |
+| [copies](copies.md) | Route an account to one home collector while copies are common | |
+| [unpaid-work](unpaid-work.md) | Charge unpaid work to credit that fees restore, at three levels | |
+
+## Availability and ordering
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [availability](availability.md) | Verify one chunk at a time, drop sealed chunks, and lease a supplier | Leases: [scheduling](scheduling.md) |
+| [consensus](consensus.md) | Send votes to all nodes, propose before the notarization, and nullify ahead | Skipping leaders: [slow-leaders](slow-leaders.md) |
+| [slow-leaders](slow-leaders.md) | Skip a leader that misses votes, and judge it once | |
+| [ordering-latency](ordering-latency.md) | Assemble each certificate in every site, and shorten the voting round | Announcements: [arrival-to-draw](arrival-to-draw.md) |
+| [arrival-to-draw](arrival-to-draw.md) | Announce batches to all sites, and prepare the draw share early | |
+| [outage-onset](outage-onset.md) | Request a missing certificate from other consensus nodes | |
+
+## Execution
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [execution](execution.md) | Speculate runs as records of host calls, and replay them in block order | Congestion: [dependency-depth](dependency-depth.md) |
+| [dependency-depth](dependency-depth.md) | Bound the depth of a chain by rule, and hedge chains of failures | |
+| [early-execution](early-execution.md) | Start a block at the vote of one source | |
+| [slow-workers](slow-workers.md) | Assign jobs by reported speed, and copy late ones | |
+| [executor-cpu](executor-cpu.md) | Make small savings in the engine and the trie, without custom hash assembly | |
+| [executor-saturation](executor-saturation.md) | Run a second local job | |
+| [relay](relay.md) | Let workers forward chunks above a threshold | |
+
+## Verification and sealing
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [sampling](sampling.md) | Derive the stages from exact hypergeometric tails | Finer stages: [scheduling](scheduling.md) |
+| [chunking](chunking.md) | Cut chunks of at most 128 transactions from whole batches | From rules version 2: [equal-chunks](equal-chunks.md) |
+| [equal-chunks](equal-chunks.md) | Cut equal chunks, also inside a batch | |
+| [sealing](sealing.md) | Draw and seal with one threshold signature each | Widening: [scheduling](scheduling.md) |
+| [early-draw](early-draw.md) | Release the draw share with the Finalize vote | |
+| [draw-budget](draw-budget.md) | Bound the draws per block and per executor | |
+| [scheduling](scheduling.md) | Schedule verifiers from their reported capacity | Skips and timeouts: [deadlines](deadlines.md) |
+| [deadlines](deadlines.md) | Let a verifier decline what it would answer late | |
+| [draw-to-receipt](draw-to-receipt.md) | Push to slow verifiers first, ask spare ones in bursts, and omit the slowest | |
+| [byzantine-mix](byzantine-mix.md) | Prefetch withheld batches, score declines, and batch the votes on challenges | |
+| [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
+| [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |
+| [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | |
+| [trade-offs](trade-offs.md) | Keep executor signatures, a slack of 2 and chunks of 128, and reject a relay through verifiers | |
+
+## State and storage
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [state](state.md) | Prove and update in shards that each run all steps | A trie in memory: [state-on-disk](state-on-disk.md) |
+| [state-on-disk](state-on-disk.md) | Store the trie as pages with appended changes | |
+| [aged-ledger](aged-ledger.md) | Lower the cost of cache misses at a billion entries | |
+| [replica](replica.md) | Push sealed blocks from one executor, and undo unsealed writes from their effects | No snapshots: [snapshot](snapshot.md); checkpoints: [state-on-disk](state-on-disk.md) |
+| [snapshot](snapshot.md) | Prove pages against an unsealed root, and replay over them | Backfill: [backfill](backfill.md) |
+| [backfill](backfill.md) | Fetch whole blocks from any node, and be ready only with the history | |
+| [retention](retention.md) | Prune by height, and keep garbage at 1 GiB | Index and consensus stores: [archive](archive.md) |
+| [archive](archive.md) | Keep history in an untrusted bucket, with merged indexes | |
+| [storage-failures](storage-failures.md) | Exit at any failure of a store | |
+
+## Recovery and membership
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [recovery](recovery.md) | After a fault, probe with the lowest height instead of waiting for backoffs | |
+| [lost-disks](lost-disks.md) | Resume sealing by keeping heights, and ordering by the operators' count of intact nodes | |
+| [lost-stores](lost-stores.md) | Detect a lost store by a sync count and its witness file | |
+| [outage-diagnosis](outage-diagnosis.md) | Let consensus nodes probe on a stall, and the others poll them | |
+| [ceremony](ceremony.md) | Generate the seal key in Pedersen rounds through a shared directory | For resharing: [resharing](resharing.md) |
+| [epochs](epochs.md) | End an epoch at a sealed, empty block, and restart the role | |
+| [resharing](resharing.md) | Reshare through the running nodes, with verifiable accusations | |
+| [address-changes](address-changes.md) | Sign the epoch that a move starts | |
+| [rules-versions](rules-versions.md) | Let each epoch name its rules | |
+| [upgrade](upgrade.md) | Refuse peers of another protocol version | Coordinated restarts: [staged-upgrades](staged-upgrades.md) |
+| [staged-upgrades](staged-upgrades.md) | Switch to a staged binary at an epoch change | |
+
+## Marketplace
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [replay-protection](replay-protection.md) | Keep unordered nonces in bitmap words | Permanent words: [expiring-nonces](expiring-nonces.md) |
+| [expiring-nonces](expiring-nonces.md) | Keep nonce words in buckets that expire | |
+| [keys](keys.md) | Keep further keys, passkeys and recovery in one record beside the account | |
+| [sponsors](sponsors.md) | Let the sponsor sign first, and the sender over that | |
+| [money](money.md) | Issue and redeem under a proven supply, and pay the fee pool in equal shares | |
+| [raffles](raffles.md) | Draw from the seal of the close, and settle each entry separately | |
+| [proven-sales](proven-sales.md) | Prove a resale by a record among its chunk's writes | |
+
+## Gateways and clients
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [storefront](storefront.md) | Index postings in hash buckets, and use ledger locations as cursors | Old segments: [archive](archive.md); limits: [players](players.md) |
+| [reads](reads.md) | Send one seal and one state proof per request | |
+| [players](players.md) | Charge each response to a quota before it is encoded | |
+| [player-cost](player-cost.md) | Coalesce a connection's first writes, and pace handshakes and screening | |
+| [connection-memory](connection-memory.md) | Share 4 GiB between the state cache and the connections | |
+| [client-freshness](client-freshness.md) | Bound the time by seals, and leave gateways that report a stale height | |
+| [sdk](sdk.md) | Prove each refusal, and derive cursors from receipts | |
+| [explorer-resilience](explorer-resilience.md) | Keep the explorer's pages working through stalls | |
+
+## Runtime and structure
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [transport](transport.md) | Separate reporting a silent peer from closing its connection | |
+| [shared-resources](shared-resources.md) | Bound what f members or one address can exhaust | |
+| [untrusted-fields](untrusted-fields.md) | Mutate the fields of every message type at its receiver, and check them before use | |
+| [input-validation](input-validation.md) | Reject input that a lenient parser would misread | |
+| [resident-heap](resident-heap.md) | Touch the heap before the load arrives | |
+| [fixed-costs](fixed-costs.md) | On one machine, use longer blocks, fewer pings and fewer threads | Thread limits: [one-machine-capacity](one-machine-capacity.md) |
+| [one-machine-capacity](one-machine-capacity.md) | Limit the threads from 4 nodes per core | |
+| [portable-build](portable-build.md) | Build releases for processors without ADX | |
+| [application-boundary](application-boundary.md) | Pass an opaque payload to an `Application` | |
+| [mechanisms](mechanisms.md) | Split the consensus engine, and share bans and backoffs | |
+| [layers](layers.md) | Move the storefront out of the gateway, and enforce the order of imports | |
+
+## Testing and measurement
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [simulation](simulation.md) | Run all roles from one seed, with a signature double and planted bugs | |
+| [promise-check](promise-check.md) | Commit the driver that checks the guarantees under faults | |
+| [test-checks](test-checks.md) | Count blame in one function, and run nodes under the race detector | |
+| [long-tests](long-tests.md) | Skip long tests unless a build tag or `-run` selects them | |
+| [review](review.md) | Record an independent reading of the changes since `198a0f1` | |
+| [audit](audit.md) | Verify chunks in parallel, from the proofs of one serial pass | |
+| [load](load.md) | Generate open-loop load, and verify every receipt | |
+| [benchmark](benchmark.md) | Run one command on every machine, from a common start time | |
+| [height-trace](height-trace.md) | Join the timed events of all nodes by height | |
+| [drop-day-model](drop-day-model.md) | Model the full network with the production roles and counted costs | |
+| [drop-day](drop-day.md) | Record every full-size run | |
+| [baseline](baseline.md) | Compare against the first complete commit | |
+| [cometbft-baseline](cometbft-baseline.md) | Compare against CometBFT with the same engine | |
+| [soak](soak.md) | Merge free slots of the state cache, and use one malloc arena | |
