@@ -31,7 +31,7 @@ func getProvenLeaf(proof *protocol.ValueProof, key Key) (leaf Leaf, limit uint64
 		leaf, err = partial.Get(key)
 	}
 	if err != nil {
-		return leaf, 0, fmt.Errorf("%w state proof: %v", protocol.ErrInvalid, err)
+		return leaf, 0, fmt.Errorf("%w state proof: %s", protocol.ErrInvalid, err.Error())
 	}
 	return leaf, header.Height + 1, nil
 }
