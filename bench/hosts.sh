@@ -59,9 +59,9 @@ W)
   print_hosts 24 2 verifier 96
   ;;
 P)
-  print_hosts 6 0.33 gateway 6
-  print_hosts 16 0.38 consensus 16
-  print_hosts 12 0.17 collector 28
+  print_hosts 6 0.5 gateway 6
+  print_hosts 13 0.46 consensus 13
+  print_hosts 12 0.25 collector 28
   print_hosts 8 1 executor 8
   print_hosts 12 1 verifier 96
   ;;

@@ -16,7 +16,7 @@ directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
 network=$directory/network results=${RESULTS:-$directory/results} seed=${SEED:-$RANDOM}
 
-printf '127.0.1.%d\n' {1..54} | "$(dirname "$0")/hosts.sh" P >"$directory/hosts"
+printf '127.0.1.%d\n' {1..51} | "$(dirname "$0")/hosts.sh" P >"$directory/hosts"
 if [[ -n ${SITES:-} ]]; then
   emulation=--emulate-sites=$SITES
 else
@@ -25,7 +25,7 @@ else
 fi
 "$remint" network generate --hosts "$directory/hosts" --dir "$network" --accounts 200000 --work "${WORK:-2500}" >/dev/null
 
-# The executable pins each node to its cores, and every other command to those of the generators.
+# The executable pins each node to its cores. Gateways share theirs with the generators.
 cat >"$directory/remint" <<EOF
 #!/usr/bin/env bash
 name=\${3:-}
@@ -33,10 +33,9 @@ case \$1/\${name##*/} in
 node/verifier-*) cores=\$((\${name##*-} % 12)) ;;
 node/executor-*) cores=\$((12 + \${name##*-})) ;;
 node/consensus-*) cores=20-25 ;;
-node/collector-*) cores=26-27 ;;
-node/gateway-*) cores=28-29 ;;
+node/collector-*) cores=26-28 ;;
 audit/* | check/*) cores=0-31 ;;
-*) cores=30-31 ;;
+*) cores=29-31 ;;
 esac
 unset GOMAXPROCS
 exec taskset -c "\$cores" "$remint" "\$@"
