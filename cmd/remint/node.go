@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -39,8 +40,13 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 	options := launch.Options{Start: roles.Start}
 	command.Flags().AddFlagSet(newNodeFlags(&options))
 	if acceptsRole(peer.Consensus) {
-		command.Flags().IntVar(&options.IntactNodeCount, "intact-nodes", 0,
-			"after more than f consensus nodes lost their data, rely on the `COUNT` that kept theirs (read docs/operations.md first)")
+		const usage = "after more than f consensus nodes lost their data, rely on the executors and on the `COUNT` " +
+			"nodes that kept theirs (read docs/operations.md first)"
+		command.Flags().Func("intact-nodes", usage, func(text string) error {
+			count, err := strconv.Atoi(text)
+			options.IntactNodeCount = &count
+			return err
+		})
 	}
 	addBehaviorFlag(command, &options)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -54,7 +60,7 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 		if !acceptsRole(directory.Config.Role) {
 			return fmt.Errorf("%s is the directory of a %s: run it with `remint node`", *path, directory.Config.Role)
 		}
-		if options.IntactNodeCount != 0 && directory.Config.Role != peer.Consensus {
+		if options.IntactNodeCount != nil && directory.Config.Role != peer.Consensus {
 			return fmt.Errorf("--intact-nodes is for consensus nodes, but %s is the directory of a %s", *path, directory.Config.Role)
 		}
 		if options.EmulatedSites, err = readEmulatedSites(command.Flags()); err != nil {

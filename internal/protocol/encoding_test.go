@@ -25,7 +25,7 @@ var codedValues = []wire.Coder{
 	&Decline{}, &CertificateRequest{},
 	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{}, &RelayOffer{}, &RelayRequest{}, &RelayAcknowledgement{}, &RelayedPush{},
 	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{}, &Transition{},
-	&LoadReport{}, &SealedHeightReply{},
+	&LoadReport{},
 }
 
 func allocateValue(typeIndex int) wire.Coder {

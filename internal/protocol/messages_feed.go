@@ -124,21 +124,3 @@ const (
 	// StatusInterval is the time between ChainStatus messages to a subscriber.
 	StatusInterval = time.Second
 )
-
-// SealedHeightRequest asks an executor for a SealedHeightReply. A consensus node with an empty disk sends it.
-type SealedHeightRequest struct{}
-
-// Spec implements node.Message.
-func (*SealedHeightRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 46, MaxBytes: 8} }
-
-// Code implements wire.Coder.
-func (*SealedHeightRequest) Code(*wire.Codec) {}
-
-// SealedHeightReply is the unproven height of an executor's sealed state.
-type SealedHeightReply struct{ Height uint64 }
-
-// Spec implements node.Message.
-func (*SealedHeightReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 47, MaxBytes: 16} }
-
-// Code implements wire.Coder.
-func (m *SealedHeightReply) Code(c *wire.Codec) { wire.Uint(c, &m.Height) }

@@ -38,7 +38,7 @@ type Options struct {
 	// the file grows without bound. Set it for benchmarks; see journal/height-trace.md.
 	TraceDirectory string
 	// IntactNodeCount is that of consensus.Config.
-	IntactNodeCount int
+	IntactNodeCount *int
 	// StateCacheMebibytes applies if the configuration has no state_cache_mib. 0 selects the default.
 	StateCacheMebibytes uint32
 	// Start constructs the role. It is roles.Start, except in Byzantine test builds.

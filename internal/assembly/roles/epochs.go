@@ -39,7 +39,7 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 			return err
 		},
 	})
-	config.processEnv, config.memory = env, &replica.Memory{}
+	config.processEnv, config.memory, config.consensusMemory = env, &replica.Memory{}, &consensus.Memory{}
 	config.onTransition = func(transition *protocol.Transition) {
 		supervisor.SubmitTransition(env.Self(), supervisor.Committee.Epoch, transition)
 	}

@@ -42,12 +42,13 @@ type Config struct {
 	Diagnosis    http.Handler
 	ClientBudget resources.ClientBudget
 	// IntactNodeCount is that of consensus.Config.
-	IntactNodeCount int
+	IntactNodeCount *int
 
 	// Supervise sets these.
-	processEnv   node.Env
-	memory       *replica.Memory
-	onTransition func(*protocol.Transition)
+	processEnv      node.Env
+	memory          *replica.Memory
+	consensusMemory *consensus.Memory
+	onTransition    func(*protocol.Transition)
 }
 
 // Running is what a started role offers to the process around it.
@@ -82,7 +83,7 @@ func (c Config) forCollector() collector.Config {
 func (c Config) forConsensus() consensus.Config {
 	return consensus.Config{
 		Application: application, Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition, IntactNodeCount: c.IntactNodeCount,
-		RetainedHeights: c.History.RetainedHeights,
+		RetainedHeights: c.History.RetainedHeights, Memory: c.consensusMemory,
 	}
 }
 

@@ -47,6 +47,9 @@ type indexEntry struct {
 	author, cost int
 }
 
+// GetStore returns the store of the batches, which is erased with each epoch. The caller may use the key prefix 't'.
+func (h *Holder) GetStore() storage.Store { return h.store.store }
+
 func openBatchStore(env node.Env, committee *protocol.Committee) (*batchStore, error) {
 	profile := storage.Bulk
 	if env.Self().Role == peer.Collector && len(committee.Clusters) >= spoolProfileClusters {

@@ -27,6 +27,8 @@ type Config struct {
 	Committee *protocol.Committee
 	// OnBlock receives the blocks of SetBlockRange. If it is nil, blocks are not subscribed.
 	OnBlock func(*protocol.Block)
+	// OnRun, if not nil, receives each verified message with blocks, whatever its heights. It requires OnBlock.
+	OnRun func(*protocol.FinalizedBlocks)
 	// OnSeal receives the records of SetSealRange, with the seal and the chunks verified but not the
 	// evidence. If it is nil, seal records are not subscribed.
 	OnSeal func(*protocol.SealRecord)
@@ -42,10 +44,12 @@ type Follower struct {
 	env    node.Env
 	config Config
 
-	tip    *protocol.BlockHeader
-	seal   protocol.Seal
-	blocks *stream[protocol.Block]
-	seals  *stream[protocol.SealRecord]
+	tip *protocol.BlockHeader
+	// finalization is that of tip.
+	finalization protocol.QuorumSignature
+	seal         protocol.Seal
+	blocks       *stream[protocol.Block]
+	seals        *stream[protocol.SealRecord]
 
 	// tickCount is the number of StatusIntervals since the start, and the unit of all source timeouts.
 	tickCount int
@@ -113,6 +117,9 @@ func (f *Follower) SetSealRange(next, limit uint64) { f.seals.setRange(next, lim
 // GetTip returns the highest verified finalized header, which the caller must not modify.
 func (f *Follower) GetTip() *protocol.BlockHeader { return f.tip }
 
+// GetFinalization returns that of GetTip, which is zero for the epoch's first block.
+func (f *Follower) GetFinalization() protocol.QuorumSignature { return f.finalization }
+
 // GetLatestSeal returns the highest verified seal.
 func (f *Follower) GetLatestSeal() protocol.Seal { return f.seal }
 
@@ -155,11 +162,11 @@ func (f *Follower) getHeight(k kind) uint64 {
 func (f *Follower) recordContact() { f.currentUntil = f.tickCount + contactTicks }
 
 // advance adopts tip and seal, which are verified or nil, where they are higher, and delivers.
-func (f *Follower) advance(tip *protocol.BlockHeader, seal *protocol.Seal) {
+func (f *Follower) advance(tip *protocol.BlockHeader, finalization protocol.QuorumSignature, seal *protocol.Seal) {
 	changed := false
 	if tip != nil && tip.Height > f.tip.Height {
 		header := *tip // A copy does not retain the message.
-		f.tip, changed = &header, true
+		f.tip, f.finalization, changed = &header, finalization, true
 		f.recordContact()
 	}
 	if seal != nil && seal.Header.Height > f.seal.Header.Height {

@@ -50,7 +50,7 @@ func (f *Follower) verifyStatus(s *source) {
 		sender: s.id, key: claimKey{blockKind, status.Tip.Height}, itemCount: 1,
 		isNeeded: func() bool { return status.Tip.Height > f.tip.Height },
 		check:    func() error { return committee.VerifyFinalization(&status.Tip, status.Finalization) },
-		apply:    func() { f.advance(&status.Tip, nil) },
+		apply:    func() { f.advance(&status.Tip, status.Finalization, nil) },
 	})
 	f.submitClaim(&claim{
 		sender: s.id, key: claimKey{sealKind, status.Seal.Header.Height}, itemCount: 1,
@@ -60,7 +60,7 @@ func (f *Follower) verifyStatus(s *source) {
 			if f.isStatusOnly() {
 				f.nextSealTick = f.tickCount + statusSealTicks
 			}
-			f.advance(nil, &status.Seal)
+			f.advance(nil, protocol.QuorumSignature{}, &status.Seal)
 		},
 	})
 }
@@ -90,7 +90,10 @@ func (f *Follower) handleBlocks(sender peer.ID, message *protocol.FinalizedBlock
 					seal = blocks[index].Payload.Seal
 				}
 			}
-			f.advance(last, seal)
+			if f.config.OnRun != nil {
+				f.config.OnRun(message)
+			}
+			f.advance(last, message.Finalization, seal)
 		},
 	})
 }
@@ -136,7 +139,7 @@ func (f *Follower) handleSeals(sender peer.ID, message *protocol.SealRecords) {
 			for _, record := range records {
 				f.seals.add(getRecordHeight(record), *record)
 			}
-			f.advance(nil, &last)
+			f.advance(nil, protocol.QuorumSignature{}, &last)
 		},
 	})
 }

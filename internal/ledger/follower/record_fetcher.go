@@ -13,8 +13,8 @@ import (
 // RecordFetcherConfig holds the dependencies of a RecordFetcher. The callbacks run on the event loop.
 type RecordFetcherConfig struct {
 	Committee *protocol.Committee
-	// SourceRole is the role of the nodes that are asked.
-	SourceRole peer.Role
+	// SourceRoles holds the roles of the nodes that are asked.
+	SourceRoles []peer.Role
 	// MaxOpenRequests is the number of latest unanswered requests whose replies are accepted.
 	MaxOpenRequests int
 	// SelectHeights returns the heights that the owner can use of a reply that starts at firstHeight.
@@ -38,7 +38,7 @@ type RecordFetcher struct {
 // NewRecordFetcher registers the handler of the replies.
 func NewRecordFetcher(env node.Env, config RecordFetcherConfig) *RecordFetcher {
 	f := &RecordFetcher{env: env, config: config}
-	node.Handle(env, f.handleReply, config.SourceRole)
+	node.Handle(env, f.handleReply, config.SourceRoles...)
 	return f
 }
 

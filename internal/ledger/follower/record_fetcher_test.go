@@ -33,7 +33,7 @@ func TestRecordFetcherVerifiesOnlyRequestedReplies(t *testing.T) {
 	}
 	var verdicts []verdict
 	fetcher := NewRecordFetcher(env, RecordFetcherConfig{
-		Committee: chain.Committee, SourceRole: peer.Executor, MaxOpenRequests: 3,
+		Committee: chain.Committee, SourceRoles: []peer.Role{peer.Executor}, MaxOpenRequests: 3,
 		SelectHeights: func(uint64) heights.Range { return heights.Range{First: 2, Last: 4} },
 		OnVerified: func(_ peer.ID, records []*protocol.SealRecord, err error) {
 			actual := verdict{hasError: err != nil}

@@ -36,7 +36,7 @@ type historyFetcher struct {
 func startHistoryFetcher(env node.Env, committee *protocol.Committee, l *ledger, w *window, records *recordCursor) {
 	h := &historyFetcher{env: env, committee: committee, ledger: l, window: w, records: records, cancelTimer: func() {}}
 	h.fetcher = follower.NewRecordFetcher(env, follower.RecordFetcherConfig{
-		Committee: committee, SourceRole: peer.Executor, MaxOpenRequests: len(committee.Executors), SelectHeights: h.selectHeights, OnVerified: h.addRecords,
+		Committee: committee, SourceRoles: []peer.Role{peer.Executor}, MaxOpenRequests: len(committee.Executors), SelectHeights: h.selectHeights, OnVerified: h.addRecords,
 	})
 	node.Handle(env, h.handleRefusal, peer.Executor)
 	env.After(0, h.fetchNext)
@@ -115,7 +115,7 @@ func (h *historyFetcher) handleRefusal(sender peer.ID, refusal *PartRefusal) {
 	}
 }
 
-// handleSealRequest serves a historyFetcher.
+// handleSealRequest serves a historyFetcher, or a consensus node whose peers have lost the records.
 func (s *server) handleSealRequest(sender peer.ID, request *protocol.SealRequest) {
 	if !s.pendingReads.hasCapacity(sender) || !s.limiter.AdmitRequest(sender) {
 		return

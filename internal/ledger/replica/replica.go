@@ -39,6 +39,8 @@ type Config struct {
 	OnSkipped func(height uint64)
 	// OnBlock receives finalized blocks in ascending order. A Replica skips old ones.
 	OnBlock func(*protocol.Block)
+	// OnRun is that of follower.Config.
+	OnRun func(*protocol.FinalizedBlocks)
 	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
 	IsConsumerBusy func() bool
 	// DelegateEvidence may take over Committee.VerifyApprovedResult. If it returns true, it calls done

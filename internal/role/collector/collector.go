@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/ledger/availability"
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/protocol"
@@ -38,6 +39,7 @@ type Collector struct {
 	env       node.Env
 	committee *protocol.Committee
 	chain     *follower.Follower
+	tipCopy   *chaincopy.TipCopy
 	batchLoss *availability.LossTracker
 	// holders is the collector's cluster, then all executors.
 	holders []peer.ID
@@ -115,6 +117,9 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	if c.batchLoss, err = holder.TrackLoss(c.chain); err != nil {
 		return nil, err
 	}
+	if c.tipCopy, err = chaincopy.OpenTipCopy(env, holder.GetStore(), nil); err != nil {
+		return nil, err
+	}
 	node.Handle(env, c.handleSubmit, peer.Gateway)
 	node.Handle(env, c.handleVote, peer.Collector, peer.Executor)
 	node.Handle(env, c.handleOutcomes, peer.Executor)
@@ -123,6 +128,7 @@ func Start(env node.Env, config Config) (*Collector, error) {
 }
 
 func (c *Collector) handleStatus() {
+	c.tipCopy.SaveTip(c.chain.GetTip(), c.chain.GetFinalization())
 	c.credits.advanceHeight(c.chain.GetTip().Height)
 	c.expireSettlements()
 	c.rebuildCertificates()

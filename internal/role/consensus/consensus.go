@@ -20,6 +20,7 @@ package consensus
 import (
 	"cmp"
 
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/consensus/chain"
@@ -34,10 +35,12 @@ type Config struct {
 	Application execution.Application
 	Committee   *protocol.Committee
 	Identity    protocol.Identity
-	// IntactNodeCount, if not 0, lets the node resume after more than f nodes lost their disks, by relying
-	// on this many that kept theirs. It is off by default, because it tolerates only IntactNodeCount-f-1
-	// Byzantine nodes. Set it only for the procedure in docs/operations.md; see journal/lost-disks.md.
-	IntactNodeCount int
+	// IntactNodeCount, if not nil, lets the node resume after more than f nodes lost their disks, by relying on this many
+	// that kept theirs and on the executors. It is off by default, because it tolerates only IntactNodeCount-f-1
+	// Byzantine nodes. Set it only for the procedure in docs/operations.md; see journal/restored-disks.md.
+	IntactNodeCount *int
+	// Memory, if not nil, is shared by the epochs of a process.
+	Memory *Memory
 	// RetainedHeights, if not 0, replaces defaultRetainedHeights in a simulation. It must be the same on
 	// all nodes and exceed protocol.MaxBatchLifetime.
 	RetainedHeights uint64
@@ -46,6 +49,12 @@ type Config struct {
 	ListChanges func() [][]byte
 	// OnTransition is called repeatedly once the epoch has ended with one of those changes.
 	OnTransition func(*protocol.Transition)
+}
+
+// Memory is what a process knows from its earlier epochs. The zero value is that of a new process.
+type Memory struct {
+	// hasRejoined is true once the process has established that its disk is not behind any seal.
+	hasRejoined bool
 }
 
 // Node is a running consensus node. Its methods run on the loop.
@@ -57,6 +66,9 @@ type Node struct {
 	engine     *simplex.Engine
 	feed       *feed
 	membership *membership
+	memory     *Memory
+	// copies is nil if the process has rejoined in an earlier epoch.
+	copies *chaincopy.Poll
 	// rejoinSealedHeight is the sealed height that the chain recorded when the node had caught up.
 	rejoinSealedHeight uint64
 	retainedHeights    uint64
@@ -76,10 +88,16 @@ func Start(env node.Env, config Config) (*Node, error) {
 	if n.chain, err = chain.Open(env, store, config.Committee); err != nil {
 		return nil, err
 	}
+	n.memory = cmp.Or(config.Memory, &Memory{})
+	if !n.memory.hasRejoined {
+		n.copies = chaincopy.NewPoll(env, config.Committee)
+	}
+	syncs := chaincopy.StartSyncTracker(env, config.Committee, func() { n.sealer.HandleCopiedHeight() })
 	n.feed = newFeed(env, config.Committee, n.GetStatus)
 	n.sealer, err = sealing.New(env, sealing.Config{
 		Application: config.Application, Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
-		IntactNodeCount: config.IntactNodeCount, LowestHeight: n.chain.GetLowestHeight(), RetainedHeights: n.retainedHeights,
+		IntactNodeCount: *cmp.Or(config.IntactNodeCount, new(0)), GetCopiedHeight: syncs.GetCopiedHeight,
+		LowestHeight: n.chain.GetLowestHeight(), RetainedHeights: n.retainedHeights,
 	})
 	if err != nil {
 		return nil, err
@@ -95,12 +113,17 @@ func Start(env node.Env, config Config) (*Node, error) {
 		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
 		Application: n.orderer, OnAccepted: n.handleAccepted, OnFinalizeVote: n.sealer.HandleFinalizeVote,
 		OnUpcomingTurn: n.orderer.RequestAnnouncements, OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
-		CheckEpochUnsealed: func(done func(bool)) { checkEpochUnsealed(env, config.Committee, done) },
+		Copies: n.copies, IsJoiner: isJoiner(config),
 	})
 	if err != nil {
 		return nil, err
 	}
 	return n, nil
+}
+
+func isJoiner(config Config) bool {
+	previous := config.Committee.Previous
+	return previous != nil && !previous.HasEverIncluded(config.Identity.NodeKey.Public())
 }
 
 // GetStatus returns the node's latest finalized header and seal.
@@ -114,6 +137,10 @@ func (n *Node) notifyWork() { n.engine.NotifyWork() }
 
 func (n *Node) handleReady(abstainThroughHeight uint64) {
 	n.rejoinSealedHeight = n.chain.GetTip().ChainState.SealedHeight
+	n.memory.hasRejoined = true
+	if n.copies != nil {
+		n.sealer.RecordSealedHeight(n.copies.SealedHeight)
+	}
 	n.sealer.Start(abstainThroughHeight)
 	n.feed.start()
 	if n.membership.config.ListChanges != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
@@ -89,24 +90,26 @@ func newNetwork(t testing.TB, seed uint64, options networkOptions) *network {
 		n.machines = append(n.machines, n.AddNode(id, n.startNode))
 	}
 	for _, id := range committee.ListIDs(peer.Collector) {
-		n.collectors = append(n.collectors, n.AddNode(id, nil))
+		n.collectors = append(n.collectors, n.AddNode(id, reportNoCopy))
 	}
 	n.executor = n.AddNode(peer.ID{Role: peer.Executor}, func(env node.Env) error {
 		subscribe := func() { env.Send(&protocol.Subscribe{Blocks: true}, committee.ListIDs(peer.Consensus)...) }
 		subscribe()
 		node.Repeat(env, time.Second, subscribe)
-		return reportNoSeal(env)
+		return reportNoCopy(env)
 	})
 	for _, id := range committee.ListIDs(peer.Executor)[1:] {
-		n.AddNode(id, reportNoSeal)
+		n.AddNode(id, reportNoCopy)
 	}
 	t.Cleanup(n.auditChains)
 	return n
 }
 
-// reportNoSeal starts an executor that only lets the consensus nodes launch.
-func reportNoSeal(env node.Env) error {
-	node.Handle(env, func(sender peer.ID, _ *protocol.SealedHeightRequest) { env.Send(&protocol.SealedHeightReply{}, sender) }, peer.Consensus)
+// reportNoCopy starts an executor or a collector that only lets the consensus nodes rejoin.
+func reportNoCopy(env node.Env) error {
+	node.Handle(env, func(sender peer.ID, request *chaincopy.TipRequest) {
+		env.Send(&chaincopy.TipReply{Nonce: request.Nonce}, sender)
+	}, peer.Consensus)
 	return nil
 }
 

@@ -54,12 +54,14 @@ func applyAndSync(store storage.Store, batch *storage.Batch) error {
 
 // checkIntactNodeCount validates Config.IntactNodeCount, and warns of the assumption that it makes.
 func checkIntactNodeCount(env node.Env, config Config) error {
-	count, nodeCount := config.IntactNodeCount, len(config.Committee.Consensus)
+	if config.IntactNodeCount == nil {
+		return nil
+	}
+	count, nodeCount := *config.IntactNodeCount, len(config.Committee.Consensus)
 	if count < 0 || count >= nodeCount {
-		return fmt.Errorf("the number of intact nodes is %d, expected 1 to %d", count, nodeCount-1)
+		return fmt.Errorf("the number of intact nodes is %d, expected 0 to %d", count, nodeCount-1)
 	}
-	if count > 0 {
-		env.Logger().Warn("relying on the intact consensus nodes to be honest: restart without --intact-nodes once the node is ready", "intact_nodes", count)
-	}
+	env.Logger().Warn("relying on the intact consensus nodes and the executors to be honest: "+
+		"restart without --intact-nodes once the node is ready", "intact_nodes", count)
 	return nil
 }

@@ -8,6 +8,7 @@
 //
 //	VotedBlock     from consensus nodes      a block to execute and sign before its finalization
 //	SignedResult   to every consensus node   after each block; repeated until the seal
+//	SyncNotice     to the height's combiners after a finalized block is synced; see package chaincopy
 //	DrawShare      from consensus nodes      combined into the draw; may precede the own result
 //	DrawNotice     to candidate aggregators  with the plan; and to every consensus node with each repeat
 //	VerifierReport from verifiers            their load and preferred supplier; see package scheduling
@@ -44,5 +45,6 @@
 //
 // The store "signatures" holds the input and the ID of each signed result above the archived seal,
 // synced before the signature is sent (I4). Execution is deterministic, so an executor that lost
-// this store signs the same results again. The other stores belong to availability and replica.
+// this store signs the same results again. The other stores belong to availability, chaincopy and
+// replica.
 package executor

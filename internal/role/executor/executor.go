@@ -5,6 +5,7 @@ import (
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/availability"
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
@@ -55,6 +56,8 @@ type Executor struct {
 	primary *replica.Primary
 	holder  *availability.Holder
 	engine  engine
+	// chainCopy holds the finalized blocks for consensus nodes that lose theirs.
+	chainCopy *chaincopy.BlockCopy
 	// batchLoss reports batches that the holder promised on a disk that it no longer has.
 	batchLoss *availability.LossTracker
 	// reportConflict is called when the sealed result contradicts the own one for the same input.
@@ -78,6 +81,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 		Config: replica.Config{
 			Committee: config.Committee, State: config.State, Memory: config.Memory, History: config.History,
 			OnSealed: e.handleSealed, OnSkipped: e.releaseHeight, OnBlock: e.handleBlock,
+			OnRun: func(run *protocol.FinalizedBlocks) { e.chainCopy.AddRun(run) },
 			DelegateEvidence: func(approved *protocol.ApprovedResult, done func(bool)) bool {
 				return e.engine.DelegateEvidence(approved, done)
 			},
@@ -88,6 +92,12 @@ func Start(env node.Env, config Config) (*Executor, error) {
 		return nil, err
 	}
 	if e.signer, err = newSigner(env, &config, &e.results); err != nil {
+		return nil, err
+	}
+	e.chainCopy, err = chaincopy.OpenBlockCopy(env, chaincopy.BlockCopyConfig{
+		Committee: config.Committee, GetSeal: e.primary.GetSeal, GetSealedHeight: e.primary.GetNetworkHeight,
+	})
+	if err != nil {
 		return nil, err
 	}
 	e.engine = execution.NewEngine(env, execution.Config{Application: config.Application, Committee: config.Committee, State: e.primary.State(), Workers: config.Workers})
@@ -105,9 +115,6 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
 	e.early = newEarlyQueue()
 	node.Handle(env, e.handleVotedBlock, peer.Consensus)
-	node.Handle(env, func(sender peer.ID, _ *protocol.SealedHeightRequest) {
-		env.Send(&protocol.SealedHeightReply{Height: e.primary.GetSealedHeight()}, sender)
-	}, peer.Consensus)
 	startLoadReporter(e)
 	env.Connect(config.Committee.ListIDs(peer.Consensus)...)
 	e.updateBlockRange()

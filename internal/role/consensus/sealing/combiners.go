@@ -21,6 +21,9 @@ type combiner struct {
 	*localNode
 	// getHeight is Sealer.getHeight.
 	getHeight func(height uint64) *heightState
+	// getCopiedHeight is that of Config, and deferred holds the result with a quorum of votes at each height above it.
+	getCopiedHeight func() uint64
+	deferred        map[uint64]protocol.Hash
 	// onSeal is called after a heightState has gained its seal.
 	onSeal func()
 }
@@ -52,7 +55,7 @@ func (c *combiner) combineVotes(state *heightState, resultID protocol.Hash) {
 			shares = append(shares, bls.Share{Index: index, Signature: vote.Share, Hint: vote.Hint})
 		}
 	}
-	if len(shares) < quorum {
+	if len(shares) < quorum || c.deferUntilCopied(state.height, resultID) {
 		return
 	}
 	slices.SortFunc(shares, func(a, b bls.Share) int { return cmp.Compare(a.Index, b.Index) })

@@ -14,7 +14,8 @@
 //     The sync normally happens earlier, once the node has accepted the block.
 //  2. An aggregator broadcasts an approvedNotice when every chunk has passed.
 //  3. Each node verifies one sum per group, syncs the approved result and sends a sealVote to the
-//     height's combiners. They interpolate a quorum of votes to the seal, and pass it on in a sealNotice.
+//     height's combiners. Once f+1 executors have synced the finalized block (I18), they interpolate a
+//     quorum of votes to the seal, and pass it on in a sealNotice.
 //
 // # Timeouts
 //

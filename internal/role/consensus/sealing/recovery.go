@@ -113,19 +113,24 @@ func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {
 	s.requestSeals()
 }
 
-// listSealSources returns the peers that claim the next seal or, if there are none and that seal
-// is known to exist, all connected peers.
+// listSealSources returns the nodes that claim the next seal or, if there are none and that seal is known to exist,
+// all connected peers. In a stall, it then returns the executors half of the time, because every peer may have lost
+// the record.
 func (s *Sealer) listSealSources() []peer.ID {
 	nextHeight := s.getSealedHeight() + 1
 	var claiming, connected []peer.ID
 	state := s.heights[nextHeight]
-	isSealed := s.tip.ChainState.SealedHeight >= nextHeight || (state != nil && state.seal != nil)
-	for _, id := range s.peers {
+	isSealed := max(s.tip.ChainState.SealedHeight, s.provenHeight) >= nextHeight || (state != nil && state.seal != nil)
+	fallbackRole := peer.Consensus
+	if isSealed && s.recovery.retryCount > 0 && s.env.Random().IntN(2) == 0 {
+		fallbackRole = peer.Executor
+	}
+	for _, id := range slices.Concat(s.peers, s.executors) {
 		switch {
 		case s.faulty.hasPeer(id):
 		case s.recovery.peerHeights[id] >= nextHeight:
 			claiming = append(claiming, id)
-		case isSealed && s.env.GetLink(id).Up:
+		case isSealed && id.Role == fallbackRole && s.env.GetLink(id).Up:
 			connected = append(connected, id)
 		}
 	}
@@ -171,6 +176,9 @@ func (s *Sealer) appendFetchedSeals(sender peer.ID, records []*protocol.SealReco
 	}
 	if err != nil {
 		s.faulty.addPeer(sender, err.Error())
+	} else if sender.Role == peer.Executor {
+		// Executors send no sealStatus, so one that has served records is asked for the next ones too.
+		s.recovery.peerHeights[sender] = s.getSealedHeight() + 1
 	}
 	s.advanceHeights()
 	s.requestSeals()

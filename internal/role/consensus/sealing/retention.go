@@ -34,9 +34,11 @@ func (s *Sealer) deleteHeights(endHeight uint64, batch *storage.Batch) {
 func (s *Sealer) getNextHeight() uint64 { return max(s.getSealedHeight()+1, s.config.LowestHeight) }
 
 // canSkipTo reports whether height is so old that an honest source may have deleted the records below it.
-// A faulty source can therefore cost the node at most half of the records that it should keep.
+// A faulty source can therefore cost the node at most half of the records that it should keep. The record of the
+// chain's lowest block costs none.
 func (s *Sealer) canSkipTo(height uint64) bool {
-	return s.config.RetainedHeights > 0 && height >= s.getNextHeight() && height+s.config.RetainedHeights/2 <= s.tip.ChainState.SealedHeight && height <= s.tip.Height
+	isOld := s.config.RetainedHeights > 0 && height+s.config.RetainedHeights/2 <= s.tip.ChainState.SealedHeight
+	return (isOld || height == s.config.LowestHeight) && height >= s.getNextHeight() && height <= s.tip.Height
 }
 
 // skipToRecord continues from a verified record, without those before it.

@@ -44,6 +44,9 @@ type Config struct {
 	// OnSeal receives each new record, read-only, in height order and before it is synced, so a
 	// restart may repeat some. The record's height never exceeds the tip's.
 	OnSeal func(*protocol.SealRecord)
+	// GetCopiedHeight, if not nil, returns the highest height whose seal the node may combine (I18). The owner calls
+	// HandleCopiedHeight when that rises.
+	GetCopiedHeight func() uint64
 	// OnDecision is called when ListDecisions has gained a decision.
 	OnDecision func()
 	// IntactNodeCount, if not 0, is the operator's statement that this many nodes have kept their disks.
@@ -63,6 +66,8 @@ type Sealer struct {
 	// recentSealed holds the latest sealed headers in height order, ending with seal's.
 	recentSealed []protocol.ResultHeader
 	heights      map[uint64]*heightState
+	// provenHeight is the highest argument of RecordSealedHeight.
+	provenHeight uint64
 
 	combiner   *combiner
 	offers     *offerQueue
@@ -105,7 +110,10 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	startBatchSearcher(local, s.findMissingBatch, s.attestVoid)
 	s.challenges = newChallengeQueue(local, &s.chainPosition, s.decisions, config.Application, s)
 	s.auditor = newTagAuditor(local, &s.chainPosition, s.decisions, s.challenges.isChunkWrong)
-	s.combiner = &combiner{localNode: local, getHeight: s.getHeight, onSeal: s.advanceHeights}
+	s.combiner = &combiner{
+		localNode: local, getHeight: s.getHeight, onSeal: s.advanceHeights,
+		getCopiedHeight: config.GetCopiedHeight, deferred: map[uint64]protocol.Hash{},
+	}
 	s.offers = &offerQueue{
 		localNode: local, isNeeded: s.needsApprovals, onVerified: s.acceptApproved,
 		waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{},
@@ -119,7 +127,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	node.Handle(env, s.combiner.handleSealNotice, peer.Consensus)
 	node.Handle(env, s.handleSealStatus, peer.Consensus)
 	s.recovery.fetcher = follower.NewRecordFetcher(env, follower.RecordFetcherConfig{
-		Committee: committee, SourceRole: peer.Consensus, MaxOpenRequests: maxOpenRequests, SelectHeights: s.selectNextHeights, OnVerified: s.appendFetchedSeals,
+		Committee: committee, SourceRoles: []peer.Role{peer.Consensus, peer.Executor}, MaxOpenRequests: maxOpenRequests, SelectHeights: s.selectNextHeights, OnVerified: s.appendFetchedSeals,
 	})
 	startSealServer(env, store)
 	env.Connect(slices.Concat(s.peers, s.executors)...)
@@ -162,6 +170,13 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 		s.requestSeals()
 	}
 }
+
+// HandleCopiedHeight combines the seals that have waited for Config.GetCopiedHeight.
+func (s *Sealer) HandleCopiedHeight() { s.combiner.combineDeferred() }
+
+// RecordSealedHeight reports a proof that height is sealed. The node then attests no missing batch up to that height,
+// even if it has forgotten its seal vote (I18).
+func (s *Sealer) RecordSealedHeight(height uint64) { s.provenHeight = max(s.provenHeight, height) }
 
 // GetLatestSeal returns the highest seal, which is the epoch's base seal at first.
 func (s *Sealer) GetLatestSeal() protocol.Seal { return s.seal }

@@ -23,7 +23,7 @@ func (s *Sealer) findMissingBatch(executor peer.ID, void protocol.Void) *protoco
 func (s *Sealer) attestVoid(void protocol.Void) {
 	decision := protocol.Decision{Kind: protocol.VoidBatch, Height: void.Height, Index: void.BatchIndex}
 	state := s.getHeight(void.Height)
-	if state == nil || !s.decisions.isUndecided(decision) {
+	if state == nil || void.Height <= s.provenHeight || !s.decisions.isUndecided(decision) {
 		return
 	}
 	// The last entries of ChainState.Voids are reserved for the height whose seal frees entries.

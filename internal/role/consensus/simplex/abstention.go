@@ -1,11 +1,12 @@
 package simplex
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/wire"
 )
@@ -33,8 +34,11 @@ func (r *rejoinRecord) mayHaveForgotten(kind Kind, view uint64) bool {
 
 // getIntactCount returns the number of other nodes whose history stands in for a lost disk.
 func (n *localNode) getIntactCount() int {
-	quorum := n.Committee.GetQuorum()
-	return min(cmp.Or(n.IntactNodeCount, quorum), quorum, len(n.others))
+	count := min(n.Committee.GetQuorum(), len(n.others))
+	if n.IntactNodeCount != nil {
+		return min(*n.IntactNodeCount, count)
+	}
+	return count
 }
 
 // mustAbstain reports whether ballot conflicts with a vote that the node may have forgotten. A
@@ -44,25 +48,32 @@ func (j *rejoiner) mustAbstain(ballot Ballot) bool {
 		return false
 	}
 	r := j.views.rounds[ballot.View]
-	return j.IntactNodeCount == 0 || ballot.Kind != Nullify || r == nil || r.voters[Nullify].Count() < j.getIntactCount()
+	return j.IntactNodeCount == nil || ballot.Kind != Nullify || r == nil || r.voters[Nullify].Count() < j.getIntactCount()
+}
+
+// checkRejoined returns nil if the rejoin is finished, or else all that it lacks.
+func (j *rejoiner) checkRejoined() error {
+	if j.step == rejoinFinished {
+		return nil
+	}
+	subject, expectedCount := "rejoining", j.Committee.GetQuorum()-1
+	if j.record == nil {
+		subject, expectedCount = "rejoining with an empty or old disk", j.getIntactCount()
+	}
+	silent := slices.DeleteFunc(slices.Clone(j.others), func(id peer.ID) bool { return j.responders.Has(id.Index) })
+	return errors.Join(
+		fmt.Errorf("%s: %d other consensus nodes with an intact disk have answered, expected %d; no answer from %v",
+			subject, j.informed.Count(), expectedCount, silent),
+		j.checkCopies())
 }
 
 // checkVoting returns nil if the rejoin is finished and no vote after tipView is forgotten, or else the reason.
 func (j *rejoiner) checkVoting(tipView uint64) error {
-	switch {
-	case j.step == awaitingEpochCheck && j.mayBeNewNetwork():
-		return errors.New("rejoining with an empty or old disk: waiting for all but f executors to confirm that the epoch has no seal")
-	case j.step != rejoinFinished && j.record == nil:
-		return fmt.Errorf("rejoining with an empty or old disk: %d consensus nodes with an intact disk have answered, expected %d",
-			j.informed.Count(), j.getIntactCount())
-	case j.step != rejoinFinished:
-		return fmt.Errorf("rejoining: %d other consensus nodes with an intact disk have answered, expected at least %d",
-			j.informed.Count(), j.Committee.GetQuorum()-1)
-	case j.record.mayHaveForgotten(Nullify, tipView):
-		return fmt.Errorf("abstaining from ordering through view %d after an empty or old disk: the finalized view is %d",
-			j.record.floor.View+forgottenViews[Nullify], tipView)
+	if err := j.checkRejoined(); err != nil || !j.record.mayHaveForgotten(Nullify, tipView) {
+		return err
 	}
-	return nil
+	return fmt.Errorf("abstaining from ordering through view %d after an empty or old disk: the finalized view is %d",
+		j.record.floor.View+forgottenViews[Nullify], tipView)
 }
 
 // CheckVoting returns nil if the node has caught up and abstains from no vote, or else the reason.

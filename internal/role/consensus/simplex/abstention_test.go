@@ -7,11 +7,11 @@ import (
 
 func TestForgottenViewIsNullifiedOnlyAfterTheIntactNodes(t *testing.T) {
 	f, ballot := newFixture(t), Ballot{Kind: Nullify, View: 1}
-	f.intactNodeCount = 2
+	f.intactNodeCount = new(2)
 	f.subject.RestartWithEmptyDisk()
-	for index, share := range f.signBallot(ballot)[:f.intactNodeCount] {
+	for index, share := range f.signBallot(ballot)[:2] {
 		if f.RunFor(5 * time.Second); f.hasSent(Nullify, 1) {
-			t.Fatalf("Nullify was sent after %d votes, expected %d", index, f.intactNodeCount)
+			t.Fatalf("Nullify was sent after %d votes, expected %d", index, *f.intactNodeCount)
 		}
 		f.peers[share.Index].Send(&Votes{View: 1, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
 	}

@@ -60,10 +60,12 @@
 //
 //   - Intact disk: it resumes after q-1 informed replies. Nodes reply during their own rejoin, so this
 //     succeeds with f others silent or with all restarting at once.
-//   - Empty disk, and no reply shows a certificate or a vote of the node: the network is new, if
-//     CheckEpochUnsealed agrees. Otherwise a quorum of emptied nodes could order a second chain. After
-//     q-1 replies it syncs a record and starts again as with an intact disk, but waits up to launchTimeout
-//     for all nodes to be informed, so that nodes which start together need not abstain.
+//   - Empty disk, and no reply shows a certificate or a vote of the node: the network is new, unless a
+//     copy of the chain shows otherwise. After q-1 replies it syncs a record and starts again as with an intact
+//     disk, but waits up to launchTimeout for all nodes to be informed, so that nodes which start together need
+//     not abstain.
+//   - Empty disk of a joiner, and q-1 nodes that have kept their disks in this epoch hold no vote of it: this
+//     is its first start, however late. It continues as in a new network.
 //   - Any other empty disk: it waits for q informed replies from other nodes, and records the view C
 //     of the highest certificate. It then abstains from Nullify through view C+1, from Notarize through
 //     C+L+2 and from Finalize through C+2L+2.
@@ -74,8 +76,19 @@
 // Finalize in none. No view above C+L+1 had any certificate, so the node was in view C+L+2 at most, and
 // signed Nullify in none above C+2L+2. Each abstention excludes the votes that would conflict with these.
 //
-// A node counts against f while it waits or abstains, which includes one that first starts after
-// the network did. So does a rollback that no responder can reveal.
+// A node counts against f while it waits or abstains, which includes a node of the genesis that
+// first starts after the network did. So does a rollback that no responder can reveal.
+//
+// # Restored disks (I18)
+//
+// Nodes that were restored together cannot reveal each other. So a rejoin also needs one of these:
+//
+//   - q-1 responders are current: their processes have finished a rejoin, and so were not restored since.
+//     Every quorum includes one of them. This is the case in an ordinary restart.
+//   - All but f executors and some collectors have reported their highest finalization (package chaincopy),
+//     and a responder has a certificate of that view or a later one. A finalization with a signature that the
+//     disk lacks shows that the disk is old. The node then adopts the executors' finalization, which closes
+//     the view of every sealed block. It does not reply as informed before it has those reports.
 //
 // # More than f lost disks
 //
@@ -83,7 +96,8 @@
 // Config.IntactNodeCount = m, a node with an empty disk waits for only m informed replies, and signs Nullify
 // in a view through C+1 once m others have. Any quorum includes m-f of those m nodes. If one of these is
 // honest, C still bounds the certificates, and a view that they nullify has no finalization. Such a node
-// never takes the network to be new.
+// never takes the network to be new. It accepts a finalization that only the executors have, and fetches the
+// blocks from them. With m <= f they are the only evidence, so it waits for all of them.
 //
 // # Components
 //

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/chain"
@@ -41,12 +42,13 @@ type Config struct {
 	Store       storage.Store
 	Chain       *chain.Chain
 	Application Application
-	// IntactNodeCount, if not 0, is the operator's statement that this many nodes have kept their disks.
+	// IntactNodeCount, if not nil, is the operator's statement that this many nodes have kept their disks.
 	// See "More than f lost disks" in the package documentation.
-	IntactNodeCount int
-	// CheckEpochUnsealed, if not nil, is called once by a node with an empty disk, which takes the network
-	// to be new only after done(true). It calls done in a later event.
-	CheckEpochUnsealed func(done func(isUnsealed bool))
+	IntactNodeCount *int
+	// Copies is a poll that has not started. It is nil if the process has rejoined in an earlier epoch.
+	Copies *chaincopy.Poll
+	// IsJoiner is true if the node was not a member of the previous epoch.
+	IsJoiner bool
 	// OnAccepted, if not nil, is called once with each block that the node votes to notarize. The call
 	// precedes the vote if the block lacks only certificates or the notarization of its parent.
 	OnAccepted func(block *protocol.Block)
@@ -163,6 +165,9 @@ func Start(env node.Env, config Config) (*Engine, error) {
 	node.Handle(env, e.fetcher.handleFinalizedBlocks, peer.Consensus)
 	node.Handle(env, e.rejoin.handleRequest, peer.Consensus)
 	node.Handle(env, e.rejoin.handleReply, peer.Consensus)
+	if config.IntactNodeCount != nil && config.Copies != nil {
+		startCopyFetcher(e.fetcher)
+	}
 	env.Connect(e.others...)
 	e.rejoin.startRejoin()
 	return e, nil

@@ -30,7 +30,7 @@ type fixture struct {
 	reply           rejoinReply
 	sentVotes       []Vote
 	verifiedViews   []uint64
-	intactNodeCount int
+	intactNodeCount *int
 }
 
 // newFixture makes the leader of view 3 the subject, so that peers lead views 1 and 2.

@@ -257,10 +257,15 @@ func (f *fetcher) handleFinalizedBlocks(sender peer.ID, run *protocol.FinalizedB
 		}
 		return
 	}
+	f.appendRun(run, f.getRunHeight, nil)
+}
+
+// appendRun verifies a non-empty run, and appends its blocks from getNextHeight on. It then calls onAppended, if not nil.
+func (f *fetcher) appendRun(run *protocol.FinalizedBlocks, getNextHeight func() uint64, onAppended func()) {
 	var finalization *Certificate
 	f.env.Go(func() { finalization = verifyRun(f.Committee, run) }, func() {
 		var blocks []*protocol.Block
-		nextHeight := f.getRunHeight()
+		nextHeight := getNextHeight()
 		for _, block := range run.Blocks {
 			if block.Header.Height >= nextHeight {
 				blocks = append(blocks, &block)
@@ -270,6 +275,9 @@ func (f *fetcher) handleFinalizedBlocks(sender peer.ID, run *protocol.FinalizedB
 			f.onCertificate(finalization)
 			f.blocks.appendBlocks(blocks, finalization.Quorum)
 			f.onChange()
+			if onAppended != nil {
+				onAppended()
+			}
 		}
 	})
 }

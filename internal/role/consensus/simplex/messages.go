@@ -170,8 +170,14 @@ func (m *rejoinRequest) Code(c *wire.Codec) {
 
 type rejoinReply struct {
 	Nonce uint64
-	// Informed is false while the responder's own disk is known to be empty or old.
+	// Informed is false while the responder's own disk is empty or old, or has not been compared with the copies.
 	Informed bool
+	// IsCurrent is true if the responder's process has finished a rejoin.
+	IsCurrent bool
+	// HasFullHistory is true if the responder is informed, and has not lost its disk in this epoch.
+	HasFullHistory bool
+	// TipHeight is the unproven height of the responder's chain.
+	TipHeight uint64
 	// Certificates holds the responder's latest finalization and its highest certificate.
 	Certificates []Certificate
 	// Votes holds the requester's highest vote of each kind and its launch vote.
@@ -183,6 +189,9 @@ func (*rejoinReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 71, 
 func (m *rejoinReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
 	c.Bool(&m.Informed)
+	c.Bool(&m.IsCurrent)
+	c.Bool(&m.HasFullHistory)
+	wire.Uint(c, &m.TipHeight)
 	wire.List(c, &m.Certificates, 2)
 	wire.List(c, &m.Votes, int(kindCount)+1)
 }

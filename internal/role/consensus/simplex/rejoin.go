@@ -17,6 +17,8 @@ const (
 	// launchTimeout is how long a quorum waits for the other nodes of a new network. A node that
 	// first starts after the first certificate cannot tell that from a lost disk, and must abstain.
 	launchTimeout = 3 * time.Second
+	// rejoinLogInterval is the time between the warnings of a rejoin that cannot finish.
+	rejoinLogInterval = 10 * time.Second
 )
 
 // rejoinStep is what a rejoin waits for.
@@ -24,9 +26,7 @@ type rejoinStep uint8
 
 const (
 	awaitingReplies rejoinStep = iota
-	// awaitingEpochCheck also waits for the answer of CheckEpochUnsealed.
-	awaitingEpochCheck
-	// awaitingLaunch also waits, for launchTimeout, for all nodes of a new network.
+	// awaitingLaunch waits for the launch vote to be stored and, for launchTimeout, for all nodes of a new network.
 	awaitingLaunch
 	rejoinFinished
 )
@@ -46,8 +46,10 @@ type rejoiner struct {
 	retry  retrier
 	// isVerifying is indexed by node, and is true while its reply is verified.
 	isVerifying []bool
-	// informed is the part of responders that keeps a history.
-	responders, informed bitmap.Bitmap
+	// informed, current and complete hold the responders whose latest reply had Informed, IsCurrent and HasFullHistory.
+	responders, informed, current, complete bitmap.Bitmap
+	// peerHeight is the highest TipHeight of an informed reply.
+	peerHeight uint64
 	// highest and finalized are the highest verified certificate and finalization.
 	highest, finalized *Certificate
 	revealedVote       bool
@@ -56,31 +58,25 @@ type rejoiner struct {
 func (j *rejoiner) startRejoin() {
 	j.nonce, j.highest, j.finalized = j.env.Random().Uint64(), j.getHighestCertificate(), j.views.finalized
 	j.sendRequests()
-	if j.record == nil && j.CheckEpochUnsealed != nil {
-		j.step = awaitingEpochCheck
-		j.CheckEpochUnsealed(func(isUnsealed bool) {
-			// A seal has the same effect as a vote: the node may have signed before.
-			j.revealedVote = j.revealedVote || !isUnsealed
-			j.endStep(awaitingEpochCheck)
-		})
+	if j.Copies != nil {
+		j.Copies.Start(j.handleEvidence)
 	}
 	// A network of one node needs no reply.
 	j.env.After(0, j.finishIfDecided)
+	j.env.After(rejoinLogInterval, j.logWait)
 }
 
-// endStep ends the wait of step, unless the rejoin has finished without it.
-func (j *rejoiner) endStep(step rejoinStep) {
-	if j.step == step {
-		j.step = awaitingReplies
-		j.finishIfDecided()
+func (j *rejoiner) logWait() {
+	if j.step != rejoinFinished {
+		j.env.Logger().Warn("this node signs nothing yet", "reason", j.checkRejoined())
+		j.env.After(rejoinLogInterval, j.logWait)
 	}
 }
 
-// sendRequests asks each node repeatedly, until it gives an informed reply.
+// sendRequests asks the other nodes repeatedly, because their replies change with their own rejoins.
 func (j *rejoiner) sendRequests() {
 	j.retry.update(j.env, j.nonce, 0, rejoinRetryDelay, func() {
-		recipients := slices.DeleteFunc(slices.Clone(j.others), func(id peer.ID) bool { return j.informed.Has(id.Index) })
-		j.env.Send(&rejoinRequest{Nonce: j.nonce, LaunchSignature: j.signLaunchBallot()}, recipients...)
+		j.env.Send(&rejoinRequest{Nonce: j.nonce, LaunchSignature: j.signLaunchBallot()}, j.others...)
 	})
 }
 
@@ -105,7 +101,12 @@ func (j *rejoiner) handleRequest(sender peer.ID, request *rejoinRequest) {
 }
 
 func (j *rejoiner) sendReply(requester peer.ID, nonce uint64) {
-	reply := &rejoinReply{Nonce: nonce, Informed: j.record != nil}
+	reply := &rejoinReply{Nonce: nonce, TipHeight: j.Chain.GetTip().Height}
+	if j.record != nil {
+		reply.IsCurrent = j.Copies == nil || j.step == rejoinFinished
+		reply.Informed = reply.IsCurrent || j.Copies.CheckComplete(j.countRequiredExecutors()) == nil
+		reply.HasFullHistory = reply.Informed && j.record.floor == nil
+	}
 	for _, certificate := range slices.Compact([]*Certificate{j.views.finalized, j.getHighestCertificate()}) {
 		if certificate.View > 0 {
 			reply.Certificates = append(reply.Certificates, *certificate)
@@ -123,7 +124,7 @@ func (j *rejoiner) sendReply(requester peer.ID, nonce uint64) {
 }
 
 func (j *rejoiner) handleReply(sender peer.ID, reply *rejoinReply) {
-	if j.step == rejoinFinished || reply.Nonce != j.nonce || j.informed.Has(sender.Index) || j.isVerifying[sender.Index] {
+	if j.step == rejoinFinished || reply.Nonce != j.nonce || j.isVerifying[sender.Index] {
 		return
 	}
 	// Only what could change the outcome costs a pairing.
@@ -139,13 +140,26 @@ func (j *rejoiner) handleReply(sender peer.ID, reply *rejoinReply) {
 		if !valid || j.step == rejoinFinished || reply.Nonce != j.nonce {
 			return
 		}
-		j.responders.Set(sender.Index)
-		if reply.Informed {
-			j.informed.Set(sender.Index)
-		}
+		j.recordResponder(sender.Index, reply)
 		j.applyReply(votes, certificates)
 		j.finishIfDecided()
 	})
+}
+
+func (j *rejoiner) recordResponder(index int, reply *rejoinReply) {
+	setMembership := func(set *bitmap.Bitmap, isMember bool) {
+		*set = set.Without(bitmap.New(index))
+		if isMember {
+			set.Set(index)
+		}
+	}
+	j.responders.Set(index)
+	setMembership(&j.informed, reply.Informed)
+	setMembership(&j.current, reply.IsCurrent)
+	setMembership(&j.complete, reply.HasFullHistory)
+	if reply.Informed {
+		j.peerHeight = max(j.peerHeight, reply.TipHeight)
+	}
 }
 
 // isMissingVote reports whether the disk lacks a record of ballot, should the node have signed it.
@@ -175,55 +189,87 @@ func (j *rejoiner) verifyReply(votes []Vote, certificates []Certificate) bool {
 }
 
 func (j *rejoiner) applyReply(missingVotes []Vote, certificates []Certificate) {
-	j.revealedVote = j.revealedVote || len(missingVotes) > 0
+	if len(missingVotes) > 0 {
+		j.markDiskOld()
+	}
 	for _, certificate := range certificates {
-		j.revealedVote = j.revealedVote || j.revealsMissingVote(&certificate)
-		if certificate.View > j.highest.View {
-			j.highest = &certificate
+		if j.revealsMissingVote(&certificate) {
+			j.markDiskOld()
 		}
-		if certificate.Kind == Finalize && certificate.View > j.finalized.View {
-			j.finalized = &certificate
-		}
+		j.addCertificate(certificate)
 	}
-	if j.revealedVote && j.record != nil {
-		j.env.Logger().Warn("the disk lacks a vote of this node, so it is treated as empty", "finalized_view", j.views.finalized.View)
-		j.record = nil
-		var batch storage.Batch
-		MarkDiskLost(&batch)
-		j.env.Persist(j.Store, &batch, nil)
+}
+
+// addCertificate takes a verified certificate.
+func (j *rejoiner) addCertificate(certificate Certificate) {
+	if certificate.View > j.highest.View {
+		j.highest = &certificate
 	}
+	if certificate.Kind == Finalize && certificate.View > j.finalized.View {
+		j.finalized = &certificate
+	}
+}
+
+// markDiskOld follows the proof of a vote that the disk lacks.
+func (j *rejoiner) markDiskOld() {
+	j.revealedVote = true
+	if j.record == nil {
+		return
+	}
+	j.env.Logger().Warn("the disk lacks a vote of this node, so it is treated as empty", "finalized_view", j.views.finalized.View)
+	j.record = nil
+	var batch storage.Batch
+	MarkDiskLost(&batch)
+	j.env.Persist(j.Store, &batch, nil)
 }
 
 func (j *rejoiner) finishIfDecided() {
-	quorum := j.Committee.GetQuorum()
+	if j.step == rejoinFinished || j.checkCopies() != nil || j.responders.Count()+1 < j.Committee.GetQuorum() {
+		return
+	}
 	switch {
-	case j.step == rejoinFinished:
 	case j.record != nil:
 		isDelayed := j.step == awaitingLaunch && j.highest.View == 0 && j.informed.Count() < len(j.others)
-		if j.informed.Count()+1 >= quorum && !isDelayed {
+		if j.informed.Count()+1 >= j.Committee.GetQuorum() && !isDelayed {
+			j.adoptCopiedTip()
 			j.finishRejoin(j.record)
 		}
-	case j.mayBeNewNetwork():
-		if j.responders.Count()+1 >= quorum && j.step != awaitingEpochCheck {
-			j.awaitLaunch()
-		}
+	case j.hasNeverVoted():
+		j.awaitLaunch(&rejoinRecord{})
 	case j.informed.Count() >= j.getIntactCount():
-		j.finishRejoin(&rejoinRecord{floor: j.highest})
+		j.adoptCopiedTip()
+		if j.mayBeFirstStart() && j.IsJoiner {
+			// hasNeverVoted relies on the launch vote of every joiner that votes.
+			j.awaitLaunch(&rejoinRecord{floor: j.highest})
+		} else {
+			j.finishRejoin(&rejoinRecord{floor: j.highest})
+		}
 	}
 }
 
-// mayBeNewNetwork reports whether a node that rejoins with an empty disk has seen no sign of a history.
-func (j *rejoiner) mayBeNewNetwork() bool {
-	return !j.revealedVote && j.highest.View == 0 && j.IntactNodeCount == 0
+// mayBeFirstStart reports whether a node that rejoins with an empty disk has seen no sign of an earlier vote.
+func (j *rejoiner) mayBeFirstStart() bool { return !j.revealedVote && j.IntactNodeCount == nil }
+
+// hasNeverVoted reports whether the replies of q-1 nodes show that the epoch is new, or that this is the first start
+// of a joiner, whose launch vote one of them would otherwise hold.
+func (j *rejoiner) hasNeverVoted() bool {
+	isNewEpoch := j.highest.View == 0 && !j.hasCopiedHistory()
+	isNewJoiner := j.IsJoiner && j.complete.Count()+1 >= j.Committee.GetQuorum()
+	return j.mayBeFirstStart() && (isNewEpoch || isNewJoiner)
 }
 
-// awaitLaunch makes the node informed with an empty history, and delays its first vote.
-func (j *rejoiner) awaitLaunch() {
+// awaitLaunch makes the node informed with record, and delays its first vote until q-1 nodes hold its launch vote.
+func (j *rejoiner) awaitLaunch(record *rejoinRecord) {
 	// Earlier replies do not acknowledge the launch vote, so the requests start again.
 	j.retry.clear()
 	j.nonce, j.informed, j.step = j.env.Random().Uint64(), nil, awaitingLaunch
-	j.persistRecord(&rejoinRecord{}, func() {
-		j.env.After(launchTimeout, func() { j.endStep(awaitingLaunch) })
+	j.persistRecord(record, func() {
+		j.env.After(launchTimeout, func() {
+			if j.step == awaitingLaunch {
+				j.step = awaitingReplies
+				j.finishIfDecided()
+			}
+		})
 		j.sendRequests()
 		j.finishIfDecided()
 	})
@@ -241,6 +287,9 @@ func (j *rejoiner) persistRecord(record *rejoinRecord, durable func()) {
 func (j *rejoiner) finishRejoin(record *rejoinRecord) {
 	j.retry.clear()
 	j.step = rejoinFinished
+	if j.Copies != nil {
+		j.Copies.Stop()
+	}
 	j.persistRecord(record, nil)
 	j.onFinished(j.finalized, j.highest)
 }

@@ -267,7 +267,7 @@ func (s diskScenario) resumeOrdering(lost []*member) {
 		crashMembers(s.members)()
 	}
 	s.runFor(3 * time.Second)
-	s.config.IntactNodeCount = len(s.committee.Consensus) - len(lost)
+	s.config.IntactNodeCount = new(len(s.committee.Consensus) - len(lost))
 	for _, m := range lost {
 		if checkReady(m) == nil {
 			s.t.Fatalf("%s: CheckReady=nil, expected ordering to have halted", m.ID())
@@ -278,7 +278,7 @@ func (s diskScenario) resumeOrdering(lost []*member) {
 		m.Restart()
 		s.runFor(s.drawDuration(0, time.Second))
 	}
-	s.config.IntactNodeCount = 0
+	s.config.IntactNodeCount = nil
 }
 
 func TestIntactNodeCountResumesOrdering(t *testing.T) {

@@ -1,0 +1,138 @@
+package chaincopy
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/blocktable"
+	"github.com/remint/remint/internal/ledger/scheduling"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+)
+
+const (
+	// NoticeInterval is the time between an executor's SyncNotice messages to all consensus nodes. They replace lost
+	// ones, and let any node combine the seal of a stalled height.
+	NoticeInterval = 400 * time.Millisecond
+	// maxWaitingHeights bounds the blocks that wait for a gap below them to close. It exceeds the range of blocks
+	// that an executor's follower buffers, so the follower fetches a dropped block again.
+	maxWaitingHeights = 512
+	// retainedHeights is the number of sealed heights whose blocks are kept, as on a consensus node. The older ones are
+	// deleted every pruneInterval heights.
+	retainedHeights = 100_000
+	pruneInterval   = 1024
+)
+
+// BlockCopyConfig configures a BlockCopy. Its functions run on the loop.
+type BlockCopyConfig struct {
+	Committee *protocol.Committee
+	// GetSeal returns the seal of the executor's state, and GetSealedHeight the highest height known to be sealed.
+	GetSeal         func() protocol.Seal
+	GetSealedHeight func() uint64
+}
+
+// BlockCopy is an executor's copy of the finalized chain. It has every block from the sealed height to its tip, and
+// may lack those that were sealed while the executor was absent. It answers the BlockRequest of consensus nodes.
+type BlockCopy struct {
+	env    node.Env
+	config BlockCopyConfig
+	tips   *TipCopy
+	// firstHeight is that of the epoch's first block, which every node can construct.
+	firstHeight uint64
+	// waiting holds verified runs above a gap, in ascending order of their first heights.
+	waiting                    []*protocol.FinalizedBlocks
+	syncedHeight, prunedHeight uint64
+}
+
+// OpenBlockCopy opens the store "chain", and starts to report its height.
+func OpenBlockCopy(env node.Env, config BlockCopyConfig) (*BlockCopy, error) {
+	store, err := node.OpenEpochStore(env, "chain", storage.Small, config.Committee.Epoch, nil)
+	if err != nil {
+		return nil, fmt.Errorf("open the copy of the chain: %w", err)
+	}
+	tips, err := OpenTipCopy(env, store, config.GetSeal)
+	if err != nil {
+		return nil, err
+	}
+	// Opening a store syncs it.
+	c := &BlockCopy{env: env, config: config, tips: tips, syncedHeight: tips.tip.GetHeight()}
+	c.firstHeight = config.Committee.MakeFirstBlock().Header.Height
+	blocktable.StartServer(env, store, func() uint64 { return tips.tip.GetHeight() }, peer.Consensus)
+	consensus := config.Committee.ListIDs(peer.Consensus)
+	node.Repeat(env, NoticeInterval, func() {
+		c.storeWaitingRuns()
+		env.Send(&SyncNotice{Height: c.syncedHeight}, consensus...)
+	})
+	return c, nil
+}
+
+// AddRun stores a verified, non-empty run, which it retains read-only until the blocks below it are stored or sealed.
+func (c *BlockCopy) AddRun(run *protocol.FinalizedBlocks) {
+	if getFirstHeight(run) > c.getCoveredHeight()+maxWaitingHeights {
+		return
+	}
+	index, isKnown := slices.BinarySearchFunc(c.waiting, getFirstHeight(run), compareFirstHeight)
+	if !isKnown {
+		c.waiting = slices.Insert(c.waiting, index, run)
+	} else if len(run.Blocks) > len(c.waiting[index].Blocks) {
+		c.waiting[index] = run
+	}
+	c.storeWaitingRuns()
+}
+
+func getFirstHeight(run *protocol.FinalizedBlocks) uint64 { return run.Blocks[0].Header.Height }
+
+func compareFirstHeight(run *protocol.FinalizedBlocks, height uint64) int {
+	return cmp.Compare(getFirstHeight(run), height)
+}
+
+// getCoveredHeight returns the height through which each block is stored, sealed or the epoch's first.
+func (c *BlockCopy) getCoveredHeight() uint64 {
+	return max(c.tips.tip.GetHeight(), c.config.GetSealedHeight(), c.firstHeight)
+}
+
+func (c *BlockCopy) storeWaitingRuns() {
+	for len(c.waiting) > 0 && getFirstHeight(c.waiting[0]) <= c.getCoveredHeight()+1 {
+		c.storeRun(c.waiting[0])
+		c.waiting = slices.Delete(c.waiting, 0, 1)
+	}
+}
+
+// storeRun syncs the blocks of run that are above the tip, and then reports them.
+func (c *BlockCopy) storeRun(run *protocol.FinalizedBlocks) {
+	var blocks []*protocol.Block
+	for index := range run.Blocks {
+		if run.Blocks[index].Header.Height > c.tips.tip.GetHeight() {
+			blocks = append(blocks, &run.Blocks[index])
+		}
+	}
+	if len(blocks) == 0 {
+		return
+	}
+	tip := &Tip{blocks[len(blocks)-1].Header, run.Finalization}
+	var batch storage.Batch
+	blocktable.PutBlocks(&batch, blocks, run.Finalization)
+	if sealedHeight := tip.Header.ChainState.SealedHeight; sealedHeight >= c.prunedHeight+retainedHeights+pruneInterval {
+		c.prunedHeight = sealedHeight - retainedHeights
+		blocktable.DeleteBelow(&batch, c.prunedHeight)
+	}
+	c.tips.persistTip(tip, &batch, func() { c.reportHeight(tip.Header.Height) })
+}
+
+// reportHeight notifies the nodes that combine the seals of the newly synced, unsealed heights.
+func (c *BlockCopy) reportHeight(syncedHeight uint64) {
+	var recipients []peer.ID
+	for height := max(c.syncedHeight, c.config.GetSealedHeight()) + 1; height <= syncedHeight; height++ {
+		for _, id := range scheduling.ListCandidateAggregators(c.config.Committee, height) {
+			if !slices.Contains(recipients, id) {
+				recipients = append(recipients, id)
+			}
+		}
+	}
+	c.syncedHeight = syncedHeight
+	c.env.Send(&SyncNotice{Height: syncedHeight}, recipients...)
+}

@@ -1,0 +1,61 @@
+package chaincopy
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire"
+)
+
+// tipKey is the only key that a TipCopy uses in its store.
+var tipKey = []byte{'t'}
+
+func addTipVersion(tip *Tip) wire.Coder { return wire.AddVersion("finalized tip", 1, tip) }
+
+// TipCopy stores the highest Tip of an epoch, and answers each TipRequest with it.
+type TipCopy struct {
+	env   node.Env
+	store storage.Store
+	// tip is nil if store has none.
+	tip *Tip
+}
+
+// OpenTipCopy loads the tip from store, which must be erased with each epoch. getSeal may be nil.
+func OpenTipCopy(env node.Env, store storage.Store, getSeal func() protocol.Seal) (*TipCopy, error) {
+	c := &TipCopy{env: env, store: store}
+	data, found, err := store.Get(tipKey)
+	if err == nil && found {
+		c.tip = &Tip{}
+		err = wire.Decode(slices.Clone(data), addTipVersion(c.tip))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the finalized tip: %w", err)
+	}
+	node.Handle(env, func(sender peer.ID, request *TipRequest) {
+		reply := &TipReply{Nonce: request.Nonce, Tip: c.tip}
+		if getSeal != nil {
+			reply.Seal = new(getSeal())
+		}
+		env.Send(reply, sender)
+	}, peer.Consensus)
+	return c, nil
+}
+
+// SaveTip syncs the verified header if it is higher than the stored one. An epoch's first block has no finalization,
+// and is ignored.
+func (c *TipCopy) SaveTip(header *protocol.BlockHeader, finalization protocol.QuorumSignature) {
+	if header.View > 0 && header.Height > c.tip.GetHeight() {
+		c.persistTip(&Tip{*header, finalization}, &storage.Batch{}, nil)
+	}
+}
+
+// persistTip writes tip atomically with batch.
+func (c *TipCopy) persistTip(tip *Tip, batch *storage.Batch, durable func()) {
+	c.tip = tip
+	batch.Set(tipKey, wire.Encode(addTipVersion(tip)))
+	c.env.Persist(c.store, batch, durable)
+}

@@ -1,0 +1,29 @@
+package sealing
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+)
+
+// deferUntilCopied reports whether the seal of resultID must wait until f+1 executors have synced its block (I18).
+// Their notices take three message delays fewer than the votes, unless the block is empty.
+func (c *combiner) deferUntilCopied(height uint64, resultID protocol.Hash) bool {
+	if c.getCopiedHeight == nil || height <= c.getCopiedHeight() {
+		return false
+	}
+	c.deferred[height] = resultID
+	return true
+}
+
+// combineDeferred combines the seals whose blocks have been synced since deferUntilCopied.
+func (c *combiner) combineDeferred() {
+	for _, height := range slices.Sorted(maps.Keys(c.deferred)) {
+		resultID := c.deferred[height]
+		delete(c.deferred, height)
+		if state := c.getHeight(height); state != nil {
+			c.combineVotes(state, resultID)
+		}
+	}
+}
