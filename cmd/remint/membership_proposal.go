@@ -35,13 +35,13 @@ func newProposeCommand() *cobra.Command {
 	flags.Uint64Var(&terms.PeerProtocol, "peer-protocol", 0, "the peer protocol `VERSION` of the staged binaries (default: unchanged)")
 	addParameterChangeFlags(flags)
 	addPayoutFlag(flags, &terms.PayoutAccounts)
-	state := addStateFlags(command)
+	approval := addApprovalFlags(command)
 	setApproverAction(command, func(approver *ceremony.Approver) (err error) {
 		committee := approver.Committee
 		if terms.Parameters, err = applyParameterFlags(flags, committee.Parameters); err != nil {
 			return err
 		}
-		if err := ceremony.DeriveSupply(committee, terms.Parameters, state.accountsPath); err != nil {
+		if err := ceremony.DeriveSupply(committee, terms.Parameters, approval.state.accountsPath); err != nil {
 			return err
 		}
 		for _, name := range *leavingNames {
@@ -69,7 +69,7 @@ func newProposeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return approveProposal(command, approver, proposal, report, state)
+		return approveProposal(command, approver, proposal, report, approval)
 	})
 	return command
 }
@@ -86,15 +86,19 @@ func findNodeKey(committee *protocol.Committee, name string) (nodeKey eddsa.Publ
 }
 
 // approveProposal checks proposal against report and the state, approves it, and prints it with its tally.
-func approveProposal(command *cobra.Command, approver *ceremony.Approver, proposal *membership.Proposal, report *membership.Report, state *stateFlags) error {
+func approveProposal(command *cobra.Command, approver *ceremony.Approver, proposal *membership.Proposal, report *membership.Report, flags *approvalFlags) error {
 	change, err := ceremony.CheckProposal(proposal, approver.Committee, report.GetChainState())
 	if err != nil {
 		return err
 	}
-	if err := state.checkChange(command.Context(), approver, change); err != nil {
+	if err := flags.state.checkChange(command.Context(), approver, change); err != nil {
 		return err
 	}
-	tally, err := approver.Approve(command.Context(), proposal)
+	absent, err := flags.findAbsentKeys(approver.Committee, change)
+	if err != nil {
+		return err
+	}
+	tally, err := approver.Approve(command.Context(), &membership.Approval{Proposal: *proposal, Absent: absent})
 	if err != nil {
 		return err
 	}
@@ -112,13 +116,13 @@ func newApproveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "approve --dir DIRECTORY --proposal ID", Short: "Approve a proposal instead of any other; a quorum of approvals ends the epoch"}
 	path, idText := addDirectoryFlag(command, "the consensus node's directory"), command.Flags().String("proposal", "", "the `ID` of the proposal that the operator has read in show")
 	requireFlags(command, "proposal")
-	state := addStateFlags(command)
+	approval := addApprovalFlags(command)
 	command.Args, command.RunE = cobra.NoArgs, func(*cobra.Command, []string) error {
 		var id protocol.Hash
 		if err := id.UnmarshalText([]byte(*idText)); err != nil {
 			return fmt.Errorf("--proposal: %w", err)
 		}
-		err := approvePendingProposal(command, *path, state, id)
+		err := approvePendingProposal(command, *path, approval, id)
 		if err != nil && ceremony.HasTakenEffect(*path, id) {
 			_, err = fmt.Fprintln(command.OutOrStdout(), "the proposal has already taken effect")
 		}
@@ -127,7 +131,7 @@ func newApproveCommand() *cobra.Command {
 	return command
 }
 
-func approvePendingProposal(command *cobra.Command, path string, state *stateFlags, id protocol.Hash) error {
+func approvePendingProposal(command *cobra.Command, path string, flags *approvalFlags, id protocol.Hash) error {
 	approver, err := ceremony.OpenApprover(path)
 	if err != nil {
 		return err
@@ -140,7 +144,7 @@ func approvePendingProposal(command *cobra.Command, path string, state *stateFla
 	if err != nil {
 		return err
 	}
-	return approveProposal(command, approver, proposal, report, state)
+	return approveProposal(command, approver, proposal, report, flags)
 }
 
 func newWithdrawCommand() *cobra.Command {

@@ -84,7 +84,7 @@ func TestCheckChange(t *testing.T) {
 			alter: func(c *Change) {
 				addJoining(c, peer.Consensus, 2)
 				c.ShareKeys = slices.Repeat(committee.ShareKeys[:1], 6)
-			}, expected: "at least 5",
+			},
 		},
 		"no resharing":         {alter: func(c *Change) { addLeaving(c, peer.Consensus, 1); addJoining(c, peer.Consensus, 1) }, expected: "0 share_keys"},
 		"wrong epoch":          {alter: func(c *Change) { c.Epoch = 2 }, expected: "epoch=2"},

@@ -9,7 +9,7 @@ import (
 
 // checkFaultBound checks that role works through the change to the members next. A leaving node takes its data
 // away, a joining one has none yet, and one with a new address is unreachable until its operator has moved it.
-// So all three count against f.
+// So all three count against f. Consensus nodes begin each epoch without data, so there only a move does.
 func (c *Committee) checkFaultBound(role peer.Role, next []Member, convicted bitmap.Bitmap) error {
 	stayingCount, leavingCount, movingCount := 0, 0, 0
 	for index, member := range c.GetMembers(role) {
@@ -24,15 +24,18 @@ func (c *Committee) checkFaultBound(role peer.Role, next []Member, convicted bit
 			leavingCount++
 		}
 	}
-	nextFaultBound := peer.ComputeFaultBound(len(next))
+	faultBound, nextFaultBound := c.GetFaultBound(role), peer.ComputeFaultBound(len(next))
 	requiredCount := nextFaultBound + 1
 	if role == peer.Consensus {
-		requiredCount = len(next) - nextFaultBound
+		// A node that misses the change must still reach an honest member that it knows.
+		requiredCount = faultBound + 1
 	}
-	switch faultBound := c.GetFaultBound(role); {
+	switch {
 	case faultBound > 0 && nextFaultBound == 0:
 		return fmt.Errorf("fault bound: %d %s nodes would tolerate no fault, expected at least 4", len(next), role)
-	case leavingCount+movingCount > faultBound:
+	case role == peer.Consensus && movingCount > nextFaultBound:
+		return fmt.Errorf("fault bound: of %d %s nodes, %d move, expected at most f=%d", len(next), role, movingCount, nextFaultBound)
+	case role != peer.Consensus && leavingCount+movingCount > faultBound:
 		return fmt.Errorf("fault bound: %d %s nodes leave without a conviction and %d move, expected at most f=%d in total", leavingCount, role, movingCount, faultBound)
 	case stayingCount-movingCount < requiredCount:
 		return fmt.Errorf("fault bound: %d of %d %s nodes are from epoch %d and keep their address, expected at least %d",

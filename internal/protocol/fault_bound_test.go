@@ -45,3 +45,14 @@ func TestNewSitesDoNotCountAgainstTheFaultBound(t *testing.T) {
 	}
 	require.NoError(t, committee.CheckChange(change, &ChainState{}))
 }
+
+func TestConsensusJoinersDoNotCountAgainstTheFaultBound(t *testing.T) {
+	change := makeChange()
+	addLeaving(change, peer.Consensus, 2)
+	addJoining(change, peer.Consensus, 2)
+	change.ShareKeys = committee.ShareKeys
+	require.NoError(t, committee.CheckChange(change, &ChainState{}))
+
+	change.Entries = append(change.Entries, makeMoves(peer.Consensus, 1).Entries...)
+	require.ErrorContains(t, committee.CheckChange(change, &ChainState{}), "1 of 4 consensus nodes are from epoch 0")
+}

@@ -95,6 +95,34 @@ func TestResharingWaitsForEveryHolder(t *testing.T) {
 	require.Equal(t, []int{1, 2, 3, 4, 5, 6, joinerIndex}, f.listHolders(f.makeNextCommittee(f.waitForQuorum(resharingTimeout))))
 }
 
+func TestResharingSkipsOnlyTheHoldersThatOperatorsDeclareAbsent(t *testing.T) {
+	f := newFixture(t, 1)
+	f.machines[5].Crash()
+	f.machines[6].Crash()
+	approveWithout := func(absentIndexes ...int) {
+		approval := &Approval{Proposal: *f.makeReplacement()}
+		for _, index := range absentIndexes {
+			approval.Absent = append(approval.Absent, f.committee.Consensus[index].NodeKey)
+		}
+		for _, m := range f.machines[:5] {
+			require.NoError(t, m.directory.WriteApproval(1, wire.Encode(approval)))
+		}
+	}
+	approveWithout(4, 5)
+	f.RunFor(time.Minute)
+	require.Empty(t, f.listVoters())
+	require.Equal(t, &Count{5, 6, []string{"consensus-5", "consensus-6"}}, f.getReport(1).Proposals[0].Confirmations)
+
+	approveWithout(5, 6)
+	next := f.makeNextCommittee(f.waitForQuorum(resharingTimeout))
+	require.Equal(t, []int{1, 2, 3, 4, joinerIndex}, f.listHolders(next))
+	f.machines[5].Restart()
+	f.machines[6].Restart()
+	f.enterReplacement(next)
+	f.RunFor(5 * time.Second)
+	require.Equal(t, []int{1, 2, 3, 4, 5, 6, joinerIndex}, f.listHolders(next))
+}
+
 func TestOperatorsCanRemoveTheHoldersThatBlockAResharing(t *testing.T) {
 	f := newFixture(t, 1)
 	f.machines[5].Crash()
@@ -237,7 +265,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(wire.Encode(&versionOffer{[]protocol.Versions{protocol.Implemented}}))
 	f.Add(wire.Encode(&encryptedShares{{}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, value := range []wire.Coder{&update{}, &versionOffer{}, &encryptedShares{}, &Proposal{}} {
+		for _, value := range []wire.Coder{&update{}, &versionOffer{}, &encryptedShares{}, &Approval{}} {
 			if wire.Decode(data, value) == nil {
 				require.Equal(t, data, wire.Encode(value))
 			}

@@ -54,7 +54,7 @@ type board struct {
 	members, joiners  []*participant
 	participantsByKey map[eddsa.PublicKey]*participant
 	// approved is nil unless this node is a member whose operator approves a proposal.
-	approved *Proposal
+	approved *Approval
 	// proposals holds the encoded proposals that members approve, by ID. Each tick replaces the map.
 	proposals map[protocol.Hash][]byte
 	sessions  []*session
@@ -136,9 +136,9 @@ func (b *board) advance(inbox map[peer.ID]*update, report *Report) (faults []fau
 	return faults, err
 }
 
-// readApproval returns the proposal that the operator approves, or nil.
-func (b *board) readApproval() *Proposal {
-	var approved Proposal
+// readApproval returns the operator's approval, or nil.
+func (b *board) readApproval() *Approval {
+	var approved Approval
 	data, err := b.directory.ReadApproval(b.committee.Epoch + 1)
 	if err == nil {
 		err = wire.Decode(data, &approved)
@@ -158,7 +158,7 @@ func (b *board) updateProposals(inbox map[peer.ID]*update) {
 	// The operator's copy takes precedence, because its registrations are verified.
 	if b.approved = b.readApproval(); b.approved != nil {
 		own.approvedID = b.approved.ComputeID()
-		proposals[own.approvedID], own.proposalIDs = wire.Encode(b.approved), []protocol.Hash{own.approvedID}
+		proposals[own.approvedID], own.proposalIDs = wire.Encode(&b.approved.Proposal), []protocol.Hash{own.approvedID}
 	}
 	for _, member := range b.members {
 		id, message := member.state.approvedID, inbox[member.id]
@@ -194,8 +194,8 @@ func (b *board) sendUpdates() {
 			message.share = b.shares.findEncryptedShare(p.NodeKey)
 		}
 		// A peer that is down gets no attachments, because it has no state.
-		if b.env.Now().Sub(p.updatedAt) <= stateLifetime && !slices.Contains(p.state.proposalIDs, own.approvedID) {
-			message.proposal = b.approved
+		if b.approved != nil && b.env.Now().Sub(p.updatedAt) <= stateLifetime && !slices.Contains(p.state.proposalIDs, own.approvedID) {
+			message.proposal = &b.approved.Proposal
 		}
 		b.attachRecord(message, &p.state)
 		if isActive || message.share != nil {

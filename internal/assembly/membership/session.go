@@ -124,12 +124,20 @@ func (s *session) countDeals() Count {
 	return countParticipants(s.board.members, s.resharing.IsQualified)
 }
 
-// countConfirmations requires every holder. Only a holder can check its own values, and a seal needs the
-// shares of all correct ones, so a silent holder must leave in the change (I2).
+// countConfirmations requires every holder but at most f that the operator has declared absent. Only a holder can check
+// its own values, and a seal needs the shares of all correct ones, so no timeout may declare a holder faulty (I2).
 func (s *session) countConfirmations() Count {
-	confirmations := countParticipants(s.holders, func(index int) bool {
+	hasConfirmed := func(index int) bool {
 		return s.outcome != nil && s.holders[index].state.getResharing(s.proposalID).changeID == s.complete.changeID
-	})
-	confirmations.Required = len(s.holders)
+	}
+	confirmations, requiredCount := countParticipants(s.holders, hasConfirmed), len(s.holders)
+	if b := s.board; b.self.state.approvedID == s.proposalID {
+		for index, holder := range s.holders {
+			if !hasConfirmed(index) && slices.Contains(b.approved.Absent, holder.NodeKey) {
+				requiredCount--
+			}
+		}
+	}
+	confirmations.Required = max(confirmations.Required, requiredCount)
 	return confirmations
 }

@@ -79,13 +79,13 @@ func HasTakenEffect(path string, id protocol.Hash) bool {
 	return err == nil && committee.Transition != nil && membership.IsOutcomeOf(committee.Transition, id)
 }
 
-// Approve replaces the operator's approval with proposal, which CheckProposal has accepted. It returns the
+// Approve replaces the operator's approval with approval, whose proposal CheckProposal has accepted. It returns the
 // node's tally once that includes the approval, or nil if the node does not run or has left the epoch.
-func (a *Approver) Approve(ctx context.Context, proposal *membership.Proposal) (*membership.Tally, error) {
-	if err := a.node.WriteApproval(a.Committee.Epoch+1, wire.Encode(proposal)); err != nil {
+func (a *Approver) Approve(ctx context.Context, approval *membership.Approval) (*membership.Tally, error) {
+	if err := a.node.WriteApproval(a.Committee.Epoch+1, wire.Encode(approval)); err != nil {
 		return nil, err
 	}
-	id := proposal.ComputeID()
+	id := approval.ComputeID()
 	tally, err := a.waitForTally(ctx, a.Nodes[0], id, publicationTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("the approval is stored, but the node has not published it, so read its log: %w", err)

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// approvalFlags are the flags of every command that approves a proposal.
+type approvalFlags struct {
+	state       *stateFlags
+	absentNames []string
+}
+
+func addApprovalFlags(command *cobra.Command) *approvalFlags {
+	a := &approvalFlags{state: addStateFlags(command)}
+	command.Flags().StringSliceVar(&a.absentNames, "absent", nil,
+		"the `NAME` of a consensus node that is known to be down, for which the resharing does not wait (repeatable)")
+	return a
+}
+
+// findAbsentKeys returns the node keys of absentNames, which must be at most f consensus nodes that stay in change.
+func (a *approvalFlags) findAbsentKeys(committee *protocol.Committee, change *protocol.Change) ([]eddsa.PublicKey, error) {
+	holders := committee.ListNextMembers(change, peer.Consensus)
+	var nodeKeys []eddsa.PublicKey
+	for _, name := range a.absentNames {
+		nodeKey, found := findNodeKey(committee, name)
+		if !found || protocol.FindKey(holders, nodeKey) < 0 {
+			return nil, fmt.Errorf("absent=%q, expected the name or node key of a consensus node of epoch %d that does not leave",
+				name, committee.Epoch)
+		}
+		if !slices.Contains(nodeKeys, nodeKey) {
+			nodeKeys = append(nodeKeys, nodeKey)
+		}
+	}
+	if faultBound := peer.ComputeFaultBound(len(holders)); len(nodeKeys) > faultBound {
+		return nil, fmt.Errorf("--absent names %d consensus nodes, expected at most f=%d", len(nodeKeys), faultBound)
+	}
+	return nodeKeys, nil
+}
