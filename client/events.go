@@ -12,7 +12,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// Event is an executed transaction. Its Receipt proves every field except the amounts. After the network has
+// Event is an executed transaction. Its Receipt proves every field except the amounts and the fee. After the network has
 // activated later rules than this package has, Operation.IsUnknown may be true. That such an event
 // matches a filter is only the gateway's claim.
 type Event struct {
@@ -24,6 +24,8 @@ type Event struct {
 	Receipt        *Receipt
 	// Sponsor, if not nil, is the account that co-signed the transaction and paid its fee.
 	Sponsor *uint64
+	// ReportedFee is the gateway's unproven report of that fee, or nil. GetCommittee proves the fee of each epoch.
+	ReportedFee *uint64
 	// Sale and Escrow are nil unless the operation succeeded and paid a price. VerifyTransaction sets neither.
 	Sale   *Sale
 	Escrow *Escrow
@@ -77,6 +79,7 @@ func (c *Client) verifyEvent(message *remintv1.Event, filter EventFilter) (Event
 	if err != nil {
 		return event, err
 	}
+	event.ReportedFee = message.Fee
 	if err := c.completeAmounts(&event, message); err != nil {
 		return Event{}, err
 	}
@@ -131,7 +134,10 @@ type eventStream struct {
 func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
 	watchdog := startWatchdog(ctx, s.client.getArchiveTimeout())
 	monitor := newStreamMonitor(g, watchdog)
-	request := &remintv1.StreamEventsRequest{Cursor: s.last.FormatCursor(), Account: s.filter.Account, Drop: s.filter.Drop, WithReceipts: true, WithEarnings: s.filter.WithEarnings}
+	request := &remintv1.StreamEventsRequest{
+		Cursor: s.last.FormatCursor(), Account: s.filter.Account, Drop: s.filter.Drop, WithReceipts: true,
+		WithEarnings: s.filter.WithEarnings, WithSponsored: s.filter.WithSponsored,
+	}
 	responses, err := g.storefront.StreamEvents(watchdog.ctx, connect.NewRequest(request))
 	if err != nil {
 		return watchdog.stop(err)

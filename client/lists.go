@@ -82,8 +82,17 @@ func (c *Client) ListTransactionsAndEarnings(ctx context.Context, account uint64
 	return c.listHistory(ctx, EventFilter{Account: &account, WithEarnings: true}, page)
 }
 
+// ListFullHistory is ListTransactionsAndEarnings with the transactions that account sponsored. With ListPayouts,
+// it explains every change of the balance.
+func (c *Client) ListFullHistory(ctx context.Context, account uint64, page PageRequest) (Page[Event], error) {
+	return c.listHistory(ctx, EventFilter{Account: &account, WithEarnings: true, WithSponsored: true}, page)
+}
+
 func (c *Client) listHistory(ctx context.Context, filter EventFilter, page PageRequest) (Page[Event], error) {
-	request := &remintv1.ListTransactionsRequest{Account: *filter.Account, Page: page.makeMessage(), WithReceipts: true, WithEarnings: filter.WithEarnings}
+	request := &remintv1.ListTransactionsRequest{
+		Account: *filter.Account, Page: page.makeMessage(), WithReceipts: true,
+		WithEarnings: filter.WithEarnings, WithSponsored: filter.WithSponsored,
+	}
 	return requestPage(ctx, c, storefront.ListTransactions, request, func(response *remintv1.ListTransactionsResponse) (Page[Event], error) {
 		return c.verifyEventPage(response, filter)
 	})

@@ -115,5 +115,18 @@ func TestStoredLedgerActivatesMoney(t *testing.T) {
 	require.Positive(t, share)
 	require.Equal(t, balance+share, getValue[client.Account](c.network, "account 50").Balance)
 	require.Equal(t, funds.FeePool-share+1, getValue[client.Funds](c.network, "funds").FeePool)
+
+	// An epoch without transactions has no payout.
+	applyChange("--fee 2")
+	applyChange("--fee 3")
+	c.runWalletLine("transfer --dev-account 46 --sponsor-dev-account 50 --to 47 --amount 1")
+	payouts := strings.Fields(c.runWalletLine("payouts 50 --json"))
+	require.Len(t, payouts, 2)
+	latest, first := decodeJSON[client.Payout](t, []byte(payouts[0])), decodeJSON[client.Payout](t, []byte(payouts[1]))
+	require.Equal(t, share, first.Amount)
+	require.Equal(t, balance+first.Amount+latest.Amount-3, getValue[client.Account](c.network, "account 50").Balance)
+	require.Equal(t, balance, getValue[client.Account](c.network, fmt.Sprint("account 50 --height ", first.Height-1)).Balance)
+	require.Contains(t, c.runWalletLine("history 50 --limit 1"), " sponsor=50 reported_fee=3 ")
+	require.Empty(t, c.runWalletLine("payouts 46"))
 	c.checkSafety()
 }

@@ -23,7 +23,8 @@ func newWalletCommand() *cobra.Command {
 		newWalletKeyCommand(), newWalletLookupCommand(), newWalletVerifyCommand(), newWalletEventsCommand(),
 		newWalletListCommand("items ACCOUNT", "List the items of an account", adaptList((*client.Client).ListItems), formatItemRow),
 		newWalletListCommand("listings DROP", "List a drop's offers by price", adaptList((*client.Client).ListListings), formatItemRow),
-		newWalletListCommand("history ACCOUNT", "List an account's transactions and earnings, newest first", adaptList((*client.Client).ListTransactionsAndEarnings), formatEvent),
+		newWalletListCommand("history ACCOUNT", "List an account's transactions, earnings and sponsorships, newest first", adaptList((*client.Client).ListFullHistory), formatEvent),
+		newWalletListCommand("payouts ACCOUNT", "List an account's shares of the fee pool, newest first", adaptList((*client.Client).ListPayouts), formatPayout),
 		newWalletListCommand("item-history DROP SERIAL", "List the changes of an item, newest first", listItemHistory, formatEvent),
 		newWalletSettleCommand(), newWalletWinnersCommand(),
 	)

@@ -20,6 +20,14 @@ func formatItemRow(row client.ItemRow, isJSON bool) string {
 	return text
 }
 
+func formatPayout(payout client.Payout, isJSON bool) string {
+	if isJSON {
+		text, _ := json.Marshal(payout) // Encoding integers cannot fail.
+		return string(text)
+	}
+	return fmt.Sprintf("payout: amount=%d epoch=%d height=%d", payout.Amount, payout.Epoch, payout.Height)
+}
+
 func formatEvent(event client.Event, isJSON bool) string {
 	receipt, operation := event.Receipt, &event.Operation
 	allocatedName := operation.Kind.GetAllocatedName()
@@ -33,6 +41,7 @@ func formatEvent(event client.Event, isJSON bool) string {
 		if event.Sponsor != nil {
 			text = fmt.Appendf(text, `,"sponsor":%d`, *event.Sponsor)
 		}
+		text = appendJSONMember(text, "reported_fee", event.ReportedFee)
 		return string(appendJSONMember(appendJSONMember(text, "sale", event.Sale), "escrow", event.Escrow)) + "}"
 	}
 	text := fmt.Sprintf("%s: %s account=%d", strings.TrimSpace(string(receipt.Status)+" "+receipt.Code), operation.Kind, event.Account)
@@ -58,11 +67,15 @@ func formatEvent(event client.Event, isJSON bool) string {
 	if hasAllocated {
 		text += fmt.Sprintf(" %s=%d", allocatedName, receipt.Allocated)
 	}
-	return fmt.Sprintf("%s%s height=%d cursor=%s id=%s", text, formatAmounts(event), receipt.Height, event.Cursor, receipt.TransactionID)
+	text += formatAmounts(event)
+	if event.ReportedFee != nil {
+		text += fmt.Sprintf(" reported_fee=%d", *event.ReportedFee)
+	}
+	return fmt.Sprintf("%s height=%d cursor=%s id=%s", text, receipt.Height, event.Cursor, receipt.TransactionID)
 }
 
 // appendJSONMember appends a comma and the member with name, unless value is nil.
-func appendJSONMember[T client.Sale | client.Escrow](text []byte, name string, value *T) []byte {
+func appendJSONMember[T client.Sale | client.Escrow | uint64](text []byte, name string, value *T) []byte {
 	if value == nil {
 		return text
 	}

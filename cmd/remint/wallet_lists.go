@@ -104,11 +104,11 @@ func (p *listProgress) printSummary(output io.Writer) {
 func newWalletEventsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "events", Short: "Follow executed transactions and verify each", Args: cobra.NoArgs}
 	cursor := command.Flags().String("cursor", "", "start after this `CURSOR`; 0 is the beginning (default: now)")
-	account := command.Flags().Uint64("account", 0, "only the transactions that involve or pay this account")
+	account := command.Flags().Uint64("account", 0, "only the transactions that involve, pay or charge this account")
 	drop := command.Flags().Uint64("drop", 0, "only the operations on this drop and its items")
 	maxCount := command.Flags().Uint64("count", 0, "stop after this many events (default: never)")
 	setWalletAction(command, 0, func(ctx context.Context, session *walletSession, _ []string) error {
-		filter := client.EventFilter{WithEarnings: true}
+		filter := client.EventFilter{WithEarnings: true, WithSponsored: true}
 		if command.Flags().Changed("account") {
 			filter.Account = account
 		}

@@ -93,6 +93,8 @@ type EventFilter struct {
 	Account *uint64
 	// WithEarnings adds to those the sales that paid Account as a creator or as the marketplace.
 	WithEarnings bool
+	// WithSponsored adds the transactions whose fee Account paid as their sponsor.
+	WithSponsored bool
 	// Drop selects the operations on a drop and its items.
 	Drop *uint64
 }
@@ -102,11 +104,16 @@ func (e *Event) MatchesFilter(filter EventFilter) bool {
 	if e.Operation.IsUnknown() {
 		return true
 	}
-	if account := filter.Account; account != nil && e.Account != *account && e.GetCounterparty() != *account &&
-		(!filter.WithEarnings || e.IsEscrow() || e.Sale.SumEarnings(*account) == 0) {
+	if filter.Account != nil && !e.matchesAccount(*filter.Account, filter) {
 		return false
 	}
 	return filter.Drop == nil || e.Operation.Drop == *filter.Drop && e.Operation.hasField("drop")
+}
+
+func (e *Event) matchesAccount(account uint64, filter EventFilter) bool {
+	return e.Account == account || e.GetCounterparty() == account ||
+		filter.WithEarnings && !e.IsEscrow() && e.Sale.SumEarnings(account) > 0 ||
+		filter.WithSponsored && e.Sponsor != nil && e.Sponsor.Account == account
 }
 
 // ChangesItem reports whether e succeeded and minted or changed item. An UnknownOperation may change any.

@@ -59,6 +59,9 @@ type Payout struct {
 	Accounts []uint64 `json:"accounts"`
 }
 
+// ComputeShare returns one share of poolBalance.
+func (p Payout) ComputeShare(poolBalance uint64) uint64 { return poolBalance / p.NodeCount }
+
 // ComputePayout returns the payout for epoch, which must be below c.Epoch.
 func (c *Committee) ComputePayout(epoch uint64) (payout Payout) {
 	next := c.FindByEpoch(epoch + 1)

@@ -264,7 +264,7 @@ export class Client {
     const request = { height: convertUint64("height", height) };
     return this.session.runCall(options, (deadline) =>
       this.session.requestWithFailover(deadline, async (gateway, signal) => {
-        const response = await gateway.explorer.getHeight(request, { signal });
+        const response = await gateway.explorer.getHeight({ ...request, sealSuffices: true }, { signal });
         const seal = this.verifier.verifySeal(response.seal);
         if (seal.height === request.height) return { ...seal, encoding: bytesToHex(response.seal) };
         throw new InvalidProofError(`the seal has height ${seal.height}, expected ${height}`);

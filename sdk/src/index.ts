@@ -57,5 +57,13 @@ export {
 } from "./protocol/transaction.js";
 export type { Uint64 } from "./protocol/wire.js";
 export { Settler } from "./settler.js";
-export type { EarningsOptions, ItemRow, Page, PageOptions, Storefront, StreamOptions } from "./storefront.js";
+export type {
+  EarningsOptions,
+  ItemRow,
+  Page,
+  PageOptions,
+  ReportedPayout,
+  Storefront,
+  StreamOptions,
+} from "./storefront.js";
 export { Verifier, type Answer } from "./verifier.js";

@@ -44,6 +44,17 @@ export interface ItemRow extends Item {
 export interface EarningsOptions {
   /** Also selects the sales that paid the account as a drop's creator or as the marketplace. */
   withEarnings?: boolean;
+  /** Also selects the transactions whose fee the account paid as their sponsor. */
+  withSponsored?: boolean;
+}
+
+/** The gateway's unproven report of what an account got from the fee pool for its nodes. */
+export interface ReportedPayout {
+  /** The epoch that began with the payout, before the first transaction of height. */
+  readonly epoch: bigint;
+  readonly height: bigint;
+  readonly timeMs: bigint;
+  readonly amount: bigint;
 }
 
 export interface StreamOptions extends EarningsOptions {
@@ -114,10 +125,26 @@ export class Storefront {
 
   /** Returns the executed transactions that involve account, newest first. */
   async listTransactions(account: Uint64, options: PageOptions & EarningsOptions = {}): Promise<Page<LedgerEvent>> {
-    const request = { account: convertUint64("account", account), withEarnings: options.withEarnings ?? false };
+    const request = {
+      account: convertUint64("account", account),
+      withEarnings: options.withEarnings ?? false,
+      withSponsored: options.withSponsored ?? false,
+    };
     return this.requestPage(options, async (gateway, page, call) => {
       const response = await gateway.storefront.listTransactions({ ...request, page, withReceipts: true }, call);
       return [response, this.verifyHistory(response.events, { ...request, drop: undefined })];
+    });
+  }
+
+  /** Returns the payouts of account, newest first. Only the Go client and the wallet can prove them. */
+  async listPayouts(account: Uint64, options: PageOptions = {}): Promise<Page<ReportedPayout>> {
+    const id = convertUint64("account", account);
+    return this.requestPage(options, async (gateway, page, call) => {
+      const response = await gateway.storefront.listPayouts({ account: id, page }, call);
+      return [
+        response,
+        response.payouts.map(({ epoch, height, timeMs, amount }) => ({ epoch, height, timeMs, amount })),
+      ];
     });
   }
 
@@ -156,6 +183,7 @@ export class Storefront {
       account: account === undefined ? undefined : convertUint64("account", account),
       drop: drop === undefined ? undefined : convertUint64("drop", drop),
       withEarnings: options.withEarnings ?? false,
+      withSponsored: options.withSponsored ?? false,
     };
     this.session.checkStreamSupport();
     const cursor = options.cursor ?? String(await this.getSealedHeight({ signal }));

@@ -611,8 +611,10 @@ func (x *ListHeightsResponse) GetNextCursor() string {
 }
 
 type GetHeightRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// A gateway that no longer has the height then answers with only the seal, from an executor.
+	SealSuffices  bool `protobuf:"varint,2,opt,name=seal_suffices,json=sealSuffices,proto3" json:"seal_suffices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +654,13 @@ func (x *GetHeightRequest) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *GetHeightRequest) GetSealSuffices() bool {
+	if x != nil {
+		return x.SealSuffices
+	}
+	return false
 }
 
 type GetHeightResponse struct {
@@ -1177,9 +1186,10 @@ const file_remint_v1_explorer_proto_rawDesc = "" +
 	"\x13ListHeightsResponse\x122\n" +
 	"\aheights\x18\x01 \x03(\v2\x18.remint.v1.HeightSummaryR\aheights\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
-	"nextCursor\"*\n" +
+	"nextCursor\"O\n" +
 	"\x10GetHeightRequest\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\"\xdb\x02\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12#\n" +
+	"\rseal_suffices\x18\x02 \x01(\bR\fsealSuffices\"\xdb\x02\n" +
 	"\x11GetHeightResponse\x122\n" +
 	"\asummary\x18\x01 \x01(\v2\x18.remint.v1.HeightSummaryR\asummary\x12\x12\n" +
 	"\x04seal\x18\x02 \x01(\fR\x04seal\x12\x19\n" +

@@ -520,7 +520,7 @@ func (x *ListDropsResponse) GetIndexedHeight() uint64 {
 }
 
 // Event is an executed (ok or failed) transaction. The receipt in outcome proves every field
-// except sale and escrow, which amounts_proof proves.
+// except sale and escrow, which amounts_proof proves, and fee.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "HEIGHT.CHUNK.INDEX" in decimal: the sealed height, the chunk's index in it and the
@@ -543,7 +543,9 @@ type Event struct {
 	// Set for a successful enter_raffle or refund_entry.
 	Escrow *Escrow `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// A value proof, which is set with the receipt. A buy_item under rules before version 3 has none.
-	AmountsProof  []byte `protobuf:"bytes,31,opt,name=amounts_proof,json=amountsProof,proto3" json:"amounts_proof,omitempty"`
+	AmountsProof []byte `protobuf:"bytes,31,opt,name=amounts_proof,json=amountsProof,proto3" json:"amounts_proof,omitempty"`
+	// What the sponsor, or else the account, paid. It is a parameter of the epoch.
+	Fee           *uint64 `protobuf:"varint,32,opt,name=fee,proto3,oneof" json:"fee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +662,13 @@ func (x *Event) GetAmountsProof() []byte {
 		return x.AmountsProof
 	}
 	return nil
+}
+
+func (x *Event) GetFee() uint64 {
+	if x != nil && x.Fee != nil {
+		return *x.Fee
+	}
+	return 0
 }
 
 // Operation has the fields that its op uses, and no others.
@@ -1026,7 +1035,9 @@ type ListTransactionsRequest struct {
 	Page         *Page                  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
 	WithReceipts bool                   `protobuf:"varint,3,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
 	// Also list the sales that paid the account as a drop's creator or as the marketplace.
-	WithEarnings  bool `protobuf:"varint,4,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
+	WithEarnings bool `protobuf:"varint,4,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
+	// Also list the transactions whose fee the account paid as their sponsor.
+	WithSponsored bool `protobuf:"varint,5,opt,name=with_sponsored,json=withSponsored,proto3" json:"with_sponsored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1096,13 @@ func (x *ListTransactionsRequest) GetWithReceipts() bool {
 func (x *ListTransactionsRequest) GetWithEarnings() bool {
 	if x != nil {
 		return x.WithEarnings
+	}
+	return false
+}
+
+func (x *ListTransactionsRequest) GetWithSponsored() bool {
+	if x != nil {
+		return x.WithSponsored
 	}
 	return false
 }
@@ -1279,6 +1297,207 @@ func (x *ListItemHistoryResponse) GetIndexedHeight() uint64 {
 	return 0
 }
 
+type ListPayoutsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Page          *Page                  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPayoutsRequest) Reset() {
+	*x = ListPayoutsRequest{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPayoutsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPayoutsRequest) ProtoMessage() {}
+
+func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPayoutsRequest.ProtoReflect.Descriptor instead.
+func (*ListPayoutsRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListPayoutsRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *ListPayoutsRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListPayoutsResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Payouts    []*Payout              `protobuf:"bytes,1,rep,name=payouts,proto3" json:"payouts,omitempty"`
+	NextCursor string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// Payouts above this height are missing.
+	IndexedHeight uint64 `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPayoutsResponse) Reset() {
+	*x = ListPayoutsResponse{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPayoutsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPayoutsResponse) ProtoMessage() {}
+
+func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPayoutsResponse.ProtoReflect.Descriptor instead.
+func (*ListPayoutsResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListPayoutsResponse) GetPayouts() []*Payout {
+	if x != nil {
+		return x.Payouts
+	}
+	return nil
+}
+
+func (x *ListPayoutsResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *ListPayoutsResponse) GetIndexedHeight() uint64 {
+	if x != nil {
+		return x.IndexedHeight
+	}
+	return 0
+}
+
+// Payout is an account's part of one division of the fee pool. It follows from the two proofs and
+// the members that LedgerService.GetTransition proves.
+type Payout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch that began with the payout, before the first transaction of height.
+	Epoch  uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	TimeMs uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Amount uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The value proofs of the fee pool and of the account, at the last height before the epoch.
+	PoolProof     []byte `protobuf:"bytes,5,opt,name=pool_proof,json=poolProof,proto3" json:"pool_proof,omitempty"`
+	AccountProof  []byte `protobuf:"bytes,6,opt,name=account_proof,json=accountProof,proto3" json:"account_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Payout) Reset() {
+	*x = Payout{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Payout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Payout) ProtoMessage() {}
+
+func (x *Payout) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Payout.ProtoReflect.Descriptor instead.
+func (*Payout) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Payout) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Payout) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Payout) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Payout) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Payout) GetPoolProof() []byte {
+	if x != nil {
+		return x.PoolProof
+	}
+	return nil
+}
+
+func (x *Payout) GetAccountProof() []byte {
+	if x != nil {
+		return x.AccountProof
+	}
+	return nil
+}
+
 type GetTransactionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId []byte                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
@@ -1288,7 +1507,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1519,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1532,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetTransactionRequest) GetTransactionId() []byte {
@@ -1332,7 +1551,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1563,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1576,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetTransactionResponse) GetEvent() *Event {
@@ -1379,13 +1598,14 @@ type StreamEventsRequest struct {
 	WithReceipts bool    `protobuf:"varint,4,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
 	// As in ListTransactions.
 	WithEarnings  bool `protobuf:"varint,5,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
+	WithSponsored bool `protobuf:"varint,6,opt,name=with_sponsored,json=withSponsored,proto3" json:"with_sponsored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1617,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1630,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamEventsRequest) GetCursor() string {
@@ -1448,6 +1668,13 @@ func (x *StreamEventsRequest) GetWithEarnings() bool {
 	return false
 }
 
+func (x *StreamEventsRequest) GetWithSponsored() bool {
+	if x != nil {
+		return x.WithSponsored
+	}
+	return false
+}
+
 // The first response is sent at once, and later ones at least once a second, also without events.
 type StreamEventsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1461,7 +1688,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1700,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1713,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*Event {
@@ -1553,7 +1780,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x05drops\x18\x01 \x03(\x04R\x05drops\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xb9\x03\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xd8\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12 \n" +
@@ -1566,9 +1793,11 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\atime_ms\x18\b \x01(\x04R\x06timeMs\x12#\n" +
 	"\x04sale\x18\t \x01(\v2\x0f.remint.v1.SaleR\x04sale\x12)\n" +
 	"\x06escrow\x18\x1e \x01(\v2\x11.remint.v1.EscrowR\x06escrow\x12#\n" +
-	"\ramounts_proof\x18\x1f \x01(\fR\famountsProofB\n" +
+	"\ramounts_proof\x18\x1f \x01(\fR\famountsProof\x12\x15\n" +
+	"\x03fee\x18  \x01(\x04H\x01R\x03fee\x88\x01\x01B\n" +
 	"\n" +
-	"\b_sponsor\"\x9b\x06\n" +
+	"\b_sponsorB\x06\n" +
+	"\x04_fee\"\x9b\x06\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x13\n" +
 	"\x02to\x18\x02 \x01(\x04H\x00R\x02to\x88\x01\x01\x12\x1b\n" +
@@ -1622,12 +1851,13 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x0fmarketplace_fee\x18\a \x01(\x04R\x0emarketplaceFee\":\n" +
 	"\x06Escrow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xa2\x01\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xc9\x01\n" +
 	"\x17ListTransactionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12#\n" +
 	"\rwith_receipts\x18\x03 \x01(\bR\fwithReceipts\x12#\n" +
-	"\rwith_earnings\x18\x04 \x01(\bR\fwithEarnings\"\x8c\x01\n" +
+	"\rwith_earnings\x18\x04 \x01(\bR\fwithEarnings\x12%\n" +
+	"\x0ewith_sponsored\x18\x05 \x01(\bR\rwithSponsored\"\x8c\x01\n" +
 	"\x18ListTransactionsResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
@@ -1642,30 +1872,48 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\">\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"S\n" +
+	"\x12ListPayoutsRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
+	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\"\x8a\x01\n" +
+	"\x13ListPayoutsResponse\x12+\n" +
+	"\apayouts\x18\x01 \x03(\v2\x11.remint.v1.PayoutR\apayouts\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\x12%\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xab\x01\n" +
+	"\x06Payout\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x1d\n" +
+	"\n" +
+	"pool_proof\x18\x05 \x01(\fR\tpoolProof\x12#\n" +
+	"\raccount_proof\x18\x06 \x01(\fR\faccountProof\">\n" +
 	"\x15GetTransactionRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"@\n" +
 	"\x16GetTransactionResponse\x12&\n" +
-	"\x05event\x18\x01 \x01(\v2\x10.remint.v1.EventR\x05event\"\xc4\x01\n" +
+	"\x05event\x18\x01 \x01(\v2\x10.remint.v1.EventR\x05event\"\xeb\x01\n" +
 	"\x13StreamEventsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x17\n" +
 	"\x04drop\x18\x03 \x01(\x04H\x01R\x04drop\x88\x01\x01\x12#\n" +
 	"\rwith_receipts\x18\x04 \x01(\bR\fwithReceipts\x12#\n" +
-	"\rwith_earnings\x18\x05 \x01(\bR\fwithEarningsB\n" +
+	"\rwith_earnings\x18\x05 \x01(\bR\fwithEarnings\x12%\n" +
+	"\x0ewith_sponsored\x18\x06 \x01(\bR\rwithSponsoredB\n" +
 	"\n" +
 	"\b_accountB\a\n" +
 	"\x05_drop\"\x89\x01\n" +
 	"\x14StreamEventsResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12/\n" +
-	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress2\xd5\x04\n" +
+	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress2\xa3\x05\n" +
 	"\x11StorefrontService\x12F\n" +
 	"\tListItems\x12\x1b.remint.v1.ListItemsRequest\x1a\x1c.remint.v1.ListItemsResponse\x12O\n" +
 	"\fListListings\x12\x1e.remint.v1.ListListingsRequest\x1a\x1f.remint.v1.ListListingsResponse\x12F\n" +
 	"\tListDrops\x12\x1b.remint.v1.ListDropsRequest\x1a\x1c.remint.v1.ListDropsResponse\x12[\n" +
 	"\x10ListTransactions\x12\".remint.v1.ListTransactionsRequest\x1a#.remint.v1.ListTransactionsResponse\x12X\n" +
-	"\x0fListItemHistory\x12!.remint.v1.ListItemHistoryRequest\x1a\".remint.v1.ListItemHistoryResponse\x12U\n" +
+	"\x0fListItemHistory\x12!.remint.v1.ListItemHistoryRequest\x1a\".remint.v1.ListItemHistoryResponse\x12L\n" +
+	"\vListPayouts\x12\x1d.remint.v1.ListPayoutsRequest\x1a\x1e.remint.v1.ListPayoutsResponse\x12U\n" +
 	"\x0eGetTransaction\x12 .remint.v1.GetTransactionRequest\x1a!.remint.v1.GetTransactionResponse\x12Q\n" +
 	"\fStreamEvents\x12\x1e.remint.v1.StreamEventsRequest\x1a\x1f.remint.v1.StreamEventsResponse0\x01B1Z/github.com/remint/remint/api/remint/v1;remintv1b\x06proto3"
 
@@ -1681,7 +1929,7 @@ func file_remint_v1_storefront_proto_rawDescGZIP() []byte {
 	return file_remint_v1_storefront_proto_rawDescData
 }
 
-var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Page)(nil),                     // 0: remint.v1.Page
 	(*ItemRow)(nil),                  // 1: remint.v1.ItemRow
@@ -1699,12 +1947,15 @@ var file_remint_v1_storefront_proto_goTypes = []any{
 	(*ListTransactionsResponse)(nil), // 13: remint.v1.ListTransactionsResponse
 	(*ListItemHistoryRequest)(nil),   // 14: remint.v1.ListItemHistoryRequest
 	(*ListItemHistoryResponse)(nil),  // 15: remint.v1.ListItemHistoryResponse
-	(*GetTransactionRequest)(nil),    // 16: remint.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),   // 17: remint.v1.GetTransactionResponse
-	(*StreamEventsRequest)(nil),      // 18: remint.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),     // 19: remint.v1.StreamEventsResponse
-	(*SealedOutcome)(nil),            // 20: remint.v1.SealedOutcome
-	(*Progress)(nil),                 // 21: remint.v1.Progress
+	(*ListPayoutsRequest)(nil),       // 16: remint.v1.ListPayoutsRequest
+	(*ListPayoutsResponse)(nil),      // 17: remint.v1.ListPayoutsResponse
+	(*Payout)(nil),                   // 18: remint.v1.Payout
+	(*GetTransactionRequest)(nil),    // 19: remint.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),   // 20: remint.v1.GetTransactionResponse
+	(*StreamEventsRequest)(nil),      // 21: remint.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),     // 22: remint.v1.StreamEventsResponse
+	(*SealedOutcome)(nil),            // 23: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 24: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
@@ -1713,35 +1964,39 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	1,  // 3: remint.v1.ListListingsResponse.items:type_name -> remint.v1.ItemRow
 	0,  // 4: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
 	9,  // 5: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	20, // 6: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	23, // 6: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
 	10, // 7: remint.v1.Event.sale:type_name -> remint.v1.Sale
 	11, // 8: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
 	0,  // 9: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
 	8,  // 10: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
 	0,  // 11: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
 	8,  // 12: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	8,  // 13: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	8,  // 14: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	21, // 15: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 16: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	4,  // 17: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	6,  // 18: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	12, // 19: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	14, // 20: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	16, // 21: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	18, // 22: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	3,  // 23: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	5,  // 24: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	7,  // 25: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	13, // 26: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	15, // 27: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	17, // 28: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	19, // 29: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	0,  // 13: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	18, // 14: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	8,  // 15: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	8,  // 16: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	24, // 17: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 18: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	4,  // 19: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	6,  // 20: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	12, // 21: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	14, // 22: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	16, // 23: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	19, // 24: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	21, // 25: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	3,  // 26: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	5,  // 27: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	7,  // 28: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	13, // 29: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	15, // 30: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	17, // 31: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	20, // 32: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	22, // 33: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	26, // [26:34] is the sub-list for method output_type
+	18, // [18:26] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
@@ -1753,14 +2008,14 @@ func file_remint_v1_storefront_proto_init() {
 	file_remint_v1_storefront_proto_msgTypes[1].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[8].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[9].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[18].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_storefront_proto_rawDesc), len(file_remint_v1_storefront_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

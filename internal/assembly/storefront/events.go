@@ -15,9 +15,9 @@ const chunkGenerationSize = 256
 
 // eventChunk is a decoded chunk, which the streams that follow the seal share. It is immutable.
 type eventChunk struct {
-	location protocol.Location
-	timeMs   uint64
-	events   []market.Event
+	location    protocol.Location
+	timeMs, fee uint64
+	events      []market.Event
 	// getProver hashes the chunk on first use.
 	getProver func() (gateway.ChunkProver, error)
 }
@@ -36,6 +36,7 @@ func (s *service) loadEvents(location protocol.Location) (*eventChunk, error) {
 		}
 		return &eventChunk{
 			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events,
+			fee: s.backend.GetCommittee().FindByHeight(location.Height).Parameters.Fee,
 			getProver: sync.OnceValues(func() (gateway.ChunkProver, error) {
 				return s.backend.NewChunkProver(record, effects, location)
 			}),
@@ -86,6 +87,7 @@ func (c *eventChunk) makeMessage(event *market.Event, update *gateway.Update) *r
 	message := &remintv1.Event{
 		Cursor: c.getLocation(event).FormatCursor(), TransactionId: id[:], Transaction: event.Raw, Account: event.Account,
 		Nonce: event.Nonce, Operation: convertOperation(event.Operation), TimeMs: c.timeMs,
+		Fee:     &c.fee,
 		Outcome: gateway.ConvertOutcome(update, market.GetCodeName),
 	}
 	if event.Sponsor != nil {

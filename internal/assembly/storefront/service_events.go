@@ -93,7 +93,9 @@ func getNextChunk(cursor protocol.Location) protocol.Location {
 func (s *service) readEvents(request *remintv1.StreamEventsRequest, cursor protocol.Location) (messages []*remintv1.Event, _ protocol.Location, err error) {
 	next := getNextChunk(cursor)
 	chunkCount, err := s.countChunks(next.Height)
-	filter := market.EventFilter{Account: request.Account, WithEarnings: request.WithEarnings, Drop: request.Drop}
+	filter := market.EventFilter{
+		Account: request.Account, WithEarnings: request.WithEarnings, WithSponsored: request.WithSponsored, Drop: request.Drop,
+	}
 	isSelected := func(location protocol.Location, event *market.Event) bool {
 		return cursor.IsBefore(location) && event.MatchesFilter(filter)
 	}

@@ -3,12 +3,15 @@ package storefront
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
@@ -53,6 +56,21 @@ func (s *service) ListHeights(ctx context.Context, request *connect.Request[remi
 }
 
 func (s *service) GetHeight(ctx context.Context, request *connect.Request[remintv1.GetHeightRequest]) (*connect.Response[remintv1.GetHeightResponse], error) {
+	response, err := s.describeHeight(ctx, request)
+	isPruned := errors.Is(err, replica.ErrNotRetained) || errors.Is(err, segments.ErrDamaged)
+	if !isPruned || !request.Msg.SealSuffices {
+		return response, err
+	}
+	seal, err := s.backend.FetchSeal(ctx, request.Msg.Height)
+	if err != nil {
+		return nil, gateway.ConvertError(err)
+	}
+	return connect.NewResponse(&remintv1.GetHeightResponse{Seal: seal}), nil
+}
+
+func (s *service) describeHeight(
+	ctx context.Context, request *connect.Request[remintv1.GetHeightRequest],
+) (*connect.Response[remintv1.GetHeightResponse], error) {
 	return gateway.AnswerFromArchive(ctx, s.backend, request, request.Msg.Height, func() (*remintv1.GetHeightResponse, error) {
 		head, err := s.backend.GetSealedHead(request.Msg.Height)
 		if err != nil {

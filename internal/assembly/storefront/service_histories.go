@@ -19,14 +19,14 @@ const maxPageChunks = 256
 
 func (s *service) ListTransactions(ctx context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
 	message := request.Msg
-	filter := market.EventFilter{Account: &message.Account, WithEarnings: message.WithEarnings}
+	filter := market.EventFilter{Account: &message.Account, WithEarnings: message.WithEarnings, WithSponsored: message.WithSponsored}
 	page, err := s.newHistoryPage(message.Page, message.WithReceipts, func(event *market.Event) bool { return event.MatchesFilter(filter) })
 	if err != nil {
 		return nil, err
 	}
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
 		spans := lists.ListHistory(message.Account, page.newest, page.limit)
-		if message.WithEarnings {
+		if message.WithEarnings || message.WithSponsored {
 			spans = spans.MergeSpans(lists.ListWrites(contract.MakeAccountKey(message.Account), page.newest, page.limit))
 		}
 		nextCursor, err := page.readSpans(spans)

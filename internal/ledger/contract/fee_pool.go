@@ -31,7 +31,7 @@ func PayOperators(get func(state.Key) []byte, set func(state.Key, []byte), commi
 		return
 	}
 	payout := committee.ComputePayout(pool.Epoch)
-	share := pool.Balance / payout.NodeCount
+	share := payout.ComputeShare(pool.Balance)
 	for _, id := range payout.Accounts {
 		if account, err := DecodeAccount(get(MakeAccountKey(id))); err == nil {
 			account.Balance, pool.Balance = account.Balance+share, pool.Balance-share

@@ -17,6 +17,8 @@
 //	Holdings       either to either           the sealed heights that the sender has
 //	BlocksRequest  either to either           whole blocks, for a backfill
 //	BlocksFragment either to either           a piece of their encoding
+//	OldSealRequest gateway to executor        the seal of a pruned height
+//	OldSealReply   executor to gateway        that seal, or a refusal
 //
 // A gateway leases one nearby executor. A part that is missing at the seal is requested at once
 // from another executor, and a source that misses several heights is replaced. Catch-up is the same

@@ -89,6 +89,7 @@ func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 		return nil, err
 	}
 	p.server = newServer(env, p.ledger.archive, p.getUnsealed)
+	startOldSealServer(&p.core)
 	pages = newSnapshotServer(env, p.ledger.state)
 	return p, nil
 }

@@ -4,18 +4,24 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
 )
 
@@ -49,6 +55,41 @@ func TestGatewayWithoutHistoryServesTheStorefront(t *testing.T) {
 	}
 	_, err = ledger.ListTransactions(ctx, 3, client.PageRequest{Cursor: page.NextCursor})
 	require.ErrorContains(t, err, "first_height=")
+}
+
+func TestGatewayWithoutHistoryFetchesAnOldSealFromAnHonestExecutor(t *testing.T) {
+	t.Parallel()
+	const height = 2
+	n := newNetwork(t, keyedAccountCount)
+	g, _ := n.rebuildAfterMarket(nil)
+	// Executor 0 is honest until isLost, executor 1 is silent, and the others forge the signature.
+	var isLost atomic.Bool
+	var forged *replica.OldSealReply
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		reply, isReply := message.(*replica.OldSealReply)
+		if !isReply || reply == forged || from.Index == 0 && !isLost.Load() {
+			return true
+		}
+		if from.Index != 1 && len(reply.Seal) > 0 {
+			forged = &replica.OldSealReply{Height: reply.Height, Seal: slices.Clone(reply.Seal)}
+			forged.Seal[len(forged.Seal)-1] ^= 1
+			n.members[from].Env().Send(forged, to)
+		}
+		return false
+	})
+	ctx, server := n.startServer(g)
+	ledger := n.openClient(server.URL)
+	explorer := remintv1connect.NewExplorerServiceClient(server.Client(), server.URL)
+	_, err := explorer.GetHeight(ctx, connect.NewRequest(&remintv1.GetHeightRequest{Height: height}))
+	require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+	for range 3 {
+		seal, err := ledger.GetSeal(ctx, height)
+		require.NoError(t, err)
+		require.EqualValues(t, height, seal.Header.Height)
+	}
+	isLost.Store(true)
+	_, err = ledger.GetSeal(ctx, height)
+	require.ErrorContains(t, err, "no executor served the seal of height 2")
 }
 
 func TestGatewayAnswersFromTheArchive(t *testing.T) {

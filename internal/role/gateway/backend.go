@@ -43,6 +43,12 @@ func (b Backend) GetSealedHead(height uint64) (*protocol.SealedBlock, error) {
 	return b.service.gateway.getSealedHead(height)
 }
 
+// FetchSeal returns the result of Gateway.FetchSeal. It needs no work slot.
+func (b Backend) FetchSeal(ctx context.Context, height uint64) ([]byte, error) {
+	g := b.service.gateway
+	return g.waitForFetch(ctx, func(deliver func([]byte, error)) { g.FetchSeal(height, deliver) })
+}
+
 // GetChunk is that of replica.Replica.
 func (b Backend) GetChunk(height uint64, chunkIndex int) (*protocol.SealRecord, *protocol.ChunkEffects, error) {
 	return b.service.gateway.replica.GetChunk(height, chunkIndex)

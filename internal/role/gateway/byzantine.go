@@ -37,6 +37,9 @@ type forger struct {
 	forgeryCount atomic.Uint64
 }
 
+// isHonest is false if an invalid value may be a forgery, and not corruption.
+func (f *forger) isHonest() bool { return f.reportFault == nil }
+
 func (f *forger) alterUpdate(update *Update) {
 	if update.Receipt != nil {
 		alterAnswer(f, update, forgeUpdate)
@@ -90,10 +93,10 @@ func forgeValue(value *ProvenValue, turn uint64) {
 	if wire.Decode(value.Proof, &proof) != nil {
 		return
 	}
-	// A low bit of the first 8 bytes changes a balance, owner or counter and keeps the value decodable.
+	// The lowest bit of the first byte changes a fixed-size integer or a varint, but not its length.
 	genuine := slices.Clone(value.Value)
 	if len(value.Value) >= 8 {
-		value.Value[7] ^= 1
+		value.Value[0] ^= 1
 	}
 	switch {
 	case len(genuine) < 8 || turn%3 == 0: // The seal is not the one that was signed.

@@ -7,8 +7,11 @@ import (
 	"slices"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
@@ -47,4 +50,23 @@ func TestEveryLieIsDetectable(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLiarSurvivesReadsOfEveryRecord(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(func(env node.Env, config gateway.Config) (*gateway.Gateway, error) {
+		return gateway.StartByzantine(env, config, "lie")
+	})
+	n.runMarket(g)
+	ctx, server := n.startServer(g)
+	service := remintv1connect.NewLedgerServiceClient(server.Client(), server.URL)
+	queries := []*remintv1.Query{
+		{Target: &remintv1.Query_Drop{Drop: 0}},
+		{Target: &remintv1.Query_Drop{Drop: 7}},
+		{Target: &remintv1.Query_Raffle{Raffle: 7}},
+		{Target: &remintv1.Query_Keys{Keys: 1}},
+		{Target: &remintv1.Query_Item{Item: &remintv1.ItemID{Drop: 7}}},
+	}
+	_, err := service.Read(ctx, connect.NewRequest(&remintv1.ReadRequest{Queries: queries}))
+	require.NoError(t, err)
 }

@@ -33,7 +33,7 @@
 //
 // # Concurrency
 //
-// Submit, GetStatus, FetchChunkData and IsReady run on the loop. ReadValues, ProveLatest and
+// Submit, GetStatus, FetchChunkData, FetchSeal and IsReady run on the loop. ReadValues, ProveLatest and
 // FindReceipt are safe for concurrent use. Handler is a shell around these methods.
 //
 // # Persisted state

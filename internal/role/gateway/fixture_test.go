@@ -31,6 +31,7 @@ type network struct {
 	committee   *protocol.Committee
 	stateConfig replica.StateConfig
 	nextIndex   int
+	members     map[peer.ID]*simulation.Node
 }
 
 // testGateway is a gateway node. A restart replaces Gateway.
@@ -54,7 +55,7 @@ func newNetwork(t testing.TB, accountCount int, lastEntries ...state.Entry) *net
 }
 
 func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uint64, lastEntries ...state.Entry) *network {
-	n := &network{TB: t, world: simulation.NewWorld(1, simulation.Options{})}
+	n := &network{TB: t, world: simulation.NewWorld(1, simulation.Options{}), members: map[peer.ID]*simulation.Node{}}
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 2, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 4})
 	accounts := make([]contract.Account, accountCount)
 	for index, key := range devkeys.DeriveAccountKeys(protocol.Hash{}, keyedAccountCount) {
@@ -74,7 +75,7 @@ func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uin
 	require.NoError(t, err)
 	for _, role := range []peer.Role{peer.Consensus, peer.Executor, peer.Verifier, peer.Collector} {
 		for _, id := range n.committee.ListIDs(role) {
-			n.world.AddNode(id, func(env node.Env) error {
+			n.members[id] = n.world.AddNode(id, func(env node.Env) error {
 				_, err := roles.Start(env, roles.Config{Committee: n.committee, Identity: identities[id], State: n.stateConfig})
 				return err
 			})

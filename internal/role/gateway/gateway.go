@@ -51,7 +51,7 @@ type Gateway struct {
 	router    *routing.Router
 	limiter   *admission.Limiter
 	monitor   *admission.Monitor
-	chunks    *chunkFetcher
+	fetcher   *executorFetcher
 	metrics   metrics
 
 	archiveLookups *archiveLookups
@@ -82,7 +82,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 		router:  routing.NewRouter(epochEnv, config.Committee),
 		limiter: admission.NewLimiter(admission.MakeConfig(&config.Committee.Parameters), env.Random()),
 		monitor: admission.NewMonitor(epochEnv, config.Committee),
-		chunks:  newChunkFetcher(epochEnv, config.Committee),
+		fetcher: newExecutorFetcher(epochEnv, config.Committee),
 		credits: newSenderCredits(config.Committee),
 		clients: cache.NewGenerational[string, *clientLimits](clientGenerationSize),
 		pending: map[protocol.Hash]*pendingTransaction{},
@@ -112,15 +112,15 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 // EnterEpoch continues with the members of committee. The Env of the previous epoch must have stopped.
 // Waiting transactions are routed again, because the batches that it did not order are void.
 func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
-	unfinished, fetches := g.router.ListUnfinished(), g.chunks.fetches
+	unfinished, fetches := g.router.ListUnfinished(), g.fetcher.fetches
 	g.latest.Store(committee)
-	g.router, g.chunks = g.router.StartSuccessor(epochEnv, committee), newChunkFetcher(epochEnv, committee)
+	g.router, g.fetcher = g.router.StartSuccessor(epochEnv, committee), newExecutorFetcher(epochEnv, committee)
 	g.monitor = admission.NewMonitor(epochEnv, committee)
 	g.limiter.SetConfig(admission.MakeConfig(&committee.Parameters))
 	g.replica.EnterEpoch(epochEnv, committee)
 	g.router.Route(unfinished...)
 	for _, fetch := range fetches {
-		fetch.deliver(nil, fmt.Errorf("%w: the chunks of epoch %d are no longer served", ErrNotFound, committee.Epoch-1))
+		g.fetcher.startFetch(fetch)
 	}
 }
 

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"testing"
@@ -87,6 +88,50 @@ func TestHistoriesProveEveryEarning(t *testing.T) {
 			require.ErrorIs(t, ledger.VerifyAmounts(&event, forged), client.ErrInvalidProof, "offset=%d", offset)
 		}
 	}
+}
+
+func TestFullHistoryReconcilesTheBalanceOfASponsor(t *testing.T) {
+	const sponsor = 1
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	n.runSales(g)
+	var sponsored []protocol.RawTransaction
+	for index, operation := range []market.Operation{client.Transfer(3, 5), client.Transfer(keyedAccountCount, 5)} {
+		envelope, err := n.signTransaction(2, 1000+uint64(index), operation).DecodeEnvelope()
+		require.NoError(t, err)
+		envelope.SignAsSponsor(sponsor, devkeys.DeriveAccountKey(protocol.Hash{}, sponsor))
+		sponsored = append(sponsored, envelope.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, 2)))
+	}
+	n.submitAndWait(g, sponsored...)
+	ctx, server := n.startServer(g)
+	ledger := n.openClient(server.URL)
+
+	history, balance := collectPages(t, ctx, ledger.ListFullHistory, sponsor), uint64(devkeys.AccountBalance)
+	for _, event := range history {
+		if *cmp.Or(event.Sponsor, &event.Account) == sponsor {
+			balance -= *event.ReportedFee
+		}
+		if event.Sale != nil {
+			balance += event.Sale.SumEarnings(sponsor)
+		}
+		if event.Sale != nil && event.Sale.Buyer == sponsor {
+			balance -= event.Sale.Price
+		}
+		if event.Operation.To == sponsor {
+			balance += event.Operation.Amount
+		}
+		if event.Account == sponsor {
+			balance -= event.Operation.Amount
+		}
+	}
+	answer, err := ledger.Read(ctx, client.QueryAccount(sponsor))
+	require.NoError(t, err)
+	require.Equal(t, answer.Account.Balance, balance)
+	require.Len(t, collectPages(t, ctx, ledger.ListTransactionsAndEarnings, sponsor), len(history)-len(sponsored))
+
+	filter := client.EventFilter{Account: new(uint64(sponsor)), WithEarnings: true, WithSponsored: true}
+	slices.Reverse(history)
+	require.Equal(t, listCursors(history), listCursors(collectEvents(t, ctx, ledger, "0", filter, len(history))))
 }
 
 // The last resale reuses the key of the first, with the same amounts.

@@ -142,6 +142,8 @@ func (g *Gateway) findTransaction(id protocol.Hash) (*sealedChunk, protocol.Loca
 // reportInvalidRecord stops the node, because no rules write the sealed value of key, and returns the reason.
 func (g *Gateway) reportInvalidRecord(key state.Key, cause error) error {
 	err := fmt.Errorf("the sealed state has a corrupt record with key=%x: %w", key, cause)
-	g.env.Fail(err)
+	if g.forger.isHonest() {
+		g.env.Fail(err)
+	}
 	return err
 }

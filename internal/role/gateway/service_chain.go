@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -108,20 +109,25 @@ func (s *service) GetChunkData(ctx context.Context, request *connect.Request[rem
 	if err != nil {
 		return nil, ConvertError(err)
 	}
+	data, err := g.waitForFetch(ctx, func(deliver func([]byte, error)) {
+		g.FetchChunkData(&head.Record.Approved.Result, int(request.Msg.ChunkIndex), deliver)
+	})
+	if err != nil {
+		return nil, ConvertError(err)
+	}
+	return connect.NewResponse(&remintv1.GetChunkDataResponse{Data: data}), nil
+}
+
+// waitForFetch runs startFetch on the loop, and returns what it delivers.
+func (g *Gateway) waitForFetch(ctx context.Context, startFetch func(deliver func([]byte, error))) ([]byte, error) {
 	type fetched struct {
 		data []byte
 		err  error
 	}
 	result, err := callOnLoop(ctx, g, func(deliver func(fetched)) {
-		g.FetchChunkData(&head.Record.Approved.Result, int(request.Msg.ChunkIndex), func(data []byte, err error) { deliver(fetched{data, err}) })
+		startFetch(func(data []byte, err error) { deliver(fetched{data, err}) })
 	})
-	if err != nil {
-		return nil, err
-	}
-	if result.err != nil {
-		return nil, ConvertError(result.err)
-	}
-	return connect.NewResponse(&remintv1.GetChunkDataResponse{Data: result.data}), nil
+	return result.data, cmp.Or(err, result.err)
 }
 
 func (s *service) GetTransition(_ context.Context, request *connect.Request[remintv1.GetTransitionRequest]) (*connect.Response[remintv1.GetTransitionResponse], error) {

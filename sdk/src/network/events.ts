@@ -9,7 +9,7 @@ import { ARCHIVE_TIMEOUT_FACTOR } from "./gateway.js";
 import type { Session } from "./session.js";
 import { computeRetryDelay, waitForDelay } from "./timing.js";
 
-/** An executed transaction. Every field is proven, except a sale whose isProven is false. */
+/** An executed transaction. Every field is proven, except reportedFee and a sale whose isProven is false. */
 export interface LedgerEvent extends Amounts {
   /** The position "HEIGHT.CHUNK.INDEX", after which streamEvents can resume on any gateway. */
   readonly cursor: string;
@@ -17,12 +17,15 @@ export interface LedgerEvent extends Amounts {
   readonly receipt: Receipt;
   /** The encoding that Verifier.verifyAmounts accepts. */
   readonly amountsProof?: Uint8Array;
+  /** The gateway's unproven report of the fee that the sponsor, or else the sender, paid. */
+  readonly reportedFee?: bigint | undefined;
 }
 
 export interface EventFilter {
   account: bigint | undefined;
   drop: bigint | undefined;
   withEarnings: boolean;
+  withSponsored: boolean;
 }
 
 function matchesFilter({ transaction, receipt, sale, escrow }: LedgerEvent, filter: EventFilter): boolean {
@@ -30,6 +33,7 @@ function matchesFilter({ transaction, receipt, sale, escrow }: LedgerEvent, filt
   if (operation.op === "unknown") return true;
   if (drop !== undefined && !("drop" in operation && operation.drop === drop)) return false;
   if (account === undefined || transaction.account === account) return true;
+  if (filter.withSponsored && transaction.sponsor?.account === account) return true;
   if (receipt.status !== "ok") return false;
   if (filter.withEarnings && sale && sumEarnings(sale, account) > 0n) return true;
   const { counterparty } = DEFINITIONS[operation.op];
@@ -80,7 +84,7 @@ export function verifyEvent(verifier: Verifier, message: EventMessage | undefine
   const transaction = describeTransaction(message?.transaction ?? new Uint8Array());
   const receipt = verifier.verifyReceipt(transaction.id, message?.outcome?.receipt ?? new Uint8Array());
   const cursor = `${receipt.height}.${receipt.chunkIndex}.${receipt.transactionIndex}`;
-  const event = addAmounts(verifier, { cursor, transaction, receipt }, message);
+  const event = addAmounts(verifier, { cursor, transaction, receipt, reportedFee: message?.fee }, message);
   if (receipt.status === "skipped" || (filter && !matchesFilter(event, filter))) {
     throw new InvalidProofError(`event ${event.cursor} was skipped or does not match the filter`);
   }

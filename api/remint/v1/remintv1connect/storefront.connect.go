@@ -48,6 +48,9 @@ const (
 	// StorefrontServiceListItemHistoryProcedure is the fully-qualified name of the StorefrontService's
 	// ListItemHistory RPC.
 	StorefrontServiceListItemHistoryProcedure = "/remint.v1.StorefrontService/ListItemHistory"
+	// StorefrontServiceListPayoutsProcedure is the fully-qualified name of the StorefrontService's
+	// ListPayouts RPC.
+	StorefrontServiceListPayoutsProcedure = "/remint.v1.StorefrontService/ListPayouts"
 	// StorefrontServiceGetTransactionProcedure is the fully-qualified name of the StorefrontService's
 	// GetTransaction RPC.
 	StorefrontServiceGetTransactionProcedure = "/remint.v1.StorefrontService/GetTransaction"
@@ -68,6 +71,8 @@ type StorefrontServiceClient interface {
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
 	// ListItemHistory returns the successful transactions that minted or changed an item, newest first.
 	ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error)
+	// ListPayouts returns what an account got from the fee pool for its nodes, newest first.
+	ListPayouts(context.Context, *connect.Request[v1.ListPayoutsRequest]) (*connect.Response[v1.ListPayoutsResponse], error)
 	// GetTransaction returns an executed transaction with its receipt, or fails with not_found.
 	GetTransaction(context.Context, *connect.Request[v1.GetTransactionRequest]) (*connect.Response[v1.GetTransactionResponse], error)
 	// StreamEvents streams executed transactions in ledger order, and then follows new seals.
@@ -115,6 +120,12 @@ func NewStorefrontServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(storefrontServiceMethods.ByName("ListItemHistory")),
 			connect.WithClientOptions(opts...),
 		),
+		listPayouts: connect.NewClient[v1.ListPayoutsRequest, v1.ListPayoutsResponse](
+			httpClient,
+			baseURL+StorefrontServiceListPayoutsProcedure,
+			connect.WithSchema(storefrontServiceMethods.ByName("ListPayouts")),
+			connect.WithClientOptions(opts...),
+		),
 		getTransaction: connect.NewClient[v1.GetTransactionRequest, v1.GetTransactionResponse](
 			httpClient,
 			baseURL+StorefrontServiceGetTransactionProcedure,
@@ -137,6 +148,7 @@ type storefrontServiceClient struct {
 	listDrops        *connect.Client[v1.ListDropsRequest, v1.ListDropsResponse]
 	listTransactions *connect.Client[v1.ListTransactionsRequest, v1.ListTransactionsResponse]
 	listItemHistory  *connect.Client[v1.ListItemHistoryRequest, v1.ListItemHistoryResponse]
+	listPayouts      *connect.Client[v1.ListPayoutsRequest, v1.ListPayoutsResponse]
 	getTransaction   *connect.Client[v1.GetTransactionRequest, v1.GetTransactionResponse]
 	streamEvents     *connect.Client[v1.StreamEventsRequest, v1.StreamEventsResponse]
 }
@@ -166,6 +178,11 @@ func (c *storefrontServiceClient) ListItemHistory(ctx context.Context, req *conn
 	return c.listItemHistory.CallUnary(ctx, req)
 }
 
+// ListPayouts calls remint.v1.StorefrontService.ListPayouts.
+func (c *storefrontServiceClient) ListPayouts(ctx context.Context, req *connect.Request[v1.ListPayoutsRequest]) (*connect.Response[v1.ListPayoutsResponse], error) {
+	return c.listPayouts.CallUnary(ctx, req)
+}
+
 // GetTransaction calls remint.v1.StorefrontService.GetTransaction.
 func (c *storefrontServiceClient) GetTransaction(ctx context.Context, req *connect.Request[v1.GetTransactionRequest]) (*connect.Response[v1.GetTransactionResponse], error) {
 	return c.getTransaction.CallUnary(ctx, req)
@@ -188,6 +205,8 @@ type StorefrontServiceHandler interface {
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
 	// ListItemHistory returns the successful transactions that minted or changed an item, newest first.
 	ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error)
+	// ListPayouts returns what an account got from the fee pool for its nodes, newest first.
+	ListPayouts(context.Context, *connect.Request[v1.ListPayoutsRequest]) (*connect.Response[v1.ListPayoutsResponse], error)
 	// GetTransaction returns an executed transaction with its receipt, or fails with not_found.
 	GetTransaction(context.Context, *connect.Request[v1.GetTransactionRequest]) (*connect.Response[v1.GetTransactionResponse], error)
 	// StreamEvents streams executed transactions in ledger order, and then follows new seals.
@@ -231,6 +250,12 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 		connect.WithSchema(storefrontServiceMethods.ByName("ListItemHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storefrontServiceListPayoutsHandler := connect.NewUnaryHandler(
+		StorefrontServiceListPayoutsProcedure,
+		svc.ListPayouts,
+		connect.WithSchema(storefrontServiceMethods.ByName("ListPayouts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storefrontServiceGetTransactionHandler := connect.NewUnaryHandler(
 		StorefrontServiceGetTransactionProcedure,
 		svc.GetTransaction,
@@ -255,6 +280,8 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 			storefrontServiceListTransactionsHandler.ServeHTTP(w, r)
 		case StorefrontServiceListItemHistoryProcedure:
 			storefrontServiceListItemHistoryHandler.ServeHTTP(w, r)
+		case StorefrontServiceListPayoutsProcedure:
+			storefrontServiceListPayoutsHandler.ServeHTTP(w, r)
 		case StorefrontServiceGetTransactionProcedure:
 			storefrontServiceGetTransactionHandler.ServeHTTP(w, r)
 		case StorefrontServiceStreamEventsProcedure:
@@ -286,6 +313,10 @@ func (UnimplementedStorefrontServiceHandler) ListTransactions(context.Context, *
 
 func (UnimplementedStorefrontServiceHandler) ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListItemHistory is not implemented"))
+}
+
+func (UnimplementedStorefrontServiceHandler) ListPayouts(context.Context, *connect.Request[v1.ListPayoutsRequest]) (*connect.Response[v1.ListPayoutsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListPayouts is not implemented"))
 }
 
 func (UnimplementedStorefrontServiceHandler) GetTransaction(context.Context, *connect.Request[v1.GetTransactionRequest]) (*connect.Response[v1.GetTransactionResponse], error) {

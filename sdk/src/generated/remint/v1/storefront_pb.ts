@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/storefront.proto.
  */
 export const file_remint_v1_storefront: GenFile = /*@__PURE__*/
-  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNImMKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDEIICgZfcHJpY2UiVwoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCJzChFMaXN0SXRlbXNSZXNwb25zZRIhCgVpdGVtcxgBIAMoCzISLnJlbWludC52MS5JdGVtUm93EhMKC25leHRfY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBBIWCg5pbmRleGVkX2hlaWdodBgEIAEoBCJXChNMaXN0TGlzdGluZ3NSZXF1ZXN0EgwKBGRyb3AYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhMKC3dpdGhfcHJvb2ZzGAMgASgIInYKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEIjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIsQCCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMQgoKCF9zcG9uc29yIusECglPcGVyYXRpb24SCgoCb3AYASABKAkSDwoCdG8YAiABKARIAIgBARITCgZhbW91bnQYAyABKARIAYgBARIRCgRkcm9wGAQgASgESAKIAQESEwoGc2VyaWFsGAUgASgESAOIAQESEgoFcHJpY2UYBiABKARIBIgBARIWCgltYXhfcHJpY2UYByABKARIBYgBARITCgZzdXBwbHkYCCABKARIBogBARISCgVsaW1pdBgJIAEoBEgHiAEBEhgKC3JveWFsdHlfYnBzGAogASgESAiIAQESGgoNc3RhcnRfdGltZV9tcxgLIAEoBEgJiAEBEhIKCnB1YmxpY19rZXkYDCABKAwSCwoDa2V5GBQgASgMEhUKCGRlbGF5X21zGBUgASgESAqIAQESEAoIbWV0YWRhdGEYDSABKAwSFAoHY3JlYXRvchgOIAEoBEgLiAEBEhUKCGNvc2lnbmVyGB4gASgESAyIAQESGAoLZW5kX3RpbWVfbXMYHyABKARIDYgBARISCgVlbnRyeRggIAEoBEgOiAEBEgwKBHNlYWwYISABKAwSEQoJcmVmZXJlbmNlGCIgASgJQgUKA190b0IJCgdfYW1vdW50QgcKBV9kcm9wQgkKB19zZXJpYWxCCAoGX3ByaWNlQgwKCl9tYXhfcHJpY2VCCQoHX3N1cHBseUIICgZfbGltaXRCDgoMX3JveWFsdHlfYnBzQhAKDl9zdGFydF90aW1lX21zQgsKCV9kZWxheV9tc0IKCghfY3JlYXRvckILCglfY29zaWduZXJCDgoMX2VuZF90aW1lX21zQggKBl9lbnRyeSKEAQoEU2FsZRIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDQoFYnV5ZXIYAyABKAQSDwoHY3JlYXRvchgEIAEoBBIPCgdyb3lhbHR5GAUgASgEEhMKC21hcmtldHBsYWNlGAYgASgEEhcKD21hcmtldHBsYWNlX2ZlZRgHIAEoBCIpCgZFc2Nyb3cSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQidwoXTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgDIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAQgASgIImkKGExpc3RUcmFuc2FjdGlvbnNSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQibAoWTGlzdEl0ZW1IaXN0b3J5UmVxdWVzdBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBBIdCgRwYWdlGAMgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgEIAEoCCJoChdMaXN0SXRlbUhpc3RvcnlSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQiLwoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgMIjkKFkdldFRyYW5zYWN0aW9uUmVzcG9uc2USHwoFZXZlbnQYASABKAsyEC5yZW1pbnQudjEuRXZlbnQikQEKE1N0cmVhbUV2ZW50c1JlcXVlc3QSDgoGY3Vyc29yGAEgASgJEhQKB2FjY291bnQYAiABKARIAIgBARIRCgRkcm9wGAMgASgESAGIAQESFQoNd2l0aF9yZWNlaXB0cxgEIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAUgASgIQgoKCF9hY2NvdW50QgcKBV9kcm9wIm8KFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBIOCgZjdXJzb3IYAiABKAkSJQoIcHJvZ3Jlc3MYAyABKAsyEy5yZW1pbnQudjEuUHJvZ3Jlc3My1QQKEVN0b3JlZnJvbnRTZXJ2aWNlEkYKCUxpc3RJdGVtcxIbLnJlbWludC52MS5MaXN0SXRlbXNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3RJdGVtc1Jlc3BvbnNlEk8KDExpc3RMaXN0aW5ncxIeLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXF1ZXN0Gh8ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1Jlc3BvbnNlEkYKCUxpc3REcm9wcxIbLnJlbWludC52MS5MaXN0RHJvcHNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3REcm9wc1Jlc3BvbnNlElsKEExpc3RUcmFuc2FjdGlvbnMSIi5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QaIy5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlElgKD0xpc3RJdGVtSGlzdG9yeRIhLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlc3BvbnNlElUKDkdldFRyYW5zYWN0aW9uEiAucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAFCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw", [file_remint_v1_ledger]);
+  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNImMKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDEIICgZfcHJpY2UiVwoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCJzChFMaXN0SXRlbXNSZXNwb25zZRIhCgVpdGVtcxgBIAMoCzISLnJlbWludC52MS5JdGVtUm93EhMKC25leHRfY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBBIWCg5pbmRleGVkX2hlaWdodBgEIAEoBCJXChNMaXN0TGlzdGluZ3NSZXF1ZXN0EgwKBGRyb3AYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhMKC3dpdGhfcHJvb2ZzGAMgASgIInYKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEIjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIt4CCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgBiAEBQgoKCF9zcG9uc29yQgYKBF9mZWUi6wQKCU9wZXJhdGlvbhIKCgJvcBgBIAEoCRIPCgJ0bxgCIAEoBEgAiAEBEhMKBmFtb3VudBgDIAEoBEgBiAEBEhEKBGRyb3AYBCABKARIAogBARITCgZzZXJpYWwYBSABKARIA4gBARISCgVwcmljZRgGIAEoBEgEiAEBEhYKCW1heF9wcmljZRgHIAEoBEgFiAEBEhMKBnN1cHBseRgIIAEoBEgGiAEBEhIKBWxpbWl0GAkgASgESAeIAQESGAoLcm95YWx0eV9icHMYCiABKARICIgBARIaCg1zdGFydF90aW1lX21zGAsgASgESAmIAQESEgoKcHVibGljX2tleRgMIAEoDBILCgNrZXkYFCABKAwSFQoIZGVsYXlfbXMYFSABKARICogBARIQCghtZXRhZGF0YRgNIAEoDBIUCgdjcmVhdG9yGA4gASgESAuIAQESFQoIY29zaWduZXIYHiABKARIDIgBARIYCgtlbmRfdGltZV9tcxgfIAEoBEgNiAEBEhIKBWVudHJ5GCAgASgESA6IAQESDAoEc2VhbBghIAEoDBIRCglyZWZlcmVuY2UYIiABKAlCBQoDX3RvQgkKB19hbW91bnRCBwoFX2Ryb3BCCQoHX3NlcmlhbEIICgZfcHJpY2VCDAoKX21heF9wcmljZUIJCgdfc3VwcGx5QggKBl9saW1pdEIOCgxfcm95YWx0eV9icHNCEAoOX3N0YXJ0X3RpbWVfbXNCCwoJX2RlbGF5X21zQgoKCF9jcmVhdG9yQgsKCV9jb3NpZ25lckIOCgxfZW5kX3RpbWVfbXNCCAoGX2VudHJ5IoQBCgRTYWxlEg4KBnNlbGxlchgBIAEoBBINCgVwcmljZRgCIAEoBBINCgVidXllchgDIAEoBBIPCgdjcmVhdG9yGAQgASgEEg8KB3JveWFsdHkYBSABKAQSEwoLbWFya2V0cGxhY2UYBiABKAQSFwoPbWFya2V0cGxhY2VfZmVlGAcgASgEIikKBkVzY3JvdxIPCgdhY2NvdW50GAEgASgEEg4KBmFtb3VudBgCIAEoBCKPAQoXTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgDIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAQgASgIEhYKDndpdGhfc3BvbnNvcmVkGAUgASgIImkKGExpc3RUcmFuc2FjdGlvbnNSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQibAoWTGlzdEl0ZW1IaXN0b3J5UmVxdWVzdBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBBIdCgRwYWdlGAMgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgEIAEoCCJoChdMaXN0SXRlbUhpc3RvcnlSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQiRAoSTGlzdFBheW91dHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlImYKE0xpc3RQYXlvdXRzUmVzcG9uc2USIgoHcGF5b3V0cxgBIAMoCzIRLnJlbWludC52MS5QYXlvdXQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQicwoGUGF5b3V0Eg0KBWVwb2NoGAEgASgEEg4KBmhlaWdodBgCIAEoBBIPCgd0aW1lX21zGAMgASgEEg4KBmFtb3VudBgEIAEoBBISCgpwb29sX3Byb29mGAUgASgMEhUKDWFjY291bnRfcHJvb2YYBiABKAwiLwoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgMIjkKFkdldFRyYW5zYWN0aW9uUmVzcG9uc2USHwoFZXZlbnQYASABKAsyEC5yZW1pbnQudjEuRXZlbnQiqQEKE1N0cmVhbUV2ZW50c1JlcXVlc3QSDgoGY3Vyc29yGAEgASgJEhQKB2FjY291bnQYAiABKARIAIgBARIRCgRkcm9wGAMgASgESAGIAQESFQoNd2l0aF9yZWNlaXB0cxgEIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAUgASgIEhYKDndpdGhfc3BvbnNvcmVkGAYgASgIQgoKCF9hY2NvdW50QgcKBV9kcm9wIm8KFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBIOCgZjdXJzb3IYAiABKAkSJQoIcHJvZ3Jlc3MYAyABKAsyEy5yZW1pbnQudjEuUHJvZ3Jlc3MyowUKEVN0b3JlZnJvbnRTZXJ2aWNlEkYKCUxpc3RJdGVtcxIbLnJlbWludC52MS5MaXN0SXRlbXNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3RJdGVtc1Jlc3BvbnNlEk8KDExpc3RMaXN0aW5ncxIeLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXF1ZXN0Gh8ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1Jlc3BvbnNlEkYKCUxpc3REcm9wcxIbLnJlbWludC52MS5MaXN0RHJvcHNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3REcm9wc1Jlc3BvbnNlElsKEExpc3RUcmFuc2FjdGlvbnMSIi5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QaIy5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlElgKD0xpc3RJdGVtSGlzdG9yeRIhLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEkwKC0xpc3RQYXlvdXRzEh0ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVxdWVzdBoeLnJlbWludC52MS5MaXN0UGF5b3V0c1Jlc3BvbnNlElUKDkdldFRyYW5zYWN0aW9uEiAucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAFCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw", [file_remint_v1_ledger]);
 
 /**
  * Page selects part of a list. A page may be short or empty before the end of the list: only an
@@ -256,7 +256,7 @@ export const ListDropsResponseSchema: GenMessage<ListDropsResponse> = /*@__PURE_
 
 /**
  * Event is an executed (ok or failed) transaction. The receipt in outcome proves every field
- * except sale and escrow, which amounts_proof proves.
+ * except sale and escrow, which amounts_proof proves, and fee.
  *
  * @generated from message remint.v1.Event
  */
@@ -337,6 +337,13 @@ export type Event = Message<"remint.v1.Event"> & {
    * @generated from field: bytes amounts_proof = 31;
    */
   amountsProof: Uint8Array;
+
+  /**
+   * What the sponsor, or else the account, paid. It is a parameter of the epoch.
+   *
+   * @generated from field: optional uint64 fee = 32;
+   */
+  fee?: bigint | undefined;
 };
 
 /**
@@ -575,6 +582,13 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
    * @generated from field: bool with_earnings = 4;
    */
   withEarnings: boolean;
+
+  /**
+   * Also list the transactions whose fee the account paid as their sponsor.
+   *
+   * @generated from field: bool with_sponsored = 5;
+   */
+  withSponsored: boolean;
 };
 
 /**
@@ -675,6 +689,106 @@ export const ListItemHistoryResponseSchema: GenMessage<ListItemHistoryResponse> 
   messageDesc(file_remint_v1_storefront, 15);
 
 /**
+ * @generated from message remint.v1.ListPayoutsRequest
+ */
+export type ListPayoutsRequest = Message<"remint.v1.ListPayoutsRequest"> & {
+  /**
+   * @generated from field: uint64 account = 1;
+   */
+  account: bigint;
+
+  /**
+   * @generated from field: remint.v1.Page page = 2;
+   */
+  page?: Page | undefined;
+};
+
+/**
+ * Describes the message remint.v1.ListPayoutsRequest.
+ * Use `create(ListPayoutsRequestSchema)` to create a new message.
+ */
+export const ListPayoutsRequestSchema: GenMessage<ListPayoutsRequest> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 16);
+
+/**
+ * @generated from message remint.v1.ListPayoutsResponse
+ */
+export type ListPayoutsResponse = Message<"remint.v1.ListPayoutsResponse"> & {
+  /**
+   * @generated from field: repeated remint.v1.Payout payouts = 1;
+   */
+  payouts: Payout[];
+
+  /**
+   * @generated from field: string next_cursor = 2;
+   */
+  nextCursor: string;
+
+  /**
+   * Payouts above this height are missing.
+   *
+   * @generated from field: uint64 indexed_height = 3;
+   */
+  indexedHeight: bigint;
+};
+
+/**
+ * Describes the message remint.v1.ListPayoutsResponse.
+ * Use `create(ListPayoutsResponseSchema)` to create a new message.
+ */
+export const ListPayoutsResponseSchema: GenMessage<ListPayoutsResponse> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 17);
+
+/**
+ * Payout is an account's part of one division of the fee pool. It follows from the two proofs and
+ * the members that LedgerService.GetTransition proves.
+ *
+ * @generated from message remint.v1.Payout
+ */
+export type Payout = Message<"remint.v1.Payout"> & {
+  /**
+   * The epoch that began with the payout, before the first transaction of height.
+   *
+   * @generated from field: uint64 epoch = 1;
+   */
+  epoch: bigint;
+
+  /**
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: uint64 time_ms = 3;
+   */
+  timeMs: bigint;
+
+  /**
+   * @generated from field: uint64 amount = 4;
+   */
+  amount: bigint;
+
+  /**
+   * The value proofs of the fee pool and of the account, at the last height before the epoch.
+   *
+   * @generated from field: bytes pool_proof = 5;
+   */
+  poolProof: Uint8Array;
+
+  /**
+   * @generated from field: bytes account_proof = 6;
+   */
+  accountProof: Uint8Array;
+};
+
+/**
+ * Describes the message remint.v1.Payout.
+ * Use `create(PayoutSchema)` to create a new message.
+ */
+export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 18);
+
+/**
  * @generated from message remint.v1.GetTransactionRequest
  */
 export type GetTransactionRequest = Message<"remint.v1.GetTransactionRequest"> & {
@@ -689,7 +803,7 @@ export type GetTransactionRequest = Message<"remint.v1.GetTransactionRequest"> &
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 16);
+  messageDesc(file_remint_v1_storefront, 19);
 
 /**
  * @generated from message remint.v1.GetTransactionResponse
@@ -706,7 +820,7 @@ export type GetTransactionResponse = Message<"remint.v1.GetTransactionResponse">
  * Use `create(GetTransactionResponseSchema)` to create a new message.
  */
 export const GetTransactionResponseSchema: GenMessage<GetTransactionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 17);
+  messageDesc(file_remint_v1_storefront, 20);
 
 /**
  * @generated from message remint.v1.StreamEventsRequest
@@ -745,6 +859,11 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
    * @generated from field: bool with_earnings = 5;
    */
   withEarnings: boolean;
+
+  /**
+   * @generated from field: bool with_sponsored = 6;
+   */
+  withSponsored: boolean;
 };
 
 /**
@@ -752,7 +871,7 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 18);
+  messageDesc(file_remint_v1_storefront, 21);
 
 /**
  * The first response is sent at once, and later ones at least once a second, also without events.
@@ -783,7 +902,7 @@ export type StreamEventsResponse = Message<"remint.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 19);
+  messageDesc(file_remint_v1_storefront, 22);
 
 /**
  * StorefrontService answers from a gateway's indexes. Each row can be proven, but a list is only
@@ -841,6 +960,16 @@ export const StorefrontService: GenService<{
     methodKind: "unary";
     input: typeof ListItemHistoryRequestSchema;
     output: typeof ListItemHistoryResponseSchema;
+  },
+  /**
+   * ListPayouts returns what an account got from the fee pool for its nodes, newest first.
+   *
+   * @generated from rpc remint.v1.StorefrontService.ListPayouts
+   */
+  listPayouts: {
+    methodKind: "unary";
+    input: typeof ListPayoutsRequestSchema;
+    output: typeof ListPayoutsResponseSchema;
   },
   /**
    * GetTransaction returns an executed transaction with its receipt, or fails with not_found.

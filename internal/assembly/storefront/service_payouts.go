@@ -1,0 +1,81 @@
+package storefront
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/market/index"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+func (s *service) ListPayouts(
+	ctx context.Context, request *connect.Request[remintv1.ListPayoutsRequest],
+) (*connect.Response[remintv1.ListPayoutsResponse], error) {
+	account, newestEpoch := request.Msg.Account, uint64(math.MaxUint64)
+	limit, err := parsePage(request.Msg.Page, &newestEpoch)
+	if err != nil {
+		return nil, err
+	}
+	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListPayoutsResponse, error) {
+		response := &remintv1.ListPayoutsResponse{IndexedHeight: lists.Height}
+		epochs := listPayingEpochs(s.backend.GetCommittee().FindByHeight(lists.Height).FindByEpoch(newestEpoch), account)
+		epochs, response.NextCursor = splitPage(epochs, limit, func(committee *protocol.Committee) string {
+			return formatNumber(committee.Epoch)
+		})
+		for _, committee := range epochs {
+			payout, err := s.findPayout(committee, account)
+			if err != nil {
+				return nil, err
+			}
+			if payout != nil {
+				response.Payouts = append(response.Payouts, payout)
+			}
+		}
+		return response, nil
+	})
+}
+
+// listPayingEpochs returns, from newest down, the epochs after the first in which account was a payout account.
+// An epoch without transactions defers its payout, so each of them may have begun with one.
+func listPayingEpochs(newest *protocol.Committee, account uint64) []*protocol.Committee {
+	var epochs []*protocol.Committee
+	payingCount := 0
+	for committee := newest; committee.Previous != nil; committee = committee.Previous {
+		epochs = append(epochs, committee)
+		if slices.Contains(slices.Collect(maps.Values(committee.Previous.PayoutAccounts)), account) {
+			payingCount = len(epochs)
+		}
+	}
+	return epochs[:payingCount]
+}
+
+// findPayout returns what account got at the start of the epoch of committee, or nil. Every chunk of a new epoch
+// begins with the payout, so the proof of the pool at the base height is its write.
+func (s *service) findPayout(committee *protocol.Committee, account uint64) (*remintv1.Payout, error) {
+	keys := []state.Key{contract.MakeFeePoolKey(), contract.MakeAccountKey(account)}
+	_, values, err := s.backend.ReadValues(keys, new(committee.GetBaseHeight()))
+	if err != nil {
+		return nil, err
+	}
+	var poolProof protocol.ValueProof
+	if err := wire.Decode(values[0].Proof, &poolProof); err != nil {
+		return nil, err
+	}
+	payout := market.DerivePayout(committee, account, &poolProof)
+	if payout.Amount == 0 || len(values[1].Value) == 0 {
+		return nil, nil
+	}
+	return &remintv1.Payout{
+		Epoch: payout.Epoch, Height: payout.Height, TimeMs: payout.TimeMs, Amount: payout.Amount,
+		PoolProof: values[0].Proof, AccountProof: values[1].Proof,
+	}, nil
+}
