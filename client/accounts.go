@@ -23,6 +23,19 @@ type (
 // ErrNoAccount reports a proof that a key is linked to no account for which it can sign.
 var ErrNoAccount = errors.New("the key finds no account")
 
+// UnlinkedKeyError reports that a key without a link can sign for Account. That does not show that Account belongs
+// to the key's holder, because anybody can add a known key to an account. The holder confirms it with LinkKey, or
+// declines it with OpenAccount.
+type UnlinkedKeyError struct {
+	Key     AccountKey
+	Account uint64
+}
+
+func (e *UnlinkedKeyError) Error() string {
+	return fmt.Sprintf("key %s can sign for account %d but is not linked: "+
+		"sign link_key with it if that account is its holder's, and otherwise send open_account", e.Key, e.Account)
+}
+
 // MakeAccountKey returns the AccountKey of an Ed25519 key.
 func MakeAccountKey(key PublicKey) AccountKey { return protocol.MakeAccountKey(key) }
 
@@ -66,18 +79,48 @@ func (c *Client) FindAccount(ctx context.Context, key AccountKey) (uint64, error
 		return 0, fmt.Errorf("%w: key %s is not linked at height %d", ErrNoAccount, key, link.Height)
 	}
 	account := link.KeyLink.Account
-	answer, err := c.Read(ctx, QueryKeys(account))
+	canSign, err := c.checkAccountKey(ctx, account, key)
 	if err != nil {
 		return 0, err
 	}
-	if answer.Keys == nil || !slices.Contains(answer.Keys.Keys, key) {
+	if !canSign {
 		return 0, fmt.Errorf("%w: key %s was removed from account %d", ErrNoAccount, key, account)
 	}
 	return account, nil
 }
 
+// checkAccountKey reports, with a proof, whether key can sign for account.
+func (c *Client) checkAccountKey(ctx context.Context, account uint64, key AccountKey) (bool, error) {
+	answer, err := c.Read(ctx, QueryKeys(account))
+	return answer.Keys != nil && slices.Contains(answer.Keys.Keys, key), err
+}
+
+// checkKeyIsUnused returns an UnlinkedKeyError if a gateway names an account for which key can sign.
+func (c *Client) checkKeyIsUnused(ctx context.Context, key AccountKey) error {
+	for cursor := ""; ; {
+		page, err := c.listKeyAccounts(ctx, key, PageRequest{Cursor: cursor})
+		if err != nil {
+			return err
+		}
+		for _, account := range page.Rows {
+			canSign, err := c.checkAccountKey(ctx, account, key)
+			if err != nil {
+				return err
+			}
+			if canSign {
+				return &UnlinkedKeyError{Key: key, Account: account}
+			}
+		}
+		if page.NextCursor == "" {
+			return nil
+		}
+		cursor = page.NextCursor
+	}
+}
+
 // FindOrOpenAccount returns the account of newKey, and opens it at the expense of payer if there is none. It is
-// safe to repeat after any error, and to call concurrently: a key never opens a second account.
+// safe to repeat after any error, and to call concurrently: a key never opens a second account. A key that
+// AddKey, FinishRecovery, RotateKey or CreateAccount gave to an account gets an UnlinkedKeyError until it is linked.
 func (c *Client) FindOrOpenAccount(ctx context.Context, payer uint64, payerKey *PrivateKey, newKey AccountKey) (uint64, error) {
 	if !newKey.IsSecure() {
 		return 0, fmt.Errorf("newKey=%s is not a curve point or has small order", newKey)
@@ -87,6 +130,9 @@ func (c *Client) FindOrOpenAccount(ctx context.Context, payer uint64, payerKey *
 		return 0, err
 	}
 	if link.KeyLink == nil {
+		if err := c.checkKeyIsUnused(ctx, newKey); err != nil {
+			return 0, err
+		}
 		switch _, receipt, err := c.SubmitOperation(ctx, payer, payerKey, OpenAccount(newKey)); {
 		case err != nil:
 			return 0, err

@@ -21,7 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/internal/protocol"
@@ -52,9 +51,9 @@ type Config struct {
 	RandomNonces bool
 	// MaxStaleness bounds the age, by Client.Now, of the block behind a latest-height answer.
 	MaxStaleness time.Duration
-	// TrustLocalClock never concludes that the local clock is fast. MaxStaleness then holds even if all
-	// reachable gateways replay old seals to a new Client. It is off because a fast clock then fails every
-	// latest-height call; set it on a machine with a synchronized clock (journal/client-freshness.md).
+	// TrustLocalClock never asks for a time proof, and so saves its round trip when a gateway is stale. It is off
+	// because a fast clock then fails every latest-height call; set it only on a machine with a synchronized
+	// clock (journal/time-proofs.md).
 	TrustLocalClock bool
 	// SilenceTimeout is the time without any response after which a request moves to another
 	// gateway. It grows for a gateway that proves to be slow. The default is 1.1 s. Half of it
@@ -76,6 +75,20 @@ type Config struct {
 	RulesVersion RulesVersion
 }
 
+// validate rejects each value that a Client could not honour.
+func (c *Config) validate() error {
+	switch {
+	case len(c.Gateways) > MaxGateways:
+		return fmt.Errorf("%d gateways, expected at most %d", len(c.Gateways), MaxGateways)
+	case c.PreferredCount < 0:
+		return fmt.Errorf("PreferredCount=%d, expected at least 0", c.PreferredCount)
+	case min(c.MaxStaleness, c.SilenceTimeout, c.HedgeDelay, c.ConfirmationTimeout) < 0:
+		return fmt.Errorf("MaxStaleness=%s, SilenceTimeout=%s, HedgeDelay=%s and ConfirmationTimeout=%s, "+
+			"expected no negative duration", c.MaxStaleness, c.SilenceTimeout, c.HedgeDelay, c.ConfirmationTimeout)
+	}
+	return nil
+}
+
 // Genesis is a validated genesis file.
 type Genesis = protocol.Committee
 
@@ -90,8 +103,7 @@ type Client struct {
 	seals                    *cache.Generational[sealKey, func() error]
 	heights                  heightLog
 	clock                    ledgerClock
-	synchronization          singleflight.Group
-	isSynchronizing          atomic.Bool
+	challenger               challenger
 	nonces                   *nonceSource
 	pendingCount             atomic.Int64
 	trialBudget, probeBudget *rate.Limiter
@@ -105,8 +117,8 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(config.Gateways) > MaxGateways {
-		return nil, fmt.Errorf("%d gateways, expected at most %d", len(config.Gateways), MaxGateways)
+	if err := config.validate(); err != nil {
+		return nil, err
 	}
 	config.MaxStaleness = cmp.Or(config.MaxStaleness, DefaultMaxStaleness)
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, 1100*time.Millisecond)
@@ -117,6 +129,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	c.seals = cache.NewGenerational[sealKey, func() error](sealGenerationSize)
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)
 	c.probeBudget = rate.NewLimiter(rate.Every(config.HedgeDelay/4), 1)
+	c.clock.maxStaleness = config.MaxStaleness
 	c.committee.Store(genesis)
 	for index, address := range config.Gateways {
 		g, err := newGateway(c, index, address)

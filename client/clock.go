@@ -1,151 +1,121 @@
 package client
 
 import (
-	"context"
-	"errors"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/remint/remint/internal/protocol"
 )
 
-const (
-	// driftDivisor discounts elapsed time by 0.1%, which exceeds the drift of a monotonic clock.
-	driftDivisor = 1000
-	// A synchronization asks all gateways for their seal up to maxSyncRounds times, and succeeds once
-	// the highest seal has risen in requiredAdvanceCount rounds after the first. One rise could be a
-	// load balancer's step from one stopped gateway to another.
-	maxSyncRounds        = 12
-	requiredAdvanceCount = 2
-	syncInterval         = 200 * time.Millisecond
-)
+// driftDivisor bounds the drift of the local clocks to 0.1% of the elapsed time.
+const driftDivisor = 1000
 
-// ledgerClock estimates the ledger's present time. It is safe for concurrent use.
-//
-// A verified seal and the monotonic time since prove a lower bound, which no gateway can raise above
-// the truth. Only the local clock gives an upper bound, so it counts as right until seals contradict it.
-type ledgerClock struct {
-	mutex sync.Mutex
-	// The seal with sealedTime was verified at verifiedAt. Both are zero before the first seal.
-	sealedTime, verifiedAt time.Time
-	// offset corrects the local clock.
-	offset time.Duration
-	// stalledTime is the sealedTime at which the latest failed synchronization ended.
-	stalledTime time.Time
+// instant is a reading of the two local clocks.
+type instant struct {
+	// wall can jump, and monotonic stands still while the machine is suspended.
+	wall      time.Time
+	monotonic time.Duration
 }
 
-func (k *ledgerClock) recordSeal(sealedTime, now time.Time) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if sealedTime.After(k.computeLowerBound(now)) {
-		k.sealedTime, k.verifiedAt = sealedTime, now
-	}
+var processStartTime = time.Now()
+
+func readInstant() instant {
+	now := time.Now()
+	return instant{wall: now.Round(0), monotonic: now.Sub(processStartTime)}
 }
 
-// computeLowerBound requires mutex.
-func (k *ledgerClock) computeLowerBound(now time.Time) time.Time {
-	if k.verifiedAt.IsZero() {
+// anchor is a ledger time with the instant at which it held. Its zero value is absent.
+type anchor struct {
+	ledgerTime time.Time
+	instant
+}
+
+// computeLowerBound returns the least ledger time at now, given that it was at least a.ledgerTime.
+func (a anchor) computeLowerBound(now instant) time.Time {
+	if a.ledgerTime.IsZero() {
 		return time.Time{}
 	}
-	elapsed := now.Sub(k.verifiedAt)
-	return k.sealedTime.Add(elapsed - elapsed/driftDivisor)
+	elapsed := now.monotonic - a.monotonic
+	return a.ledgerTime.Add(elapsed - elapsed/driftDivisor)
 }
 
-// readTimes returns the proven lower bound and the corrected local time.
-func (k *ledgerClock) readTimes(now time.Time) (lowerBound, local time.Time) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.computeLowerBound(now), now.Round(0).Add(k.offset)
+// computeUpperBound returns the greatest ledger time at now, given that it was at most a.ledgerTime.
+func (a anchor) computeUpperBound(now instant) time.Time {
+	elapsed := max(now.monotonic-a.monotonic, now.wall.Sub(a.wall))
+	return a.ledgerTime.Add(elapsed + elapsed/driftDivisor)
 }
 
-// adoptLowerBound corrects the local clock to the lower bound.
-func (k *ledgerClock) adoptLowerBound(now time.Time) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.offset = k.computeLowerBound(now).Sub(now)
+// ledgerClock bounds the ledger's present time. It is safe for concurrent use.
+//
+// Verified seals and time proofs give a lower bound, which no gateway can raise above the truth. The upper bound is
+// the local clock until a seal or a time proof contradicts that, and from then on the latest time proof. Drift
+// widens both bounds, so it can cause another proof but never makes a seal look newer.
+type ledgerClock struct {
+	// maxStaleness is also the error up to which the local clock counts as right.
+	maxStaleness time.Duration
+
+	mutex             sync.Mutex
+	lower, upper      anchor
+	isLocalClockWrong bool
 }
 
-func (k *ledgerClock) recordStall() {
+func (k *ledgerClock) recordSeal(sealedTime time.Time, now instant) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.stalledTime = k.sealedTime
+	k.raiseLowerBound(sealedTime, now)
+	if sealedTime.Sub(now.wall) > k.maxStaleness {
+		k.isLocalClockWrong = true
+	}
 }
 
-func (k *ledgerClock) isStalledAt(sealedTime time.Time) bool {
+// raiseLowerBound requires mutex.
+func (k *ledgerClock) raiseLowerBound(ledgerTime time.Time, now instant) {
+	if ledgerTime.After(k.lower.computeLowerBound(now)) {
+		k.lower = anchor{ledgerTime, now}
+	}
+}
+
+// recordProof notes that the consensus nodes signed provenTime between the instants sent and received.
+func (k *ledgerClock) recordProof(provenTime time.Time, sent, received instant) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return !sealedTime.After(k.stalledTime)
+	k.raiseLowerBound(provenTime.Add(-protocol.TimeTolerance), received)
+	k.upper = anchor{provenTime.Add(protocol.TimeTolerance), sent}
+	isSlow := received.wall.Before(provenTime.Add(-protocol.TimeTolerance))
+	k.isLocalClockWrong = isSlow || received.wall.After(k.upper.computeUpperBound(received))
+}
+
+// isOutdated reports a proof that a seal with sealedTime is older than maxStaleness.
+func (k *ledgerClock) isOutdated(sealedTime time.Time, now instant) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.lower.computeLowerBound(now).Sub(sealedTime) > k.maxStaleness
+}
+
+// isRecent reports whether the upper bound shows that a seal with sealedTime is no older than maxStaleness.
+func (k *ledgerClock) isRecent(sealedTime time.Time, now instant) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if !k.isLocalClockWrong {
+		return now.wall.Sub(sealedTime).Abs() <= k.maxStaleness
+	}
+	return !k.upper.ledgerTime.IsZero() && k.upper.computeUpperBound(now).Sub(sealedTime) <= k.maxStaleness
+}
+
+// estimateTime returns the local time, limited to the proven bounds.
+func (k *ledgerClock) estimateTime(now instant) time.Time {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	estimate := now.wall
+	if k.isLocalClockWrong && !k.upper.ledgerTime.IsZero() {
+		estimate = k.upper.computeUpperBound(now).Add(-protocol.TimeTolerance)
+	}
+	if lowerBound := k.lower.computeLowerBound(now); lowerBound.After(estimate) {
+		return lowerBound
+	}
+	return estimate
 }
 
 // Now returns the ledger's present time as far as this Client knows it, without network access. It is
-// the local time until verified seals contradict that. GetStatus and Read correct it in both directions.
-func (c *Client) Now() time.Time {
-	lowerBound, local := c.clock.readTimes(time.Now())
-	if lowerBound.After(local) {
-		return lowerBound
-	}
-	return local
-}
-
-// waitForSynchronization runs synchronizeClock once for all concurrent callers, unless it has already
-// found that the ledger stands still at sealedTime or later.
-func (c *Client) waitForSynchronization(ctx context.Context, sealedTime time.Time) {
-	if c.clock.isStalledAt(sealedTime) {
-		return
-	}
-	select {
-	case <-c.synchronization.DoChan("", func() (any, error) { return nil, c.synchronizeClock() }):
-	case <-ctx.Done():
-	}
-}
-
-// synchronizeClock decides whether a gateway or the local clock caused a disagreement between them.
-// The clock is wrong if the highest seal of all gateways advances and still disagrees with it.
-func (c *Client) synchronizeClock() error {
-	c.isSynchronizing.Store(true)
-	defer c.isSynchronizing.Store(false)
-	gateways, advanceCount := slices.Clone(c.gateways), 0
-	var highest uint64
-	for range maxSyncRounds {
-		var height uint64
-		height, gateways = c.pollSeals(gateways)
-		if lowerBound, local := c.clock.readTimes(time.Now()); local.Sub(lowerBound).Abs() <= c.config.MaxStaleness/2 {
-			return nil
-		}
-		if height > highest && highest > 0 && height >= c.heights.getSettledHeight() {
-			advanceCount++
-		}
-		if highest = max(highest, height); advanceCount == requiredAdvanceCount {
-			c.clock.adoptLowerBound(time.Now())
-			return nil
-		}
-		if err := sleep(c.ctx, syncInterval); err != nil {
-			return err
-		}
-	}
-	c.clock.recordStall()
-	return nil
-}
-
-// pollSeals returns the highest verified height of the ready ones among gateways, and those that were
-// not silent.
-func (c *Client) pollSeals(gateways []*gateway) (height uint64, responsive []*gateway) {
-	var mutex sync.Mutex
-	var group sync.WaitGroup
-	for _, g := range gateways {
-		group.Go(func() {
-			// Each round may then reach another gateway behind a TCP load balancer.
-			g.getConnection().reconnect()
-			status, err := g.getConnection().requestStatus(c.ctx, g.getSilenceTimeout())
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err == nil && status.IsReady {
-				height = max(height, status.SealedHeight)
-			}
-			if !errors.Is(err, errSilent) {
-				responsive = append(responsive, g)
-			}
-		})
-	}
-	group.Wait()
-	return height, responsive
-}
+// the local time until proofs contradict that. GetStatus and Read correct it in both directions.
+func (c *Client) Now() time.Time { return c.clock.estimateTime(readInstant()) }

@@ -23,7 +23,7 @@ var (
 	// ErrExpired reports a proof that a transaction will never execute: its nonce is unused at a
 	// sealed time past its expiry.
 	ErrExpired = errors.New("transaction expired and will never execute")
-	// ErrNonceUsed reports that a transaction's nonce is used, and that no gateway supplied a
+	// ErrNonceUsed reports that a transaction's nonce is used, and that the gateways deny having a
 	// receipt of its execution. Either it or a different transaction used the nonce.
 	ErrNonceUsed = errors.New("nonce is used, by this or another transaction")
 	// ErrNonceEvicted reports that a transaction expired more than NonceRetention ago, and that the state
@@ -55,7 +55,7 @@ type RefusalError struct {
 }
 
 func (e *RefusalError) Error() string {
-	return fmt.Sprintf("refused with code %q, retry delay %s", e.Code, e.RetryDelay)
+	return fmt.Sprintf("refused without proof, with code %q and retry delay %s", e.Code, e.RetryDelay)
 }
 
 // IsTemporary reports whether the refusal is due to load and not to the transaction.

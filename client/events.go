@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -101,7 +102,9 @@ func (c *Client) verifyEvents(messages []*remintv1.Event, filter EventFilter) (v
 
 // StreamEvents calls visit with each event of filter after cursor, in ledger order, until ctx ends
 // or visit returns an error. cursor is an Event.Cursor, "0" for all events, or "" for those above
-// the latest sealed height. If a gateway fails or lags, it resumes at another.
+// the latest sealed height. If a gateway fails or lags, it resumes at another. It returns ErrNotFound if the
+// gateways have pruned the heights after cursor or have not sealed its height. If ctx ends while no gateway
+// serves the stream, the error also matches ErrStale or ErrUnavailable.
 //
 // No event is forged, repeated or out of order. An honest gateway also leaves no gap, but only
 // StreamBlocks proves that.
@@ -118,7 +121,7 @@ func (c *Client) StreamEvents(ctx context.Context, cursor string, filter EventFi
 	if err != nil {
 		return err
 	}
-	stream := eventStream{failover: failover{client: c, isEndless: true}, filter: filter, visit: visit, last: location}
+	stream := eventStream{failover: failover{client: c, isPersistent: true}, filter: filter, visit: visit, last: location}
 	return stream.run(ctx, stream.receiveFrom)
 }
 
@@ -144,12 +147,28 @@ func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
 	}
 	defer responses.Close()
 	for err == nil && monitor.receive(responses.Receive) {
-		response := responses.Msg()
-		if err = cmp.Or(monitor.checkProgress(response.Progress), monitor.checkCursor(response.Cursor)); err == nil {
-			err = s.visitEvents(response.Events)
-		}
+		err = s.handleResponse(&monitor, responses.Msg())
 	}
 	return watchdog.stop(cmp.Or(err, responses.Err(), errors.New("the stream ended")))
+}
+
+func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.StreamEventsResponse) error {
+	if err := monitor.checkProgress(response.Progress); err != nil {
+		return err
+	}
+	if response.Progress != nil && response.Progress.Height < s.last.Height {
+		s.pendingErr = fmt.Errorf("cursor %s is above the sealed height %d", s.last.FormatCursor(), response.Progress.Height)
+		if monitor.hasSealedFor(s.client.config.HedgeDelay) {
+			return connect.NewError(connect.CodeOutOfRange, s.pendingErr)
+		}
+	} else if response.Cursor != s.last.FormatCursor() {
+		// The first response repeats the cursor, before the gateway has looked for the next height.
+		s.recordService()
+	}
+	if err := monitor.checkCursor(response.Cursor); err != nil {
+		return err
+	}
+	return s.visitEvents(response.Events)
 }
 
 func (s *eventStream) visitEvents(messages []*remintv1.Event) error {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 )
 
 // maxFailedRounds is how often a call asks each URL that fails, since it may balance several gateways.
@@ -20,10 +22,14 @@ func (e finalError) Error() string { return e.err.Error() }
 type failover struct {
 	client   *Client
 	required freshness
-	// isEndless retries every failure until the context ends.
-	isEndless bool
+	// isPersistent retries until the context ends, unless the gateways confirm that they cannot serve the request.
+	isPersistent bool
 
-	// The fields below describe the failures since the last progress.
+	failureLog
+}
+
+// failureLog describes the failures since the last progress.
+type failureLog struct {
 	startTime  time.Time
 	roundCount int
 	// staleRoundCount is the part of roundCount in which a gateway answered, but was stale.
@@ -33,11 +39,17 @@ type failover struct {
 	staleErr        error
 	// rejectionErr holds the failures of the latest round with a rejection or a forged answer.
 	rejectionErr error
+	// pendingErr is the latest failure, unless a gateway has served the request since.
+	pendingErr error
+	// rejectionCount is the number of consecutive rounds with a rejection, the first of which ended at rejectionTime.
+	rejectionCount int
+	rejectionTime  time.Time
 }
 
-func (f *failover) reset() {
-	f.startTime, f.roundCount, f.staleRoundCount, f.tried, f.failures, f.staleErr, f.rejectionErr = time.Now(), 0, 0, 0, nil, nil, nil
-}
+func (f *failover) reset() { f.failureLog = failureLog{startTime: time.Now()} }
+
+// recordService notes that a gateway serves a stream, although that has nothing to deliver.
+func (f *failover) recordService() { f.pendingErr, f.staleErr, f.rejectionCount = nil, nil, 0 }
 
 // recordVisit notes that a stream has made progress. visitErr, the result of the caller's callback, ends it.
 func (f *failover) recordVisit(visitErr error) error {
@@ -73,7 +85,8 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 			f.staleErr = err
 		}
 		if f.tried |= g.bit; ctx.Err() == nil {
-			f.failures = append(f.failures, connection.recordFailure(err))
+			f.pendingErr = connection.recordFailure(err)
+			f.failures = append(f.failures, f.pendingErr)
 		}
 	}
 	switch {
@@ -81,6 +94,8 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 		return ErrClosed
 	case f.staleErr != nil:
 		return fmt.Errorf("%w: %w", ctx.Err(), f.staleErr)
+	case f.isPersistent && f.pendingErr != nil:
+		return fmt.Errorf("%w: %w (last failure: %s)", ctx.Err(), ErrUnavailable, f.pendingErr.Error())
 	}
 	return ctx.Err()
 }
@@ -93,7 +108,10 @@ func (f *failover) endRound(ctx context.Context) error {
 		f.rejectionErr = failure
 	}
 	switch {
-	case f.isEndless:
+	case f.isPersistent:
+		if f.confirmRejection() {
+			return fmt.Errorf("%w: %w", ErrNotFound, failure)
+		}
 	// A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
 	case errors.Is(failure, errBehind), errors.Is(failure, ErrStale) && !isRejected:
 		if f.staleRoundCount++; time.Since(f.startTime) > f.client.config.MaxStaleness {
@@ -110,12 +128,42 @@ func (f *failover) endRound(ctx context.Context) error {
 	return nil
 }
 
+// confirmRejection reports whether the rounds so far show that no gateway will serve the request. An overloaded
+// gateway may have the data, so it prevents that. An unreachable or stale one delays it by
+// Config.ConfirmationTimeout.
+func (f *failover) confirmRejection() bool {
+	rejectingCount, isOverloaded := 0, false
+	for _, failure := range f.failures {
+		if isRejection(failure) || errors.Is(failure, ErrInvalidProof) {
+			rejectingCount++
+		}
+		isOverloaded = isOverloaded || connect.CodeOf(failure) == connect.CodeResourceExhausted
+	}
+	if rejectingCount == 0 || isOverloaded {
+		f.rejectionCount = 0
+		return false
+	}
+	if f.rejectionCount == 0 {
+		f.rejectionTime = time.Now()
+	}
+	f.rejectionCount++
+	isUnanimous := rejectingCount == len(f.failures)
+	isOverdue := time.Since(f.rejectionTime) > f.client.config.ConfirmationTimeout
+	return f.rejectionCount >= maxFailedRounds && (isUnanimous || isOverdue)
+}
+
+// question asks one gateway for an answer, and verifies it.
+type question[T any] func(context.Context, *connection) (T, error)
+
 // callWithFailover returns the first answer that ask obtains from a gateway. Otherwise it returns
 // ErrNotFound or ErrUnavailable with the error of each, or ErrStale if they stay stale for Config.MaxStaleness.
-func callWithFailover[T any](ctx context.Context, c *Client, required freshness, ask func(context.Context, *connection) (T, error)) (answer T, err error) {
-	f := failover{client: c, required: required}
+func callWithFailover[T any](ctx context.Context, c *Client, required freshness, ask question[T]) (T, error) {
+	return findAnswer(ctx, &failover{client: c, required: required}, ask)
+}
+
+func findAnswer[T any](ctx context.Context, f *failover, ask question[T]) (answer T, err error) {
 	err = f.run(ctx, func(ctx context.Context, g *connection) error {
-		ctx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
+		ctx, cancel := context.WithTimeout(ctx, f.client.getArchiveTimeout())
 		defer cancel()
 		candidate, err := ask(ctx, g)
 		if err == nil {

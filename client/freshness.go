@@ -68,21 +68,30 @@ func (c *Client) checkHeight(height, minHeight uint64) error {
 	return fmt.Errorf("%w: height %d, expected at least %d", cause, height, minHeight)
 }
 
-// checkAge returns ErrStale if a gateway's latest seal, with sealedTime, is too old. If only the local
-// clock disputes the seal, it first waits for a synchronization.
+// checkAge returns ErrStale unless a gateway's latest seal, with sealedTime, is no older than Config.MaxStaleness.
+// If the local clock leaves that open, it waits for a time proof.
 func (c *Client) checkAge(ctx context.Context, sealedTime time.Time) error {
-	limit := c.config.MaxStaleness
-	lowerBound, local := c.clock.readTimes(time.Now())
-	if !c.config.TrustLocalClock && lowerBound.Sub(sealedTime) <= limit && local.Sub(sealedTime).Abs() > limit {
-		c.waitForSynchronization(ctx, sealedTime)
-		if _, local = c.clock.readTimes(time.Now()); sealedTime.Sub(local) > limit {
-			return fmt.Errorf("%w: the latest seal is %s ahead of the local clock, and no gateway's seal advances", ErrStale, sealedTime.Sub(local).Round(time.Second))
+	now := readInstant()
+	switch {
+	case c.clock.isOutdated(sealedTime, now):
+	case c.config.TrustLocalClock:
+		if now.wall.Sub(sealedTime) <= c.config.MaxStaleness {
+			return nil
+		}
+	case c.clock.isRecent(sealedTime, now):
+		return nil
+	default:
+		if err := c.proveTime(ctx); err != nil {
+			// The cause is only described, so that errors.As does not mistake it for this gateway's answer.
+			return fmt.Errorf("%w: the latest seal has time %s and the local clock %s, and no gateway proves the time: %s",
+				ErrStale, sealedTime.UTC().Format(time.RFC3339), now.wall.UTC().Format(time.RFC3339), err.Error())
+		}
+		if c.clock.isRecent(sealedTime, readInstant()) {
+			return nil
 		}
 	}
-	if age := c.Now().Sub(sealedTime); age > limit {
-		return fmt.Errorf("%w: the latest seal is %s old, expected at most MaxStaleness=%s", ErrStale, age.Round(time.Millisecond), limit)
-	}
-	return nil
+	age := c.Now().Sub(sealedTime).Round(time.Millisecond)
+	return fmt.Errorf("%w: the latest seal is %s old, expected at most MaxStaleness=%s", ErrStale, age, c.config.MaxStaleness)
 }
 
 // checkProgress applies checkAge and checkHeight to a gateway's report, which an old gateway omits.

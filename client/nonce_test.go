@@ -13,12 +13,6 @@ import (
 
 func TestEvictedNonceIsNeitherReplayedNorReportedAsExpired(t *testing.T) {
 	ledger := ledgertest.New()
-	// A client corrects its clock only by seals that advance.
-	go func() {
-		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
-			ledger.Seal()
-		}
-	}()
 	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{HidesExecution: true}))
 	key, err := c.DeriveDevelopmentKey(1)
 	require.NoError(t, err)

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -140,6 +142,7 @@ func TestReadRejectsOldSeal(t *testing.T) {
 	ledger := ledgertest.New()
 	ledger.SetClockOffset(-2 * client.DefaultMaxStaleness)
 	ledger.Seal()
+	ledger.SetClockOffset(0)
 	ctx, cancel := context.WithCancel(makeContext(t))
 	defer cancel()
 	var readCount atomic.Int64
@@ -170,4 +173,18 @@ func TestStaleGatewayDoesNotPostponeNotFound(t *testing.T) {
 	if _, err := c.GetReceipt(makeContext(t), client.Hash{1}); !errors.Is(err, client.ErrNotFound) || !errors.Is(readErr, client.ErrNotFound) {
 		t.Errorf("Read = %v and GetReceipt = %v, expected ErrNotFound", readErr, err)
 	}
+}
+
+func TestRightClockNeedsNoTimeProof(t *testing.T) {
+	ledger := ledgertest.New()
+	handler := ledger.NewHandler(ledgertest.Faults{})
+	server := ledgertest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.HasSuffix(request.URL.Path, "/ProveLatest") {
+			t.Errorf("request for %s, expected only ProveLatest", request.URL.Path)
+		}
+		handler.ServeHTTP(writer, request)
+	}))
+	server.Start()
+	defer server.Close()
+	checkBalance(t, openClient(t, ledger, server.URL), 2, 1_000_000)
 }

@@ -70,12 +70,17 @@ func (c *Client) VerifyReceipt(transactionID Hash, proof []byte) (*Receipt, erro
 // GetReceipt returns the receipt of an executed transaction. It returns ErrNotFound if no gateway
 // supplies it and ErrUnavailable if none answers, and retries while only stale gateways answer.
 func (c *Client) GetReceipt(ctx context.Context, transactionID Hash) (*Receipt, error) {
-	return callWithFailover(ctx, c, c.requireLatest(), func(ctx context.Context, g *connection) (*Receipt, error) {
+	search := failover{client: c, required: c.requireLatest()}
+	return search.findReceipt(ctx, transactionID)
+}
+
+func (f *failover) findReceipt(ctx context.Context, transactionID Hash) (*Receipt, error) {
+	return findAnswer(ctx, f, func(ctx context.Context, g *connection) (*Receipt, error) {
 		response, err := g.service.GetReceipt(ctx, connect.NewRequest(&remintv1.GetReceiptRequest{TransactionId: transactionID[:]}))
 		if err != nil {
 			return nil, err
 		}
-		receipt, err := c.VerifyReceipt(transactionID, response.Msg.GetOutcome().GetReceipt())
+		receipt, err := f.client.VerifyReceipt(transactionID, response.Msg.GetOutcome().GetReceipt())
 		if err == nil && receipt.Status == StatusSkipped {
 			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("only a copy skipped as %s", receipt.Code))
 		}

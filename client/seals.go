@@ -41,7 +41,7 @@ func (c *Client) makeSealVerifier(seal protocol.Seal) func() error {
 		}
 		// The genesis time may lie in the future.
 		if seal.Header.Height > 0 {
-			c.clock.recordSeal(time.UnixMilli(int64(seal.Header.TimeMs)), time.Now())
+			c.clock.recordSeal(time.UnixMilli(int64(seal.Header.TimeMs)), readInstant())
 		}
 		c.heights.recordHeight(seal.Header.Height)
 		return nil

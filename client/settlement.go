@@ -31,16 +31,21 @@ type Settler struct {
 	MaxInFlight int
 }
 
-// sendOperation returns nil if operation succeeds, or fails with one of expectedCodes.
-func (s *Settler) sendOperation(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) error {
+// submitStep reports whether operation succeeded. A failure with one of expectedCodes is no error.
+func (s *Settler) submitStep(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) (bool, error) {
 	_, receipt, err := s.Client.SubmitSponsored(ctx, s.Account, s.Key, operation, s.Sponsor)
 	if err == nil && receipt.Status != StatusOK && !slices.Contains(expectedCodes, receipt.reason) {
 		err = fmt.Errorf("the transaction is %s with %s", receipt.Status, receipt.Code)
 	}
 	if err != nil {
-		return fmt.Errorf("%s of drop %d: %w", operation.Kind, operation.Drop, err)
+		return false, fmt.Errorf("%s of drop %d: %w", operation.Kind, operation.Drop, err)
 	}
-	return nil
+	return receipt.Status == StatusOK, nil
+}
+
+func (s *Settler) sendOperation(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) error {
+	_, err := s.submitStep(ctx, operation, expectedCodes...)
+	return err
 }
 
 // DrawRaffle closes and draws the raffle drop, and returns its drawn or canceled state. It fails before the end time,
@@ -82,32 +87,66 @@ func (s *Settler) SettleEntry(ctx context.Context, drop uint64, raffle *Raffle, 
 	if entry >= raffle.EntryCount {
 		return fmt.Errorf("unknown_entry: entry=%d, but drop %d has %d entries", entry, drop, raffle.EntryCount)
 	}
-	if raffle.SettledCount > 0 {
-		if answer, err := s.Client.Read(ctx, QueryEntry(drop, entry)); err != nil || answer.Entry != nil && answer.Entry.Status != EntryPending {
-			return err
+	_, err := s.settleIfPending(ctx, drop, raffle, entry, raffle.SettledCount > 0)
+	return err
+}
+
+// settleIfPending reports whether its own transaction settled entry. If mayBeSettled, a read precedes the fee.
+func (s *Settler) settleIfPending(
+	ctx context.Context, drop uint64, raffle *Raffle, entry uint64, mayBeSettled bool,
+) (bool, error) {
+	if mayBeSettled {
+		answer, err := s.Client.Read(ctx, QueryEntry(drop, entry))
+		if err != nil || answer.Entry != nil && answer.Entry.Status != EntryPending {
+			return false, err
 		}
 	}
-	return s.sendOperation(ctx, SettleEntry(drop, raffle, entry), market.CodeAlreadySettled)
+	return s.submitStep(ctx, SettleEntry(drop, raffle, entry), market.CodeAlreadySettled)
 }
 
 // SettleRaffle calls DrawRaffle, settles every entry at the cost of one fee each, and returns the final state.
+// Concurrent Settlers divide the entries among them, and together pay up to about a quarter more.
 func (s *Settler) SettleRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
-	raffle, err := s.DrawRaffle(ctx, drop)
-	if err != nil || raffle.SettledCount == raffle.EntryCount {
-		return raffle, err
+	if s.MaxInFlight < 0 {
+		return nil, fmt.Errorf("MaxInFlight=%d, expected at least 0", s.MaxInFlight)
 	}
-	var startedCount atomic.Uint64
-	group, groupCtx := errgroup.WithContext(ctx)
-	for range min(raffle.EntryCount, uint64(cmp.Or(max(s.MaxInFlight, 0), defaultSettlementsInFlight))) {
-		group.Go(func() (err error) {
-			for count := startedCount.Add(1); count <= raffle.EntryCount && err == nil; count = startedCount.Add(1) {
-				err = s.SettleEntry(groupCtx, drop, raffle, count-1)
+	raffle, err := s.DrawRaffle(ctx, drop)
+	if err != nil {
+		return nil, err
+	}
+	plan := newSettlementPlan(raffle.EntryCount, uint64(cmp.Or(s.MaxInFlight, defaultSettlementsInFlight)))
+	var totalOwnCount uint64
+	for raffle.SettledCount < raffle.EntryCount && plan.remainingCount > 0 {
+		ownCount, err := s.settleBatch(ctx, drop, raffle, plan.takeBatch(), raffle.SettledCount > totalOwnCount)
+		if err != nil {
+			return nil, err
+		}
+		previousCount := raffle.SettledCount
+		raffle, err = s.DrawRaffle(ctx, drop)
+		if err != nil {
+			return nil, err
+		}
+		totalOwnCount += ownCount
+		plan.recordBatch(ownCount, raffle.SettledCount-previousCount)
+	}
+	return raffle, nil
+}
+
+// settleBatch settles entries concurrently, and returns the number that its own transactions settled.
+func (s *Settler) settleBatch(
+	ctx context.Context, drop uint64, raffle *Raffle, entries []uint64, mayBeSettled bool,
+) (uint64, error) {
+	var ownCount atomic.Uint64
+	group, ctx := errgroup.WithContext(ctx)
+	for _, entry := range entries {
+		group.Go(func() error {
+			isOwn, err := s.settleIfPending(ctx, drop, raffle, entry, mayBeSettled)
+			if isOwn {
+				ownCount.Add(1)
 			}
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return s.DrawRaffle(ctx, drop)
+	err := group.Wait()
+	return ownCount.Load(), err
 }

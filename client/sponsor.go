@@ -64,24 +64,21 @@ func (r *SponsorshipRequest) Approve(account uint64, key *PrivateKey) []byte {
 }
 
 // SignSponsored is SignWithExpiry for a transaction whose fee sponsor pays. With a nil sponsor, account pays.
-func (c *Client) SignSponsored(ctx context.Context, account uint64, key *PrivateKey, operation Operation, expiry time.Time, sponsor Sponsor) (*Transaction, error) {
-	return c.signSponsored(ctx, account, key, operation, c.AllocateNonce(account), expiry, sponsor)
+func (c *Client) SignSponsored(
+	ctx context.Context, account uint64, key *PrivateKey, operation Operation, expiry time.Time, sponsor Sponsor,
+) (*Transaction, error) {
+	options := SignOptions{Expiry: expiry, Sponsor: sponsor}
+	return c.signOperation(ctx, account, key, operation, c.AllocateNonce(account), options)
 }
 
-func (c *Client) signSponsored(ctx context.Context, account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time, sponsor Sponsor) (*Transaction, error) {
-	unsigned, err := c.makeUnsigned(account, operation, nonce, expiry)
+// addSponsorship asks sponsor to co-sign unsigned, which senderKey will sign.
+func addSponsorship(ctx context.Context, unsigned *protocol.Transaction, senderKey PublicKey, sponsor Sponsor) error {
+	unsigned.PublicKey, unsigned.Sponsor = senderKey, new(protocol.Sponsorship)
+	sponsorship, err := sponsor(ctx, newSponsorshipRequest(unsigned))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if sponsor != nil {
-		unsigned.HasExpiringNonce, unsigned.PublicKey, unsigned.Sponsor = true, key.Public(), new(protocol.Sponsorship)
-		sponsorship, err := sponsor(ctx, newSponsorshipRequest(unsigned))
-		if unsigned.Sponsor = new(protocol.Sponsorship); err == nil {
-			err = wire.Decode(sponsorship, unsigned.Sponsor)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("get a sponsorship for %s of account %d: %w", operation.Kind, account, err)
-		}
-	}
-	return signTransaction(unsigned, key), nil
+	// The request keeps the blank sponsorship.
+	unsigned.Sponsor = new(protocol.Sponsorship)
+	return wire.Decode(sponsorship, unsigned.Sponsor)
 }

@@ -12,8 +12,12 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 )
 
-// statusGracePeriod is how long GetStatus waits for other gateways after the first ready one.
-const statusGracePeriod = 200 * time.Millisecond
+const (
+	// statusGracePeriod is how long GetStatus waits for other gateways after the first ready one.
+	statusGracePeriod = 200 * time.Millisecond
+	// maxStatusRounds exceeds maxFailedRounds, because a challenge takes some turns of a round-robin balancer.
+	maxStatusRounds = maxFailedRounds + 2
+)
 
 // NetworkStatus is one gateway's view of the network. Only SealedHeight, SealedTime and StateRoot
 // are proven.
@@ -53,7 +57,7 @@ func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
 		switch {
 		case staleErr != nil && (ctx.Err() != nil || time.Since(startTime) > c.config.MaxStaleness):
 			return nil, errors.Join(ctx.Err(), staleErr)
-		case staleErr == nil && (err == nil && status.IsReady || roundCount >= maxFailedRounds || ctx.Err() != nil || errors.Is(err, errSilent)):
+		case staleErr == nil && (err == nil && status.IsReady || roundCount >= maxStatusRounds || ctx.Err() != nil || errors.Is(err, errSilent)):
 			return status, err
 		}
 		_ = sleep(ctx, computeRetryDelay(roundCount))

@@ -21,9 +21,9 @@ type streamMonitor struct {
 	waitedTime time.Duration
 	// height is the gateway's highest report. minHeight was settled before the gateway sent its next one.
 	height, minHeight uint64
-	// advanceTime is when the gateway last reported a new and recent seal, and currentTime when it was
-	// last not known to lag.
-	advanceTime, currentTime, probeTime time.Duration
+	// firstTime is when the gateway first reported a seal, advanceTime when it last reported a new and recent
+	// one, and currentTime when it was last not known to lag.
+	firstTime, advanceTime, currentTime, probeTime time.Duration
 	// cursor is the latest one of an event stream, and cursorTime when it changed.
 	cursor     string
 	cursorTime time.Duration
@@ -45,8 +45,10 @@ func (m *streamMonitor) checkProgress(progress *remintv1.Progress) error {
 		return nil
 	}
 	c, isFirst := m.connection.client, m.probeTime == 0
-	_, local := c.clock.readTimes(time.Now())
-	isRecent := local.Sub(time.UnixMilli(int64(progress.GetTimeMs()))).Abs() <= c.config.MaxStaleness
+	isRecent := c.clock.isRecent(time.UnixMilli(int64(progress.GetTimeMs())), readInstant())
+	if isFirst {
+		m.firstTime = m.waitedTime
+	}
 	if isFirst || (progress.GetHeight() > m.height && isRecent) {
 		m.advanceTime, m.probeTime = m.waitedTime, m.waitedTime+c.config.HedgeDelay/2
 	}
@@ -64,6 +66,11 @@ func (m *streamMonitor) checkProgress(progress *remintv1.Progress) error {
 		m.connection.probeElsewhere()
 	}
 	return nil
+}
+
+// hasSealedFor reports whether the gateway has reported a new and recent seal after duration of the stream.
+func (m *streamMonitor) hasSealedFor(duration time.Duration) bool {
+	return m.advanceTime >= m.firstTime+duration
 }
 
 // checkCursor returns ErrStale if an event stream stands still for Config.MaxStaleness. Unlike a

@@ -27,40 +27,13 @@ func (c *Client) Submit(ctx context.Context, transaction *Transaction) (*Receipt
 	return await(func(callback func(*Receipt, error)) { c.SubmitAsync(ctx, transaction, 1, callback) })
 }
 
-// SubmitOperation signs operation and submits it. If a slow local clock makes that transaction expire
-// early, it signs once more with the ledger's time and the same nonce, after the proof that the first will
-// never execute. It also returns the last transaction, which is safe to pass to Submit after an error.
-func (c *Client) SubmitOperation(ctx context.Context, account uint64, key *PrivateKey, operation Operation) (*Transaction, *Receipt, error) {
-	return c.SubmitSponsored(ctx, account, key, operation, nil)
-}
-
-// SubmitSponsored is SubmitOperation for a transaction whose fee sponsor pays. With a nil sponsor, account pays.
-func (c *Client) SubmitSponsored(ctx context.Context, account uint64, key *PrivateKey, operation Operation, sponsor Sponsor) (*Transaction, *Receipt, error) {
-	startTime := time.Now()
-	transaction, err := c.SignSponsored(ctx, account, key, operation, c.Now().Add(DefaultLifetime), sponsor)
-	if err != nil {
-		return nil, nil, err
-	}
-	receipt, err := c.Submit(ctx, transaction)
-	isExpired := errors.Is(err, ErrExpired) || err == nil && receipt.reason == protocol.CodeExpired
-	// An execution during this call is too recent to be evicted. Only the wall clock counts a suspension.
-	elapsed := max(time.Since(startTime), time.Since(startTime.Round(0)))
-	if !isExpired && !errors.Is(err, ErrNonceEvicted) || elapsed > DefaultLifetime/2 {
-		return transaction, receipt, err
-	}
-	if transaction, err = c.signSponsored(ctx, account, key, operation, transaction.nonce, c.Now().Add(DefaultLifetime), sponsor); err != nil {
-		return nil, nil, err
-	}
-	receipt, err = c.Submit(ctx, transaction)
-	return transaction, receipt, err
-}
-
 // SubmitAsync is Submit with a callback, which runs exactly once, on any goroutine, and must not
 // block. It first sends copyCount copies, through different gateways as far as possible.
 func (c *Client) SubmitAsync(ctx context.Context, transaction *Transaction, copyCount int, callback func(*Receipt, error)) {
 	s := &submission{
 		call:        call[*Receipt]{client: c, ctx: ctx, callback: callback},
 		transaction: transaction, startHeight: c.SealedHeight(), overloadDeadline: time.Now().Add(c.config.OverloadTimeout),
+		isResubmission: !transaction.isUnsent.Swap(false),
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && deadline.Add(-minAttemptTime).Before(s.overloadDeadline) {
 		s.overloadDeadline = deadline.Add(-minAttemptTime)
@@ -80,11 +53,13 @@ type submission struct {
 	startHeight uint64
 	// overloadDeadline is the time until which RefusalOverloaded is retried.
 	overloadDeadline time.Time
-	// isExecuted is set with the first receipt of an execution.
-	isExecuted atomic.Bool
+	// isResubmission is set if the transaction may have executed before the call.
+	isResubmission bool
+	// isExecuted is set with the first receipt of an execution, and isSearching once searchReceipt has begun.
+	isExecuted, isSearching atomic.Bool
 
 	// The fields below require mutex. Each set holds the gateways that gave that answer.
-	refusedPermanently, overloaded, unreachable, nonceUsed gatewaySet
+	refusedPermanently, overloaded, unreachable gatewaySet
 	// Each refusal is the latest of its kind. confirmationDeadline is Config.ConfirmationTimeout
 	// after the first permanent one.
 	temporaryRefusal, permanentRefusal *RefusalError
@@ -107,7 +82,7 @@ func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
 		s.mutex.Unlock()
 		s.retry(g, fmt.Errorf("skipped as congested at height %d", receipt.Height), 0)
 	case reason == protocol.CodeNonceUsed:
-		s.searchReceipt(g, ErrNonceUsed)
+		s.searchReceipt(ErrNonceUsed)
 	case receipt.Status == StatusSkipped && reason != protocol.CodeBadSignature && reason != protocol.CodeWrongChain:
 		// The caller may hold a later receipt, of a transaction that has since funded the account.
 		if err := s.client.checkHeight(receipt.Height, s.startHeight); err != nil {
@@ -131,28 +106,35 @@ func (s *submission) readNonce(g *gateway, handleUnused func(sealedTime time.Tim
 		case err != nil:
 			s.retry(g, err, maxRetryDelay)
 		case answer.IsNonceUsed:
-			s.searchReceipt(g, ErrNonceUsed)
+			s.searchReceipt(ErrNonceUsed)
 		case s.transaction.hasExpiringNonce && s.transaction.expiryMs < answer.nonceHorizonMs:
-			s.searchReceipt(g, ErrNonceEvicted)
+			s.searchReceipt(ErrNonceEvicted)
 		default:
 			handleUnused(answer.sealedTime)
 		}
 	})
 }
 
-// searchReceipt asks the other gateways for the executed outcome, which g may be hiding, and fails
-// with reason if none has it.
-func (s *submission) searchReceipt(g *gateway, reason error) {
-	const minRoundCount = 2
+// searchReceipt ends the submission of a transaction that can no longer execute. It looks up the receipt, which
+// needs no admission, and fails with reason only if the gateways confirm that they lack it.
+func (s *submission) searchReceipt(reason error) {
 	s.mutex.Lock()
 	s.isInDoubt = true
-	s.nonceUsed |= g.bit
-	isUnanimous := s.nonceUsed.count() == len(s.client.gateways) && s.roundCount >= minRoundCount
+	s.lastFailure = fmt.Errorf("%w, and the search for its receipt has not ended", reason)
 	s.mutex.Unlock()
-	if isUnanimous {
-		s.fail(reason)
+	if s.isSearching.Swap(true) {
+		return
 	}
-	s.retry(g, reason, failureBackoff)
+	go func() {
+		search := failover{client: s.client, required: s.client.requireLatest(), isPersistent: true}
+		receipt, err := search.findReceipt(s.ctx, s.transaction.id)
+		switch {
+		case errors.Is(err, ErrNotFound):
+			s.fail(reason)
+		case s.ctx.Err() == nil:
+			s.finish(receipt, err)
+		}
+	}()
 }
 
 func (s *submission) handleRefusal(g *gateway, refusal *RefusalError) {
@@ -198,6 +180,9 @@ func (s *submission) handleFailure(g *gateway, failure error, mayBeOrdered bool,
 // continueAfter ends the submission if it has provably expired or the refusals suffice, and
 // otherwise retries.
 func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Duration) {
+	if s.isSearching.Load() {
+		return
+	}
 	decide := func() {
 		if refusal := s.findConclusiveRefusal(); refusal != nil {
 			s.fail(refusal)
@@ -206,7 +191,9 @@ func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Dura
 	}
 	refusal, isRefusal := errors.AsType[*RefusalError](failure)
 	mayBeExpired := s.client.Now().After(s.transaction.Expiry()) || isRefusal && refusal.Code == protocol.CodeExpired.String()
-	if s.isDone.Load() || !mayBeExpired {
+	// A refusal says nothing about the copies of an earlier call.
+	mayHaveExecuted := isRefusal && s.isResubmission
+	if s.isDone.Load() || !mayBeExpired && !mayHaveExecuted {
 		decide()
 		return
 	}

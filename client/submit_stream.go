@@ -131,7 +131,7 @@ func (s *submitStream) handleRefusal(submission *submission, progress *remintv1.
 			failure = nil
 		}
 	default:
-		// The verdict is kept, so that the refusals of a stale gateway wait for only one synchronization.
+		// The verdict is kept, so that the refusals of a stale gateway wait for only one time proof.
 		if s.ageErr == nil {
 			s.ageErr = c.checkProgress(c.ctx, progress, 0)
 		}

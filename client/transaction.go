@@ -51,12 +51,14 @@ func (c *Client) DeriveDevelopmentKey(account uint64) (*PrivateKey, error) {
 	return devkeys.DeriveAccountKey(c.genesis.DevelopmentSeed, account), nil
 }
 
-// Transaction is a signed operation. It is immutable.
+// Transaction is a signed operation. It is safe for concurrent use.
 type Transaction struct {
 	raw                      protocol.RawTransaction
 	id                       Hash
 	account, nonce, expiryMs uint64
 	hasExpiringNonce         bool
+	// isUnsent holds from signing until the first submission. Any other Transaction may have executed already.
+	isUnsent atomic.Bool
 }
 
 // ID returns the transaction ID, which covers the signature.
@@ -100,43 +102,85 @@ func newTransaction(raw protocol.RawTransaction, fields *protocol.CheckedTransac
 	}
 }
 
-// Sign signs operation for account, with a new nonce and an expiry of DefaultLifetime after Now.
-func (c *Client) Sign(account uint64, key *PrivateKey, operation Operation) (*Transaction, error) {
-	return c.SignWithExpiry(account, key, operation, c.Now().Add(DefaultLifetime))
+// SignOptions selects the optional fields of a transaction. Its zero value gives those of Sign.
+type SignOptions struct {
+	// Nonce, if not nil, is kept by the ledger forever. Of all transactions with one account and nonce at most one
+	// executes, so an order number makes its order execute once. The default is a new nonce. Where rules version 2
+	// is known to apply, that one takes no space in the state after NonceRetention.
+	Nonce *uint64
+	// Expiry is the latest block time at which the transaction can execute. The default is DefaultLifetime after Now.
+	Expiry time.Time
+	// Sponsor, if not nil, co-signs and pays the fee.
+	Sponsor Sponsor
 }
 
-// SignWithExpiry is Sign with a chosen expiry. Where rules version 2 is known to apply, the nonce is an
-// expiring one: the transaction executes at most once, but takes no space in the state after NonceRetention.
-func (c *Client) SignWithExpiry(account uint64, key *PrivateKey, operation Operation, expiry time.Time) (*Transaction, error) {
+// Sign signs operation for account, with a new nonce and an expiry of DefaultLifetime after Now.
+func (c *Client) Sign(account uint64, key *PrivateKey, operation Operation) (*Transaction, error) {
+	return c.SignWithOptions(context.Background(), account, key, operation, SignOptions{})
+}
+
+// SignWithExpiry is Sign with a chosen expiry.
+func (c *Client) SignWithExpiry(
+	account uint64, key *PrivateKey, operation Operation, expiry time.Time,
+) (*Transaction, error) {
 	return c.SignSponsored(context.Background(), account, key, operation, expiry, nil)
 }
 
-// SignWithNonce signs operation for account. Of all transactions with one account and nonce, at
-// most one executes, and it does so in a block whose time is at most expiry. The ledger keeps this
-// nonce forever, but it may have dropped an earlier use by Sign after NonceRetention.
-func (c *Client) SignWithNonce(account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time) (*Transaction, error) {
-	unsigned, err := c.makeUnsigned(account, operation, nonce, expiry)
-	if err != nil {
-		return nil, err
-	}
-	unsigned.HasExpiringNonce = false
-	return signTransaction(unsigned, key), nil
+// SignWithNonce is SignWithExpiry with SignOptions.Nonce. The ledger may have dropped an earlier use of nonce by
+// Sign after NonceRetention.
+func (c *Client) SignWithNonce(
+	account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time,
+) (*Transaction, error) {
+	return c.signOperation(context.Background(), account, key, operation, nonce, SignOptions{Nonce: &nonce, Expiry: expiry})
 }
 
-// makeUnsigned returns a transaction whose nonce expires if the known rules allow that.
-func (c *Client) makeUnsigned(account uint64, operation Operation, nonce uint64, expiry time.Time) (*protocol.Transaction, error) {
+// SignWithOptions is Sign with options. ctx applies to options.Sponsor.
+func (c *Client) SignWithOptions(
+	ctx context.Context, account uint64, key *PrivateKey, operation Operation, options SignOptions,
+) (*Transaction, error) {
+	return c.signOperation(ctx, account, key, operation, c.selectNonce(account, options), c.completeExpiry(options))
+}
+
+func (c *Client) selectNonce(account uint64, options SignOptions) uint64 {
+	if options.Nonce != nil {
+		return *options.Nonce
+	}
+	return c.AllocateNonce(account)
+}
+
+func (c *Client) completeExpiry(options SignOptions) SignOptions {
+	if options.Expiry.IsZero() {
+		options.Expiry = c.Now().Add(DefaultLifetime)
+	}
+	return options
+}
+
+// signOperation signs with nonce, which is permanent if options has one or the known rules require that.
+func (c *Client) signOperation(
+	ctx context.Context, account uint64, key *PrivateKey, operation Operation, nonce uint64, options SignOptions,
+) (*Transaction, error) {
 	if err := operation.Validate(); err != nil {
 		return nil, err
 	}
-	return &protocol.Transaction{
-		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, ExpiryMs: uint64(max(expiry.UnixMilli(), 0)), Payload: operation.Encode(),
-		HasExpiringNonce: max(c.config.RulesVersion, c.getKnownRules(), operation.GetRequiredRules()) >= protocol.Rules2,
-	}, nil
+	rules := max(c.config.RulesVersion, c.getKnownRules(), operation.GetRequiredRules())
+	unsigned := &protocol.Transaction{
+		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, Payload: operation.Encode(),
+		ExpiryMs:         uint64(max(options.Expiry.UnixMilli(), 0)),
+		HasExpiringNonce: options.Nonce == nil && (rules >= protocol.Rules2 || options.Sponsor != nil),
+	}
+	if options.Sponsor != nil {
+		if err := addSponsorship(ctx, unsigned, key.Public(), options.Sponsor); err != nil {
+			return nil, fmt.Errorf("get a sponsorship for %s of account %d: %w", operation.Kind, account, err)
+		}
+	}
+	return signTransaction(unsigned, key), nil
 }
 
 func signTransaction(unsigned *protocol.Transaction, key *PrivateKey) *Transaction {
 	raw := unsigned.Sign(key)
-	return newTransaction(raw, &protocol.CheckedTransaction{Transaction: *unsigned, ID: raw.ComputeID()})
+	transaction := newTransaction(raw, &protocol.CheckedTransaction{Transaction: *unsigned, ID: raw.ComputeID()})
+	transaction.isUnsent.Store(true)
+	return transaction
 }
 
 // AllocateNonce returns a nonce that this Client has not returned for account before. Each Client

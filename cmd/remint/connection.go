@@ -20,6 +20,8 @@ import (
 type connection struct {
 	directory, genesisPath, caPath string
 	config                         client.Config
+	// isOffline makes the gateways optional.
+	isOffline bool
 }
 
 // addConnectionFlags adds the flags that select the network and configure the client.
@@ -72,7 +74,7 @@ func setClientAction(command *cobra.Command, action func(ledger *client.Client) 
 // openClient completes c.config and returns a client for the selected network. The caller closes it.
 func (c *connection) openClient() (*client.Client, error) {
 	genesisPath, config := c.genesisPath, &c.config
-	if c.directory == "" && (genesisPath == "" || len(config.Gateways) == 0) {
+	if c.directory == "" && (genesisPath == "" || len(config.Gateways) == 0 && !c.isOffline) {
 		return nil, errors.New("no network selected: expected --dir DIRECTORY, or --genesis FILE and --gateway URL")
 	}
 	if genesisPath == "" {
@@ -82,12 +84,13 @@ func (c *connection) openClient() (*client.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read genesis: %w", err)
 	}
-	if len(config.Gateways) == 0 {
+	if len(config.Gateways) == 0 && c.directory != "" {
 		manifest, err := devnet.ReadManifest(c.directory)
-		if err != nil {
+		if err == nil {
+			config.Gateways = manifest.Gateways
+		} else if !c.isOffline {
 			return nil, err
 		}
-		config.Gateways = manifest.Gateways
 	}
 	if c.caPath != "" {
 		if config.RootCAs, err = readCertificatePool(c.caPath); err != nil {

@@ -48,6 +48,8 @@ func setWalletAction(command *cobra.Command, defaultTimeout time.Duration, actio
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to run at most (0: no limit)")
 	command.Flags().BoolVar(&session.isJSON, "json", false, "print JSON Lines")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		// A command without the flag gets false.
+		connection.isOffline, _ = command.Flags().GetBool("sign-only")
 		if session.ledger, err = connection.openClient(); err != nil {
 			return err
 		}

@@ -115,7 +115,7 @@ func newWalletEventsCommand() *cobra.Command {
 		if command.Flags().Changed("drop") {
 			filter.Drop = drop
 		}
-		// StreamEvents retries for ever, so an unreachable network is reported first.
+		// StreamEvents retries an unreachable gateway for ever, so that is reported first.
 		if _, err := session.ledger.GetStatus(ctx); err != nil {
 			return err
 		}
@@ -129,7 +129,11 @@ func newWalletEventsCommand() *cobra.Command {
 			return err
 		})
 		switch {
-		case errors.Is(err, errEnough), ctx.Err() != nil && *maxCount == 0:
+		case errors.Is(err, errEnough):
+			return nil
+		case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrStale), errors.Is(err, client.ErrUnavailable):
+			return fmt.Errorf("no gateway serves the stream after %d events: %w", eventCount, err)
+		case ctx.Err() != nil && *maxCount == 0:
 			return nil
 		case ctx.Err() != nil:
 			return fmt.Errorf("received %d of %d events: %w", eventCount, *maxCount, err)

@@ -47,6 +47,7 @@ type walletSend struct {
 	keyArgument           *keyArgumentFlags
 	receiptPath, metadata string
 	isSignOnly            bool
+	options               client.SignOptions
 }
 
 func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
@@ -57,6 +58,7 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 	addReceiptFlag(command, &send.receiptPath)
 	flags.BoolVar(&send.isSignOnly, "sign-only", false, "print the signed transaction in base64, and do not send it (its expiry follows this machine's clock)")
 	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
+	nonce := flags.Uint64("nonce", 0, "an order `NUMBER`, with which the signer executes at most one transaction ever")
 	send.operation.VisitFields(func(name string, value *uint64) {
 		flagName := strings.ReplaceAll(name, "_", "-")
 		if flags.Uint64Var(value, flagName, 0, operationFields[name].usage); !operationFields[name].isOptional {
@@ -72,6 +74,9 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 	}
 	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, _ []string) error {
 		send.operation.HasCreator, send.operation.HasCosigner = flags.Changed("creator"), flags.Changed("cosigner")
+		if flags.Changed("nonce") {
+			send.options.Nonce = nonce
+		}
 		return send.sendOperation(ctx, session)
 	})
 	return command
@@ -85,7 +90,7 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if err := s.adaptToRules(ctx, session.ledger); err != nil {
 		return err
 	}
-	sponsor, err := s.sponsor.loadSponsor(ctx, session)
+	s.options.Sponsor, err = s.sponsor.loadSponsor(ctx, session)
 	if err != nil {
 		return err
 	}
@@ -103,7 +108,7 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 		_, _ = session.ledger.GetStatus(statusCtx)
 		cancel()
 	}
-	transaction, err := session.ledger.SignSponsored(ctx, account, key, s.operation, session.ledger.Now().Add(client.DefaultLifetime), sponsor)
+	transaction, err := session.ledger.SignWithOptions(ctx, account, key, s.operation, s.options)
 	if err != nil {
 		return err
 	}
@@ -118,7 +123,7 @@ func (s *walletSend) submitTransaction(ctx context.Context, session *walletSessi
 	fmt.Fprintln(session.ErrOrStderr(), "Sending transaction", transaction.ID())
 	receipt, err := session.ledger.Submit(ctx, transaction)
 	if err != nil {
-		return explainSubmitError(err, transaction.ID(), transaction.Expiry())
+		return explainSubmitError(err, transaction)
 	}
 	event, err := session.ledger.VerifyTransaction(transaction.Bytes(), receipt.Proof)
 	if err != nil {
@@ -137,6 +142,9 @@ func (s *walletSend) submitTransaction(ctx context.Context, session *walletSessi
 		err = errors.Join(err, s.keyArgument.recordAccount(event))
 	} else {
 		err = errors.Join(err, fmt.Errorf("transaction %s with %s: %s", receipt.Status, receipt.Code, getOperationAdvice(s.operation.Kind, receipt.Code)))
+	}
+	if receipt.Status == client.StatusSkipped && receipt.Code != protocol.CodeExpired.String() {
+		err = fmt.Errorf("%w\n%s", err, describeOpenOutcome(transaction))
 	}
 	return errors.Join(err, writeReceiptFile(s.receiptPath, event))
 }
@@ -169,14 +177,22 @@ func printSignedTransaction(session *walletSession, transaction *client.Transact
 	return session.printLine(encoded)
 }
 
-func explainSubmitError(err error, id client.Hash, expiry time.Time) error {
+func explainSubmitError(err error, transaction *client.Transaction) error {
 	var refusal *client.RefusalError
 	switch {
-	case errors.As(err, &refusal):
-		return fmt.Errorf("the gateways refused the transaction with %s: %s", refusal.Code, getAdvice(refusal.Code))
 	case errors.Is(err, client.ErrExpired):
 		return fmt.Errorf("%w: %s", err, codeAdvice[protocol.CodeExpired])
+	case errors.Is(err, client.ErrNonceUsed):
+		return fmt.Errorf("nonce %d: %w. No further transaction can execute with it", transaction.Nonce(), err)
+	case errors.As(err, &refusal):
+		return fmt.Errorf("the gateways refused the transaction with %s: %s\nA refusal is unproven. %s",
+			refusal.Code, getAdvice(refusal.Code), describeOpenOutcome(transaction))
 	}
-	return fmt.Errorf("the outcome is unknown: %w\nThe transaction may execute until %s, so a repeated command could take effect twice.\n"+
-		"Check the network with `remint status`, then run `remint wallet lookup %s`", err, expiry.Format(time.RFC3339), id)
+	return fmt.Errorf("the outcome is unknown: %w\nCheck the network with `remint status`. %s",
+		err, describeOpenOutcome(transaction))
+}
+
+func describeOpenOutcome(transaction *client.Transaction) string {
+	return fmt.Sprintf("The transaction may execute until %s, so a repeated command without the same --nonce could "+
+		"take effect twice.\nFirst run `remint wallet lookup %s`", transaction.Expiry().Format(time.RFC3339), transaction.ID())
 }

@@ -54,6 +54,7 @@ const (
 	DomainDecision
 	DomainSilenceReport
 	DomainSponsorship
+	DomainTime
 )
 
 // appendDomain appends the prefix of all hashed and signed bytes. Its first byte differs from the

@@ -1,8 +1,18 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { ExpiredError, InvalidProofError, KeyRemovedError, NonceEvictedError, StaleAnswerError } from "./errors.js";
-import { Session, type CallOptions, type NetworkOptions } from "./network/session.js";
+import { findAccount, findUnlinkedAccount } from "./accounts.js";
+import {
+  ExpiredError,
+  InvalidProofError,
+  KeyRemovedError,
+  NonceEvictedError,
+  StaleAnswerError,
+  UnlinkedKeyError,
+} from "./errors.js";
+import { NETWORK_OPTIONS, Session, type CallOptions, type NetworkOptions } from "./network/session.js";
 import { fetchReceipt, Submission } from "./network/submission.js";
+import { waitUnlessAborted, type Deadline } from "./network/timing.js";
 import { NonceAllocator } from "./nonces.js";
+import { CALL_OPTIONS, checkOptions } from "./options.js";
 import { parseGenesis, type Genesis } from "./protocol/genesis.js";
 import { isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
 import { queryKeyLink, queryKeys, type AccountKeys } from "./protocol/keyring.js";
@@ -28,6 +38,9 @@ import { Storefront } from "./storefront.js";
 import type { Answer, Verifier } from "./verifier.js";
 
 const DEFAULT_LIFETIME_MS = 5 * 60_000;
+const SIGN_OPTIONS = ["nonce", "expiryMs"] as const;
+const READ_OPTIONS = [...CALL_OPTIONS, "height"] as const;
+export const SUBMIT_OPTIONS = [...CALL_OPTIONS, "sponsor", "onSigned"] as const;
 
 export interface ClientOptions extends NetworkOptions {
   /** The text of the genesis file, from a trusted source. */
@@ -38,9 +51,9 @@ export interface ClientOptions extends NetworkOptions {
 
 export interface SignOptions {
   /** A nonce that the ledger keeps forever. The default is a new one, which expires under rules version 2. */
-  nonce?: Uint64;
+  nonce?: Uint64 | undefined;
   /** The expiry in Unix milliseconds. The default is 5 minutes after Client.getTime. */
-  expiryMs?: Uint64;
+  expiryMs?: Uint64 | undefined;
 }
 
 export interface SponsorOptions {
@@ -78,6 +91,7 @@ export class Client {
   private readonly rulesVersion: number;
 
   constructor(options: ClientOptions) {
+    checkOptions(options, [...NETWORK_OPTIONS, "genesis", "rulesVersion"]);
     this.genesis = parseGenesis(options.genesis);
     this.rulesVersion = Math.max(
       Number(convertUint64("rulesVersion", options.rulesVersion ?? 1)),
@@ -93,7 +107,7 @@ export class Client {
 
   /**
    * Returns the ledger's present time in Unix milliseconds, as far as this Client knows it. It is the local time until
-   * verified seals contradict that. getStatus and the latest-height reads correct it in both directions.
+   * proofs contradict that. getStatus and the latest-height reads correct it in both directions.
    */
   getTime(): number {
     return this.session.freshness.clock.getTime();
@@ -101,35 +115,60 @@ export class Client {
 
   /**
    * Signs operation and submits it. If a slow local clock makes that transaction expire early, it signs once more with
-   * the ledger's time and the same nonce, after the proof that the first will never execute.
+   * the ledger's time and the same nonce, after the proof that the first will never execute. It never extends a chosen
+   * expiryMs. A call that repeats the nonce of an executed transaction throws NonceUsedError.
    */
   async submitOperation(
     account: Uint64,
     signer: Signer,
     operation: Operation,
-    options: SubmitOptions = {},
+    options: SubmitOptions & SignOptions = {},
   ): Promise<Receipt> {
-    const submit = async (transaction: Transaction) => {
+    checkOptions(options, [...SUBMIT_OPTIONS, ...SIGN_OPTIONS]);
+    return this.session.runCall(options, (deadline) =>
+      this.signAndSubmit(deadline, account, signer, operation, options),
+    );
+  }
+
+  private async signAndSubmit(
+    deadline: Deadline,
+    account: Uint64,
+    signer: Signer,
+    operation: Operation,
+    options: SubmitOptions & SignOptions,
+  ): Promise<Receipt> {
+    this.session.checkStreamSupport();
+    const sign = async (unsigned: UnsignedTransaction) => {
+      const transaction = await signTransactionAsync(this.genesis, signer, unsigned, options.sponsor);
+      deadline.signal.throwIfAborted();
       await options.onSigned?.(transaction);
-      return this.submitTransaction(transaction, options);
+      return transaction;
+    };
+    const submit = async (unsigned: UnsignedTransaction) => {
+      deadline.signal.throwIfAborted();
+      // The default timeout is for the network. It leaves a player any time to answer a passkey's prompt.
+      if (options.timeoutMs === undefined) deadline.stopTimer();
+      const transaction = await waitUnlessAborted(sign(unsigned), deadline.signal);
+      if (options.timeoutMs === undefined) deadline.restartTimer();
+      return new Submission(this.session, deadline, transaction).waitForReceipt();
     };
     const [startTimeMs, startDateMs] = [performance.now(), Date.now()];
-    const first = await this.signOperationAsync(account, signer, operation, { sponsor: options.sponsor });
+    const unsigned = this.makeUnsigned(account, signer, operation, options);
     try {
-      return await submit(first);
+      return await submit(unsigned);
     } catch (error) {
       // An execution during this call is too recent to be evicted. Only the wall clock counts a suspension.
       const elapsedMs = Math.max(performance.now() - startTimeMs, Date.now() - startDateMs);
-      if (!(error instanceof ExpiredError || error instanceof NonceEvictedError) || elapsedMs > DEFAULT_LIFETIME_MS / 2)
-        throw error;
-      const renewed = { ...first, expiryMs: this.getTime() + DEFAULT_LIFETIME_MS };
-      return submit(await signTransactionAsync(this.genesis, signer, renewed, options.sponsor));
+      const isExpired = error instanceof ExpiredError || error instanceof NonceEvictedError;
+      if (!isExpired || options.expiryMs !== undefined || elapsedMs > DEFAULT_LIFETIME_MS / 2) throw error;
+      return submit({ ...unsigned, expiryMs: this.getTime() + DEFAULT_LIFETIME_MS });
     }
   }
 
   /** Signs operation for account, without network access. Each call yields a transaction that can execute. */
   signOperation(account: Uint64, key: PrivateKey, operation: Operation, options: SignOptions = {}): Transaction {
-    return signTransaction(this.genesis, key, this.makeUnsigned(account, operation, options));
+    checkOptions(options, SIGN_OPTIONS);
+    return signTransaction(this.genesis, key, this.makeUnsigned(account, key, operation, options));
   }
 
   /** signOperation for any Signer, and with an optional sponsor. */
@@ -139,13 +178,18 @@ export class Client {
     operation: Operation,
     options: SignOptions & SponsorOptions = {},
   ): Promise<Transaction> {
-    const minRules = options.sponsor || isPasskey(signer.publicKey) ? 3 : 1;
-    const unsigned = this.makeUnsigned(account, operation, options, minRules);
+    checkOptions(options, [...SIGN_OPTIONS, "sponsor"]);
+    const unsigned = this.makeUnsigned(account, signer, operation, options);
     return signTransactionAsync(this.genesis, signer, unsigned, options.sponsor);
   }
 
-  /** minRules is the rules version that the signatures need. */
-  private makeUnsigned(account: Uint64, operation: Operation, options: SignOptions, minRules = 1): UnsignedTransaction {
+  private makeUnsigned(
+    account: Uint64,
+    signer: Signer,
+    operation: Operation,
+    options: SignOptions & SponsorOptions,
+  ): UnsignedTransaction {
+    const minRules = options.sponsor || isPasskey(signer.publicKey) ? 3 : 1;
     const rules = Math.max(this.rulesVersion, getRequiredRules(operation), minRules);
     checkMistakes(operation, options.expiryMs);
     return {
@@ -164,6 +208,7 @@ export class Client {
    * transaction again is safe, whereas signing its operation again may execute it twice.
    */
   async submitTransaction(transaction: Transaction, options: CallOptions = {}): Promise<Receipt> {
+    checkOptions(options, CALL_OPTIONS);
     if (transaction.chainId !== this.genesis.chainId) {
       throw new RangeError(
         `transaction ${transaction.id} has chainId=${transaction.chainId}, expected ${this.genesis.chainId}`,
@@ -177,6 +222,7 @@ export class Client {
 
   /** Returns the receipt of an executed transaction, or throws NotFoundError. */
   async getReceipt(transactionId: string, options: CallOptions = {}): Promise<Receipt> {
+    checkOptions(options, CALL_OPTIONS);
     decodeHex("transactionId", transactionId, HASH_BYTES);
     return this.session.runCall(options, (deadline) => fetchReceipt(this.session, deadline, transactionId));
   }
@@ -187,8 +233,13 @@ export class Client {
    * of the TimeoutError is a StaleAnswerError.
    */
   async readValue<T>(query: Query<T>, options: ReadOptions = {}): Promise<Answer<T>> {
+    return this.runRead(options, (deadline, height) => this.session.readValue(deadline, query, height));
+  }
+
+  private runRead<T>(options: ReadOptions, read: (deadline: Deadline, height?: bigint) => Promise<T>): Promise<T> {
+    checkOptions(options, READ_OPTIONS);
     const height = options.height === undefined ? undefined : convertUint64("height", options.height);
-    return this.session.runCall(options, (deadline) => this.session.readValue(deadline, query, height));
+    return this.session.runCall(options, (deadline) => read(deadline, height));
   }
 
   async getAccount(account: Uint64, options?: ReadOptions): Promise<Answer<Account | null>> {
@@ -200,32 +251,37 @@ export class Client {
   }
 
   /** Returns the account to which publicKey is linked and for which it can still sign, or null. Both are proven. */
-  async findAccount(publicKey: string, options?: ReadOptions): Promise<bigint | null> {
-    const { value: account } = await this.readValue(queryKeyLink(publicKey), options);
-    if (account === null) return null;
-    const { value } = await this.getKeys(account, options);
-    return value?.keys.includes(publicKey.toLowerCase()) ? account : null;
+  async findAccount(publicKey: string, options: ReadOptions = {}): Promise<bigint | null> {
+    return this.runRead(options, (deadline, height) => findAccount(this.session, deadline, publicKey, height));
   }
 
   /**
-   * Returns the account of publicKey, and opens it at the expense of payer if there is none. It is safe to repeat
-   * after any error, and to call concurrently: a key never opens a second account. It may throw KeyRemovedError.
+   * Returns the account of publicKey, and opens it at the expense of payer if there is none. It is safe to repeat after
+   * any error, and to call concurrently: a key never opens a second account. It may throw KeyRemovedError, and throws
+   * UnlinkedKeyError for a key that add_key, finish_recovery, rotate_key or create_account gave to an account.
    */
   async findOrOpenAccount(
     payer: Uint64,
     signer: Signer,
     publicKey: string,
-    options: CallOptions = {},
+    options: SubmitOptions = {},
   ): Promise<bigint> {
-    if ((await this.readValue(queryKeyLink(publicKey), options)).value === null) {
-      const receipt = await this.submitOperation(payer, signer, { op: "open_account", key: publicKey }, options);
-      if (receipt.status === "ok") return receipt.allocated;
-      if (receipt.code !== "account_exists")
-        throw new RangeError(`open_account failed with ${receipt.code} for publicKey=${publicKey}`);
-    }
-    const account = await this.findAccount(publicKey, options);
-    if (account === null) throw new KeyRemovedError(`key ${publicKey} was removed from its account`);
-    return account;
+    checkOptions(options, SUBMIT_OPTIONS);
+    const { session } = this;
+    return session.runCall(options, async (deadline) => {
+      if ((await session.readValue(deadline, queryKeyLink(publicKey))).value === null) {
+        const unlinked = await findUnlinkedAccount(session, deadline, publicKey);
+        if (unlinked !== null) throw new UnlinkedKeyError(publicKey, unlinked);
+        const operation = { op: "open_account", key: publicKey } as const;
+        const receipt = await this.signAndSubmit(deadline, payer, signer, operation, options);
+        if (receipt.status === "ok") return receipt.allocated;
+        if (receipt.code !== "account_exists")
+          throw new RangeError(`open_account failed with ${receipt.code} for publicKey=${publicKey}`);
+      }
+      const account = await findAccount(session, deadline, publicKey);
+      if (account === null) throw new KeyRemovedError(`key ${publicKey} was removed from its account`);
+      return account;
+    });
   }
 
   async getItem(drop: Uint64, serial: Uint64, options?: ReadOptions): Promise<Answer<Item | null>> {
@@ -249,31 +305,36 @@ export class Client {
   }
 
   /** For a drawn raffle, it also checks that the seed follows from the seal of the close, as the ledger has. */
-  async getRaffle(drop: Uint64, options?: ReadOptions): Promise<Answer<Raffle | null>> {
-    const answer = await this.readValue(queryRaffle(drop), options);
-    const raffle = answer.value;
-    if (!raffle?.seed) return answer;
-    const expected = computeSeed(raffle.drop, await this.getSeal(raffle.closeHeight ?? 0n, options));
-    if (raffle.seed !== expected)
-      throw new InvalidProofError(`raffle ${drop} has seed ${raffle.seed}, expected ${expected}`);
-    return answer;
+  async getRaffle(drop: Uint64, options: ReadOptions = {}): Promise<Answer<Raffle | null>> {
+    return this.runRead(options, async (deadline, height) => {
+      const answer = await this.session.readValue(deadline, queryRaffle(drop), height);
+      const raffle = answer.value;
+      if (!raffle?.seed) return answer;
+      const expected = computeSeed(raffle.drop, await this.fetchSeal(deadline, raffle.closeHeight ?? 0n));
+      if (raffle.seed !== expected)
+        throw new InvalidProofError(`raffle ${drop} has seed ${raffle.seed}, expected ${expected}`);
+      return answer;
+    });
   }
 
   /** Returns the verified seal of height, with the hexadecimal encoding that draw_raffle takes. */
   async getSeal(height: Uint64, options: CallOptions = {}): Promise<Seal & { encoding: string }> {
-    const request = { height: convertUint64("height", height) };
-    return this.session.runCall(options, (deadline) =>
-      this.session.requestWithFailover(deadline, async (gateway, signal) => {
-        const response = await gateway.explorer.getHeight({ ...request, sealSuffices: true }, { signal });
-        const seal = this.verifier.verifySeal(response.seal);
-        if (seal.height === request.height) return { ...seal, encoding: bytesToHex(response.seal) };
-        throw new InvalidProofError(`the seal has height ${seal.height}, expected ${height}`);
-      }),
-    );
+    checkOptions(options, CALL_OPTIONS);
+    return this.session.runCall(options, (deadline) => this.fetchSeal(deadline, convertUint64("height", height)));
+  }
+
+  private fetchSeal(deadline: Deadline, height: bigint): Promise<Seal & { encoding: string }> {
+    return this.session.requestWithFailover(deadline, async (gateway, signal) => {
+      const response = await gateway.explorer.getHeight({ height, sealSuffices: true }, { signal });
+      const seal = this.verifier.verifySeal(response.seal);
+      if (seal.height === height) return { ...seal, encoding: bytesToHex(response.seal) };
+      throw new InvalidProofError(`the seal has height ${seal.height}, expected ${height}`);
+    });
   }
 
   /** Returns the status of the first gateway that is ready and has a recent seal. */
   async getStatus(options: CallOptions = {}): Promise<NetworkStatus> {
+    checkOptions(options, CALL_OPTIONS);
     const minHeight = this.verifier.sealedHeight;
     return this.session.runCall(options, (deadline) =>
       this.session.requestWithFailover(deadline, async (gateway, signal) => {

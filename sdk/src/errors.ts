@@ -38,7 +38,7 @@ export class NonceEvictedError extends RemintError {
   override name = "NonceEvictedError";
 }
 
-/** The nonce is provably used, by this or another transaction, and no gateway supplied a receipt. */
+/** The nonce is provably used, by this or another transaction, and the gateways deny having a receipt. */
 export class NonceUsedError extends RemintError {
   override name = "NonceUsedError";
 }
@@ -74,4 +74,22 @@ export function describeError(error: unknown): string {
 /** A key has been removed from the account to which it is linked, and cannot open another. */
 export class KeyRemovedError extends RemintError {
   override name = "KeyRemovedError";
+}
+
+/**
+ * A key without a link can sign for account. That does not show that account belongs to the key's holder, because
+ * anybody can add a known key to an account. The holder confirms it with link_key, or declines it with open_account.
+ */
+export class UnlinkedKeyError extends RemintError {
+  override name = "UnlinkedKeyError";
+
+  constructor(
+    publicKey: string,
+    readonly account: bigint,
+  ) {
+    super(
+      `key ${publicKey} can sign for account ${account} but is not linked: ` +
+        "sign link_key with it if that account is its holder's, and otherwise send open_account",
+    );
+  }
 }

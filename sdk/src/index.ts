@@ -19,6 +19,7 @@ export {
   StaleAnswerError,
   TimeoutError,
   UnknownRecordError,
+  UnlinkedKeyError,
 } from "./errors.js";
 export type { LedgerEvent } from "./network/events.js";
 export type { CallOptions } from "./network/session.js";

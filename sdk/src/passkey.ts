@@ -1,10 +1,12 @@
 import { p256 } from "@noble/curves/nist.js";
 import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { checkOptions } from "./options.js";
 import {
   computeChallenge,
   convertSignature,
   encodeAssertion,
   getSignedData,
+  verifyAssertion,
   type Assertion,
 } from "./protocol/assertion.js";
 import { encodeAccountKey, isPasskey, type Signer } from "./protocol/key.js";
@@ -60,11 +62,32 @@ async function requestAssertion(
   };
 }
 
-/** Returns the two public keys for which the signature of assertion is valid. */
-function listCandidateKeys(assertion: Assertion): string[] {
-  return [0, 1].map((recoveryBit) =>
-    bytesToHex(p256.recoverPublicKey(Uint8Array.of(recoveryBit, ...assertion.signature), getSignedData(assertion))),
-  );
+/**
+ * Prompts for a signature of random bytes, and returns the keys for which the ledger would accept it: two, since that
+ * many can have made one signature. It throws RangeError if the authenticator could never sign a transaction.
+ */
+async function testAuthenticator(rpId: string | undefined, credentialId?: string) {
+  const message = randomBytes();
+  const assertion = await requestAssertion(message, rpId, credentialId);
+  encodeAssertion(message, assertion);
+  const candidateKeys = [0, 1]
+    .map((bit) => p256.recoverPublicKey(Uint8Array.of(bit, ...assertion.signature), getSignedData(assertion)))
+    .filter((key) => verifyAssertion(key, assertion))
+    .map(bytesToHex);
+  if (candidateKeys.length === 0) throw new RangeError("the authenticator has not verified its user");
+  return { credentialId: assertion.credentialId, candidateKeys };
+}
+
+/** Prompts for a test signature, and returns the one of candidateKeys that has made it. */
+async function selectPublicKey(
+  rpId: string | undefined,
+  credentialId: string,
+  candidateKeys: string[],
+): Promise<string> {
+  const test = await testAuthenticator(rpId, credentialId);
+  const publicKey = candidateKeys.find((key) => test.candidateKeys.includes(key));
+  if (!publicKey) throw new TypeError(`credential ${credentialId} does not sign with one P-256 key`);
+  return publicKey;
 }
 
 /**
@@ -85,8 +108,13 @@ export class Passkey implements Signer, PasskeyDescriptor {
     this.rpId = rpId;
   }
 
-  /** Prompts the player to create a passkey. It never replaces an existing one. */
-  static async create({ rpId, rpName, userName }: PasskeyCreationOptions): Promise<Passkey> {
+  /**
+   * Prompts the player to create a passkey, and then to sign with it, so that no account is opened for a key that the
+   * ledger would reject. It never replaces an existing passkey.
+   */
+  static async create(options: PasskeyCreationOptions): Promise<Passkey> {
+    checkOptions(options, ["rpId", "rpName", "userName"]);
+    const { rpId, rpName, userName } = options;
     const credential = (await getCredentials().create({
       publicKey: {
         rp: { name: rpName, ...(rpId && { id: rpId }) },
@@ -97,26 +125,24 @@ export class Passkey implements Signer, PasskeyDescriptor {
         authenticatorSelection: { residentKey: "required", userVerification: "required" },
       },
     })) as PublicKeyCredential;
-    const keyInfo = (credential.response as AuthenticatorAttestationResponse).getPublicKey();
-    if (!keyInfo) throw new TypeError("the browser returned no public key for the new passkey");
-    const point = p256.Point.fromBytes(new Uint8Array(keyInfo).subarray(-UNCOMPRESSED_POINT_BYTES));
-    return new Passkey({
-      credentialId: bytesToHex(new Uint8Array(credential.rawId)),
-      publicKey: point.toHex(true),
-      rpId,
-    });
+    const credentialId = bytesToHex(new Uint8Array(credential.rawId));
+    // Some browsers and password managers lack getPublicKey or return null. A further signature then reveals the key.
+    const keyInfo = (credential.response as Partial<AuthenticatorAttestationResponse>).getPublicKey?.();
+    const candidateKeys = keyInfo
+      ? [p256.Point.fromBytes(new Uint8Array(keyInfo).subarray(-UNCOMPRESSED_POINT_BYTES)).toHex(true)]
+      : (await testAuthenticator(rpId, credentialId)).candidateKeys;
+    return new Passkey({ credentialId, publicKey: await selectPublicKey(rpId, credentialId, candidateKeys), rpId });
   }
 
   /**
    * Returns the passkey that the player selects, on a device without its descriptor. It prompts twice, because
    * WebAuthn reveals a public key only at creation, and one signature leaves two candidates.
    */
-  static async discover({ rpId }: PasskeyScope = {}): Promise<Passkey> {
-    const first = await requestAssertion(randomBytes(), rpId);
-    const candidates = listCandidateKeys(await requestAssertion(randomBytes(), rpId, first.credentialId));
-    const publicKey = listCandidateKeys(first).find((key) => candidates.includes(key));
-    if (!publicKey) throw new TypeError(`the signatures of credential ${first.credentialId} have no common P-256 key`);
-    return new Passkey({ credentialId: first.credentialId, publicKey, rpId });
+  static async discover(options: PasskeyScope = {}): Promise<Passkey> {
+    checkOptions(options, ["rpId"]);
+    const { rpId } = options;
+    const { credentialId, candidateKeys } = await testAuthenticator(rpId);
+    return new Passkey({ credentialId, publicKey: await selectPublicKey(rpId, credentialId, candidateKeys), rpId });
   }
 
   async signMessage(message: Uint8Array): Promise<Uint8Array> {

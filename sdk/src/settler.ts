@@ -1,11 +1,14 @@
-import type { Client, SubmitOptions } from "./client.js";
+import { SUBMIT_OPTIONS, type Client, type SubmitOptions } from "./client.js";
 import { RemintError } from "./errors.js";
+import type { CallOptions } from "./network/session.js";
 import { waitForDelay } from "./network/timing.js";
+import { checkOptions } from "./options.js";
 import type { Signer } from "./protocol/key.js";
 import type { Operation } from "./protocol/operation.js";
 import { DRAW_WINDOW_MS, makeSettlement, queryRaffle, type Raffle } from "./protocol/raffle.js";
 import type { OutcomeCode } from "./protocol/receipt.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
+import { SettlementPlan } from "./settlement-plan.js";
 
 /** Bounds the time for which signing blocks the event loop to about half a second. */
 const MAX_SETTLEMENTS_IN_FLIGHT = 512;
@@ -16,13 +19,18 @@ const SEAL_POLL_INTERVAL_MS = 100;
  * skip the steps that have been done, so they can be repeated after an error or run concurrently with another Settler's.
  */
 export class Settler {
+  private readonly readOptions: CallOptions;
+
   /** options applies to each read and transaction. */
   constructor(
     private readonly client: Client,
     private readonly account: Uint64,
     private readonly signer: Signer,
     private readonly options: SubmitOptions = {},
-  ) {}
+  ) {
+    checkOptions(options, SUBMIT_OPTIONS);
+    this.readOptions = { timeoutMs: options.timeoutMs, signal: options.signal };
+  }
 
   /**
    * Closes and draws the raffle drop, and returns its drawn or canceled state. It throws before the end time, and
@@ -30,13 +38,13 @@ export class Settler {
    */
   async drawRaffle(drop: Uint64): Promise<Raffle> {
     for (;;) {
-      const { value: raffle, height, seal } = await this.client.readValue(queryRaffle(drop), this.options);
+      const { value: raffle, height, seal } = await this.client.readValue(queryRaffle(drop), this.readOptions);
       if (!raffle) throw new RemintError(`no such raffle: drop=${drop} at height=${height}`);
       if (raffle.seed !== null || raffle.isCanceled) return raffle;
       if (seal.timeMs >= raffle.endTimeMs + DRAW_WINDOW_MS) {
         await this.sendOperation({ op: "end_drop", drop }, "drop_ended");
       } else if (raffle.closeHeight !== null) {
-        const { encoding } = await this.client.getSeal(raffle.closeHeight, this.options);
+        const { encoding } = await this.client.getSeal(raffle.closeHeight, this.readOptions);
         await this.sendOperation({ op: "draw_raffle", drop, seal: encoding }, "already_drawn", "drop_ended");
       } else if (seal.timeMs >= raffle.endTimeMs) {
         await this.sendOperation({ op: "close_raffle", drop }, "raffle_closed", "drop_ended");
@@ -53,34 +61,43 @@ export class Settler {
     const index = convertUint64("entry", entry);
     if (index >= raffle.entryCount)
       throw new RangeError(`entry=${index}, but drop ${raffle.drop} has ${raffle.entryCount} entries`);
-    if (
-      raffle.settledCount > 0n &&
-      (await this.client.getEntry(raffle.drop, index, this.options)).value?.status !== "pending"
-    )
-      return;
-    await this.sendOperation(makeSettlement(raffle, index), "already_settled");
+    await this.settleIfPending(raffle, index, raffle.settledCount > 0n);
   }
 
-  /** Calls drawRaffle, settles every entry and returns the final state. */
+  /**
+   * Calls drawRaffle, settles every entry and returns the final state. Concurrent Settlers divide the entries among
+   * them, and together pay up to about a quarter more than one fee for each.
+   */
   async settleRaffle(drop: Uint64): Promise<Raffle> {
-    const raffle = await this.drawRaffle(drop);
-    if (raffle.settledCount === raffle.entryCount) return raffle;
-    let nextEntry = 0n;
-    const settleEntries = async () => {
-      while (nextEntry < raffle.entryCount) await this.settleEntry(raffle, nextEntry++);
-    };
-    try {
-      await Promise.all(Array.from({ length: MAX_SETTLEMENTS_IN_FLIGHT }, settleEntries));
-    } finally {
-      nextEntry = raffle.entryCount;
+    let raffle = await this.drawRaffle(drop);
+    const plan = new SettlementPlan(raffle.entryCount, MAX_SETTLEMENTS_IN_FLIGHT);
+    let totalOwnCount = 0;
+    while (raffle.settledCount < raffle.entryCount && plan.remainingCount > 0) {
+      const previous = raffle;
+      const mayBeSettled = previous.settledCount > totalOwnCount;
+      const results = await Promise.all(
+        plan.takeBatch().map((entry) => this.settleIfPending(previous, entry, mayBeSettled)),
+      );
+      const ownCount = results.filter(Boolean).length;
+      raffle = await this.drawRaffle(drop);
+      totalOwnCount += ownCount;
+      plan.recordBatch(ownCount, Number(raffle.settledCount - previous.settledCount));
     }
-    return this.drawRaffle(drop);
+    return raffle;
   }
 
-  /** Throws unless operation succeeds or fails with one of expectedCodes. */
-  private async sendOperation(operation: Operation, ...expectedCodes: OutcomeCode[]): Promise<void> {
+  /** Reports whether its own transaction settled entry. If mayBeSettled, a read precedes the fee. */
+  private async settleIfPending(raffle: Raffle, entry: bigint, mayBeSettled: boolean): Promise<boolean> {
+    if (mayBeSettled && (await this.client.getEntry(raffle.drop, entry, this.readOptions)).value?.status !== "pending")
+      return false;
+    return this.sendOperation(makeSettlement(raffle, entry), "already_settled");
+  }
+
+  /** Reports whether operation succeeded. Throws if it fails with another code than expectedCodes. */
+  private async sendOperation(operation: Operation, ...expectedCodes: OutcomeCode[]): Promise<boolean> {
     const { status, code } = await this.client.submitOperation(this.account, this.signer, operation, this.options);
     if (status !== "ok" && !expectedCodes.includes(code))
       throw new RemintError(`${operation.op} is ${status} with ${code}`);
+    return status === "ok";
   }
 }

@@ -11,10 +11,13 @@ import {
 import { parseProgress, type Progress } from "./network/freshness.js";
 import type { Gateway } from "./network/gateway.js";
 import type { CallOptions, Session } from "./network/session.js";
+import { yieldIfBusy } from "./network/timing.js";
+import { CALL_OPTIONS, checkOptions } from "./options.js";
 import { deferDecoding, queryItem, type Item } from "./protocol/query.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 
 const MAX_PAGE_LIMIT = 256;
+const PAGE_OPTIONS = [...CALL_OPTIONS, "cursor", "limit"] as const;
 
 export interface PageOptions extends CallOptions {
   /** The nextCursor of the previous page. */
@@ -81,7 +84,7 @@ interface PageResponse {
 type PageRequest<Row> = (
   gateway: Gateway,
   page: { cursor: string; limit: number },
-  call: { signal: AbortSignal; onHeader: (headers: Headers) => void },
+  call: { signal: AbortSignal; onHeader: (headers: Headers) => void; onTrailer: () => void },
 ) => Promise<[PageResponse, Row[]]>;
 
 /** Lists and events from the indexes of gateways. Each item and event is verified. */
@@ -125,14 +128,12 @@ export class Storefront {
 
   /** Returns the executed transactions that involve account, newest first. */
   async listTransactions(account: Uint64, options: PageOptions & EarningsOptions = {}): Promise<Page<LedgerEvent>> {
-    const request = {
-      account: convertUint64("account", account),
-      withEarnings: options.withEarnings ?? false,
-      withSponsored: options.withSponsored ?? false,
-    };
-    return this.requestPage(options, async (gateway, page, call) => {
+    checkOptions(options, [...PAGE_OPTIONS, "withEarnings", "withSponsored"]);
+    const { withEarnings = false, withSponsored = false, ...pageOptions } = options;
+    const request = { account: convertUint64("account", account), withEarnings, withSponsored };
+    return this.requestPage(pageOptions, async (gateway, page, call) => {
       const response = await gateway.storefront.listTransactions({ ...request, page, withReceipts: true }, call);
-      return [response, this.verifyHistory(response.events, { ...request, drop: undefined })];
+      return [response, await this.verifyHistory(response.events, call.signal, { ...request, drop: undefined })];
     });
   }
 
@@ -153,7 +154,7 @@ export class Storefront {
     const item = { drop: convertUint64("drop", drop), serial: convertUint64("serial", serial) };
     return this.requestPage(options, async (gateway, page, call) => {
       const response = await gateway.storefront.listItemHistory({ ...item, page, withReceipts: true }, call);
-      const events = this.verifyHistory(response.events);
+      const events = await this.verifyHistory(response.events, call.signal);
       const unrelated = events.find((event) => !changesItem(event, item.drop, item.serial));
       if (unrelated)
         throw new InvalidProofError(`event ${unrelated.cursor} does not change item ${serial} of drop ${drop}`);
@@ -163,6 +164,7 @@ export class Storefront {
 
   /** Returns the executed transaction with transactionId, or throws NotFoundError. */
   async getTransaction(transactionId: string, options: CallOptions = {}): Promise<LedgerEvent> {
+    checkOptions(options, CALL_OPTIONS);
     const request = { transactionId: decodeHex("transactionId", transactionId, HASH_BYTES) };
     return this.session.runCall(options, (deadline) =>
       this.session.requestWithFailover(deadline, async (gateway, signal) => {
@@ -176,8 +178,12 @@ export class Storefront {
     );
   }
 
-  /** Yields executed transactions in ledger order without repeats, and resumes on another gateway after a failure. */
+  /**
+   * Yields executed transactions in ledger order without repeats, and resumes on another gateway after a failure. It
+   * throws NotFoundError if the gateways have pruned the heights after the cursor, or have not sealed its height.
+   */
   async *streamEvents(options: StreamOptions = {}): AsyncGenerator<LedgerEvent, void, undefined> {
+    checkOptions(options, ["cursor", "account", "drop", "withEarnings", "withSponsored", "signal", "onFailure"]);
     const { account, drop, signal = new AbortController().signal, onFailure = () => undefined } = options;
     const filter = {
       account: account === undefined ? undefined : convertUint64("account", account),
@@ -192,15 +198,23 @@ export class Storefront {
   }
 
   private requestPage<Row>(options: PageOptions, request: PageRequest<Row>): Promise<Page<Row>> {
+    checkOptions(options, PAGE_OPTIONS);
     const { cursor = "", limit = 50 } = options;
     if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_LIMIT)
       throw new RangeError(`limit=${limit}, expected 1 to ${MAX_PAGE_LIMIT}`);
     const { freshness, verifier } = this.session;
     const minHeight = verifier.sealedHeight;
     return this.session.runCall(options, (deadline) =>
-      this.session.requestWithFailover(deadline, async (gateway, signal) => {
+      this.session.requestWithFailover(deadline, async (gateway, signal, attempt) => {
         let progress: Progress | undefined;
-        const call = { signal, onHeader: (headers: Headers) => (progress = parseProgress(headers)) };
+        const call = {
+          signal,
+          onHeader: (headers: Headers) => (progress = parseProgress(headers)),
+          // The time of the verification is not the gateway's.
+          onTrailer: () => {
+            attempt.stopTimer();
+          },
+        };
         const [{ nextCursor, indexedHeight, height = indexedHeight, items }, rows] = await request(
           gateway,
           { cursor, limit },
@@ -218,8 +232,17 @@ export class Storefront {
     );
   }
 
-  private verifyHistory(messages: EventMessage[], filter?: EventFilter): LedgerEvent[] {
-    const events = messages.map((message) => verifyEvent(this.session.verifier, message, filter));
+  private async verifyHistory(
+    messages: EventMessage[],
+    signal: AbortSignal,
+    filter?: EventFilter,
+  ): Promise<LedgerEvent[]> {
+    const events = [];
+    for (const message of messages) {
+      await yieldIfBusy();
+      signal.throwIfAborted();
+      events.push(verifyEvent(this.session.verifier, message, filter));
+    }
     checkOrder(events.map((event) => -parseCursor(event.cursor)));
     return events;
   }

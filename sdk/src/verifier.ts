@@ -43,6 +43,11 @@ export class Verifier {
     return seal;
   }
 
+  /** Returns the Unix time in milliseconds that the consensus nodes signed after challenge was chosen. */
+  verifyTimeProof(challenge: Uint8Array, proof: Uint8Array): bigint {
+    return this.seals.verifyTimeProof(challenge, proof);
+  }
+
   /** Returns the outcome that proof shows for the transaction with transactionId. */
   verifyReceipt(transactionId: string, proof: Uint8Array): Receipt {
     const receipt = openReceipt(Uint8Array.from(proof));

@@ -38,7 +38,7 @@ function findProofs(query: string, ...ids: number[]): Uint8Array[] {
 }
 
 /** Answers each submission with getUpdate, or only with keep-alive messages if it returns undefined. Reads are honest. */
-function scriptSubmissions(getUpdate: () => Update): Script {
+function scriptSubmissions(getUpdate: () => Update, getReceipt = () => ({ outcome })): Script {
   return (router) =>
     router.service(LedgerService, {
       async *submit(_, { signal }) {
@@ -52,7 +52,7 @@ function scriptSubmissions(getUpdate: () => Update): Script {
           proofs: target.case === "nonce" ? findProofs("nonce", 2, 300) : findProofs(requireValue(target.case), 2),
         })),
       }),
-      getReceipt: () => ({ outcome }),
+      getReceipt,
     });
 }
 
@@ -150,6 +150,92 @@ test("an overloaded gateway is retried", async (context) => {
     "ok",
   );
   assert.equal(requestCount, 3);
+});
+
+test("an overloaded gateway that may hold the receipt prevents NonceUsedError", async (context) => {
+  let refusalCount = 0;
+  const scriptLookup = (getReceipt: () => { outcome: typeof outcome }) =>
+    scriptSubmissions(() => ({ case: "refusal", value: { code: "nonce_used" } }), getReceipt);
+  const pruned = scriptLookup(() => {
+    throw new ConnectError("pruned", Code.FailedPrecondition);
+  });
+  const overloaded = scriptLookup(() => {
+    if (++refusalCount <= 5) throw new ConnectError("too many lookups", Code.ResourceExhausted);
+    return { outcome };
+  });
+  assert.equal((await createScriptedClient(context, [pruned, overloaded]).submitTransaction(transfer)).status, "ok");
+  assert.equal(refusalCount, 6);
+  await assert.rejects(createScriptedClient(context, [pruned]).submitTransaction(transfer), sdk.NonceUsedError);
+});
+
+test("an event stream fails if every gateway has pruned its cursor", async (context) => {
+  const pruned: Script = (router) =>
+    router.rpc(StorefrontService.method.streamEvents, async function* ({ cursor }) {
+      yield await setTimeout(0, { cursor });
+      throw new ConnectError("height 1 is pruned", Code.FailedPrecondition);
+    });
+  const events = createScriptedClient(context, [pruned, pruned]).storefront.streamEvents({ cursor: "0" });
+  await assert.rejects(events.next(), { name: "NotFoundError", message: /height 1 is pruned/ });
+});
+
+test("timers run between the seals of a history page", async (context) => {
+  const events = [3, 0].map((index) => {
+    const { bytes, receipt } = requireValue(vectors.transactions[index]);
+    const amountsProof = findProofs("drop", 7)[0];
+    return { transaction: hexToBytes(bytes), outcome: { receipt: hexToBytes(receipt) }, amountsProof };
+  });
+  const client = createScriptedClient(context, [
+    (router) => router.rpc(StorefrontService.method.listItemHistory, () => ({ events, indexedHeight: 3n })),
+  ]);
+  // Each receipt appears to take a second.
+  let [nowMs, isTimerPending] = [performance.now(), false];
+  context.mock.method(performance, "now", () => nowMs);
+  const verifyReceipt = client.verifier.verifyReceipt.bind(client.verifier);
+  const { mock } = context.mock.method(client.verifier, "verifyReceipt", (id: string, proof: Uint8Array) => {
+    assert.ok(!isTimerPending, "the event loop was blocked");
+    [nowMs, isTimerPending] = [nowMs + 1000, true];
+    queueMicrotask(() => setImmediate(() => (isTimerPending = false)));
+    return verifyReceipt(id, proof);
+  });
+  await assert.rejects(client.storefront.listItemHistory(7, 99), /does not change item 99/);
+  assert.equal(mock.callCount(), events.length);
+});
+
+test("an option that a call cannot honour is rejected", async (context) => {
+  const client = createScriptedClient(context, [scriptSubmissions(() => undefined)]);
+  const [key, operation] = [new sdk.PrivateKey(), { op: "transfer", to: 1, amount: 1 } as const];
+  const calls: Record<string, (options: object) => unknown> = {
+    sponsor: (options) => client.signOperation(2, key, operation, options),
+    signal: (options) => client.signOperationAsync(2, key, operation, options),
+    orderId: (options) => client.submitOperation(2, key, operation, options),
+    expiryMs: (options) => client.submitTransaction(transfer, options),
+    nonce: (options) => new sdk.Settler(client, 2, key, options),
+    height: (options) => client.storefront.listItems(2, options),
+    timeoutMs: (options) => client.storefront.streamEvents(options).next(),
+    limit: (options) => client.getAccount(2, options),
+    maxStaleness: (options) => new sdk.Client({ genesis: genesisText, gateways: ["http://127.0.0.1/0"], ...options }),
+  };
+  for (const [name, call] of Object.entries(calls)) {
+    const expected = { name: "TypeError", message: new RegExp(`no option ${name},`) };
+    await assert.rejects(Promise.resolve({ [name]: 1 }).then(call), expected);
+  }
+});
+
+test("timeoutMs also covers a sponsor, and nothing is sent after it", async (context) => {
+  let requestCount = 0;
+  const client = createScriptedClient(context, [
+    scriptSubmissions(() => {
+      requestCount++;
+      return undefined;
+    }),
+  ]);
+  const key = new sdk.PrivateKey();
+  const sponsorship = setTimeout(200);
+  const sponsor: sdk.Sponsor = (request) => sponsorship.then(() => sdk.approveSponsorship(request, 1, key));
+  const operation = { op: "transfer", to: 1, amount: 1 } as const;
+  await assert.rejects(client.submitOperation(2, key, operation, { sponsor, timeoutMs: 1 }), sdk.TimeoutError);
+  await sponsorship.then(() => setTimeout(100));
+  assert.equal(requestCount, 0);
 });
 
 test("a false refusal is never reported", async (context) => {

@@ -95,6 +95,55 @@ test("an expired transaction and a reused nonce are reported with proof", async 
   await checkTransferCount(client, 6, 1n);
 });
 
+test("an order with a nonce is paid once, with or without a sponsor", async () => {
+  const sponsor: sdk.Sponsor = (request) => sdk.approveSponsorship(request, 72, deriveKey(72));
+  const submitOrder = (options: sdk.SignOptions & sdk.SubmitOptions) =>
+    client.submitOperation(70, deriveKey(70), { op: "transfer", to: 71, amount: 100 }, options);
+  const onSigned = ({ hasExpiringNonce }: sdk.Transaction) => {
+    assert.equal(hasExpiringNonce, false);
+  };
+  for (const options of [{ nonce: 4711 }, { nonce: 4712, sponsor }]) {
+    assert.equal((await submitOrder({ ...options, onSigned })).status, "ok");
+    await assert.rejects(submitOrder(options), sdk.NonceUsedError);
+  }
+  await assert.rejects(submitOrder({ expiryMs: Date.now() - 60_000 }), sdk.ExpiredError);
+  assert.equal(await getBalance(71), BALANCE + 200n);
+});
+
+test("a wrong clock is corrected by the consensus nodes' time proof", async (context) => {
+  const readClock = Date.now;
+  for (const clockErrorMs of [86_400_000, -86_400_000]) {
+    const { mock } = context.mock.method(Date, "now", () => readClock() + clockErrorMs);
+    const reader = devnet.createClient([1]);
+    assert.equal(await getBalance(75, reader), BALANCE);
+    assert.ok(Math.abs(reader.getTime() - readClock()) < 30_000);
+    mock.restore();
+  }
+});
+
+test("a key that was given to an account opens no second one", async () => {
+  const [added, rotated, recovered, recovery] = Array.from({ length: 4 }, () => new sdk.PrivateKey());
+  assert.ok(added && rotated && recovered && recovery);
+  await submitOperation(client, 80, { op: "add_key", key: added.publicKey });
+  await submitOperation(client, 81, { op: "rotate_key", publicKey: rotated.publicKey });
+  await submitOperation(client, 82, { op: "set_recovery", key: recovery.publicKey, delayMs: 1 });
+  const { seal } = await client.submitOperation(82, recovery, { op: "start_recovery" });
+  while ((await client.getStatus()).seal.timeMs <= seal.timeMs);
+  await client.submitOperation(82, recovery, { op: "finish_recovery", key: recovered.publicKey });
+  for (const [index, key] of [added, rotated, recovered].entries()) {
+    const account = BigInt(80 + index);
+    const signIn = () => client.findOrOpenAccount(83, deriveKey(83), key.publicKey);
+    await assert.rejects(signIn(), { name: "UnlinkedKeyError", account });
+    await client.submitOperation(account, key, { op: "link_key", key: key.publicKey });
+    assert.equal(await signIn(), account);
+  }
+});
+
+test("an event stream from an unsealed height fails", async () => {
+  const events = client.storefront.streamEvents({ cursor: "999999999", signal: AbortSignal.timeout(TIMEOUT_MS) });
+  await assert.rejects(events.next(), { name: "NotFoundError", message: /above the sealed height/ });
+});
+
 test("two devices send 3,000 concurrent transactions from one account", async () => {
   await Promise.all([client, devnet.createClient([2, 3])].map((device) => submitTransfers(device, 10, 1500)));
   const reader = devnet.createClient([1, 2, 3]);

@@ -1083,6 +1083,95 @@ func (x *ProveLatestResponse) GetStateProof() []byte {
 	return nil
 }
 
+type ProveTimeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 random bytes.
+	Challenge     []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveTimeRequest) Reset() {
+	*x = ProveTimeRequest{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveTimeRequest) ProtoMessage() {}
+
+func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveTimeRequest.ProtoReflect.Descriptor instead.
+func (*ProveTimeRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ProveTimeRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+type ProveTimeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proof         []byte                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveTimeResponse) Reset() {
+	*x = ProveTimeResponse{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveTimeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveTimeResponse) ProtoMessage() {}
+
+func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveTimeResponse.ProtoReflect.Descriptor instead.
+func (*ProveTimeResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ProveTimeResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One value proof for each state key of the query.
@@ -1108,7 +1197,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1209,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1222,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answer) GetProofs() [][]byte {
@@ -1316,7 +1405,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1417,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1430,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Account) GetBalance() uint64 {
@@ -1369,7 +1458,7 @@ type AccountKeys struct {
 
 func (x *AccountKeys) Reset() {
 	*x = AccountKeys{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1470,7 @@ func (x *AccountKeys) String() string {
 func (*AccountKeys) ProtoMessage() {}
 
 func (x *AccountKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1483,7 @@ func (x *AccountKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountKeys.ProtoReflect.Descriptor instead.
 func (*AccountKeys) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AccountKeys) GetKeys() [][]byte {
@@ -1423,7 +1512,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1524,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1537,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recovery) GetKey() []byte {
@@ -1483,7 +1572,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1584,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1597,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -1547,7 +1636,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1648,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1661,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -1671,7 +1760,7 @@ type Raffle struct {
 
 func (x *Raffle) Reset() {
 	*x = Raffle{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1772,7 @@ func (x *Raffle) String() string {
 func (*Raffle) ProtoMessage() {}
 
 func (x *Raffle) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1785,7 @@ func (x *Raffle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raffle.ProtoReflect.Descriptor instead.
 func (*Raffle) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Raffle) GetSupply() uint64 {
@@ -1766,7 +1855,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1867,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1880,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Entry) GetAccount() uint64 {
@@ -1819,7 +1908,7 @@ type Funds struct {
 
 func (x *Funds) Reset() {
 	*x = Funds{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1920,7 @@ func (x *Funds) String() string {
 func (*Funds) ProtoMessage() {}
 
 func (x *Funds) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1933,7 @@ func (x *Funds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funds.ProtoReflect.Descriptor instead.
 func (*Funds) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Funds) GetSupply() uint64 {
@@ -1872,7 +1961,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1973,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1986,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Payment) GetRedemption() bool {
@@ -1929,7 +2018,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2030,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2043,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 type GetStatusResponse struct {
@@ -1976,7 +2065,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2077,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2090,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -2086,7 +2175,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2187,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2200,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -2137,7 +2226,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2238,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2251,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -2182,7 +2271,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2283,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2296,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -2233,7 +2322,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2334,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2347,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -2278,7 +2367,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2379,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2392,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -2323,7 +2412,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2424,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2437,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -2425,7 +2514,11 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x13ProveLatestResponse\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\x12\x1f\n" +
 	"\vstate_proof\x18\x02 \x01(\fR\n" +
-	"stateProof\"\xd0\x03\n" +
+	"stateProof\"0\n" +
+	"\x10ProveTimeRequest\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\fR\tchallenge\")\n" +
+	"\x11ProveTimeResponse\x12\x14\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"\xd0\x03\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12.\n" +
 	"\aaccount\x18\x02 \x01(\v2\x12.remint.v1.AccountH\x00R\aaccount\x12%\n" +
@@ -2525,13 +2618,14 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x15GetTransitionResponse\x12\x1e\n" +
 	"\n" +
 	"transition\x18\x01 \x01(\fR\n" +
-	"transition2\xe2\x04\n" +
+	"transition2\xaa\x05\n" +
 	"\rLedgerService\x12?\n" +
 	"\x06Submit\x12\x18.remint.v1.SubmitRequest\x1a\x19.remint.v1.SubmitResponse0\x01\x12I\n" +
 	"\n" +
 	"GetReceipt\x12\x1c.remint.v1.GetReceiptRequest\x1a\x1d.remint.v1.GetReceiptResponse\x127\n" +
 	"\x04Read\x12\x16.remint.v1.ReadRequest\x1a\x17.remint.v1.ReadResponse\x12L\n" +
 	"\vProveLatest\x12\x1d.remint.v1.ProveLatestRequest\x1a\x1e.remint.v1.ProveLatestResponse\x12F\n" +
+	"\tProveTime\x12\x1b.remint.v1.ProveTimeRequest\x1a\x1c.remint.v1.ProveTimeResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.remint.v1.GetStatusRequest\x1a\x1c.remint.v1.GetStatusResponse\x12Q\n" +
 	"\fStreamBlocks\x12\x1e.remint.v1.StreamBlocksRequest\x1a\x1f.remint.v1.StreamBlocksResponse0\x01\x12O\n" +
 	"\fGetChunkData\x12\x1e.remint.v1.GetChunkDataRequest\x1a\x1f.remint.v1.GetChunkDataResponse\x12R\n" +
@@ -2549,7 +2643,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -2567,24 +2661,26 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*ReadResponse)(nil),          // 13: remint.v1.ReadResponse
 	(*ProveLatestRequest)(nil),    // 14: remint.v1.ProveLatestRequest
 	(*ProveLatestResponse)(nil),   // 15: remint.v1.ProveLatestResponse
-	(*Answer)(nil),                // 16: remint.v1.Answer
-	(*Account)(nil),               // 17: remint.v1.Account
-	(*AccountKeys)(nil),           // 18: remint.v1.AccountKeys
-	(*Recovery)(nil),              // 19: remint.v1.Recovery
-	(*Item)(nil),                  // 20: remint.v1.Item
-	(*Drop)(nil),                  // 21: remint.v1.Drop
-	(*Raffle)(nil),                // 22: remint.v1.Raffle
-	(*Entry)(nil),                 // 23: remint.v1.Entry
-	(*Funds)(nil),                 // 24: remint.v1.Funds
-	(*Payment)(nil),               // 25: remint.v1.Payment
-	(*GetStatusRequest)(nil),      // 26: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 27: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 28: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 29: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 30: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 31: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 32: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 33: remint.v1.GetTransitionResponse
+	(*ProveTimeRequest)(nil),      // 16: remint.v1.ProveTimeRequest
+	(*ProveTimeResponse)(nil),     // 17: remint.v1.ProveTimeResponse
+	(*Answer)(nil),                // 18: remint.v1.Answer
+	(*Account)(nil),               // 19: remint.v1.Account
+	(*AccountKeys)(nil),           // 20: remint.v1.AccountKeys
+	(*Recovery)(nil),              // 21: remint.v1.Recovery
+	(*Item)(nil),                  // 22: remint.v1.Item
+	(*Drop)(nil),                  // 23: remint.v1.Drop
+	(*Raffle)(nil),                // 24: remint.v1.Raffle
+	(*Entry)(nil),                 // 25: remint.v1.Entry
+	(*Funds)(nil),                 // 26: remint.v1.Funds
+	(*Payment)(nil),               // 27: remint.v1.Payment
+	(*GetStatusRequest)(nil),      // 28: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 29: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 30: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 31: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 32: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 33: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 34: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 35: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -2596,35 +2692,37 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	10, // 6: remint.v1.Query.item:type_name -> remint.v1.ItemID
 	12, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
 	11, // 8: remint.v1.Query.entry:type_name -> remint.v1.EntryID
-	16, // 9: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
+	18, // 9: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
 	9,  // 10: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
-	17, // 11: remint.v1.Answer.account:type_name -> remint.v1.Account
-	20, // 12: remint.v1.Answer.item:type_name -> remint.v1.Item
-	21, // 13: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	18, // 14: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
-	22, // 15: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
-	23, // 16: remint.v1.Answer.entry:type_name -> remint.v1.Entry
-	24, // 17: remint.v1.Answer.funds:type_name -> remint.v1.Funds
-	25, // 18: remint.v1.Answer.payment:type_name -> remint.v1.Payment
-	19, // 19: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
+	19, // 11: remint.v1.Answer.account:type_name -> remint.v1.Account
+	22, // 12: remint.v1.Answer.item:type_name -> remint.v1.Item
+	23, // 13: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	20, // 14: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
+	24, // 15: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
+	25, // 16: remint.v1.Answer.entry:type_name -> remint.v1.Entry
+	26, // 17: remint.v1.Answer.funds:type_name -> remint.v1.Funds
+	27, // 18: remint.v1.Answer.payment:type_name -> remint.v1.Payment
+	21, // 19: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
 	0,  // 20: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
 	6,  // 21: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
 	8,  // 22: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
 	14, // 23: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	26, // 24: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	28, // 25: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	30, // 26: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	32, // 27: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 28: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	7,  // 29: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	13, // 30: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	15, // 31: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	27, // 32: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	29, // 33: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	31, // 34: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	33, // 35: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	28, // [28:36] is the sub-list for method output_type
-	20, // [20:28] is the sub-list for method input_type
+	16, // 24: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
+	28, // 25: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	30, // 26: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	32, // 27: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	34, // 28: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 29: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 30: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	13, // 31: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	15, // 32: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	17, // 33: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
+	29, // 34: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	31, // 35: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	33, // 36: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	35, // 37: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -2652,7 +2750,7 @@ func file_remint_v1_ledger_proto_init() {
 		(*Query_Funds)(nil),
 		(*Query_Payment)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
@@ -2664,17 +2762,17 @@ func file_remint_v1_ledger_proto_init() {
 		(*Answer_Funds)(nil),
 		(*Answer_Payment)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1029,6 +1029,119 @@ func (x *Escrow) GetAmount() uint64 {
 
 // A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
 // account that it created, the owner of the entry that it settled or the issuer that co-signed its redemption.
+type ListKeyAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 bytes of Ed25519, or 33 of a passkey.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Page          *Page  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListKeyAccountsRequest) Reset() {
+	*x = ListKeyAccountsRequest{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListKeyAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListKeyAccountsRequest) ProtoMessage() {}
+
+func (x *ListKeyAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListKeyAccountsRequest.ProtoReflect.Descriptor instead.
+func (*ListKeyAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListKeyAccountsRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ListKeyAccountsRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListKeyAccountsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      []uint64               `protobuf:"varint,1,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
+	NextCursor    string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	IndexedHeight uint64                 `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListKeyAccountsResponse) Reset() {
+	*x = ListKeyAccountsResponse{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListKeyAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListKeyAccountsResponse) ProtoMessage() {}
+
+func (x *ListKeyAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListKeyAccountsResponse.ProtoReflect.Descriptor instead.
+func (*ListKeyAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListKeyAccountsResponse) GetAccounts() []uint64 {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ListKeyAccountsResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *ListKeyAccountsResponse) GetIndexedHeight() uint64 {
+	if x != nil {
+		return x.IndexedHeight
+	}
+	return 0
+}
+
 type ListTransactionsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Account      uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1044,7 +1157,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1169,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1182,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListTransactionsRequest) GetAccount() uint64 {
@@ -1119,7 +1232,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1244,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1257,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListTransactionsResponse) GetEvents() []*Event {
@@ -1180,7 +1293,7 @@ type ListItemHistoryRequest struct {
 
 func (x *ListItemHistoryRequest) Reset() {
 	*x = ListItemHistoryRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1305,7 @@ func (x *ListItemHistoryRequest) String() string {
 func (*ListItemHistoryRequest) ProtoMessage() {}
 
 func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1318,7 @@ func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListItemHistoryRequest) GetDrop() uint64 {
@@ -1248,7 +1361,7 @@ type ListItemHistoryResponse struct {
 
 func (x *ListItemHistoryResponse) Reset() {
 	*x = ListItemHistoryResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1373,7 @@ func (x *ListItemHistoryResponse) String() string {
 func (*ListItemHistoryResponse) ProtoMessage() {}
 
 func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1386,7 @@ func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListItemHistoryResponse) GetEvents() []*Event {
@@ -1307,7 +1420,7 @@ type ListPayoutsRequest struct {
 
 func (x *ListPayoutsRequest) Reset() {
 	*x = ListPayoutsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1432,7 @@ func (x *ListPayoutsRequest) String() string {
 func (*ListPayoutsRequest) ProtoMessage() {}
 
 func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1445,7 @@ func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsRequest.ProtoReflect.Descriptor instead.
 func (*ListPayoutsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListPayoutsRequest) GetAccount() uint64 {
@@ -1361,7 +1474,7 @@ type ListPayoutsResponse struct {
 
 func (x *ListPayoutsResponse) Reset() {
 	*x = ListPayoutsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1486,7 @@ func (x *ListPayoutsResponse) String() string {
 func (*ListPayoutsResponse) ProtoMessage() {}
 
 func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1499,7 @@ func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsResponse.ProtoReflect.Descriptor instead.
 func (*ListPayoutsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListPayoutsResponse) GetPayouts() []*Payout {
@@ -1428,7 +1541,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1553,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1566,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Payout) GetEpoch() uint64 {
@@ -1507,7 +1620,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1632,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1645,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetTransactionRequest) GetTransactionId() []byte {
@@ -1551,7 +1664,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1676,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1689,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetTransactionResponse) GetEvent() *Event {
@@ -1605,7 +1718,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1730,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1743,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamEventsRequest) GetCursor() string {
@@ -1688,7 +1801,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1813,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1826,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*Event {
@@ -1851,7 +1964,15 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x0fmarketplace_fee\x18\a \x01(\x04R\x0emarketplaceFee\":\n" +
 	"\x06Escrow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xc9\x01\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"O\n" +
+	"\x16ListKeyAccountsRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
+	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\"}\n" +
+	"\x17ListKeyAccountsResponse\x12\x1a\n" +
+	"\baccounts\x18\x01 \x03(\x04R\baccounts\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\x12%\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xc9\x01\n" +
 	"\x17ListTransactionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12#\n" +
@@ -1906,11 +2027,12 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x14StreamEventsResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12/\n" +
-	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress2\xa3\x05\n" +
+	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress2\xfd\x05\n" +
 	"\x11StorefrontService\x12F\n" +
 	"\tListItems\x12\x1b.remint.v1.ListItemsRequest\x1a\x1c.remint.v1.ListItemsResponse\x12O\n" +
 	"\fListListings\x12\x1e.remint.v1.ListListingsRequest\x1a\x1f.remint.v1.ListListingsResponse\x12F\n" +
-	"\tListDrops\x12\x1b.remint.v1.ListDropsRequest\x1a\x1c.remint.v1.ListDropsResponse\x12[\n" +
+	"\tListDrops\x12\x1b.remint.v1.ListDropsRequest\x1a\x1c.remint.v1.ListDropsResponse\x12X\n" +
+	"\x0fListKeyAccounts\x12!.remint.v1.ListKeyAccountsRequest\x1a\".remint.v1.ListKeyAccountsResponse\x12[\n" +
 	"\x10ListTransactions\x12\".remint.v1.ListTransactionsRequest\x1a#.remint.v1.ListTransactionsResponse\x12X\n" +
 	"\x0fListItemHistory\x12!.remint.v1.ListItemHistoryRequest\x1a\".remint.v1.ListItemHistoryResponse\x12L\n" +
 	"\vListPayouts\x12\x1d.remint.v1.ListPayoutsRequest\x1a\x1e.remint.v1.ListPayoutsResponse\x12U\n" +
@@ -1929,7 +2051,7 @@ func file_remint_v1_storefront_proto_rawDescGZIP() []byte {
 	return file_remint_v1_storefront_proto_rawDescData
 }
 
-var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Page)(nil),                     // 0: remint.v1.Page
 	(*ItemRow)(nil),                  // 1: remint.v1.ItemRow
@@ -1943,19 +2065,21 @@ var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Operation)(nil),                // 9: remint.v1.Operation
 	(*Sale)(nil),                     // 10: remint.v1.Sale
 	(*Escrow)(nil),                   // 11: remint.v1.Escrow
-	(*ListTransactionsRequest)(nil),  // 12: remint.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 13: remint.v1.ListTransactionsResponse
-	(*ListItemHistoryRequest)(nil),   // 14: remint.v1.ListItemHistoryRequest
-	(*ListItemHistoryResponse)(nil),  // 15: remint.v1.ListItemHistoryResponse
-	(*ListPayoutsRequest)(nil),       // 16: remint.v1.ListPayoutsRequest
-	(*ListPayoutsResponse)(nil),      // 17: remint.v1.ListPayoutsResponse
-	(*Payout)(nil),                   // 18: remint.v1.Payout
-	(*GetTransactionRequest)(nil),    // 19: remint.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),   // 20: remint.v1.GetTransactionResponse
-	(*StreamEventsRequest)(nil),      // 21: remint.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),     // 22: remint.v1.StreamEventsResponse
-	(*SealedOutcome)(nil),            // 23: remint.v1.SealedOutcome
-	(*Progress)(nil),                 // 24: remint.v1.Progress
+	(*ListKeyAccountsRequest)(nil),   // 12: remint.v1.ListKeyAccountsRequest
+	(*ListKeyAccountsResponse)(nil),  // 13: remint.v1.ListKeyAccountsResponse
+	(*ListTransactionsRequest)(nil),  // 14: remint.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 15: remint.v1.ListTransactionsResponse
+	(*ListItemHistoryRequest)(nil),   // 16: remint.v1.ListItemHistoryRequest
+	(*ListItemHistoryResponse)(nil),  // 17: remint.v1.ListItemHistoryResponse
+	(*ListPayoutsRequest)(nil),       // 18: remint.v1.ListPayoutsRequest
+	(*ListPayoutsResponse)(nil),      // 19: remint.v1.ListPayoutsResponse
+	(*Payout)(nil),                   // 20: remint.v1.Payout
+	(*GetTransactionRequest)(nil),    // 21: remint.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),   // 22: remint.v1.GetTransactionResponse
+	(*StreamEventsRequest)(nil),      // 23: remint.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),     // 24: remint.v1.StreamEventsResponse
+	(*SealedOutcome)(nil),            // 25: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 26: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
@@ -1964,39 +2088,42 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	1,  // 3: remint.v1.ListListingsResponse.items:type_name -> remint.v1.ItemRow
 	0,  // 4: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
 	9,  // 5: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	23, // 6: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	25, // 6: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
 	10, // 7: remint.v1.Event.sale:type_name -> remint.v1.Sale
 	11, // 8: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
-	0,  // 9: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
-	8,  // 10: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	0,  // 11: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
-	8,  // 12: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	0,  // 13: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
-	18, // 14: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
-	8,  // 15: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	8,  // 16: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	24, // 17: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 18: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	4,  // 19: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	6,  // 20: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	12, // 21: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	14, // 22: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	16, // 23: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	19, // 24: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	21, // 25: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	3,  // 26: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	5,  // 27: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	7,  // 28: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	13, // 29: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	15, // 30: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	17, // 31: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	20, // 32: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	22, // 33: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	26, // [26:34] is the sub-list for method output_type
-	18, // [18:26] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	0,  // 9: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
+	0,  // 10: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
+	8,  // 11: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
+	0,  // 12: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
+	8,  // 13: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	0,  // 14: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	20, // 15: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	8,  // 16: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	8,  // 17: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	26, // 18: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 19: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	4,  // 20: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	6,  // 21: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	12, // 22: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	14, // 23: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	16, // 24: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	18, // 25: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	21, // 26: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	23, // 27: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	3,  // 28: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	5,  // 29: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	7,  // 30: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	13, // 31: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	15, // 32: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	17, // 33: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	19, // 34: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	22, // 35: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	24, // 36: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
@@ -2008,14 +2135,14 @@ func file_remint_v1_storefront_proto_init() {
 	file_remint_v1_storefront_proto_msgTypes[1].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[8].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[9].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[21].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_storefront_proto_rawDesc), len(file_remint_v1_storefront_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -65,6 +65,7 @@ func (w *postingWriter) addHistory(account uint64, location protocol.Location) {
 func (w *postingWriter) addOldBlock(sealed *replica.Sealed, rows *storage.Batch) {
 	for chunkIndex := range sealed.Checked {
 		w.addChunk(sealed, chunkIndex)
+		addKeyRows(rows, w.events)
 	}
 	addDecisionRow(rows, sealed.Block)
 }

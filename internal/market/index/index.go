@@ -14,6 +14,7 @@
 //	'l' drop price serial      a listing
 //	'd' drop                   a drop
 //	'b'                        how far those three tables have been built from the state
+//	'k' key account            a key that was given to an account
 //	'a' level number           the digest of an index object in the external archive
 //	'A' level                  the heights of the segments with those numbers
 //
@@ -233,6 +234,7 @@ func (x *Index) indexHeights(current *segment, indexedHeight, lastHeight uint64,
 			current.mutex.Lock()
 			writer.addChunk(sealed, chunkIndex)
 			current.mutex.Unlock()
+			addKeyRows(&rows, writer.events)
 		}
 		addListChanges(&rows, sealed.Block)
 		addDecisionRow(&rows, sealed.Block)

@@ -17,6 +17,7 @@ const (
 	ownerTable    = 'o'
 	listingTable  = 'l'
 	dropTable     = 'd'
+	keyTable      = 'k'
 	buildTable    = 'b'
 	catalogTable  = 'a'
 	levelTable    = 'A'

@@ -22,6 +22,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/timestamp"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/consensus/chain"
 	"github.com/remint/remint/internal/role/consensus/ordering"
@@ -93,6 +94,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 		n.copies = chaincopy.NewPoll(env, config.Committee)
 	}
 	syncs := chaincopy.StartSyncTracker(env, config.Committee, func() { n.sealer.HandleCopiedHeight() })
+	timestamp.StartSigner(env, config.Committee, config.Identity.ShareKey)
 	n.feed = newFeed(env, config.Committee, n.GetStatus)
 	n.sealer, err = sealing.New(env, sealing.Config{
 		Application: config.Application, Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/timestamp"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway/admission"
 	"github.com/remint/remint/internal/role/gateway/routing"
@@ -55,6 +56,7 @@ type Gateway struct {
 	metrics   metrics
 
 	archiveLookups *archiveLookups
+	timeProver     *timestamp.Prover
 
 	screenQueue  screenQueue
 	credits      *senderCredits
@@ -89,6 +91,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	}
 	g.screenQueue = screenQueue{env: env, screenTransactions: g.screenTransactions, applyVerdicts: g.applyVerdicts}
 	g.latest.Store(config.Committee)
+	g.timeProver = timestamp.NewProver(epochEnv, config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))
 	var err error
 	g.replica, err = replica.Follow(epochEnv, replica.Config{
@@ -117,6 +120,7 @@ func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	g.router, g.fetcher = g.router.StartSuccessor(epochEnv, committee), newExecutorFetcher(epochEnv, committee)
 	g.monitor = admission.NewMonitor(epochEnv, committee)
 	g.limiter.SetConfig(admission.MakeConfig(&committee.Parameters))
+	g.timeProver = timestamp.NewProver(epochEnv, committee)
 	g.replica.EnterEpoch(epochEnv, committee)
 	g.router.Route(unfinished...)
 	for _, fetch := range fetches {

@@ -27,17 +27,19 @@ const (
 type service struct {
 	gateway *Gateway
 	quotas
-	slots    workSlots
-	pipeline pipelineMonitor
+	challenges *quota
+	slots      workSlots
+	pipeline   pipelineMonitor
 }
 
 // Handler returns the client API, which serves Connect, gRPC and gRPC-Web. Each handler has its own
 // quotas. It is safe for concurrent use.
 func (g *Gateway) Handler() http.Handler {
 	s := &service{
-		gateway: g,
-		quotas:  newQuotas(cmp.Or(g.clientBudget, resources.DivideMemory(resources.MaxDefaultClientBytes))),
-		slots:   newWorkSlots(),
+		gateway:    g,
+		quotas:     newQuotas(cmp.Or(g.clientBudget, resources.DivideMemory(resources.MaxDefaultClientBytes))),
+		slots:      newWorkSlots(),
+		challenges: newChallengeQuota(),
 	}
 	services := g.index.NewServices(Backend{s})
 	// Proofs are hashes, which compression would spend CPU on without shrinking.

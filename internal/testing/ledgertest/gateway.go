@@ -13,6 +13,7 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
@@ -38,7 +39,7 @@ type Faults struct {
 	SkipsEvents bool
 	// OmitsProgress makes an event stream report no progress, like that of an earlier release.
 	OmitsProgress bool
-	// HidesExecution answers a duplicate with its own skip and not with the first outcome.
+	// HidesExecution answers a duplicate with its own skip and not with the first outcome, and denies having a receipt.
 	HidesExecution bool
 	// GetStaleHeight, if set, returns the gateway's sealed height, which must precede the ledger's first
 	// transaction. It implies IgnoresTransactions, unless RefusalCode is set.
@@ -155,7 +156,7 @@ func (g *gateway) makeOutcome(receipt []byte) *remintv1.SealedOutcome {
 
 func (g *gateway) GetReceipt(_ context.Context, request *connect.Request[remintv1.GetReceiptRequest]) (*connect.Response[remintv1.GetReceiptResponse], error) {
 	receipt := g.ledger.findReceipt(protocol.Hash(request.Msg.TransactionId))
-	if receipt == nil || g.faults.GetStaleHeight != nil {
+	if receipt == nil || g.faults.GetStaleHeight != nil || g.faults.HidesExecution {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("the transaction has not executed"))
 	}
 	return connect.NewResponse(&remintv1.GetReceiptResponse{Outcome: g.makeOutcome(receipt)}), nil
@@ -228,6 +229,24 @@ func (g *gateway) GetStatus(context.Context, *connect.Request[remintv1.GetStatus
 	defer l.mutex.Unlock()
 	seal, _ := g.getState()
 	return connect.NewResponse(&remintv1.GetStatusResponse{GenesisHash: l.chain.Committee.GenesisHash[:], Ready: true, Seal: wire.Encode(&seal)}), nil
+}
+
+// ProveTime answers with the ledger's clock. A stale gateway has lost the consensus nodes, and replays a proof.
+func (g *gateway) ProveTime(
+	_ context.Context, request *connect.Request[remintv1.ProveTimeRequest],
+) (*connect.Response[remintv1.ProveTimeResponse], error) {
+	l, challenge := g.ledger, request.Msg.Challenge
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	timeMs := uint64(time.Now().Add(l.clockOffset).UnixMilli())
+	if g.faults.GetStaleHeight != nil {
+		seal, _ := g.getState()
+		challenge, timeMs = make([]byte, len(challenge)), seal.Header.TimeMs
+	}
+	tree := merkle.NewTree([]protocol.Hash{{1}, {2}, merkle.HashLeaf(challenge)})
+	proof := protocol.TimeProof{Request: protocol.TimeRequest{Root: tree.Root(), TimeMs: timeMs}, Path: tree.Prove(2)}
+	proof.Signature = l.chain.SignByThreshold(l.chain.Committee.MakeTimeStatement(proof.Request))
+	return connect.NewResponse(&remintv1.ProveTimeResponse{Proof: wire.Encode(&proof)}), nil
 }
 
 // GetTransition reports that the ledger is in epoch 0.

@@ -1,37 +1,78 @@
-/** Discounts elapsed time by 0.1%, which exceeds the drift of a monotonic clock. */
-const DRIFT_FACTOR = 0.999;
+/** Bounds the drift of the local clocks, as a fraction of the elapsed time. */
+const MAX_DRIFT = 0.001;
+/** The greatest difference between its own clock and a time that a consensus node signs. */
+export const TIME_TOLERANCE_MS = 2000;
+
+/** A reading of the two local clocks. The first can jump, and the second may stand still during a suspension. */
+export interface Instant {
+  readonly wallMs: number;
+  readonly monotonicMs: number;
+}
+
+export function readInstant(): Instant {
+  return { wallMs: Date.now(), monotonicMs: performance.now() };
+}
+
+/** A ledger time with the instant at which it held. */
+interface Anchor extends Instant {
+  readonly ledgerMs: number;
+}
 
 /**
- * Estimates the ledger's present time, in Unix milliseconds.
+ * Bounds the ledger's present time, in Unix milliseconds.
  *
- * A verified seal and the monotonic time since prove a lower bound, which no gateway can raise above the truth. Only
- * the local clock gives an upper bound, so it counts as right until seals contradict it.
+ * Verified seals and time proofs give a lower bound, which no gateway can raise above the truth. The upper bound is the
+ * local clock until a seal or a time proof contradicts that, and from then on the latest time proof. Drift widens both
+ * bounds, so it can cause another proof but never makes a seal look newer.
  */
 export class LedgerClock {
-  /** The time of the seal behind the lower bound. */
-  sealedTimeMs = -Infinity;
-  private verifiedAtMs = 0;
-  private offsetMs = 0;
+  private lower: Anchor | undefined;
+  private upper: Anchor | undefined;
+  private isLocalClockWrong = false;
+
+  constructor(private readonly maxStalenessMs: number) {}
 
   recordSeal(timeMs: number): void {
-    if (timeMs > this.getLowerBound()) [this.sealedTimeMs, this.verifiedAtMs] = [timeMs, performance.now()];
+    this.raiseLowerBound(timeMs);
+    if (timeMs - Date.now() > this.maxStalenessMs) this.isLocalClockWrong = true;
   }
 
-  getLowerBound(): number {
-    return this.sealedTimeMs + Math.floor((performance.now() - this.verifiedAtMs) * DRIFT_FACTOR);
+  /** Notes that the consensus nodes signed timeMs after the instant sent. */
+  recordProof(timeMs: number, sent: Instant): void {
+    this.raiseLowerBound(timeMs - TIME_TOLERANCE_MS);
+    this.upper = { ...sent, ledgerMs: timeMs + TIME_TOLERANCE_MS };
+    this.isLocalClockWrong = Date.now() < timeMs - TIME_TOLERANCE_MS || Date.now() > this.getUpperBound();
   }
 
-  /** Returns the corrected local time. */
-  getLocalTime(): number {
-    return Date.now() + this.offsetMs;
+  /** Reports a proof that a seal with timeMs is older than maxStalenessMs. */
+  isOutdated(timeMs: number): boolean {
+    return this.getLowerBound() - timeMs > this.maxStalenessMs;
   }
 
+  /** Reports whether the upper bound shows that a seal with timeMs is no older than maxStalenessMs. */
+  isRecent(timeMs: number): boolean {
+    const ageMs = this.isLocalClockWrong ? this.getUpperBound() - timeMs : Math.abs(Date.now() - timeMs);
+    return ageMs <= this.maxStalenessMs;
+  }
+
+  /** Returns the local time, limited to the proven bounds. */
   getTime(): number {
-    return Math.max(this.getLowerBound(), this.getLocalTime());
+    const estimateMs = this.isLocalClockWrong && this.upper ? this.getUpperBound() - TIME_TOLERANCE_MS : Date.now();
+    return Math.max(this.getLowerBound(), estimateMs);
   }
 
-  /** Corrects the local clock to the lower bound. */
-  adoptLowerBound(): void {
-    this.offsetMs = this.getLowerBound() - Date.now();
+  private raiseLowerBound(ledgerMs: number): void {
+    if (ledgerMs > this.getLowerBound()) this.lower = { ...readInstant(), ledgerMs };
+  }
+
+  private getLowerBound(): number {
+    if (!this.lower) return -Infinity;
+    return this.lower.ledgerMs + Math.floor((performance.now() - this.lower.monotonicMs) * (1 - MAX_DRIFT));
+  }
+
+  private getUpperBound(): number {
+    if (!this.upper) return Infinity;
+    const elapsedMs = Math.max(performance.now() - this.upper.monotonicMs, Date.now() - this.upper.wallMs);
+    return this.upper.ledgerMs + Math.ceil(elapsedMs * (1 + MAX_DRIFT));
   }
 }

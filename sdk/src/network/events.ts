@@ -1,13 +1,16 @@
+import { Code, ConnectError } from "@connectrpc/connect";
 import { InvalidProofError, StaleAnswerError, UnknownRecordError } from "../errors.js";
-import type { Event as EventMessage } from "../generated/remint/v1/storefront_pb.js";
+import type { Event as EventMessage, StreamEventsResponse } from "../generated/remint/v1/storefront_pb.js";
 import { locateAmounts, makeFirstSale, sumEarnings, type Amounts } from "../protocol/amounts.js";
 import { DEFINITIONS, type Operation, type UnknownOperation } from "../protocol/operation.js";
 import type { Receipt } from "../protocol/receipt.js";
 import { describeTransaction, type Transaction } from "../protocol/transaction.js";
 import type { Verifier } from "../verifier.js";
+import type { Freshness } from "./freshness.js";
 import { ARCHIVE_TIMEOUT_FACTOR } from "./gateway.js";
+import { RejectionLog } from "./rejections.js";
 import type { Session } from "./session.js";
-import { computeRetryDelay, waitForDelay } from "./timing.js";
+import { computeRetryDelay, waitForDelay, yieldIfBusy } from "./timing.js";
 
 /** An executed transaction. Every field is proven, except reportedFee and a sale whose isProven is false. */
 export interface LedgerEvent extends Amounts {
@@ -100,7 +103,47 @@ export function parseCursor(cursor: string): bigint {
   return (BigInt(height) << 40n) | (BigInt(chunkIndex) << 20n) | BigInt(index);
 }
 
-/** Yields the events after startCursor in strictly ascending order, and reconnects until signal aborts. */
+/** Follows the cursors that one gateway reports on one stream. */
+class CursorMonitor {
+  private readonly startTimeMs = performance.now();
+  private claimTimeMs = this.startTimeMs;
+  private sealedHeight: bigint | undefined;
+  private readonly cursorHeight: bigint;
+
+  constructor(
+    private readonly freshness: Freshness,
+    private claimedCursor: string,
+  ) {
+    this.cursorHeight = parseCursor(claimedCursor) >> 40n;
+  }
+
+  /** Reports whether the gateway has read on. Throws if it stands still, or keeps sealing below the cursor. */
+  checkResponse({ cursor, progress }: StreamEventsResponse): boolean {
+    const { maxStalenessMs, maxLagMs } = this.freshness.limits;
+    if (progress && progress.height < this.cursorHeight) {
+      const isSealing =
+        progress.height > (this.sealedHeight ?? progress.height) &&
+        this.freshness.clock.isRecent(Number(progress.timeMs));
+      if (isSealing && performance.now() - this.startTimeMs > maxLagMs) {
+        const message = `the cursor's height ${this.cursorHeight} is above the sealed height ${progress.height}`;
+        throw new ConnectError(message, Code.OutOfRange);
+      }
+    }
+    // The first response repeats the cursor, before the gateway has looked for the next height.
+    const hasMoved = cursor !== this.claimedCursor && this.sealedHeight !== undefined;
+    if (cursor !== this.claimedCursor) [this.claimedCursor, this.claimTimeMs] = [cursor, performance.now()];
+    this.sealedHeight = progress?.height ?? 0n;
+    // Unlike a submission, a stream moves at no cost to the ledger, so it needs no reason to suspect the gateway.
+    if (performance.now() - this.claimTimeMs > maxStalenessMs)
+      throw new StaleAnswerError(`the stream stood still for maxStalenessMs=${maxStalenessMs}`);
+    return hasMoved;
+  }
+}
+
+/**
+ * Yields the events after startCursor in strictly ascending order, and reconnects until signal aborts. It throws
+ * NotFoundError if the gateways confirm that they cannot serve the cursor.
+ */
 export async function* followEvents(
   session: Session,
   startCursor: string,
@@ -110,35 +153,38 @@ export async function* followEvents(
 ): AsyncGenerator<LedgerEvent, never, undefined> {
   // A gateway's own cursor is unproven: resuming from it would let one gateway make the next skip events.
   let cursor = startCursor;
-  const { maxStalenessMs } = session.freshness.limits;
   const timeoutMs = ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs;
+  const rejectionLog = new RejectionLog();
   for (let failureCount = 0; ;) {
+    const failures: Error[] = [];
     for (const gateway of session.rankGateways()) {
       const request = { ...filter, cursor, withReceipts: true };
+      const monitor = new CursorMonitor(session.freshness, cursor);
       try {
-        let [claimedCursor, claimTimeMs] = [cursor, performance.now()];
         for await (const response of gateway.receiveStream(timeoutMs, signal, (streamSignal) =>
           gateway.storefront.streamEvents(request, { signal: streamSignal }),
         )) {
           for (const message of response.events) {
+            await yieldIfBusy();
             const event = verifyEvent(session.verifier, message, filter);
             if (parseCursor(event.cursor) <= parseCursor(cursor))
               throw new InvalidProofError(`event ${event.cursor} does not follow cursor ${cursor}`);
             [cursor, failureCount] = [event.cursor, 0];
+            rejectionLog.recordService();
             yield event;
             signal.throwIfAborted();
           }
-          // Unlike a submission, a stream moves at no cost to the ledger, so it needs no reason to suspect the gateway.
-          if (response.cursor !== claimedCursor) [claimedCursor, claimTimeMs] = [response.cursor, performance.now()];
-          if (performance.now() - claimTimeMs > maxStalenessMs)
-            throw new StaleAnswerError(`the stream stood still for maxStalenessMs=${maxStalenessMs}`);
+          if (monitor.checkResponse(response)) rejectionLog.recordService();
         }
         throw new Error("the event stream ended");
       } catch (error) {
         signal.throwIfAborted();
-        handleFailure(gateway.recordFailure(error));
+        const failure = gateway.recordFailure(error);
+        failures.push(failure);
+        handleFailure(failure);
         await waitForDelay(computeRetryDelay(failureCount++), signal);
       }
     }
+    rejectionLog.recordRound(failures);
   }
 }

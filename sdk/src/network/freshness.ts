@@ -1,16 +1,10 @@
 import { Code, ConnectError } from "@connectrpc/connect";
-import { InvalidProofError, StaleAnswerError } from "../errors.js";
+import { describeError, InvalidProofError, StaleAnswerError } from "../errors.js";
 import type { Seal } from "../protocol/seal.js";
-import { LedgerClock } from "./clock.js";
+import { LedgerClock, readInstant } from "./clock.js";
 
-/**
- * A synchronization asks all gateways for their seal up to MAX_SYNC_ROUNDS times, and succeeds once the highest seal
- * has risen in REQUIRED_ADVANCE_COUNT rounds after the first. One rise could be a load balancer's step from one
- * stopped gateway to another.
- */
-const MAX_SYNC_ROUNDS = 12;
-const REQUIRED_ADVANCE_COUNT = 2;
-const SYNC_INTERVAL_MS = 200;
+/** The time after a challenge during which its result stands. */
+const CHALLENGE_INTERVAL_MS = 1000;
 
 /** A gateway's latest seal. As a report it needs no proof, because it counts only against its sender. */
 export type Progress = Pick<Seal, "height" | "timeMs">;
@@ -33,20 +27,22 @@ export interface FreshnessLimits {
 
 /** Decides for all calls whether a gateway is stale, from the seals that the client has verified. */
 export class Freshness {
-  readonly clock = new LedgerClock();
+  readonly clock: LedgerClock;
   /** The highest verified height. */
   highestHeight = 0n;
   private settledHeight = 0n;
   private readonly unsettled: { height: bigint; verifiedAtMs: number }[] = [];
-  private synchronization: Promise<void> | undefined;
-  /** The sealed time at which the latest failed synchronization ended. */
-  private stalledTimeMs = -Infinity;
+  /** The latest challenge, which concurrent calls share. It is pending while challengeEndMs is Infinity. */
+  private challenge = Promise.resolve();
+  private challengeEndMs = -Infinity;
 
-  /** pollSeals yields, for each round, the highest verified height of the ready gateways. */
+  /** requestTime returns the verified time of a proof for a new challenge. */
   constructor(
     readonly limits: FreshnessLimits,
-    private readonly pollSeals: () => AsyncIterable<bigint>,
-  ) {}
+    private readonly requestTime: () => Promise<bigint>,
+  ) {
+    this.clock = new LedgerClock(limits.maxStalenessMs);
+  }
 
   recordSeal({ height, timeMs }: Seal): void {
     this.clock.recordSeal(Number(timeMs));
@@ -64,13 +60,8 @@ export class Freshness {
     return this.settledHeight;
   }
 
-  /** Reports whether a latest seal with timeMs agrees with the local clock. */
-  isRecent(timeMs: bigint): boolean {
-    return Math.abs(this.clock.getLocalTime() - Number(timeMs)) <= this.limits.maxStalenessMs;
-  }
-
-  isSynchronizing(): boolean {
-    return this.synchronization !== undefined;
+  isChallengePending(): boolean {
+    return this.challengeEndMs === Infinity;
   }
 
   checkHeight(height: bigint, minHeight: bigint): void {
@@ -79,21 +70,14 @@ export class Freshness {
     throw height < this.getSettledHeight() ? new StaleAnswerError(message) : new BehindError(message);
   }
 
-  /** Throws if progress is too old or below minHeight. If only the local clock disputes it, it synchronizes first. */
+  /** Throws if progress is too old or below minHeight. */
   async checkProgress(progress: Progress | undefined, minHeight: bigint): Promise<void> {
     if (!progress) return;
-    const { maxStalenessMs, trustLocalClock } = this.limits;
     const timeMs = Number(progress.timeMs);
-    if (!trustLocalClock && this.clock.getLowerBound() - timeMs <= maxStalenessMs && !this.isRecent(progress.timeMs)) {
-      if (timeMs > this.stalledTimeMs)
-        await (this.synchronization ??= this.synchronizeClock().finally(() => (this.synchronization = undefined)));
-      if (timeMs - this.clock.getLocalTime() > maxStalenessMs)
-        throw new StaleAnswerError(`height ${progress.height} is ahead of the local clock, and no seal advances`);
-    }
-    const ageMs = this.clock.getTime() - timeMs;
-    if (ageMs > maxStalenessMs) {
+    if (!(await this.confirmRecency(timeMs))) {
       throw new StaleAnswerError(
-        `height ${progress.height} is ${ageMs} ms old, expected at most maxStalenessMs=${maxStalenessMs}`,
+        `height ${progress.height} is ${this.clock.getTime() - timeMs} ms old, ` +
+          `expected at most maxStalenessMs=${this.limits.maxStalenessMs}`,
       );
     }
     this.checkHeight(progress.height, minHeight);
@@ -114,22 +98,30 @@ export class Freshness {
     throw error;
   }
 
-  /** Corrects the local clock if the highest seal of all gateways advances and still disagrees with it. */
-  private async synchronizeClock(): Promise<void> {
-    let [highest, advanceCount, roundCount] = [0n, 0, 0];
-    for await (const height of this.pollSeals()) {
-      if (Math.abs(this.clock.getLocalTime() - this.clock.getLowerBound()) <= this.limits.maxStalenessMs / 2) return;
-      if (height > highest) {
-        if (highest > 0n && height >= this.getSettledHeight()) advanceCount++;
-        highest = height;
-      }
-      if (advanceCount === REQUIRED_ADVANCE_COUNT) {
-        this.clock.adoptLowerBound();
-        return;
-      }
-      if (++roundCount === MAX_SYNC_ROUNDS) break;
-      await new Promise((resolve) => setTimeout(resolve, SYNC_INTERVAL_MS));
+  /** Reports whether a seal with timeMs is recent. If the local clock leaves that open, it waits for a time proof. */
+  private async confirmRecency(timeMs: number): Promise<boolean> {
+    if (this.clock.isOutdated(timeMs)) return false;
+    if (this.limits.trustLocalClock) return Date.now() - timeMs <= this.limits.maxStalenessMs;
+    if (this.clock.isRecent(timeMs)) return true;
+    if (performance.now() - this.challengeEndMs > CHALLENGE_INTERVAL_MS) this.challenge = this.proveTime();
+    try {
+      await this.challenge;
+    } catch (error) {
+      throw new StaleAnswerError(
+        `the latest seal has time ${timeMs} and the local clock ${Date.now()}, ` +
+          `and no gateway proves the time: ${describeError(error)}`,
+      );
     }
-    this.stalledTimeMs = this.clock.sealedTimeMs;
+    return this.clock.isRecent(timeMs);
+  }
+
+  private async proveTime(): Promise<void> {
+    this.challengeEndMs = Infinity;
+    const sent = readInstant();
+    try {
+      this.clock.recordProof(Number(await this.requestTime()), sent);
+    } finally {
+      this.challengeEndMs = performance.now();
+    }
   }
 }

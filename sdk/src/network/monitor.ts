@@ -24,7 +24,7 @@ export async function* monitorStream<T extends { progress?: Progress | undefined
     const { progress } = message;
     if (!progress) continue;
     const isFirst = probeTimeMs === 0;
-    if (isFirst || (progress.height > height && freshness.isRecent(progress.timeMs)))
+    if (isFirst || (progress.height > height && freshness.clock.isRecent(Number(progress.timeMs))))
       [advanceTimeMs, probeTimeMs] = [waitedMs, waitedMs + maxLagMs / 2];
     if (progress.height > height) height = progress.height;
     const settledHeight = freshness.getSettledHeight();

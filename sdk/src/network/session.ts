@@ -1,20 +1,26 @@
 import type { Transport } from "@connectrpc/connect";
-import { InvalidProofError, NotFoundError, StaleAnswerError, TimeoutError } from "../errors.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+import { describeError, StaleAnswerError, TimeoutError } from "../errors.js";
 import type { Genesis } from "../protocol/genesis.js";
 import { deferDecoding, type Query } from "../protocol/query.js";
 import { Verifier, type Answer } from "../verifier.js";
+import { TIME_TOLERANCE_MS } from "./clock.js";
 import { BehindError, Freshness } from "./freshness.js";
-import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isMissingHistory, isRejection } from "./gateway.js";
+import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isMissingHistory } from "./gateway.js";
 import { HedgePolicy } from "./hedging.js";
+import { makeNotFoundError, MAX_FAILED_ROUNDS, selectRejections, type RejectionLog } from "./rejections.js";
 import {
   checkDuration,
   computeRetryDelay,
   runWithDeadline,
   waitForDelay,
-  waitForFirst,
+  waitUnlessAborted,
   type Deadline,
 } from "./timing.js";
 import { checkStreamSupport } from "./transport.js";
+
+/** Covers two batches of a gateway. */
+const CHALLENGE_TIMEOUT_MS = 2 * TIME_TOLERANCE_MS + 1000;
 
 export interface NetworkOptions {
   /** Base URLs in order of preference, such as http://127.0.0.1:9000. */
@@ -24,9 +30,8 @@ export interface NetworkOptions {
   /** The greatest age, by Client.getTime, of the block behind a latest-height answer. The default is 30 s. */
   maxStalenessMs?: number;
   /**
-   * Never concludes that the local clock is fast. maxStalenessMs then holds even if all reachable gateways replay old
-   * seals to a new Client. It is off because a fast clock then fails every latest-height call; set it on a machine
-   * with a synchronized clock (journal/client-freshness.md).
+   * Never asks for a time proof, and so saves its round trip when a gateway is stale. It is off because a fast clock
+   * then fails every latest-height call; set it only on a machine with a synchronized clock (journal/time-proofs.md).
    */
   trustLocalClock?: boolean;
   /** The time without any response after which a request moves to another gateway. The default is 3 s. */
@@ -40,11 +45,31 @@ export interface NetworkOptions {
   createTransport?: (url: string) => Transport;
 }
 
+export const NETWORK_OPTIONS = [
+  "gateways",
+  "timeoutMs",
+  "maxStalenessMs",
+  "trustLocalClock",
+  "silenceTimeoutMs",
+  "hedgeDelayMs",
+  "createTransport",
+] as const;
+
 export interface CallOptions {
-  /** The time after which the call throws TimeoutError. */
-  timeoutMs?: number;
+  /** The time after which the whole call throws TimeoutError. */
+  timeoutMs?: number | undefined;
   /** Makes the call throw the signal's reason. */
-  signal?: AbortSignal;
+  signal?: AbortSignal | undefined;
+}
+
+/** Throws NotFoundError if failures, which has one for each gateway, ends an ordinary request. */
+function checkRound(failures: Error[], roundCount: number): void {
+  const rejections = selectRejections(failures);
+  const isFinal = rejections.filter(({ cause }) => !isMissingHistory(cause)).length === failures.length;
+  // A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
+  const isBehind = failures.some(({ cause }) => cause instanceof BehindError);
+  if (isFinal || (rejections.length > 0 && roundCount >= MAX_FAILED_ROUNDS && !isBehind))
+    throw makeNotFoundError(rejections);
 }
 
 /** The gateways and the verifier of a Client, with the failover that all of its calls share. */
@@ -72,7 +97,7 @@ export class Session {
       maxLagMs: this.hedging.delayMs,
       trustLocalClock: options.trustLocalClock ?? false,
     };
-    this.freshness = new Freshness(limits, () => this.pollSeals());
+    this.freshness = new Freshness(limits, () => this.challengeGateways());
     if (options.gateways.length === 0) throw new RangeError("gateways is empty, expected at least one URL");
     this.gateways = options.gateways.map((url) => {
       if (!/^https?:\/\/[^/\s]/.test(url))
@@ -97,7 +122,7 @@ export class Session {
         task,
       );
     } catch (error) {
-      if (!(error instanceof TimeoutError) || error.cause || !this.freshness.isSynchronizing()) throw error;
+      if (!(error instanceof TimeoutError) || error.cause || !this.freshness.isChallengePending()) throw error;
       const cause = new StaleAnswerError("the latest seal disagrees with the local clock");
       throw new TimeoutError(`${error.message} (${cause.message})`, { cause });
     }
@@ -108,39 +133,32 @@ export class Session {
    * deadline, and throws NotFoundError after a round in which they all rejected the request or forged an answer,
    * or after three rounds in which some did so and the others were unreachable or stale. A stale gateway's
    * claim that data does not exist is no rejection. Missing history also takes three rounds, because another gateway
-   * behind the same URL may have it.
+   * behind the same URL may have it. If rejectionLog is given, only that throws NotFoundError.
    */
   async requestWithFailover<T extends object>(
     deadline: Deadline,
-    request: (gateway: Gateway, signal: AbortSignal) => Promise<T>,
+    request: (gateway: Gateway, signal: AbortSignal, attempt: Deadline) => Promise<T>,
+    rejectionLog?: RejectionLog,
   ): Promise<T> {
     const timeoutMs = ARCHIVE_TIMEOUT_FACTOR * this.silenceTimeoutMs;
     const minHeight = this.verifier.sealedHeight;
     const checkAbsence = (error: unknown) => this.freshness.checkAbsence(error, minHeight);
     for (let roundCount = 1; ; roundCount++) {
-      const rejections: Error[] = [];
-      // A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
-      let isBehind = false;
+      const failures: Error[] = [];
       for (const gateway of this.rankGateways()) {
         try {
-          const result = await runWithDeadline(timeoutMs, deadline.signal, ({ signal }) =>
-            waitForFirst([request(gateway, signal).catch(checkAbsence)], Infinity, signal),
+          return await runWithDeadline(timeoutMs, deadline.signal, (attempt) =>
+            waitUnlessAborted(request(gateway, attempt.signal, attempt).catch(checkAbsence), attempt.signal),
           );
-          if (result) return result;
         } catch (error) {
           deadline.signal.throwIfAborted();
           const failure = gateway.recordFailure(error);
-          if (isRejection(error) || error instanceof InvalidProofError) rejections.push(failure);
-          isBehind ||= error instanceof BehindError;
+          failures.push(failure);
           deadline.lastFailure = error instanceof StaleAnswerError ? error : failure;
         }
       }
-      const isFinal = rejections.filter(({ cause }) => !isMissingHistory(cause)).length === this.gateways.length;
-      if (isFinal || (rejections.length > 0 && roundCount >= 3 && !isBehind)) {
-        throw new NotFoundError(rejections.map((failure) => failure.message).join("; "), {
-          cause: rejections[0]?.cause,
-        });
-      }
+      if (rejectionLog) rejectionLog.recordRound(failures);
+      else checkRound(failures, roundCount);
       await waitForDelay(computeRetryDelay(roundCount), deadline.signal);
     }
   }
@@ -150,16 +168,28 @@ export class Session {
     if (this.usesFetch) checkStreamSupport();
   }
 
-  /** Yields the highest verified height of the ready gateways, asking again each time. It drops silent ones. */
-  private async *pollSeals(): AsyncGenerator<bigint> {
-    for (const responsive = new Set(this.gateways); ;) {
-      const pollGateway = async (gateway: Gateway) => {
-        const height = await this.probeGateway(gateway);
-        if (height === undefined && responsive.size > 1) responsive.delete(gateway);
-        return height ?? 0n;
-      };
-      yield (await Promise.all([...responsive].map(pollGateway))).reduce((a, b) => (a > b ? a : b));
-    }
+  /** Returns the time of the first valid proof. Each gateway is asked, because any may be the one that replays. */
+  private challengeGateways(): Promise<bigint> {
+    const challenge = randomBytes();
+    // A failed request is repeated on a new connection, because a URL may balance several gateways.
+    const obtainTime = async (gateway: Gateway, signal: AbortSignal, attemptCount = 1): Promise<bigint> => {
+      try {
+        const { proof } = await gateway.ledger.proveTime({ challenge }, { signal });
+        signal.throwIfAborted();
+        return this.verifier.verifyTimeProof(challenge, proof);
+      } catch (error) {
+        if (signal.aborted || attemptCount === MAX_FAILED_ROUNDS) throw error;
+        gateway.reconnect();
+        return obtainTime(gateway, signal, attemptCount + 1);
+      }
+    };
+    return runWithDeadline(CHALLENGE_TIMEOUT_MS, undefined, async ({ signal }) => {
+      try {
+        return await Promise.any(this.gateways.map((gateway) => obtainTime(gateway, signal)));
+      } catch (error) {
+        throw new Error((error as AggregateError).errors.map(describeError).join("; "), { cause: error });
+      }
+    });
   }
 
   /** Returns the verified height of gateway, 0 if it is unready or fails, or undefined if it is silent. */

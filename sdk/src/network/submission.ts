@@ -6,13 +6,12 @@ import type { Receipt } from "../protocol/receipt.js";
 import type { Transaction } from "../protocol/transaction.js";
 import type { Gateway } from "./gateway.js";
 import { RefusalProver } from "./refusal.js";
+import { RejectionLog } from "./rejections.js";
 import type { Session } from "./session.js";
 import { computeRetryDelay, MAX_RETRY_DELAY_MS, waitForDelay, waitForFirst, type Deadline } from "./timing.js";
 
 /** The codes that describe load and not the transaction. */
 const TEMPORARY_CODES = ["overloaded", "rate_limited", "unavailable", "congested"];
-/** How often the receipt behind a used nonce is requested, since a gateway's index may lag its seal. */
-const MAX_RECEIPT_LOOKUPS = 5;
 
 /** The result of sending one copy: an executed receipt, a skip or refusal code, or an error. */
 type Attempt = { gateway: Gateway } & (
@@ -20,13 +19,19 @@ type Attempt = { gateway: Gateway } & (
 );
 
 /** Returns the receipt of the execution of the transaction with transactionId, or throws NotFoundError. */
-export function fetchReceipt(session: Session, deadline: Deadline, transactionId: string): Promise<Receipt> {
-  return session.requestWithFailover(deadline, async (gateway, signal) => {
+export function fetchReceipt(
+  session: Session,
+  deadline: Deadline,
+  transactionId: string,
+  rejectionLog?: RejectionLog,
+): Promise<Receipt> {
+  const request = async (gateway: Gateway, signal: AbortSignal) => {
     const { outcome } = await gateway.ledger.getReceipt({ transactionId: hexToBytes(transactionId) }, { signal });
     const receipt = session.verifier.verifyReceipt(transactionId, outcome?.receipt ?? new Uint8Array());
     if (receipt.status === "skipped") throw new ConnectError(`only a copy skipped as ${receipt.code}`, Code.NotFound);
     return receipt;
-  });
+  };
+  return session.requestWithFailover(deadline, request, rejectionLog);
 }
 
 /**
@@ -36,8 +41,6 @@ export function fetchReceipt(session: Session, deadline: Deadline, transactionId
 export class Submission {
   private readonly attempts = new Map<Gateway, Promise<Attempt>>();
   private readonly startTimeMs = performance.now();
-  private lookupCount = 0;
-  private isNonceUsed = false;
   private readonly refusals: RefusalProver;
 
   constructor(
@@ -130,16 +133,22 @@ export class Submission {
     } catch (error) {
       if (!(error instanceof NotFoundError)) throw error;
       this.deadline.lastFailure = error;
-      if (this.lookupCount < MAX_RECEIPT_LOOKUPS) return undefined;
-      const { account, nonce, id } = this.transaction;
-      if (!this.isNonceUsed) {
-        throw new NonceEvictedError(`transaction ${id} expired too long ago to prove whether it executed`, {
-          cause: error,
-        });
-      }
+      return undefined;
+    }
+  }
+
+  /** Looks up the receipt of a transaction that can no longer execute. That needs no admission. */
+  private async searchReceipt(isNonceUsed: boolean): Promise<Receipt> {
+    const { account, nonce, id } = this.transaction;
+    try {
+      return await fetchReceipt(this.session, this.deadline, id, new RejectionLog());
+    } catch (cause) {
+      if (!(cause instanceof NotFoundError)) throw cause;
+      if (!isNonceUsed)
+        throw new NonceEvictedError(`transaction ${id} expired too long ago to prove whether it executed`, { cause });
       throw new NonceUsedError(
         `nonce ${nonce} of account ${account} is used, and no gateway has a receipt of transaction ${id}`,
-        { cause: error },
+        { cause },
       );
     }
   }
@@ -149,11 +158,8 @@ export class Submission {
     const { session, deadline, transaction } = this;
     const refusal = await this.refusals.findRefusal();
     const nonce = await session.readValue(deadline, queryNonceStatus(transaction.account, transaction.nonce));
-    this.isNonceUsed ||= nonce.value.isUsed;
-    if (this.isNonceUsed || (transaction.hasExpiringNonce && transaction.expiryMs < nonce.value.horizonMs)) {
-      this.lookupCount++;
-      return fetchReceipt(session, deadline, transaction.id);
-    }
+    const { isUsed, horizonMs } = nonce.value;
+    if (isUsed || (transaction.hasExpiringNonce && transaction.expiryMs < horizonMs)) return this.searchReceipt(isUsed);
     if (nonce.seal.timeMs > transaction.expiryMs) {
       throw new ExpiredError(
         `transaction ${transaction.id} will never execute: expiryMs=${transaction.expiryMs} precedes the sealed time ${nonce.seal.timeMs}`,

@@ -16,6 +16,7 @@ const DOMAINS = {
   transaction: 64,
   seal: 74,
   sponsorship: 77,
+  time: 78,
 } as const;
 
 type Domain = keyof typeof DOMAINS;

@@ -4,7 +4,7 @@ import { InvalidProofError } from "../errors.js";
 import type { Genesis } from "./genesis.js";
 import { hashInDomain, makeStatement } from "./hash.js";
 import { hashRoot, verifyPath } from "./merkle.js";
-import { encodeBigEndian, encodeVarint, FORMAT_VERSION, HASH_BYTES, type Reader } from "./wire.js";
+import { encodeBigEndian, encodeVarint, FORMAT_VERSION, HASH_BYTES, Reader } from "./wire.js";
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const SIGNATURE_BYTES = 48;
@@ -102,7 +102,7 @@ export class SealVerifier {
   verifySeal(seal: Seal): void {
     const entry = seal.resultId + seal.signature;
     if (entry === this.genesisEntry || this.verifiedEntries.has(entry)) return;
-    if (!this.hasValidSignature(seal)) {
+    if (!this.hasValidSignature(hexToBytes(seal.signature), "seal", hexToBytes(seal.resultId))) {
       throw new InvalidProofError(
         `the seal at height ${seal.height} is not signed by the seal_key of genesis ${this.genesis.hash}`,
       );
@@ -113,16 +113,22 @@ export class SealVerifier {
     this.onSeal?.(seal);
   }
 
-  private hasValidSignature(seal: Seal): boolean {
+  /** Returns the Unix time in milliseconds that proof shows for challenge, or throws InvalidProofError. */
+  verifyTimeProof(challenge: Uint8Array, proof: Uint8Array): bigint {
+    return Reader.decodeAll("time proof", proof, (reader) => {
+      reader.readVersion();
+      const [root, timeMs, signature] = [reader.readHash(), reader.readVarint(), reader.readFixed(SIGNATURE_BYTES)];
+      verifyPath(reader, "challenge", challenge, root);
+      if (this.hasValidSignature(signature, "time", root, encodeBigEndian(timeMs))) return timeMs;
+      throw new InvalidProofError(`the time ${timeMs} is not signed by the seal_key of genesis ${this.genesis.hash}`);
+    });
+  }
+
+  private hasValidSignature(signature: Uint8Array, domain: "seal" | "time", ...subject: Uint8Array[]): boolean {
     const scheme = bls12_381.shortSignatures;
-    const statement = makeStatement(
-      "seal",
-      hexToBytes(this.genesis.hash),
-      encodeBigEndian(EPOCH),
-      hexToBytes(seal.resultId),
-    );
+    const statement = makeStatement(domain, hexToBytes(this.genesis.hash), encodeBigEndian(EPOCH), ...subject);
     try {
-      return scheme.verify(hexToBytes(seal.signature), scheme.hash(statement, CIPHERSUITE), this.key);
+      return scheme.verify(signature, scheme.hash(statement, CIPHERSUITE), this.key);
     } catch {
       return false; // The signature is not a finite point of G1.
     }

@@ -43,6 +43,8 @@ const (
 	// LedgerServiceProveLatestProcedure is the fully-qualified name of the LedgerService's ProveLatest
 	// RPC.
 	LedgerServiceProveLatestProcedure = "/remint.v1.LedgerService/ProveLatest"
+	// LedgerServiceProveTimeProcedure is the fully-qualified name of the LedgerService's ProveTime RPC.
+	LedgerServiceProveTimeProcedure = "/remint.v1.LedgerService/ProveTime"
 	// LedgerServiceGetStatusProcedure is the fully-qualified name of the LedgerService's GetStatus RPC.
 	LedgerServiceGetStatusProcedure = "/remint.v1.LedgerService/GetStatus"
 	// LedgerServiceStreamBlocksProcedure is the fully-qualified name of the LedgerService's
@@ -68,6 +70,9 @@ type LedgerServiceClient interface {
 	// ProveLatest returns one proof for all queries at the latest sealed height. It is several times
 	// shorter than the proofs of Read, and the client derives the values from it.
 	ProveLatest(context.Context, *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error)
+	// ProveTime returns the consensus nodes' signature of the present time and a random challenge. A client
+	// needs it only if its clock disagrees with the latest seal.
+	ProveTime(context.Context, *connect.Request[v1.ProveTimeRequest]) (*connect.Response[v1.ProveTimeResponse], error)
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// StreamBlocks streams sealed heights in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest]) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
@@ -112,6 +117,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("ProveLatest")),
 			connect.WithClientOptions(opts...),
 		),
+		proveTime: connect.NewClient[v1.ProveTimeRequest, v1.ProveTimeResponse](
+			httpClient,
+			baseURL+LedgerServiceProveTimeProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ProveTime")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+LedgerServiceGetStatusProcedure,
@@ -145,6 +156,7 @@ type ledgerServiceClient struct {
 	getReceipt    *connect.Client[v1.GetReceiptRequest, v1.GetReceiptResponse]
 	read          *connect.Client[v1.ReadRequest, v1.ReadResponse]
 	proveLatest   *connect.Client[v1.ProveLatestRequest, v1.ProveLatestResponse]
+	proveTime     *connect.Client[v1.ProveTimeRequest, v1.ProveTimeResponse]
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	streamBlocks  *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
 	getChunkData  *connect.Client[v1.GetChunkDataRequest, v1.GetChunkDataResponse]
@@ -169,6 +181,11 @@ func (c *ledgerServiceClient) Read(ctx context.Context, req *connect.Request[v1.
 // ProveLatest calls remint.v1.LedgerService.ProveLatest.
 func (c *ledgerServiceClient) ProveLatest(ctx context.Context, req *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error) {
 	return c.proveLatest.CallUnary(ctx, req)
+}
+
+// ProveTime calls remint.v1.LedgerService.ProveTime.
+func (c *ledgerServiceClient) ProveTime(ctx context.Context, req *connect.Request[v1.ProveTimeRequest]) (*connect.Response[v1.ProveTimeResponse], error) {
+	return c.proveTime.CallUnary(ctx, req)
 }
 
 // GetStatus calls remint.v1.LedgerService.GetStatus.
@@ -203,6 +220,9 @@ type LedgerServiceHandler interface {
 	// ProveLatest returns one proof for all queries at the latest sealed height. It is several times
 	// shorter than the proofs of Read, and the client derives the values from it.
 	ProveLatest(context.Context, *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error)
+	// ProveTime returns the consensus nodes' signature of the present time and a random challenge. A client
+	// needs it only if its clock disagrees with the latest seal.
+	ProveTime(context.Context, *connect.Request[v1.ProveTimeRequest]) (*connect.Response[v1.ProveTimeResponse], error)
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// StreamBlocks streams sealed heights in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error
@@ -243,6 +263,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("ProveLatest")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceProveTimeHandler := connect.NewUnaryHandler(
+		LedgerServiceProveTimeProcedure,
+		svc.ProveTime,
+		connect.WithSchema(ledgerServiceMethods.ByName("ProveTime")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetStatusHandler := connect.NewUnaryHandler(
 		LedgerServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -277,6 +303,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceReadHandler.ServeHTTP(w, r)
 		case LedgerServiceProveLatestProcedure:
 			ledgerServiceProveLatestHandler.ServeHTTP(w, r)
+		case LedgerServiceProveTimeProcedure:
+			ledgerServiceProveTimeHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatusProcedure:
 			ledgerServiceGetStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamBlocksProcedure:
@@ -308,6 +336,10 @@ func (UnimplementedLedgerServiceHandler) Read(context.Context, *connect.Request[
 
 func (UnimplementedLedgerServiceHandler) ProveLatest(context.Context, *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.LedgerService.ProveLatest is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ProveTime(context.Context, *connect.Request[v1.ProveTimeRequest]) (*connect.Response[v1.ProveTimeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.LedgerService.ProveTime is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {

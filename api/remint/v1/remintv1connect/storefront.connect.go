@@ -42,6 +42,9 @@ const (
 	// StorefrontServiceListDropsProcedure is the fully-qualified name of the StorefrontService's
 	// ListDrops RPC.
 	StorefrontServiceListDropsProcedure = "/remint.v1.StorefrontService/ListDrops"
+	// StorefrontServiceListKeyAccountsProcedure is the fully-qualified name of the StorefrontService's
+	// ListKeyAccounts RPC.
+	StorefrontServiceListKeyAccountsProcedure = "/remint.v1.StorefrontService/ListKeyAccounts"
 	// StorefrontServiceListTransactionsProcedure is the fully-qualified name of the StorefrontService's
 	// ListTransactions RPC.
 	StorefrontServiceListTransactionsProcedure = "/remint.v1.StorefrontService/ListTransactions"
@@ -67,6 +70,9 @@ type StorefrontServiceClient interface {
 	ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error)
 	// ListDrops returns drop IDs in ascending order. LedgerService.Read proves each drop.
 	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
+	// ListKeyAccounts returns, in ascending order, the accounts that have given a key the right to sign, other
+	// than by open_account. LedgerService.Read proves whether each still has the key.
+	ListKeyAccounts(context.Context, *connect.Request[v1.ListKeyAccountsRequest]) (*connect.Response[v1.ListKeyAccountsResponse], error)
 	// ListTransactions returns the executed transactions that involve an account, newest first.
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
 	// ListItemHistory returns the successful transactions that minted or changed an item, newest first.
@@ -108,6 +114,12 @@ func NewStorefrontServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(storefrontServiceMethods.ByName("ListDrops")),
 			connect.WithClientOptions(opts...),
 		),
+		listKeyAccounts: connect.NewClient[v1.ListKeyAccountsRequest, v1.ListKeyAccountsResponse](
+			httpClient,
+			baseURL+StorefrontServiceListKeyAccountsProcedure,
+			connect.WithSchema(storefrontServiceMethods.ByName("ListKeyAccounts")),
+			connect.WithClientOptions(opts...),
+		),
 		listTransactions: connect.NewClient[v1.ListTransactionsRequest, v1.ListTransactionsResponse](
 			httpClient,
 			baseURL+StorefrontServiceListTransactionsProcedure,
@@ -146,6 +158,7 @@ type storefrontServiceClient struct {
 	listItems        *connect.Client[v1.ListItemsRequest, v1.ListItemsResponse]
 	listListings     *connect.Client[v1.ListListingsRequest, v1.ListListingsResponse]
 	listDrops        *connect.Client[v1.ListDropsRequest, v1.ListDropsResponse]
+	listKeyAccounts  *connect.Client[v1.ListKeyAccountsRequest, v1.ListKeyAccountsResponse]
 	listTransactions *connect.Client[v1.ListTransactionsRequest, v1.ListTransactionsResponse]
 	listItemHistory  *connect.Client[v1.ListItemHistoryRequest, v1.ListItemHistoryResponse]
 	listPayouts      *connect.Client[v1.ListPayoutsRequest, v1.ListPayoutsResponse]
@@ -166,6 +179,11 @@ func (c *storefrontServiceClient) ListListings(ctx context.Context, req *connect
 // ListDrops calls remint.v1.StorefrontService.ListDrops.
 func (c *storefrontServiceClient) ListDrops(ctx context.Context, req *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error) {
 	return c.listDrops.CallUnary(ctx, req)
+}
+
+// ListKeyAccounts calls remint.v1.StorefrontService.ListKeyAccounts.
+func (c *storefrontServiceClient) ListKeyAccounts(ctx context.Context, req *connect.Request[v1.ListKeyAccountsRequest]) (*connect.Response[v1.ListKeyAccountsResponse], error) {
+	return c.listKeyAccounts.CallUnary(ctx, req)
 }
 
 // ListTransactions calls remint.v1.StorefrontService.ListTransactions.
@@ -201,6 +219,9 @@ type StorefrontServiceHandler interface {
 	ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error)
 	// ListDrops returns drop IDs in ascending order. LedgerService.Read proves each drop.
 	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
+	// ListKeyAccounts returns, in ascending order, the accounts that have given a key the right to sign, other
+	// than by open_account. LedgerService.Read proves whether each still has the key.
+	ListKeyAccounts(context.Context, *connect.Request[v1.ListKeyAccountsRequest]) (*connect.Response[v1.ListKeyAccountsResponse], error)
 	// ListTransactions returns the executed transactions that involve an account, newest first.
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
 	// ListItemHistory returns the successful transactions that minted or changed an item, newest first.
@@ -236,6 +257,12 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 		StorefrontServiceListDropsProcedure,
 		svc.ListDrops,
 		connect.WithSchema(storefrontServiceMethods.ByName("ListDrops")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storefrontServiceListKeyAccountsHandler := connect.NewUnaryHandler(
+		StorefrontServiceListKeyAccountsProcedure,
+		svc.ListKeyAccounts,
+		connect.WithSchema(storefrontServiceMethods.ByName("ListKeyAccounts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storefrontServiceListTransactionsHandler := connect.NewUnaryHandler(
@@ -276,6 +303,8 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 			storefrontServiceListListingsHandler.ServeHTTP(w, r)
 		case StorefrontServiceListDropsProcedure:
 			storefrontServiceListDropsHandler.ServeHTTP(w, r)
+		case StorefrontServiceListKeyAccountsProcedure:
+			storefrontServiceListKeyAccountsHandler.ServeHTTP(w, r)
 		case StorefrontServiceListTransactionsProcedure:
 			storefrontServiceListTransactionsHandler.ServeHTTP(w, r)
 		case StorefrontServiceListItemHistoryProcedure:
@@ -305,6 +334,10 @@ func (UnimplementedStorefrontServiceHandler) ListListings(context.Context, *conn
 
 func (UnimplementedStorefrontServiceHandler) ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListDrops is not implemented"))
+}
+
+func (UnimplementedStorefrontServiceHandler) ListKeyAccounts(context.Context, *connect.Request[v1.ListKeyAccountsRequest]) (*connect.Response[v1.ListKeyAccountsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListKeyAccounts is not implemented"))
 }
 
 func (UnimplementedStorefrontServiceHandler) ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error) {

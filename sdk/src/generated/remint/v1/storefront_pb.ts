@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/storefront.proto.
  */
 export const file_remint_v1_storefront: GenFile = /*@__PURE__*/
-  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNImMKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDEIICgZfcHJpY2UiVwoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCJzChFMaXN0SXRlbXNSZXNwb25zZRIhCgVpdGVtcxgBIAMoCzISLnJlbWludC52MS5JdGVtUm93EhMKC25leHRfY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBBIWCg5pbmRleGVkX2hlaWdodBgEIAEoBCJXChNMaXN0TGlzdGluZ3NSZXF1ZXN0EgwKBGRyb3AYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhMKC3dpdGhfcHJvb2ZzGAMgASgIInYKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEIjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIt4CCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgBiAEBQgoKCF9zcG9uc29yQgYKBF9mZWUi6wQKCU9wZXJhdGlvbhIKCgJvcBgBIAEoCRIPCgJ0bxgCIAEoBEgAiAEBEhMKBmFtb3VudBgDIAEoBEgBiAEBEhEKBGRyb3AYBCABKARIAogBARITCgZzZXJpYWwYBSABKARIA4gBARISCgVwcmljZRgGIAEoBEgEiAEBEhYKCW1heF9wcmljZRgHIAEoBEgFiAEBEhMKBnN1cHBseRgIIAEoBEgGiAEBEhIKBWxpbWl0GAkgASgESAeIAQESGAoLcm95YWx0eV9icHMYCiABKARICIgBARIaCg1zdGFydF90aW1lX21zGAsgASgESAmIAQESEgoKcHVibGljX2tleRgMIAEoDBILCgNrZXkYFCABKAwSFQoIZGVsYXlfbXMYFSABKARICogBARIQCghtZXRhZGF0YRgNIAEoDBIUCgdjcmVhdG9yGA4gASgESAuIAQESFQoIY29zaWduZXIYHiABKARIDIgBARIYCgtlbmRfdGltZV9tcxgfIAEoBEgNiAEBEhIKBWVudHJ5GCAgASgESA6IAQESDAoEc2VhbBghIAEoDBIRCglyZWZlcmVuY2UYIiABKAlCBQoDX3RvQgkKB19hbW91bnRCBwoFX2Ryb3BCCQoHX3NlcmlhbEIICgZfcHJpY2VCDAoKX21heF9wcmljZUIJCgdfc3VwcGx5QggKBl9saW1pdEIOCgxfcm95YWx0eV9icHNCEAoOX3N0YXJ0X3RpbWVfbXNCCwoJX2RlbGF5X21zQgoKCF9jcmVhdG9yQgsKCV9jb3NpZ25lckIOCgxfZW5kX3RpbWVfbXNCCAoGX2VudHJ5IoQBCgRTYWxlEg4KBnNlbGxlchgBIAEoBBINCgVwcmljZRgCIAEoBBINCgVidXllchgDIAEoBBIPCgdjcmVhdG9yGAQgASgEEg8KB3JveWFsdHkYBSABKAQSEwoLbWFya2V0cGxhY2UYBiABKAQSFwoPbWFya2V0cGxhY2VfZmVlGAcgASgEIikKBkVzY3JvdxIPCgdhY2NvdW50GAEgASgEEg4KBmFtb3VudBgCIAEoBCKPAQoXTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgDIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAQgASgIEhYKDndpdGhfc3BvbnNvcmVkGAUgASgIImkKGExpc3RUcmFuc2FjdGlvbnNSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQibAoWTGlzdEl0ZW1IaXN0b3J5UmVxdWVzdBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBBIdCgRwYWdlGAMgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgEIAEoCCJoChdMaXN0SXRlbUhpc3RvcnlSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQiRAoSTGlzdFBheW91dHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlImYKE0xpc3RQYXlvdXRzUmVzcG9uc2USIgoHcGF5b3V0cxgBIAMoCzIRLnJlbWludC52MS5QYXlvdXQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQicwoGUGF5b3V0Eg0KBWVwb2NoGAEgASgEEg4KBmhlaWdodBgCIAEoBBIPCgd0aW1lX21zGAMgASgEEg4KBmFtb3VudBgEIAEoBBISCgpwb29sX3Byb29mGAUgASgMEhUKDWFjY291bnRfcHJvb2YYBiABKAwiLwoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgMIjkKFkdldFRyYW5zYWN0aW9uUmVzcG9uc2USHwoFZXZlbnQYASABKAsyEC5yZW1pbnQudjEuRXZlbnQiqQEKE1N0cmVhbUV2ZW50c1JlcXVlc3QSDgoGY3Vyc29yGAEgASgJEhQKB2FjY291bnQYAiABKARIAIgBARIRCgRkcm9wGAMgASgESAGIAQESFQoNd2l0aF9yZWNlaXB0cxgEIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAUgASgIEhYKDndpdGhfc3BvbnNvcmVkGAYgASgIQgoKCF9hY2NvdW50QgcKBV9kcm9wIm8KFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBIOCgZjdXJzb3IYAiABKAkSJQoIcHJvZ3Jlc3MYAyABKAsyEy5yZW1pbnQudjEuUHJvZ3Jlc3MyowUKEVN0b3JlZnJvbnRTZXJ2aWNlEkYKCUxpc3RJdGVtcxIbLnJlbWludC52MS5MaXN0SXRlbXNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3RJdGVtc1Jlc3BvbnNlEk8KDExpc3RMaXN0aW5ncxIeLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXF1ZXN0Gh8ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1Jlc3BvbnNlEkYKCUxpc3REcm9wcxIbLnJlbWludC52MS5MaXN0RHJvcHNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3REcm9wc1Jlc3BvbnNlElsKEExpc3RUcmFuc2FjdGlvbnMSIi5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QaIy5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlElgKD0xpc3RJdGVtSGlzdG9yeRIhLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEkwKC0xpc3RQYXlvdXRzEh0ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVxdWVzdBoeLnJlbWludC52MS5MaXN0UGF5b3V0c1Jlc3BvbnNlElUKDkdldFRyYW5zYWN0aW9uEiAucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAFCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw", [file_remint_v1_ledger]);
+  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNImMKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDEIICgZfcHJpY2UiVwoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCJzChFMaXN0SXRlbXNSZXNwb25zZRIhCgVpdGVtcxgBIAMoCzISLnJlbWludC52MS5JdGVtUm93EhMKC25leHRfY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBBIWCg5pbmRleGVkX2hlaWdodBgEIAEoBCJXChNMaXN0TGlzdGluZ3NSZXF1ZXN0EgwKBGRyb3AYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhMKC3dpdGhfcHJvb2ZzGAMgASgIInYKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEIjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIt4CCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgBiAEBQgoKCF9zcG9uc29yQgYKBF9mZWUi6wQKCU9wZXJhdGlvbhIKCgJvcBgBIAEoCRIPCgJ0bxgCIAEoBEgAiAEBEhMKBmFtb3VudBgDIAEoBEgBiAEBEhEKBGRyb3AYBCABKARIAogBARITCgZzZXJpYWwYBSABKARIA4gBARISCgVwcmljZRgGIAEoBEgEiAEBEhYKCW1heF9wcmljZRgHIAEoBEgFiAEBEhMKBnN1cHBseRgIIAEoBEgGiAEBEhIKBWxpbWl0GAkgASgESAeIAQESGAoLcm95YWx0eV9icHMYCiABKARICIgBARIaCg1zdGFydF90aW1lX21zGAsgASgESAmIAQESEgoKcHVibGljX2tleRgMIAEoDBILCgNrZXkYFCABKAwSFQoIZGVsYXlfbXMYFSABKARICogBARIQCghtZXRhZGF0YRgNIAEoDBIUCgdjcmVhdG9yGA4gASgESAuIAQESFQoIY29zaWduZXIYHiABKARIDIgBARIYCgtlbmRfdGltZV9tcxgfIAEoBEgNiAEBEhIKBWVudHJ5GCAgASgESA6IAQESDAoEc2VhbBghIAEoDBIRCglyZWZlcmVuY2UYIiABKAlCBQoDX3RvQgkKB19hbW91bnRCBwoFX2Ryb3BCCQoHX3NlcmlhbEIICgZfcHJpY2VCDAoKX21heF9wcmljZUIJCgdfc3VwcGx5QggKBl9saW1pdEIOCgxfcm95YWx0eV9icHNCEAoOX3N0YXJ0X3RpbWVfbXNCCwoJX2RlbGF5X21zQgoKCF9jcmVhdG9yQgsKCV9jb3NpZ25lckIOCgxfZW5kX3RpbWVfbXNCCAoGX2VudHJ5IoQBCgRTYWxlEg4KBnNlbGxlchgBIAEoBBINCgVwcmljZRgCIAEoBBINCgVidXllchgDIAEoBBIPCgdjcmVhdG9yGAQgASgEEg8KB3JveWFsdHkYBSABKAQSEwoLbWFya2V0cGxhY2UYBiABKAQSFwoPbWFya2V0cGxhY2VfZmVlGAcgASgEIikKBkVzY3JvdxIPCgdhY2NvdW50GAEgASgEEg4KBmFtb3VudBgCIAEoBCJEChZMaXN0S2V5QWNjb3VudHNSZXF1ZXN0EgsKA2tleRgBIAEoDBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2UiWAoXTGlzdEtleUFjY291bnRzUmVzcG9uc2USEAoIYWNjb3VudHMYASADKAQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQijwEKF0xpc3RUcmFuc2FjdGlvbnNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYAyABKAgSFQoNd2l0aF9lYXJuaW5ncxgEIAEoCBIWCg53aXRoX3Nwb25zb3JlZBgFIAEoCCJpChhMaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEImwKFkxpc3RJdGVtSGlzdG9yeVJlcXVlc3QSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSHQoEcGFnZRgDIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgiaAoXTGlzdEl0ZW1IaXN0b3J5UmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIkQKEkxpc3RQYXlvdXRzUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZSJmChNMaXN0UGF5b3V0c1Jlc3BvbnNlEiIKB3BheW91dHMYASADKAsyES5yZW1pbnQudjEuUGF5b3V0EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEInMKBlBheW91dBINCgVlcG9jaBgBIAEoBBIOCgZoZWlnaHQYAiABKAQSDwoHdGltZV9tcxgDIAEoBBIOCgZhbW91bnQYBCABKAQSEgoKcG9vbF9wcm9vZhgFIAEoDBIVCg1hY2NvdW50X3Byb29mGAYgASgMIi8KFUdldFRyYW5zYWN0aW9uUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI5ChZHZXRUcmFuc2FjdGlvblJlc3BvbnNlEh8KBWV2ZW50GAEgASgLMhAucmVtaW50LnYxLkV2ZW50IqkBChNTdHJlYW1FdmVudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIUCgdhY2NvdW50GAIgASgESACIAQESEQoEZHJvcBgDIAEoBEgBiAEBEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSFQoNd2l0aF9lYXJuaW5ncxgFIAEoCBIWCg53aXRoX3Nwb25zb3JlZBgGIAEoCEIKCghfYWNjb3VudEIHCgVfZHJvcCJvChRTdHJlYW1FdmVudHNSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSDgoGY3Vyc29yGAIgASgJEiUKCHByb2dyZXNzGAMgASgLMhMucmVtaW50LnYxLlByb2dyZXNzMv0FChFTdG9yZWZyb250U2VydmljZRJGCglMaXN0SXRlbXMSGy5yZW1pbnQudjEuTGlzdEl0ZW1zUmVxdWVzdBocLnJlbWludC52MS5MaXN0SXRlbXNSZXNwb25zZRJPCgxMaXN0TGlzdGluZ3MSHi5yZW1pbnQudjEuTGlzdExpc3RpbmdzUmVxdWVzdBofLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXNwb25zZRJGCglMaXN0RHJvcHMSGy5yZW1pbnQudjEuTGlzdERyb3BzUmVxdWVzdBocLnJlbWludC52MS5MaXN0RHJvcHNSZXNwb25zZRJYCg9MaXN0S2V5QWNjb3VudHMSIS5yZW1pbnQudjEuTGlzdEtleUFjY291bnRzUmVxdWVzdBoiLnJlbWludC52MS5MaXN0S2V5QWNjb3VudHNSZXNwb25zZRJbChBMaXN0VHJhbnNhY3Rpb25zEiIucmVtaW50LnYxLkxpc3RUcmFuc2FjdGlvbnNSZXF1ZXN0GiMucmVtaW50LnYxLkxpc3RUcmFuc2FjdGlvbnNSZXNwb25zZRJYCg9MaXN0SXRlbUhpc3RvcnkSIS5yZW1pbnQudjEuTGlzdEl0ZW1IaXN0b3J5UmVxdWVzdBoiLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXNwb25zZRJMCgtMaXN0UGF5b3V0cxIdLnJlbWludC52MS5MaXN0UGF5b3V0c1JlcXVlc3QaHi5yZW1pbnQudjEuTGlzdFBheW91dHNSZXNwb25zZRJVCg5HZXRUcmFuc2FjdGlvbhIgLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlcXVlc3QaIS5yZW1pbnQudjEuR2V0VHJhbnNhY3Rpb25SZXNwb25zZRJRCgxTdHJlYW1FdmVudHMSHi5yZW1pbnQudjEuU3RyZWFtRXZlbnRzUmVxdWVzdBofLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXNwb25zZTABQjFaL2dpdGh1Yi5jb20vcmVtaW50L3JlbWludC9hcGkvcmVtaW50L3YxO3JlbWludHYxYgZwcm90bzM", [file_remint_v1_ledger]);
 
 /**
  * Page selects part of a list. A page may be short or empty before the end of the list: only an
@@ -558,6 +558,57 @@ export const EscrowSchema: GenMessage<Escrow> = /*@__PURE__*/
  * A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
  * account that it created, the owner of the entry that it settled or the issuer that co-signed its redemption.
  *
+ * @generated from message remint.v1.ListKeyAccountsRequest
+ */
+export type ListKeyAccountsRequest = Message<"remint.v1.ListKeyAccountsRequest"> & {
+  /**
+   * 32 bytes of Ed25519, or 33 of a passkey.
+   *
+   * @generated from field: bytes key = 1;
+   */
+  key: Uint8Array;
+
+  /**
+   * @generated from field: remint.v1.Page page = 2;
+   */
+  page?: Page | undefined;
+};
+
+/**
+ * Describes the message remint.v1.ListKeyAccountsRequest.
+ * Use `create(ListKeyAccountsRequestSchema)` to create a new message.
+ */
+export const ListKeyAccountsRequestSchema: GenMessage<ListKeyAccountsRequest> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 12);
+
+/**
+ * @generated from message remint.v1.ListKeyAccountsResponse
+ */
+export type ListKeyAccountsResponse = Message<"remint.v1.ListKeyAccountsResponse"> & {
+  /**
+   * @generated from field: repeated uint64 accounts = 1;
+   */
+  accounts: bigint[];
+
+  /**
+   * @generated from field: string next_cursor = 2;
+   */
+  nextCursor: string;
+
+  /**
+   * @generated from field: uint64 indexed_height = 3;
+   */
+  indexedHeight: bigint;
+};
+
+/**
+ * Describes the message remint.v1.ListKeyAccountsResponse.
+ * Use `create(ListKeyAccountsResponseSchema)` to create a new message.
+ */
+export const ListKeyAccountsResponseSchema: GenMessage<ListKeyAccountsResponse> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 13);
+
+/**
  * @generated from message remint.v1.ListTransactionsRequest
  */
 export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest"> & {
@@ -596,7 +647,7 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
  * Use `create(ListTransactionsRequestSchema)` to create a new message.
  */
 export const ListTransactionsRequestSchema: GenMessage<ListTransactionsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 12);
+  messageDesc(file_remint_v1_storefront, 14);
 
 /**
  * @generated from message remint.v1.ListTransactionsResponse
@@ -625,7 +676,7 @@ export type ListTransactionsResponse = Message<"remint.v1.ListTransactionsRespon
  * Use `create(ListTransactionsResponseSchema)` to create a new message.
  */
 export const ListTransactionsResponseSchema: GenMessage<ListTransactionsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 13);
+  messageDesc(file_remint_v1_storefront, 15);
 
 /**
  * @generated from message remint.v1.ListItemHistoryRequest
@@ -657,7 +708,7 @@ export type ListItemHistoryRequest = Message<"remint.v1.ListItemHistoryRequest">
  * Use `create(ListItemHistoryRequestSchema)` to create a new message.
  */
 export const ListItemHistoryRequestSchema: GenMessage<ListItemHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 14);
+  messageDesc(file_remint_v1_storefront, 16);
 
 /**
  * @generated from message remint.v1.ListItemHistoryResponse
@@ -686,7 +737,7 @@ export type ListItemHistoryResponse = Message<"remint.v1.ListItemHistoryResponse
  * Use `create(ListItemHistoryResponseSchema)` to create a new message.
  */
 export const ListItemHistoryResponseSchema: GenMessage<ListItemHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 15);
+  messageDesc(file_remint_v1_storefront, 17);
 
 /**
  * @generated from message remint.v1.ListPayoutsRequest
@@ -708,7 +759,7 @@ export type ListPayoutsRequest = Message<"remint.v1.ListPayoutsRequest"> & {
  * Use `create(ListPayoutsRequestSchema)` to create a new message.
  */
 export const ListPayoutsRequestSchema: GenMessage<ListPayoutsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 16);
+  messageDesc(file_remint_v1_storefront, 18);
 
 /**
  * @generated from message remint.v1.ListPayoutsResponse
@@ -737,7 +788,7 @@ export type ListPayoutsResponse = Message<"remint.v1.ListPayoutsResponse"> & {
  * Use `create(ListPayoutsResponseSchema)` to create a new message.
  */
 export const ListPayoutsResponseSchema: GenMessage<ListPayoutsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 17);
+  messageDesc(file_remint_v1_storefront, 19);
 
 /**
  * Payout is an account's part of one division of the fee pool. It follows from the two proofs and
@@ -786,7 +837,7 @@ export type Payout = Message<"remint.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 18);
+  messageDesc(file_remint_v1_storefront, 20);
 
 /**
  * @generated from message remint.v1.GetTransactionRequest
@@ -803,7 +854,7 @@ export type GetTransactionRequest = Message<"remint.v1.GetTransactionRequest"> &
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 19);
+  messageDesc(file_remint_v1_storefront, 21);
 
 /**
  * @generated from message remint.v1.GetTransactionResponse
@@ -820,7 +871,7 @@ export type GetTransactionResponse = Message<"remint.v1.GetTransactionResponse">
  * Use `create(GetTransactionResponseSchema)` to create a new message.
  */
 export const GetTransactionResponseSchema: GenMessage<GetTransactionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 20);
+  messageDesc(file_remint_v1_storefront, 22);
 
 /**
  * @generated from message remint.v1.StreamEventsRequest
@@ -871,7 +922,7 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 21);
+  messageDesc(file_remint_v1_storefront, 23);
 
 /**
  * The first response is sent at once, and later ones at least once a second, also without events.
@@ -902,7 +953,7 @@ export type StreamEventsResponse = Message<"remint.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 22);
+  messageDesc(file_remint_v1_storefront, 24);
 
 /**
  * StorefrontService answers from a gateway's indexes. Each row can be proven, but a list is only
@@ -940,6 +991,17 @@ export const StorefrontService: GenService<{
     methodKind: "unary";
     input: typeof ListDropsRequestSchema;
     output: typeof ListDropsResponseSchema;
+  },
+  /**
+   * ListKeyAccounts returns, in ascending order, the accounts that have given a key the right to sign, other
+   * than by open_account. LedgerService.Read proves whether each still has the key.
+   *
+   * @generated from rpc remint.v1.StorefrontService.ListKeyAccounts
+   */
+  listKeyAccounts: {
+    methodKind: "unary";
+    input: typeof ListKeyAccountsRequestSchema;
+    output: typeof ListKeyAccountsResponseSchema;
   },
   /**
    * ListTransactions returns the executed transactions that involve an account, newest first.

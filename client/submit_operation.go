@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+)
+
+// SubmitOperation signs operation and submits it. If a slow local clock makes that transaction expire
+// early, it signs once more with the ledger's time and the same nonce, after the proof that the first will
+// never execute. It also returns the last transaction, which is safe to pass to Submit after an error.
+func (c *Client) SubmitOperation(
+	ctx context.Context, account uint64, key *PrivateKey, operation Operation,
+) (*Transaction, *Receipt, error) {
+	return c.SubmitWithOptions(ctx, account, key, operation, SignOptions{})
+}
+
+// SubmitSponsored is SubmitOperation for a transaction whose fee sponsor pays. With a nil sponsor, account pays.
+func (c *Client) SubmitSponsored(
+	ctx context.Context, account uint64, key *PrivateKey, operation Operation, sponsor Sponsor,
+) (*Transaction, *Receipt, error) {
+	return c.SubmitWithOptions(ctx, account, key, operation, SignOptions{Sponsor: sponsor})
+}
+
+// SubmitWithOptions is SubmitOperation with options. It never signs again if options has an Expiry. A call that
+// repeats the Nonce of an executed transaction returns ErrNonceUsed, or the first receipt if the bytes are equal.
+func (c *Client) SubmitWithOptions(
+	ctx context.Context, account uint64, key *PrivateKey, operation Operation, options SignOptions,
+) (*Transaction, *Receipt, error) {
+	startTime, nonce := time.Now(), c.selectNonce(account, options)
+	signAndSubmit := func() (*Transaction, *Receipt, error) {
+		transaction, err := c.signOperation(ctx, account, key, operation, nonce, c.completeExpiry(options))
+		if err != nil {
+			return nil, nil, err
+		}
+		receipt, err := c.Submit(ctx, transaction)
+		return transaction, receipt, err
+	}
+	transaction, receipt, err := signAndSubmit()
+	if transaction == nil || !options.Expiry.IsZero() {
+		return transaction, receipt, err
+	}
+	isExpired := errors.Is(err, ErrExpired) || err == nil && receipt.reason == protocol.CodeExpired
+	// An execution during this call is too recent to be evicted. Only the wall clock counts a suspension.
+	elapsed := max(time.Since(startTime), time.Since(startTime.Round(0)))
+	if !isExpired && !errors.Is(err, ErrNonceEvicted) || elapsed > DefaultLifetime/2 {
+		return transaction, receipt, err
+	}
+	return signAndSubmit()
+}
