@@ -9,12 +9,13 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/protocol"
 )
 
 const (
 	// maxResponseBytes admits 1,024 answers with two proofs each, and maxBlockBytes a full block.
 	maxResponseBytes = 16 << 20
-	maxBlockBytes    = 128 << 20
+	maxBlockBytes    = protocol.MaxSealedBlockBytes + 1<<10
 	// The budget of each gateway for replacing its connection.
 	reconnectsPerSecond = 2
 	reconnectBurst      = 8

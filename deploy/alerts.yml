@@ -68,6 +68,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot write or verify its archive"}
 
+      - alert: RemintArchiveLoss
+        expr: increase(remint_archive_lost_heights_total[1h]) > 0 or remint_archive_missing_heights > 0
+        labels: {severity: warning}
+        annotations: {summary: "The archive of {{ $labels.instance }} lacks or has lost segments"}
+
       - alert: RemintHistoryMissing
         expr: remint_replica_missing_heights > 0 and delta(remint_replica_missing_heights[10m]) >= 0
         for: 10m

@@ -70,3 +70,19 @@ tests:
         eval_time: 16m
         exp_alerts:
           - {exp_labels: {severity: warning, instance: b}, exp_annotations: {summary: b has not been ready for 15 minutes}}
+
+  - name: one archive loses a segment that is repaired between two scrapes, and another lacks one from the start
+    interval: 1m
+    input_series:
+      - {series: 'remint_archive_lost_heights_total{instance="a"}', values: 0x5 1024x10}
+      - {series: 'remint_archive_missing_heights{instance="a"}', values: 0x15}
+      - {series: 'remint_archive_missing_heights{instance="b"}', values: 1024x15}
+      - {series: 'remint_archive_missing_heights{instance="c"}', values: 0x15}
+    alert_rule_test:
+      - alertname: RemintArchiveLoss
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: The archive of a lacks or has lost segments}
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: The archive of b lacks or has lost segments}

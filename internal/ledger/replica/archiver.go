@@ -9,67 +9,102 @@ import (
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/objectstore"
 )
 
 const (
 	archiveInterval = time.Second
-	// The archive is listed once per maxListingInterval. While heights are missing, which another node
-	// may store meanwhile, listings may take 1/listingShare of the time.
-	maxListingInterval = time.Hour
-	listingShare       = 100
+	// Listings find the segments that have vanished. They take 1/listingShare of the time, within these intervals.
+	// While heights are missing, which another node may store meanwhile, the shortest is archiveInterval.
+	minListingInterval, maxListingInterval = 10 * time.Second, time.Hour
+	listingShare                           = 100
 )
+
+var errVanished = errors.New("a listing lacks them")
 
 // archiver copies each complete segment to the external archive, and deletes the local blocks below the
 // retention floor. It reads and verifies a segment immediately before that deletion (I17), so it
 // persists nothing. One job runs at a time, and nothing waits for it.
+//
+// A segment that vanishes or is damaged leaves stored. The backfill then fetches its heights from peers, and the
+// archiver stores them again.
 type archiver struct {
-	env node.Env
-	// workEnv runs the jobs. The end of an epoch does not wait for it.
-	workEnv node.Env
-	ledger  *ledger
-	remote  *remoteBlocks
+	env    node.Env
+	ledger *ledger
+	remote *remoteBlocks
 	// stored holds the heights of the segments that exist and are not known to be damaged. It is
 	// unknown while listedAt is zero.
 	stored          heights.Set
 	listedAt        time.Time
 	listingDuration time.Duration
+	// damaged holds the heights of the segments that exist but failed a read.
+	damaged heights.Set
 	// postponed holds the segments whose job failed. They wait until no other job is left.
-	postponed heights.Set
-	isBusy    bool
+	postponed         heights.Set
+	isBusy, isProbing bool
 	// uploadLag is the number of heights by which an upload is delayed. It is random, so that the nodes
 	// that share an archive seldom all upload one segment.
 	uploadLag uint64
 
-	failures        *node.FailureLog
-	unarchivedGauge prometheus.Gauge
+	failures                      *node.FailureLog
+	unarchivedGauge, missingGauge prometheus.Gauge
+	lostCounter                   prometheus.Counter
 }
 
-func startArchiver(env, workEnv node.Env, l *ledger, remote *remoteBlocks) *archiver {
+// startArchiver runs its jobs in the work of env.
+func startArchiver(env node.Env, l *ledger, remote *remoteBlocks) *archiver {
 	a := &archiver{
-		env: env, workEnv: workEnv, ledger: l, remote: remote,
+		env: env, ledger: l, remote: remote,
 		uploadLag:       env.Random().Uint64N(remote.GetHeights(0).Last/4 + 1),
 		failures:        node.NewFailureLog(env, "remint_archive_failures_total", "Failed listings, uploads and verifications of segments."),
 		unarchivedGauge: node.NewGauge(env, "remint_archive_pending_heights", "Sealed heights that are in no segment of the archive."),
+		missingGauge: node.NewGauge(env, "remint_archive_missing_heights",
+			"Heights below the retained ones that are neither on the disk nor in an intact segment."),
+		lostCounter: node.NewCounter(env, "remint_archive_lost_heights_total",
+			"Heights of segments that vanished or were damaged after they had been stored."),
 	}
-	node.Repeat(a.env, archiveInterval, func() {
-		a.unarchivedGauge.Set(float64(heights.MakeSet(1, l.getHeight()).RemoveRanges(a.stored...).CountHeights()))
-		a.startJob()
-	})
+	node.Repeat(a.env, archiveInterval, a.handleTick)
 	return a
+}
+
+func (a *archiver) handleTick() {
+	damage := a.remote.damage.Swap(nil)
+	if damage != nil {
+		a.recordDamage(damage.number, damage.err)
+	}
+	l := a.ledger
+	a.unarchivedGauge.Set(float64(heights.MakeSet(1, l.getHeight()).RemoveRanges(a.stored...).CountHeights()))
+	pruned := heights.MakeSet(1, l.getRetentionFloor()-1).RemoveRanges(l.extent.held...)
+	a.missingGauge.Set(float64(pruned.IntersectSet(a.listUnarchivedHeights()).CountHeights()))
+	if !a.isProbing && a.remote.NeedsProbe() {
+		a.probeStore()
+	}
+	a.startJob()
 }
 
 // runWork runs work off the loop, and then done unless the epoch has ended.
 func (a *archiver) runWork(work func() error, done func(error)) {
 	var err error
-	a.workEnv.Go(func() { err = work() }, func() { a.env.After(0, func() { done(err) }) })
+	a.env.Go(func() { err = work() }, func() { done(err) })
+}
+
+// probeStore does not wait for the current job, which may hang during an outage.
+func (a *archiver) probeStore() {
+	a.isProbing = true
+	a.runWork(a.remote.Probe, func(err error) {
+		a.isProbing = false
+		if err != nil {
+			a.failures.ReportFailure("cannot reach the archive", err)
+		}
+	})
 }
 
 func (a *archiver) isListingDue() bool {
-	interval := maxListingInterval
+	minInterval := minListingInterval
 	if len(a.ledger.listMissingHeights(a.listUnarchivedHeights())) > 0 {
-		interval = min(interval, max(archiveInterval, listingShare*a.listingDuration))
+		minInterval = archiveInterval
 	}
-	return a.env.Now().Sub(a.listedAt) >= interval || a.remote.CheckAvailable() != nil
+	return a.env.Now().Sub(a.listedAt) >= min(max(minInterval, listingShare*a.listingDuration), maxListingInterval)
 }
 
 func (a *archiver) startJob() {
@@ -78,33 +113,78 @@ func (a *archiver) startJob() {
 	deletable := a.remote.TrimToGroups(heights.MakeSet(1, l.getPruneHeight()), 0).IntersectSet(a.stored).IntersectSet(held)
 	unstored := a.remote.TrimToGroups(held.IntersectSet(heights.MakeSet(1, l.getHeight()-min(l.getHeight(), a.uploadLag))), 0).RemoveRanges(a.stored...)
 	switch {
-	case a.isBusy:
+	case a.isBusy || a.remote.CheckAvailable() != nil:
 	case a.isListingDue():
 		a.listSegments()
 	case len(deletable) > 0:
 		a.runSegmentJob(deletable[0].First, a.remote.verifySegment, l.deleteHeights)
 	case len(unstored) > 0:
-		a.runSegmentJob(unstored[0].First, a.remote.storeSegment, func(span heights.Range) { a.stored = a.stored.AddRange(span) })
+		a.runSegmentJob(unstored[0].First, a.remote.storeSegment, a.recordStored)
 	default:
 		a.postponed = nil
 	}
 }
 
+// listSegments also verifies one damaged segment again, which an operator or another node may have replaced.
 func (a *archiver) listSegments() {
-	var listed heights.Set
+	var listed, repaired heights.Set
+	var number uint64
+	hasDamage := len(a.damaged) > 0
+	if hasDamage {
+		number = a.remote.FindSegment(a.damaged[a.env.Random().IntN(len(a.damaged))].First)
+	}
 	startedAt := a.env.Now()
 	a.isBusy = true
 	a.runWork(func() (err error) {
 		listed, err = a.remote.ListHeights()
+		if hasDamage && a.remote.verifySegment(number) == nil {
+			repaired = heights.Set{a.remote.GetHeights(number)}
+		}
 		return err
 	}, func(err error) {
 		if a.isBusy = false; err != nil {
 			a.failures.ReportFailure("cannot list the archive", err)
 			return
 		}
-		a.stored, a.listedAt, a.listingDuration = listed, a.env.Now(), a.env.Now().Sub(startedAt)
+		a.damaged = a.damaged.IntersectSet(listed).RemoveRanges(repaired...)
+		a.recordListing(listed.RemoveRanges(a.damaged...))
+		a.listedAt, a.listingDuration = a.env.Now(), a.env.Now().Sub(startedAt)
 		a.startJob()
 	})
+}
+
+func (a *archiver) recordListing(intact heights.Set) {
+	if a.listedAt.IsZero() {
+		// The node does not know what the archive held before its start.
+		pruned := heights.MakeSet(1, a.ledger.getRetentionFloor()-1).RemoveRanges(a.ledger.extent.held...)
+		absent := pruned.RemoveRanges(intact...)
+		if len(absent) > 0 {
+			a.env.Logger().Warn("fetching the old heights that the archive lacks from peers", "heights", absent.String())
+		}
+	}
+	a.recordLoss(a.stored.RemoveRanges(intact...), errVanished)
+	a.stored = intact
+}
+
+func (a *archiver) recordStored(span heights.Range) {
+	a.stored, a.damaged = a.stored.AddRange(span), a.damaged.RemoveRanges(span)
+}
+
+// recordDamage makes a segment count as absent, so that it is fetched and stored again.
+func (a *archiver) recordDamage(number uint64, cause error) {
+	span := a.remote.GetHeights(number)
+	a.recordLoss(a.stored.IntersectSet(heights.Set{span}), cause)
+	a.stored = a.stored.RemoveRanges(span)
+	if !errors.Is(cause, objectstore.ErrNotFound) {
+		a.damaged = a.damaged.AddRange(span)
+	}
+}
+
+func (a *archiver) recordLoss(lost heights.Set, cause error) {
+	if len(lost) > 0 {
+		a.lostCounter.Add(float64(lost.CountHeights()))
+		a.env.Logger().Error("the archive has lost segments", "heights", lost.String(), "error", cause)
+	}
 }
 
 // runSegmentJob runs job for the segment of height, and passes its heights to onSuccess.
@@ -123,10 +203,9 @@ func (a *archiver) runSegmentJob(height uint64, job func(number uint64) error, o
 	})
 }
 
-// reportFailure makes a damaged segment of height count as absent, so that it is fetched and stored again.
 func (a *archiver) reportFailure(height uint64, err error) {
 	if errors.Is(err, segments.ErrDamaged) {
-		a.stored = a.stored.RemoveRanges(a.remote.GetHeights(a.remote.FindSegment(height)))
+		a.recordDamage(a.remote.FindSegment(height), err)
 	}
 	a.failures.ReportFailure("cannot store or verify a segment", err)
 }

@@ -29,8 +29,10 @@ func getBackfillDelay(byteCount int) time.Duration {
 
 // blocksFetch is a BlocksRequest with the fragments of its reply.
 type blocksFetch struct {
-	request       BlocksRequest
-	holder        *holder
+	request BlocksRequest
+	holder  *holder
+	// prefix is nil, or holds the verified chunks of the first block that earlier replies had.
+	prefix        *Sealed
 	fragments     [][]byte
 	cancelTimeout func()
 }
@@ -72,8 +74,7 @@ func startBackfill(env node.Env, config backfillConfig) *backfill {
 		backfillConfig: config, env: env,
 		missingGauge: node.NewGauge(env, "remint_replica_missing_heights", "Sealed heights that the node should hold and lacks."),
 	}
-	b.holders = newHolders(b.env, b.committee, b.ledger, b.startFetch)
-	startBlockServer(b.env, b.ledger.archive)
+	b.holders = newHolders(b.env, b.committee, b.ledger, b.archiver, b.startFetch)
 	node.Handle(b.env, b.handleFragment, peer.Executor, peer.Gateway)
 	node.Repeat(b.env, holdingsInterval, b.handleTick)
 	return b
@@ -139,10 +140,11 @@ func (b *backfill) startFetch() {
 	case b.isBusy:
 	case height < b.restoreHeight:
 		if b.isLedgerIdle() && height >= b.window.restoredHeight {
-			b.requestBlocks(b.selectNextRange)
+			// A node whose next height is only in the archives of peers takes a snapshot instead.
+			b.requestBlocks(getClaimed, b.selectNextRange)
 		}
 	case len(b.listMissingHeights()) > 0 && b.ledger.state.isComplete() && b.getNetworkHeight() <= height+maxReadyLag:
-		b.requestBlocks(b.selectMissingRange)
+		b.requestBlocks(getServed, b.selectMissingRange)
 	}
 }
 
@@ -155,7 +157,7 @@ func (b *backfill) resumeRestore() {
 	}
 }
 
-func (b *backfill) requestBlocks(selectRange func(claimed heights.Set) (heights.Range, bool)) {
+func (b *backfill) requestBlocks(getHeights func(*holder) heights.Set, selectRange rangeSelector) {
 	if span, found := selectRange(b.archiver.listAvailableHeights()); found {
 		b.isBusy = true
 		b.archiver.fetchBlocks(span, func(blocks []*Sealed) {
@@ -170,14 +172,21 @@ func (b *backfill) requestBlocks(selectRange func(claimed heights.Set) (heights.
 		slices.Reverse(groups)
 	}
 	for _, candidates := range groups {
-		if target, span := b.holders.selectHolder(candidates, selectRange); target != nil {
-			fetch := &blocksFetch{request: BlocksRequest{ID: b.env.Random().Uint64(), Heights: span}, holder: target}
-			fetch.cancelTimeout = b.env.After(blocksTimeout, func() { b.failFetch(fetch, 2*blocksTimeout) })
-			b.current, b.isBusy = fetch, true
-			b.env.Send(&fetch.request, target.id)
+		if target, span := b.holders.selectHolder(candidates, getHeights, selectRange); target != nil {
+			b.sendRequest(target, span, nil)
 			return
 		}
 	}
+}
+
+func (b *backfill) sendRequest(target *holder, span heights.Range, prefix *Sealed) {
+	fetch := &blocksFetch{request: BlocksRequest{ID: b.env.Random().Uint64(), Heights: span}, holder: target, prefix: prefix}
+	if prefix != nil {
+		fetch.request.FirstChunk = len(prefix.Checked)
+	}
+	fetch.cancelTimeout = b.env.After(blocksTimeout, func() { b.failFetch(fetch, 2*blocksTimeout) })
+	b.current, b.isBusy = fetch, true
+	b.env.Send(&fetch.request, target.id)
 }
 
 // failFetch starts the next fetch. penalty is the time for which the holder is not asked.
@@ -203,9 +212,10 @@ func (b *backfill) handleFragment(sender peer.ID, fragment *BlocksFragment) {
 	fetch.cancelTimeout()
 	b.current = nil
 	var blocks []*Sealed
+	var prefix *Sealed
 	var err error
 	b.env.Go(func() {
-		blocks, err = verifyReply(b.committee, slices.Concat(fetch.fragments...), fetch.request.Heights)
+		blocks, prefix, err = verifyReply(b.committee, slices.Concat(fetch.fragments...), fetch.request.Heights, fetch.prefix)
 	}, func() {
 		switch {
 		case errors.Is(err, errShortReply):
@@ -215,6 +225,8 @@ func (b *backfill) handleFragment(sender peer.ID, fragment *BlocksFragment) {
 			node.BlamePeer(b.env, sender, err)
 			// The pause bounds the verifications that gateways with new keys can cause.
 			b.env.After(refusalPenalty, func() { b.failFetch(fetch, node.TemporaryBan) })
+		case prefix != nil:
+			b.sendRequest(fetch.holder, fetch.request.Heights, prefix)
 		default:
 			b.storeBlocks(blocks)
 		}

@@ -2,58 +2,82 @@ package replica
 
 import (
 	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
 
 const (
 	// maxHeldRanges bounds the ranges of a Holdings message.
 	maxHeldRanges = 64
-	// A reply to a BlocksRequest ends at maxRequestHeights, or with the block that reaches replyBytes.
+	// A reply to a BlocksRequest ends at maxRequestHeights, or with the block that reaches replyBytes. It cuts that
+	// block after the chunk that reaches cutReplyBytes, so that a reply fits a send queue whatever the block's size.
 	maxRequestHeights = 64
 	replyBytes        = 4 << 20
+	cutReplyBytes     = 2 * replyBytes
+	maxReplyBytes     = cutReplyBytes + protocol.MaxSealedHeadBytes + protocol.MaxChunkEffectsBytes
 	// A reply travels in fragments, so that no anonymous peer can make a node buffer a large message.
-	// maxFragmentCount fits replyBytes and the largest block.
 	fragmentBytes    = 128 << 10
-	maxFragmentCount = 512
+	maxFragmentCount = maxReplyBytes/fragmentBytes + 1
 )
 
 // Holdings lists the sealed heights that the sender has. It is a claim without a proof.
 type Holdings struct {
-	Heights heights.Set
+	// Heights are on the sender's disk, and Archived in its external archive.
+	Heights, Archived heights.Set
 	// IsRequest asks an executor for its own Holdings.
 	IsRequest bool
 }
 
 // Spec implements node.Message.
 func (*Holdings) Spec() wire.MessageSpec {
-	return wire.MessageSpec{Type: 156, MaxBytes: 8 + 20*maxHeldRanges}
+	return wire.MessageSpec{Type: 156, MaxBytes: 8 + 2*20*maxHeldRanges}
 }
 
 // Code implements wire.Coder.
 func (m *Holdings) Code(c *wire.Codec) {
-	if m.Heights.Code(c); len(m.Heights) > maxHeldRanges {
-		c.Reject("%d height ranges, expected at most %d", len(m.Heights), maxHeldRanges)
+	for _, set := range []*heights.Set{&m.Heights, &m.Archived} {
+		set.Code(c)
+		if len(*set) > maxHeldRanges {
+			c.Reject("%d height ranges, expected at most %d", len(*set), maxHeldRanges)
+		}
 	}
 	c.Bool(&m.IsRequest)
 }
 
-// BlocksRequest asks for whole sealed blocks.
+// BlocksRequest asks for sealed blocks.
 type BlocksRequest struct {
 	ID      uint64
 	Heights heights.Range
+	// FirstChunk is the number of chunks of the first block that the sender already has.
+	FirstChunk int
 }
 
 // Spec implements node.Message.
-func (*BlocksRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 157, MaxBytes: 32} }
+func (*BlocksRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 157, MaxBytes: 40} }
 
 // Code implements wire.Coder.
 func (m *BlocksRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 	m.Heights.Code(c)
+	wire.Uint(c, &m.FirstChunk)
+}
+
+// blockSlice is a sealed block with the encoded ChunkEffects of consecutive chunks.
+type blockSlice struct {
+	record  protocol.SealRecord
+	block   protocol.Block
+	effects [][]byte
+}
+
+// Code implements wire.Coder.
+func (s *blockSlice) Code(c *wire.Codec) {
+	s.record.Code(c)
+	s.block.Code(c)
+	wire.ListFunc(c, &s.effects, protocol.MaxBlockBatches, codeEffects)
 }
 
 // BlocksFragment is one of Count pieces of the reply to a BlocksRequest. The reply is an encoded list
-// of the first requested blocks, which is empty if the sender lacks the first.
+// with a blockSlice for each of the first requested heights, which is empty if the sender lacks the first.
 type BlocksFragment struct {
 	RequestID    uint64
 	Index, Count int

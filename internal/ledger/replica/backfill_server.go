@@ -6,27 +6,35 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire"
 )
 
-// blockServer answers each BlocksRequest from the local archive.
+// remoteRequestCostBytes is charged for a request that reads the external archive, which loads whole pages.
+const remoteRequestCostBytes = 512 << 10
+
+// blockServer answers each BlocksRequest from the local archive, or else from the external one.
 type blockServer struct {
 	env     node.Env
 	archive archive
+	// remote is nil without an external archive.
+	remote *remoteBlocks
 	// gatewayBucket limits the replies to all gateways together.
 	gatewayBucket *rate.Limiter
 }
 
-func startBlockServer(env node.Env, a archive) {
-	s := &blockServer{env: env, archive: a, gatewayBucket: NewLimiter(env, backfillBytesPerSecond).gatewayBucket}
+// startBlockServer serves requests in the work of env.
+func startBlockServer(env node.Env, local archive, remote *remoteBlocks) {
+	s := &blockServer{
+		env: env, archive: local, remote: remote, gatewayBucket: NewLimiter(env, backfillBytesPerSecond).gatewayBucket,
+	}
 	node.Handle(env, node.NewRequestQueue(env, s.serveRequest).AddRequest, peer.Executor, peer.Gateway)
 }
 
 func (s *blockServer) serveRequest(sender peer.ID, request *BlocksRequest) (delay time.Duration) {
-	reply, err := s.encodeReply(request.Heights)
+	reply, remoteBytes, err := s.encodeReply(request)
 	if err != nil {
 		s.env.Fail(err)
 		return 0
@@ -36,28 +44,73 @@ func (s *blockServer) serveRequest(sender peer.ID, request *BlocksRequest) (dela
 		data := reply[index*fragmentBytes : min((index+1)*fragmentBytes, len(reply))]
 		s.env.Send(&BlocksFragment{RequestID: request.ID, Index: index, Count: count, Data: data}, sender)
 	}
-	byteCount := len(reply) + requestCostBytes
+	byteCount := max(len(reply), remoteBytes) + requestCostBytes
 	if now := s.env.Now(); sender.Role == peer.Gateway {
 		delay = s.gatewayBucket.ReserveN(now, min(byteCount, s.gatewayBucket.Burst())).DelayFrom(now)
 	}
 	return max(delay, getBackfillDelay(byteCount))
 }
 
-// encodeReply returns the encoded list of the first blocks of span.
-func (s *blockServer) encodeReply(span heights.Range) ([]byte, error) {
+// encodeReply returns the reply to request, and the cost in bytes of its reads of the external archive.
+func (s *blockServer) encodeReply(request *BlocksRequest) (reply []byte, remoteBytes int, err error) {
 	var body []byte
 	var count uint64
+	span, firstChunk := request.Heights, request.FirstChunk
 	for ; count <= span.Last-span.First && count < maxRequestHeights && len(body) < replyBytes; count++ {
-		block, err := s.archive.getBlock(span.First + count)
-		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotRetained) {
-			break
-		} else if err != nil {
-			return nil, err
+		height, maxBytes := span.First+count, cutReplyBytes-len(body)
+		slice, err := s.readLocalSlice(height, firstChunk, maxBytes)
+		if errors.Is(err, ErrNotRetained) && s.remote != nil {
+			var blockBytes int
+			slice, blockBytes = s.readRemoteSlice(height, firstChunk, maxBytes)
+			remoteBytes = max(remoteBytes, remoteRequestCostBytes) + blockBytes
+		} else if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrNotRetained) {
+			return nil, 0, err
 		}
-		body = wire.Append(body, block)
+		if slice == nil {
+			break
+		}
+		body, firstChunk = wire.Append(body, slice), 0
 	}
 	return wire.Encode(wire.Func(func(c *wire.Codec) {
 		wire.Uint(c, &count)
 		c.Fixed(body)
-	})), nil
+	})), remoteBytes, nil
+}
+
+func (s *blockServer) readLocalSlice(height uint64, firstChunk, maxBytes int) (*blockSlice, error) {
+	head, err := s.archive.getHead(height)
+	if err != nil {
+		return nil, err
+	}
+	return cutSlice(head, firstChunk, maxBytes, func(chunkIndex int) ([]byte, error) {
+		return s.archive.getValue(makeChunkKey(height, chunkIndex))
+	})
+}
+
+// readRemoteSlice also returns the size of the whole block. slice is nil after a failure, which the archiver handles.
+func (s *blockServer) readRemoteSlice(height uint64, firstChunk, maxBytes int) (slice *blockSlice, blockBytes int) {
+	block, blockBytes, err := s.remote.readUnverified(height)
+	if err != nil {
+		return nil, blockBytes
+	}
+	// The function returns no error.
+	slice, _ = cutSlice(block, firstChunk, maxBytes, func(chunkIndex int) ([]byte, error) {
+		return encodeEffects(&block.Effects[chunkIndex]), nil
+	})
+	return slice, blockBytes
+}
+
+// cutSlice returns head with its chunks from firstChunk on, up to the one with which they reach maxBytes.
+func cutSlice(
+	head *protocol.SealedBlock, firstChunk, maxBytes int, getEffects func(chunkIndex int) ([]byte, error),
+) (*blockSlice, error) {
+	slice := &blockSlice{record: head.Record, block: head.Block}
+	for index := firstChunk; index < len(head.Record.Approved.Result.Chunks) && maxBytes > 0; index++ {
+		encoding, err := getEffects(index)
+		if err != nil {
+			return nil, err
+		}
+		slice.effects, maxBytes = append(slice.effects, encoding), maxBytes-len(encoding)
+	}
+	return slice, nil
 }

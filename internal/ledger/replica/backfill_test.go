@@ -108,7 +108,7 @@ func TestGatewayRestoresHistoryPastFalseHolders(t *testing.T) {
 	n.addFalseHolder(1, func(node.Env, peer.ID, *BlocksRequest) { requestCounts[1]++ })
 	n.addFalseHolder(2, func(env node.Env, sender peer.ID, request *BlocksRequest) {
 		requestCounts[2]++
-		reply, err := (&blockServer{archive: g.replica.ledger.archive}).encodeReply(request.Heights)
+		reply, _, err := (&blockServer{archive: g.replica.ledger.archive}).encodeReply(request)
 		require.NoError(t, err)
 		reply[env.Random().IntN(len(reply))] ^= 1
 		env.Send(&BlocksFragment{RequestID: request.ID, Count: 1, Data: reply}, sender)
@@ -150,12 +150,13 @@ func FuzzBlocksReply(f *testing.F) {
 	n.runBlocks(10)
 	c := &n.executors[0].primary.core
 	n.waitUntilCurrent(c)
-	reply, err := (&blockServer{archive: c.ledger.archive}).encodeReply(heights.Range{First: 3, Last: 4})
+	request := &BlocksRequest{Heights: heights.Range{First: 3, Last: 4}}
+	reply, _, err := (&blockServer{archive: c.ledger.archive}).encodeReply(request)
 	require.NoError(f, err)
 	f.Add(reply)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = wire.Decode(data, &Holdings{}), wire.Decode(data, &BlocksFragment{})
-		blocks, _ := verifyReply(n.chain.Committee, data, heights.Range{First: 3, Last: 4})
+		blocks, _, _ := verifyReply(n.chain.Committee, data, request.Heights, nil)
 		for index, sealed := range blocks {
 			if expected := n.sealed[uint64(3+index)]; sealed.Block.Record.Approved.Result.Header.ComputeID() != expected.Result.Header.ComputeID() {
 				t.Fatalf("accepted another result at height %d", 3+index)

@@ -27,11 +27,12 @@ func (c *core) ListHeights() (local, remote heights.Set) {
 
 // CheckHistory returns an error while the node lacks heights that it should hold and may still obtain
 // (I15). An executor may be the last to have them, so it gives them up only if the external archive and
-// every other executor deny having them. A gateway ignores f executors and an outage of the archive,
-// either of which could otherwise keep all gateways unready.
+// every other executor deny having them. A gateway ignores f executors, the archives of peers, and an outage of
+// its own archive or a loss in it, each of which could otherwise keep all gateways unready.
 func (c *core) CheckHistory() error {
-	missing, toleratedCount := c.backfill.listMissingHeights(), 0
+	missing, getHeights, toleratedCount := c.backfill.listMissingHeights(), getServed, 0
 	if c.env.Self().Role == peer.Gateway {
+		missing, getHeights = c.ledger.listMissingHeights(nil), getClaimed
 		toleratedCount = c.config.Committee.GetFaultBound(peer.Executor)
 	} else if c.IsRemote(1) && c.archiver.listedAt.IsZero() {
 		return fmt.Errorf("the archive has not confirmed that it holds the heights below %d", c.GetFirstHeight())
@@ -39,7 +40,7 @@ func (c *core) CheckHistory() error {
 	if archived := missing.IntersectSet(c.archiver.listAvailableHeights()); len(archived) > 0 {
 		return fmt.Errorf("backfilling heights %s from the archive", archived)
 	}
-	return c.backfill.holders.checkUnavailable(missing, toleratedCount)
+	return c.backfill.holders.checkUnavailable(missing, getHeights, toleratedCount)
 }
 
 // GetLocalBlock is GetCheckedBlock without the external archive.

@@ -68,10 +68,13 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
 	c.snapshots.followEpoch(env, config.Committee)
 	c.records = &recordCursor{committee: config.Committee, ledger: c.ledger, nextHeight: c.ledger.getHeight() + 1}
+	archiveEnv := env
 	if c.remote != nil {
+		archiveEnv = detachedEnv{Env: env, workEnv: cmp.Or(config.History.WorkEnv, env)}
 		c.remote.committee.Store(config.Committee)
-		c.archiver = startArchiver(env, cmp.Or(config.History.WorkEnv, env), c.ledger, c.remote)
+		c.archiver = startArchiver(archiveEnv, c.ledger, c.remote)
 	}
+	startBlockServer(archiveEnv, c.ledger.archive, c.remote)
 	c.backfill = startBackfill(env, backfillConfig{
 		committee: config.Committee, ledger: c.ledger, window: c.window, archiver: c.archiver,
 		getNetworkHeight: c.records.getNetworkHeight, isLedgerIdle: func() bool { return c.update == noUpdate },

@@ -15,7 +15,7 @@
 //	PageRequest    either to executor         the first entries of a key range
 //	StatePage      executor to either         their range proof with a seal, or a refusal
 //	Holdings       either to either           the sealed heights that the sender has
-//	BlocksRequest  either to either           whole blocks, for a backfill
+//	BlocksRequest  either to either           blocks for a backfill, also from the external archive
 //	BlocksFragment either to either           a piece of their encoding
 //	OldSealRequest gateway to executor        the seal of a pruned height
 //	OldSealReply   executor to gateway        that seal, or a refusal

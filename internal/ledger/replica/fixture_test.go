@@ -23,7 +23,11 @@ import (
 const blockInterval = 50 * time.Millisecond
 
 // workload generates blocks whose writes are a deterministic function of each batch.
-type workload struct{ keyCount, transactionCount int }
+type workload struct {
+	keyCount, transactionCount int
+	// valuePadding lengthens each written value.
+	valuePadding int
+}
 
 func makeKey(number int) (key state.Key) {
 	binary.BigEndian.PutUint64(key[1:], uint64(number))
@@ -63,7 +67,7 @@ func (w workload) executeChunk(trie *state.Trie, height uint64, header protocol.
 	}
 	var entries []state.Entry
 	for _, key := range slices.SortedFunc(maps.Keys(keys), state.CompareKeys) {
-		old, value := trie.Get(key), binary.BigEndian.AppendUint64(make([]byte, 32), random.Uint64())
+		old, value := trie.Get(key), binary.BigEndian.AppendUint64(make([]byte, 32+w.valuePadding), random.Uint64())
 		old.Value = slices.Clone(old.Value)
 		effects.Writes = append(effects.Writes, protocol.Write{Key: key, Old: old, Value: value})
 		entries = append(entries, state.Entry{Key: key, Leaf: state.Leaf{Value: value, Height: height}})
@@ -92,7 +96,9 @@ func (w workload) executeBlock(trie *state.Trie, parent *protocol.ResultHeader, 
 // testExecutor drives a Primary as an executor does.
 type testExecutor struct {
 	*simulation.Node
-	primary                       *Primary
+	primary *Primary
+	// history, if not nil, replaces that of the network's template.
+	history                       *HistoryConfig
 	executionCount, conflictCount int
 	genesisLoadCount              int
 }
@@ -152,6 +158,9 @@ func (n *network) startExecutor(e *testExecutor, env node.Env) (err error) {
 		OnChange:   func() { n.executeNext(e, env) },
 		OnRollback: func(uint64) {},
 		OnConflict: func(_, _ *protocol.ResultHeader) { e.conflictCount++ },
+	}
+	if e.history != nil {
+		config.History = *e.history
 	}
 	config.OnBlock = func(*protocol.Block) {}
 	config.State.Genesis = func(emit func(state.Section) bool) error {

@@ -18,17 +18,26 @@ const (
 	holdingsLease     = 5 * holdingsInterval
 )
 
+// rangeSelector chooses the heights of a request from those that a source has.
+type rangeSelector func(available heights.Set) (span heights.Range, found bool)
+
 // holder is a peer with its latest claim.
 type holder struct {
-	id          peer.ID
-	claimed     heights.Set
-	hasReported bool
+	id peer.ID
+	// claimed holds the heights on the peer's disk, and served also those in its external archive.
+	claimed, served heights.Set
+	hasReported     bool
 }
+
+func getClaimed(h *holder) heights.Set { return h.claimed }
+func getServed(h *holder) heights.Set  { return h.served }
 
 // holders tracks which sealed heights the other executors and, on an executor, the gateways claim.
 type holders struct {
-	env                 node.Env
-	ledger              *ledger
+	env    node.Env
+	ledger *ledger
+	// archiver is nil without an external archive.
+	archiver            *archiver
 	executors, gateways []*holder
 	leases              *node.Leases[struct{}]
 	bans                node.BanList
@@ -36,8 +45,11 @@ type holders struct {
 	onReport func()
 }
 
-func newHolders(env node.Env, committee *protocol.Committee, l *ledger, onReport func()) *holders {
-	h := &holders{env: env, ledger: l, leases: node.NewLeases[struct{}](env, holdingsLease, maxGatewayHolders), onReport: onReport}
+func newHolders(env node.Env, committee *protocol.Committee, l *ledger, a *archiver, onReport func()) *holders {
+	h := &holders{
+		env: env, ledger: l, archiver: a, onReport: onReport,
+		leases: node.NewLeases[struct{}](env, holdingsLease, maxGatewayHolders),
+	}
 	for _, id := range committee.ListIDs(peer.Executor) {
 		if id != env.Self() {
 			h.executors = append(h.executors, &holder{id: id})
@@ -48,8 +60,10 @@ func newHolders(env node.Env, committee *protocol.Committee, l *ledger, onReport
 }
 
 func (h *holders) sendHoldings(recipient peer.ID, isRequest bool) {
-	held := h.ledger.listHeldHeights()
-	h.env.Send(&Holdings{Heights: held[max(0, len(held)-maxHeldRanges):], IsRequest: isRequest}, recipient)
+	listNewest := func(set heights.Set) heights.Set { return set[max(0, len(set)-maxHeldRanges):] }
+	archived := h.archiver.listAvailableHeights().IntersectSet(heights.MakeSet(1, h.ledger.getHeight()))
+	holdings := &Holdings{Heights: listNewest(h.ledger.listHeldHeights()), Archived: listNewest(archived), IsRequest: isRequest}
+	h.env.Send(holdings, recipient)
 }
 
 // exchangeHoldings asks the executors for their claims if isRequest. A gateway always sends its own,
@@ -82,16 +96,22 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 	}
 	if index := slices.IndexFunc(known, isSender); index >= 0 {
 		from := known[index]
-		if from.claimed = message.Heights; !from.hasReported {
+		from.claimed, from.served = message.Heights, message.Heights
+		for _, archived := range message.Archived {
+			from.served = from.served.AddRange(archived)
+		}
+		if !from.hasReported {
 			from.hasReported = true
 			h.onReport()
 		}
 	}
 }
 
-// selectHolder returns a random one of candidates that is not banned and for whose claim
+// selectHolder returns a random one of candidates that is not banned and in whose getHeights
 // selectRange finds heights, with those heights. The gateways of one address count as one candidate.
-func (h *holders) selectHolder(candidates []*holder, selectRange func(claimed heights.Set) (heights.Range, bool)) (*holder, heights.Range) {
+func (h *holders) selectHolder(
+	candidates []*holder, getHeights func(*holder) heights.Set, selectRange rangeSelector,
+) (*holder, heights.Range) {
 	var selected *holder
 	var selectedSpan heights.Range
 	parties := map[node.Party]bool{}
@@ -101,7 +121,7 @@ func (h *holders) selectHolder(candidates []*holder, selectRange func(claimed he
 			continue
 		}
 		party := node.GetParty(h.env, candidate.id)
-		if span, found := selectRange(candidate.claimed); found && !parties[party] {
+		if span, found := selectRange(getHeights(candidate)); found && !parties[party] {
 			if parties[party] = true; h.env.Random().IntN(len(parties)) == 0 {
 				selected, selectedSpan = candidate, span
 			}
@@ -110,13 +130,13 @@ func (h *holders) selectHolder(candidates []*holder, selectRange func(claimed he
 	return selected, selectedSpan
 }
 
-// checkUnavailable returns an error if more than toleratedCount executors may hold any of missing.
-func (h *holders) checkUnavailable(missing heights.Set, toleratedCount int) error {
+// checkUnavailable returns an error if more than toleratedCount executors may have any of missing in getHeights.
+func (h *holders) checkUnavailable(missing heights.Set, getHeights func(*holder) heights.Set, toleratedCount int) error {
 	var claiming, silent []peer.ID
 	for _, executor := range h.executors {
 		if !executor.hasReported {
 			silent = append(silent, executor.id)
-		} else if len(executor.claimed.IntersectSet(missing)) > 0 {
+		} else if len(getHeights(executor).IntersectSet(missing)) > 0 {
 			claiming = append(claiming, executor.id)
 		}
 	}

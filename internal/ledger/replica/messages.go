@@ -12,7 +12,7 @@ const (
 	// partChunkCount is the number of chunks in each part of a block but the last. Parts bound the
 	// size of a message, and let several executors serve one block.
 	partChunkCount = 8
-	maxPartBytes   = 16 << 20
+	maxPartBytes   = protocol.MaxSealedHeadBytes + partChunkCount*protocol.MaxChunkEffectsBytes
 	// streamLease is the time for which a StreamRequest holds.
 	streamLease = 3 * time.Second
 	// pageLeafCount is the number of leaves in a StatePage, usually about 120 kB.
@@ -94,8 +94,10 @@ func (m *BlockPart) Code(c *wire.Codec) {
 	m.Block.Code(c)
 	m.Result.Code(c)
 	wire.Uint(c, &m.PartIndex)
-	wire.ListFunc(c, &m.Effects, partChunkCount, func(c *wire.Codec, data *[]byte) { c.Bytes(data, maxPartBytes) })
+	wire.ListFunc(c, &m.Effects, partChunkCount, codeEffects)
 }
+
+func codeEffects(c *wire.Codec, encoding *[]byte) { c.Bytes(encoding, protocol.MaxChunkEffectsBytes) }
 
 // PageRequest asks an executor for the first entries of Keys, at a sealed height from MinHeight on.
 type PageRequest struct {

@@ -21,6 +21,14 @@ type remoteBlocks struct {
 	local     archive
 	committee atomic.Pointer[protocol.Committee]
 	blocks    *cache.Generational[uint64, func() (*Sealed, error)]
+	// damage holds the first damage that a read has found since the archiver last took it, or nil.
+	damage atomic.Pointer[segmentDamage]
+}
+
+// segmentDamage is an error that wraps segments.ErrDamaged, with the number of its segment.
+type segmentDamage struct {
+	number uint64
+	err    error
 }
 
 func newRemoteBlocks(external *segments.Archive, local archive) *remoteBlocks {
@@ -32,18 +40,51 @@ func (r *remoteBlocks) verifyEncoding(height uint64, data []byte) (*Sealed, erro
 	if err := wire.Decode(data, &block); err != nil {
 		return nil, err
 	}
-	return verifyBlock(r.committee.Load(), &block, height)
+	err := verifyHead(r.committee.Load(), &block, height)
+	if err != nil {
+		return nil, err
+	}
+	checked, err := block.CheckEffects()
+	return &Sealed{Block: &block, Checked: checked}, err
+}
+
+// readBlock is ReadBlock, but also reports damage to the archiver.
+func (r *remoteBlocks) readBlock(height uint64, check segments.BlockCheck) error {
+	err := r.ReadBlock(height, check)
+	if errors.Is(err, segments.ErrDamaged) {
+		r.damage.CompareAndSwap(nil, &segmentDamage{r.FindSegment(height), err})
+	}
+	return err
 }
 
 // loadBlock returns the verified block at height, which is read-only.
 func (r *remoteBlocks) loadBlock(height uint64) (*Sealed, error) {
-	return cache.LoadValue(r.blocks, height, func() (sealed *Sealed, err error) {
-		err = r.ReadBlock(height, func(_ uint64, data []byte) (err error) {
+	var blockBytes int
+	sealed, err := cache.LoadValue(r.blocks, height, func() (sealed *Sealed, err error) {
+		err = r.readBlock(height, func(_ uint64, data []byte) (err error) {
+			blockBytes = len(data)
 			sealed, err = r.verifyEncoding(height, data)
 			return err
 		})
 		return sealed, err
 	})
+	if blockBytes > segments.MaxCachedBlockBytes {
+		r.blocks.Remove(height)
+	}
+	return sealed, err
+}
+
+// readUnverified returns the block at height and its size, for a peer that verifies it. It has all of its Effects.
+func (r *remoteBlocks) readUnverified(height uint64) (block *protocol.SealedBlock, blockBytes int, err error) {
+	err = r.readBlock(height, func(_ uint64, data []byte) error {
+		block, blockBytes = &protocol.SealedBlock{}, len(data)
+		err := wire.Decode(data, block)
+		if err == nil && len(block.Effects) != len(block.Record.Approved.Result.Chunks) {
+			return errors.New("it lacks the effects of a chunk")
+		}
+		return err
+	})
+	return block, blockBytes, err
 }
 
 func (r *remoteBlocks) encodeLocal(height uint64) ([]byte, error) {

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/parallel"
@@ -14,41 +13,76 @@ import (
 // errShortReply reports that a peer no longer holds all that it claimed.
 var errShortReply = errors.New("the reply lacks requested blocks")
 
-// verifyReply returns the verified blocks of the reply to a request for span.
-func verifyReply(committee *protocol.Committee, reply []byte, span heights.Range) ([]*Sealed, error) {
-	var decoded []protocol.SealedBlock
-	requestedCount := int(span.Last - span.First + 1)
-	if err := wire.Decode(reply, wire.Func(func(c *wire.Codec) { wire.List(c, &decoded, requestedCount) })); err != nil {
-		return nil, err
+// verifyReply returns the verified blocks of the reply to a request for span. prefix, if not nil, holds the chunks of
+// the first block that earlier replies had. If the reply completes no block, the result is a longer prefix instead.
+func verifyReply(
+	committee *protocol.Committee, reply []byte, span heights.Range, prefix *Sealed,
+) (blocks []*Sealed, longerPrefix *Sealed, err error) {
+	var decoded []blockSlice
+	requestedCount := int(span.CountHeights())
+	err = wire.Decode(reply, wire.Func(func(c *wire.Codec) { wire.List(c, &decoded, requestedCount) }))
+	if err != nil {
+		return nil, nil, err
 	}
-	if len(decoded) < requestedCount && len(reply) < replyBytes {
-		return nil, errShortReply
-	}
-	return verifyBlocks(committee, decoded, span.First)
-}
-
-// verifyBlocks checks, on several cores, that decoded holds the sealed blocks from firstHeight on.
-func verifyBlocks(committee *protocol.Committee, decoded []protocol.SealedBlock, firstHeight uint64) ([]*Sealed, error) {
 	blocks, errs := make([]*Sealed, len(decoded)), make([]error, len(decoded))
-	parallel.ForEach(len(decoded), func(index int) {
-		height := firstHeight + uint64(index)
-		if blocks[index], errs[index] = verifyBlock(committee, &decoded[index], height); errs[index] != nil {
-			errs[index] = fmt.Errorf("block %d: %w", height, errs[index])
-		}
-	})
-	if index := slices.IndexFunc(errs, func(err error) bool { return err != nil }); index >= 0 {
-		return nil, errs[index]
+	if prefix != nil && len(blocks) > 0 {
+		blocks[0] = prefix
 	}
-	return blocks, nil
+	parallel.ForEach(len(decoded), func(index int) {
+		blocks[index], errs[index] = verifySlice(committee, &decoded[index], span.First+uint64(index), blocks[index])
+	})
+	completeCount := 0
+	for index, sealed := range blocks {
+		if errs[index] != nil {
+			return nil, nil, fmt.Errorf("block %d: %w", span.First+uint64(index), errs[index])
+		}
+		if completeCount == index && len(sealed.Checked) == len(sealed.Block.Record.Approved.Result.Chunks) {
+			completeCount++
+		}
+	}
+	switch {
+	case completeCount < requestedCount && len(reply) < replyBytes:
+		return nil, nil, errShortReply
+	case completeCount > 0:
+		return blocks[:completeCount], nil, nil
+	case len(blocks) > 1 || len(decoded[0].effects) == 0:
+		return nil, nil, fmt.Errorf("the reply cuts block %d early", span.First)
+	}
+	return nil, blocks[0], nil
 }
 
-func verifyBlock(committee *protocol.Committee, block *protocol.SealedBlock, height uint64) (*Sealed, error) {
-	if err := block.CheckHead(height); err != nil {
-		return nil, err
+// verifySlice appends the verified chunks of slice to sealed, or to a new block if that is nil.
+func verifySlice(committee *protocol.Committee, slice *blockSlice, height uint64, sealed *Sealed) (*Sealed, error) {
+	if sealed == nil {
+		sealed = &Sealed{Block: &protocol.SealedBlock{Record: slice.record, Block: slice.block}}
+		err := verifyHead(committee, sealed.Block, height)
+		if err != nil {
+			return nil, err
+		}
 	}
-	if err := committee.VerifyRecord(&block.Record); err != nil {
-		return nil, err
+	chunks := sealed.Block.Record.Approved.Result.Chunks[len(sealed.Checked):]
+	if len(slice.effects) > len(chunks) {
+		return nil, fmt.Errorf("it has the effects of %d chunks, expected at most %d", len(slice.effects), len(chunks))
 	}
-	checked, err := block.CheckEffects()
-	return &Sealed{Block: block, Checked: checked}, err
+	for index, encoding := range slice.effects {
+		var effects protocol.ChunkEffects
+		err := wire.Decode(encoding, &effects)
+		if err != nil {
+			return nil, err
+		}
+		checked, err := chunks[index].CheckEffects(&effects)
+		if err != nil {
+			return nil, err
+		}
+		sealed.Block.Effects, sealed.Checked = append(sealed.Block.Effects, effects), append(sealed.Checked, checked)
+	}
+	return sealed, nil
+}
+
+func verifyHead(committee *protocol.Committee, block *protocol.SealedBlock, height uint64) error {
+	err := block.CheckHead(height)
+	if err != nil {
+		return err
+	}
+	return committee.VerifyRecord(&block.Record)
 }

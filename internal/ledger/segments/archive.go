@@ -50,9 +50,11 @@ type Archive struct {
 	heightCount uint64
 	objects     *cache.Generational[string, func() (*object, error)]
 	pages       *cache.Generational[Digest, func() ([][]byte, error)]
-	// outage holds the error of a failed read or listing. Reads return it at once, so that clients do
-	// not each wait for a timeout, until ListHeights succeeds.
+	// outage holds the error of the latest Probe, if it failed. Reads return it at once, so that clients
+	// do not each wait for a timeout.
 	outage atomic.Pointer[error]
+	// hasFailedRead is true if a read or listing has failed since the latest Probe began.
+	hasFailedRead atomic.Bool
 }
 
 // New returns the archive of the chain with genesisHash in store, with heightCount heights per segment.
@@ -93,13 +95,29 @@ func (a *Archive) ListHeights() (listed heights.Set, err error) {
 		}
 	})
 	if err != nil {
-		return nil, a.reportOutage(a.root, err)
+		return nil, a.reportFailedRead(a.root, err)
 	}
-	a.outage.Store(nil)
 	return listed, nil
 }
 
-// CheckAvailable returns the error that reads return until the next successful ListHeights, or nil.
+// NeedsProbe reports whether a read has failed, or the store is unavailable.
+func (a *Archive) NeedsProbe() bool { return a.hasFailedRead.Load() || a.CheckAvailable() != nil }
+
+// Probe decides whether the store is available, by reading an object that never exists. A read that fails for one
+// object therefore disables no other.
+func (a *Archive) Probe() error {
+	a.hasFailedRead.Store(false)
+	_, err := a.store.ReadSuffix(a.root+"/probe", 1)
+	if err == nil || errors.Is(err, objectstore.ErrNotFound) {
+		a.outage.Store(nil)
+		return nil
+	}
+	err = newOutageError(a.root, err)
+	a.outage.Store(&err)
+	return err
+}
+
+// CheckAvailable returns the error that reads return until the next successful Probe, or nil.
 func (a *Archive) CheckAvailable() error {
 	if err := a.outage.Load(); err != nil {
 		return *err
@@ -107,10 +125,13 @@ func (a *Archive) CheckAvailable() error {
 	return nil
 }
 
-func (a *Archive) reportOutage(name string, cause error) error {
-	err := fmt.Errorf("%w: read %s: %w", ErrUnavailable, name, cause)
-	a.outage.Store(&err)
-	return err
+func (a *Archive) reportFailedRead(name string, cause error) error {
+	a.hasFailedRead.Store(true)
+	return newOutageError(name, cause)
+}
+
+func newOutageError(name string, cause error) error {
+	return fmt.Errorf("%w: read %s: %w", ErrUnavailable, name, cause)
 }
 
 func newDamageError(name string, cause error) error {
@@ -126,7 +147,7 @@ func (a *Archive) readStore(name string, read func() ([]byte, error)) ([]byte, e
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return nil, newDamageError(name, err)
 	} else if err != nil {
-		return nil, a.reportOutage(name, err)
+		return nil, a.reportFailedRead(name, err)
 	}
 	return data, nil
 }

@@ -18,6 +18,8 @@ const (
 	blocksKind = "blocks"
 	// blockPageBytes is the size, before compression, at which a page of blocks ends.
 	blockPageBytes = 512 << 10
+	// MaxCachedBlockBytes is the size above which a block stays in no cache, because those count entries.
+	MaxCachedBlockBytes = 16 << 20
 	// maxReplacements bounds the versions of a segment that one check follows.
 	maxReplacements = 8
 )
@@ -29,7 +31,7 @@ var (
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxPageBytes))
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(uint64(maxPageBytes)))
 		return decoder
 	})
 )
@@ -137,6 +139,10 @@ func (a *Archive) ReadBlock(height uint64, check BlockCheck) error {
 		})
 		if err != nil {
 			return err
+		}
+		// Only the last block of a page can be large.
+		if len(blocks) > 0 && len(blocks[len(blocks)-1]) > MaxCachedBlockBytes {
+			a.pages.Remove(o.pages[index].digest)
 		}
 		if offset := height - o.pages[index].firstKey; offset < uint64(len(blocks)) {
 			return checkBlock(o.name, height, blocks[offset], check)

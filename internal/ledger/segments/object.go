@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/objectstore"
 	"github.com/remint/remint/internal/wire"
@@ -21,8 +22,9 @@ const (
 	// suffixBytes holds the table of about 750 pages. A longer table takes a second read.
 	suffixBytes   = 32 << 10
 	maxTableBytes = 4 << 20
-	// maxPageBytes fits the largest block, and maxReadBytes bounds the pages of one read.
-	maxPageBytes = 64 << 20
+	// maxPageBytes fits an almost full page and the largest block, even if compression enlarges them.
+	maxPageBytes = (blockPageBytes + protocol.MaxSealedBlockBytes) / 100 * 101
+	// maxReadBytes bounds one read of the store, which has a timeout and allocates its length in advance.
 	maxReadBytes = 4 << 20
 )
 
@@ -173,11 +175,9 @@ func (a *Archive) scanPages(name string, pages []page, visit func(*page, []byte)
 		for ; count < len(pages) && byteCount+pages[count].byteCount <= maxReadBytes; count++ {
 			byteCount += pages[count].byteCount
 		}
-		data, err := a.readStore(name, func() ([]byte, error) { return a.store.ReadRange(name, pages[0].offset, byteCount) })
+		data, err := a.readRange(name, pages[0].offset, byteCount)
 		if err != nil {
 			return err
-		} else if len(data) < byteCount {
-			return newDamageError(name, fmt.Errorf("it is truncated at offset %d", pages[0].offset+int64(len(data))))
 		}
 		for index := range count {
 			p := &pages[index]
@@ -192,4 +192,20 @@ func (a *Archive) scanPages(name string, pages []page, visit func(*page, []byte)
 		pages = pages[count:]
 	}
 	return nil
+}
+
+// readRange returns exactly byteCount bytes from offset of the object with name.
+func (a *Archive) readRange(name string, offset int64, byteCount int) (data []byte, err error) {
+	for len(data) < byteCount {
+		start, length := offset+int64(len(data)), min(byteCount-len(data), maxReadBytes)
+		piece, err := a.readStore(name, func() ([]byte, error) { return a.store.ReadRange(name, start, length) })
+		if err != nil {
+			return nil, err
+		}
+		if len(piece) < length {
+			return nil, newDamageError(name, fmt.Errorf("it is truncated at offset %d", start+int64(len(piece))))
+		}
+		data = append(data, piece...)
+	}
+	return data, nil
 }

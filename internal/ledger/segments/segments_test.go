@@ -2,6 +2,7 @@ package segments
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -37,7 +38,7 @@ func (s *memoryStore) ReadRange(name string, offset int64, byteCount int) ([]byt
 	s.readCount.Add(1)
 	data, found := s.objects[name]
 	if !found {
-		return nil, objectstore.ErrNotFound
+		return nil, cmp.Or(s.outage, objectstore.ErrNotFound)
 	}
 	data = data[min(int(offset), len(data)):]
 	return data[:min(byteCount, len(data))], s.outage
@@ -163,15 +164,24 @@ func TestReadsFailAtOnceDuringAnOutage(t *testing.T) {
 	a, store := newMemoryArchive()
 	require.NoError(t, a.WriteSegment(0, makeBlock))
 	store.outage = io.ErrClosedPipe
+	require.ErrorIs(t, a.ReadBlock(1, checkTestBlock), ErrUnavailable)
+	require.True(t, a.NeedsProbe())
+	require.ErrorIs(t, a.Probe(), ErrUnavailable)
 	store.readCount.Store(0)
-	for range 3 {
-		if err := a.ReadBlock(1, checkTestBlock); !errors.Is(err, ErrUnavailable) || store.readCount.Load() != 1 {
-			t.Fatalf("error %v after %d reads, expected ErrUnavailable after 1", err, store.readCount.Load())
-		}
-	}
+	require.ErrorIs(t, a.ReadBlock(1, checkTestBlock), ErrUnavailable)
+	require.Zero(t, store.readCount.Load())
 	store.outage = nil
-	_, err := a.ListHeights()
-	require.NoError(t, errors.Join(err, a.ReadBlock(1, checkTestBlock)))
+	require.NoError(t, errors.Join(a.Probe(), a.ReadBlock(1, checkTestBlock)))
+	require.False(t, a.NeedsProbe())
+}
+
+func TestOneFailedReadDisablesNoOther(t *testing.T) {
+	a, store := newMemoryArchive()
+	require.NoError(t, a.WriteSegment(0, makeBlock))
+	store.outage = io.ErrClosedPipe
+	require.ErrorIs(t, a.ReadBlock(1, checkTestBlock), ErrUnavailable)
+	store.outage = nil
+	require.NoError(t, a.ReadBlock(1, checkTestBlock))
 }
 
 type testCatalog map[IndexID]*Digest

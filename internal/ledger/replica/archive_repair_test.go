@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/objectstore"
+	"github.com/remint/remint/internal/wire"
+)
+
+// newPrunedNetwork returns executors with an archive each, which have deleted the first three segments from their
+// disks, and the paths of the first executor's segments.
+func newPrunedNetwork(t *testing.T) (n *network, segmentPaths []string) {
+	t.Parallel()
+	n = newNetwork(t, smallWorkload, Config{State: StateConfig{CheckpointBytes: 1}})
+	var directories []string
+	for _, e := range n.executors {
+		directory := t.TempDir()
+		archive := segments.New(objectstore.Directory(directory), protocol.Hash{}, testSegmentHeights)
+		e.history = &HistoryConfig{RetainedHeights: testRetainedHeights, Archive: archive}
+		e.Restart()
+		directories = append(directories, directory)
+	}
+	n.runBlocks(10)
+	n.runUntilPruned(3 * testSegmentHeights)
+	segmentPaths, err := filepath.Glob(directories[0] + "/*/*/blocks/*/*")
+	require.NoError(t, err)
+	return n, segmentPaths
+}
+
+func (e *testExecutor) getMetric(t *testing.T, name string) float64 {
+	families, err := e.Metrics().Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.GetMetric()[0].GetCounter().GetValue() + family.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	t.Fatalf("metric %s does not exist", name)
+	return 0
+}
+
+func TestLostSegmentsAreReportedAndRepairedFromTheArchivesOfPeers(t *testing.T) {
+	n, paths := newPrunedNetwork(t)
+	e := n.executors[0]
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		_, isRequest := message.(*BlocksRequest)
+		return !isRequest
+	})
+	// A listing finds a deleted segment, and only a read finds a truncated one.
+	require.NoError(t, os.Remove(paths[0]))
+	require.NoError(t, os.Truncate(paths[2], 100))
+	_, err := e.primary.GetBlock(2*testSegmentHeights + 1)
+	require.ErrorIs(t, err, segments.ErrDamaged)
+	n.world.RunFor(3 * minListingInterval)
+	require.EqualValues(t, 2*testSegmentHeights, e.getMetric(t, "remint_archive_missing_heights"))
+	require.EqualValues(t, 2*testSegmentHeights, e.getMetric(t, "remint_archive_lost_heights_total"))
+	require.ErrorContains(t, e.primary.CheckHistory(), "backfilling heights")
+
+	n.world.SetFilter(nil)
+	n.runUntil("a repair", func() bool {
+		return e.primary.CheckHistory() == nil && e.primary.ledger.extent.held[0].First > 3*testSegmentHeights
+	})
+	n.world.RunFor(2 * archiveInterval)
+	require.Zero(t, e.getMetric(t, "remint_archive_missing_heights"))
+	n.waitUntilCurrent(&e.primary.core)
+	n.checkArchive(&e.primary.core)
+}
+
+func TestDamagedSegmentThatAnOperatorReplacesCountsAsStored(t *testing.T) {
+	n, paths := newPrunedNetwork(t)
+	e := n.executors[0]
+	e.Isolate()
+	original, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(paths[0], 100))
+	_, err = e.primary.GetBlock(1)
+	require.ErrorIs(t, err, segments.ErrDamaged)
+	n.world.RunFor(minListingInterval)
+	require.NotZero(t, e.getMetric(t, "remint_archive_missing_heights"))
+	require.NoError(t, os.WriteFile(paths[0], original, 0o600))
+	n.world.RunFor(minListingInterval)
+	require.Zero(t, e.getMetric(t, "remint_archive_missing_heights"))
+}
+
+func TestNewGatewayFetchesPrunedHistory(t *testing.T) {
+	n, _ := newPrunedNetwork(t)
+	n.runEmptyBlocks(2 * maxReadyLag)
+	g := n.addGateway(0)
+	n.runUntil("a snapshot", func() bool { return g.replica.GetFirstHeight() > 1 })
+	n.checkBackfill(&g.replica.core)
+}
+
+func TestBackfillOfABlockThatExceedsOneReply(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, workload{keyCount: 1000, transactionCount: 128, valuePadding: 950}, Config{})
+	n.runEmptyBlocks(1)
+	n.finalizeBlock(40)
+	n.sealNext(nil)
+	n.runEmptyBlocks(1)
+	require.Greater(t, len(wire.Encode(n.sealed[2])), 2*cutReplyBytes)
+	for _, e := range n.executors {
+		n.waitUntilCurrent(&e.primary.core)
+	}
+	e := n.executors[0]
+	n.dropHistory(e, heights.Range{First: 1, Last: 3})
+	n.checkBackfill(&e.primary.core)
+}

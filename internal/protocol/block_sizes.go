@@ -1,0 +1,46 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+// Upper bounds on encodings, from which every limit on a stored or transmitted block is derived. They follow from the
+// limits of the decoders, so they hold for any application and rules.
+const (
+	// MaxSealedHeadBytes bounds a SealedBlock without its Effects.
+	MaxSealedHeadBytes = maxSealRecordBytes + maxOrderedBlockBytes
+	// MaxChunkEffectsBytes bounds a ChunkEffects.
+	MaxChunkEffectsBytes = MaxBatchTransactions*maxTransactionEffectsBytes + maxPayoutBytes
+	// MaxSealedBlockBytes bounds a SealedBlock. It is about 1.1 GB, so nothing may allocate it in advance.
+	MaxSealedBlockBytes = MaxSealedHeadBytes + MaxBlockTransactions*maxTransactionEffectsBytes + maxPayoutBytes
+)
+
+// maxTransactionWrites bounds the distinct keys that a transaction writes.
+const maxTransactionWrites = 16
+
+const (
+	maxIntegerBytes = binary.MaxVarintLen64
+	// maxFixedBytes covers the hashes, integers and signatures of a header, a chunk or a decision.
+	maxFixedBytes = 256
+
+	maxBitmapBytes        = maxIntegerBytes + bitmap.MaxBits/8
+	maxNodeSignatureBytes = maxIntegerBytes + len(NodeSignature{}.Signature)
+	maxQuorumBytes        = maxBitmapBytes + len(QuorumSignature{}.Signature)
+	maxBatchHeaderBytes   = 4*maxIntegerBytes + len(Hash{})
+	maxSealBytes          = maxFixedBytes + 2*maxBitmapBytes
+
+	maxSealRecordBytes = maxSealBytes + MaxBlockBatches*maxFixedBytes + MaxRoleSize*maxNodeSignatureBytes +
+		maxApprovalGroups*maxQuorumBytes
+	// The last term is a signed bitmap from each member of a role.
+	maxOrderedBlockBytes = maxFixedBytes + 3*maxBitmapBytes + (MaxVoids+1)*2*maxIntegerBytes +
+		MaxBlockBatches*maxBatchHeaderBytes + maxSealBytes + MaxBlockDecisions*(maxFixedBytes+maxQuorumBytes) +
+		MaxRoleSize*(maxIntegerBytes+maxBitmapBytes+maxNodeSignatureBytes)
+
+	// A Write has the old and the new value.
+	maxWriteBytes = StateKeySize + 3*maxIntegerBytes + 2*MaxStateValueBytes
+	// In the worst case each transaction has its own batch and chunk, which maxFixedBytes covers with its outcome.
+	maxTransactionEffectsBytes = maxFixedBytes + MaxTransactionBytes + maxTransactionWrites*maxWriteBytes
+	maxPayoutBytes             = maxPayoutAccounts * maxWriteBytes
+)
