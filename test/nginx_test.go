@@ -23,7 +23,7 @@ import (
 
 var runsNginx = flag.Bool("nginx", false, "also test the clients through nginx; with -typescript, the SDK too, after npm ci")
 
-// nginxConfig has the settings of docs/operations.md, and otherwise only keeps nginx's files in its prefix.
+// nginxConfig takes the location block of docs/operations.md, and otherwise only keeps nginx's files in its prefix.
 const nginxConfig = `
 daemon off; master_process off; pid nginx.pid; error_log stderr;
 events {}
@@ -32,17 +32,19 @@ http {
 	client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
 	server {
 		listen %s;
-		location / {
-			proxy_pass %s;
-			proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;
-		}
+		%s
 	}
 }`
 
 // startNginx returns the URL of a reverse proxy for the first gateway.
 func (n *network) startNginx(port int) string {
 	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
-	require.NoError(n.T, os.WriteFile(n.getPath("nginx.conf"), fmt.Appendf(nil, nginxConfig, address, n.Gateways[0]), 0o600))
+	_, location, _ := strings.Cut(string(readFile(n.T, "../docs/operations.md")), "```nginx")
+	location, _, _ = strings.Cut(location, "```")
+	const exampleURL = "http://192.0.2.20:9000"
+	require.Contains(n.T, location, exampleURL)
+	location = strings.Replace(location, exampleURL, n.Gateways[0], 1)
+	require.NoError(n.T, os.WriteFile(n.getPath("nginx.conf"), fmt.Appendf(nil, nginxConfig, address, location), 0o600))
 	command := exec.Command("nginx", "-p", n.directory, "-c", "nginx.conf")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	startProcess(n.T, command, n.getPath("nginx.log"))
@@ -85,6 +87,13 @@ func TestClientsThroughNginx(t *testing.T) {
 	if !n.isEventStreamAdmitted(url, 2) {
 		t.Fatal("a second address behind the proxy shares the limit of the first")
 	}
+
+	// A gateway accepts requests of this size, which nginx refuses by default.
+	largeRequest := strings.NewReader("{}" + strings.Repeat(" ", 1500<<10))
+	response, err := monitorClient.Post(url+"/remint.v1.LedgerService/GetStatus", "application/json", largeRequest)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
 
 	ctx, ledger := n.openClient(url)
 	key, err := ledger.DeriveDevelopmentKey(1)

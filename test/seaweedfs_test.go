@@ -73,7 +73,10 @@ func startSeaweedArchive(t *testing.T) archiveServer {
 	server := startProcess(t, command, logPath)
 
 	address := fmt.Sprintf("127.0.0.1:%d", basePort)
-	config := objectstore.BucketConfig{URL: "http://" + address + "/ledger/history", AccessKeyID: accessKeyID, SecretAccessKey: secretAccessKey}
+	config := objectstore.BucketConfig{URL: "http://" + address + "/ledger/history"}
+	config.LoadCredentials = func() (objectstore.Credentials, error) {
+		return objectstore.Credentials{AccessKeyID: accessKeyID, SecretAccessKey: secretAccessKey}, nil
+	}
 	bucket, bucketErr := objectstore.NewBucket(t.Context(), config)
 	admin, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKeyID, secretAccessKey, ""), MaxRetries: 1})
 	require.NoError(t, errors.Join(bucketErr, err))

@@ -85,19 +85,26 @@ func openObjectStore(ctx context.Context, directory *nodedir.Directory) (objects
 }
 
 func openBucket(ctx context.Context, archive *nodedir.Archive, credentialsPath string) (objectstore.Store, error) {
-	credentials := struct {
-		AccessKeyID     string `json:"access_key_id"`
-		SecretAccessKey string `json:"secret_access_key"`
-	}{os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")}
-	if credentialsPath != "" {
-		if err := fileio.ReadJSON(credentialsPath, &credentials); err != nil {
-			return nil, err
+	load := func() (objectstore.Credentials, error) { return loadCredentials(credentialsPath) }
+	_, err := load()
+	if err != nil {
+		return nil, err
+	}
+	return objectstore.NewBucket(ctx, objectstore.BucketConfig{URL: archive.URL, Region: archive.Region, LoadCredentials: load})
+}
+
+// loadCredentials reads the file at path, or the environment if path is empty.
+func loadCredentials(path string) (credentials objectstore.Credentials, err error) {
+	if path == "" {
+		credentials = objectstore.Credentials{
+			AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
+			SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
 		}
+	} else {
+		err = fileio.ReadJSON(path, &credentials)
 	}
-	if credentials.AccessKeyID == "" || credentials.SecretAccessKey == "" {
-		return nil, errors.New("url needs the keys in credentials_file, or in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	if err == nil && (credentials.AccessKeyID == "" || credentials.SecretAccessKey == "") {
+		err = errors.New("url needs the keys in credentials_file, or in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	return objectstore.NewBucket(ctx, objectstore.BucketConfig{
-		URL: archive.URL, Region: archive.Region, AccessKeyID: credentials.AccessKeyID, SecretAccessKey: credentials.SecretAccessKey,
-	})
+	return credentials, err
 }

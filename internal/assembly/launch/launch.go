@@ -100,6 +100,13 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	log := &processLog{options: options, name: makeLogName(hostConfig.Self, directory.Identity.NodeKey.Public())}
 	hostConfig.Logger, hostConfig.OnStorageFailure = log.newLogger(log), log.exitProcess
 	slog.SetDefault(hostConfig.Logger) // Libraries log through the default logger.
+	wereKeysExposed, err := directory.RestrictKeys()
+	if err != nil {
+		return err
+	}
+	if wereKeysExposed {
+		hostConfig.Logger.Warn("other users could read keys.json, which is now private: replace the keys if any is untrusted")
+	}
 	if isRetentionIgnored(config) {
 		hostConfig.Logger.Warn("keeping every block: an executor applies retained_heights only with an archive", "retained_heights", config.RetainedHeights)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"path"
 	"strings"
@@ -20,8 +21,6 @@ const (
 	// readTimeout bounds one read, and progressTimeout each part of an upload or a listing.
 	readTimeout     = 10 * time.Second
 	progressTimeout = time.Minute
-	// partBytes is the memory of an upload. An object has at most 10,000 parts.
-	partBytes = 8 << 20
 )
 
 // BucketConfig locates objects in an S3-compatible service.
@@ -29,8 +28,10 @@ type BucketConfig struct {
 	// URL is http(s)://HOST[:PORT]/BUCKET[/PREFIX].
 	URL string
 	// Region defaults to us-east-1.
-	Region                       string
-	AccessKeyID, SecretAccessKey string
+	Region          string
+	LoadCredentials CredentialSource
+	// transport is nil except in tests.
+	transport http.RoundTripper
 }
 
 // Bucket is a Store in an S3-compatible service. It uses only the credentials of its BucketConfig.
@@ -52,7 +53,7 @@ func NewBucket(ctx context.Context, config BucketConfig) (*Bucket, error) {
 		return nil, fmt.Errorf("url=%q has the bucket name %q: %w", config.URL, name, err)
 	}
 	client, err := minio.NewCore(address.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""), Secure: address.Scheme == "https",
+		Creds: credentials.New(config.LoadCredentials), Transport: config.transport, Secure: address.Scheme == "https",
 		Region: cmp.Or(config.Region, "us-east-1"), MaxRetries: 3,
 	})
 	if err != nil {
@@ -61,43 +62,17 @@ func NewBucket(ctx context.Context, config BucketConfig) (*Bucket, error) {
 	return &Bucket{ctx: ctx, client: client, name: name, prefix: prefix}, nil
 }
 
-// watchProgress returns a context that ends after progressTimeout without a call of reportProgress.
-func (b *Bucket) watchProgress() (ctx context.Context, reportProgress, stop func()) {
-	ctx, cancel := context.WithCancelCause(b.ctx)
-	timer := time.AfterFunc(progressTimeout, func() { cancel(fmt.Errorf("no progress for %s", progressTimeout)) })
-	return ctx, func() { timer.Reset(progressTimeout) }, func() {
-		timer.Stop()
-		cancel(nil)
-	}
-}
-
-type progressReader struct {
-	reader         io.Reader
-	reportProgress func()
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	defer r.reportProgress()
-	return r.reader.Read(buffer)
-}
-
 // WriteObject implements Store.
 func (b *Bucket) WriteObject(name string, write func(io.Writer) error) error {
-	ctx, reportProgress, stop := b.watchProgress()
-	defer stop()
-	reader, writer := io.Pipe()
-	uploaded := make(chan error, 1)
-	go func() {
-		_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, progressReader{reader, reportProgress}, -1, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true})
-		reader.CloseWithError(err)
-		uploaded <- err
-	}()
-	if err := write(writer); err != nil {
-		// An unwrapped io.EOF would complete the upload.
-		writer.CloseWithError(fmt.Errorf("write object: %w", err))
-		return cmp.Or(err, <-uploaded)
+	u := &upload{bucket: b, key: b.prefix + name}
+	err := write(u)
+	if err == nil {
+		err = u.commit()
 	}
-	return errors.Join(writer.Close(), <-uploaded)
+	if err != nil {
+		u.abort()
+	}
+	return err
 }
 
 // ReadRange implements Store.
@@ -121,6 +96,8 @@ func (b *Bucket) readObject(name string, start, end int64, byteCount int) ([]byt
 	switch code := minio.ToErrorResponse(err).Code; {
 	case code == minio.NoSuchKey:
 		return nil, ErrNotFound
+	case code == minio.AccessDenied:
+		return nil, b.explainDenial(ctx, b.prefix+name, err)
 	case code == minio.InvalidRange:
 		return nil, nil
 	case err != nil:
@@ -130,15 +107,32 @@ func (b *Bucket) readObject(name string, start, end int64, byteCount int) ([]byt
 	return readUpTo(body, byteCount)
 }
 
+// explainDenial returns ErrNotFound if key is absent, and otherwise denial. S3 denies the read of an absent key if
+// the permission to list is limited to a prefix.
+func (b *Bucket) explainDenial(ctx context.Context, key string, denial error) error {
+	for first := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key, MaxKeys: 1}) {
+		if first.Err != nil {
+			return fmt.Errorf("%w; a listing, which needs s3:ListBucket, fails too: %w", denial, first.Err)
+		}
+		if first.Key == key {
+			return denial
+		}
+		break
+	}
+	return cmp.Or(ctx.Err(), ErrNotFound)
+}
+
 // ListObjects implements Store.
 func (b *Bucket) ListObjects(directory string, visit func(name string)) error {
-	ctx, reportProgress, stop := b.watchProgress()
-	defer stop()
+	ctx, cancel := context.WithCancelCause(b.ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(progressTimeout, func() { cancel(fmt.Errorf("no progress for %s", progressTimeout)) })
+	defer timer.Stop()
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", Recursive: true}) {
 		if object.Err != nil {
-			return object.Err
+			return fmt.Errorf("list the bucket, which needs s3:ListBucket: %w", object.Err)
 		}
-		reportProgress()
+		timer.Reset(progressTimeout)
 		visit(strings.TrimPrefix(object.Key, b.prefix))
 	}
 	return context.Cause(ctx)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 )
 
 // failureReporter passes every failure of one store to its owner. It is also Pebble's logger.
@@ -13,6 +14,7 @@ type failureReporter struct {
 	directory string
 	logger    *slog.Logger
 	onFailure func(error)
+	stallLog  rate.Sometimes
 }
 
 // reportError passes err to onFailure, unless either is nil, and returns it with the store's directory.
@@ -35,6 +37,15 @@ func (r *failureReporter) newEventListener() *pebble.EventListener {
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			// The read or compaction that found the corruption fails too.
 			_ = r.reportError(fmt.Errorf("corrupt file %s: %w", info.Path, info.Details))
+		},
+		// Pebble repeats this every 2 s while a write or sync has taken more than 5 s.
+		DiskSlow: func(info pebble.DiskSlowInfo) {
+			r.logger.Warn("the disk is stalled", "file", info.Path, "operation", info.OpType, "duration", info.Duration)
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			r.stallLog.Do(func() {
+				r.logger.Warn("writes wait for the disk", "directory", r.directory, "reason", info.Reason)
+			})
 		},
 	}
 }

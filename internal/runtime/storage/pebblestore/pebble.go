@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,6 +52,7 @@ func Open(directory string, profile storage.Profile, logger *slog.Logger, onFail
 func openOnFS(files vfs.FS, directory string, profile storage.Profile, logger *slog.Logger, onFailure func(error)) (*Pebble, error) {
 	options := makeOptions(profile)
 	reporter := &failureReporter{directory: directory, logger: logger, onFailure: onFailure}
+	reporter.stallLog.Interval = time.Minute
 	options.FS, options.Logger, options.EventListener = files, reporter, reporter.newEventListener()
 	gate := newCompactionGate()
 	options.Experimental.CompactionScheduler = gate

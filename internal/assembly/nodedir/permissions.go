@@ -1,0 +1,22 @@
+package nodedir
+
+import (
+	"fmt"
+	"os"
+)
+
+// RestrictKeys makes keys.json private to its owner, and reports whether it was not. It fails if it cannot, unless
+// only the file's group has access, as on a read-only mount of a secret.
+func (d *Directory) RestrictKeys() (wasExposed bool, err error) {
+	const groupBits, otherBits = 0o070, 0o007
+	path := d.ResolvePath(keysName)
+	info, err := os.Stat(path)
+	if err != nil || info.Mode()&(groupBits|otherBits) == 0 {
+		return false, err
+	}
+	err = os.Chmod(path, info.Mode()&^(groupBits|otherBits))
+	if err != nil && info.Mode()&otherBits != 0 {
+		return true, fmt.Errorf("%s has mode %s, expected no access for other users: %w", path, info.Mode(), err)
+	}
+	return err == nil, nil
+}

@@ -1,0 +1,100 @@
+package objectstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// mockService answers the requests of a Bucket in the process, so that no test opens a connection.
+type mockService func(response http.ResponseWriter, request *http.Request)
+
+func (s mockService) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	s(recorder, request)
+	return recorder.Result(), nil
+}
+
+func newMockBucket(t *testing.T, url string, credentials *Credentials, service mockService) *Bucket {
+	load := func() (Credentials, error) { return *credentials, nil }
+	bucket, err := NewBucket(t.Context(), BucketConfig{URL: url, LoadCredentials: load, transport: service})
+	require.NoError(t, err)
+	return bucket
+}
+
+func writeBytes(bucket *Bucket, data []byte) error {
+	return bucket.WriteObject("object", func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+}
+
+// minio-go treats this host name specially.
+func TestUploadToGoogleCloudStorage(t *testing.T) {
+	var received bytes.Buffer
+	serve := func(response http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodPut:
+			require.NotEmpty(t, request.Header.Get("Content-Md5"))
+			_, err := io.CopyN(&received, request.Body, request.ContentLength)
+			require.NoError(t, err)
+		case request.URL.Query().Has("uploads"):
+			fmt.Fprint(response, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+		default:
+			fmt.Fprint(response, "<CompleteMultipartUploadResult><Bucket>ledger</Bucket></CompleteMultipartUploadResult>")
+		}
+	}
+	bucket := newMockBucket(t, "https://storage.googleapis.com/ledger", &Credentials{"id", "secret", ""}, serve)
+	for _, byteCount := range []int{5, partBytes, partBytes + 1, 2 * partBytes} {
+		received.Reset()
+		data := bytes.Repeat([]byte("abc"), partBytes)[:byteCount]
+		require.NoError(t, writeBytes(bucket, data))
+		require.True(t, bytes.Equal(data, received.Bytes()), "byteCount=%d", byteCount)
+	}
+}
+
+func TestEachRequestHasTheCurrentSessionToken(t *testing.T) {
+	credentials, receivedToken := Credentials{AccessKeyID: "id", SecretAccessKey: "secret"}, ""
+	bucket := newMockBucket(t, "https://s3.invalid/ledger", &credentials, func(_ http.ResponseWriter, request *http.Request) {
+		receivedToken = request.Header.Get("X-Amz-Security-Token")
+	})
+	for _, token := range []string{"first", "renewed"} {
+		credentials.SessionToken = token
+		require.NoError(t, writeBytes(bucket, []byte("data")))
+		require.Equal(t, token, receivedToken)
+	}
+}
+
+// S3 denies the read of an absent key unless s3:ListBucket is granted without a prefix.
+func TestDeniedReadIsResolvedByAListing(t *testing.T) {
+	mayList := true
+	serve := func(response http.ResponseWriter, request *http.Request) {
+		prefix := request.URL.Query().Get("prefix")
+		if !mayList || !strings.HasPrefix(prefix, "history/") {
+			response.WriteHeader(http.StatusForbidden)
+			fmt.Fprint(response, "<Error><Code>AccessDenied</Code></Error>")
+			return
+		}
+		fmt.Fprint(response, "<ListBucketResult>")
+		if strings.HasPrefix("history/present", prefix) {
+			fmt.Fprint(response, "<Contents><Key>history/present</Key></Contents>")
+		}
+		fmt.Fprint(response, "</ListBucketResult>")
+	}
+	bucket := newMockBucket(t, "https://s3.invalid/ledger/history", &Credentials{"id", "secret", ""}, serve)
+	for name, isAbsent := range map[string]bool{"absent": true, "pre": true, "present": false} {
+		_, err := bucket.ReadSuffix(name, 1)
+		require.Error(t, err)
+		require.Equal(t, isAbsent, errors.Is(err, ErrNotFound), "%s: %v", name, err)
+	}
+	mayList = false
+	_, err := bucket.ReadSuffix("absent", 1)
+	require.ErrorContains(t, err, "s3:ListBucket")
+}
