@@ -49,9 +49,14 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 		})
 	}
 	addBehaviorFlag(command, &options)
+	scratchPath := command.Flags().String(upgrade.TrialFlag, "",
+		"only test whether this binary can run the node, using the empty scratch `DIRECTORY`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := upgrade.ExecuteActive(command.Context(), *path); err != nil {
-			return err
+		isTrial := command.Flags().Changed(upgrade.TrialFlag)
+		if !isTrial {
+			if err := upgrade.ExecuteActive(command.Context(), *path); err != nil {
+				return err
+			}
 		}
 		directory, err := nodedir.Load(*path)
 		if err != nil {
@@ -66,7 +71,14 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 		if options.EmulatedSites, err = readEmulatedSites(command.Flags()); err != nil {
 			return err
 		}
-		return launch.Run(command.Context(), directory, options)
+		if !isTrial {
+			return launch.Run(command.Context(), directory, options)
+		}
+		err = launch.RunTrial(command.Context(), directory, *scratchPath, options)
+		if err == nil {
+			fmt.Fprintln(command.OutOrStdout(), upgrade.TrialPassed)
+		}
+		return err
 	}
 	return command
 }

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/remint/remint/internal/assembly/genesisfile"
@@ -9,8 +10,37 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/host"
+	"github.com/remint/remint/internal/runtime/httpserver"
 	"github.com/remint/remint/internal/runtime/transport"
 )
+
+// nodePlan is the configuration of the parts of a node.
+type nodePlan struct {
+	host host.Config
+	role roles.Config
+	api  httpserver.Config
+}
+
+// planNode checks the settings of a validated directory against committee and the machine. It starts nothing.
+func planNode(
+	ctx context.Context, directory *nodedir.Directory, committee *protocol.Committee, options *Options,
+) (plan nodePlan, err error) {
+	plan.host, plan.role, err = makeConfigs(directory, committee)
+	if err != nil {
+		return plan, err
+	}
+	plan.role.IntactNodeCount = options.IntactNodeCount
+	plan.role.History, err = makeHistoryConfig(ctx, directory, committee)
+	if err != nil {
+		return plan, err
+	}
+	plan.api, plan.role.ClientBudget, err = planAPI(directory, committee)
+	if err != nil {
+		return plan, err
+	}
+	plan.role.State.CacheBytes, err = selectCacheBytes(&directory.Config, options, plan.api.MaxConnections)
+	return plan, err
+}
 
 // makeConfigs lists the partners of the node. The members of the network are added with each epoch.
 func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (host.Config, roles.Config, error) {

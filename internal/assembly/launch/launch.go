@@ -18,7 +18,6 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/buildinfo"
 	"github.com/remint/remint/internal/runtime/host"
-	"github.com/remint/remint/internal/runtime/httpserver"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/outage"
 	"github.com/remint/remint/internal/runtime/topology"
@@ -51,6 +50,9 @@ type Options struct {
 func Run(ctx context.Context, directory *nodedir.Directory, options Options) error {
 	// Certificate renewal hooks and log rotation send SIGHUP. Neither needs an action.
 	signal.Ignore(syscall.SIGHUP)
+	if err := directory.Validate(); err != nil {
+		return err
+	}
 	var running atomic.Pointer[runningNode]
 	result := make(chan error, 1)
 	go func() { result <- runNode(ctx, directory, options, &running) }()
@@ -67,30 +69,17 @@ func Run(ctx context.Context, directory *nodedir.Directory, options Options) err
 
 // runNode sets running once the role has started.
 func runNode(ctx context.Context, directory *nodedir.Directory, options Options, running *atomic.Pointer[runningNode]) error {
-	if err := directory.Validate(); err != nil {
-		return err
-	}
 	config := &directory.Config
 	configureRuntime(config.Role)
-	committee, err := loadSupportedCommittee(ctx, directory)
+	committee, err := loadSupportedCommittee(ctx, directory, options)
 	if err != nil {
 		return err
 	}
-	hostConfig, roleConfig, err := makeConfigs(directory, committee)
+	plan, err := planNode(ctx, directory, committee, &options)
 	if err != nil {
 		return err
 	}
-	roleConfig.IntactNodeCount = options.IntactNodeCount
-	if roleConfig.History, err = makeHistoryConfig(ctx, directory, committee); err != nil {
-		return err
-	}
-	var api httpserver.Config
-	if api, roleConfig.ClientBudget, err = planAPI(directory, committee); err != nil {
-		return err
-	}
-	if roleConfig.State.CacheBytes, err = selectCacheBytes(config, &options, api.MaxConnections); err != nil {
-		return err
-	}
+	hostConfig, roleConfig, api := plan.host, plan.role, plan.api
 	epochs, queries := &epochHost{Directory: directory, registry: newRegistry(committee)}, &queryService{key: hostConfig.Key, running: running}
 	epochs.observers = append(epochs.observers, queries.enterEpoch)
 	hostConfig.AnswerQuery, hostConfig.OnProtocolMismatch = queries.answerQuery, queries.handleMismatch

@@ -32,16 +32,24 @@ type runningNode struct {
 	outages *outage.Monitor
 }
 
-// loadSupportedCommittee returns the latest saved epoch. If that needs the staged binary, a crash has
-// interrupted the switch, which it completes.
-func loadSupportedCommittee(ctx context.Context, directory *nodedir.Directory) (*protocol.Committee, error) {
+// loadSupportedCommittee returns the latest saved epoch. If that needs a later binary, a crash has interrupted the
+// switch or the active binary does not work, and the process waits for one that does.
+func loadSupportedCommittee(
+	ctx context.Context, directory *nodedir.Directory, options Options,
+) (*protocol.Committee, error) {
 	committee, err := directory.LoadCommittee()
-	if unsupported, isUnsupported := errors.AsType[*protocol.UnsupportedEpochError](err); isUnsupported {
-		return nil, upgrade.ExecuteStaged(ctx, directory.Path, unsupported.Required)
-	} else if err == nil && !protocol.Implemented.Covers(committee.GetVersions()) {
-		return nil, upgrade.ExecuteStaged(ctx, directory.Path, committee.GetVersions())
+	var required protocol.Versions
+	unsupported, isUnsupported := errors.AsType[*protocol.UnsupportedEpochError](err)
+	switch {
+	case isUnsupported:
+		required = unsupported.Required
+	case err == nil && !protocol.Implemented.Covers(committee.GetVersions()):
+		required = committee.GetVersions()
+	default:
+		return committee, err
 	}
-	return committee, err
+	log := &processLog{options: options, name: directory.Config.Role.String()}
+	return nil, upgrade.WaitForBinary(ctx, directory.Path, required, log.newLogger(log))
 }
 
 // startNode runs on the loop of epochs.env.

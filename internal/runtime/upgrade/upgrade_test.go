@@ -1,10 +1,14 @@
 package upgrade
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,10 +26,18 @@ func writeScript(t *testing.T, commands string) string {
 	return path
 }
 
-// stageVersions stages a script that prints versions, and that fails the test if it replaces the process.
+// writeBinary returns a script that prints versions and runs trialCommand for a trial. It fails the test if it replaces
+// the process.
+func writeBinary(t *testing.T, versions protocol.Versions, trialCommand string) string {
+	return writeScript(t, fmt.Sprintf(`case "$*" in
+		version*) echo '{"peer_protocol":%d,"rules_version":%d,"later_field":1}';;
+		*--trial=*) %s;;
+		*) exit 1;;
+		esac`, versions.PeerProtocol, versions.Rules, trialCommand))
+}
+
 func stageVersions(t *testing.T, versions protocol.Versions, directories ...string) {
-	commands := fmt.Sprintf(`[ "$1" = version ] && echo '{"peer_protocol":%d,"rules_version":%d,"later_field":1}'`, versions.PeerProtocol, versions.Rules)
-	staged, err := StageBinary(t.Context(), writeScript(t, commands), directories)
+	staged, err := StageBinary(t.Context(), writeBinary(t, versions, "echo "+TrialPassed), directories)
 	require.NoError(t, err)
 	require.Equal(t, versions, staged)
 }
@@ -38,6 +50,10 @@ func TestOnlyABinaryThatRunsIsStaged(t *testing.T) {
 		_, err := StageBinary(t.Context(), writeScript(t, commands), directories)
 		require.ErrorContains(t, err, expected)
 	}
+	for trialCommand, expected := range map[string]string{"echo defect >&2; exit 2": "defect", "true": TrialPassed} {
+		_, err := StageBinary(t.Context(), writeBinary(t, protocol.Implemented, trialCommand), directories)
+		require.ErrorContains(t, err, expected)
+	}
 	for _, directory := range directories {
 		versions, probeErr := probeVersions(t.Context(), filepath.Join(directory, stagedName))
 		entries, err := os.ReadDir(directory)
@@ -47,13 +63,28 @@ func TestOnlyABinaryThatRunsIsStaged(t *testing.T) {
 	}
 }
 
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
 func TestStartExecutesNoInsufficientBinary(t *testing.T) {
 	directory := t.TempDir()
-	require.ErrorContains(t, ExecuteStaged(t.Context(), directory, nextVersions), "requires "+nextVersions.String())
+	activePath := filepath.Join(directory, activeName)
+	require.NoError(t, os.Rename(writeBinary(t, nextVersions, "echo defect >&2; exit 2"), activePath))
+	require.NoError(t, ExecuteActive(t.Context(), directory))
 	stageVersions(t, protocol.Implemented, directory)
-	require.ErrorContains(t, ExecuteStaged(t.Context(), directory, nextVersions), "the staged binary has "+protocol.Implemented.String())
+	ctx, cancel := context.WithCancel(t.Context())
+	var log strings.Builder
+	logger := slog.New(slog.NewTextHandler(writerFunc(func(line []byte) (int, error) {
+		if bytes.Contains(line, []byte("requires "+nextVersions.String())) {
+			cancel()
+		}
+		return log.Write(line)
+	}), nil))
+	require.ErrorIs(t, WaitForBinary(ctx, directory, nextVersions, logger), context.Canceled)
+	require.Contains(t, log.String(), "defect")
 	// An installed binary with the versions of the active one takes precedence, so that a patch applies.
-	require.NoError(t, os.Rename(filepath.Join(directory, stagedName), filepath.Join(directory, activeName)))
+	require.NoError(t, os.Rename(filepath.Join(directory, stagedName), activePath))
 	require.NoError(t, ExecuteActive(t.Context(), directory))
 }
 
@@ -70,6 +101,12 @@ func TestSwitcherWaitsForARequiredAndSufficientBinary(t *testing.T) {
 	stageVersions(t, nextVersions, directory)
 	requireAnnounced(nextVersions)
 	require.NoError(t, os.Chmod(filepath.Join(directory, stagedName), 0o600))
+	requireAnnounced(protocol.Versions{})
+
+	// An earlier release stages a binary without a trial.
+	stageVersions(t, nextVersions, directory)
+	requireAnnounced(nextVersions)
+	require.NoError(t, os.Rename(writeBinary(t, nextVersions, "exit 2"), filepath.Join(directory, stagedName)))
 	requireAnnounced(protocol.Versions{})
 
 	switcher.RequireVersions(nextVersions, func() error { return prepareErr })
