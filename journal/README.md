@@ -71,7 +71,9 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [snapshot](snapshot.md) | Prove pages against an unsealed root, and replay over them | Backfill: [backfill](backfill.md) |
 | [backfill](backfill.md) | Fetch whole blocks from any node, and be ready only with the history | |
 | [retention](retention.md) | Prune by height, and keep garbage at 1 GiB | Index and consensus stores: [archive](archive.md) |
-| [archive](archive.md) | Keep history in an untrusted bucket, with merged indexes | |
+| [archive](archive.md) | Keep history in an untrusted bucket, with merged indexes | Outages and repair: [archive-repair](archive-repair.md) |
+| [archive-repair](archive-repair.md) | Report lost segments, and fetch them from the archives of peers | |
+| [largest-block](largest-block.md) | Derive size limits from the decoders, and cut backfill replies between chunks | |
 | [storage-failures](storage-failures.md) | Exit at any failure of a store | |
 
 ## Recovery and membership
@@ -89,6 +91,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [rules-versions](rules-versions.md) | Let each epoch name its rules | |
 | [upgrade](upgrade.md) | Refuse peers of another protocol version | Coordinated restarts: [staged-upgrades](staged-upgrades.md) |
 | [staged-upgrades](staged-upgrades.md) | Switch to a staged binary at an epoch change | |
+| [binary-trial](binary-trial.md) | Run a staged binary on a scratch network, and repair a crashing one by staging | |
 
 ## Marketplace
 

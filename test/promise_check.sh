@@ -6,6 +6,8 @@ cd "$(dirname "$0")/.."
 
 released_commit=198a0f1
 released_directory=$PWD/bin/released-$released_commit
+previous_commit=ccfd265
+previous_directory=$PWD/bin/released-$previous_commit
 
 build_sdk() {
   (cd "$1/sdk" && { [[ -d node_modules ]] || npm ci --silent; } && npm run --silent build)
@@ -20,7 +22,15 @@ if [[ ! -x $released_directory/remint ]]; then
     "$released_directory/internal/replica/checkpoint.go"
   go build -C "$released_directory" -buildvcs=false -o remint ./cmd/remint
 fi
+if [[ ! -x $previous_directory/remint ]]; then
+  mkdir -p "$previous_directory"
+  git archive "$previous_commit" | tar --extract --directory "$previous_directory"
+  go build -C "$previous_directory" -buildvcs=false -o remint ./cmd/remint
+fi
 build_sdk .
+if (($# == 0)); then
+  go test -count 1 -v -run TestUpgradeFromThePreviousRelease ./test -previous-binary "$previous_directory/remint"
+fi
 
 # The private namespaces contain every address, route and mount, and end with the test process.
 exec go test -tags byzantine,promises -exec "unshare --net --mount" -count 1 -timeout 30m -v -run TestPromise ./test \

@@ -25,13 +25,16 @@ func ListBehaviors(role peer.Role) []string {
 	return slices.Concat(map[peer.Role][]string{
 		peer.Collector: collector.Behaviors, peer.Consensus: consensus.Behaviors, peer.Executor: executor.Behaviors,
 		peer.Verifier: verifier.Behaviors, peer.Gateway: gateway.Behaviors,
-	}[role], slices.Sorted(maps.Keys(replayRates)))
+	}[role], slices.Sorted(maps.Keys(replayRates)), []string{fieldMutation})
 }
 
 // StartByzantine constructs the role of env.Self() with one of its Byzantine behaviours.
 func StartByzantine(env node.Env, config Config, behavior string) (Running, error) {
 	if replayRates[behavior] > 0 {
 		return Start(startReplay(env, config.Committee, behavior), config)
+	}
+	if behavior == fieldMutation {
+		return Start(startFieldMutation(env), config)
 	}
 	switch role := env.Self().Role; role {
 	case peer.Collector:

@@ -3,6 +3,7 @@
 package mutation
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -33,6 +34,19 @@ func encodeDraft[T wire.Coder](draft T, repair func(T)) (encoding []byte, ok boo
 	defer func() { ok = recover() == nil }()
 	repair(draft)
 	return wire.Encode(draft), true
+}
+
+// FindFields yields the fields of type T of the struct to which value points.
+func FindFields[T any](value wire.Coder) iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		parent := reflect.ValueOf(value).Elem()
+		for index := range parent.NumField() {
+			field := parent.Field(index)
+			if field.Type() == reflect.TypeFor[T]() && !yield((*T)(field.Addr().UnsafePointer())) {
+				return
+			}
+		}
+	}
 }
 
 func pickOne[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }

@@ -12,6 +12,9 @@ import (
 var startByzantine = roles.StartByzantine
 
 // listBehaviors omits "spam": these nodes have unlimited cores, so it would only be a slower "mutate".
+// It omits fieldMutation, which run.mutator provides from the seed.
 func listBehaviors(role peer.Role) []string {
-	return slices.DeleteFunc(roles.ListBehaviors(role), func(behavior string) bool { return behavior == "spam" })
+	return slices.DeleteFunc(roles.ListBehaviors(role), func(behavior string) bool {
+		return behavior == "spam" || behavior == fieldMutation
+	})
 }

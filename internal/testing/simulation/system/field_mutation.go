@@ -15,6 +15,7 @@ import (
 	"github.com/remint/remint/internal/testing/mutator"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/mutation"
 )
 
 // fieldMutation is the behaviour of a member that runs its honest role, and is Byzantine only through run.mutator.
@@ -83,9 +84,7 @@ func (r *run) repairMessage(senderID peer.ID, message node.Message) {
 		envelope.Epoch = sender.committee.Epoch
 	}
 	message = unwrapMessage(message)
-	field := reflect.ValueOf(message).Elem().FieldByName("Block")
-	if field.IsValid() && field.Type() == reflect.TypeFor[protocol.Block]() {
-		block := field.Addr().Interface().(*protocol.Block)
+	for block := range mutation.FindFields[protocol.Block](message) {
 		block.Header.PayloadHash = block.Payload.ComputeHash()
 	}
 	switch m := message.(type) {

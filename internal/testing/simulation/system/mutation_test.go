@@ -16,14 +16,14 @@ import (
 	"github.com/remint/remint/internal/testing/long"
 )
 
-// mutation is a planted bug: a replacement in one file under internal/, applied by a build overlay.
-type mutation struct {
+// plantedBug is a replacement in one file under internal/, applied by a build overlay.
+type plantedBug struct {
 	name, file, original, replacement string
 	// expected matches the violation that some seed must report.
 	expected string
 }
 
-var mutations = []mutation{
+var plantedBugs = []plantedBug{
 	{
 		name: "lowered quorum", file: "protocol/committee.go",
 		original:    "len(c.Consensus) - c.GetFaultBound(peer.Consensus)",
@@ -84,7 +84,7 @@ func TestQuickSet(t *testing.T) {
 
 // TestSeedsWithSnapshots makes a short lag worth a snapshot, which no seed reaches otherwise.
 func TestSeedsWithSnapshots(t *testing.T) {
-	overlay := writeOverlay(t, mutation{
+	overlay := writeOverlay(t, plantedBug{
 		file:        "ledger/replica/snapshot_policy.go",
 		original:    "height+maxReadyLag && (c.ledger.state.isComplete() || c.ledger.checkpointer.hasPartialSnapshot()) &&\n\t\t(",
 		replacement: "height+8 && (c.ledger.state.isComplete() || c.ledger.checkpointer.hasPartialSnapshot()) &&\n\t\t(true || ",
@@ -97,7 +97,7 @@ func TestSeedsWithSnapshots(t *testing.T) {
 
 // TestMissingHandoverIsCaught lets an epoch end before any executor has archived it.
 func TestMissingHandoverIsCaught(t *testing.T) {
-	overlay := writeOverlay(t, mutation{file: "role/executor/pipeline.go", original: " && e.primary.RequestDurability(endHeight-1)"})
+	overlay := writeOverlay(t, plantedBug{file: "role/executor/pipeline.go", original: " && e.primary.RequestDurability(endHeight-1)"})
 	output, _ := runWithFakeCrypto(t, "-overlay="+overlay, "-run=TestEpochSeeds", "-seed-count=1000", "-stop-at=liveness: ")
 	if !strings.Contains(output, "liveness: ") {
 		t.Fatalf("no seed reported a stall:\n%s", output)
@@ -105,7 +105,7 @@ func TestMissingHandoverIsCaught(t *testing.T) {
 }
 
 func TestUncheckedFieldIsCaught(t *testing.T) {
-	overlay := writeOverlay(t, mutation{
+	overlay := writeOverlay(t, plantedBug{
 		file:        "protocol/block_bounds.go",
 		original:    "CheckBlockBounds(block *Block) error {",
 		replacement: "CheckBlockBounds(block *Block) error {\nif true {\nreturn nil\n}",
@@ -118,7 +118,7 @@ func TestUncheckedFieldIsCaught(t *testing.T) {
 }
 
 func TestPlantedBugIsCaught(t *testing.T) {
-	for _, m := range mutations {
+	for _, m := range plantedBugs {
 		t.Run(m.name, func(t *testing.T) {
 			output, _ := runWithFakeCrypto(t, "-overlay="+writeOverlay(t, m), "-run=TestSeeds", "-seed-count=1000", "-stop-at="+m.expected)
 			violation := regexp.MustCompile(`seed \d+ at \S+: (` + m.expected + `).{0,120}`).FindString(output)
@@ -131,7 +131,7 @@ func TestPlantedBugIsCaught(t *testing.T) {
 }
 
 // writeOverlay returns the path of an overlay file that applies m.
-func writeOverlay(t *testing.T, m mutation) string {
+func writeOverlay(t *testing.T, m plantedBug) string {
 	t.Helper()
 	path, err := filepath.Abs(filepath.Join("..", "..", "..", m.file))
 	require.NoError(t, err)

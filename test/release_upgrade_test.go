@@ -1,0 +1,68 @@
+//go:build linux
+
+package test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var previousBinaryPath = flag.String("previous-binary", "", "the remint `FILE` of the previous release, to upgrade from")
+
+// A running network of the previous release follows docs/upgrades.md under the load of that release's client.
+func TestUpgradeFromThePreviousRelease(t *testing.T) {
+	if *previousBinaryPath == "" {
+		t.Skip("needs -previous-binary")
+	}
+	directory, basePort := reserveResources(t, small.slotCount)
+	c := &changingNetwork{network: newNetwork(t, directory)}
+	current := decodeJSON[release](t, runCommand(t, "version", "--json"))
+	installedPath := *previousBinaryPath
+	c.adaptCommand = func(_ string, command *exec.Cmd) { command.Path, command.Args[0] = installedPath, installedPath }
+	previous := decodeJSON[release](t, c.runClientCommand("version", "--json"))
+	require.NoError(t, os.WriteFile(c.getPath("hosts"), []byte("127.0.0.1 executor=4 worker=2 "+small.roleCounts), 0o600))
+	c.runClientCommand(append([]string{
+		"network", "generate", "--dir", directory, "--hosts", c.getPath("hosts"),
+		"--base-port", strconv.Itoa(basePort), "--cluster-size", strconv.Itoa(small.clusterSize),
+	}, genesisFlags...)...)
+	c.readManifest()
+	c.startNodes(c.listNodes()...)
+	c.waitUntilReady(c.listNodes()...)
+	c.startLoad(defaultRate)
+	c.requireSealing()
+
+	// The current binary's command makes the trials, which the previous release does not know.
+	c.stageBinary(binaryPath, c.listNodes()...)
+	c.killNodes("verifier-0")
+	c.beginChange()
+	c.proposeChange(fmt.Sprint("--peer-protocol=", current.PeerProtocol))
+	c.runOperatorStep("approve", "consensus-1", "consensus-2")
+	c.waitForEpoch(excludeNames(c.listNodes(), "verifier-0")...)
+	c.requireSealing()
+	require.EqualValues(t, previous.RulesVersion, c.sumMetric("remint_rules_version", "executor-0"))
+
+	// These start from the previous binary, and the verifier has missed the activation.
+	restarted := []string{"collector-0", "consensus-0", "executor-0", "gateway-0", "worker-0"}
+	c.killNodes(restarted...)
+	c.startNodes(append(restarted, "verifier-0")...)
+	c.waitForEpoch(c.listNodes()...)
+	c.waitForReadiness("", c.listNodes()...)
+	c.requireActiveBinary(c.listNodes()...)
+
+	installedPath = binaryPath
+	c.beginChange()
+	c.proposeChange(fmt.Sprint("--rules-version=", current.RulesVersion))
+	c.runOperatorStep("approve", "consensus-1", "consensus-2")
+	c.waitForEpoch(c.listNodes()...)
+	c.startLoad(defaultRate)
+	c.requireSealing()
+	require.EqualValues(t, current.RulesVersion, c.sumMetric("remint_rules_version", "executor-0"))
+	c.checkPromises()
+	t.Logf("load of the previous release: %s", c.loads[0].output.Bytes())
+}
