@@ -79,15 +79,21 @@ func retainCopy[K comparable, V any, P wire.Pointer[V]](values map[K]*V, key K, 
 	}
 }
 
-// retainProposed keeps the batch, block or result that message proposes.
+// retainProposed keeps the batch, block or result that message proposes, unless its content does not match its header.
 func (c *checker) retainProposed(message node.Message) {
 	switch m := message.(type) {
 	case *protocol.BatchOffer:
-		retainCopy(c.batches, m.Batch.Header, &m.Batch)
+		if c.batches[m.Batch.Header] == nil && m.Batch.CheckContent() == nil {
+			retainCopy(c.batches, m.Batch.Header, &m.Batch)
+		}
 	case *simplex.Proposal:
-		retainCopy(c.blocks, m.Block.Header.ComputeID(), &m.Block)
+		if m.Block.CheckPayloadHash() == nil {
+			retainCopy(c.blocks, m.Block.Header.ComputeID(), &m.Block)
+		}
 	case *protocol.SignedResult:
-		retainCopy(c.results, m.Result.Header.ComputeID(), &m.Result)
+		if m.Result.CheckChunksRoot() == nil {
+			retainCopy(c.results, m.Result.Header.ComputeID(), &m.Result)
+		}
 	}
 }
 
