@@ -58,7 +58,7 @@ func (m *SubmitReply) Code(c *wire.Codec) {
 }
 
 // MaxAssemblers bounds the copies of an AvailabilityVote that an author can request.
-const MaxAssemblers = 4
+const MaxAssemblers = 6
 
 // BatchOffer carries a batch from its author to the cluster and the executors.
 type BatchOffer struct {

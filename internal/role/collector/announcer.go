@@ -32,7 +32,7 @@ func (a *announcer) recordDuration(duration time.Duration) {
 // certifyDuration, and votes one round after the proposal. So an announcement should reach a leader no
 // earlier than one round before that certificate. A round takes a little more than half a certification.
 func (a *announcer) announceBatch(header protocol.BatchHeader) {
-	dueDelay := a.certifyDuration - min(a.certifyDuration*11/20, a.blockInterval)
+	dueDelay := a.certifyDuration * 9 / 20
 	for _, leader := range a.leaders.ListHolders(nil) {
 		send := func() { a.env.Send(&protocol.BatchAnnouncement{Header: header}, leader) }
 		if delay := dueDelay - a.env.GetLink(leader).RoundTrip/2; delay > 0 {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"maps"
 	"testing"
 	"time"
 
@@ -66,7 +65,7 @@ func TestFalseAnnouncementsAreNeverOrderedAndFailOneView(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 1, networkOptions{size: makeSize(4)})
 	n.requireProgress()
-	views, failedViews := n.recordPlaceholders(), map[uint64]bool{}
+	proposals := n.recordProposals()
 	uncertified := n.announceBatches(600, func(index int) bool { return index%5 != 0 })
 	if n.RunFor(2 * time.Second); len(n.orderedAt) != 1+600-len(uncertified) {
 		t.Errorf("%d batches were ordered, expected %d", len(n.orderedAt), 1+600-len(uncertified))
@@ -75,23 +74,37 @@ func TestFalseAnnouncementsAreNeverOrderedAndFailOneView(t *testing.T) {
 		if height := n.orderedAt[certificate.Header]; height != 0 {
 			t.Errorf("an uncertified batch was ordered at height %d", height)
 		}
-		if view, isProposed := views[certificate.Header]; isProposed {
-			failedViews[view] = true
+	}
+	require.Len(t, n.listFailedViews(proposals), 1)
+}
+
+// recordProposals returns the headers of all later proposals, by ID.
+func (n *network) recordProposals() map[protocol.Hash]protocol.BlockHeader {
+	headers := map[protocol.Hash]protocol.BlockHeader{}
+	n.AddObserver(func(_, _ peer.ID, message node.Message) {
+		proposal, isProposal := message.(*simplex.Proposal)
+		if isProposal {
+			headers[proposal.Block.Header.ComputeID()] = proposal.Block.Header
+		}
+	})
+	return headers
+}
+
+// listFailedViews returns the views of the abandoned proposals that have a finalized parent. Their descendants
+// fail with them, in the same round of votes.
+func (n *network) listFailedViews(proposals map[protocol.Hash]protocol.BlockHeader) (views []uint64) {
+	for id, header := range proposals {
+		parent, sibling := n.blocks[header.Height-1].Header, n.blocks[header.Height].Header
+		if header.Height <= n.tipHeight && parent.ComputeID() == header.Parent && sibling.ComputeID() != id {
+			views = append(views, header.View)
 		}
 	}
-	if len(failedViews) != 1 {
-		t.Errorf("views %v had an uncertified batch, expected one view", failedViews)
-	}
+	return views
 }
 
 // certifyForMinority sends 600 announcements and certificates to two nodes, and returns the views that then fail.
-func (n *network) certifyForMinority() map[uint64]bool {
-	failedViews, minority := map[uint64]bool{}, n.committee.ListIDs(peer.Consensus)[:2]
-	n.AddObserver(func(_, _ peer.ID, message node.Message) {
-		if proposal, isProposal := message.(*simplex.Proposal); isProposal {
-			failedViews[proposal.Block.Header.View] = true
-		}
-	})
+func (n *network) certifyForMinority() []uint64 {
+	proposals, minority := n.recordProposals(), n.committee.ListIDs(peer.Consensus)[:2]
 	for range 600 {
 		certificate := n.makeCertificate(n.tipHeight + protocol.MaxBatchLifetime/2)
 		env := n.collectors[certificate.Header.Author].Env()
@@ -100,16 +113,7 @@ func (n *network) certifyForMinority() map[uint64]bool {
 		n.RunFor(10 * time.Millisecond)
 	}
 	n.RunFor(2 * time.Second)
-	// A proposal on top of the failed one is replaced within its view, which does not fail.
-	for _, block := range n.blocks {
-		delete(failedViews, block.Header.View)
-	}
-	// If the leader has the next view too, the same Nullify message skips that one.
-	schedule := simplex.NewLeaderSchedule(n.committee)
-	maps.DeleteFunc(failedViews, func(view uint64, _ bool) bool {
-		return view > n.blocks[n.tipHeight].Header.View || failedViews[view-1] && schedule.GetLeader(view-1) == schedule.GetLeader(view)
-	})
-	return failedViews
+	return n.listFailedViews(proposals)
 }
 
 // The leaders that get every certificate never wait for one, but their proposals lack a quorum.

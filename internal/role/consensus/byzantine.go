@@ -12,7 +12,7 @@ import (
 )
 
 // Behaviors lists the arguments that StartByzantine accepts.
-var Behaviors = []string{"equivocate", "censor", "silent", "forge-block", "delay", "withhold"}
+var Behaviors = []string{"equivocate", "censor", "silent", "forge-block", "delay", "withhold", "fork"}
 
 // StartByzantine starts a consensus node that misbehaves.
 func StartByzantine(env node.Env, config Config, behavior string) error {
@@ -22,6 +22,10 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		equivocator := &equivocatingEnv{env, config, reportFault}
 		node.Handle(env, equivocator.handleProposal, peer.Consensus)
 		env = equivocator
+	case "fork":
+		forker := &forkingEnv{Env: env, reportFault: reportFault}
+		node.Handle(env, forker.handleProposal, peer.Consensus)
+		env = forker
 	case "censor":
 		env = &censoringEnv{env, reportFault}
 	case "silent":
@@ -59,6 +63,27 @@ func (e *censoringEnv) Register(route node.Route) {
 		route.Deliver = func(peer.ID, node.Message) { e.reportFault() }
 	}
 	e.Env.Register(route)
+}
+
+// forkingEnv proposes a sibling of the block that it should extend, whose view is not nullified.
+type forkingEnv struct {
+	node.Env
+	reportFault func()
+	// latest is the last proposal of another leader, or nil.
+	latest *simplex.Proposal
+}
+
+func (e *forkingEnv) handleProposal(_ peer.ID, proposal *simplex.Proposal) { e.latest = proposal }
+
+func (e *forkingEnv) Send(message node.Message, recipients ...peer.ID) {
+	proposal, isProposal := message.(*simplex.Proposal)
+	if isProposal && e.latest != nil {
+		sibling := *e.latest
+		sibling.Block.Header.View = proposal.Block.Header.View
+		message = &sibling
+		e.reportFault()
+	}
+	e.Env.Send(message, recipients...)
 }
 
 // equivocatingEnv sends different proposals to two halves of the nodes, and casts all three votes

@@ -19,6 +19,7 @@ package consensus
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
@@ -106,7 +107,8 @@ func Start(env node.Env, config Config) (*Node, error) {
 	}
 	n.orderer, err = ordering.New(env, ordering.Config{
 		Committee: config.Committee, Chain: chain.Recent{Chain: n.chain}, Sealer: n.sealer, OnWork: n.notifyWork,
-		GetNotarizedView: func() uint64 { return n.engine.GetNotarizedView() },
+		GetQuorumRoundTrip: func() time.Duration { return n.engine.GetQuorumRoundTrip() },
+		GetNotarizedView:   func() uint64 { return n.engine.GetNotarizedView() },
 	})
 	if err != nil {
 		return nil, err

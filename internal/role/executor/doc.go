@@ -25,7 +25,7 @@
 //
 // A VotedBlock arrives about two message delays before the finalization, which hides the execution
 // and the result's way to consensus. It is unproven, so its cost is bounded instead: the executor
-// takes one per height, only from the follower's sources, and executes it only if all its batches are
+// takes one per parent, only from the follower's sources, and executes it only if all its batches are
 // in memory and within maxEarlyHeights and maxEarlyTransactions. It asks the other executors once for a
 // batch that its author did not offer. If another block is finalized, the
 // executor aborts or rolls back, keeps the speculative runs, and ignores a sender that does so often.

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,17 +16,20 @@ import (
 const (
 	// maxEarlyHeights and maxEarlyTransactions bound the blocks that are executed above the finalized
 	// ones, and so the work that a false VotedBlock can waste.
-	maxEarlyHeights      = 8
+	maxEarlyHeights      = 16
 	maxEarlyTransactions = 16384
 	// A source may send one abandoned block per abandonmentPenalty, and is ignored for that long once its allowance is
 	// spent. maxAbandonmentBurst covers what an honest source passes on before equivocating leaders are skipped.
 	maxAbandonmentBurst = 12
 	abandonmentPenalty  = 10 * time.Second
+	// maxSourceBranches bounds the blocks of one source at one height: an abandoned branch and its replacements.
+	maxSourceBranches = 3
 )
 
-// earlyBlock is the first block that a source accepted at a height that is not finalized yet.
+// earlyBlock is the first child of its parent that a source accepted, at a height that is not finalized yet.
 type earlyBlock struct {
 	block            *protocol.Block
+	id               protocol.Hash
 	sender           peer.ID
 	transactionCount int
 	// batches has a nil element for each batch that was not found in memory.
@@ -37,7 +41,8 @@ type earlyBlock struct {
 
 // earlyQueue holds the blocks that may be executed before their finalization.
 type earlyQueue struct {
-	blocks map[uint64]*earlyBlock
+	// blocks is keyed by height. The blocks of one height have different parents.
+	blocks map[uint64][]*earlyBlock
 	// executing is the block that the engine is executing, if it started before its finalization.
 	executing  *earlyBlock
 	bans       node.BanList
@@ -45,7 +50,41 @@ type earlyQueue struct {
 }
 
 func newEarlyQueue() earlyQueue {
-	return earlyQueue{blocks: map[uint64]*earlyBlock{}, allowances: map[peer.ID]*rate.Limiter{}}
+	return earlyQueue{blocks: map[uint64][]*earlyBlock{}, allowances: map[peer.ID]*rate.Limiter{}}
+}
+
+// findBlock returns the first block at height that satisfies isMatch, or nil.
+func (q *earlyQueue) findBlock(height uint64, isMatch func(*earlyBlock) bool) *earlyBlock {
+	index := slices.IndexFunc(q.blocks[height], isMatch)
+	if index < 0 {
+		return nil
+	}
+	return q.blocks[height][index]
+}
+
+func (q *earlyQueue) findChild(height uint64, parentID protocol.Hash) *earlyBlock {
+	return q.findBlock(height, func(early *earlyBlock) bool { return early.block.Header.Parent == parentID })
+}
+
+// admits reports whether header is the first child of its parent, and sender is below maxSourceBranches.
+func (q *earlyQueue) admits(sender peer.ID, header *protocol.BlockHeader) bool {
+	branchCount := 0
+	for _, early := range q.blocks[header.Height] {
+		if early.sender == sender {
+			branchCount++
+		}
+	}
+	return branchCount < maxSourceBranches && q.findChild(header.Height, header.Parent) == nil
+}
+
+// countBranchTransactions returns the transactions of early and of its unfinalized ancestors.
+func (q *earlyQueue) countBranchTransactions(early *earlyBlock) (transactionCount int) {
+	for early != nil {
+		header := &early.block.Header
+		transactionCount += early.transactionCount
+		early = q.findBlock(header.Height-1, func(parent *earlyBlock) bool { return parent.id == header.Parent })
+	}
+	return transactionCount
 }
 
 func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock) {
@@ -58,7 +97,8 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 		e.early.bans.BanPeer(e.env, sender, abandonmentPenalty, err)
 		return
 	}
-	if e.prefetchWithheld(sender, block); e.early.blocks[height] != nil {
+	e.prefetchWithheld(sender, block)
+	if !e.early.admits(sender, &block.Header) {
 		return
 	}
 	if err := block.CheckPayloadHash(); err != nil {
@@ -66,12 +106,15 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 		return
 	}
 	// A catch-up skips heights without delivering their blocks.
-	maps.DeleteFunc(e.early.blocks, func(other uint64, _ *earlyBlock) bool { return other < nextHeight })
-	early := &earlyBlock{block: block, sender: sender, batches: make([]*protocol.Batch, len(block.Payload.Batches))}
+	maps.DeleteFunc(e.early.blocks, func(other uint64, _ []*earlyBlock) bool { return other < nextHeight })
+	early := &earlyBlock{
+		block: block, id: block.Header.ComputeID(), sender: sender,
+		batches: make([]*protocol.Batch, len(block.Payload.Batches)),
+	}
 	for _, header := range block.Payload.Batches {
 		early.transactionCount += min(header.TransactionCount, maxEarlyTransactions+1)
 	}
-	e.early.blocks[height] = early
+	e.early.blocks[height] = append(e.early.blocks[height], early)
 	trace.Record(e.env, trace.BlockReceived, height, "view", block.Header.View, "sender", sender)
 	e.executeNext()
 }
@@ -80,7 +123,8 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 // that follows a failed view, which is executed only after its finalization.
 func (e *Executor) prefetchWithheld(source peer.ID, block *protocol.Block) {
 	height := block.Header.Height
-	if first := e.early.blocks[height]; first != nil && first.block.Header.PayloadHash == block.Header.PayloadHash || height > e.primary.GetHead().Height+readAheadHeights {
+	hasSamePayload := func(early *earlyBlock) bool { return early.block.Header.PayloadHash == block.Header.PayloadHash }
+	if e.early.findBlock(height, hasSamePayload) != nil || height > e.primary.GetHead().Height+readAheadHeights {
 		return
 	}
 	for index := range block.Payload.Batches {
@@ -91,14 +135,20 @@ func (e *Executor) prefetchWithheld(source peer.ID, block *protocol.Block) {
 	}
 }
 
-// penalizeSource also drops the waiting blocks of sender, which would keep out those of other sources.
+// penalizeSource spends one abandoned block of sender's allowance. A ban also drops the waiting blocks of sender.
 func (e *Executor) penalizeSource(sender peer.ID) {
-	maps.DeleteFunc(e.early.blocks, func(_ uint64, early *earlyBlock) bool { return early.sender == sender && early.releaseRuns == nil })
 	if e.early.allowances[sender] == nil {
 		e.early.allowances[sender] = rate.NewLimiter(rate.Every(abandonmentPenalty), maxAbandonmentBurst)
 	}
-	if allowance, now := e.early.allowances[sender], e.env.Now(); !allowance.AllowN(now, 1) || allowance.TokensAt(now) < 1 {
-		e.early.bans.BanWithoutBlame(e.env, sender, abandonmentPenalty)
+	allowance, now := e.early.allowances[sender], e.env.Now()
+	if allowance.AllowN(now, 1) && allowance.TokensAt(now) >= 1 {
+		return
+	}
+	e.early.bans.BanWithoutBlame(e.env, sender, abandonmentPenalty)
+	for height, blocks := range e.early.blocks {
+		e.early.blocks[height] = slices.DeleteFunc(blocks, func(early *earlyBlock) bool {
+			return early.sender == sender && early.releaseRuns == nil
+		})
 	}
 }
 
@@ -106,15 +156,8 @@ func (e *Executor) penalizeSource(sender peer.ID) {
 // are in memory. It never challenges a batch, because the block may be forged.
 func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
 	height := parent.Height + 1
-	early := e.early.blocks[height]
-	if early == nil || early.block.Header.Parent != parent.BlockID || height <= e.primary.GetNetworkHeight() {
-		return
-	}
-	transactionCount := 0
-	for ancestor := height; e.early.blocks[ancestor] != nil; ancestor-- {
-		transactionCount += e.early.blocks[ancestor].transactionCount
-	}
-	if transactionCount > maxEarlyTransactions {
+	early := e.early.findChild(height, parent.BlockID)
+	if early == nil || height <= e.primary.GetNetworkHeight() || e.early.countBranchTransactions(early) > maxEarlyTransactions {
 		return
 	}
 	for index := range early.batches {
@@ -130,16 +173,16 @@ func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
 	}
 }
 
-// resolveEarlyBlock removes the early block at the height of the finalized pending. If it is another
-// block, the execution of it or of a descendant is aborted, and its speculative runs are kept for the
-// block that orders its batches instead.
+// resolveEarlyBlock removes the early blocks at the height of the finalized pending. If it has a sibling
+// among them, the execution of that or of a descendant is aborted, and the speculative runs are kept for the
+// blocks that order those batches instead. An abandoned branch costs only the source of its first block.
 func (e *Executor) resolveEarlyBlock(pending *pendingBlock) {
 	height := pending.block.Header.Height
-	early := e.early.blocks[height]
+	early := e.early.findChild(height, pending.block.Header.Parent)
 	delete(e.early.blocks, height)
 	switch {
 	case early == nil:
-	case early.block.Header.ComputeID() != pending.id:
+	case early.id != pending.id:
 		e.metrics.abandonedBlocks.Inc()
 		trace.Record(e.env, trace.BlockAbandoned, height, "view", early.block.Header.View)
 		e.penalizeSource(early.sender)

@@ -100,6 +100,21 @@ func TestAbandonedBranchIsRolledBackAndItsRunsAreReused(t *testing.T) {
 	n.expectCounter("remint_execution_runs_total", 6)
 }
 
+func TestDescendantsOfAnAbandonedBlockCostNoAllowanceAndKeepOutNoOtherBranch(t *testing.T) {
+	n := newNetwork(t)
+	abandoned, replacement := n.makeChild(n.chain.GetTip()), n.makeChild(n.chain.GetTip())
+	child := n.makeChild(replacement)
+	for _, block := range []*protocol.Block{abandoned, n.makeChild(abandoned), replacement, child} {
+		n.voteForBlock(0, block)
+	}
+	n.appendBlock(replacement)
+	n.expectCounter("remint_executor_early_blocks_total", 3)
+	n.appendBlock(child)
+	n.expectCounter("remint_executor_abandoned_blocks_total", 1)
+	n.sealAndCheck(nil)
+	n.sealAndCheck(nil)
+}
+
 func TestSourceIsIgnoredOnceItsAllowanceOfAbandonedBlocksIsSpent(t *testing.T) {
 	n := newNetwork(t)
 	abandonBlocks := func(sourceIndex, count int) {

@@ -26,11 +26,19 @@ type announcer struct {
 	announcements []announcement
 	// The author is asked for announcements while the tip is below inactiveHeight.
 	inactiveHeight uint64
+	// isSuspended is true from a late certificate of the author until its next one. Its cluster may have failed.
+	isSuspended bool
 }
 
-// RequestAnnouncements is called when the node will soon build a block. The request also gets it the authors'
-// own certificates, so it is sent without a token too, but not if all collectors share a site.
-func (o *Orderer) RequestAnnouncements() {
+// RequestAnnouncements is called repeatedly before the node builds a block, at least delay before that. The request also
+// gets it the authors' own certificates, so it is sent without a token too, but not if all collectors share a site.
+func (o *Orderer) RequestAnnouncements(delay time.Duration) {
+	now := o.env.Now()
+	remaining := o.announcementsEndAt.Sub(now)
+	if remaining > min(delay, o.getBlockInterval()) {
+		return
+	}
+	o.announcementsEndAt = now.Add(protocol.AnnouncementViews * o.getBlockInterval())
 	members, tipHeight := o.Committee.Collectors, o.Chain.GetTip().Height
 	if !slices.ContainsFunc(members, func(member protocol.Member) bool { return member.Site != members[0].Site }) {
 		return
@@ -60,7 +68,7 @@ func (o *Orderer) listImminentBatches() (headers []protocol.BatchHeader) {
 	var imminent []announcement
 	for _, a := range o.announcers {
 		for _, next := range a.announcements {
-			if now.Sub(next.arrivedAt) <= o.getBlockInterval() && o.pool.admits(next.header) {
+			if !a.isSuspended && now.Sub(next.arrivedAt) <= o.getLateDelay() && o.pool.admits(next.header) {
 				imminent = append(imminent, next)
 			}
 		}

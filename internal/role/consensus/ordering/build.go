@@ -21,7 +21,6 @@ func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block
 		return block, nil, false
 	}
 	d := o.newDraft(ancestors, &chainState)
-	o.detectFailedAnticipation(parent)
 	pooled, imminent := o.listCandidates(d)
 	selected, isLimited := selectEntries(d, pooled)
 	for _, e := range selected {

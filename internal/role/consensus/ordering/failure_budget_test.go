@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -14,9 +15,10 @@ func TestFailuresAreBoundedByFinalizedBlocks(t *testing.T) {
 		if budget.hasToken(tipHeight) {
 			failedHeights = append(failedHeights, tipHeight-firstHeight)
 		}
-		// A block is late and then replaced, also while only faulty leaders propose placeholders.
-		budget.chargeBlock(tipHeight+1, tipHeight)
-		budget.chargeBlock(tipHeight+1, tipHeight)
+		// A block and its child are late, also while only faulty leaders propose placeholders.
+		startTime := time.Unix(int64(tipHeight), 0)
+		budget.chargeDelay(startTime, startTime.Add(200*time.Millisecond), tipHeight)
+		budget.chargeDelay(startTime.Add(50*time.Millisecond), startTime.Add(250*time.Millisecond), tipHeight)
 	}
 	require.Equal(t, []uint64{0, 1, 2, heightsPerToken, 2 * heightsPerToken}, failedHeights)
 }

@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,7 +25,7 @@ func newPausedOrderer(t *testing.T) (*Orderer, *protocol.CertificateNotice) {
 	committee, err := protocol.NewCommittee(genesis)
 	require.NoError(t, err)
 	env := simulation.NewWorld(1, simulation.Options{}).AddNode(peer.ID{Role: peer.Consensus}, nil).Env()
-	o, err := New(env, Config{Committee: committee, Chain: emptyChain{}})
+	o, err := New(env, Config{Committee: committee, Chain: emptyChain{}, GetQuorumRoundTrip: func() time.Duration { return 0 }})
 	require.NoError(t, err)
 
 	signatures := []protocol.NodeSignature{{Index: 0}, {Index: 1}}

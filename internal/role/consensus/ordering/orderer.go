@@ -20,6 +20,8 @@
 package ordering
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/ledger/credit"
@@ -53,6 +55,8 @@ type Config struct {
 	OnWork func()
 	// GetNotarizedView returns the highest view with a notarization.
 	GetNotarizedView func() uint64
+	// GetQuorumRoundTrip returns the round trip to the farthest node of the nearest quorum, or 0.
+	GetQuorumRoundTrip func() time.Duration
 }
 
 // Orderer builds and verifies blocks.
@@ -63,12 +67,12 @@ type Orderer struct {
 	pool  pool
 	pacer burstPacer
 	// announcers is indexed by author.
-	announcers    []announcer
-	waitingBlocks []*waitingBlock
-	failures      failureBudget
-	// anticipating is the last verified proposal that has a placeholder.
-	anticipating     protocol.BlockHeader
-	lateCertificates prometheus.Counter
+	announcers []announcer
+	// announcementsEndAt is when the latest AnnouncementRequest expires.
+	announcementsEndAt time.Time
+	waitingBlocks      []*waitingBlock
+	failures           failureBudget
+	lateCertificates   prometheus.Counter
 	// ordered holds the finalized batches that have not expired, by ExpiryHeight.
 	ordered map[uint64]map[protocol.BatchHeader]struct{}
 	// convictionCount is the number of convicted executors when the pool was last checked.
@@ -137,6 +141,15 @@ func (o *Orderer) GetBacklog() uint64 {
 	tip := o.Chain.GetTip()
 	sealedHeight := min(max(o.Sealer.GetLatestSeal().Header.Height, tip.ChainState.SealedHeight), tip.Height)
 	return o.pool.countOrderable(tip.Height+1) + tip.OrderedTransactions - o.getHeader(nil, sealedHeight).OrderedTransactions
+}
+
+// GetLongestWait returns the age of the oldest certificate whose batch is not finalized, or 0.
+func (o *Orderer) GetLongestWait() (wait time.Duration) {
+	now := o.env.Now()
+	for _, e := range o.pool.queue {
+		wait = max(wait, now.Sub(e.arrivedAt))
+	}
+	return wait
 }
 
 // getHeader returns the header at height in the finalized chain extended by ancestors. A read error

@@ -25,11 +25,9 @@ type entry struct {
 	arrivedAt   time.Time
 	// tag is the virtual start time of start-time fair queuing.
 	tag uint64
-	// proposedView is that of the latest verified proposal with the batch, or 0.
-	proposedView uint64
 	// requesters holds the consensus nodes whose CertificateRequest has been answered.
-	requesters bitmap.Bitmap
-	removed    bool
+	requesters        bitmap.Bitmap
+	proposed, removed bool
 }
 
 type authorState struct {

@@ -35,11 +35,9 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 		return
 	}
 	var unverified []*protocol.Certificate
-	waiting := &waitingBlock{view: block.Header.View, parent: o.getParent(ancestors), onValid: func() { done(nil) }}
-	if block.Header.View > o.anticipating.View {
-		if o.detectFailedAnticipation(waiting.parent); slices.ContainsFunc(batchCertificates, func(c protocol.Certificate) bool { return isPlaceholder(&c) }) {
-			o.anticipating = block.Header
-		}
+	waiting := &waitingBlock{parent: o.getParent(ancestors), onValid: func() { done(nil) }}
+	if slices.ContainsFunc(batchCertificates, func(c protocol.Certificate) bool { return isPlaceholder(&c) }) {
+		o.watchAnticipation(block.Header.View)
 	}
 	for index, certificate := range batchCertificates {
 		switch {
@@ -49,11 +47,10 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 		default:
 			unverified = append(unverified, &batchCertificates[index])
 		}
-		if e := o.pool.entries[certificate.Header]; e != nil {
-			if e.proposedView == 0 {
-				o.proposalTimer.Observe(o.env.Now().Sub(e.arrivedAt))
-			}
-			e.proposedView = block.Header.View
+		e := o.pool.entries[certificate.Header]
+		if e != nil && !e.proposed {
+			e.proposed = true
+			o.proposalTimer.Observe(o.env.Now().Sub(e.arrivedAt))
 		}
 	}
 	seal := block.Payload.Seal

@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -10,31 +11,58 @@ import (
 const (
 	// maxWaitingBlocks covers the proposals of all the views that the engine verifies ahead.
 	maxWaitingBlocks = 32
-	// A certificate is late if a proposal waits maxWaitIntervals block intervals for it.
-	maxWaitIntervals = 2
 	// Up to maxRequestedCertificates late certificates of a proposal are requested from requestFanout random
 	// nodes. If a quarter of all nodes can answer, the request succeeds in about 97% of the cases.
 	maxRequestedCertificates, requestFanout = 8, 12
+	// maxRequestCount bounds the rounds of requests for one proposal.
+	maxRequestCount = 3
 )
 
 // waitingBlock is a proposal that is valid once the pool has a certificate for each of batches.
 type waitingBlock struct {
-	view    uint64
-	batches []protocol.BatchHeader
-	parent  *protocol.BlockHeader
-	onValid func()
+	batches      []protocol.BatchHeader
+	parent       *protocol.BlockHeader
+	onValid      func()
+	requestCount int
+}
+
+// getLateDelay returns the time after which a proposal's missing certificate is late: the round trip to a quorum,
+// and at least a block interval.
+func (o *Orderer) getLateDelay() time.Duration {
+	return max(o.GetQuorumRoundTrip(), o.getBlockInterval())
 }
 
 func (o *Orderer) awaitCertificates(block *waitingBlock) {
 	o.waitingBlocks = append(o.waitingBlocks[max(len(o.waitingBlocks)+1-maxWaitingBlocks, 0):], block)
-	o.env.After(maxWaitIntervals*o.getBlockInterval(), func() {
-		if len(block.batches) > 0 {
-			o.lateCertificates.Inc()
-			o.failures.chargeBlock(block.parent.Height+1, o.Chain.GetTip().Height)
-			o.requestCertificates(block)
+	o.env.After(o.getLateDelay(), func() { o.handleLateCertificates(block) })
+	o.releaseWaitingBlocks()
+}
+
+// handleLateCertificates suspends the authors of the certificates that block lacks, and requests those.
+func (o *Orderer) handleLateCertificates(block *waitingBlock) {
+	if len(block.batches) == 0 || block.requestCount == maxRequestCount {
+		return
+	}
+	if block.requestCount == 0 {
+		o.lateCertificates.Inc()
+		for _, header := range block.batches {
+			o.announcers[header.Author].isSuspended = true
+		}
+	}
+	block.requestCount++
+	o.requestCertificates(block)
+	o.env.After(o.getLateDelay(), func() { o.handleLateCertificates(block) })
+}
+
+// watchAnticipation charges the budget if a proposal with placeholders in view is not notarized within twice the
+// late delay. Every node sees that, also if the author has sent it the certificates and withheld them from others.
+func (o *Orderer) watchAnticipation(view uint64) {
+	startTime := o.env.Now()
+	o.env.After(2*o.getLateDelay(), func() {
+		if o.GetNotarizedView() < view {
+			o.failures.chargeDelay(startTime, o.env.Now(), o.Chain.GetTip().Height)
 		}
 	})
-	o.releaseWaitingBlocks()
 }
 
 // requestCertificates asks other consensus nodes for the certificates that block lacks. When an author or an
@@ -47,9 +75,7 @@ func (o *Orderer) requestCertificates(block *waitingBlock) {
 	}
 }
 
-// handleCertificateRequest sends each certificate at most once to each node. It also charges the budget if the
-// batch's proposal still lacks a quorum. Otherwise an author could delay every block of the leaders to which it does
-// send its certificates.
+// handleCertificateRequest sends each certificate at most once to each node.
 func (o *Orderer) handleCertificateRequest(sender peer.ID, request *protocol.CertificateRequest) {
 	e := o.pool.entries[request.Header]
 	if e == nil || e.requesters.Has(sender.Index) {
@@ -57,32 +83,17 @@ func (o *Orderer) handleCertificateRequest(sender peer.ID, request *protocol.Cer
 	}
 	e.requesters.Set(sender.Index)
 	o.env.Send(&protocol.CertificateNotice{Certificate: *e.certificate}, sender)
-	if e.proposedView > o.GetNotarizedView() {
-		o.failures.chargeBlock(o.anticipating.Height, o.Chain.GetTip().Height)
-	}
 }
 
 func (o *Orderer) isAwaited(header protocol.BatchHeader) bool {
 	return slices.ContainsFunc(o.waitingBlocks, func(block *waitingBlock) bool { return slices.Contains(block.batches, header) })
 }
 
-// detectFailedAnticipation charges the budget if a child of parent replaces a proposal with a placeholder.
-// An author that sends its certificates to less than a quorum makes none of those nodes wait.
-func (o *Orderer) detectFailedAnticipation(parent *protocol.BlockHeader) {
-	if parent.Height < o.anticipating.Height {
-		o.failures.chargeBlock(o.anticipating.Height, o.Chain.GetTip().Height)
-	}
-}
-
 func (o *Orderer) releaseWaitingBlocks() {
 	var released []*waitingBlock
 	o.waitingBlocks = slices.DeleteFunc(o.waitingBlocks, func(block *waitingBlock) bool {
 		block.batches = slices.DeleteFunc(block.batches, func(header protocol.BatchHeader) bool {
-			isCertified := o.hasCertificate(header, block.parent)
-			if isCertified {
-				o.pool.entries[header].proposedView = block.view
-			}
-			return isCertified
+			return o.hasCertificate(header, block.parent)
 		})
 		if len(block.batches) == 0 {
 			released = append(released, block)

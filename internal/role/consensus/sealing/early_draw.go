@@ -6,40 +6,82 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// HandleFinalizeVote reports that the node's Finalize vote for block is synced. The Sealer retains
-// block read-only.
-func (s *Sealer) HandleFinalizeVote(block *protocol.Block) {
-	if state := s.getHeight(block.Header.Height); state != nil && state.height > s.tip.Height {
-		state.votedBlock = block
-		s.shareEarlyDraws()
-	}
+// votedBlock is an unfinalized block that this node's synced Finalize vote would make final. The zero value is none.
+type votedBlock struct {
+	block *protocol.Block
+	id    protocol.Hash
+	// hasOwnVote is false if the vote is only for a descendant.
+	hasOwnVote bool
 }
 
-// shareEarlyDraws shares the draws of the tip's child, if that has this node's Finalize vote. A draw
+// HandleFinalizeVote reports that the node's Finalize vote for the last block of branch is synced. The other blocks
+// are its unfinalized ancestors. The Sealer retains them read-only.
+func (s *Sealer) HandleFinalizeVote(branch []*protocol.Block) {
+	for index, block := range branch {
+		state := s.getHeight(block.Header.Height)
+		if state == nil {
+			continue
+		}
+		if state.votedBranch.block != block {
+			state.votedBranch = votedBlock{block: block, id: block.Header.ComputeID()}
+		}
+		if index == len(branch)-1 {
+			state.votedBranch.hasOwnVote = true
+		}
+	}
+	s.shareEarlyDraws()
+}
+
+// shareEarlyDraws shares the draws of the unfinalized blocks that have this node's Finalize vote. A draw
 // needs the shares of q-f honest nodes, whose votes leave too few to nullify the block's view, so no
 // draw exists for a block that can be abandoned (I9). A vote for a descendant does not suffice,
 // because the nodes' votes could then be in different views.
 //
-// A block with decisions waits for its finalization, because they can void an ancestor's batch or
-// convict a signer. For any other block, the tip's ChainState gives the same answers as its own.
+// It stops at a block with decisions, because they can void an ancestor's batch or convict a signer.
+// Below that, the tip's ChainState gives the same answers as each block's own.
 func (s *Sealer) shareEarlyDraws() {
-	state := s.heights[s.tip.Height+1]
-	if state == nil || state.votedBlock == nil || len(state.votedBlock.Payload.Decisions) > 0 {
-		return
+	var parents []*resultState
+	for height := s.tip.Height + 1; s.heights[height] != nil; height++ {
+		state := s.heights[height]
+		block := state.votedBranch.block
+		if block == nil || len(block.Payload.Decisions) > 0 {
+			return
+		}
+		parents = s.listEarlyResults(state, parents)
+		for _, r := range parents {
+			if state.votedBranch.hasOwnVote {
+				s.shareDraw(state, r)
+			}
+		}
 	}
-	block := state.votedBlock
-	blockID := block.Header.ComputeID()
+}
+
+// listEarlyResults returns the results at the height of state that will be live once its votedBranch is final.
+// parents holds those of the previous height, unless that is the tip's.
+func (s *Sealer) listEarlyResults(state *heightState, parents []*resultState) (results []*resultState) {
+	block := state.votedBranch.block
 	for _, r := range state.results {
-		header, parentHeader := &r.result.Header, s.findLiveParent(r)
-		if header.BlockID != blockID || header.Voided.Count() > 0 || parentHeader == nil || parentHeader.BlockID != block.Header.Parent ||
-			len(r.signatures) < s.committee.GetResultQuorum() || slices.Contains(state.refuted, r.id) {
+		header := &r.result.Header
+		if header.BlockID != state.votedBranch.id || header.Voided.Count() > 0 || slices.Contains(state.refuted, r.id) {
+			continue
+		}
+		parentHeader := s.findLiveParent(r)
+		parent := s.findParent(r)
+		if slices.Contains(parents, parent) {
+			parentHeader = &parent.result.Header
+		}
+		if parentHeader == nil || parentHeader.BlockID != block.Header.Parent {
+			continue
+		}
+		if !r.shared && len(s.commitments.ListUsableSigners(s.getChain(), header, r.signatures)) < s.committee.GetResultQuorum() {
 			continue
 		}
 		if r.validity == resultUnchecked {
 			r.checkValidity(s.committee, parentHeader, block)
 		}
 		if r.validity == resultValid {
-			s.shareDraw(state, r)
+			results = append(results, r)
 		}
 	}
+	return results
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
@@ -18,9 +20,9 @@ func (n *testNetwork) withholdNextBlock() *protocol.Block {
 	return n.blocks[n.getTip().Height]
 }
 
-func (n *testNetwork) reportFinalizeVotes(block *protocol.Block) {
+func (n *testNetwork) reportFinalizeVotes(branch ...*protocol.Block) {
 	for _, sealer := range n.sealers {
-		sealer.HandleFinalizeVote(block)
+		sealer.HandleFinalizeVote(branch)
 	}
 }
 
@@ -80,6 +82,34 @@ func TestFinalizeVoteReleasesNoOtherShare(t *testing.T) {
 		n.executors.signResult(makeScriptedResult(n.committee, &parent, block, nil, 0), 0, 1, 2, 3)
 		if n.world.RunFor(time.Second); len(*shares) > 0 {
 			t.Errorf("%s: %d shares, expected 0", name, len(*shares))
+		}
+	}
+}
+
+func TestFinalizeVoteReleasesShareAboveUnfinalizedAncestors(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		parentSigners     []int
+		hasParentDecision bool
+		isShareExpected   bool
+	}{
+		"valid parent":             {[]int{0, 1}, false, true},
+		"parent without a quorum":  {[]int{0}, false, false},
+		"parent with any decision": {[]int{0, 1}, true, false},
+	} {
+		n := newTestNetwork(t, networkOptions{})
+		parent, shares := n.withholdNextBlock(), recordMessages[*protocol.DrawShare](n)
+		child := n.withholdNextBlock()
+		if test.hasParentDecision {
+			parent.Payload.Decisions = []protocol.CertifiedDecision{{}}
+		}
+		n.reportFinalizeVotes(parent, child)
+		n.executors.signResult(n.executors.getCorrect(1), test.parentSigners...)
+		n.executors.signResult(n.executors.getCorrect(2), 0, 1)
+		n.world.RunFor(time.Second)
+		require.Equal(t, test.isShareExpected, len(*shares) > 0, name)
+		for _, share := range *shares {
+			require.EqualValues(t, 2, share.message.Height, "%s: the parent has no Finalize vote of its own", name)
 		}
 	}
 }

@@ -18,8 +18,8 @@ type heightState struct {
 	// acceptedID is the ID of the latest block that this node votes to notarize.
 	acceptedID       protocol.Hash
 	hasPreparedShare bool
-	// votedBlock is the latest block that has this node's synced Finalize vote, or nil.
-	votedBlock *protocol.Block
+	// votedBranch is the latest block that has this node's synced Finalize vote, or is an ancestor of one.
+	votedBranch votedBlock
 	// finalVoided is the voided set, once the tip's ChainState has pruned it.
 	finalVoided *bitmap.Bitmap
 	results     []*resultState

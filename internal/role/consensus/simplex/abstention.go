@@ -13,7 +13,7 @@ import (
 
 // forgottenViews bounds, for each kind, how far beyond rejoinRecord.floor a node may have voted
 // before it lost its disk. The package documentation derives the bounds.
-var forgottenViews = [kindCount]uint64{Finalize: 1, Notarize: nullifyLookahead + 2, Nullify: 2*nullifyLookahead + 2}
+var forgottenViews = [kindCount]uint64{Finalize: lookahead + 1, Notarize: 2*lookahead + 2, Nullify: 2*lookahead + 2}
 
 // rejoinRecord is stored when a node first joins. A disk without it is empty or old.
 type rejoinRecord struct {
@@ -86,7 +86,7 @@ func (e *Engine) CheckVoting() error {
 }
 
 // reportReady calls OnReady once the tip has reached readyView. Whatever was finalized before the
-// node lost its disk has a view of at most floor.View+1, and so is not above the first such block.
+// node lost its disk has a view of at most floor.View+forgottenViews[Finalize], and so is not above the first such block.
 func (e *Engine) reportReady() {
 	tip := e.Chain.GetTip()
 	if e.phase == phaseReady || tip.View < e.readyView {

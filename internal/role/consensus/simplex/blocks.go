@@ -29,8 +29,9 @@ type pendingBlock struct {
 	id        protocol.Hash
 	arrivedAt time.Time
 	stored    bool
-	// verified is true once this node found the block valid on top of valid ancestors.
-	verified bool
+	// isWellFormed is true once this node found the block and its ancestors valid, apart from batch
+	// certificates that may still arrive.
+	isWellFormed bool
 }
 
 func (b *pendingBlock) makeKey() []byte {

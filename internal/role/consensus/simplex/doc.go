@@ -9,34 +9,55 @@
 // aggregates q equal ballots into a certificate by itself.
 //
 //   - A node is in the lowest view above its highest notarization that has no nullification.
-//   - It signs Notarize at most once in a view, and only in its current one: for a valid block whose
-//     parent is notarized, if every view between the two is nullified, and once the block's time is at
-//     most ClockSkewMs ahead of its clock. Block times increase by at least BlockIntervalMs, and
-//     proposalAges rejects a backdated one.
-//   - It signs Finalize on a notarization, and Nullify on a timeout, but never both in one view.
-//   - A finalization makes its block and the ancestors final. Its view cannot be nullified, so every
-//     later notarized block descends from it. Synced Finalize votes of q-f honest nodes already exclude
-//     the nullification, even if no finalization of that view ever forms.
+//   - It signs Notarize at most once in a view, up to L = lookahead views ahead of its own. The block must be
+//     valid, its parent must be notarized or have the node's own Notarize vote, and every view between the two
+//     must be nullified. The block's time must be at most ClockSkewMs ahead of the node's clock. Block times
+//     increase by at least BlockIntervalMs, and proposalAges rejects a backdated one.
+//   - It signs Finalize on a notarization, and Nullify up to L views ahead, but never both in one view.
+//   - A finalization makes its block and the ancestors final.
 //
-// # Deviations from the published protocol
+// # Safety
 //
-//   - The next leader proposes on the block that it has just voted for, before the notarization. Voters
-//     still wait for that notarization, so a view takes one message delay instead of two. If the parent
-//     fails, the leader sends one more proposal, with another parent.
-//   - A node may sign Nullify up to L = nullifyLookahead views ahead. It does so for up to f leaders that, two
-//     turns before their own, are disconnected, failed recently, or recently voted for neither of two consecutive
-//     notarized blocks. So the views of dead, slow and returning nodes cost no delay. At least f+1 honest nodes voted
-//     for the last notarized block, and nobody skips them for lagging from L views after their votes have arrived.
-//   - A view without a proposal has a shorter timeout, which grows only if proposals turn out to be late, or
-//     more than f views time out. It is shorter still if the leader has not voted since the last notarization.
-//   - It signs Nullify at once after an invalid or conflicting proposal, f+1 Nullify votes, or f+1
-//     Notarize votes for other blocks than its own.
-//   - It computes its signatures for a proposal in advance. One counts as signed only when its ballot is
-//     cast, since it never leaves memory otherwise. A synced Finalize vote may wait maxFinalizeHold for
-//     the next vote, to share its message.
-//   - Certificates are not relayed. Each Votes message names the sender's view and is repeated while a
-//     view lasts, and a node that stays behind requests the certificates. It fetches missing blocks by
-//     ID, and finalized history in bounded runs.
+// With t <= f faulty nodes, call a block endorsed if q-t honest nodes have signed Notarize for it. A notarized
+// block is endorsed, and a view has at most one endorsed block. The parent of an endorsed block is endorsed
+// too: one of those nodes had its notarization, or all of them voted for it.
+//
+// The synced Finalize votes of q-f honest nodes for a block B exclude the nullification of its view, even if no
+// finalization ever forms. An endorsed block of a later view therefore has a parent in B's view, which is B, or
+// in a later one. By induction it descends from B. Nothing here depends on who leads a view.
+//
+// # Pipelining
+//
+// A leader proposes one block interval after its parent, without waiting for votes, so several views are pending
+// at once. Such a proposal is optimistic. If a view fails, its optimistic descendants are nullified in the same
+// round, and their leaders are not blamed. After maxOptimisticViews views without a finalization, leaders extend
+// only notarized blocks, as in the published protocol, which guarantees progress.
+//
+// # Leaders
+//
+// LeaderSchedule gives each node the same share of the views. Where a handover can take longer than a block
+// interval, the scheduled leader delegates its view to one of the f+1 or more nodes that claim the lowest round
+// trips, the same one for termViews views. It keeps the view while it holds an overdue batch, and now and then.
+//
+// A node signs Nullify early:
+//
+//   - for up to f leaders that are disconnected, failed recently, or whose vote for a notarized block was recently
+//     overdue. It judges each just in time, so the views of dead, slow and returning nodes cost no delay. At least
+//     f+1 honest nodes voted for the last notarized block, and nobody skips them from L views after those votes;
+//   - after an invalid or conflicting proposal, f+1 Nullify votes, or f+1 Notarize votes for other blocks;
+//   - if f+1 nodes say that they abstain from Notarize.
+//
+// A view without a proposal has a shorter timeout, which grows only if proposals turn out to be late, or more than
+// f views time out. It is shorter still if the leader has not voted since the last notarization.
+//
+// # Messages
+//
+// A node computes its signatures for a proposal in advance. One counts as signed only when its ballot is cast,
+// since it never leaves memory otherwise. A synced Finalize vote may wait for the next vote, to share its message.
+//
+// Certificates are not relayed. Each Votes message names the sender's view and is repeated while a view lasts, and a
+// node that stays behind requests the certificates. It fetches missing blocks by ID, and finalized history in
+// bounded runs.
 //
 // # Persisted state
 //
@@ -67,14 +88,13 @@
 //   - Empty disk of a joiner, and q-1 nodes that have kept their disks in this epoch hold no vote of it: this
 //     is its first start, however late. It continues as in a new network.
 //   - Any other empty disk: it waits for q informed replies from other nodes, and records the view C
-//     of the highest certificate. It then abstains from Nullify through view C+1, from Notarize through
-//     C+L+2 and from Finalize through C+2L+2.
+//     of the highest certificate. It then abstains from Nullify through view C+L+1, and from
+//     Notarize and Finalize through C+2L+2.
 //
 // The bounds hold because any certificate formed before the start shares an honest signer with the q
-// responders. A signer of Notarize or Finalize in view v holds a certificate of at least v-1, and a
-// signer of Nullify one of at least v-1-L. So no view above C+1 was notarized, and the node signed
-// Finalize in none. No view above C+L+1 had any certificate, so the node was in view C+L+2 at most, and
-// signed Nullify in none above C+2L+2. Each abstention excludes the votes that would conflict with these.
+// responders, and a signer in view v holds a certificate of at least v-1-L. So no view above C+L+1 had a
+// certificate, and the node signed Finalize in none. It was in view C+L+2 at most, and signed Notarize or
+// Nullify in none above C+2L+2. Each abstention excludes the votes that would conflict with these.
 //
 // A node counts against f while it waits or abstains, which includes a node of the genesis that
 // first starts after the network did. So does a rollback that no responder can reveal.
@@ -94,7 +114,7 @@
 //
 // Fewer than q nodes are then informed, and view C+1 can get no certificate, so ordering halts. With
 // Config.IntactNodeCount = m, a node with an empty disk waits for only m informed replies, and signs Nullify
-// in a view through C+1 once m others have. Any quorum includes m-f of those m nodes. If one of these is
+// in a view through C+L+1 once m others have. Any quorum includes m-f of those m nodes. If one of these is
 // honest, C still bounds the certificates, and a view that they nullify has no finalization. Such a node
 // never takes the network to be new. It accepts a finalization that only the executors have, and fetches the
 // blocks from them. With m <= f they are the only evidence, so it waits for all of them.
@@ -104,5 +124,6 @@
 // Engine holds the rules and calls the components, which never reference it. viewTable holds the open
 // views, blockStore the unfinalized blocks, and peerTable the latest votes of the others. rejoiner
 // determines the forgotten votes, localVoter is the only source of new ones, fetcher obtains missing
-// certificates and blocks, and leaderReputation and pacemaker decide when a view is nullified.
+// certificates and blocks, delegator chooses delegates, and leaderReputation and pacemaker decide when a view
+// is nullified.
 package simplex

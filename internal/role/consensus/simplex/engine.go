@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,16 +16,17 @@ import (
 )
 
 const (
-	// nullifyLookahead is how many views ahead of its own a node may sign Nullify. The rejoin rule
-	// depends on it, so it is a constant of the protocol.
-	nullifyLookahead = 8
+	// lookahead is how many views ahead of its own a node may sign Notarize and Nullify. The rejoin
+	// rule depends on it, so it is a constant of the protocol.
+	lookahead = 12
 	// voteWindow and proposalWindow are how many views ahead early messages are buffered.
 	voteWindow     = 128
 	proposalWindow = 32
 )
 
 // Application builds and checks the content of blocks. ancestors holds the blocks from the child of
-// the finalized tip to the parent, and is empty if the parent is the tip. All of them are valid.
+// the finalized tip to the parent, and is empty if the parent is the tip. All of them are valid,
+// apart from batch certificates that may still arrive.
 type Application interface {
 	// BuildBlock returns a block with its Payload, ChainState and totals set, the certificates of its
 	// batches, and whether the block is worth proposing before the idle interval ends.
@@ -32,6 +34,8 @@ type Application interface {
 	// VerifyBlock checks what BuildBlock sets, and calls done on the loop, in a later event. If
 	// block is valid apart from certificates that may still arrive, it calls onWaiting first, and perhaps never done.
 	VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate, onWaiting func(), done func(error))
+	// GetLongestWait returns the time for which the oldest batch that is not finalized has waited, or 0.
+	GetLongestWait() time.Duration
 }
 
 // Config configures an Engine.
@@ -49,13 +53,15 @@ type Config struct {
 	Copies *chaincopy.Poll
 	// IsJoiner is true if the node was not a member of the previous epoch.
 	IsJoiner bool
-	// OnAccepted, if not nil, is called once with each block that the node votes to notarize. The call
-	// precedes the vote if the block lacks only certificates or the notarization of its parent.
+	// OnAccepted, if not nil, is called once with each block that the node expects to be notarized, parents
+	// first. The block may still lack batch certificates.
 	OnAccepted func(block *protocol.Block)
-	// OnFinalizeVote, if not nil, is called when the node's Finalize vote for a known block is synced.
-	OnFinalizeVote func(block *protocol.Block)
-	// OnUpcomingTurn, if not nil, is called once for each view that the node leads, protocol.AnnouncementViews before it.
-	OnUpcomingTurn func()
+	// OnFinalizeVote, if not nil, is called when the node's Finalize vote for a known block is synced. branch
+	// holds the blocks from the child of the tip to that block.
+	OnFinalizeVote func(branch []*protocol.Block)
+	// OnUpcomingTurn, if not nil, is called repeatedly before each view that the node leads, with the least
+	// time until its proposal.
+	OnUpcomingTurn func(delay time.Duration)
 	// OnFinalized is called after blocks were appended to Chain.
 	OnFinalized func(blocks []*protocol.Block)
 	// OnReady is called once, when the node has rejoined and caught up. abstainThroughHeight is 0
@@ -103,8 +109,8 @@ type Engine struct {
 	phase phase
 	// readyView is the view that the tip must reach before OnReady.
 	readyView uint64
-	// upcomingView is the last view for which OnUpcomingTurn was called.
-	upcomingView uint64
+	// nextView is that of the pipeline, when advance last ran.
+	nextView uint64
 	// judgedView is the last view for which skipLeaders has judged the leader.
 	judgedView uint64
 
@@ -115,7 +121,7 @@ type Engine struct {
 	voter      *localVoter
 	fetcher    *fetcher
 	reputation *leaderReputation
-	schedule   *LeaderSchedule
+	delegator  *delegator
 	pacemaker  *pacemaker
 
 	proposalAges proposalAges
@@ -134,12 +140,13 @@ type metrics struct {
 func Start(env node.Env, config Config) (*Engine, error) {
 	local, views := newLocalNode(env, config), newViewTable(config.Committee)
 	blocks, peers := newBlockStore(local, views), newPeerTable(local, views)
-	schedule, pacemaker := NewLeaderSchedule(config.Committee), newPacemaker(config.Committee)
+	pacemaker := newPacemaker(config.Committee)
 	nodeCount := len(config.Committee.Consensus)
 	e := &Engine{
-		localNode: local, views: views, blocks: blocks, peers: peers, schedule: schedule, pacemaker: pacemaker,
+		localNode: local, views: views, blocks: blocks, peers: peers, pacemaker: pacemaker,
 		reputation: &leaderReputation{
-			localNode: local, views: views, peers: peers, schedule: schedule, pacemaker: pacemaker, penalties: make([]leaderPenalty, nodeCount),
+			localNode: local, views: views, peers: peers, pacemaker: pacemaker,
+			penalties: make([]leaderPenalty, nodeCount), delegationPenalties: make([]leaderPenalty, nodeCount),
 		},
 		metrics: metrics{
 			views:          node.NewCounter(env, "remint_consensus_views_total", "Views that this node has left."),
@@ -148,9 +155,13 @@ func Start(env node.Env, config Config) (*Engine, error) {
 		},
 	}
 	e.rejoin = &rejoiner{localNode: local, views: views, peers: peers, onFinished: e.startVoting, isVerifying: make([]bool, nodeCount)}
-	e.voter = &localVoter{localNode: local, views: views, blocks: blocks, rejoin: e.rejoin, pacemaker: pacemaker, onVote: e.countVote}
+	e.delegator = &delegator{localNode: local, views: views, peers: peers, reputation: e.reputation, pacemaker: pacemaker}
+	e.voter = &localVoter{
+		localNode: local, views: views, blocks: blocks, rejoin: e.rejoin, pacemaker: pacemaker, delegator: e.delegator,
+		onVote: e.countVote,
+	}
 	e.fetcher = &fetcher{
-		localNode: local, views: views, blocks: blocks, peers: peers, schedule: schedule, pacemaker: pacemaker,
+		localNode: local, views: views, blocks: blocks, peers: peers, pacemaker: pacemaker,
 		onCertificate: e.addCertificate, onChange: e.advance, sources: make([]fetchSource, nodeCount),
 	}
 	if err := e.loadState(); err != nil {
@@ -195,6 +206,9 @@ func (e *Engine) startVoting(finalized, highest *Certificate) {
 // GetNotarizedView returns the highest view with a notarization.
 func (e *Engine) GetNotarizedView() uint64 { return e.views.notarized.View }
 
+// GetQuorumRoundTrip returns the round trip to the farthest node of the nearest quorum, or 0 if that is unknown.
+func (e *Engine) GetQuorumRoundTrip() time.Duration { return e.pacemaker.roundTrips.quorum }
+
 // NotifyWork tells the engine that Application.BuildBlock may now report work.
 func (e *Engine) NotifyWork() {
 	if e.awaitingWork {
@@ -211,10 +225,17 @@ func (e *Engine) advance() {
 	e.blocks.commitBlocks()
 	e.enterView()
 	e.verifyProposals()
-	e.voteForProposal()
-	e.acceptNextProposal()
+	e.voteForProposals()
+	e.nullifyFailingViews()
+	p := e.views.getPipeline()
+	e.acceptProposals(p)
+	if p.nextView != e.nextView {
+		e.nextView = p.nextView
+		e.skipLeaders()
+		e.reportUpcomingTurn(p.nextView)
+	}
 	e.voter.signVotes()
-	e.proposeBlock()
+	e.proposeBlock(p)
 	e.fetcher.requestMissingCertificates()
 	e.fetcher.requestMissingBlocks()
 	e.reportReady()

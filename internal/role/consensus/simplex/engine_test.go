@@ -29,6 +29,7 @@ type fixture struct {
 	// reply is the peers' answer to a rejoin request.
 	reply           rejoinReply
 	sentVotes       []Vote
+	longestWait     time.Duration
 	verifiedViews   []uint64
 	intactNodeCount *int
 }
@@ -84,6 +85,8 @@ func (f *fixture) VerifyBlock(_ []*protocol.Block, block *protocol.Block, _ []pr
 	f.subject.Env().After(0, func() { done(nil) })
 }
 
+func (f *fixture) GetLongestWait() time.Duration { return f.longestWait }
+
 func (f *fixture) makeProposal(parent *protocol.BlockHeader) *Proposal {
 	proposal := &Proposal{ParentView: parent.View}
 	proposal.Block.Header = protocol.BlockHeader{
@@ -95,7 +98,7 @@ func (f *fixture) makeProposal(parent *protocol.BlockHeader) *Proposal {
 }
 
 func (f *fixture) sendProposal(proposal *Proposal) {
-	f.peers[f.engine.schedule.GetLeader(proposal.Block.Header.View)].Send(proposal, f.subject.ID())
+	f.peers[f.engine.views.schedule.GetLeader(proposal.Block.Header.View)].Send(proposal, f.subject.ID())
 	f.RunFor(50 * time.Millisecond)
 }
 
@@ -107,13 +110,23 @@ func (f *fixture) signBallot(ballot Ballot) (shares []bls.Share) {
 	return shares
 }
 
+func (f *fixture) makeCertificate(ballot Ballot) Certificate {
+	certificate := Certificate{Ballot: ballot}
+	certificate.Quorum.Signature, certificate.Quorum.Signers = bls.Aggregate(f.signBallot(ballot))
+	return certificate
+}
+
 func (f *fixture) sendQuorum(ballot Ballot) { f.sendVotes(ballot, -1) }
 
 // sendVotes sends the votes of the peers other than the one with silentIndex.
 func (f *fixture) sendVotes(ballot Ballot, silentIndex int) {
+	view := ballot.View
+	if ballot.Kind == Finalize {
+		view++
+	}
 	for _, share := range f.signBallot(ballot) {
 		if share.Index != silentIndex {
-			f.peers[share.Index].Send(&Votes{View: ballot.View, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+			f.peers[share.Index].Send(&Votes{View: view, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
 		}
 	}
 	f.RunFor(50 * time.Millisecond)
@@ -137,7 +150,7 @@ func TestChildOfInvalidBlockIsNotVerified(t *testing.T) {
 func TestNullifyVotesDoNotPenalizeLeader(t *testing.T) {
 	f := newFixture(t)
 	f.sendQuorum(Ballot{Kind: Nullify, View: 1})
-	if count := f.engine.reputation.penalties[f.engine.schedule.GetLeader(1)].failureCount; count != 0 || !f.hasSent(Nullify, 1) {
+	if count := f.engine.reputation.penalties[f.engine.views.schedule.GetLeader(1)].failureCount; count != 0 || !f.hasSent(Nullify, 1) {
 		t.Fatalf("failureCount=%d and sentVotes=%v, expected 0 and Nullify in view 1", count, f.sentVotes)
 	}
 }
@@ -148,7 +161,7 @@ func TestOnlyLiveLeaderGetsIdleInterval(t *testing.T) {
 		proposal := f.makeProposal(f.engine.Chain.GetTip())
 		f.sendProposal(proposal)
 		if isLive {
-			f.peers[f.engine.schedule.GetLeader(2)].Send(&Votes{View: 2}, f.subject.ID())
+			f.peers[f.engine.views.schedule.GetLeader(2)].Send(&Votes{View: 2}, f.subject.ID())
 		}
 		f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: proposal.Block.Header.ComputeID()})
 		f.RunFor(f.engine.pacemaker.getTimeout() - minIdleInterval)
@@ -188,8 +201,7 @@ func TestLostFinalizeVoteExcludesNullify(t *testing.T) {
 	for _, diskKind := range []string{"empty", "old"} {
 		t.Run(diskKind, func(t *testing.T) {
 			f := newFixture(t)
-			nullification := Certificate{Ballot: Ballot{Kind: Nullify, View: 1}}
-			nullification.Quorum.Signature, nullification.Quorum.Signers = bls.Aggregate(f.signBallot(nullification.Ballot))
+			nullification := f.makeCertificate(Ballot{Kind: Nullify, View: 1})
 			f.sendQuorum(nullification.Ballot)
 			disk := f.subject.SaveDisk()
 			f.sendQuorum(Ballot{Kind: Notarize, View: 2, BlockID: protocol.Hash{1}})
@@ -218,7 +230,7 @@ func FuzzMessages(fuzzer *testing.F) {
 	proposal, ballot := f.makeProposal(f.engine.Chain.GetTip()), Ballot{Kind: Finalize, View: 1}
 	votes, certificates := []Vote{{Ballot: ballot}}, []Certificate{{Ballot: ballot}}
 	for _, message := range []node.Message{
-		proposal, &Votes{View: 9, Votes: votes}, &certificateRequest{}, &certificateReply{certificates}, &fetchRequest{},
+		proposal, &Votes{View: 9, Votes: votes, Delegations: []Delegation{{View: 1, Leader: 2}}}, &certificateRequest{}, &certificateReply{certificates}, &fetchRequest{},
 		&fetchReply{proposal.Block}, &rejoinRequest{LaunchSignature: new(bls.Signature)}, &rejoinReply{Certificates: certificates, Votes: votes},
 		&protocol.BlockRequest{}, &protocol.FinalizedBlocks{Blocks: []protocol.Block{proposal.Block}},
 	} {
@@ -239,7 +251,7 @@ func FuzzMessages(fuzzer *testing.F) {
 		if encoded := wire.Encode(message); !bytes.Equal(encoded, data) {
 			t.Fatalf("encoding=%x, expected %x", encoded, data)
 		}
-		f.peers[f.engine.schedule.GetLeader(1)].Send(message, f.subject.ID())
+		f.peers[f.engine.views.schedule.GetLeader(1)].Send(message, f.subject.ID())
 		if f.RunFor(time.Second); f.Err() != nil {
 			t.Fatal(f.Err())
 		}

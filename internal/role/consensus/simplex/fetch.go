@@ -48,7 +48,6 @@ type fetcher struct {
 	views     *viewTable
 	blocks    *blockStore
 	peers     *peerTable
-	schedule  *LeaderSchedule
 	pacemaker *pacemaker
 	// onCertificate is called with each verified certificate of a reply, and onChange after the reply.
 	onCertificate func(*Certificate)
@@ -94,7 +93,7 @@ func (f *fetcher) requestMissingCertificates() {
 	latency := f.pacemaker.latency
 	f.certificateRetry.update(f.env, [2]uint64{f.views.current, fromView}, latency, 3*latency, func() {
 		recipients := f.choosePeers(hedgeCount, func(index int) bool {
-			return f.peers.states[index].view > f.views.current || fromView < f.views.current && index == f.schedule.GetLeader(f.views.current)
+			return f.peers.states[index].view > f.views.current || fromView < f.views.current && index == f.views.getLeader(f.views.current)
 		})
 		for _, id := range recipients {
 			f.sources[id.Index].certificatesRequested = true
@@ -105,11 +104,11 @@ func (f *fetcher) requestMissingCertificates() {
 
 // findMissingView returns the first view whose certificate the node needs from others, or 0.
 func (f *fetcher) findMissingView() uint64 {
-	if r := f.views.getRound(f.views.current); r.cast[Notarize] == nil {
-		for _, c := range slices.Backward(r.proposals) {
-			if _, view := f.views.checkJustification(c); view > 0 {
-				return view
-			}
+	r := f.views.getRound(f.views.current)
+	if r.proposal != nil && r.cast[Notarize] == nil {
+		_, view := f.views.checkJustification(r.proposal)
+		if view > 0 {
+			return view
 		}
 	}
 	for index := range f.peers.states {
@@ -210,9 +209,11 @@ func (f *fetcher) newSourceChooser() func(count int) []peer.ID {
 // findMissingBlock returns the ID of a notarized block that the node needs, or zero.
 func (f *fetcher) findMissingBlock() protocol.Hash {
 	heads := []protocol.Hash{f.views.finalized.BlockID, f.views.notarized.BlockID}
-	for _, c := range f.views.getRound(f.views.current).proposals {
-		if justified, _ := f.views.checkJustification(c); justified {
-			heads = append(heads, c.Header.Parent)
+	proposal := f.views.getProposal(f.views.current)
+	if proposal != nil {
+		justified, _ := f.views.checkJustification(proposal)
+		if justified {
+			heads = append(heads, proposal.Header.Parent)
 		}
 	}
 	for _, head := range heads {

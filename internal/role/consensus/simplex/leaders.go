@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -59,10 +60,12 @@ type leaderReputation struct {
 	*localNode
 	views     *viewTable
 	peers     *peerTable
-	schedule  *LeaderSchedule
 	pacemaker *pacemaker
-	// penalties is indexed by node.
-	penalties []leaderPenalty
+	// penalties and delegationPenalties are indexed by node. The latter are for delegated views, whose failure
+	// either of two nodes can cause. They never cost a node the views that it keeps.
+	penalties, delegationPenalties []leaderPenalty
+	// notarizations holds the latest ones, oldest first.
+	notarizations []notarizationTime
 }
 
 type leaderPenalty struct {
@@ -71,10 +74,26 @@ type leaderPenalty struct {
 	skipThroughView uint64
 }
 
-// isLagging reports whether a peer is too far behind to lead in time, be it slow, dead or catching up: it
-// has voted for neither of the last two notarized blocks, or has not passed the last one within a timeout.
-func (l *leaderReputation) isLagging(state *peerState) bool {
-	return state.latestVotes[Notarize].View < l.views.previousNotarizedView || l.pacemaker.isStalled && state.view <= l.views.notarized.View
+// notarizationTime is when the node learned of the notarization of view.
+type notarizationTime struct {
+	view uint64
+	at   time.Time
+}
+
+// recordNotarization is called with each new highest notarized view.
+func (l *leaderReputation) recordNotarization(view uint64) {
+	kept := l.notarizations[max(len(l.notarizations)-lookahead, 0):]
+	l.notarizations = append(kept, notarizationTime{view, l.env.Now()})
+}
+
+// isLagging reports whether a peer is too far behind to lead in time, be it slow, dead or catching up: its vote for a
+// notarized block is overdue by a block interval, or it has not passed the last one within a timeout.
+func (l *leaderReputation) isLagging(state *peerState, roundTrip time.Duration) bool {
+	dueTime := l.env.Now().Add(-roundTrip/2 - l.pacemaker.blockInterval)
+	isOverdue := slices.ContainsFunc(l.notarizations, func(notarization notarizationTime) bool {
+		return notarization.view > state.latestVotes[Notarize].View && notarization.at.Before(dueTime)
+	})
+	return isOverdue || l.pacemaker.isStalled && state.view <= l.views.notarized.View
 }
 
 // updateSkippedLeaders returns at most f nodes: the lagging ones, which it penalizes briefly, then the penalized
@@ -83,7 +102,8 @@ func (l *leaderReputation) updateSkippedLeaders() bitmap.Bitmap {
 	var skipped bitmap.Bitmap
 	var penalized []int
 	for _, id := range l.others {
-		if l.isLagging(&l.peers.states[id.Index]) || !l.env.GetLink(id).Up {
+		link := l.env.GetLink(id)
+		if !link.Up || l.isLagging(&l.peers.states[id.Index], link.RoundTrip) {
 			skipped.Set(id.Index)
 		} else if l.penalties[id.Index].skipThroughView >= l.views.current {
 			penalized = append(penalized, id.Index)
@@ -95,7 +115,7 @@ func (l *leaderReputation) updateSkippedLeaders() bitmap.Bitmap {
 	}
 	// A node without spare processor time lags intermittently, and would probably be late as a leader.
 	for index := range skipped.All() {
-		l.penalties[index].skipThroughView = max(l.penalties[index].skipThroughView, l.views.current+nullifyLookahead)
+		l.penalties[index].skipThroughView = max(l.penalties[index].skipThroughView, l.views.current+lookahead)
 	}
 	slices.SortStableFunc(penalized, func(a, b int) int { return cmp.Compare(l.penalties[b].failureCount, l.penalties[a].failureCount) })
 	for _, index := range penalized[:min(spareCount, len(penalized))] {
@@ -104,21 +124,51 @@ func (l *leaderReputation) updateSkippedLeaders() bitmap.Bitmap {
 	return skipped
 }
 
-// penalizeLeader makes a leader that votes, but fails its views, cost few timeouts.
-func (l *leaderReputation) penalizeLeader(view uint64) {
-	state := &l.penalties[l.schedule.GetLeader(view)]
-	state.failureCount = min(state.failureCount+1, maxFailureCount)
-	state.skipThroughView = view + uint64(len(l.penalties))<<(2*state.failureCount)
+func (l *leaderReputation) isDelegationPenalized(index int) bool {
+	return l.delegationPenalties[index].skipThroughView >= l.views.current
 }
 
-// recordEquivocation makes the next penalty of the leader of view the longest, because no delay explains its failure.
-func (l *leaderReputation) recordEquivocation(view uint64) {
-	l.penalties[l.schedule.GetLeader(view)].failureCount = maxFailureCount
+// hasPenalizedDelegation reports whether view is delegated by or to a node that had part in a failed delegation.
+func (l *leaderReputation) hasPenalizedDelegation(view uint64) bool {
+	return l.views.isDelegated(view) &&
+		(l.isDelegationPenalized(l.views.schedule.GetLeader(view)) || l.isDelegationPenalized(l.views.getLeader(view)))
+}
+
+// isTrustedDelegate reports whether the peer with index has no penalty. A lagging one has a brief one.
+func (l *leaderReputation) isTrustedDelegate(index int) bool {
+	return !l.isDelegationPenalized(index) && l.penalties[index].skipThroughView < l.views.current
+}
+
+// listPenalties returns those that the outcome of view changes.
+func (l *leaderReputation) listPenalties(view uint64) []*leaderPenalty {
+	scheduled := l.views.schedule.GetLeader(view)
+	if l.views.isDelegated(view) {
+		return []*leaderPenalty{&l.delegationPenalties[scheduled], &l.delegationPenalties[l.views.getLeader(view)]}
+	}
+	return []*leaderPenalty{&l.penalties[scheduled]}
+}
+
+// penalizeLeader makes a leader that votes, but fails its views, cost few timeouts. The penalty for an
+// equivocation is the longest, because no delay explains it.
+func (l *leaderReputation) penalizeLeader(view uint64, isEquivocation bool) {
+	for _, penalty := range l.listPenalties(view) {
+		penalty.failureCount = min(penalty.failureCount+1, maxFailureCount)
+		if isEquivocation {
+			penalty.failureCount = maxFailureCount
+		}
+		penalty.skipThroughView = view + uint64(len(l.penalties))<<(2*penalty.failureCount)
+	}
 }
 
 // recordSuccess clears the penalty of the leader of a finalized view, unless it failed.
 func (l *leaderReputation) recordSuccess(view uint64) {
-	if r := l.views.rounds[view]; r != nil && !r.failed {
-		l.penalties[l.schedule.GetLeader(view)] = leaderPenalty{}
+	r := l.views.rounds[view]
+	if r == nil || r.failed {
+		return
+	}
+	for _, penalty := range l.listPenalties(view) {
+		if penalty.skipThroughView < view || !l.views.isDelegated(view) {
+			*penalty = leaderPenalty{}
+		}
 	}
 }

@@ -12,40 +12,46 @@ import (
 // finalizeView gets a block of the current view finalized, without the votes of the peer with silentIndex.
 func (f *fixture) finalizeView(t *testing.T, silentIndex int) {
 	view := f.engine.views.current
-	if f.engine.schedule.GetLeader(view) != f.engine.self {
+	if f.engine.views.schedule.GetLeader(view) != f.engine.self {
 		proposal := f.makeProposal(f.engine.Chain.GetTip())
 		proposal.Block.Header.View, proposal.Block.Header.TimeMs = view, uint64(f.Now().UnixMilli())
 		f.sendProposal(proposal)
 	}
 	require.True(t, f.RunUntil(func() bool { return f.hasSent(Notarize, view) }, time.Second))
-	blockID := f.engine.views.getRound(view).proposals[0].id
+	blockID := f.engine.views.getRound(view).proposal.id
 	f.sendVotes(Ballot{Kind: Notarize, View: view, BlockID: blockID}, silentIndex)
 	f.sendVotes(Ballot{Kind: Finalize, View: view, BlockID: blockID}, silentIndex)
 }
 
-func TestLeaderIsSkippedOnlyIfItLaggedBeforeItIsJudged(t *testing.T) {
-	// The leader misses its votes from firstDistance to lastDistance views before its own.
+// findTurn returns the first view of a peer that has no other turn in the preceding gap views.
+func (f *fixture) findTurn(gap uint64) (view uint64) {
+	schedule, lastViews := f.engine.views.schedule, map[int]uint64{}
+	for ; view-lastViews[schedule.GetLeader(view)] <= gap; view++ {
+		lastViews[schedule.GetLeader(view)], lastViews[f.engine.self] = view, view
+	}
+	return view
+}
+
+func TestLeaderIsSkippedOnlyIfItsVoteWasOverdueBeforeItIsJudged(t *testing.T) {
+	// The leader misses its votes from firstDistance to lastDistance views before its own. With a short
+	// round trip, it is judged at the proposal two views before.
 	for name, test := range map[string]struct {
 		firstDistance, lastDistance uint64
 		isSkipExpected              bool
 	}{
-		"two missed votes":   {skipDistance + 2, skipDistance + 1, true},
-		"one missed vote":    {skipDistance + 1, skipDistance + 1, false},
-		"just recovered":     {skipDistance + 3, skipDistance + 2, true},
-		"lagging afterwards": {skipDistance + 1, 1, false},
+		"overdue vote":       {3, 1, true},
+		"just recovered":     {5, 4, true},
+		"lagging afterwards": {2, 1, false},
 	} {
-		f, leaderView := newFixture(t), uint64(0)
-		// Find a view whose leader has no other turn in the views that it misses.
-		for lastViews := map[int]uint64{}; leaderView-lastViews[f.engine.schedule.GetLeader(leaderView)] <= skipDistance+3; leaderView++ {
-			lastViews[f.engine.schedule.GetLeader(leaderView)], lastViews[f.engine.self] = leaderView, leaderView
-		}
+		f := newFixture(t)
+		leaderView := f.findTurn(6)
 		for view := uint64(1); view < leaderView; view++ {
 			silentIndex := -1
 			if view >= leaderView-test.firstDistance && view <= leaderView-test.lastDistance {
-				silentIndex = f.engine.schedule.GetLeader(leaderView)
+				silentIndex = f.engine.views.schedule.GetLeader(leaderView)
 			}
 			f.finalizeView(t, silentIndex)
-			require.False(t, f.hasSent(Nullify, view), name)
+			require.False(t, f.hasSent(Nullify, view), "%s: view %d of %d", name, view, leaderView)
 		}
 		require.Equal(t, test.isSkipExpected, f.hasSent(Nullify, leaderView), name)
 	}
@@ -80,24 +86,18 @@ func TestNoIdleIntervalFollowsABlockWithBatches(t *testing.T) {
 	proposal.Block.Payload.Batches = []protocol.BatchHeader{{TransactionCount: 1}}
 	proposal.Block.Header.PayloadHash = proposal.Block.Payload.ComputeHash()
 	f.sendProposal(proposal)
-	f.peers[f.engine.schedule.GetLeader(2)].Send(&Votes{View: 2}, f.subject.ID())
+	f.peers[f.engine.views.schedule.GetLeader(2)].Send(&Votes{View: 2}, f.subject.ID())
 	f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: proposal.Block.Header.ComputeID()})
 	if f.RunFor(f.engine.pacemaker.getProposalTimeout() + f.engine.pacemaker.blockInterval); !f.hasSent(Nullify, 2) {
 		t.Errorf("sentVotes=%v, expected Nullify in view 2", f.sentVotes)
 	}
 }
 
-func TestSplitVotesGiveTheLongestPenaltyUnlessTheLeaderProposedAgain(t *testing.T) {
-	for proposalCount, expected := range map[int]int{1: maxFailureCount, 2: 1} {
-		f := newFixture(t)
-		for index := range proposalCount {
-			proposal := f.makeProposal(f.engine.Chain.GetTip())
-			proposal.Block.Header.Parent[0] ^= byte(index)
-			f.sendProposal(proposal)
-		}
-		leader := f.engine.schedule.GetLeader(1)
-		require.True(t, f.hasSent(Notarize, 1))
-		f.sendVotes(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}}, leader)
-		require.Equal(t, expected, f.engine.reputation.penalties[leader].failureCount)
-	}
+func TestSplitVotesGiveTheLongestPenalty(t *testing.T) {
+	f := newFixture(t)
+	f.sendProposal(f.makeProposal(f.engine.Chain.GetTip()))
+	leader := f.engine.views.schedule.GetLeader(1)
+	require.True(t, f.hasSent(Notarize, 1))
+	f.sendVotes(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}}, leader)
+	require.Equal(t, maxFailureCount, f.engine.reputation.penalties[leader].failureCount)
 }

@@ -86,6 +86,8 @@ func (q *Certificate) verify(committee *protocol.Committee) bool {
 type Proposal struct {
 	Block      protocol.Block
 	ParentView uint64
+	// IsOptimistic is true if the leader has no notarization of the parent.
+	IsOptimistic bool
 	// BatchCertificates holds the availability certificate of each batch of the block.
 	BatchCertificates []protocol.Certificate
 }
@@ -99,14 +101,33 @@ func (*Proposal) Spec() wire.MessageSpec {
 func (m *Proposal) Code(c *wire.Codec) {
 	m.Block.Code(c)
 	wire.Uint(c, &m.ParentView)
+	c.Bool(&m.IsOptimistic)
 	wire.List(c, &m.BatchCertificates, protocol.MaxBlockBatches)
+}
+
+// Delegation names the leader of a view that the schedule gives to the sender. Only the connection authenticates it.
+type Delegation struct {
+	View   uint64
+	Leader int
+}
+
+// Code implements wire.Coder.
+func (d *Delegation) Code(c *wire.Codec) {
+	wire.Uint(c, &d.View)
+	wire.Uint(c, &d.Leader)
 }
 
 // Votes carries the sender's votes to every node.
 type Votes struct {
 	// View is the sender's current view, from which a recipient learns that it is behind.
-	View  uint64
-	Votes []Vote
+	View uint64
+	// AbstainsThroughView is 0, or the last view in which the sender signs no Notarize vote after a lost disk.
+	AbstainsThroughView uint64
+	// MeanRoundTripMs is the sender's claim about its distance from the other nodes.
+	MeanRoundTripMs uint16
+	// Delegations holds those of the sender's views from View on.
+	Delegations []Delegation
+	Votes       []Vote
 	// Hints holds the hints of the signatures of a prefix of Votes.
 	Hints []bls.Hint
 }
@@ -119,11 +140,14 @@ func (m *Votes) getHint(index int) bls.Hint {
 }
 
 // Spec implements node.Message.
-func (*Votes) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 65, MaxBytes: 6 << 10} }
+func (*Votes) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 65, MaxBytes: 7 << 10} }
 
 // Code implements wire.Coder.
 func (m *Votes) Code(c *wire.Codec) {
 	wire.Uint(c, &m.View)
+	wire.Uint(c, &m.AbstainsThroughView)
+	wire.Uint(c, &m.MeanRoundTripMs)
+	wire.List(c, &m.Delegations, delegationDistance+1)
 	wire.List(c, &m.Votes, maxMessageVotes)
 	wire.List(c, &m.Hints, maxMessageVotes)
 }

@@ -1,17 +1,17 @@
 package simplex
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/runtime/trace"
 )
 
 const (
-	// maxFinalizeHold is how long a Finalize vote may wait to share a message with the next vote.
-	maxFinalizeHold = 12 * time.Millisecond
 	// A vote goes to the node's own site after 1/nearDelayDivisor of the shortest round trip to another.
 	nearDelayDivisor = 5
 )
@@ -23,6 +23,7 @@ type localVoter struct {
 	blocks    *blockStore
 	rejoin    *rejoiner
 	pacemaker *pacemaker
+	delegator *delegator
 	// onVote is called with each synced vote in an open view.
 	onVote func(voter int, vote Vote, hint bls.Hint)
 
@@ -36,16 +37,17 @@ type localVoter struct {
 
 // castVote is the only function that decides to vote. It refuses a ballot that conflicts
 // with one that the node has cast, or may have cast before it lost its disk.
-func (v *localVoter) castVote(ballot Ballot) {
+func (v *localVoter) castVote(ballot Ballot) (isCast bool) {
 	if ballot.View <= v.views.finalized.View || v.rejoin.mustAbstain(ballot) {
-		return
+		return false
 	}
 	r := v.views.getRound(ballot.View)
 	if r.cast[ballot.Kind] != nil || r.cast[getConflictingKind(ballot.Kind)] != nil {
-		return
+		return false
 	}
 	r.cast[ballot.Kind] = &ballot
 	v.unsigned = append(v.unsigned, ballot)
+	return true
 }
 
 // getConflictingKind returns the kind of vote that excludes a later one of kind in the same view.
@@ -126,8 +128,8 @@ func (v *localVoter) persistVotes(votes []hintedVote) {
 	v.env.Persist(v.Store, &batch, func() {
 		// The few draw shares would otherwise wait behind a message to every node.
 		for _, vote := range votes {
-			if pending := v.blocks.pending[vote.BlockID]; vote.Kind == Finalize && pending != nil && v.OnFinalizeVote != nil {
-				v.OnFinalizeVote(pending.Block)
+			if vote.Kind == Finalize {
+				v.reportFinalizeVote(vote.BlockID)
 			}
 		}
 		v.sendVotes(votes)
@@ -141,25 +143,41 @@ func (v *localVoter) persistVotes(votes []hintedVote) {
 	})
 }
 
-// sendVotes sends synced votes. It holds a single Finalize vote for the next Notarize vote if that is
-// about to follow, which halves the messages. Draws do not wait for the finalization.
+func (v *localVoter) reportFinalizeVote(blockID protocol.Hash) {
+	branch, _, _ := v.blocks.listBranch(blockID)
+	if len(branch) > 0 && v.OnFinalizeVote != nil {
+		v.OnFinalizeVote(branch)
+	}
+}
+
+// sendVotes sends synced votes. A single Finalize vote waits for the next vote, which halves the messages. It waits
+// at most one voting round, which delays no seal: the draw and the approvals take two, and need no finalization.
 func (v *localVoter) sendVotes(votes []hintedVote) {
 	for _, vote := range votes {
 		v.outgoing.Votes, v.outgoing.Hints = append(v.outgoing.Votes, vote.Vote), append(v.outgoing.Hints, vote.hint)
 	}
-	pending := v.blocks.pending[votes[0].BlockID]
-	if len(v.outgoing.Votes) == 1 && votes[0].Kind == Finalize && pending != nil &&
-		v.env.Now().Sub(pending.arrivedAt)+maxFinalizeHold >= v.pacemaker.blockInterval {
-		v.holdTimer.set(v.env, maxFinalizeHold, v.flushVotes)
+	holdTime := min(v.pacemaker.roundTrips.quorum/2, v.pacemaker.blockInterval).Truncate(time.Millisecond)
+	if len(v.outgoing.Votes) == 1 && votes[0].Kind == Finalize && holdTime > 0 {
+		v.holdTimer.set(v.env, holdTime, v.flushVotes)
 		return
 	}
 	v.flushVotes()
 }
 
+// completeMessage sets the fields of message that describe this node.
+func (v *localVoter) completeMessage(message *Votes) {
+	message.View, message.Delegations = v.views.current, slices.Clone(v.delegator.pending)
+	message.MeanRoundTripMs = uint16(min(v.pacemaker.roundTrips.mean.Milliseconds(), math.MaxUint16))
+	if v.rejoin.record.mayHaveForgotten(Notarize, v.views.current) {
+		message.AbstainsThroughView = v.rejoin.record.floor.View + forgottenViews[Notarize]
+	}
+}
+
 func (v *localVoter) flushVotes() {
 	v.holdTimer.stop()
 	message := v.outgoing
-	message.View, v.outgoing = v.views.current, Votes{}
+	v.outgoing = Votes{}
+	v.completeMessage(&message)
 	delay := v.getNearDelay()
 	if delay == 0 {
 		v.env.Send(&message, v.others...)
@@ -194,7 +212,8 @@ func (v *localVoter) addOwnVote(vote Vote) {
 
 // resendVotes repeats the votes that other nodes may still need. It never signs.
 func (v *localVoter) resendVotes() {
-	message := &Votes{View: v.views.current}
+	message := &Votes{}
+	v.completeMessage(message)
 	for _, view := range v.views.listViews() {
 		for _, vote := range v.views.rounds[view].synced {
 			if vote != nil && (view == v.views.notarized.View || view >= v.views.current) && len(message.Votes) < maxMessageVotes {

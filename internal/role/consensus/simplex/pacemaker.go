@@ -2,7 +2,6 @@ package simplex
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -23,9 +22,6 @@ const (
 	// resendInterval has no backoff, which would delay the end of a partition. A repeat costs less than
 	// the views that it stands in for.
 	resendInterval = 250 * time.Millisecond
-	// skipDistance is the number of views before its own at which a leader is judged. The nullification then forms
-	// when the next leader can first propose.
-	skipDistance = 2
 	// maxRetryDelay bounds the backoff of repeated requests.
 	maxRetryDelay = 500 * time.Millisecond
 )
@@ -35,6 +31,8 @@ type pacemaker struct {
 	blockInterval, idleInterval time.Duration
 	// latency estimates the time from this node's Notarize vote to the notarization.
 	latency time.Duration
+	// roundTrips is measured at the start of each view.
+	roundTrips roundTrips
 	// timeoutCount counts the views that timed out since the last finalization, and proposedTimeoutCount
 	// those of them whose proposal came before or after the timeout.
 	timeoutCount, proposedTimeoutCount int
@@ -93,8 +91,8 @@ func (e *Engine) enterView() {
 		e.metrics.views.Add(float64(view - e.views.current))
 	}
 	e.views.current = view
-	e.skipLeaders()
-	e.reportUpcomingTurn()
+	e.pacemaker.roundTrips = e.measureRoundTrips()
+	e.delegator.delegateViews()
 	e.viewTimer.set(e.env, e.pacemaker.getProposalTimeout(), e.checkLeader)
 }
 
@@ -102,20 +100,16 @@ func (e *Engine) enterView() {
 // leader once, at the last moment at which the nullification delays nothing. A later vote could cross the
 // leader's proposal, which would then be abandoned.
 func (e *Engine) skipLeaders() {
-	skipped, distance := e.reputation.updateSkippedLeaders(), 0
-	for ahead := e.views.current; ahead <= e.views.current+nullifyLookahead; ahead++ {
-		r, isSkipped := e.views.getRound(ahead), false
-		if ahead > e.judgedView && distance <= skipDistance {
-			e.judgedView = ahead
-			// An accepted proposal is in time, and nullifying its view would discard its early execution.
-			isSkipped = skipped.Has(e.schedule.GetLeader(ahead)) && !slices.ContainsFunc(r.proposals, func(p *pendingProposal) bool { return p.accepted })
+	skipped := e.reputation.updateSkippedLeaders()
+	// The last proposal has taken half a round trip to this node, and the Nullify votes take another half.
+	slack := e.pacemaker.roundTrips.quorum + e.pacemaker.blockInterval
+	for view := e.nextView; view <= e.views.current+lookahead && slack > 0; view++ {
+		if view > e.judgedView && (skipped.Has(e.views.getLeader(view)) || e.reputation.hasPenalizedDelegation(view)) {
+			e.voteToNullify(view, "skipped")
 		}
-		// If more than f nodes cannot vote Notarize, their Nullify votes end the view without a timeout.
-		if isSkipped || e.rejoin.record.mayHaveForgotten(Notarize, ahead) {
-			e.voteToNullify(ahead, "skipped")
-		}
-		if e.nullifyIfFailing(ahead); r.cast[Nullify] == nil {
-			distance++
+		e.judgedView = max(e.judgedView, view)
+		if !e.views.hasCast(Ballot{Kind: Nullify, View: view}) {
+			slack -= e.pacemaker.blockInterval
 		}
 	}
 }
@@ -123,12 +117,12 @@ func (e *Engine) skipLeaders() {
 // checkLeader is called when the proposal is overdue. It grants more time only to a leader that has proposed, or
 // has voted since the highest notarization. Any other has probably crashed, which its link shows only a second later.
 func (e *Engine) checkLeader() {
-	leader, delay := e.schedule.GetLeader(e.views.current), time.Duration(0)
+	leader, delay := e.views.getLeader(e.views.current), time.Duration(0)
 	if leader == e.self || e.peers.states[leader].view > e.views.notarized.View || e.views.notarized.View == 0 {
 		delay = e.getMaxProposalDelay(e.views.notarized.BlockID)
 	}
 	e.viewTimer.set(e.env, delay, func() {
-		if len(e.views.getRound(e.views.current).proposals) == 0 {
+		if e.views.getProposal(e.views.current) == nil {
 			e.handleTimeout()
 		} else {
 			e.viewTimer.set(e.env, e.pacemaker.getTimeout()-e.pacemaker.getProposalTimeout()-delay, e.handleTimeout)
@@ -147,11 +141,12 @@ func (e *Engine) getMaxProposalDelay(parentID protocol.Hash) time.Duration {
 
 func (e *Engine) handleTimeout() {
 	e.metrics.timeouts.Inc()
-	e.env.Logger().Debug("view timed out", "view", e.views.current, "leader", e.schedule.GetLeader(e.views.current))
+	e.env.Logger().Debug("view timed out", "view", e.views.current, "leader", e.views.getLeader(e.views.current))
 	e.pacemaker.isStalled = true
 	e.pacemaker.timeoutCount++
 	r := e.views.getRound(e.views.current)
-	if r.hasTimedOut = true; len(r.proposals) > 0 {
+	r.hasTimedOut = true
+	if r.proposal != nil {
 		e.pacemaker.proposedTimeoutCount++
 	}
 	if r.cast[Nullify] != nil {
@@ -176,38 +171,44 @@ func (e *Engine) scheduleResend() {
 func (e *Engine) failView(view uint64) {
 	if r := e.views.getRound(view); !r.failed {
 		r.failed = true
-		e.reputation.penalizeLeader(view)
+		e.reputation.penalizeLeader(view, false)
 	}
-	e.nullifyIfFailing(view)
+	e.nullifyFailingViews()
 }
 
-// nullifyIfFailing votes Nullify without waiting for the timeout if the leader has failed, an
-// honest node has voted Nullify, or the Notarize votes are split. Nullify votes never penalize the
-// leader: f faulty votes and one honest node's penalty would then renew that penalty forever.
-func (e *Engine) nullifyIfFailing(view uint64) {
-	r := e.views.rounds[view]
-	if r == nil || e.phase == phaseRejoining || view < e.views.current || view > e.views.current+nullifyLookahead || r.cast[Nullify] != nil {
+// nullifyFailingViews votes Nullify, without waiting for a timeout, in each view of the lookahead that cannot be
+// expected to succeed. Nullify votes never penalize the leader: f faulty votes and one honest node's penalty would
+// then renew that penalty forever.
+func (e *Engine) nullifyFailingViews() {
+	if e.phase == phaseRejoining {
 		return
 	}
-	switch {
-	case r.failed:
-		e.voteToNullify(view, "failed")
-	case r.voters[Nullify].Count() > e.getFaultBound():
-		e.voteToNullify(view, "joined")
-	case r.countDissenters() > e.getFaultBound():
-		// An honest leader splits the votes only with a second proposal, which it sends to every node.
-		if len(r.proposals) == 1 {
-			e.reputation.recordEquivocation(view)
+	for view := e.views.current; view <= e.views.current+lookahead; view++ {
+		r := e.views.getRound(view)
+		if r.cast[Nullify] != nil || r.certificates[Nullify] != nil {
+			continue
 		}
-		e.failView(view)
+		if !r.failed && r.countDissenters() > e.getFaultBound() {
+			r.failed = true
+			e.reputation.penalizeLeader(view, true)
+		}
+		switch {
+		case r.failed:
+			e.voteToNullify(view, "failed")
+		case r.voters[Nullify].Count() > e.getFaultBound():
+			e.voteToNullify(view, "joined")
+		case r.proposal != nil && e.views.isOrphan(r.proposal):
+			e.voteToNullify(view, "orphan")
+		case e.rejoin.record.mayHaveForgotten(Notarize, view) || e.peers.countAbstainers(view) > e.getFaultBound():
+			e.voteToNullify(view, "abstention")
+		}
 	}
 }
 
 func (e *Engine) voteToNullify(view uint64, reason string) {
-	if e.views.getRound(view).cast[Nullify] == nil {
-		trace.Record(e.env, trace.NullifyVote, 0, "view", view, "leader", e.schedule.GetLeader(view), "reason", reason)
+	if e.voter.castVote(Ballot{Kind: Nullify, View: view}) {
+		trace.Record(e.env, trace.NullifyVote, 0, "view", view, "leader", e.views.getLeader(view), "reason", reason)
 	}
-	e.voter.castVote(Ballot{Kind: Nullify, View: view})
 }
 
 // countDissenters returns the number of Notarize votes for other blocks than this node's or, if it

@@ -1,6 +1,8 @@
 package simplex
 
 import (
+	"time"
+
 	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/internal/crypto/bls"
@@ -27,8 +29,11 @@ type peerTable struct {
 
 type peerState struct {
 	// view is the highest view that the peer claimed to be in.
-	view        uint64
-	latestVotes [kindCount]Vote
+	view uint64
+	// abstainsThroughView and meanRoundTrip are those of the peer's latest Votes.
+	abstainsThroughView uint64
+	meanRoundTrip       time.Duration
+	latestVotes         [kindCount]Vote
 	// nextStoredView is the lowest view of a vote that replaces the peer's stored one.
 	nextStoredView uint64
 	// launchSignature is the synced, unverified signature of the peer on launchBallot, or nil.
@@ -72,6 +77,16 @@ func (p *peerTable) rememberVote(voter int, vote Vote) {
 func (p *peerTable) indexPeerVote(record *peerVoteRecord) {
 	state := &p.states[record.voter]
 	state.latestVotes[record.vote.Kind], state.nextStoredView = record.vote, record.vote.View+peerVoteInterval
+}
+
+// countAbstainers returns the number of peers that have said that they sign no Notarize vote in view.
+func (p *peerTable) countAbstainers(view uint64) (count int) {
+	for index := range p.states {
+		if p.states[index].abstainsThroughView >= view {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *peerTable) allowRequest(sender peer.ID) bool {

@@ -31,11 +31,11 @@ func TestSplitCertificatesInTwoViews(t *testing.T) {
 				f.sendQuorum(ownBallot)
 			}
 			lastView := uint64(3)
-			for ; lastView < 5 || f.engine.schedule.GetLeader(lastView) == f.engine.self; lastView++ {
+			for ; lastView < 5 || f.engine.views.schedule.GetLeader(lastView) == f.engine.self; lastView++ {
 				f.sendQuorum(Ballot{Kind: Nullify, View: lastView})
 			}
 
-			leader, parent := f.peers[f.engine.schedule.GetLeader(lastView)], proposals[parentView].Block
+			leader, parent := f.peers[f.engine.views.schedule.GetLeader(lastView)], proposals[parentView].Block
 			node.Handle(leader, func(sender peer.ID, _ *certificateRequest) {
 				leader.Send(&certificateReply{leaderCertificates}, sender)
 			}, peer.Consensus)

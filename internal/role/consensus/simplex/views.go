@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
@@ -17,10 +18,10 @@ type viewTable struct {
 	// finalized is the highest known finalization, which may be ahead of Chain. It closes all views
 	// up to its own. notarized is the highest notarization, or finalized if that is not lower.
 	finalized, notarized *Certificate
-	// previousNotarizedView is the view of the certificate that notarized replaced.
-	previousNotarizedView uint64
 	// rounds holds the views above finalized.
-	rounds map[uint64]*round
+	rounds     map[uint64]*round
+	faultBound int
+	schedule   *LeaderSchedule
 }
 
 // round is the state of one view.
@@ -33,17 +34,22 @@ type round struct {
 	cast    [kindCount]*Ballot
 	synced  [kindCount]*Vote
 	votedAt time.Time
-	// prepared holds signatures for the proposals, whose ballots need not be cast.
+	// prepared holds signatures for the proposal, whose ballots need not be cast.
 	prepared []hintedVote
-	// proposals holds at most two of the leader's proposals, which have different parents.
-	proposals []*pendingProposal
+	// delegation is nil if the scheduled leader keeps the view.
+	delegation *Delegation
+	// proposal is the leader's first, or nil.
+	proposal *pendingProposal
 	// failed is true once the leader misbehaved or timed out.
 	failed, hasTimedOut bool
 }
 
 func newViewTable(committee *protocol.Committee) *viewTable {
 	genesis := &Certificate{Ballot: Ballot{Kind: Finalize, BlockID: committee.MakeFirstBlock().Header.ComputeID()}}
-	return &viewTable{finalized: genesis, notarized: genesis, rounds: map[uint64]*round{}}
+	return &viewTable{
+		finalized: genesis, notarized: genesis, rounds: map[uint64]*round{},
+		faultBound: committee.GetFaultBound(peer.Consensus), schedule: NewLeaderSchedule(committee),
+	}
 }
 
 // skipNullified returns the lowest view, from view on, that has no nullification.
@@ -91,9 +97,6 @@ func (v *viewTable) indexCertificate(certificate *Certificate) {
 		v.getRound(certificate.View).certificates[certificate.Kind] = certificate
 	}
 	if certificate.Kind != Nullify && certificate.View >= v.notarized.View {
-		if certificate.View > v.notarized.View {
-			v.previousNotarizedView = v.notarized.View
-		}
 		v.notarized = certificate
 	}
 }
@@ -118,42 +121,49 @@ func (v *viewTable) closeViews(batch *storage.Batch, lastView uint64) {
 	}
 }
 
-// checkJustification reports whether c's parent is notarized and every view between the two is
-// nullified. If not, missingView is the first view that lacks its certificate, or 0 if no
-// certificate can justify c.
-func (v *viewTable) checkJustification(c *pendingProposal) (justified bool, missingView uint64) {
-	notarization := v.finalized
-	if c.parentView > v.finalized.View {
-		if notarization = v.getCertificate(Notarize, c.parentView); notarization == nil {
-			return false, c.parentView
-		}
+// getNotarization returns the notarization of view, which may be the highest finalization, or nil.
+func (v *viewTable) getNotarization(view uint64) *Certificate {
+	if view == v.finalized.View {
+		return v.finalized
 	}
-	if notarization.View != c.parentView || notarization.BlockID != c.Header.Parent {
-		return false, 0
-	}
-	for view := c.parentView + 1; view < c.Header.View; view++ {
-		if v.getCertificate(Nullify, view) == nil {
-			return false, view
-		}
-	}
-	return true, 0
+	return v.getCertificate(Notarize, view)
 }
 
-// findNextSlot returns the next view that is not nullified, and the block that the node voted for in the current
-// one. found is false without that vote, if the current view is failing, or after the node's Nullify vote in the next.
-func (v *viewTable) findNextSlot(faultBound int) (view uint64, parent protocol.Hash, found bool) {
-	current := v.getRound(v.current)
-	if current.cast[Notarize] == nil || current.failed || current.voters[Nullify].Count() > faultBound {
-		return 0, parent, false
+// getLeader returns the node that may propose in view: the scheduled leader, or else its delegate.
+func (v *viewTable) getLeader(view uint64) int {
+	if v.isDelegated(view) {
+		return v.rounds[view].delegation.Leader
 	}
-	view = v.skipNullified(v.current + 1)
-	return view, current.cast[Notarize].BlockID, v.getRound(view).cast[Nullify] == nil
+	return v.schedule.GetLeader(view)
 }
 
-// needsProposal reports whether r, which this node leads, lacks a proposal that can win votes.
-func (v *viewTable) needsProposal(r *round, parent protocol.Hash) bool {
-	return r.cast[Nullify] == nil && len(r.proposals) < maxViewProposals && !slices.ContainsFunc(r.proposals, func(c *pendingProposal) bool {
-		justified, _ := v.checkJustification(c)
-		return justified || c.Header.Parent == parent
-	})
+func (v *viewTable) isDelegated(view uint64) bool {
+	r := v.rounds[view]
+	return r != nil && r.delegation != nil
+}
+
+// addDelegation records delegation if sender is the scheduled leader of its view, and has neither delegated
+// nor proposed there. delegation.Leader must be the index of a node.
+func (v *viewTable) addDelegation(sender int, delegation Delegation) {
+	if !v.isInWindow(delegation.View, voteWindow) || v.schedule.GetLeader(delegation.View) != sender {
+		return
+	}
+	r := v.getRound(delegation.View)
+	if r.delegation == nil && r.proposal == nil {
+		r.delegation = &delegation
+	}
+}
+
+func (v *viewTable) getProposal(view uint64) *pendingProposal {
+	r := v.rounds[view]
+	if r == nil {
+		return nil
+	}
+	return r.proposal
+}
+
+// hasCast reports whether this node has cast ballot, in a view that is still open.
+func (v *viewTable) hasCast(ballot Ballot) bool {
+	r := v.rounds[ballot.View]
+	return r != nil && r.cast[ballot.Kind] != nil && *r.cast[ballot.Kind] == ballot
 }

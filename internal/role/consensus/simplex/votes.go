@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -23,6 +24,13 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 	}
 	state := &e.peers.states[sender.Index]
 	state.view = max(state.view, message.View)
+	state.abstainsThroughView = message.AbstainsThroughView
+	state.meanRoundTrip = time.Duration(message.MeanRoundTripMs) * time.Millisecond
+	for _, delegation := range message.Delegations {
+		if delegation.Leader < len(e.Committee.Consensus) {
+			e.views.addDelegation(sender.Index, delegation)
+		}
+	}
 	for index, vote := range message.Votes {
 		e.peers.rememberVote(sender.Index, vote)
 		if e.views.isInWindow(vote.View, voteWindow) {
@@ -30,6 +38,9 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 		}
 	}
 	if e.phase != phaseRejoining {
+		if message.AbstainsThroughView >= e.views.current {
+			e.nullifyFailingViews()
+		}
 		e.voter.signVotes()
 		if message.View > e.views.current {
 			e.fetcher.requestMissingCertificates()
@@ -51,7 +62,7 @@ func (e *Engine) countVote(voter int, vote Vote, hint bls.Hint) {
 	r.tallies[index].AddShare(bls.Share{Index: voter, Signature: vote.Signature, Hint: hint})
 	if e.phase != phaseRejoining {
 		e.aggregateVotes(r.tallies[index])
-		e.nullifyIfFailing(vote.View)
+		e.nullifyFailingViews()
 	}
 }
 
@@ -102,6 +113,7 @@ func (e *Engine) addCertificate(certificate *Certificate) {
 	}
 	if certificate.Kind != Nullify && certificate.View > e.views.notarized.View {
 		e.pacemaker.isStalled = false
+		e.reputation.recordNotarization(certificate.View)
 	}
 	e.views.indexCertificate(certificate)
 	e.applyBatch(&batch)

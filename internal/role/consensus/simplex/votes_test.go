@@ -34,6 +34,7 @@ func TestFinalizeVoteWaitsBrieflyForTheNextVote(t *testing.T) {
 		{"no next proposal", false, [][]Kind{{Notarize}, {Finalize}}},
 	} {
 		f := newFixture(t)
+		f.SetLinkDelay(func(_, _ peer.ID) time.Duration { return 15 * time.Millisecond })
 		messages, first := f.recordKinds(), f.makeProposal(f.engine.Chain.GetTip())
 		first.Block.Header.TimeMs = uint64(f.Now().UnixMilli())
 		// The Finalize vote is prepared by now, but not cast.
@@ -51,7 +52,7 @@ func TestFinalizeVoteWaitsBrieflyForTheNextVote(t *testing.T) {
 			f.engine.addProposal(f.makeProposal(&first.Block.Header))
 			f.engine.advance()
 		}
-		if f.RunFor(maxFinalizeHold + time.Millisecond); !reflect.DeepEqual(*messages, test.expected) {
+		if f.RunFor(f.engine.pacemaker.roundTrips.quorum/2 + time.Millisecond); !reflect.DeepEqual(*messages, test.expected) {
 			t.Errorf("%s: sent %v, expected %v", test.name, *messages, test.expected)
 		}
 	}

@@ -38,8 +38,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "draw share on a Notarize vote", file: "role/consensus/simplex/own_votes.go",
-		original:    "vote.Kind == Finalize && pending != nil",
-		replacement: "vote.Kind == Notarize && pending != nil",
+		original:    "if vote.Kind == Finalize {",
+		replacement: "if vote.Kind == Notarize {",
 		expected:    "abandoned draw: ",
 	},
 	{

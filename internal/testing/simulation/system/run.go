@@ -122,7 +122,8 @@ func (r *run) createWorld(seed uint64, log io.Writer) {
 			return attribute
 		}}))
 	}
-	delay := pickOne(r.random, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)
+	// The longest delay exceeds the block interval, so that several views are pending and nodes delegate them.
+	delay := pickOne(r.random, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond, 80*time.Millisecond)
 	r.network = simulation.Network{Delay: delay, Jitter: delay / 2}
 	r.world = simulation.NewWorld(seed, simulation.Options{
 		Network: r.network, Logger: r.logger,

@@ -1,0 +1,67 @@
+package simplex
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// delegateView sends a delegation of view to leader from sender.
+func (f *fixture) delegateView(sender int, view uint64, leader int) {
+	f.peers[sender].Send(&Votes{Delegations: []Delegation{{View: view, Leader: leader}}}, f.subject.ID())
+	f.RunFor(10 * time.Millisecond)
+}
+
+func TestOnlyTheFirstDelegationOfTheScheduledLeaderCounts(t *testing.T) {
+	f := newFixture(t)
+	views := f.engine.views
+	scheduled, other := views.getLeader(1), views.getLeader(2)
+	f.delegateView(other, 1, other)
+	f.delegateView(scheduled, 1, len(f.committee.Consensus))
+	require.Equal(t, scheduled, views.getLeader(1))
+	f.delegateView(scheduled, 1, other)
+	f.delegateView(scheduled, 1, f.engine.self)
+	require.Equal(t, other, views.getLeader(1))
+
+	proposal := f.makeProposal(f.engine.Chain.GetTip())
+	f.sendProposal(proposal)
+	require.False(t, f.hasSent(Notarize, 1))
+	f.peers[other].Send(proposal, f.subject.ID())
+	f.RunFor(50 * time.Millisecond)
+	require.True(t, f.hasSent(Notarize, 1))
+}
+
+// A faulty node can name a delegate without telling it.
+func TestFailedDelegationCostsNeitherNodeItsOwnViews(t *testing.T) {
+	f := newFixture(t)
+	reputation := f.engine.reputation
+	scheduled, delegate := f.engine.views.getLeader(1), f.engine.views.getLeader(2)
+	f.delegateView(scheduled, 1, delegate)
+	require.True(t, f.RunUntil(func() bool { return f.hasSent(Nullify, 1) }, time.Minute))
+	for _, index := range []int{scheduled, delegate} {
+		require.True(t, reputation.isDelegationPenalized(index))
+		require.False(t, reputation.isTrustedDelegate(index))
+		require.Zero(t, reputation.penalties[index].failureCount)
+	}
+	require.False(t, reputation.hasPenalizedDelegation(2))
+	f.delegateView(delegate, 2, f.engine.self)
+	require.True(t, reputation.hasPenalizedDelegation(2))
+}
+
+func TestNodeKeepsItsViewIfTheNetworkIsNearOrABatchIsOverdue(t *testing.T) {
+	f := newFixture(t)
+	for name, test := range map[string]struct {
+		view                   uint64
+		roundTrip, longestWait time.Duration
+		expected               bool
+	}{
+		"wide network":     {1, 200 * time.Millisecond, 400 * time.Millisecond, true},
+		"near network":     {1, 80 * time.Millisecond, 0, false},
+		"overdue batch":    {1, 200 * time.Millisecond, time.Second, false},
+		"undelegated view": {undelegatedInterval, 200 * time.Millisecond, 0, false},
+	} {
+		f.engine.pacemaker.roundTrips.quorum, f.longestWait = test.roundTrip, test.longestWait
+		require.Equal(t, test.expected, f.engine.delegator.shouldDelegate(test.view), name)
+	}
+}
