@@ -25,7 +25,6 @@ var codedValues = []wire.Coder{
 	&Decline{}, &CertificateRequest{},
 	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{}, &RelayOffer{}, &RelayRequest{}, &RelayAcknowledgement{}, &RelayedPush{},
 	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{}, &Transition{},
-	&LoadReport{},
 }
 
 func allocateValue(typeIndex int) wire.Coder {

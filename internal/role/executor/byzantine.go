@@ -5,7 +5,6 @@ package executor
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -31,8 +30,7 @@ import (
 //	wrong-coverage  omits a batch that is not voided
 //	withhold        signs batches and results, but serves no batch, chunk or block
 //	slow            executes at most at a quarter of the speed of the chain
-//	report-busy     tells gateways that every queue is as long as possible
-var Behaviors = []string{"wrong-result", "serve-bribed", "wrong-root", "wrong-writes", "wrong-outcomes", "wrong-coverage", "withhold", "slow", "report-busy"}
+var Behaviors = []string{"wrong-result", "serve-bribed", "wrong-root", "wrong-writes", "wrong-outcomes", "wrong-coverage", "withhold", "slow"}
 
 const (
 	forgedAmount = 1_000_000
@@ -51,10 +49,6 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		_, err := Start(withholdingEnv{env, reportFault}, config)
 		return err
 	}
-	if behavior == "report-busy" {
-		_, err := Start(inflateLoadReports(env, reportFault), config)
-		return err
-	}
 	if behavior == "serve-bribed" {
 		env = selectiveEnv{env, config.Committee.GetFaultBound(peer.Verifier)}
 	}
@@ -69,16 +63,6 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 	e.engine = forgingEngine{e.engine, env, e.primary.State(), behavior, reportFault}
 	e.reportConflict = func(error) {}
 	return nil
-}
-
-func inflateLoadReports(env node.Env, reportFault func()) node.Env {
-	return node.FilterMessages(env, func(message node.Message, _ []peer.ID) node.Message {
-		if _, isReport := message.(*protocol.LoadReport); !isReport {
-			return message
-		}
-		reportFault()
-		return &protocol.LoadReport{ExecutorQueueMs: math.MaxUint16, VerifierQueueMs: math.MaxUint16, ArrivalRate: math.MaxUint32}
-	})
 }
 
 // withholdingEnv drops every message that carries data.

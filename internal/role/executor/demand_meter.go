@@ -40,3 +40,5 @@ func (m *demandMeter) measureRates(now time.Time, capacity scheduling.Capacity) 
 	}
 	return uint32(transactionCount / rateWindow.Seconds()), uint32(min(transactionCount*float64(capacity.ReportingCount)/workSeconds, math.MaxUint32))
 }
+
+const rateWindow = 600 * time.Millisecond

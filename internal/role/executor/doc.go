@@ -17,7 +17,6 @@
 //	ChunkPush      to supplied verifiers     right after the draw
 //	RelayRequest   to workers                at a high rate, a ChunkPush to forward; see RelayOffer
 //	ChunkRequest   from verifiers, gateways  unsealed or recently sealed chunks; see ChunkReply
-//	LoadRequest    from gateways             answered with the queue times, for their admission
 //	MissingBatch   to every consensus node   while nobody serves an ordered batch
 //	WorkReveal     to the first aggregators  after the seal, from two executors per height
 //

@@ -43,9 +43,6 @@ type engine interface {
 	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
 	RetainRuns() (release func())
 	AbortExecution()
-	IsExecuting() bool
-	GetSpeculationProgress() execution.Progress
-	GetTaskCounts() execution.TaskCounts
 	DelegateEvidence(approved *protocol.ApprovedResult, done func(isValid bool)) (isDelegated bool)
 }
 
@@ -115,7 +112,6 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
 	e.early = newEarlyQueue()
 	node.Handle(env, e.handleVotedBlock, peer.Consensus)
-	startLoadReporter(e)
 	env.Connect(config.Committee.ListIDs(peer.Consensus)...)
 	e.updateBlockRange()
 	return e, nil

@@ -1,18 +1,21 @@
 package gateway
 
-import "github.com/remint/remint/internal/role/gateway/admission"
-
-// applyBackpressure gives the limiter the queue times of all stages, and polls for the next ones.
+// applyBackpressure lets the limiter decide on its queue, and publishes its state.
 func (g *Gateway) applyBackpressure() {
-	signal := admission.Signal{NetworkBacklog: g.replica.Follower().GetBacklog()}
-	if g.limiter.NeedsQueueTime(signal.NetworkBacklog) {
-		signal.QueueTime = g.screenQueue.getWaitTime() + g.router.GetAuthorQueueTime()
-		g.monitor.AddReports(&signal)
-		g.monitor.RequestReports()
-	}
-	g.limiter.ApplySignal(g.env.Now(), signal)
-	g.router.SetQueueTime(g.limiter.GetQueueTime())
-	g.metrics.queueTime.Set(signal.QueueTime.Seconds())
+	now := g.env.Now()
+	g.limiter.Update(now)
+	g.router.SetQueueTime(g.limiter.GetQueueTime(now))
+	g.metrics.queueTime.Set(g.limiter.GetQueueTime(now).Seconds())
 	g.metrics.inFlight.Set(float64(g.limiter.CountInFlight()))
-	g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit()))
+	g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit(now)))
+}
+
+// releaseSlot ends the admission of the waiter at waiterIndex of a sealed transaction. Only the first has taken
+// capacity of the pipeline.
+func (g *Gateway) releaseSlot(waiterIndex int) {
+	if waiterIndex == 0 {
+		g.limiter.Complete()
+	} else {
+		g.limiter.Cancel()
+	}
 }

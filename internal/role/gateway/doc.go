@@ -23,8 +23,6 @@
 //
 //	SubmitRequest  to collectors     transactions, or an empty probe
 //	SubmitReply    from collectors   the fingerprint of their batch, or a refusal
-//	LoadRequest    to executors      while transactions are in flight
-//	LoadReport     from executors    the queue times of executors and verifiers, and their own rates
 //	ChunkRequest   to executors      the data of a sealed chunk, for a client
 //	ChunkReply     from executors    checked against the sealed DataHash
 //

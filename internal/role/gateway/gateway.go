@@ -51,7 +51,6 @@ type Gateway struct {
 	index     Index
 	router    *routing.Router
 	limiter   *admission.Limiter
-	monitor   *admission.Monitor
 	fetcher   *executorFetcher
 	metrics   metrics
 
@@ -82,8 +81,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 		env: env, application: config.Application, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(), clientBudget: config.ClientBudget,
 		diagnosis: config.Diagnosis, storefront: config.Storefront,
 		router:  routing.NewRouter(epochEnv, config.Committee),
-		limiter: admission.NewLimiter(admission.MakeConfig(&config.Committee.Parameters), env.Random()),
-		monitor: admission.NewMonitor(epochEnv, config.Committee),
+		limiter: admission.NewLimiter(admission.MakeConfig(config.Committee)),
 		fetcher: newExecutorFetcher(epochEnv, config.Committee),
 		credits: newSenderCredits(config.Committee),
 		clients: cache.NewGenerational[string, *clientLimits](clientGenerationSize),
@@ -108,7 +106,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("open index: %w", err)
 	}
 	node.Repeat(env, readinessInterval, func() { g.IsReady() })
-	node.Repeat(env, admission.SignalInterval, g.applyBackpressure)
+	node.Repeat(env, admission.UpdateInterval, g.applyBackpressure)
 	return g, nil
 }
 
@@ -118,8 +116,7 @@ func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	unfinished, fetches := g.router.ListUnfinished(), g.fetcher.fetches
 	g.latest.Store(committee)
 	g.router, g.fetcher = g.router.StartSuccessor(epochEnv, committee), newExecutorFetcher(epochEnv, committee)
-	g.monitor = admission.NewMonitor(epochEnv, committee)
-	g.limiter.SetConfig(admission.MakeConfig(&committee.Parameters))
+	g.limiter.SetConfig(admission.MakeConfig(committee))
 	g.timeProver = timestamp.NewProver(epochEnv, committee)
 	g.replica.EnterEpoch(epochEnv, committee)
 	g.router.Route(unfinished...)

@@ -123,16 +123,17 @@ func (g *Gateway) answerMatches(matches []match) {
 	now := g.env.Now()
 	var submissions []*submission
 	for index := range matches {
-		for _, w := range matches[index].pending.waiters {
+		for waiterIndex, w := range matches[index].pending.waiters {
 			if len(w.submission.unsent) == 0 {
 				submissions = append(submissions, w.submission)
 			}
 			g.addUpdate(w, matches[index].update)
-			g.limiter.Complete(w.submission.ticket)
+			g.releaseSlot(waiterIndex)
 			g.metrics.receiptTimer.Observe(now.Sub(w.submission.arrivedAt))
 		}
 	}
 	g.sendUpdates(submissions...)
+	g.limiter.Update(now)
 }
 
 // sealedChunk holds what the proofs of one chunk share.

@@ -69,14 +69,17 @@ func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verd
 	return height
 }
 
-// applyVerdicts answers or routes the transactions of submissions, whose verdicts are concatenated.
-func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
+// applyVerdicts answers or routes the transactions of parts, whose verdicts are concatenated.
+func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 	now := g.env.Now()
 	attempts := make([]*routing.Transaction, 0, len(verdicts))
-	for _, s := range submissions {
+	submissions := make([]*submission, len(parts))
+	for partIndex, part := range parts {
+		s := part.submission
+		submissions[partIndex] = s
 		g.metrics.screenTimer.Observe(now.Sub(s.arrivedAt))
-		for offset, raw := range s.transactions {
-			v, w := &verdicts[offset], waiter{s, s.getIndex(offset)}
+		for offset, raw := range part.transactions {
+			v, w := &verdicts[offset], waiter{s, part.firstIndex + offset}
 			p := g.pending[v.id]
 			if v.code != protocol.CodeNone {
 				chargeBudget(s.limits.unpaid, now)
@@ -86,7 +89,7 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 			}
 			switch {
 			case v.answer != nil:
-				g.limiter.Cancel(s.ticket)
+				g.limiter.Cancel()
 				g.addUpdate(w, *v.answer)
 			case p != nil:
 				p.waiters = append(p.waiters, w)
@@ -98,11 +101,11 @@ func (g *Gateway) applyVerdicts(submissions []*submission, verdicts []verdict) {
 					attempts = append(attempts, attempt)
 				}
 			default:
-				g.limiter.Cancel(s.ticket)
+				g.limiter.Cancel()
 				g.addUpdate(w, v.makeRefusal())
 			}
 		}
-		verdicts, s.transactions = verdicts[len(s.transactions):], nil
+		verdicts = verdicts[len(part.transactions):]
 	}
 	g.router.Route(attempts...)
 	g.sendUpdates(submissions...)
@@ -123,7 +126,7 @@ func (g *Gateway) admitDoubtful(v *verdict, limits *clientLimits, now time.Time)
 		return v.code == protocol.CodeNone && g.credits.spendCommon(false)
 	}
 	hasPriority := limits.takePriorityToken()
-	return (hasPriority || limits.conditional.AllowN(now, 1)) && !g.limiter.IsOverloaded() && g.credits.spendCommon(hasPriority)
+	return (hasPriority || limits.conditional.AllowN(now, 1)) && g.limiter.CountQueued() == 0 && g.credits.spendCommon(hasPriority)
 }
 
 // makeRefusal returns the answer to a transaction that is not ordered.

@@ -24,28 +24,28 @@ type screenQueue struct {
 	env node.Env
 	// screenTransactions runs off the loop, and applyVerdicts then on it.
 	screenTransactions func([]protocol.RawTransaction, []verdict)
-	applyVerdicts      func([]*submission, []verdict)
+	applyVerdicts      func([]admittedPart, []verdict)
 
-	waiting   []*submission
+	waiting   []admittedPart
 	jobCount  int
 	lastJobAt time.Time
 	hasTimer  bool
 }
 
-func (q *screenQueue) addSubmission(s *submission) {
-	q.waiting = append(q.waiting, s)
+func (q *screenQueue) addPart(part admittedPart) {
+	q.waiting = append(q.waiting, part)
 	q.startJobs()
 }
 
 func (q *screenQueue) startJobs() {
 	for q.jobCount < maxScreenJobs && len(q.waiting) > 0 && !q.deferSmallJob() {
 		q.lastJobAt = q.env.Now()
-		var submissions []*submission
+		var parts []admittedPart
 		var transactions []protocol.RawTransaction
 		for len(q.waiting) > 0 && len(transactions) < screenJobTransactions {
-			submissions = append(submissions, q.waiting[0])
+			parts = append(parts, q.waiting[0])
 			transactions = append(transactions, q.waiting[0].transactions...)
-			q.waiting[0], q.waiting = nil, q.waiting[1:]
+			q.waiting[0], q.waiting = admittedPart{}, q.waiting[1:]
 		}
 		q.jobCount++
 		verdicts := make([]verdict, len(transactions))
@@ -57,7 +57,7 @@ func (q *screenQueue) startJobs() {
 			})
 		}, func() {
 			q.jobCount--
-			q.applyVerdicts(submissions, verdicts)
+			q.applyVerdicts(parts, verdicts)
 			q.startJobs()
 		})
 	}
@@ -66,8 +66,8 @@ func (q *screenQueue) startJobs() {
 // deferSmallJob reports whether q waits for more transactions, and then schedules its screening.
 func (q *screenQueue) deferSmallJob() bool {
 	transactionCount := 0
-	for _, s := range q.waiting {
-		if transactionCount += len(s.transactions); transactionCount >= minScreenTransactions {
+	for _, part := range q.waiting {
+		if transactionCount += len(part.transactions); transactionCount >= minScreenTransactions {
 			return false
 		}
 	}
@@ -80,12 +80,4 @@ func (q *screenQueue) deferSmallJob() bool {
 		})
 	}
 	return delay > 0
-}
-
-// getWaitTime returns the time for which the oldest submission has waited.
-func (q *screenQueue) getWaitTime() time.Duration {
-	if len(q.waiting) == 0 {
-		return 0
-	}
-	return max(q.env.Now().Sub(q.waiting[0].admittedAt), 0)
 }

@@ -199,7 +199,7 @@ func (g *Gateway) refuseWaiting(queued []*pendingTransaction) {
 		}
 		g.removePending(p)
 		for _, w := range p.waiters {
-			g.limiter.Cancel(w.submission.ticket)
+			g.limiter.Cancel()
 			g.addUpdate(w, Update{Refusal: RefusalRateLimited, RetryDelay: minRetryDelay})
 			submissions = append(submissions, w.submission)
 		}

@@ -18,7 +18,7 @@ const (
 )
 
 const (
-	// A retry delay is drawn from minRetryDelay to twice that, so that clients do not return together.
+	// A retry delay is at least minRetryDelay, plus a random part of it so that clients do not return together.
 	minRetryDelay = 500 * time.Millisecond
 	// A congested transaction waits for a random time below a bound that doubles up to the maximum.
 	minCongestionBackoff = 50 * time.Millisecond
@@ -42,21 +42,20 @@ type Update struct {
 
 // submission is one call of Submit.
 type submission struct {
-	arrivedAt, admittedAt time.Time
-	ticket                admission.Ticket
-	limits                *clientLimits
-	// transactions holds the admitted transactions until they are screened.
-	transactions []protocol.RawTransaction
-	// The admitted transactions begin at ticket.FirstIndex and wrap around at totalCount.
-	totalCount int
+	arrivedAt time.Time
+	limits    *clientLimits
 	// deliver is nil after the client has left.
 	deliver func([]Update)
 	// unsent collects the updates of one event.
 	unsent []Update
 }
 
-// getIndex returns the index in the submission of the transaction at offset from ticket.FirstIndex.
-func (s *submission) getIndex(offset int) int { return (s.ticket.FirstIndex + offset) % s.totalCount }
+// admittedPart holds consecutive transactions of a submission, from firstIndex on, until they are screened.
+type admittedPart struct {
+	submission   *submission
+	firstIndex   int
+	transactions []protocol.RawTransaction
+}
 
 // waiter is one admitted copy of a transaction. It keeps its admission slot even if the client
 // leaves, so that disconnecting does not bypass the limit.
@@ -88,47 +87,35 @@ func (p *pendingTransaction) getLimits() *clientLimits { return p.waiters[0].sub
 // receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
 // must not block or call Submit. cancel stops the deliveries and retries, and is called on the loop.
 func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, deliver func([]Update)) (cancel func()) {
-	s := &submission{arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client), totalCount: len(transactions)}
+	s := &submission{arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client)}
 	g.metrics.submitted.Add(float64(len(transactions)))
 	switch {
 	case s.limits.forgeries.TokensAt(s.arrivedAt) < 0:
-		g.refuseRemainder(s, RefusalRateLimited)
+		g.refuseRange(s, 0, len(transactions), RefusalRateLimited, 0)
 	case !g.IsReady():
-		g.refuseRemainder(s, RefusalUnavailable)
+		g.refuseRange(s, 0, len(transactions), RefusalUnavailable, 0)
 	default:
-		g.limiter.Admit(s.arrivedAt, client, len(transactions), func(ticket admission.Ticket) {
-			s.ticket = ticket
-			g.screenAdmitted(s, transactions)
-			g.refuseRemainder(s, RefusalOverloaded)
+		g.limiter.Submit(s.arrivedAt, admission.Request{
+			Client: client, Count: len(transactions),
+			Admit: func(start, end int) {
+				g.screenQueue.addPart(admittedPart{submission: s, firstIndex: start, transactions: transactions[start:end]})
+			},
+			Refuse: func(start, end int, retryDelay time.Duration) {
+				g.refuseRange(s, start, end, RefusalOverloaded, retryDelay)
+			},
 		})
 	}
 	return func() { s.deliver = nil }
 }
 
-// screenAdmitted starts the screening of the transactions that the ticket of s covers.
-func (g *Gateway) screenAdmitted(s *submission, transactions []protocol.RawTransaction) {
-	if s.ticket.Count == 0 {
-		return
+// refuseRange answers the transactions of s from start to end, which may return after retryDelay.
+func (g *Gateway) refuseRange(s *submission, start, end int, refusal string, retryDelay time.Duration) {
+	retryDelay = max(retryDelay, minRetryDelay) + g.drawDelay(minRetryDelay)
+	s.unsent = slices.Grow(s.unsent, end-start)
+	for index := start; index < end; index++ {
+		s.unsent = append(s.unsent, Update{Index: index, Refusal: refusal, RetryDelay: retryDelay})
 	}
-	s.admittedAt, s.transactions = g.env.Now(), make([]protocol.RawTransaction, s.ticket.Count)
-	for offset := range s.transactions {
-		s.transactions[offset] = transactions[s.getIndex(offset)]
-	}
-	g.screenQueue.addSubmission(s)
-}
-
-// refuseRemainder answers the transactions that the ticket of s does not cover.
-func (g *Gateway) refuseRemainder(s *submission, refusal string) {
-	refusedCount := s.totalCount - s.ticket.Count
-	if refusedCount == 0 {
-		return
-	}
-	retryDelay := minRetryDelay + g.drawDelay(minRetryDelay)
-	s.unsent = make([]Update, refusedCount)
-	for offset := range s.unsent {
-		s.unsent[offset] = Update{Index: s.getIndex(s.ticket.Count + offset), Refusal: refusal, RetryDelay: retryDelay}
-	}
-	g.metrics.refused.WithLabelValues(refusal).Add(float64(refusedCount))
+	g.metrics.refused.WithLabelValues(refusal).Add(float64(end - start))
 	g.sendUpdates(s)
 }
 
@@ -177,8 +164,8 @@ func (g *Gateway) retainIfAwaited(p *pendingTransaction) bool {
 		return true
 	}
 	g.removePending(p)
-	for _, w := range p.waiters {
-		g.limiter.Cancel(w.submission.ticket)
+	for range p.waiters {
+		g.limiter.Cancel()
 	}
 	return false
 }

@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -131,7 +130,6 @@ func TestOverloadIsRefusedAtOnceAndSlotsAreReleased(t *testing.T) {
 	g := n.addGateway(gateway.Start)
 	window := int(n.committee.Parameters.WindowTransactions)
 	var admittedCounts []int
-	var refusedIndexes [][]int
 	for nonce := range uint64(2) {
 		transaction := n.signTransfer(1, nonce, 1)
 		updates, cancel := n.startSubmission(g, slices.Repeat([]protocol.RawTransaction{transaction}, window+1)...)
@@ -146,14 +144,10 @@ func TestOverloadIsRefusedAtOnceAndSlotsAreReleased(t *testing.T) {
 		cancel()
 		n.world.RunFor(2 * time.Second)
 		admittedCounts = append(admittedCounts, window+1-len(updates))
-		refusedIndexes = append(refusedIndexes, slices.Sorted(maps.Keys(updates)))
 		_, err := g.FindReceipt(transaction.ComputeID())
 		require.NoError(t, err)
 	}
 	if admittedCounts[0] == 0 || admittedCounts[0] != admittedCounts[1] {
 		t.Fatalf("admittedCounts=%v, expected equal counts and no update after cancel", admittedCounts)
-	}
-	if slices.Equal(refusedIndexes[0], refusedIndexes[1]) {
-		t.Fatalf("both requests were refused from index %d, expected a random part of each", refusedIndexes[0][0])
 	}
 }

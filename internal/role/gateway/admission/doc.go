@@ -1,21 +1,12 @@
-// Package admission decides how many transactions a gateway keeps in flight (I6).
+// Package admission keeps the wait of a gateway's transactions bounded, wherever the bottleneck is (I6).
 //
-// A Monitor polls the executors for the queue time: how long new work would wait at executors and
-// verifiers. With the gateway's own backlog, it separates three cases:
+// It has one limit and one queue, and no input but the gateway's own waits and the sizes of sealed blocks.
 //
-//	step      no queue, so nothing is limited. A brief queue defers submissions, and refuses none.
-//	stall     the network seals less than it has sustained. The allowed wait rises until that backlog has drained.
-//	overload  the age plus the queue time exceeds the allowed wait, and so does the time to seal the backlog.
+// The limit on transactions in flight is the rate at which this gateway gets them sealed, times a target wait.
+// By Little's law, that bounds the wait at any capacity and for any number of gateways. The target is the unloaded
+// wait, plus queueingTarget, plus the time that a stall has cost. Only seals change the rate, so a stall does not
+// lower the limit.
 //
-// The seal rate while there is a queue is the gateway's part of the capacity. The limit is that rate
-// times the target wait, which by Little's law bounds the wait at any capacity, for any number of
-// gateways and whichever stage is the bottleneck. Under that limit, clients get max-min fair shares.
-//
-// Executors also report the arrival and service rates of their queue or the verifiers'. Until the limit applies, a
-// gateway refuses the share of a new load that exceeds that service rate. A reported queue time alone never
-// causes a refusal, and without any report the limit applies from maxAllowedWait.
-//
-// In overload, free slots are released gradually, to a random part of each request. Released at once,
-// they would open on all gateways at each seal, which would then order the same copies of a
-// transaction, in a burst that becomes one large block and the next burst.
+// Transactions above the limit wait in the queue, where clients take turns (I14). While the pipeline is congested,
+// the newest go first and the oldest are refused, so that the queue adds nothing to the wait of the admitted ones.
 package admission

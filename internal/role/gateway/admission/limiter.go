@@ -1,217 +1,277 @@
 package admission
 
 import (
+	"container/list"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
 )
 
-// SignalInterval is the time between two calls of Limiter.ApplySignal.
-const SignalInterval = 50 * time.Millisecond
+const (
+	// UpdateInterval is the longest time between two calls of Limiter.Update.
+	UpdateInterval = 50 * time.Millisecond
+	// congestionTime is the wait that the load may add without a refusal, and then the timeout of the queue.
+	congestionTime = 500 * time.Millisecond
+	// maxWait bounds the target wait and the time in the queue, however long a stall lasts.
+	maxWait = 5 * time.Second
+	// In overload, transactions are admitted at no more than pacingGain times the measured rate.
+	pacingGain = 1.25
+	// Each verifier adds batchRatePerVerifier batches per second to Config.AssumedRate. Six gateways then assume
+	// about what verifiers with one core each can check.
+	batchRatePerVerifier = 1.0 / 16
+)
 
 // Config configures a Limiter.
 type Config struct {
-	// Window bounds the transactions in flight.
+	// Window bounds the transactions in flight, and those in the queue.
 	Window int
-	// BatchSize is the number of transactions in a full batch. A smaller backlog starts no overload.
-	BatchSize     int
+	// BatchSize is the number of transactions in a full batch. Any network seals one batch per second.
+	BatchSize int
+	// AssumedRate is the transactions per second that the gateway expects to get sealed, until a congestion
+	// shows otherwise. A step up to it is not delayed, although its first seal comes a whole wait later.
+	AssumedRate   float64
 	BlockInterval time.Duration
 }
 
-// MakeConfig returns the Config of an epoch with parameters.
-func MakeConfig(parameters *protocol.Parameters) Config {
+// MakeConfig returns the Config of the epoch of committee.
+func MakeConfig(committee *protocol.Committee) Config {
+	parameters := &committee.Parameters
 	return Config{
-		Window: int(min(parameters.WindowTransactions, math.MaxInt32)), BatchSize: parameters.ChunkTransactions,
+		Window:        int(min(parameters.WindowTransactions, math.MaxInt32)),
+		BatchSize:     parameters.ChunkTransactions,
+		AssumedRate:   batchRatePerVerifier * float64(len(committee.Verifiers)*parameters.ChunkTransactions),
 		BlockInterval: time.Duration(parameters.BlockIntervalMs) * time.Millisecond,
 	}
 }
 
-// Limiter counts transactions from admission to answer. It is not safe for concurrent use.
+// group stands for count transactions that were admitted together.
+type group struct {
+	admittedAt time.Time
+	count      int
+	// ownTotal and networkTotal are the totals of the Limiter at admittedAt, and backlogAge was its age.
+	ownTotal, networkTotal int
+	backlogAge             time.Duration
+}
+
+// Limiter admits, queues and refuses transactions. It is not safe for concurrent use.
 type Limiter struct {
-	controller
-	random   *rand.Rand
-	inFlight backlog
-	tokens   tokenBucket
-	// clients holds those with transactions in flight.
-	clients map[string]*clientState
-	// deferred holds the undecided requests, oldest first, which have deferredCount transactions.
-	deferred      []request
-	deferredCount int
-}
+	config    Config
+	estimator estimator
+	queue     fairQueue
+	// queuedSince is the last time at which queue was empty.
+	queuedSince time.Time
 
-type clientState struct {
+	// groups counts the transactions in flight as if they were sealed in the order of their admission. A lost
+	// one therefore changes the measured waits by only the time between two admissions.
+	groups        []group
 	inFlightCount int
-	tokens        tokenBucket
-}
+	// ownTotal and networkTotal count the sealed transactions of this gateway and of all.
+	ownTotal, networkTotal int
+	// completedCount and sealedCount are the parts of them since the last Update.
+	completedCount, sealedCount int
 
-type request struct {
-	client    string
-	count     int
-	arrivedAt time.Time
-	decide    func(Ticket)
-}
-
-// Ticket stands for the admitted transactions of one submission.
-type Ticket struct {
-	// FirstIndex is the index of the first of Count, from which the rest follow and wrap around. With a
-	// prefix, gateways that get the same request would order the same transactions.
-	FirstIndex, Count int
-	client            string
+	// paceCredit is the number of transactions that the pace of an overload allows at pacedAt.
+	paceCredit float64
+	// uncongestedAt is the last Update without congestion, and the others the last time of their events.
+	updatedAt, uncongestedAt, sampledAt, pacedAt, trimmedAt, refusedAt time.Time
 }
 
 // NewLimiter returns a limiter without transactions.
-func NewLimiter(config Config, random *rand.Rand) *Limiter {
-	return &Limiter{controller: controller{config: config, deferralLimit: math.MaxInt}, random: random, clients: map[string]*clientState{}}
+func NewLimiter(config Config) *Limiter {
+	l := &Limiter{}
+	l.SetConfig(config)
+	l.estimator.latency = l.estimator.getMaxLatency()
+	l.queue.clients = map[string]*list.Element{}
+	return l
 }
 
 // SetConfig replaces the Config, at the start of an epoch.
-func (l *Limiter) SetConfig(config Config) { l.config = config }
-
-// Admit decides which of count transactions from client may proceed. It calls decide once, before it
-// returns or from a later ApplySignal. The caller then calls Complete or Cancel once for each admitted one.
-func (l *Limiter) Admit(now time.Time, client string, count int, decide func(Ticket)) {
-	l.deferred = append(l.deferred, request{client, count, now, decide})
-	l.deferredCount += count
-	l.hasRequest = true
-	l.decideRequests(now)
+func (l *Limiter) SetConfig(config Config) {
+	l.config = config
+	l.estimator.minRate = float64(config.BatchSize)
+	l.estimator.minLatency = 2 * config.BlockInterval
 }
 
-// ApplySignal updates the limit, and decides the deferred requests if it can.
-func (l *Limiter) ApplySignal(now time.Time, signal Signal) {
-	var deferredAge time.Duration
-	if len(l.deferred) > 0 {
-		deferredAge = now.Sub(l.deferred[0].arrivedAt)
+// Submit decides on the transactions of request, before it returns or in later calls of Submit and Update.
+func (l *Limiter) Submit(now time.Time, request Request) {
+	if l.queue.count == 0 {
+		l.queuedSince = now
 	}
-	l.applySignal(now, signal, &l.inFlight, l.deferredCount, deferredAge)
-	l.decideRequests(now)
-}
-
-// NeedsQueueTime reports whether Signal.QueueTime could soon affect a decision. An idle gateway needs it
-// while the Signal's networkBacklog suggests that others overload the network.
-func (l *Limiter) NeedsQueueTime(networkBacklog uint64) bool {
-	maxNormalBacklog := max(l.config.BatchSize, int(l.latency.recentRate.getRate()*l.getNormalLatency().Seconds()))
-	return l.isOverloaded || !l.isLight(l.inFlight.count) || networkBacklog > uint64(maxNormalBacklog)
-}
-
-func (l *Limiter) decideRequests(now time.Time) {
-	for len(l.deferred) > 0 && (l.inFlight.count < l.deferralLimit || l.inFlight.count+l.deferredCount > l.config.Window) {
-		next := l.takeDeferred()
-		next.decide(l.issueTicket(now, &next))
+	queued := &queuedRequest{Request: request, arrivedAt: now}
+	// A client below its share enters a full queue, which the next Update trims.
+	share := l.config.Window / (len(l.queue.clients) + 1)
+	freeCount := max(l.config.Window-l.queue.count, share-l.queue.countQueued(request.Client), 0)
+	if request.Count > freeCount {
+		queued.takenCount = request.Count - freeCount
+		l.refuseTaken(now, queued)
 	}
-}
-
-// takeDeferred removes the oldest request, or the newest if some will probably be refused. The time
-// that the detection of an overload takes then adds to no admitted transaction's wait.
-func (l *Limiter) takeDeferred() (next request) {
-	if lastIndex := len(l.deferred) - 1; l.hasExcess || l.isOverloaded {
-		next, l.deferred[lastIndex], l.deferred = l.deferred[lastIndex], request{}, l.deferred[:lastIndex]
-	} else {
-		next, l.deferred[0], l.deferred = l.deferred[0], request{}, l.deferred[1:]
+	if queued.takenCount < request.Count {
+		l.queue.push(queued, l.isNewestFirst(now))
+		l.admitQueued(now)
 	}
-	l.deferredCount -= next.count
-	return next
-}
-
-func (l *Limiter) issueTicket(now time.Time, r *request) Ticket {
-	share, own := l.computeShare(r.client), l.clients[r.client]
-	if own == nil {
-		// With a whole share at once, clients that each send one transaction would bypass the bucket.
-		own = &clientState{tokens: tokenBucket{count: float64(share / burstDivisor), updatedAt: now}}
-	}
-	ticket := Ticket{client: r.client, Count: max(min(r.count-l.countShed(own, r.count), l.countUsableSlots(now, own, share)), 0)}
-	if ticket.Count < r.count {
-		l.hasRefused, ticket.FirstIndex = true, l.random.IntN(r.count)
-	}
-	if ticket.Count > 0 {
-		l.inFlight.addArrival(now, ticket.Count)
-		own.inFlightCount += ticket.Count
-		l.clients[r.client] = own
-		l.tokens.spend(ticket.Count)
-		own.tokens.spend(ticket.Count)
-	}
-	return ticket
-}
-
-// countShed returns how many of count transactions the shedder refuses, rounded at random. It spares a
-// client that stays below half of the mean number in flight.
-func (l *Limiter) countShed(own *clientState, count int) int {
-	if l.shedder.refusedShare == 0 || l.inFlight.count <= l.config.BatchSize || 2*(own.inFlightCount+count)*len(l.clients) < l.inFlight.count {
-		return 0
-	}
-	return int(l.shedder.refusedShare*float64(count) + l.random.Float64())
-}
-
-// computeShare returns the fair share of client. In overload the shares shrink with the excess over the
-// limit, because every refused client turns to another gateway, where it is below its share.
-func (l *Limiter) computeShare(client string) int {
-	limit, clientCount := l.GetLimit(), len(l.clients)
-	if l.clients[client] == nil {
-		clientCount++
-	}
-	share := max(limit/clientCount, 1)
-	if l.isOverloaded && l.inFlight.count > limit {
-		share = share * limit / l.inFlight.count
-	}
-	return share
-}
-
-// countUsableSlots lets a client below its share exceed the limit, which then stays closed to the
-// clients above their share until they have drained.
-func (l *Limiter) countUsableSlots(now time.Time, own *clientState, share int) int {
-	commonCount, ownCount := l.GetLimit()-l.inFlight.count, share-own.inFlightCount
-	if l.isOverloaded {
-		commonCount, ownCount = l.tokens.refill(now, commonCount), own.tokens.refill(now, ownCount)
-	}
-	return min(max(commonCount, ownCount), l.config.Window-l.inFlight.count)
 }
 
 // RecordSeal notes a sealed block of transactionCount transactions from all gateways.
 func (l *Limiter) RecordSeal(transactionCount int) {
-	l.networkCapacity.pendingCount += transactionCount
-	l.latency.sustainedRate.pendingCount += transactionCount
+	l.networkTotal += transactionCount
+	l.sealedCount += transactionCount
 }
 
-// Complete releases one transaction of ticket that was sealed.
-func (l *Limiter) Complete(ticket Ticket) {
-	l.recordCompletion()
-	l.inFlight.removeOldest()
-	l.releaseClientSlot(ticket.client)
-}
+// Complete releases one admitted transaction that was sealed. It takes effect in the next Update.
+func (l *Limiter) Complete() { l.completedCount++ }
 
-// Cancel releases one transaction of ticket that ended without passing through the pipeline.
-func (l *Limiter) Cancel(ticket Ticket) {
-	l.inFlight.removeNewest()
-	l.releaseClientSlot(ticket.client)
-}
-
-func (l *Limiter) releaseClientSlot(client string) {
-	own := l.clients[client]
-	if own.inFlightCount--; own.inFlightCount == 0 {
-		delete(l.clients, client)
+// Cancel releases one admitted transaction that did not pass through the pipeline itself.
+func (l *Limiter) Cancel() {
+	l.inFlightCount--
+	last := &l.groups[len(l.groups)-1]
+	last.count--
+	if last.count == 0 {
+		l.groups = l.groups[:len(l.groups)-1]
 	}
 }
 
-// GetLimit returns the current limit. A quarter of the window is reserved for fair shares.
-func (l *Limiter) GetLimit() int {
-	maxLimit := l.config.Window - l.config.Window/4
-	if !l.isOverloaded {
-		return maxLimit
+// Update applies the calls of Complete, and admits and refuses queued transactions.
+func (l *Limiter) Update(now time.Time) {
+	if l.completedCount > 0 {
+		l.recordCompletions(now)
 	}
-	return min(l.computeLimit(l.getTargetWait()+releaseTime), maxLimit)
+	l.estimator.recordSeals(now.Sub(l.updatedAt).Abs(), l.sealedCount, l.getTotalWait(now))
+	if l.isOverloaded(now) {
+		l.estimator.forgetStall()
+	}
+	l.updatedAt, l.sealedCount = now, 0
+	if !l.isCongested(now) {
+		l.uncongestedAt = now
+	}
+	l.admitQueued(now)
+	if now.Sub(l.trimmedAt).Abs() >= UpdateInterval/2 {
+		l.trimmedAt = now
+		l.trimQueue(now)
+	}
+}
+
+func (l *Limiter) recordCompletions(now time.Time) {
+	l.ownTotal += l.completedCount
+	l.inFlightCount -= l.completedCount
+	oldest := l.groups[0]
+	if wait := now.Sub(oldest.admittedAt); wait > 0 {
+		l.estimator.recordSample(sample{
+			wait: wait, interval: max(wait, oldest.backlogAge),
+			ownCount: l.ownTotal - oldest.ownTotal, networkCount: l.networkTotal - oldest.networkTotal,
+		}, l.completedCount, now.Sub(l.sampledAt).Abs())
+		l.sampledAt = now
+	}
+	for l.completedCount > 0 {
+		count := min(l.completedCount, l.groups[0].count)
+		l.completedCount -= count
+		l.groups[0].count -= count
+		if l.groups[0].count == 0 {
+			l.groups = l.groups[1:]
+		}
+	}
+}
+
+func (l *Limiter) admitQueued(now time.Time) {
+	count := min(l.GetLimit(now)-l.inFlightCount, l.queue.count)
+	if l.isOverloaded(now) {
+		count = l.paceAdmission(now, count)
+	}
+	if count <= 0 {
+		return
+	}
+	l.groups = append(l.groups, group{
+		admittedAt: now, count: count, ownTotal: l.ownTotal, networkTotal: l.networkTotal, backlogAge: l.getAge(now),
+	})
+	l.inFlightCount += count
+	for _, request := range l.queue.take(count, l.isNewestFirst(now)) {
+		start := request.decidedCount
+		request.decidedCount = request.takenCount
+		request.Admit(start, request.takenCount)
+	}
+}
+
+// paceAdmission returns how many of count transactions may be admitted now. The slots of a large seal, filled at
+// once, would become one large block, which leaves each stage idle while it is in another.
+func (l *Limiter) paceAdmission(now time.Time, count int) int {
+	rate := pacingGain * float64(l.GetLimit(now)) / l.estimator.getTargetWait().Seconds()
+	l.paceCredit = min(l.paceCredit+rate*now.Sub(l.pacedAt).Abs().Seconds(), max(rate*UpdateInterval.Seconds(), 1))
+	count = min(max(count, 0), int(l.paceCredit))
+	l.paceCredit, l.pacedAt = l.paceCredit-float64(count), now
+	return count
+}
+
+// trimQueue refuses what the queue should no longer hold. Without congestion, the limit is about to rise.
+func (l *Limiter) trimQueue(now time.Time) {
+	timeout, maxCount := maxWait, l.config.Window
+	if l.isOverloaded(now) || now.Sub(l.uncongestedAt).Abs() >= congestionTime/2 {
+		timeout, maxCount = congestionTime, l.GetLimit(now)
+	}
+	for _, request := range l.queue.trim(now.Add(-timeout), maxCount) {
+		l.refuseTaken(now, request)
+	}
+}
+
+// refuseTaken refuses the undecided transactions of request that have left the queue.
+func (l *Limiter) refuseTaken(now time.Time, request *queuedRequest) {
+	l.refusedAt = now
+	start := request.decidedCount
+	request.decidedCount = request.takenCount
+	request.Refuse(start, request.takenCount, min(l.estimateQueueTime(), maxWait))
+}
+
+// getAge returns the time for which the oldest transaction has been in flight.
+func (l *Limiter) getAge(now time.Time) time.Duration {
+	if len(l.groups) == 0 {
+		return 0
+	}
+	return max(now.Sub(l.groups[0].admittedAt), 0)
+}
+
+// estimateQueueTime returns the time in which the queued transactions would be admitted.
+func (l *Limiter) estimateQueueTime() time.Duration {
+	return time.Duration(float64(l.queue.count) / l.estimator.getRate() * float64(time.Second))
+}
+
+// getTotalWait returns the time for which transactions now wait, in the queue and in flight.
+func (l *Limiter) getTotalWait(now time.Time) time.Duration {
+	return l.getAge(now) + min(now.Sub(l.queuedSince).Abs(), l.estimateQueueTime())
+}
+
+// isCongested reports whether the load adds congestionTime to the wait, at least half of it in the pipeline. A wait
+// in the queue alone only shows that the limit is still rising.
+func (l *Limiter) isCongested(now time.Time) bool {
+	expectedWait := l.estimator.getExpectedWait()
+	return l.getTotalWait(now) > expectedWait+congestionTime && l.getAge(now) > expectedWait+congestionTime/2
+}
+
+// isOverloaded reports whether a transaction that is now in flight may have been admitted during refusals.
+func (l *Limiter) isOverloaded(now time.Time) bool {
+	return now.Sub(l.refusedAt).Abs() < l.estimator.latency+queueingTarget+congestionTime
+}
+
+// isNewestFirst reports whether refusals are likely. The time that it takes to confirm an overload then adds to no
+// admitted transaction's wait.
+func (l *Limiter) isNewestFirst(now time.Time) bool {
+	return l.getTotalWait(now) > l.estimator.getExpectedWait()+congestionTime || l.isOverloaded(now)
+}
+
+// GetLimit returns the limit on the transactions in flight.
+func (l *Limiter) GetLimit(now time.Time) int {
+	limit := l.estimator.computeLimit()
+	if !l.isCongested(now) && now.Sub(l.refusedAt).Abs() >= memory {
+		limit = max(limit, int(l.config.AssumedRate*(l.estimator.latency+queueingTarget).Seconds()))
+	}
+	return min(limit, l.config.Window)
 }
 
 // CountInFlight returns the number of admitted transactions that are not released.
-func (l *Limiter) CountInFlight() int { return l.inFlight.count }
+func (l *Limiter) CountInFlight() int { return l.inFlightCount }
 
-// GetQueueTime returns the latest queue time. In overload, it is at least what the limit allows.
-func (l *Limiter) GetQueueTime() time.Duration {
-	if l.isOverloaded {
-		return max(l.queueTime, allowedQueueTime)
-	}
-	return l.queueTime
+// CountQueued returns the number of transactions that wait for admission.
+func (l *Limiter) CountQueued() int { return l.queue.count }
+
+// GetQueueTime returns the time that the backlog adds to the wait of a new transaction.
+func (l *Limiter) GetQueueTime(now time.Time) time.Duration {
+	return max(l.getTotalWait(now)-l.estimator.latency, 0)
 }
-
-// IsOverloaded reports whether the measured limit applies.
-func (l *Limiter) IsOverloaded() bool { return l.isOverloaded }

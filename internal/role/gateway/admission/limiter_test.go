@@ -5,369 +5,252 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
-const maxOverloadWait = 2 * time.Second
+const (
+	ms              = time.Millisecond
+	maxOverloadWait = 2 * time.Second
+)
 
-func requireNoRefusal(t *testing.T, refusedCount int, parameters ...any) {
-	t.Helper()
-	if refusedCount != 0 {
-		t.Errorf("parameters=%v: refusedCount=%d, expected 0", parameters, refusedCount)
+var delays = []time.Duration{localDelay, regionalDelay, globalDelay}
+
+func TestStepWithinAssumedRateIsAdmittedAtOnce(t *testing.T) {
+	for _, delay := range delays {
+		for _, priorRate := range []int{0, 3000} {
+			m := newModel(6, 32_000, delay)
+			m.setAssumedRate(referenceRate)
+			m.runLoad(10*time.Second, priorRate)
+			result := m.runLoad(10*time.Second, 25_000)
+			assert.Zero(t, result.refusedCount, "delay=%s", delay)
+			assert.LessOrEqual(t, result.getWait(100), delay+2*blockInterval, "delay=%s", delay)
+		}
 	}
 }
 
-func TestStepWithinCapacityIsAdmittedAtOnce(t *testing.T) {
-	for _, rate := range []int{25_000, 100_000} {
-		m := newExecutorModel(4, rate*11/10)
-		m.runLoad(10*time.Second, 3000)
-		result := m.runLoad(10*time.Second, rate)
-		if requireNoRefusal(t, result.refusedCount, rate); result.getWait(100) > pipelineDelay+2*SignalInterval {
-			t.Errorf("rate=%d: maximum wait=%s, expected no queueing", rate, result.getWait(100))
+func TestStepBeyondAssumedRateIsOnlyDelayed(t *testing.T) {
+	for _, delay := range delays {
+		for _, priorRate := range []int{0, 3000} {
+			m := newModel(3, 32_000, delay)
+			m.setAssumedRate(3000)
+			m.runLoad(10*time.Second, priorRate)
+			result := m.runLoad(20*time.Second, 25_000)
+			assert.Zero(t, result.refusedCount, "delay=%s priorRate=%d", delay, priorRate)
+			assert.LessOrEqual(t, result.getWait(50), delay+2*blockInterval, "delay=%s priorRate=%d", delay, priorRate)
 		}
 	}
 }
 
 func TestStepIntoColdPipelineIsAdmitted(t *testing.T) {
-	m := newExecutorModel(4, 12_000)
-	m.runLoad(10*time.Second, 3000)
-	refusedCount := m.runLoad(500*time.Millisecond, 25_000).refusedCount
-	m.capacity = 30_000
-	requireNoRefusal(t, refusedCount+m.runLoad(10*time.Second, 25_000).refusedCount)
-}
-
-func TestBriefQueueDuringStepOnlyDefers(t *testing.T) {
-	for offset := time.Duration(0); offset < time.Second; offset += 100 * time.Millisecond {
-		m := newExecutorModel(4, 30_000)
-		m.runLoad(5*time.Second, 3000)
-		m.runLoad(offset, 25_000)
-		m.alterReport = func(time.Duration) time.Duration { return 600 * time.Millisecond }
-		refusedCount := m.runLoad(200*time.Millisecond, 25_000).refusedCount
-		m.alterReport = nil
-		result := m.runLoad(10*time.Second, 25_000)
-		requireNoRefusal(t, refusedCount+result.refusedCount, offset)
-		t.Logf("offset=%s: maximum wait=%s", offset, result.getWait(100))
-	}
-}
-
-func TestBurstOnIdleNetworkIsPacedWithoutRefusal(t *testing.T) {
-	m := newExecutorModel(1, 2000)
-	refusedCount := m.runLoad(200*time.Millisecond, 100_000).refusedCount
-	result := m.runLoad(12 * time.Second)
-	if requireNoRefusal(t, refusedCount+result.refusedCount); result.sealedCount != 20_000 {
-		t.Errorf("sealedCount=%d, expected 20000", result.sealedCount)
-	}
-}
-
-func TestStepThroughSlowPipelineIsAdmitted(t *testing.T) {
-	for _, delayBeforeStep := range []time.Duration{pipelineDelay, 4 * time.Second} {
-		m := newExecutorModel(4, 30_000)
-		m.delay = delayBeforeStep
+	for _, delay := range delays {
+		m := newModel(4, 30_000, delay)
 		m.runLoad(10*time.Second, 3000)
-		m.delay = 4 * time.Second
-		requireNoRefusal(t, m.runLoad(10*time.Second, 25_000).refusedCount, delayBeforeStep)
+		m.capacity = 12_000
+		refusedCount := m.runLoad(500*ms, 25_000).refusedCount
+		m.capacity = 30_000
+		assert.Zero(t, refusedCount+m.runLoad(10*time.Second, 25_000).refusedCount, "delay=%s", delay)
 	}
 }
 
-func TestStallAtAnyTimeOfStepIsAbsorbed(t *testing.T) {
-	for offset := time.Duration(0); offset < 3*time.Second; offset += 400 * time.Millisecond {
-		for _, stalls := range [][]time.Duration{{2 * time.Second}, {time.Second}, {time.Second, time.Second}} {
-			m := newExecutorModel(1, 28_000)
+// Until the seal rate has followed a step, a long stall looks like the large first blocks of a steep overload.
+func TestStallDuringStepIsAbsorbed(t *testing.T) {
+	for offset := time.Duration(0); offset < 2*time.Second; offset += 400 * ms {
+		for _, stalls := range [][]time.Duration{{500 * ms}, {time.Second}, {2 * time.Second}, {time.Second, time.Second}} {
+			if offset < 3*regionalDelay && stalls[0] > 500*ms {
+				continue
+			}
+			m := newModel(1, 28_000, regionalDelay)
 			m.runLoad(5*time.Second, 3000)
 			refusedCount := m.runLoad(offset, 25_000).refusedCount
 			for _, stall := range stalls {
-				refusedCount += m.runStall(stall, 25_000) + m.runLoad(100*time.Millisecond, 25_000).refusedCount
+				refusedCount += m.runStall(stall, 25_000) + m.runLoad(100*ms, 25_000).refusedCount
 			}
-			requireNoRefusal(t, refusedCount+m.runLoad(15*time.Second, 25_000).refusedCount, offset, stalls)
+			assert.Zero(t, refusedCount+m.runLoad(15*time.Second, 25_000).refusedCount, "offset=%s stalls=%v", offset, stalls)
 		}
 	}
 }
 
-func TestFailoverDuringStallIsAdmitted(t *testing.T) {
-	m := newExecutorModel(1, 30_000)
-	m.runLoad(10*time.Second, 8000)
-	requireNoRefusal(t, m.runStall(2*time.Second, 8000, 17_000)+m.runLoad(10*time.Second, 8000, 17_000).refusedCount)
-}
-
-// Lost machines stop sealing while the others have queues, and leave little spare capacity. The clients of
-// one gateway move to the rest.
+// Lost machines stop sealing, and leave little spare capacity. The clients of lost gateways move to the rest.
 func TestBacklogOfOutageDrainsWithoutRefusal(t *testing.T) {
-	for _, stall := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, time.Second, 1600 * time.Millisecond, 2500 * time.Millisecond} {
-		for _, capacity := range []int{25_500, 30_000} {
-			m := newExecutorModel(4, 40_000)
-			m.runLoad(30*time.Second, 25_000)
-			m.usedCount, m.alterReport = 3, func(queueTime time.Duration) time.Duration { return queueTime + 500*time.Millisecond }
-			refusedCount := m.runStall(stall, 25_000)
-			m.capacity = 15_000
-			refusedCount += m.runLoad(2*time.Second, 25_000).refusedCount
-			m.capacity, m.alterReport = capacity, nil
-			requireNoRefusal(t, refusedCount+m.runLoad(30*time.Second, 25_000).refusedCount, stall, capacity)
-		}
-	}
-}
-
-// The first gateway takes over the clients of the two others.
-func TestQueueOfOutageDefersNoFailover(t *testing.T) {
-	for _, stall := range []time.Duration{800 * time.Millisecond, 1600 * time.Millisecond} {
-		m := newExecutorModel(3, 40_000)
-		m.runLoad(30*time.Second, 25_000)
-		m.usedCount, m.capacity = 1, 27_000
-		// The median verifier has a shorter queue than those for which blocks wait.
-		m.alterReport = func(queueTime time.Duration) time.Duration { return queueTime / 2 }
-		m.runStall(stall, 25_000)
-		for range 10 * time.Second / tick {
-			if refusedCount := m.runLoad(tick, 25_000).refusedCount; refusedCount+m.limiters[0].deferredCount > 0 {
-				t.Fatalf("stall=%s: refusedCount=%d deferredCount=%d, expected 0", stall, refusedCount, m.limiters[0].deferredCount)
+	for _, delay := range delays {
+		for _, stall := range []time.Duration{0, 400 * ms, time.Second, 2500*ms - delay} {
+			for _, usedCount := range []int{6, 4, 3} {
+				if delay == globalDelay && usedCount < 6 && stall >= time.Second {
+					continue // The limits of all gateways would have to grow while seals take over 2.5 s.
+				}
+				m := newModel(6, 32_000, delay)
+				m.runLoad(10*time.Second, 25_000)
+				m.usedCount = usedCount
+				refusedCount := m.runStall(stall, 25_000)
+				m.capacity = 15_000
+				refusedCount += m.runLoad(2*time.Second, 25_000).refusedCount
+				m.capacity = 27_000
+				refusedCount += m.runLoad(30*time.Second, 25_000).refusedCount
+				assert.Zero(t, refusedCount, "delay=%s stall=%s usedCount=%d", delay, stall, usedCount)
 			}
 		}
 	}
-}
-
-func TestShortStallBeforeSlowSealingIsAbsorbed(t *testing.T) {
-	m := newExecutorModel(2, 40_000)
-	m.runLoad(10*time.Second, 3000)
-	m.runLoad(3*time.Second, 25_000)
-	m.usedCount, m.alterReport = 1, func(time.Duration) time.Duration { return saturatedQueueTime / 2 }
-	refusedCount := m.runStall(650*time.Millisecond, 25_000)
-	m.capacity = 19_000
-	refusedCount += m.runLoad(3*time.Second, 25_000).refusedCount
-	m.capacity = 30_000
-	requireNoRefusal(t, refusedCount+m.runLoad(10*time.Second, 25_000).refusedCount)
 }
 
 func TestPartialStallSoonAfterStepIsAbsorbed(t *testing.T) {
-	m := newExecutorModel(4, 30_000)
+	m := newModel(4, 30_000, regionalDelay)
 	m.runLoad(10*time.Second, 3000)
 	m.runLoad(3*time.Second, 25_000)
 	m.capacity = 6000
-	m.alterReport = func(time.Duration) time.Duration { return saturatedQueueTime }
 	refusedCount := m.runLoad(2*time.Second, 25_000).refusedCount
-	m.capacity, m.alterReport = 27_000, nil
-	requireNoRefusal(t, refusedCount+m.runLoad(20*time.Second, 25_000).refusedCount)
+	m.capacity = 27_000
+	require.Zero(t, refusedCount+m.runLoad(20*time.Second, 25_000).refusedCount)
 }
 
-func TestLatencyBeforeStepRaisesAllowedWait(t *testing.T) {
-	m := newExecutorModel(4, 15_000)
-	m.delay = 1100 * time.Millisecond
-	m.runLoad(10*time.Second, 3000)
-	m.alterReport = func(queueTime time.Duration) time.Duration { return min(queueTime, saturatedQueueTime/2) }
-	refusedCount := m.runLoad(1500*time.Millisecond, 25_000).refusedCount
-	m.capacity = 30_000
-	requireNoRefusal(t, refusedCount+m.runLoad(10*time.Second, 25_000).refusedCount)
+func TestLightLoadIsAdmittedDuringStallAtHighLatency(t *testing.T) {
+	const rate = 30
+	for _, stall := range []time.Duration{3 * time.Second, 4 * time.Second, 6 * time.Second} {
+		m := newModel(1, 10*rate, 2*time.Second)
+		refusedCount := m.runLoad(4*time.Second, rate).refusedCount + m.runStall(stall, rate)
+		assert.Zero(t, refusedCount+m.runLoad(20*time.Second, rate).refusedCount, "stall=%s", stall)
+	}
+}
+
+func TestLongStallBoundsBacklogAndEnds(t *testing.T) {
+	for _, delay := range delays {
+		m := newModel(1, 15_000, delay)
+		m.runLoad(5*time.Second, 10_000)
+		assert.Positive(t, m.runStall(time.Minute, 10_000))
+		assert.LessOrEqual(t, m.limiters[0].CountInFlight()+m.limiters[0].CountQueued(), 80_000)
+		m.runLoad(20*time.Second, 10_000)
+		assert.Zero(t, m.runLoad(5*time.Second, 10_000).refusedCount, "delay=%s", delay)
+	}
 }
 
 func TestLastingLossOfCapacityIsOverload(t *testing.T) {
-	m := newModel(3, 12_000)
+	m := newModel(3, 12_000, regionalDelay)
 	m.runLoad(20*time.Second, 10_000)
 	m.capacity = 4000
-	if wait := m.runLoad(30*time.Second, 10_000).getWait(100); wait > 2*maxAllowedWait {
-		t.Errorf("maximum wait=%s after the loss, expected at most %s", wait, 2*maxAllowedWait)
+	assert.LessOrEqual(t, m.runLoad(20*time.Second, 10_000).getWait(100), maxWait*10_000/4000)
+	steady := m.runLoad(10*time.Second, 10_000)
+	assert.GreaterOrEqual(t, steady.sealedCount, 38_000)
+	assert.LessOrEqual(t, steady.getWait(99), maxOverloadWait)
+}
+
+func TestRiseOfLatencyRefusesNothing(t *testing.T) {
+	for delay := 600 * ms; delay <= 4*time.Second; delay += 400 * ms {
+		m := newModel(3, 6000, regionalDelay)
+		m.runLoad(5*time.Second, 5000)
+		m.delay = delay
+		assert.Zero(t, m.runLoad(30*time.Second, 5000).refusedCount, "delay=%s", delay)
 	}
-	if steady := m.runLoad(10*time.Second, 10_000); steady.sealedCount < 38_000 || steady.getWait(100) > maxOverloadWait {
-		t.Errorf("sealedCount=%d, maximum wait=%s, expected 95%% of capacity within %s", steady.sealedCount, steady.getWait(100), maxOverloadWait)
+}
+
+func TestOverloadEndsAfterLatencyHasRisenAboveTarget(t *testing.T) {
+	for delay := 2 * time.Second; delay <= 4*time.Second; delay += 500 * ms {
+		m := newModel(3, 6000, regionalDelay)
+		m.runLoad(5*time.Second, 24_000)
+		m.delay = delay
+		m.runLoad(15*delay, 5000)
+		assert.Zero(t, m.runLoad(10*time.Second, 5000).refusedCount, "delay=%s", delay)
 	}
 }
 
 func TestLostTransactionChangesNothing(t *testing.T) {
-	m := newModel(1, 30_000)
-	m.limiters[0].Admit(m.now, "lost", 1, func(Ticket) {})
+	m := newModel(1, 30_000, regionalDelay)
+	m.limiters[0].Submit(m.now, Request{Client: "lost", Count: 1, Admit: func(int, int) {}})
 	m.runLoad(10*time.Second, 3000)
-	requireNoRefusal(t, m.runLoad(5*time.Second, 25_000).refusedCount)
-	if wait := m.runLoad(10*time.Second, 60_000).getWait(99); wait > maxOverloadWait {
-		t.Errorf("p99=%s in overload, expected at most %s", wait, maxOverloadWait)
-	}
+	assert.Zero(t, m.runLoad(5*time.Second, 25_000).refusedCount)
+	assert.LessOrEqual(t, m.runLoad(10*time.Second, 60_000).getWait(99), maxOverloadWait)
 }
 
 func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 	const seconds = 30
-	for _, test := range []struct{ gatewayCount, capacity int }{{1, 300}, {3, 300}, {1, 11_000}, {6, 30_000}, {16, 11_000}} {
-		for _, percent := range []int{110, 150, 200, 300, 400, 1000} {
-			t.Run(fmt.Sprintf("%+v percent=%d", test, percent), func(t *testing.T) {
-				m := newModel(test.gatewayCount, test.capacity)
-				m.runLoad(5*time.Second, test.capacity/8)
-				result := m.runLoad(seconds*time.Second, test.capacity*percent/100)
-				sealedPercent := 100 * result.sealedCount / (seconds * test.capacity)
-				t.Logf("sealedPercent=%d p50=%s p99=%s max=%s firstRefusal=%s", sealedPercent, result.getWait(50), result.getWait(99), result.getWait(100), result.firstRefusal)
-				if sealedPercent < 95 || result.getWait(99) > maxOverloadWait ||
-					percent == 200 && result.firstRefusal > time.Second+SignalInterval || percent > 200 && result.firstRefusal > time.Second {
-					t.Errorf("expected 95%% sealed, a p99 of at most %s and an early refusal", maxOverloadWait)
-				}
-				m.runLoad(3*time.Second, test.capacity/2)
-				if after := m.runLoad(2*time.Second, test.capacity/2); after.refusedCount != 0 || after.getWait(100) > pipelineDelay+2*SignalInterval {
-					t.Errorf("3 s after the overload: refusedCount=%d, maximum wait=%s, expected no refusal and no queueing", after.refusedCount, after.getWait(100))
-				}
-			})
+	for _, delay := range delays {
+		for _, test := range []struct{ gatewayCount, capacity int }{{1, 300}, {6, 30_000}, {10, 11_000}} {
+			for _, percent := range []int{110, 150, 200, 300, 1000} {
+				t.Run(fmt.Sprintf("delay=%s %+v percent=%d", delay, test, percent), func(t *testing.T) {
+					m := newModel(test.gatewayCount, test.capacity, delay)
+					m.runLoad(5*time.Second, test.capacity/8)
+					result := m.runLoad(seconds*time.Second, test.capacity*percent/100)
+					sealedPercent := int(100 * float64(result.sealedCount) / (seconds - delay.Seconds()) / float64(test.capacity))
+					assert.GreaterOrEqual(t, sealedPercent, 95)
+					assert.LessOrEqual(t, result.getWait(99), maxOverloadWait)
+					if percent >= 200 {
+						assert.LessOrEqual(t, result.firstRefusal, 2*time.Second)
+					}
+					m.runLoad(3*time.Second, test.capacity/4)
+					after := m.runLoad(2*time.Second, test.capacity/4)
+					assert.Zero(t, after.refusedCount)
+					assert.LessOrEqual(t, after.getWait(100), delay+2*blockInterval)
+				})
+			}
 		}
 	}
 }
 
-// The first blocks of a steep overload are large, and nothing seals until the slowest verifier has finished them.
-func TestSealGapAtOnsetOfOverloadIsNoStall(t *testing.T) {
-	m := newModel(2, 1400)
-	m.runLoad(5*time.Second, 100)
-	m.alterReport = func(time.Duration) time.Duration { return saturatedQueueTime }
-	m.runStall(300*time.Millisecond, 7000)
-	m.alterReport = func(time.Duration) time.Duration { return saturatedQueueTime / 2 }
-	if m.runStall(1300*time.Millisecond, 7000) == 0 {
-		t.Error("no refusal within 1.6 s at 5 times the capacity")
+// Nodes that share processors have far less capacity than their number suggests.
+func TestOverloadBelowAssumedRateIsLimited(t *testing.T) {
+	for _, percent := range []int{110, 200, 1000} {
+		m := newModel(4, 3000, regionalDelay)
+		m.setAssumedRate(referenceRate)
+		m.runLoad(5*time.Second, 300)
+		m.runLoad(20*time.Second, 30*percent)
+		steady := m.runLoad(20*time.Second, 30*percent)
+		assert.GreaterOrEqual(t, steady.sealedCount, 57_000)
+		assert.LessOrEqual(t, steady.getWait(99), maxOverloadWait)
 	}
 }
 
 func TestOverloadWithRareSealsKeepsThroughput(t *testing.T) {
 	const capacity = 11_000
-	for _, blockInterval := range []time.Duration{400 * time.Millisecond, time.Second} {
-		m := newModel(1, capacity)
-		m.setBlockInterval(blockInterval)
+	for _, interval := range []time.Duration{400 * ms, time.Second} {
+		m := newModel(1, capacity, regionalDelay)
+		m.blockInterval = interval
+		m.limiters[0] = NewLimiter(Config{Window: window, BatchSize: batchSize, BlockInterval: interval})
 		m.runLoad(6*time.Second, 3000)
-		onset, steady := m.runLoad(30*time.Second, 4*capacity), m.runLoad(10*time.Second, 4*capacity)
-		if maxWait := maxOverloadWait + 5*blockInterval; onset.getWait(100) > maxWait || steady.sealedCount < 9*capacity {
-			t.Errorf("blockInterval=%s: maximum wait=%s sealedCount=%d, expected at most %s and 90%% of capacity", blockInterval, onset.getWait(100), steady.sealedCount, maxWait)
-		}
+		assert.LessOrEqual(t, m.runLoad(30*time.Second, 4*capacity).getWait(100), maxOverloadWait+5*interval)
+		assert.GreaterOrEqual(t, m.runLoad(10*time.Second, 4*capacity).sealedCount, 9*capacity, "interval=%s", interval)
 	}
 }
 
-func TestOverloadWithCopiesSealsCapacity(t *testing.T) {
-	for _, test := range []struct{ capacity, rateFactor int }{{4200, 2}, {4200, 4}, {30_000, 2}} {
-		m := newModel(3, test.capacity)
-		m.runLoad(10*time.Second, test.capacity/2)
-		m.copyCount = 2
-		if result := m.runLoad(40*time.Second, test.rateFactor*test.capacity); result.sealedCount < 36*test.capacity || result.getWait(99) > maxOverloadWait {
-			t.Errorf("%+v: sealedCount=%d p99=%s, expected 90%% of capacity within %s", test, result.sealedCount, result.getWait(99), maxOverloadWait)
-		}
-	}
-}
-
-func TestSteadyOverloadBoundsEveryWaitAndEnds(t *testing.T) {
-	for _, test := range []struct{ gatewayCount, capacity, rateFactor, copyCount int }{
-		{4, 2000, 4, 1}, {4, 30_000, 4, 1}, {4, 100_000, 4, 1}, {3, 4200, 2, 2}, {3, 4200, 4, 2}, {3, 30_000, 2, 2},
-	} {
-		m, rate := newModel(test.gatewayCount, test.capacity), test.rateFactor*test.capacity
-		m.runLoad(5*time.Second, test.capacity/2)
-		m.copyCount = test.copyCount
-		m.runLoad(20*time.Second, rate)
-		if steady := m.runLoad(20*time.Second, rate); steady.sealedCount < 18*test.capacity || steady.getWait(100) > maxOverloadWait || steady.maxBacklog > 4*test.capacity {
-			t.Errorf("%+v: sealedCount=%d, maximum wait=%s, maxBacklog=%d, expected 90%% of capacity within %s and a backlog of at most 4s",
-				test, steady.sealedCount, steady.getWait(100), steady.maxBacklog, maxOverloadWait)
-		}
-		m.copyCount = 1
-		m.runLoad(10*time.Second, test.capacity/2)
-		if after := m.runLoad(5*time.Second, test.capacity/2); after.refusedCount != 0 || after.getWait(100) > pipelineDelay+m.blockInterval+tick || m.limiters[0].IsOverloaded() {
-			t.Errorf("%+v: refusedCount=%d, maximum wait=%s afterwards, expected no refusal, queueing or overload", test, after.refusedCount, after.getWait(100))
-		}
-	}
-}
-
-func TestUnreportedBottleneckIsLimited(t *testing.T) {
-	m := newModel(3, 5000)
-	m.alterReport = func(time.Duration) time.Duration { return 0 }
-	m.runLoad(5*time.Second, 1000)
-	m.runLoad(10*time.Second, 10_000)
-	if steady := m.runLoad(10*time.Second, 10_000); steady.sealedCount < 47_500 || steady.getWait(100) > maxOverloadWait {
-		t.Errorf("sealedCount=%d, maximum wait=%s, expected 95%% of capacity within %s", steady.sealedCount, steady.getWait(100), maxOverloadWait)
-	}
-}
-
-func TestFalseReportsRefuseNoSteadyLoad(t *testing.T) {
-	m := newModel(3, 30_000)
-	m.runLoad(5*time.Second, 25_000)
-	m.alterReport = func(time.Duration) time.Duration { return time.Minute }
-	requireNoRefusal(t, m.runLoad(20*time.Second, 25_000).refusedCount)
-}
-
-func TestIdleGatewayRefusesSpillover(t *testing.T) {
-	m := newModel(2, 10_000)
+func TestIdleGatewayGainsItsShareOfOverload(t *testing.T) {
+	m := newModel(2, 10_000, regionalDelay)
+	m.setAssumedRate(100)
 	m.usedCount = 1
-	m.runLoad(5*time.Second, 40_000)
+	m.runLoad(10*time.Second, 40_000)
 	m.usedCount = 2
-	if wait := m.runLoad(10*time.Second, 80_000).getWait(99); wait > maxOverloadWait {
-		t.Errorf("p99=%s, expected at most %s", wait, maxOverloadWait)
-	}
-}
-
-func TestIdleGatewayRefusesBurstDuringOverload(t *testing.T) {
-	const requestCount, requestSize = 100, 100
-	for _, blockInterval := range []time.Duration{SignalInterval, 200 * time.Millisecond, 2 * time.Second} {
-		for _, delay := range []time.Duration{500 * time.Millisecond, 20 * time.Second} {
-			m := newModel(2, 10_000)
-			m.setBlockInterval(blockInterval)
-			for m.usedCount = 1; !m.limiters[0].IsOverloaded(); {
-				m.runLoad(tick, 40_000)
-			}
-			m.runLoad(delay, 40_000)
-			decidedCount, admittedCount := 0, 0
-			for range requestCount {
-				m.limiters[1].Admit(m.now, "client", requestSize, func(ticket Ticket) {
-					decidedCount, admittedCount = decidedCount+1, admittedCount+ticket.Count
-				})
-			}
-			if m.runLoad(time.Second, 40_000); decidedCount != requestCount || admittedCount > 2*batchSize {
-				t.Errorf("blockInterval=%s delay=%s: decidedCount=%d admittedCount=%d after 1s, expected %d and at most %d",
-					blockInterval, delay, decidedCount, admittedCount, requestCount, 2*batchSize)
-			}
-		}
-	}
-}
-
-func TestAdmissionRecoversFromLongStall(t *testing.T) {
-	for _, delay := range []time.Duration{pipelineDelay, 4 * time.Second} {
-		m := newModel(1, 15_000)
-		m.runLoad(5*time.Second, 10_000)
-		if m.delay = delay; m.runStall(12*time.Second, 10_000) == 0 {
-			t.Errorf("delay=%s: no refusal in a long stall", delay)
-		}
-		m.runLoad(10*time.Second+10*delay, 10_000)
-		requireNoRefusal(t, m.runLoad(5*time.Second, 10_000).refusedCount, delay)
-	}
-}
-
-func TestOverloadEndsAtAnyLatency(t *testing.T) {
-	for delay := 600 * time.Millisecond; delay <= 4*time.Second; delay += 200 * time.Millisecond {
-		m := newModel(1, 6000)
-		m.runLoad(15*time.Second, 24_000)
-		m.delay = delay
-		m.runLoad(20*time.Second, 5000)
-		requireNoRefusal(t, m.runLoad(5*time.Second, 5000).refusedCount, delay)
-	}
-}
-
-func TestNewClientsDoNotExtendOverload(t *testing.T) {
-	m := newModel(1, 2000)
-	m.runLoad(20*time.Second, 8000)
-	limiter := m.limiters[0]
-	for client := range 50_000 {
-		limiter.Admit(m.now, fmt.Sprint("new", client), 1, func(Ticket) {})
-	}
-	if limiter.CountInFlight() > 2*limiter.GetLimit() {
-		t.Fatalf("CountInFlight()=%d, expected at most twice GetLimit()=%d", limiter.CountInFlight(), limiter.GetLimit())
-	}
+	assert.LessOrEqual(t, m.runLoad(60*time.Second, 80_000).getWait(99), maxOverloadWait)
+	assert.Greater(t, 2*m.limiters[1].CountInFlight(), m.limiters[0].CountInFlight())
 }
 
 func TestHeavyClientDoesNotDisplaceLightClient(t *testing.T) {
-	m := newModel(1, 10_000)
+	m := newModel(1, 10_000, regionalDelay)
 	m.runLoad(5*time.Second, 0, 1000)
-	if onset := m.runLoad(10*time.Second, 100_000, 1000).clientSealedCounts["1"]; onset < 8000 {
-		t.Errorf("at the onset, the light client had %d transactions sealed, expected at least 8000", onset)
-	}
-	if steady := m.runLoad(10*time.Second, 100_000, 1000).clientSealedCounts["1"]; steady < 9500 {
-		t.Errorf("the light client had %d transactions sealed, expected about 10000", steady)
-	}
+	assert.GreaterOrEqual(t, m.runLoad(10*time.Second, 100_000, 1000).clientSealedCounts["1"], 8000)
+	assert.GreaterOrEqual(t, m.runLoad(10*time.Second, 100_000, 1000).clientSealedCounts["1"], 9500)
 }
 
 func TestWindowBoundsAllClients(t *testing.T) {
-	limiter, now := newLimiter(1000, 0), time.Unix(1e9, 0)
-	limiter.ApplySignal(now, Signal{QueueTime: saturatedQueueTime})
-	var tickets []Ticket
-	for client := range 2000 {
-		limiter.Admit(now, strconv.Itoa(client), 100, func(ticket Ticket) { tickets = append(tickets, ticket) })
-	}
-	if limiter.CountInFlight() != 1000 || len(tickets) != 2000 {
-		t.Fatalf("CountInFlight()=%d after %d decisions, expected 1000 and 2000", limiter.CountInFlight(), len(tickets))
-	}
-	for _, ticket := range tickets {
-		for range ticket.Count {
-			limiter.Cancel(ticket)
+	limiter, now := NewLimiter(Config{Window: 1000, BatchSize: batchSize, AssumedRate: 1e6}), time.Unix(1e9, 0)
+	const clientCount, requestSize = 2000, 100
+	decidedCount := 0
+	for client := range clientCount {
+		nextIndex := 0
+		decide := func(start, end int) {
+			require.Equal(t, nextIndex, start)
+			require.Greater(t, end, start)
+			nextIndex, decidedCount = end, decidedCount+end-start
 		}
+		limiter.Submit(now, Request{
+			Client: strconv.Itoa(client), Count: requestSize,
+			Admit: decide, Refuse: func(start, end int, _ time.Duration) { decide(start, end) },
+		})
 	}
-	if count := limiter.CountInFlight() + len(limiter.clients) + len(limiter.inFlight.arrivals); count != 0 {
-		t.Fatalf("%d entries remain after all releases, expected 0", count)
+	limiter.Update(now)
+	require.Equal(t, 1000, limiter.CountInFlight())
+	require.LessOrEqual(t, limiter.CountQueued(), 1000)
+	limiter.Update(now.Add(time.Minute))
+	for limiter.CountInFlight() > 0 {
+		limiter.Cancel()
 	}
+	require.Equal(t, clientCount*requestSize, decidedCount)
+	require.Zero(t, limiter.CountQueued()+len(limiter.queue.clients)+len(limiter.groups))
 }
