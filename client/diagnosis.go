@@ -13,10 +13,12 @@ import (
 )
 
 type (
-	// Diagnosis lists the stalled stages of the pipeline.
+	// Diagnosis lists the stalled stages of the pipeline, and the absent members.
 	Diagnosis = protocol.Diagnosis
 	// Stall is one stalled stage, with the nodes for which it waits.
 	Stall = protocol.Stall
+	// MissingNode is a member that does not do its work.
+	MissingNode = protocol.MissingNode
 )
 
 // GetDiagnosis returns the diagnosis of gatewayURL, which must be in Config.Gateways. Nothing in it is

@@ -20,7 +20,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} has no binary for the network's epoch and signs nothing"}
 
       - alert: RemintNodeNotReady
-        expr: remint_ready == 0
+        expr: remint_serving == 0
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has not been ready for 15 minutes"}
@@ -37,6 +37,12 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "A stalled stage waits for {{ $labels.peer }}"}
+
+      - alert: RemintNodeAbsent
+        expr: max by (peer, operator, contact) (remint_absent_node)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.peer }} has been absent for 10 minutes"}
 
       # An idle network also seals blocks, so a constant height is always a fault. idelta compares the last two
       # samples, which works for any scrape interval up to 2 minutes.

@@ -7,7 +7,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="remint",instance="a"}', values: 1x9 0 1x20}
-      - {series: 'remint_ready{instance="a"}', values: 1x9 stale 0 1x19}
+      - {series: 'remint_serving{instance="a"}', values: 1x9 stale 0 1x19}
       - {series: 'remint_sealing_height{instance="a"}', values: 0+1200x30}
       - {series: 'remint_consensus_finalized_height{instance="a"}', values: 5+1200x30}
       - {series: 'remint_replica_sealed_height{instance="b"}', values: 0+1200x9 _ _ 14400+1200x18}
@@ -55,12 +55,23 @@ tests:
           - exp_labels: {severity: warning, peer: collector-3, operator: Acme, contact: ops@example.com}
             exp_annotations: {summary: A stalled stage waits for collector-3}
 
+  - name: a member stays down without a stall
+    interval: 1m
+    input_series:
+      - {series: 'remint_absent_node{instance="a",peer="consensus-3",operator="Acme",contact="ops@example.com"}', values: 1x20}
+    alert_rule_test:
+      - alertname: RemintNodeAbsent
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning, peer: consensus-3, operator: Acme, contact: ops@example.com}
+            exp_annotations: {summary: consensus-3 has been absent for 10 minutes}
+
   - name: nodes that never start, or never become ready
     interval: 1m
     input_series:
       - {series: 'up{job="remint",instance="a"}', values: 0x20}
       - {series: 'up{job="remint",instance="b"}', values: 1x20}
-      - {series: 'remint_ready{instance="b"}', values: 0x20}
+      - {series: 'remint_serving{instance="b"}', values: 0x20}
     alert_rule_test:
       - alertname: RemintNodeDown
         eval_time: 2m

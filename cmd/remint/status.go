@@ -27,13 +27,14 @@ func newStatusCommand() *cobra.Command {
 			return err
 		}
 		upgrades, upgradeErr := fetchUpgrades(command.Context(), ledger)
-		stalls, stallErr := fetchStalls(command.Context(), ledger, status.Gateway)
+		diagnosis, diagnosisErr := fetchDiagnosis(command.Context(), ledger, status.Gateway)
 		if *isJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(struct {
 				*client.NetworkStatus
 				Upgrades []membership.Readiness `json:"upgrades"`
 				Stalls   []client.Stall         `json:"stalls"`
-			}{status, upgrades, stalls})
+				Absent   []client.MissingNode   `json:"absent"`
+			}{status, upgrades, diagnosis.Stalls, diagnosis.Absent})
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
 			"gateway     %s (ready: %t)\nordered     height %d, %d transactions\nsealed      height %d, %d transactions, %s ago\n"+
@@ -41,7 +42,7 @@ func newStatusCommand() *cobra.Command {
 			status.Gateway, status.IsReady, status.OrderedHeight, status.OrderedTransactions,
 			status.SealedHeight, status.SealedTransactions, ledger.Now().Sub(status.SealedTime).Round(time.Millisecond),
 			status.StateRoot, status.ConvictedExecutors, status.ConvictedVerifiers, status.DemotedVerifiers)
-		printStalls(command.OutOrStdout(), stalls, stallErr)
+		printDiagnosis(command.OutOrStdout(), diagnosis, diagnosisErr)
 		if printUpgrades(command.OutOrStdout(), upgrades, maxStatusNames); upgradeErr != nil {
 			fmt.Fprintln(command.OutOrStdout(), "upgrade     unknown:", upgradeErr)
 		}

@@ -9,28 +9,37 @@ import (
 	"github.com/remint/remint/client"
 )
 
-func fetchStalls(ctx context.Context, ledger *client.Client, gatewayURL string) ([]client.Stall, error) {
+// fetchDiagnosis returns an empty diagnosis with each error.
+func fetchDiagnosis(ctx context.Context, ledger *client.Client, gatewayURL string) (client.Diagnosis, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusDetailTimeout)
 	defer cancel()
 	diagnosis, err := ledger.GetDiagnosis(ctx, gatewayURL)
 	if err != nil {
-		return nil, err
+		return client.Diagnosis{}, err
 	}
-	return diagnosis.Stalls, nil
+	return *diagnosis, nil
 }
 
-// printStalls prints the results of fetchStalls.
-func printStalls(output io.Writer, stalls []client.Stall, err error) {
+// printDiagnosis prints the results of fetchDiagnosis.
+func printDiagnosis(output io.Writer, diagnosis client.Diagnosis, err error) {
 	if err != nil {
 		fmt.Fprintln(output, "pipeline    unknown:", escapeText(err.Error()))
-	} else if len(stalls) == 0 {
+	} else if len(diagnosis.Stalls) == 0 {
 		fmt.Fprintln(output, "pipeline    no stall reported")
 	}
-	for _, stall := range stalls {
+	for _, stall := range diagnosis.Stalls {
 		fmt.Fprintln(output, "pipeline   ", escapeText(stall.Message))
-		for _, node := range stall.Missing {
-			fmt.Fprintf(output, "  %-14s %q%s\n", escapeText(node.Node), node.Address, formatOperator(node.OperatorInfo))
-		}
+		printMissingNodes(output, stall.Missing)
+	}
+	if len(diagnosis.Absent) > 0 {
+		fmt.Fprintln(output, "absent     ", len(diagnosis.Absent), "of the members")
+		printMissingNodes(output, diagnosis.Absent)
+	}
+}
+
+func printMissingNodes(output io.Writer, nodes []client.MissingNode) {
+	for _, node := range nodes {
+		fmt.Fprintf(output, "  %-14s %q%s\n", escapeText(node.Node), node.Address, formatOperator(node.OperatorInfo))
 	}
 }
 

@@ -5,10 +5,12 @@ import "github.com/remint/remint/internal/protocol/peer"
 // DiagnosisPath is the URL path at which a gateway serves its Diagnosis as JSON.
 const DiagnosisPath = "/diagnosis"
 
-// Diagnosis is one node's unproven report of the pipeline stages that make no progress.
+// Diagnosis is one node's unproven report of the pipeline stages that make no progress, and of the absent members.
 type Diagnosis struct {
 	Epoch  uint64  `json:"epoch"`
 	Stalls []Stall `json:"stalls"`
+	// Absent holds the members that are missing, whether or not a stage waits for them.
+	Absent []MissingNode `json:"absent"`
 }
 
 // Stall is a stage that waits for the NodeCount nodes of Role.
@@ -21,7 +23,7 @@ type Stall struct {
 	Missing   []MissingNode `json:"missing"`
 }
 
-// MissingNode is a member that is unreachable, in an earlier epoch or convicted.
+// MissingNode is a member that is unreachable, in an earlier epoch, convicted or unable to vote.
 type MissingNode struct {
 	Node    string `json:"node"`
 	Address string `json:"address"`

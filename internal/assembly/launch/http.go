@@ -46,7 +46,8 @@ func newMetricsHandler(registry *prometheus.Registry) http.Handler {
 }
 
 // newMonitorHandler serves the operator's endpoints. /healthz succeeds while the process serves,
-// /startupz once the role has started, and /readyz while it is ready (I15) and its event loop responds.
+// /startupz once the role has started, /servingz while it does its own work, and /readyz while it is also safe to
+// stop another node of the role (I15).
 func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[runningNode], profiling bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", newMetricsHandler(registry))
@@ -56,13 +57,8 @@ func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[ru
 			http.Error(writer, "not started: loading the stored state", http.StatusServiceUnavailable)
 		}
 	})
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
-		if current := running.Load(); current == nil {
-			http.Error(writer, "not ready: loading the stored state", http.StatusServiceUnavailable)
-		} else if err := current.checkReady(request.Context()); err != nil {
-			http.Error(writer, "not ready: "+err.Error(), http.StatusServiceUnavailable)
-		}
-	})
+	mux.Handle("GET /servingz", newCheckHandler(running, "not serving", (*runningNode).checkServing))
+	mux.Handle("GET /readyz", newCheckHandler(running, "not ready", (*runningNode).refreshAndCheckReady))
 	if profiling {
 		profiles := http.NewServeMux()
 		profiles.HandleFunc("/debug/pprof/", pprof.Index)

@@ -41,7 +41,9 @@ func TestMonitorFollowsTheStartOfTheRole(t *testing.T) {
 	if body, expected := recorder.Body.String(), "not ready: catching up\n"; body != expected {
 		t.Errorf("body=%q, expected %q", body, expected)
 	}
+	checkStatus(t, handler, "/servingz", "", http.StatusServiceUnavailable)
 	reason = nil
+	checkStatus(t, handler, "/servingz", "", http.StatusOK)
 	checkStatus(t, handler, "/readyz", "", http.StatusOK)
 }
 

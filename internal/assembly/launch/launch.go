@@ -100,7 +100,8 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 		hostConfig.Logger.Warn("keeping every block: an executor applies retained_heights only with an archive", "retained_heights", config.RetainedHeights)
 	}
 	hostConfig.Registry = prometheus.NewRegistry()
-	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory), buildinfo.NewCollector(), newReadinessCollector(running))
+	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory), buildinfo.NewCollector())
+	hostConfig.Registry.MustRegister(listReadinessCollectors(running)...)
 	var outages *outage.Monitor
 	if config.Role != peer.Worker {
 		outages = newOutageMonitor(config.Role, committee, queries, hostConfig.Logger)

@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -26,30 +27,69 @@ func callOnLoop[T any](ctx context.Context, env node.Env, callback func() T) (va
 	}
 }
 
-func (n *runningNode) checkReady(ctx context.Context) error {
+// checkServing returns nil if the node does its own work, whatever the state of the other nodes of its role.
+func (n *runningNode) checkServing(ctx context.Context) error {
 	reason, isAnswered := callOnLoop(ctx, n.env, func() error {
 		if n.role.CheckReady == nil {
 			return nil
 		}
 		return n.role.CheckReady()
 	})
-	switch {
-	case !isAnswered:
+	if !isAnswered {
 		return errors.New("the event loop does not respond")
-	case n.outages != nil:
-		return errors.Join(reason, n.outages.CheckReady())
 	}
 	return reason
 }
 
-// newReadinessCollector returns the metric remint_ready, which exists before the role has started.
-func newReadinessCollector(running *atomic.Pointer[runningNode]) prometheus.Collector {
-	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "remint_ready", Help: "1 while /readyz answers 200, and otherwise 0."}, func() float64 {
+// checkReady returns nil if it is safe to stop another node of the role (I15), by the latest diagnosis.
+func (n *runningNode) checkReady(ctx context.Context) error {
+	if n.outages == nil {
+		return n.checkServing(ctx)
+	}
+	return errors.Join(n.checkServing(ctx), n.outages.CheckReady())
+}
+
+// refreshAndCheckReady is checkReady for an operator, who may have stopped a node a moment ago.
+func (n *runningNode) refreshAndCheckReady(ctx context.Context) error {
+	if n.outages != nil {
+		n.outages.RefreshAbsences(ctx)
+	}
+	return n.checkReady(ctx)
+}
+
+// nodeCheck is one of the checks above.
+type nodeCheck func(*runningNode, context.Context) error
+
+// newCheckHandler answers 200 if check passes, and otherwise 503 with failureLabel and the reason.
+func newCheckHandler(running *atomic.Pointer[runningNode], failureLabel string, check nodeCheck) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		err := errors.New("loading the stored state")
+		if current := running.Load(); current != nil {
+			err = check(current, request.Context())
+		}
+		if err != nil {
+			http.Error(writer, failureLabel+": "+err.Error(), http.StatusServiceUnavailable)
+		}
+	}
+}
+
+// newCheckGauge returns a metric that follows the endpoint at path, and exists before the role has started.
+func newCheckGauge(running *atomic.Pointer[runningNode], name, path string, check nodeCheck) prometheus.Collector {
+	options := prometheus.GaugeOpts{Name: name, Help: "1 while " + path + " answers 200, and otherwise 0."}
+	return prometheus.NewGaugeFunc(options, func() float64 {
 		ctx, cancel := context.WithTimeout(context.Background(), readinessScrapeTimeout)
 		defer cancel()
-		if current := running.Load(); current != nil && current.checkReady(ctx) == nil {
+		if current := running.Load(); current != nil && check(current, ctx) == nil {
 			return 1
 		}
 		return 0
 	})
+}
+
+// listReadinessCollectors returns the metrics remint_serving and remint_ready.
+func listReadinessCollectors(running *atomic.Pointer[runningNode]) []prometheus.Collector {
+	return []prometheus.Collector{
+		newCheckGauge(running, "remint_serving", "/servingz", (*runningNode).checkServing),
+		newCheckGauge(running, "remint_ready", "/readyz", (*runningNode).checkReady),
+	}
 }

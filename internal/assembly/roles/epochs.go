@@ -55,8 +55,7 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 	}
 	getProgress := func() *outage.Progress {
 		if role, isConsensus := current.Role.(*consensus.Node); isConsensus && supervisor.CheckRunning() == nil {
-			status := role.GetStatus()
-			return &outage.Progress{Tip: status.Tip, SealedHeight: status.Seal.Header.Height, AwaitedRole: role.FindAwaitedRole()}
+			return role.GetProgress()
 		}
 		return nil
 	}

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// NoticeInterval is the time between an executor's SyncNotice messages to all consensus nodes. They replace lost
+	// noticeInterval is the time between an executor's SyncNotice messages to all consensus nodes. They replace lost
 	// ones, and let any node combine the seal of a stalled height.
-	NoticeInterval = 400 * time.Millisecond
+	noticeInterval = 400 * time.Millisecond
 	// maxWaitingHeights bounds the blocks that wait for a gap below them to close. It exceeds the range of blocks
 	// that an executor's follower buffers, so the follower fetches a dropped block again.
 	maxWaitingHeights = 512
@@ -63,7 +63,7 @@ func OpenBlockCopy(env node.Env, config BlockCopyConfig) (*BlockCopy, error) {
 	c.firstHeight = config.Committee.MakeFirstBlock().Header.Height
 	blocktable.StartServer(env, store, func() uint64 { return tips.tip.GetHeight() }, peer.Consensus)
 	consensus := config.Committee.ListIDs(peer.Consensus)
-	node.Repeat(env, NoticeInterval, func() {
+	node.Repeat(env, noticeInterval, func() {
 		c.storeWaitingRuns()
 		env.Send(&SyncNotice{Height: c.syncedHeight}, consensus...)
 	})

@@ -69,6 +69,9 @@ type Node struct {
 	feed       *feed
 	membership *membership
 	memory     *Memory
+	presence   *presence
+	syncs      *chaincopy.SyncTracker
+	committee  *protocol.Committee
 	// copies is nil if the process has rejoined in an earlier epoch.
 	copies *chaincopy.Poll
 	// rejoinSealedHeight is the sealed height that the chain recorded when the node had caught up.
@@ -85,7 +88,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{env: env, retainedHeights: cmp.Or(config.RetainedHeights, defaultRetainedHeights)}
+	n := &Node{env: env, committee: config.Committee, retainedHeights: cmp.Or(config.RetainedHeights, defaultRetainedHeights)}
 	n.membership = &membership{env: env, config: config, node: n, isReviewed: map[protocol.Decision]bool{}}
 	if n.chain, err = chain.Open(env, store, config.Committee); err != nil {
 		return nil, err
@@ -94,12 +97,13 @@ func Start(env node.Env, config Config) (*Node, error) {
 	if !n.memory.hasRejoined {
 		n.copies = chaincopy.NewPoll(env, config.Committee)
 	}
-	syncs := chaincopy.StartSyncTracker(env, config.Committee, func() { n.sealer.HandleCopiedHeight() })
 	timestamp.StartSigner(env, config.Committee, config.Identity.ShareKey)
+	n.syncs = chaincopy.StartSyncTracker(env, config.Committee, func() { n.sealer.HandleCopiedHeight() })
+	n.presence = startPresence(env, config.Committee, n.makeHeartbeat)
 	n.feed = newFeed(env, config.Committee, n.GetStatus)
 	n.sealer, err = sealing.New(env, sealing.Config{
 		Application: config.Application, Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
-		IntactNodeCount: *cmp.Or(config.IntactNodeCount, new(0)), GetCopiedHeight: syncs.GetCopiedHeight,
+		IntactNodeCount: *cmp.Or(config.IntactNodeCount, new(0)), GetCopiedHeight: n.syncs.GetCopiedHeight,
 		LowestHeight: n.chain.GetLowestHeight(), RetainedHeights: n.retainedHeights,
 	})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/outage"
 )
 
 // A ready node has a tip that is at most maxReadyTipAge old, and lacks at most maxReadySealLag of the
@@ -14,21 +15,59 @@ const (
 	maxReadySealLag = 32
 )
 
-// CheckReady returns nil if another consensus node may be stopped (I15): this one casts every kind of
-// vote, follows the chain, and holds the seal records that existed when it returned.
-func (n *Node) CheckReady() error {
+// checkVoting returns nil if the node casts every kind of vote, or else the reason.
+func (n *Node) checkVoting() error {
 	if err := n.engine.CheckVoting(); err != nil {
 		return err
 	}
+	// Such a node votes for no block in time. Half of the limit covers a block that is itself ahead by ClockSkewMs.
+	tip, maxLead := n.chain.GetTip(), 2*time.Duration(n.committee.Parameters.ClockSkewMs)*time.Millisecond
+	if lead := -n.getTipAge(); lead > maxLead {
+		return fmt.Errorf("the clock is %s behind the finalized block at height %d, expected at most %s",
+			lead.Round(100*time.Millisecond), tip.Height, maxLead)
+	}
+	return n.sealer.CheckVoting()
+}
+
+func (n *Node) getTipAge() time.Duration {
+	return n.env.Now().Sub(time.UnixMilli(int64(n.chain.GetTip().TimeMs)))
+}
+
+func (n *Node) makeHeartbeat() *heartbeat {
+	return &heartbeat{IsVoting: n.checkVoting() == nil, TipHeight: n.chain.GetTip().Height}
+}
+
+// CheckReady returns nil if the node does its part of I15: it casts every kind of vote, follows the chain, and holds
+// the seal records that existed when it returned. Package outage adds the absences of the other nodes.
+func (n *Node) CheckReady() error {
+	if err := n.checkVoting(); err != nil {
+		return err
+	}
 	tip, sealedHeight := n.chain.GetTip(), n.sealer.GetLatestSeal().Header.Height
-	if age := n.env.Now().Sub(time.UnixMilli(int64(tip.TimeMs))); age > maxReadyTipAge {
+	if age := n.getTipAge(); age > maxReadyTipAge {
 		return fmt.Errorf("the finalized block at height %d is %s old, expected at most %s", tip.Height, age.Round(time.Second), maxReadyTipAge)
 	}
 	if sealedHeight < n.rejoinSealedHeight || sealedHeight+maxReadySealLag < tip.ChainState.SealedHeight {
 		return fmt.Errorf("fetching seal records: at height %d of %d", sealedHeight, tip.ChainState.SealedHeight)
 	}
-	return n.sealer.CheckVoting()
+	return nil
 }
 
-// FindAwaitedRole is that of sealing.Sealer.
-func (n *Node) FindAwaitedRole() peer.Role { return n.sealer.FindAwaitedRole() }
+// GetProgress returns what package outage needs for its diagnosis.
+func (n *Node) GetProgress() *outage.Progress {
+	tip := n.chain.GetTip()
+	progress := &outage.Progress{
+		Epoch: n.committee.Epoch, Tip: *tip, SealedHeight: n.sealer.GetLatestSeal().Header.Height,
+		AwaitedRole: n.sealer.FindAwaitedRole(), IsFollowing: n.checkVoting() == nil && n.getTipAge() <= maxReadyTipAge,
+	}
+	progress.Absent[peer.Consensus] = n.presence.listAbsent()
+	progress.Absent[peer.Verifier] = tip.ChainState.ConvictedVerifiers
+	minHeight, minTime := tip.Height-min(tip.Height, maxPeerLag), n.env.Now().Add(-heartbeatTimeout)
+	for _, id := range n.committee.ListIDs(peer.Executor) {
+		isFollowing := n.env.GetLink(id).Up && n.syncs.IsFollowing(id.Index, minHeight, minTime)
+		if !isFollowing || tip.ChainState.ConvictedExecutors.Has(id.Index) {
+			progress.Absent[peer.Executor].Set(id.Index)
+		}
+	}
+	return progress
+}

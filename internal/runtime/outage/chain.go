@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // A height is stalled after minStallTimeout or stallBlockCount block intervals, whichever is longer.
@@ -15,14 +16,20 @@ const (
 	stallBlockCount = 10
 )
 
-var causesByAwaitedRole = map[peer.Role]stallCause{peer.Executor: causeExecution, peer.Verifier: causeVerification, peer.Consensus: causeSealing}
+var causesByAwaitedRole = map[peer.Role]stallCause{peer.Executor: causeExecution, peer.Verifier: causeVerification}
 
 // Progress is the state of a consensus node's chain.
 type Progress struct {
+	Epoch        uint64
 	Tip          protocol.BlockHeader
 	SealedHeight uint64
 	// AwaitedRole is the role whose signatures the lowest unsealed height lacks.
 	AwaitedRole peer.Role
+	// Absent holds the consensus nodes that do not vote, the executors that do not follow the chain, and the convicted
+	// nodes.
+	Absent Absences
+	// IsFollowing is true if the node votes and has a recent tip.
+	IsFollowing bool
 }
 
 // counterTracker records when a counter last changed.
@@ -52,14 +59,23 @@ func (d *chainDetector) findStalls(ctx context.Context, p prober, progress *Prog
 	timeout := max(minStallTimeout, stallBlockCount*time.Duration(p.committee.Parameters.BlockIntervalMs)*time.Millisecond)
 	isOrderingStalled := d.orderedHeight.observeValue(tip.Height) >= timeout
 	isSealingStalled := d.sealedHeight.observeValue(progress.SealedHeight) >= timeout && progress.SealedHeight < tip.Height
-	if isOrderingStalled {
-		// While a quorum answers, unsealed heights explain why ordering has stopped.
-		if missing := p.listMissing(ctx, peer.Consensus, &tip.ChainState); !isSealingStalled || len(missing) > p.committee.GetFaultBound(peer.Consensus) {
-			findings = append(findings, finding{causeOrdering, missing})
+	if isOrderingStalled || isSealingStalled {
+		faultBound := p.committee.GetFaultBound(peer.Consensus)
+		missing := p.listMissing(ctx, peer.Consensus, nil)
+		if len(missing) <= faultBound {
+			// The nodes that are down do not explain the stall. One that abstains, or whose clock is slow, answers a probe.
+			missing = slices.Collect(progress.Absent[peer.Consensus].Union(bitmap.New(missing...)).All())
 		}
-	}
-	if isSealingStalled && len(findings) == 0 {
-		findings = append(findings, finding{causesByAwaitedRole[progress.AwaitedRole], p.listMissing(ctx, progress.AwaitedRole, &tip.ChainState)})
+		lacksQuorum := len(missing) > faultBound
+		switch role := progress.AwaitedRole; {
+		case isOrderingStalled && (lacksQuorum || !isSealingStalled):
+			// While a quorum answers, unsealed heights explain why ordering has stopped.
+			findings = append(findings, finding{causeOrdering, missing})
+		case lacksQuorum || role == peer.Consensus:
+			findings = append(findings, finding{causeSealing, missing})
+		default:
+			findings = append(findings, finding{causesByAwaitedRole[role], p.listMissing(ctx, role, tip.ChainState.GetConvicted(role))})
+		}
 	}
 	// Empty blocks do not distinguish an idle network from one that cannot certify batches.
 	if d.orderedTransactions.observeValue(tip.OrderedTransactions) > 0 {
@@ -72,7 +88,7 @@ func (d *chainDetector) findCollectionStalls(ctx context.Context, p prober, chai
 	if missing, hasQuorum := d.searchClusters(ctx, p); !hasQuorum {
 		findings = append(findings, finding{causeCollectors, missing})
 	}
-	if missing := p.listMissing(ctx, peer.Executor, chainState); len(p.committee.Executors)-len(missing) < p.committee.GetHolderQuorum(chainState) {
+	if missing := p.listMissing(ctx, peer.Executor, chainState.ConvictedExecutors); len(p.committee.Executors)-len(missing) < p.committee.GetHolderQuorum(chainState) {
 		findings = append(findings, finding{causeHolders, missing})
 	}
 	return findings
@@ -102,10 +118,10 @@ func (d *chainDetector) searchClusters(ctx context.Context, p prober) (missing [
 	return missing, false
 }
 
-// listMissing returns the members of role that have no report, or that chainState convicts.
-func (p prober) listMissing(ctx context.Context, role peer.Role, chainState *protocol.ChainState) []int {
+// listMissing returns the members of role that have no report, and those in excluded.
+func (p prober) listMissing(ctx context.Context, role peer.Role, excluded bitmap.Bitmap) []int {
 	_, missing := p.fetchReports(ctx, p.committee.ListIDs(role))
-	missing = slices.AppendSeq(missing, chainState.GetConvicted(role).All())
+	missing = slices.AppendSeq(missing, excluded.All())
 	slices.Sort(missing)
 	return slices.Compact(missing)
 }

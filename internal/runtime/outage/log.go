@@ -3,6 +3,7 @@ package outage
 import (
 	"log/slog"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -31,4 +32,23 @@ func (l *stallLog) recordStalls(stalls []protocol.Stall) {
 		l.logger.Warn(stall.Message, "stage", stall.Stage, "missing", stall.Missing[:min(len(stall.Missing), maxLoggedNodes)])
 	}
 	l.stalls, l.loggedAt = stalls, time.Now()
+}
+
+// absenceLog warns of the members that have been absent for logRepeatInterval, which no restart takes.
+type absenceLog struct {
+	logger *slog.Logger
+	// nodes holds the members that every check since checkedAt has found absent.
+	nodes     []protocol.MissingNode
+	checkedAt time.Time
+}
+
+func (l *absenceLog) recordAbsences(absent []protocol.MissingNode) {
+	l.nodes = slices.DeleteFunc(l.nodes, func(node protocol.MissingNode) bool { return !slices.Contains(absent, node) })
+	if len(l.nodes) > 0 && time.Since(l.checkedAt) < logRepeatInterval {
+		return
+	}
+	if len(l.nodes) > 0 {
+		l.logger.Warn("members are absent", "count", len(l.nodes), "absent", l.nodes[:min(len(l.nodes), maxLoggedNodes)])
+	}
+	l.nodes, l.checkedAt = slices.Clone(absent), time.Now()
 }

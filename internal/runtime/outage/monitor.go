@@ -3,13 +3,19 @@ package outage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 )
@@ -20,11 +26,17 @@ const (
 	checkIntervalPerMember = 100 * time.Millisecond
 	// confirmationDelay separates the two checks that must find a stall before it is published.
 	confirmationDelay = 2 * time.Second
+	// observationInterval is the time between a consensus node's readings of Progress.Absent.
+	observationInterval = 250 * time.Millisecond
+	// refreshTimeout bounds the time for which a silent consensus node delays RefreshAbsences.
+	refreshTimeout = time.Second
 )
 
 // Config configures a Monitor. Its functions are called off the event loop.
 type Config struct {
-	Role         peer.Role
+	Role peer.Role
+	// NodeKey identifies a member in every epoch.
+	NodeKey      eddsa.PublicKey
 	Logger       *slog.Logger
 	Query        QueryFunc
 	GetCommittee func() *protocol.Committee
@@ -34,47 +46,104 @@ type Config struct {
 
 // Monitor maintains the diagnosis of one node. All methods but Run are safe for concurrent use.
 type Monitor struct {
-	config    Config
-	detector  chainDetector
-	published atomic.Pointer[snapshot]
+	config   Config
+	detector chainDetector
 	// previous holds the findings of the last check, also the unconfirmed ones.
-	previous []finding
-	log      stallLog
+	previous   []finding
+	log        stallLog
+	absenceLog absenceLog
+	refreshes  singleflight.Group
+	// probed is the last result of a consensus node's rotatingProber, or nil.
+	probed atomic.Pointer[report]
+
+	// mutex orders the changes of published.
+	mutex     sync.Mutex
+	published atomic.Pointer[snapshot]
 }
 
 // NewMonitor returns a Monitor that reports no stall in the epoch of committee.
 func NewMonitor(config Config, committee *protocol.Committee) *Monitor {
-	m := &Monitor{config: config, detector: chainDetector{clusterIndex: rand.IntN(len(committee.Clusters))}, log: stallLog{logger: config.Logger}}
-	m.published.Store(newSnapshot(committee, nil))
+	m := &Monitor{config: config, log: stallLog{logger: config.Logger}, absenceLog: absenceLog{logger: config.Logger}}
+	m.detector.clusterIndex = rand.IntN(len(committee.Clusters))
+	m.published.Store(newSnapshot(committee, report{Epoch: committee.Epoch}))
 	return m
 }
 
 // Run checks the network until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
-	// The random phase spreads the queries of nodes that start together.
-	for delay := minCheckInterval/2 + rand.N(m.computeInterval()); ; {
+	var loops sync.WaitGroup
+	if m.config.Role == peer.Consensus {
+		loops.Go(func() {
+			repeatCheck(ctx, 0, func() time.Duration {
+				m.RefreshAbsences(ctx)
+				return observationInterval
+			})
+		})
+		rotation := rotatingProber{nextOffset: rand.IntN(2 * protocol.MaxRoleSize)}
+		loops.Go(func() {
+			repeatCheck(ctx, m.drawFirstDelay(), func() time.Duration {
+				p := m.makeProber()
+				m.probed.Store(&report{Epoch: p.committee.Epoch, Absent: new(rotation.probeMembers(ctx, p))})
+				return m.computeInterval()
+			})
+		})
+	}
+	repeatCheck(ctx, m.drawFirstDelay(), func() time.Duration { return m.checkNetwork(ctx) })
+	loops.Wait()
+}
+
+// repeatCheck calls check after delay, and again after each delay that check returns, until ctx ends.
+func repeatCheck(ctx context.Context, delay time.Duration, check func() time.Duration) {
+	for {
 		select {
 		case <-time.After(delay):
-			delay = m.checkNetwork(ctx)
+			delay = check()
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
+// drawFirstDelay spreads the queries of nodes that start together.
+func (m *Monitor) drawFirstDelay() time.Duration {
+	return minCheckInterval/2 + rand.N(m.computeInterval())
+}
+
 func (m *Monitor) computeInterval() time.Duration {
 	return max(minCheckInterval, time.Duration(len(m.config.GetCommittee().GetMembers(m.config.Role)))*checkIntervalPerMember)
 }
 
+func (m *Monitor) makeProber() prober { return prober{m.config.GetCommittee(), m.config.Query} }
+
+// publishChange applies change to the published report, which starts empty in each epoch.
+func (m *Monitor) publishChange(committee *protocol.Committee, change func(*report)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	current := m.published.Load().report
+	next := current
+	if next.Epoch < committee.Epoch {
+		next = report{Epoch: committee.Epoch}
+	}
+	change(&next)
+	if next.Epoch == committee.Epoch && !reflect.DeepEqual(next, current) {
+		m.published.Store(newSnapshot(committee, next))
+	}
+}
+
 // checkNetwork publishes the findings whose cause the previous check had too, and returns the delay of the next.
 func (m *Monitor) checkNetwork(ctx context.Context) time.Duration {
-	progress := m.config.GetProgress(ctx)
-	p := prober{m.config.GetCommittee(), m.config.Query}
+	progress, p := m.config.GetProgress(ctx), m.makeProber()
 	var findings []finding
 	if progress != nil {
 		findings = m.detector.findStalls(ctx, p, progress)
-	} else if len(m.previous) > 0 || !p.isSampleHealthy(ctx) {
-		findings = p.pollConsensus(ctx)
+	} else {
+		sample := p.fetchSample(ctx)
+		if len(m.previous) > 0 || sample == nil {
+			findings = p.pollConsensus(ctx)
+		}
+		if sample != nil && !sample.Absent.isEmpty() || !m.published.Load().Absent.isEmpty() {
+			m.pollAbsences(ctx, p)
+		}
 	}
 	if ctx.Err() != nil {
 		return m.computeInterval() // The cancellation has failed the queries.
@@ -82,33 +151,100 @@ func (m *Monitor) checkNetwork(ctx context.Context) time.Duration {
 	confirmed := slices.DeleteFunc(slices.Clone(findings), func(current finding) bool {
 		return !slices.ContainsFunc(m.previous, func(earlier finding) bool { return earlier.stallCause == current.stallCause })
 	})
-	next := newSnapshot(p.committee, confirmed)
 	m.previous = findings
-	m.log.recordStalls(next.stalls)
-	m.published.Store(next)
+	m.publishChange(p.committee, func(r *report) { r.Findings = confirmed })
+	m.log.recordStalls(m.published.Load().stalls)
+	m.absenceLog.recordAbsences(m.listReportedAbsences())
 	if len(confirmed) < len(findings) {
 		return confirmationDelay
 	}
 	return m.computeInterval()
 }
 
+// pollAbsences keeps the last result if no consensus node answers. A gateway asks all, because it informs the operators.
+func (m *Monitor) pollAbsences(ctx context.Context, p prober) {
+	sampleCount := absenceSampleCount
+	if m.config.Role == peer.Gateway {
+		sampleCount = len(p.committee.Consensus)
+	}
+	if absent := p.pollAbsences(ctx, sampleCount); absent != nil {
+		m.publishChange(p.committee, func(r *report) { r.Absent = absent })
+	}
+}
+
+// RefreshAbsences brings a member's Absences up to date for CheckReady. Concurrent calls share one refresh.
+func (m *Monitor) RefreshAbsences(ctx context.Context) {
+	if m.config.Role == peer.Gateway {
+		return
+	}
+	_, _, _ = m.refreshes.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		if p := m.makeProber(); m.config.Role == peer.Consensus {
+			m.observeAbsences(p.committee, m.config.GetProgress(ctx))
+		} else {
+			m.pollAbsences(ctx, p)
+		}
+		return nil, nil
+	})
+}
+
+// observeAbsences publishes what a consensus node sees itself. progress may be nil.
+func (m *Monitor) observeAbsences(committee *protocol.Committee, progress *Progress) {
+	if progress == nil || progress.Epoch != committee.Epoch {
+		return
+	}
+	if !progress.IsFollowing {
+		// A node that is cut off or catching up would name the others.
+		m.publishChange(committee, func(r *report) { r.Absent = nil })
+		return
+	}
+	absent := &progress.Absent
+	if probed := m.probed.Load(); probed != nil && probed.Epoch == committee.Epoch {
+		for role := range peer.Gateway {
+			absent[role] = absent[role].Union(probed.Absent[role])
+		}
+	}
+	m.publishChange(committee, func(r *report) { r.Absent = absent })
+}
+
+// listReportedAbsences returns those for the log and the metrics. Members of the large roles report none.
+func (m *Monitor) listReportedAbsences() []protocol.MissingNode {
+	if m.config.Role != peer.Consensus && m.config.Role != peer.Gateway {
+		return nil
+	}
+	return m.published.Load().absentNodes
+}
+
 // GetEncodedReport returns the answer to another node's Config.Query.
 func (m *Monitor) GetEncodedReport() []byte {
 	// The epoch changes between checks, and a report of an earlier one would make this node count as missing.
 	current, committee := m.published.Load(), m.config.GetCommittee()
-	if current.epoch != committee.Epoch {
-		current = newSnapshot(committee, nil)
+	if current.Epoch != committee.Epoch {
+		current = newSnapshot(committee, report{Epoch: committee.Epoch})
 	}
 	return current.encodedReport
 }
 
-// CheckReady returns an error while a stage waits for this node's role, because it is then not safe to stop
-// another node of that role (I15).
+// CheckReady returns an error while it is not safe to stop another node of this node's role (I15): a stage waits for
+// the role, or f of its other nodes are absent already.
 func (m *Monitor) CheckReady() error {
-	for _, stall := range m.published.Load().stalls {
-		if stall.Role == m.config.Role {
+	current, committee, role := m.published.Load(), m.config.GetCommittee(), m.config.Role
+	for _, stall := range current.stalls {
+		if stall.Role == role {
 			return errors.New(stall.Message)
 		}
+	}
+	if role == peer.Gateway || current.Epoch != committee.Epoch {
+		return nil
+	}
+	members := committee.GetMembers(role)
+	absent := slices.DeleteFunc(current.Absent.listIDs(committee, role), func(id peer.ID) bool {
+		return members[id.Index].NodeKey == m.config.NodeKey
+	})
+	if faultBound := committee.GetFaultBound(role); len(absent) >= max(faultBound, 1) {
+		return fmt.Errorf("stopping another %s node would exceed f=%d, because these are absent: %v",
+			role, faultBound, absent[:min(len(absent), maxLoggedNodes)])
 	}
 	return nil
 }

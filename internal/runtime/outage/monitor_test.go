@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // settleDuration exceeds two checks of the slowest role.
@@ -27,8 +30,16 @@ type testNetwork struct {
 	// answers maps a node's name to the bytes that replace its report. Nil makes it unreachable.
 	answers sync.Map
 
+	// observed, if not nil, is the Absent of each Progress.
+	observed atomic.Pointer[Absences]
+
 	isOrderingStopped, isSealingStopped, isIdle atomic.Bool
 	awaitedRole                                 peer.Role
+}
+
+func makeNodeKey(id peer.ID) (key eddsa.PublicKey) {
+	copy(key[:], id.String())
+	return key
 }
 
 func startTestNetwork(t *testing.T, awaitedRole peer.Role, verifierCount int) *testNetwork {
@@ -36,7 +47,7 @@ func startTestNetwork(t *testing.T, awaitedRole peer.Role, verifierCount int) *t
 	ids := []peer.ID{{Role: peer.Gateway}}
 	makeMembers := func(role peer.Role, count int) (members []protocol.Member) {
 		for _, id := range peer.ListIDs(role, count) {
-			ids, members = append(ids, id), append(members, protocol.Member{Address: id.String()})
+			ids, members = append(ids, id), append(members, protocol.Member{Address: id.String(), NodeKey: makeNodeKey(id)})
 		}
 		return members
 	}
@@ -49,7 +60,7 @@ func startTestNetwork(t *testing.T, awaitedRole peer.Role, verifierCount int) *t
 	}
 	for _, id := range ids {
 		n.monitors[id.String()] = NewMonitor(Config{
-			Role: id.Role, Logger: slog.New(slog.DiscardHandler), Query: n.answerQuery,
+			Role: id.Role, NodeKey: makeNodeKey(id), Logger: slog.New(slog.DiscardHandler), Query: n.answerQuery,
 			GetCommittee: func() *protocol.Committee { return n.committee },
 			GetProgress:  func(context.Context) *Progress { return n.getProgress(id.Role) },
 		}, n.committee)
@@ -83,6 +94,7 @@ func (n *testNetwork) getProgress(role peer.Role) *Progress {
 	return &Progress{
 		Tip:          protocol.BlockHeader{Height: getCounter(&n.isOrderingStopped, 2), OrderedTransactions: getCounter(&n.isIdle, 0)},
 		SealedHeight: getCounter(&n.isSealingStopped, 1), AwaitedRole: n.awaitedRole,
+		Absent: *cmp.Or(n.observed.Load(), &Absences{}), IsFollowing: true,
 	}
 }
 
@@ -112,8 +124,9 @@ func TestHealthyNetworkSendsFewQueries(t *testing.T) {
 		n.isIdle.Store(true)
 		idleRate := n.measureQueryRate()
 		t.Logf("queries per second: %.0f under load, %.0f when idle", loadedRate, idleRate)
-		require.Less(t, loadedRate, 25.0)
-		require.Less(t, idleRate, 200.0)
+		const probeRate = float64(maxProbeCount * time.Second / checkIntervalPerMember)
+		require.Less(t, loadedRate, probeRate+25)
+		require.Less(t, idleRate, probeRate+200)
 	})
 }
 
@@ -168,12 +181,66 @@ func TestCollectionStallsWithTheLastCluster(t *testing.T) {
 	})
 }
 
+func (n *testNetwork) listAbsentNames(name string) (names []string) {
+	for _, node := range n.monitors[name].published.Load().absentNodes {
+		names = append(names, node.Node)
+	}
+	return names
+}
+
+func (n *testNetwork) checkReady(ctx context.Context, name string) error {
+	n.monitors[name].RefreshAbsences(ctx)
+	return n.monitors[name].CheckReady()
+}
+
+func TestReadinessFailsAtTheFaultBound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startTestNetwork(t, peer.Verifier, 7)
+		n.observed.Store(&Absences{peer.Executor: bitmap.New(0, 1)})
+		time.Sleep(time.Second)
+		require.NoError(t, n.checkReady(t.Context(), "executor-9"))
+
+		n.observed.Store(&Absences{peer.Executor: bitmap.New(0, 1, 2)})
+		time.Sleep(time.Second)
+		require.ErrorContains(t, n.checkReady(t.Context(), "executor-9"), "f=3, because these are absent: [executor-0 executor-1 executor-2]")
+		for _, name := range []string{"executor-2", "consensus-0", "verifier-0", "gateway-0"} {
+			require.NoError(t, n.checkReady(t.Context(), name), name)
+		}
+
+		n.observed.Store(nil)
+		n.replaceAnswers(peer.Verifier, 2, nil)
+		time.Sleep(settleDuration)
+		require.NoError(t, n.checkReady(t.Context(), "executor-9"))
+		require.ErrorContains(t, n.checkReady(t.Context(), "verifier-6"), "[verifier-0 verifier-1]")
+		require.Equal(t, []string{"verifier-0", "verifier-1"}, n.listAbsentNames("gateway-0"))
+		require.Empty(t, n.listMessages("gateway-0"))
+
+		n.answers.Clear()
+		n.replaceAnswers(peer.Consensus, 21, `{"absent":["/w==","/w==","/w==","/w=="]}`)
+		time.Sleep(20 * time.Second)
+		require.Empty(t, n.listAbsentNames("gateway-0"))
+	})
+}
+
+// The node has shared the draw, so it awaits verifiers, but too few others share it.
+func TestSealingWithoutAVotingQuorumAwaitsConsensus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startTestNetwork(t, peer.Verifier, 7)
+		n.replaceAnswers(peer.Consensus, 21, nil)
+		n.observed.Store(&Absences{peer.Consensus: bitmap.New(63)})
+		n.isSealingStopped.Store(true)
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"sealing is stalled: 22 of 64 consensus nodes are missing"}, n.listMessages("gateway-0"))
+	})
+}
+
 func FuzzReport(f *testing.F) {
+	f.Add([]byte(`{"absent":[null,"/w==",null,null]}`))
 	f.Add([]byte(`{"findings":[{"stage":"ordering","role":"consensus","missing":[-1,3,3,4]}]}`))
 	committee := &protocol.Committee{Genesis: protocol.Genesis{Consensus: make([]protocol.Member, 4)}}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p := prober{committee, func(context.Context, *protocol.Member) ([]byte, error) { return data, nil }}
-		for _, stall := range newSnapshot(committee, p.pollConsensus(t.Context())).stalls {
+		for _, stall := range newSnapshot(committee, report{Findings: p.pollConsensus(t.Context()), Absent: p.pollAbsences(t.Context(), 3)}).stalls {
 			require.LessOrEqual(t, len(stall.Missing), stall.NodeCount)
 		}
 	})

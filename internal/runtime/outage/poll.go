@@ -8,17 +8,20 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-// maxSampleCount is the number of consensus nodes that isSampleHealthy tries.
+// maxSampleCount is the number of consensus nodes that fetchSample tries.
 const maxSampleCount = 3
 
-// isSampleHealthy reports whether a random consensus node has no finding. A faulty one can thus delay a
-// report, but only until the next sample.
-func (p prober) isSampleHealthy(ctx context.Context) bool {
+// fetchSample returns the report of a random consensus node that has no finding, or nil. A faulty one can thus delay
+// a report, but only until the next sample.
+func (p prober) fetchSample(ctx context.Context) *report {
 	indexes := rand.Perm(len(p.committee.Consensus))
-	return slices.ContainsFunc(indexes[:min(len(indexes), maxSampleCount)], func(index int) bool {
+	for _, index := range indexes[:min(len(indexes), maxSampleCount)] {
 		answer := p.fetchReport(ctx, peer.ID{Role: peer.Consensus, Index: index})
-		return answer != nil && len(answer.Findings) == 0
-	})
+		if answer != nil && len(answer.Findings) == 0 {
+			return answer
+		}
+	}
+	return nil
 }
 
 // pollConsensus returns what more than f consensus nodes report, or that too few of them answer.

@@ -1,7 +1,8 @@
-// Package outage finds the stage of the pipeline that is stalled, and the nodes for which it waits.
+// Package outage finds the stage of the pipeline that is stalled, the nodes for which it waits, and the absent nodes.
 //
-// A consensus node watches its own chain, and probes the members of a role only when that stops. Every other
-// node polls the consensus nodes. No result affects the protocol. See journal/outage-diagnosis.md.
+// A consensus node watches its own chain, and probes all members of a role only when that stops. It also tracks the
+// absent members, so that they are named, and readiness fails, before a stall. Every other node polls the consensus
+// nodes. No result affects the protocol. See journal/outage-diagnosis.md.
 package outage
 
 import (
@@ -49,6 +50,8 @@ type finding struct {
 type report struct {
 	Epoch    uint64    `json:"epoch"`
 	Findings []finding `json:"findings,omitempty"`
+	// Absent is nil unless the member knows them.
+	Absent *Absences `json:"absent,omitempty"`
 }
 
 // QueryFunc returns the result of Monitor.GetEncodedReport on member. It must be safe for concurrent use.
@@ -70,13 +73,13 @@ func (p prober) fetchReport(ctx context.Context, id peer.ID) *report {
 		return nil
 	}
 	if answer.Epoch > p.committee.Epoch {
-		answer.Findings = nil // Their indexes mean other nodes.
+		answer.Findings, answer.Absent = nil, nil // Their indexes mean other nodes.
 	}
 	return &answer
 }
 
-// fetchReports returns the reports of ids, and the indexes of those that have none.
-func (p prober) fetchReports(ctx context.Context, ids []peer.ID) (reports []*report, missing []int) {
+// fetchAnswers returns the result of fetchReport for each of ids.
+func (p prober) fetchAnswers(ctx context.Context, ids []peer.ID) []*report {
 	answers := make([]*report, len(ids))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentQueries)
@@ -87,7 +90,12 @@ func (p prober) fetchReports(ctx context.Context, ids []peer.ID) (reports []*rep
 		})
 	}
 	_ = group.Wait()
-	for offset, answer := range answers {
+	return answers
+}
+
+// fetchReports returns the reports of ids, and the indexes of those that have none.
+func (p prober) fetchReports(ctx context.Context, ids []peer.ID) (reports []*report, missing []int) {
+	for offset, answer := range p.fetchAnswers(ctx, ids) {
 		if answer == nil {
 			missing = append(missing, ids[offset].Index)
 		} else {

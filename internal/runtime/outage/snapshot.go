@@ -8,22 +8,33 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-// snapshot is the immutable result of one check.
+// snapshot is an immutable report with its descriptions.
 type snapshot struct {
-	epoch                           uint64
+	report
 	stalls                          []protocol.Stall
+	absentNodes                     []protocol.MissingNode
 	encodedReport, encodedDiagnosis []byte
 }
 
-func newSnapshot(committee *protocol.Committee, findings []finding) *snapshot {
-	s := &snapshot{epoch: committee.Epoch, stalls: make([]protocol.Stall, len(findings))}
-	for offset, f := range findings {
+func newSnapshot(committee *protocol.Committee, r report) *snapshot {
+	s := &snapshot{report: r, stalls: make([]protocol.Stall, len(r.Findings)), absentNodes: []protocol.MissingNode{}}
+	for offset, f := range r.Findings {
 		s.stalls[offset] = describeFinding(committee, f)
 	}
+	for role := range peer.Gateway {
+		for _, id := range r.Absent.listIDs(committee, role) {
+			s.absentNodes = append(s.absentNodes, describeNode(committee, id))
+		}
+	}
 	// Neither type has a value that JSON cannot encode.
-	s.encodedReport, _ = json.Marshal(report{s.epoch, findings})
-	s.encodedDiagnosis, _ = json.Marshal(protocol.Diagnosis{Epoch: s.epoch, Stalls: s.stalls})
+	s.encodedReport, _ = json.Marshal(r)
+	s.encodedDiagnosis, _ = json.Marshal(protocol.Diagnosis{Epoch: r.Epoch, Stalls: s.stalls, Absent: s.absentNodes})
 	return s
+}
+
+func describeNode(committee *protocol.Committee, id peer.ID) protocol.MissingNode {
+	member := &committee.GetMembers(id.Role)[id.Index]
+	return protocol.MissingNode{Node: id.String(), Address: member.Address, OperatorInfo: member.OperatorInfo}
 }
 
 func describeFinding(committee *protocol.Committee, f finding) protocol.Stall {
@@ -36,8 +47,7 @@ func describeFinding(committee *protocol.Committee, f finding) protocol.Stall {
 		stall.Message = fmt.Sprintf("%s is stalled, although all %d %s nodes answer: read their /readyz and logs", f.Stage, len(members), f.Role)
 	}
 	for offset, index := range f.Missing {
-		member := &members[index]
-		stall.Missing[offset] = protocol.MissingNode{Node: peer.ID{Role: f.Role, Index: index}.String(), Address: member.Address, OperatorInfo: member.OperatorInfo}
+		stall.Missing[offset] = describeNode(committee, peer.ID{Role: f.Role, Index: index})
 	}
 	return stall
 }

@@ -302,7 +302,6 @@ func TestIntactNodeCountResumesOrdering(t *testing.T) {
 	})
 }
 
-// The intact node has every seal, which docs/operations.md requires if at most f nodes are intact.
 func TestOneIntactNodeWithEverySealSuffices(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.client = startClient(s.run, 6*time.Second)
@@ -318,7 +317,7 @@ func TestOneIntactNodeWithEverySealSuffices(t *testing.T) {
 	})
 }
 
-// The intact node has every seal, but none of the last blocks that the others finalized and drew.
+// Neither the intact node nor an executor has the last blocks that the others finalized.
 func TestBlocksThatNoIntactNodeHasAreReplaced(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.client = startClient(s.run, 6*time.Second)
@@ -326,7 +325,7 @@ func TestBlocksThatNoIntactNodeHasAreReplaced(t *testing.T) {
 		deliverVotes := s.dropMessages(sealVoteType)
 		s.runFor(time.Second)
 		members := s.listMembers(peer.Consensus)
-		crashMembers(members[:1])
+		crashMembers(slices.Concat(members[:1], s.listMembers(peer.Executor)))
 		lostHeight := len(s.checker.chain) + 4
 		isFinalized, err := s.runUntil(func() bool { return len(s.checker.chain) > lostHeight }, time.Minute)
 		require.NoError(s.t, err)

@@ -1,0 +1,229 @@
+//go:build fakecrypto
+
+package system
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/ledger/chaincopy"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus"
+	"github.com/remint/remint/internal/role/consensus/simplex"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/simulation"
+)
+
+func (s diskScenario) waitUntil(description string, condition func() bool) {
+	s.t.Helper()
+	isSatisfied, err := s.runUntil(condition, livenessTimeout)
+	require.NoError(s.t, err)
+	require.True(s.t, isSatisfied, "timeout, waiting until %s: %s", description, s.describeMembers())
+}
+
+// waitForSeals returns in the event that seals the last of count further heights.
+func (s diskScenario) waitForSeals(count uint64) {
+	s.t.Helper()
+	expected := s.checker.getSealedHeight() + count
+	s.waitUntil("further heights are sealed", func() bool { return s.checker.getSealedHeight() >= expected })
+}
+
+// requireNoVotes runs for duration, and fails if any consensus node votes.
+func (s diskScenario) requireNoVotes(duration time.Duration) {
+	defer s.addFilter(func(_ peer.ID, message node.Message) bool {
+		if votes, isVotes := message.(*simplex.Votes); isVotes && len(votes.Votes) > 0 {
+			s.t.Fatalf("%+v was signed, expected no vote", votes.Votes[0].Ballot)
+		}
+		return false
+	})()
+	s.runFor(duration)
+}
+
+func (s diskScenario) shuffleMembers(role peer.Role) []*member {
+	members := s.listMembers(role)
+	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return members
+}
+
+// A quorum of equally old consensus nodes starts while every node that knows better is down. Some of that
+// quorum are intact, but were down since the backup.
+func TestRestoredDisksSignNothingUntilTheProcedure(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 8*time.Second)
+		s.runFor(2 * time.Second)
+		voters, executors := s.shuffleMembers(peer.Consensus), s.shuffleMembers(peer.Executor)
+		quorum, laggingCount := s.committee.GetQuorum(), s.random.IntN(s.committee.GetFaultBound(peer.Consensus)+1)
+		lagging, lost, offline := voters[:laggingCount], voters[laggingCount:quorum], slices.Clone(voters[quorum:])
+		restored := slices.Concat(lost, executors[1:1+s.random.IntN(len(executors))], s.listMembers(peer.Gateway)[:1])
+		if s.random.IntN(2) == 0 {
+			// With all other executors restored, only the collectors show the rollback.
+			offline = append(offline, executors[0])
+		}
+		backups := map[*member]simulation.Disk{}
+		for _, m := range restored {
+			backups[m] = m.SaveDisk()
+		}
+		crashMembers(lagging)
+		s.runFor(4 * time.Second)
+		s.waitForSeals(1)
+
+		crashMembers(s.members)
+		s.runFor(time.Second)
+		for _, m := range s.members {
+			if backup, isRestored := backups[m]; isRestored {
+				m.RestoreDisk(backup)
+			}
+			if !slices.Contains(offline, m) {
+				m.Restart()
+			}
+		}
+		s.requireNoVotes(15 * time.Second)
+		for _, m := range voters[:quorum] {
+			require.ErrorContains(s.t, checkReady(m), "that answered has")
+		}
+		s.resumeOrderingAfterFullStop(lost)
+		s.waitUntilReady(voters...)
+	})
+}
+
+// Every node loses power as a seal forms. No replica has synced it, and no intact consensus node has its block.
+func TestProcedureKeepsTheSealThatOnlyAClientHolds(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 6*time.Second)
+		s.runFor(2 * time.Second)
+		members, intactCount := s.shuffleMembers(peer.Consensus), s.random.IntN(s.committee.GetFaultBound(peer.Consensus)+1)
+		crashMembers(members[:intactCount])
+		s.waitForSeals(1 + s.random.Uint64N(8))
+		s.resumeOrderingAfterFullStop(members[intactCount:])
+		s.waitUntilReady(members...)
+	})
+}
+
+// With at most f intact nodes, the one executor that has not answered may be the only honest holder of a sealed block.
+func TestProcedureWaitsForEveryExecutor(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 3*time.Second)
+		s.runFor(2 * time.Second)
+		members, absent := s.listMembers(peer.Consensus), s.listMembers(peer.Executor)[2]
+		crashMembers(s.members)
+		s.runFor(time.Second)
+		s.forgetUnrecordedViews(collectIDs(members))
+		s.permitNullifyWithoutFinalization(collectIDs(members))
+		s.config.IntactNodeCount = new(0)
+		for _, m := range members {
+			m.RestoreDisk(nil)
+		}
+		for _, m := range s.members {
+			if m != absent {
+				m.Restart()
+			}
+		}
+		s.requireNoVotes(10 * time.Second)
+		require.ErrorContains(s.t, checkReady(members[0]), "expected 4: waiting for [executor-2]")
+		absent.Restart()
+		s.waitUntilReady(members...)
+	})
+}
+
+// No executor's copy reaches back to the first block, so the emptied consensus nodes must skip to a later one.
+func TestProcedureSkipsTheBlocksThatNoExecutorHas(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 3*time.Second)
+		s.waitForSeals(40)
+		for _, m := range s.listMembers(peer.Executor) {
+			m.RestoreStore("chain", nil)
+			m.Restart()
+			s.waitUntilReady(m)
+		}
+		s.waitForSeals(protocol.MaxBatchLifetime + 20)
+		members := s.listMembers(peer.Consensus)
+		s.resumeOrderingAfterFullStop(members)
+		s.waitUntilReady(members...)
+	})
+}
+
+func TestNoHeightIsSealedBeforeExecutorsHaveSyncedItsBlock(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 4*time.Second)
+		s.runFor(2 * time.Second)
+		reportedHeight := uint64(len(s.checker.chain) - 1)
+		deliverNotices := s.dropMessages(new(chaincopy.SyncNotice).Spec().Type)
+		s.runFor(4 * time.Second)
+		require.Greater(s.t, uint64(len(s.checker.chain)-1), reportedHeight+4)
+		require.LessOrEqual(s.t, s.checker.getSealedHeight(), reportedHeight)
+		deliverNotices()
+	})
+}
+
+func TestRestartAmongRunningPeersNeedsNoOtherRole(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		members, faultBound := s.shuffleMembers(peer.Consensus), s.committee.GetFaultBound(peer.Consensus)
+		s.waitUntilReady(members...)
+		crashMembers(slices.Concat(members[:faultBound], s.listMembers(peer.Executor), s.listMembers(peer.Collector)))
+		members[faultBound].Restart()
+		expected := len(s.checker.chain) + 8
+		s.waitUntil("ordering resumes", func() bool { return len(s.checker.chain) >= expected })
+	})
+}
+
+// The joiner first starts when its epoch has unsealed heights and f other nodes are down, so every quorum needs it.
+func TestLateJoinerDoesNotCountAgainstF(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 6*time.Second)
+		s.runFor(2 * time.Second)
+		members := s.listMembers(peer.Consensus)
+		change := &protocol.Change{Version: protocol.Version, GenesisHash: s.committee.GenesisHash, Epoch: 1, ClusterSize: 3}
+		change.Leaving = append(change.Leaving, members[0].identity.NodeKey.Public())
+		change.Entries = append(change.Entries, s.addJoiningMember(peer.Consensus))
+		for _, share := range s.dealShares(len(members)) {
+			change.ShareKeys = append(change.ShareKeys, share.Public())
+		}
+		joiner := s.members[len(s.members)-1]
+		joiner.Crash()
+		data, err := json.Marshal(change)
+		require.NoError(s.t, err)
+		s.changes = append(s.changes, approvedChange{change.Epoch, data})
+		s.waitUntil("the epoch begins", func() bool { return s.checker.committee.Epoch == 1 })
+		s.waitForSeals(8)
+
+		crashMembers(members[1 : 1+s.committee.GetFaultBound(peer.Consensus)])
+		s.runFor(time.Second)
+		joiner.Restart()
+		s.waitForSeals(8)
+		s.waitUntilReady(joiner)
+
+		// It has now voted, so an empty disk is no first start.
+		joiner.RestartWithEmptyDisk()
+		s.runFor(5 * time.Second)
+		require.ErrorContains(s.t, checkReady(joiner), "empty or old disk")
+	})
+}
+
+func TestNodeWithSlowClockIsNotReady(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		members := s.listMembers(peer.Consensus)
+		s.waitUntilReady(members...)
+		members[0].SetClockSkew(-30 * time.Second)
+		members[0].Restart()
+		s.runFor(8 * time.Second)
+		require.ErrorContains(s.t, checkReady(members[0]), "behind the finalized block")
+		require.Equal(s.t, []int{0}, listAbsent(members[1], peer.Consensus))
+
+		members[0].SetClockSkew(0)
+		s.listMembers(peer.Executor)[3].Crash()
+		s.runFor(8 * time.Second)
+		require.Empty(s.t, listAbsent(members[1], peer.Consensus))
+		require.Equal(s.t, []int{3}, listAbsent(members[1], peer.Executor))
+	})
+}
+
+func listAbsent(observer *member, role peer.Role) []int {
+	return slices.Collect(observer.role.(*consensus.Node).GetProgress().Absent[role].All())
+}
