@@ -57,6 +57,8 @@ type Primary struct {
 	catchUp *catchUp
 	// fallbackHeight is the height up to which blocks are executed at any lag, after a stalled catch-up.
 	fallbackHeight uint64
+	// lostHeight is the network's sealed height at the last MarkRecordsLost.
+	lostHeight uint64
 
 	catchUpCounter, rollbackCounter prometheus.Counter
 }
@@ -99,6 +101,18 @@ func (p *Primary) State() *State { return p.ledger.state }
 
 // GetSealedHeight returns the local sealed height.
 func (p *Primary) GetSealedHeight() uint64 { return p.ledger.getHeight() }
+
+// MarkRecordsLost reports that nobody serves the record of the next sealed height.
+func (p *Primary) MarkRecordsLost() { p.lostHeight = p.GetNetworkHeight() }
+
+// GetSettledHeight returns the height through which no result needs a signature, a draw or approvals. That is the
+// network's sealed height, or the local one while records are lost.
+func (p *Primary) GetSettledHeight() uint64 {
+	if p.GetSealedHeight() < p.lostHeight {
+		return p.GetSealedHeight()
+	}
+	return p.GetNetworkHeight()
+}
 
 // GetDurableSeal returns the latest seal whose block is synced in the archive.
 func (p *Primary) GetDurableSeal() protocol.Seal { return p.ledger.durableSeal }

@@ -114,6 +114,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	node.Handle(env, e.handleVotedBlock, peer.Consensus)
 	env.Connect(config.Committee.ListIDs(peer.Consensus)...)
 	e.updateBlockRange()
+	e.watchForLostRecords()
 	return e, nil
 }
 

@@ -130,7 +130,7 @@ func (e *Executor) fetchBatches(pending *pendingBlock) {
 // holders may have released them, and its write set serves instead.
 func (e *Executor) challengeMissing(pending *pendingBlock) {
 	height := pending.block.Header.Height
-	voided, _ := e.primary.GetVoided(height)
+	voided, _ := e.getVoided(height)
 	missing := listMissing(pending.batches, voided)
 	if len(missing) == 0 {
 		return
@@ -163,7 +163,7 @@ func (e *Executor) executeNext() {
 // startExecution reports whether it has started to execute block. held has an element for each of
 // the block's batches, which is nil if the batch is absent.
 func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol.Block, held []*protocol.Batch) bool {
-	voided, isKnown := e.primary.GetVoided(block.Header.Height)
+	voided, isKnown := e.getVoided(block.Header.Height)
 	if !isKnown || len(listMissing(held, voided)) > 0 || !e.respectsEpochEnd(&block.Header) || !e.primary.BeginExecution() {
 		return false
 	}
@@ -208,7 +208,7 @@ func (e *Executor) respectsEpochEnd(header *protocol.BlockHeader) bool {
 func (e *Executor) finishExecution(r *result) {
 	trace.Record(e.env, trace.Executed, r.getHeight(), "chunk_count", len(r.output.ChunkData))
 	e.results.addResult(r)
-	if r.getHeight() > e.primary.GetNetworkHeight() {
+	if r.getHeight() > e.primary.GetSettledHeight() {
 		e.signer.signResult(r)
 		if !e.drawer.hasQuorum(r) {
 			e.supplier.promiseChunks(r)

@@ -122,7 +122,8 @@ func (s *Sealer) listSealSources() []peer.ID {
 	state := s.heights[nextHeight]
 	isSealed := max(s.tip.ChainState.SealedHeight, s.provenHeight) >= nextHeight || (state != nil && state.seal != nil)
 	fallbackRole := peer.Consensus
-	if isSealed && s.recovery.retryCount > 0 && s.env.Random().IntN(2) == 0 {
+	isStalled := s.recovery.retryCount > 0 || !s.env.Now().Before(s.recovery.probeAt)
+	if isSealed && isStalled && s.env.Random().IntN(2) == 0 {
 		fallbackRole = peer.Executor
 	}
 	for _, id := range slices.Concat(s.peers, s.executors) {

@@ -104,6 +104,20 @@ func TestProcedureKeepsTheSealThatOnlyAClientHolds(t *testing.T) {
 	})
 }
 
+// The chain records seals whose evidence is on no disk that remains.
+func TestLostSealRecordsAreRebuilt(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 6*time.Second)
+		s.runFor(2 * time.Second)
+		deliverRecords := s.dropMessages(new(protocol.SealRecords).Spec().Type)
+		s.waitForSeals(4 + s.random.Uint64N(60))
+		members := s.listMembers(peer.Consensus)
+		s.resumeOrderingAfterFullStop(members)
+		deliverRecords()
+		s.waitUntilReady(members...)
+	})
+}
+
 // With at most f intact nodes, the one executor that has not answered may be the only honest holder of a sealed block.
 func TestProcedureWaitsForEveryExecutor(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
