@@ -119,7 +119,7 @@ func (e *estimator) updateLatency(s sample, decay float64) {
 	case s.wait <= e.latency+queueingTarget:
 		e.peak = sample{}
 	case s.networkCount <= e.peak.networkCount && s.networkCount > e.peak.networkCount/2:
-	case s.networkCount > e.peak.networkCount || s.wait <= max(e.peak.wait*3/4, e.getTargetWait()):
+	case s.networkCount >= e.peak.networkCount || s.wait <= max(e.peak.wait*3/4, e.getTargetWait()):
 		e.peak = s
 	default:
 		e.latency = min(s.wait, maxWait)

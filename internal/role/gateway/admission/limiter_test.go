@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
@@ -253,4 +254,29 @@ func TestWindowBoundsAllClients(t *testing.T) {
 	}
 	require.Equal(t, clientCount*requestSize, decidedCount)
 	require.Zero(t, limiter.CountQueued()+len(limiter.queue.clients)+len(limiter.groups))
+}
+
+// Receipts precede RecordSeal, so a sample may have no seal of the network, and clocks jump.
+func TestLimitStaysValidUnderRandomCalls(t *testing.T) {
+	for seed := range uint64(200) {
+		random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(1e9, 0)
+		limiter := NewLimiter(Config{Window: 1000, BatchSize: 8, BlockInterval: blockInterval})
+		openCount := 0
+		for range 500 {
+			now = now.Add([]time.Duration{0, ms, 100 * ms, 3 * time.Second, -time.Second}[random.IntN(5)])
+			limiter.Submit(now, Request{
+				Client: strconv.Itoa(random.IntN(3)), Count: random.IntN(30),
+				Admit:  func(start, end int) { openCount += end - start },
+				Refuse: func(_, _ int, retryDelay time.Duration) { require.GreaterOrEqual(t, retryDelay, time.Duration(0)) },
+			})
+			for range random.IntN(openCount + 1) {
+				openCount--
+				[]func(){limiter.Complete, limiter.Cancel}[random.IntN(2)]()
+			}
+			limiter.RecordSeal(random.IntN(2) * random.IntN(100))
+			limiter.Update(now)
+			require.Positive(t, limiter.GetLimit(now), "seed=%d", seed)
+			require.Equal(t, openCount, limiter.CountInFlight(), "seed=%d", seed)
+		}
+	}
 }
