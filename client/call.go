@@ -15,6 +15,8 @@ import (
 const (
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = time.Second
+	// failureBackoff is the least delay after a refusal.
+	failureBackoff = 250 * time.Millisecond
 	// maxRefusalDelay bounds the delay that a gateway can demand.
 	maxRefusalDelay = 5 * time.Second
 )
@@ -99,7 +101,7 @@ func (c *call[T]) retry(failed *gateway, failure error, minDelay time.Duration) 
 	defer c.mutex.Unlock()
 	c.active &^= failed.bit
 	c.lastFailure = failure
-	if g := c.client.selectGateway(c.tried | c.active); g != nil && (minDelay > 0 || !g.isAvoided.Load() || failed.isAvoided.Load()) {
+	if g := c.client.selectGateway(c.tried | c.active); g != nil && (minDelay > 0 || !g.isEjected.Load() || failed.isEjected.Load()) {
 		c.startAttempt(g)
 		return
 	}

@@ -41,7 +41,8 @@ type Config struct {
 	// Gateways holds base URLs, such as http://127.0.0.1:9000. It may be empty for a Client that
 	// only signs and calls VerifyReceipt.
 	Gateways []string
-	// PreferredCount, if positive, restricts traffic to that many leading Gateways until they fail.
+	// PreferredCount, if positive, restricts traffic to that many leading Gateways until they fail. Otherwise nearer
+	// and less busy gateways get more of it.
 	PreferredCount int
 	// RootCAs verifies the certificates of https gateways. The default is the system's pool. Proxies are
 	// taken from HTTPS_PROXY, HTTP_PROXY and NO_PROXY.
@@ -55,13 +56,13 @@ type Config struct {
 	// because a fast clock then fails every latest-height call; set it only on a machine with a synchronized
 	// clock (journal/time-proofs.md).
 	TrustLocalClock bool
-	// SilenceTimeout is the time without any response after which a request moves to another
-	// gateway. It grows for a gateway that proves to be slow. The default is 1.1 s. Half of it
-	// suffices when submissions are frequent and all of them go unanswered.
+	// SilenceTimeout is the time without any response after which a request moves to another gateway. It grows by
+	// a gateway's latency. The default is 1.1 s. All submissions move after half of it if another gateway answers.
 	SilenceTimeout time.Duration
-	// HedgeDelay is how long a gateway may lack a seal that the Client has verified before its submissions
-	// and streams move to another gateway. The default is 2 s. Against censorship, at most 20 transactions
-	// per second that have no outcome after twice this time are also sent to another gateway.
+	// HedgeDelay is how long a gateway may lack a seal that the Client has verified before its submissions and
+	// streams move to another gateway. The default is 2 s. All submissions move after 2/7 of it if the gateway's seal
+	// stands still meanwhile. Against censorship, at most 20 transactions per second that have no outcome after
+	// twice this time are also sent to another gateway.
 	HedgeDelay time.Duration
 	// ConfirmationTimeout is how long a submission is retried after one gateway's permanent refusal
 	// while all other gateways are unreachable or unready. The default is 10 s.
@@ -100,6 +101,7 @@ type Client struct {
 	ctx                      context.Context
 	cancel                   context.CancelFunc
 	gateways                 []*gateway
+	selector                 *gatewaySelector
 	seals                    *cache.Generational[sealKey, func() error]
 	heights                  heightLog
 	clock                    ledgerClock
@@ -129,6 +131,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	c.seals = cache.NewGenerational[sealKey, func() error](sealGenerationSize)
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)
 	c.probeBudget = rate.NewLimiter(rate.Every(config.HedgeDelay/4), 1)
+	c.selector = newGatewaySelector()
 	c.clock.maxStaleness = config.MaxStaleness
 	c.committee.Store(genesis)
 	for index, address := range config.Gateways {
@@ -146,7 +149,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 func (c *Client) Close() {
 	c.cancel()
 	for _, g := range c.gateways {
-		g.getConnection().transport.closeIdleConnections()
+		g.getConnection().cancel(ErrClosed)
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -25,6 +26,10 @@ const (
 // it, because a TCP load balancer keeps each socket on the same backend.
 type connection struct {
 	*gateway
+	// ctx ends when the connection is abandoned, with the cause. That closes its sockets.
+	ctx                  context.Context
+	cancel               context.CancelCauseFunc
+	stalls               stallDetector
 	transport            *transport
 	service, bulkService remintv1connect.LedgerServiceClient
 	storefront           remintv1connect.StorefrontServiceClient
@@ -32,14 +37,15 @@ type connection struct {
 }
 
 func newConnection(g *gateway) *connection {
-	transport := newTransport(g.client.config.RootCAs)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	transport := newTransport(ctx, g.client.config.RootCAs)
 	// A gateway is untrusted, so it may not redirect requests to another host.
 	httpClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	makeOptions := func(maxBytes int) connect.ClientOption {
 		return connect.WithClientOptions(connect.WithReadMaxBytes(maxBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	}
 	return &connection{
-		gateway: g, transport: transport,
+		gateway: g, ctx: ctx, cancel: cancel, transport: transport,
 		service:     remintv1connect.NewLedgerServiceClient(httpClient, g.address, makeOptions(maxResponseBytes)),
 		bulkService: remintv1connect.NewLedgerServiceClient(httpClient, g.address, makeOptions(maxBlockBytes)),
 		explorer:    remintv1connect.NewExplorerServiceClient(httpClient, g.address, makeOptions(maxResponseBytes)),
@@ -54,14 +60,22 @@ func (g *connection) reconnect() {
 	}
 }
 
-// recordFailure avoids the gateway until a probe succeeds, unless err concerns only one request.
+// abandon ejects the gateway and fails every open request of the connection, so that all move at once. It closes the
+// sockets, because a request that is blocked in a write to a dead peer ignores its context.
+func (g *connection) abandon(cause error) {
+	g.eject(false)
+	g.current.CompareAndSwap(g, newConnection(g.gateway))
+	g.cancel(cause)
+}
+
+// recordFailure ejects the gateway, unless err concerns only one request.
 // It returns err with the gateway's address.
 func (g *connection) recordFailure(err error) error {
 	if isMissingHistory(err) {
 		g.reconnect()
 	} else if !isRejection(err) && !errors.Is(err, errBehind) && connect.CodeOf(err) != connect.CodeResourceExhausted {
 		g.reconnect()
-		g.avoid(errors.Is(err, ErrInvalidProof) || errors.Is(err, errWithheld), errors.Is(err, errSilent))
+		g.eject(errors.Is(err, ErrInvalidProof) || errors.Is(err, errWithheld))
 	}
 	return fmt.Errorf("gateway %s: %w", g.address, err)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // errBehind reports a gateway that lacks a height which the Client verified only recently. Seals reach
-// gateways at slightly different times, so this is no reason to avoid it.
+// gateways at slightly different times, so this is no reason to eject it.
 var errBehind = fmt.Errorf("%w: the gateway is behind this client", ErrStale)
 
 // heightLog remembers when the highest verified height rose. It is safe for concurrent use.

@@ -19,6 +19,7 @@ type hedgeFixture struct {
 // newHedgeFixture returns streamCount streams of 10 submissions.
 func newHedgeFixture(t *testing.T, streamCount int) *hedgeFixture {
 	c := &Client{ctx: t.Context(), config: Config{HedgeDelay: testHedgeDelay, PreferredCount: 1}, trialBudget: rate.NewLimiter(0, trialHedgeBurst)}
+	c.selector = newGatewaySelector()
 	for index := range 3 {
 		c.gateways = append(c.gateways, &gateway{client: c, bit: 1 << index})
 	}
@@ -97,7 +98,6 @@ func TestRefusedTrialIsRepeatedAfterALongOutage(t *testing.T) {
 
 func TestOverloadEndsRoundAtTwoRefusals(t *testing.T) {
 	f := newHedgeFixture(t, 0)
-	f.client.config.PreferredCount = 0
 	for index := 3; index < MaxGateways; index++ {
 		f.client.gateways = append(f.client.gateways, &gateway{client: f.client, bit: 1 << index})
 	}

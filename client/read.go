@@ -89,6 +89,7 @@ func (g *connection) completeReads(height queryHeight, reads []*read) {
 	for index, r := range reads {
 		queries[index] = r.query.makeMessage()
 	}
+	defer g.startRequest()()
 	var source answerSource
 	var err error
 	sentTime, required := time.Now(), freshness{minHeight: slices.MaxFunc(reads, compareMinHeights).minHeight}
@@ -97,13 +98,13 @@ func (g *connection) completeReads(height queryHeight, reads []*read) {
 	} else {
 		source, err = g.requestLatestProof(queries, slices.MinFunc(reads, compareMinHeights).minHeight)
 	}
-	receivedTime, preferredCount := time.Now(), g.client.config.PreferredCount
+	receivedTime := time.Now()
 	for index := 0; err == nil && len(reads) > 0; index++ {
 		var answer Answer
 		switch answer, err = source.verifyAnswer(index, reads[0]); {
 		case err == nil || errors.Is(err, ErrUnknownRecord):
 			answer.Trace = ReadTrace{
-				FailureCount: int(reads[0].failureCount.Load()), IsFallback: preferredCount > 0 && g.bit>>preferredCount != 0,
+				FailureCount: int(reads[0].failureCount.Load()), IsFallback: !g.isPreferred,
 				RequestTime: receivedTime.Sub(sentTime), VerificationTime: time.Since(receivedTime),
 			}
 			reads[0].finish(answer, err)

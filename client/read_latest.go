@@ -21,7 +21,9 @@ type latestProof struct {
 
 func (g *connection) requestLatestProof(queries []*remintv1.Query, minHeight uint64) (answerSource, error) {
 	watchdog := startWatchdog(g.client.ctx, g.getSilenceTimeout())
+	recordLatency := g.startLatencySample(watchdog)
 	response, err := g.service.ProveLatest(watchdog.ctx, connect.NewRequest(&remintv1.ProveLatestRequest{Queries: queries, MinHeight: minHeight}))
+	recordLatency(err == nil)
 	if err := watchdog.stop(err); err != nil {
 		return nil, err
 	}

@@ -84,20 +84,3 @@ func (m *streamMonitor) checkCursor(cursor string) error {
 	}
 	return nil
 }
-
-// probeElsewhere asks another gateway for its seal, in the background. With one URL it uses a new
-// connection, which a load balancer may give to another gateway.
-func (g *connection) probeElsewhere() {
-	c := g.client
-	if !c.probeBudget.Allow() {
-		return
-	}
-	other := g.gateway
-	for len(c.gateways) > 1 && other == g.gateway {
-		other = c.gateways[c.probeCount.Add(1)%uint64(len(c.gateways))]
-	}
-	if other == g.gateway {
-		other.getConnection().reconnect()
-	}
-	go func() { _, _ = other.getConnection().requestStatus(c.ctx, c.getArchiveTimeout()) }()
-}

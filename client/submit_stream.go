@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net"
 	"slices"
@@ -20,9 +21,8 @@ type submitStream struct {
 	streamMonitor
 	hedger hedger
 	// pending is indexed like the request. An answered submission is nil.
-	pending   []*submission
-	startTime time.Time
-	ageErr    error
+	pending []*submission
+	ageErr  error
 }
 
 func (g *gateway) sendSubmissions(submissions []*submission) {
@@ -30,9 +30,11 @@ func (g *gateway) sendSubmissions(submissions []*submission) {
 	if len(submissions) == 0 {
 		return
 	}
-	now, timeout, connection := time.Now(), g.getSilenceTimeout(), g.getConnection()
-	watchdog := startWatchdog(g.silence.recordRequest(g.client.ctx, now, timeout), timeout)
-	stream := submitStream{streamMonitor: newStreamMonitor(connection, watchdog), hedger: newHedger(g), pending: submissions, startTime: now}
+	connection := g.getConnection()
+	defer g.startRequest()()
+	defer connection.watchStream()()
+	watchdog := startWatchdog(g.client.ctx, g.getSilenceTimeout())
+	stream := submitStream{streamMonitor: newStreamMonitor(connection, watchdog), hedger: newHedger(g), pending: submissions}
 	err := watchdog.stop(stream.run())
 	if err == nil {
 		return
@@ -40,6 +42,9 @@ func (g *gateway) sendSubmissions(submissions []*submission) {
 	var networkErr *net.OpError
 	isUnsent := errors.As(err, &networkErr) && networkErr.Op == "dial"
 	isOverloaded := connect.CodeOf(err) == connect.CodeResourceExhausted && connect.IsWireError(err)
+	if connection.ctx.Err() != nil && !errors.Is(err, ErrInvalidProof) {
+		err = context.Cause(connection.ctx)
+	}
 	err = connection.recordFailure(err)
 	for _, s := range stream.pending {
 		switch {
@@ -58,17 +63,16 @@ func (s *submitStream) run() error {
 	for index, submission := range s.pending {
 		request.Transactions[index] = submission.transaction.raw
 	}
+	recordLatency := s.connection.startLatencySample(s.watchdog)
+	defer recordLatency(false)
 	responses, err := s.connection.service.Submit(s.watchdog.ctx, connect.NewRequest(request))
 	if err != nil {
 		return err
 	}
 	defer responses.Close()
-	for isFirst := true; s.receive(responses.Receive); isFirst = false {
-		var latency time.Duration
-		if isFirst {
-			latency = time.Since(s.startTime)
-		}
-		s.connection.silence.recordMessage(latency)
+	for s.receive(responses.Receive) {
+		recordLatency(true)
+		s.connection.stalls.recordMessage(responses.Msg().GetProgress().GetHeight())
 		if err := s.handleUpdates(responses.Msg()); err != nil {
 			return err
 		}

@@ -11,6 +11,8 @@ import (
 	"time"
 )
 
+const dialTimeout = 5 * time.Second
+
 // transport uses HTTP/2 where the server speaks it, and otherwise HTTP/1.1. TLS negotiates that. Without
 // TLS, a server that lacks HTTP/2 answers the connection preface with an HTTP/1 error.
 type transport struct {
@@ -20,9 +22,9 @@ type transport struct {
 }
 
 // newTransport opens further connections when a gateway's stream limit is reached, and its pings
-// discard the connections to a host that lost power.
-func newTransport(rootCAs *x509.CertPool) *transport {
-	dialer := &net.Dialer{Timeout: 5 * time.Second}
+// discard the connections to a host that lost power. All sockets close when lifetime ends.
+func newTransport(lifetime context.Context, rootCAs *x509.CertPool) *transport {
+	dialer := &boundDialer{lifetime: lifetime}
 	newPool := func() *http.Transport {
 		return &http.Transport{
 			Protocols:           new(http.Protocols),
@@ -73,6 +75,30 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 func (t *transport) closeIdleConnections() {
 	t.negotiating.CloseIdleConnections()
 	t.cleartext.CloseIdleConnections()
+}
+
+// boundDialer opens sockets that close when lifetime ends.
+type boundDialer struct{ lifetime context.Context }
+
+type boundSocket struct {
+	net.Conn
+	unbind func() bool
+}
+
+func (d *boundDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	defer context.AfterFunc(d.lifetime, cancel)()
+	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &boundSocket{socket, context.AfterFunc(d.lifetime, func() { _ = socket.Close() })}, nil
+}
+
+func (s *boundSocket) Close() error {
+	s.unbind()
+	return s.Conn.Close()
 }
 
 // protocolDetector sets isHTTP1 if the first bytes from the server are an HTTP/1 status line.

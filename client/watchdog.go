@@ -26,11 +26,13 @@ func (w *watchdog) guard(receive func() bool) bool {
 	return receive()
 }
 
+func (w *watchdog) hasExpired() bool { return errors.Is(context.Cause(w.ctx), errSilent) }
+
 // stop ends the request and returns err, or errSilent if the timeout caused err.
 func (w *watchdog) stop(err error) error {
 	w.timer.Stop()
 	w.cancel(nil)
-	if err != nil && !errors.Is(err, ErrInvalidProof) && errors.Is(context.Cause(w.ctx), errSilent) {
+	if err != nil && !errors.Is(err, ErrInvalidProof) && w.hasExpired() {
 		return errSilent
 	}
 	return err

@@ -36,6 +36,11 @@ export class Batcher<Input, Output> {
     });
   }
 
+  /** Fails the entries that are not in a request yet. */
+  rejectQueued(error: unknown): void {
+    for (const entry of this.queue.splice(0)) entry.reject(error);
+  }
+
   private flushQueue(): void {
     this.queue = this.queue.filter((entry) => !entry.signal.aborted);
     while (this.queue.length > 0 && this.requestCount < this.maxRequestCount) {

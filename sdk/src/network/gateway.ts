@@ -7,6 +7,7 @@ import type { Query } from "../protocol/query.js";
 import { Batcher, type BatchEntry } from "./batcher.js";
 import { BehindError, type Freshness, type Progress } from "./freshness.js";
 import { monitorStream } from "./monitor.js";
+import type { Prober, WatchedStream } from "./probes.js";
 import { receiveMessages, runWithDeadline } from "./timing.js";
 import { createGatewayTransport } from "./transport.js";
 
@@ -71,7 +72,7 @@ export class Gateway {
     transport: Transport | undefined,
     private readonly silenceTimeoutMs: number,
     private readonly freshness: Freshness,
-    private readonly probeElsewhere: (stalled: Gateway) => void,
+    private readonly prober: Prober,
   ) {
     transport ??= createGatewayTransport(url, () => performance.now() < this.reconnectUntilMs);
     this.ledger = createClient(LedgerService, transport);
@@ -91,6 +92,17 @@ export class Gateway {
     return new Error(`gateway ${this.url}: ${describeError(error)}`, { cause: error });
   }
 
+  isAvoided(): boolean {
+    return performance.now() < this.avoidedUntilMs;
+  }
+
+  /** Avoids the gateway, and fails the calls that wait for a request to it with error. */
+  abandonQueues(error: Error): void {
+    this.recordFailure(error);
+    this.submissions.rejectQueued(error);
+    this.reads.rejectQueued(error);
+  }
+
   /** Closes the connections of the next requests, because a TCP load balancer keeps each on the same backend. */
   reconnect(): void {
     this.reconnectUntilMs = performance.now() + FAILURE_BACKOFF_MS;
@@ -103,16 +115,29 @@ export class Gateway {
     openStream: (signal: AbortSignal) => AsyncIterable<T>,
   ): AsyncIterable<T> {
     return monitorStream(this.freshness, receiveMessages(timeoutMs, parent, openStream), () => {
-      this.probeElsewhere(this);
+      this.prober.probeElsewhere(this);
     });
   }
 
   private async sendSubmissions(entries: BatchEntry<Uint8Array, UnverifiedUpdate>[]): Promise<void> {
+    const stream = this.prober.watchStream(this);
+    try {
+      await this.receiveUpdates(entries, stream);
+    } finally {
+      stream.closeStream();
+    }
+  }
+
+  private async receiveUpdates(
+    entries: BatchEntry<Uint8Array, UnverifiedUpdate>[],
+    stream: WatchedStream,
+  ): Promise<void> {
     const request = { transactions: entries.map((entry) => entry.input) };
     const pending = new Map(entries.entries());
-    for await (const response of this.receiveStream(this.silenceTimeoutMs, undefined, (signal) =>
+    for await (const response of this.receiveStream(this.silenceTimeoutMs, stream.signal, (signal) =>
       this.ledger.submit(request, { signal }),
     )) {
+      stream.recordMessage(response.progress?.height ?? 0n);
       for (const { index, update } of response.updates) {
         const entry = pending.get(index);
         if (!entry) throw new InvalidProofError(`update for index ${index}, which is not pending`);

@@ -8,6 +8,7 @@ import { TIME_TOLERANCE_MS } from "./clock.js";
 import { BehindError, Freshness } from "./freshness.js";
 import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isMissingHistory } from "./gateway.js";
 import { HedgePolicy } from "./hedging.js";
+import { Prober } from "./probes.js";
 import { makeNotFoundError, MAX_FAILED_ROUNDS, selectRejections, type RejectionLog } from "./rejections.js";
 import {
   checkDuration,
@@ -34,11 +35,15 @@ export interface NetworkOptions {
    * then fails every latest-height call; set it only on a machine with a synchronized clock (journal/time-proofs.md).
    */
   trustLocalClock?: boolean;
-  /** The time without any response after which a request moves to another gateway. The default is 3 s. */
+  /**
+   * The time without any response after which a request moves to another gateway. The default is 3 s. All submissions
+   * move after a fifth of it if another gateway answers.
+   */
   silenceTimeoutMs?: number;
   /**
    * How long a gateway may lack a verified seal before its submissions and streams move on, and the time without an
-   * outcome after which a transaction may also go to another gateway. The default is 3 s.
+   * outcome after which a transaction may also go to another gateway. The default is 3 s. All submissions move
+   * after a fifth of it if the gateway's seal stands still meanwhile.
    */
   hedgeDelayMs?: number;
   /** Replaces the transport over fetch, for example with HTTP/2 from @connectrpc/connect-node. */
@@ -81,8 +86,6 @@ export class Session {
   readonly gateways: readonly Gateway[];
   private readonly timeoutMs: number;
   private readonly usesFetch: boolean;
-  private nextProbeTimeMs = 0;
-  private probeCount = 0;
 
   constructor(genesis: Genesis, options: NetworkOptions) {
     this.verifier = new Verifier(genesis, (seal) => {
@@ -98,13 +101,12 @@ export class Session {
       trustLocalClock: options.trustLocalClock ?? false,
     };
     this.freshness = new Freshness(limits, () => this.challengeGateways());
+    const prober = new Prober(this.verifier, () => this.gateways, this.silenceTimeoutMs, this.hedging.delayMs);
     if (options.gateways.length === 0) throw new RangeError("gateways is empty, expected at least one URL");
     this.gateways = options.gateways.map((url) => {
       if (!/^https?:\/\/[^/\s]/.test(url))
         throw new RangeError(`gateway "${url}", expected a URL such as http://127.0.0.1:9000`);
-      return new Gateway(url, options.createTransport?.(url), this.silenceTimeoutMs, this.freshness, (stalled) => {
-        this.probeElsewhere(stalled);
-      });
+      return new Gateway(url, options.createTransport?.(url), this.silenceTimeoutMs, this.freshness, prober);
     });
   }
 
@@ -190,28 +192,6 @@ export class Session {
         throw new Error((error as AggregateError).errors.map(describeError).join("; "), { cause: error });
       }
     });
-  }
-
-  /** Returns the verified height of gateway, 0 if it is unready or fails, or undefined if it is silent. */
-  private async probeGateway(gateway: Gateway): Promise<bigint | undefined> {
-    gateway.reconnect();
-    return runWithDeadline(this.silenceTimeoutMs, undefined, async ({ signal }) => {
-      try {
-        const status = await gateway.ledger.getStatus({}, { signal });
-        const { height } = this.verifier.verifySeal(status.seal);
-        return status.ready ? height : 0n;
-      } catch {
-        return signal.aborted ? undefined : 0n;
-      }
-    });
-  }
-
-  /** Asks a gateway other than stalled for its seal. A sole URL is asked itself, since it may balance several. */
-  private probeElsewhere(stalled: Gateway): void {
-    if (performance.now() < this.nextProbeTimeMs) return;
-    this.nextProbeTimeMs = performance.now() + this.hedging.delayMs / 4;
-    const others = this.gateways.filter((gateway) => gateway !== stalled);
-    void this.probeGateway(others[this.probeCount++ % others.length] ?? stalled);
   }
 
   /** Reads query at height, or at a recent height no lower than any verified before the call. */
