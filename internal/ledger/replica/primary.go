@@ -32,7 +32,7 @@ const (
 type PrimaryConfig struct {
 	Config
 	// OnChange is called when the chain has moved or BeginExecution may succeed. No exported method
-	// of Primary calls it, so the caller continues by itself after FinishExecution, RecordFinalized and SkipExecution.
+	// of Primary calls it, so the caller continues by itself after FinishExecution, ExpectBlock and SkipExecution.
 	OnChange func()
 	// OnRollback is called when the results above height are discarded. Neither it nor OnConflict
 	// may call the Primary.
@@ -49,8 +49,8 @@ type Primary struct {
 	server    *server
 	// unsealed holds the executor's results above the sealed height, in order.
 	unsealed []*protocol.ExecutedBlock
-	// finalizedIDs holds the block IDs of RecordFinalized, by height.
-	finalizedIDs map[uint64]protocol.Hash
+	// expectedIDs holds the block IDs of ExpectBlock, by height.
+	expectedIDs map[uint64]protocol.Hash
 	// isExecuting is true from BeginExecution to FinishExecution.
 	isExecuting bool
 	// catchUp is nil while heights are executed.
@@ -75,7 +75,7 @@ type catchUp struct {
 func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 	p := &Primary{
 		callbacks:       config,
-		finalizedIDs:    map[uint64]protocol.Hash{},
+		expectedIDs:     map[uint64]protocol.Hash{},
 		catchUpCounter:  node.NewCounter(env, "remint_replica_catch_ups_total", "Times that the executor switched to sealed write sets."),
 		rollbackCounter: node.NewCounter(env, "remint_replica_rollbacks_total", "Times that unsealed results were discarded."),
 	}
@@ -185,11 +185,11 @@ func (p *Primary) FinishExecution(executed *protocol.ExecutedBlock) {
 // PushBlock sends executed, whose block must be finalized, to the gateways that hold a lease.
 func (p *Primary) PushBlock(executed *protocol.ExecutedBlock) { p.server.pushBlock(executed) }
 
-// RecordFinalized notes that the block with id was finalized at height. A result of another block at
+// ExpectBlock notes that the block with id was, or will probably be, finalized at height. A result of another block at
 // height is rolled back with its descendants, whether FinishExecution records it before or after this call.
-func (p *Primary) RecordFinalized(height uint64, id protocol.Hash) {
-	maps.DeleteFunc(p.finalizedIDs, func(other uint64, _ protocol.Hash) bool { return other <= p.GetSealedHeight() })
-	p.finalizedIDs[height] = id
+func (p *Primary) ExpectBlock(height uint64, id protocol.Hash) {
+	maps.DeleteFunc(p.expectedIDs, func(other uint64, _ protocol.Hash) bool { return other <= p.GetSealedHeight() })
+	p.expectedIDs[height] = id
 	if own := p.getUnsealed(height); own != nil && own.Result.Header.BlockID != id {
 		p.startWork()
 	}
@@ -212,7 +212,7 @@ func (p *Primary) getUnsealed(height uint64) *protocol.ExecutedBlock {
 func (p *Primary) countValid() int {
 	for index, executed := range p.unsealed {
 		header := &executed.Result.Header
-		if id, isFinalized := p.finalizedIDs[header.Height]; isFinalized && id != header.BlockID {
+		if id, isExpected := p.expectedIDs[header.Height]; isExpected && id != header.BlockID {
 			return index
 		}
 		if p.window.getRecord(header.Height) != nil {

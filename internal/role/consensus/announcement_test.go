@@ -102,9 +102,9 @@ func (n *network) listFailedViews(proposals map[protocol.Hash]protocol.BlockHead
 	return views
 }
 
-// certifyForMinority sends 600 announcements and certificates to two nodes, and returns the views that then fail.
-func (n *network) certifyForMinority() []uint64 {
-	proposals, minority := n.recordProposals(), n.committee.ListIDs(peer.Consensus)[:2]
+// certifyForMinority sends 600 announcements and certificates to nodeCount nodes, and returns the views that then fail.
+func (n *network) certifyForMinority(nodeCount int) []uint64 {
+	proposals, minority := n.recordProposals(), n.committee.ListIDs(peer.Consensus)[:nodeCount]
 	for range 600 {
 		certificate := n.makeCertificate(n.tipHeight + protocol.MaxBatchLifetime/2)
 		env := n.collectors[certificate.Header.Author].Env()
@@ -116,17 +116,17 @@ func (n *network) certifyForMinority() []uint64 {
 	return n.listFailedViews(proposals)
 }
 
-// The leaders that get every certificate never wait for one, but their proposals lack a quorum.
-func TestCertificatesForAMinorityFailOneViewIfRequestsAreLost(t *testing.T) {
+// The leaders that get every certificate never wait for one, but their proposals need f+1 such nodes.
+func TestCertificatesForAtMostFNodesFailOneViewIfRequestsAreLost(t *testing.T) {
 	forEachSeed(t, 2, func(t *testing.T, seed uint64) {
-		n := newNetwork(t, seed, networkOptions{size: makeSize(4)})
-		n.requireProgress()
-		n.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-			_, isRequest := message.(*protocol.CertificateRequest)
-			return !isRequest
-		})
-		if failedViews := n.certifyForMinority(); len(failedViews) != 1 {
-			t.Errorf("views %v have a proposal and no block, expected one view", failedViews)
+		for nodeCount, expectedCount := range map[int]int{1: 1, 2: 0} {
+			n := newNetwork(t, seed, networkOptions{size: makeSize(4)})
+			n.requireProgress()
+			n.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+				_, isRequest := message.(*protocol.CertificateRequest)
+				return !isRequest
+			})
+			require.Len(t, n.certifyForMinority(nodeCount), expectedCount, "failed views with nodeCount=%d", nodeCount)
 		}
 	})
 }
@@ -141,7 +141,7 @@ func TestCertificatesForAMinorityAreFetchedAndPauseAnticipation(t *testing.T) {
 				requestTimes = append(requestTimes, n.Now())
 			}
 		})
-		require.Empty(t, n.certifyForMinority(), "views with a proposal and no block")
+		require.Empty(t, n.certifyForMinority(1), "views with a proposal and no block")
 		require.NotEmpty(t, requestTimes)
 		require.WithinDuration(t, requestTimes[0], requestTimes[len(requestTimes)-1], time.Second, "first and last CertificateRequest")
 	})

@@ -26,7 +26,7 @@
 // and the result's way to consensus. It is unproven, so its cost is bounded instead: the executor
 // takes one per parent, only from the follower's sources, and executes it only if all its batches are
 // in memory and within maxEarlyHeights and maxEarlyTransactions. It asks the other executors once for a
-// batch that its author did not offer. If another block is finalized, the
+// batch that its author did not offer. If another block is finalized, or its source replaces it, the
 // executor aborts or rolls back, keeps the speculative runs, and ignores a sender that does so often.
 // The block ID is part of a result's input, so the abandoned signature spends no attempt and
 // convicts nobody. A draw proves that its block will be finalized, so chunks are pushed without

@@ -98,6 +98,7 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 		return
 	}
 	e.prefetchWithheld(sender, block)
+	e.retractSibling(sender, &block.Header)
 	if !e.early.admits(sender, &block.Header) {
 		return
 	}
@@ -119,8 +120,36 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 	e.executeNext()
 }
 
-// prefetchWithheld requests the batches of a voted block that their authors did not offer. It includes a block
-// that follows a failed view, which is executed only after its finalization.
+// retractSibling abandons the block that sender has accepted in an earlier view than header's, on the same parent.
+// That view has failed, and the replacement should not wait for its finalization.
+func (e *Executor) retractSibling(sender peer.ID, header *protocol.BlockHeader) {
+	sibling := e.early.findChild(header.Height, header.Parent)
+	if sibling == nil || sibling.sender != sender || sibling.block.Header.View >= header.View {
+		return
+	}
+	e.early.blocks[header.Height] = slices.DeleteFunc(e.early.blocks[header.Height], func(early *earlyBlock) bool {
+		return early == sibling
+	})
+	e.abandonBlock(sibling)
+	e.primary.ExpectBlock(header.Height, header.ComputeID())
+}
+
+// abandonBlock aborts the execution of early or of a descendant. The speculative runs are kept for the blocks that
+// order those batches instead.
+func (e *Executor) abandonBlock(early *earlyBlock) {
+	header := &early.block.Header
+	e.metrics.abandonedBlocks.Inc()
+	trace.Record(e.env, trace.BlockAbandoned, header.Height, "view", header.View)
+	e.penalizeSource(early.sender)
+	executing := e.early.executing
+	if executing != nil && executing.block.Header.Height >= header.Height {
+		executing.isAborted = true
+		e.engine.AbortExecution()
+	}
+}
+
+// prefetchWithheld requests the batches of a voted block that their authors did not offer. It includes a
+// sibling from another source, which is executed only after its finalization.
 func (e *Executor) prefetchWithheld(source peer.ID, block *protocol.Block) {
 	height := block.Header.Height
 	hasSamePayload := func(early *earlyBlock) bool { return early.block.Header.PayloadHash == block.Header.PayloadHash }
@@ -169,13 +198,13 @@ func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
 	}
 	if e.startExecution(parent, early.block, early.batches) {
 		e.metrics.earlyBlocks.Inc()
+		e.primary.ExpectBlock(height, early.id)
 		e.early.executing, early.releaseRuns = early, e.engine.RetainRuns()
 	}
 }
 
-// resolveEarlyBlock removes the early blocks at the height of the finalized pending. If it has a sibling
-// among them, the execution of that or of a descendant is aborted, and the speculative runs are kept for the
-// blocks that order those batches instead. An abandoned branch costs only the source of its first block.
+// resolveEarlyBlock removes the early blocks at the height of the finalized pending, and abandons its sibling. An
+// abandoned branch costs only the source of its first block.
 func (e *Executor) resolveEarlyBlock(pending *pendingBlock) {
 	height := pending.block.Header.Height
 	early := e.early.findChild(height, pending.block.Header.Parent)
@@ -183,13 +212,7 @@ func (e *Executor) resolveEarlyBlock(pending *pendingBlock) {
 	switch {
 	case early == nil:
 	case early.id != pending.id:
-		e.metrics.abandonedBlocks.Inc()
-		trace.Record(e.env, trace.BlockAbandoned, height, "view", early.block.Header.View)
-		e.penalizeSource(early.sender)
-		if executing := e.early.executing; executing != nil && executing.block.Header.Height >= height {
-			executing.isAborted = true
-			e.engine.AbortExecution()
-		}
+		e.abandonBlock(early)
 	case early.releaseRuns != nil:
 		early.releaseRuns()
 		pending.batches = early.batches

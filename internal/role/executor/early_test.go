@@ -115,6 +115,20 @@ func TestDescendantsOfAnAbandonedBlockCostNoAllowanceAndKeepOutNoOtherBranch(t *
 	n.sealAndCheck(nil)
 }
 
+func TestOnlyItsOwnSourceReplacesABlockBeforeTheFinalization(t *testing.T) {
+	n := newNetwork(t)
+	abandoned, replacement := n.makeChild(n.chain.GetTip()), n.makeChild(n.chain.GetTip())
+	replacement.Header.View = abandoned.Header.View + 1
+	n.voteForBlock(0, abandoned)
+	n.voteForBlock(1, replacement)
+	n.expectCounter("remint_executor_early_blocks_total", 1)
+	n.voteForBlock(0, replacement)
+	n.expectCounter("remint_executor_early_blocks_total", 2)
+	n.appendBlock(replacement)
+	n.sealAndCheck(nil)
+	n.expectCounter("remint_replica_rollbacks_total", 1)
+}
+
 func TestSourceIsIgnoredOnceItsAllowanceOfAbandonedBlocksIsSpent(t *testing.T) {
 	n := newNetwork(t)
 	abandonBlocks := func(sourceIndex, count int) {

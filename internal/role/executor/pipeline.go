@@ -79,7 +79,7 @@ func (e *Executor) handleBlock(block *protocol.Block) {
 		e.blocks.addBlock(pending)
 		e.holder.AdoptPrefetched(block.Payload.Batches)
 		e.resolveEarlyBlock(pending)
-		e.primary.RecordFinalized(block.Header.Height, pending.id)
+		e.primary.ExpectBlock(block.Header.Height, pending.id)
 		e.confirmResult(block.Header.Height)
 	}
 	e.advancePipeline()

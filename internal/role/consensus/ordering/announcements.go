@@ -26,8 +26,6 @@ type announcer struct {
 	announcements []announcement
 	// The author is asked for announcements while the tip is below inactiveHeight.
 	inactiveHeight uint64
-	// isSuspended is true from a late certificate of the author until its next one. Its cluster may have failed.
-	isSuspended bool
 }
 
 // RequestAnnouncements is called repeatedly before the node builds a block, at least delay before that. The request also
@@ -68,7 +66,7 @@ func (o *Orderer) listImminentBatches() (headers []protocol.BatchHeader) {
 	var imminent []announcement
 	for _, a := range o.announcers {
 		for _, next := range a.announcements {
-			if !a.isSuspended && now.Sub(next.arrivedAt) <= o.getLateDelay() && o.pool.admits(next.header) {
+			if now.Sub(next.arrivedAt) <= o.getLateDelay() && o.pool.admits(next.header) {
 				imminent = append(imminent, next)
 			}
 		}

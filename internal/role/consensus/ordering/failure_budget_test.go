@@ -2,7 +2,6 @@ package ordering
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,9 +15,8 @@ func TestFailuresAreBoundedByFinalizedBlocks(t *testing.T) {
 			failedHeights = append(failedHeights, tipHeight-firstHeight)
 		}
 		// A block and its child are late, also while only faulty leaders propose placeholders.
-		startTime := time.Unix(int64(tipHeight), 0)
-		budget.chargeDelay(startTime, startTime.Add(200*time.Millisecond), tipHeight)
-		budget.chargeDelay(startTime.Add(50*time.Millisecond), startTime.Add(250*time.Millisecond), tipHeight)
+		budget.chargeDelay(tipHeight)
+		budget.chargeDelay(tipHeight)
 	}
-	require.Equal(t, []uint64{0, 1, 2, heightsPerToken, 2 * heightsPerToken}, failedHeights)
+	require.Equal(t, []uint64{0, pauseHeights, 2 * pauseHeights, heightsPerToken, 2 * heightsPerToken}, failedHeights)
 }

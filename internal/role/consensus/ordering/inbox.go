@@ -80,7 +80,6 @@ func (o *Orderer) verifyNotices() {
 			o.inbox.pendingCounts[n.sender]--
 			if !slices.Contains(invalidSenders, n.sender) && o.needsCertificate(n.certificate) {
 				o.pool.add(n.certificate, n.arrivedAt)
-				o.announcers[n.certificate.Header.Author].isSuspended = false
 			}
 		}
 		o.verifyNotices()

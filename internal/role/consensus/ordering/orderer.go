@@ -5,7 +5,7 @@
 //   - each batch has a certificate that passes CheckHolders under the parent's ChainState and whose
 //     signatures verify. The proposal carries one, which a voter verifies unless its pool has one. For a
 //     batch that was only announced to the leader it carries none, and a voter waits until its pool has one.
-//     It requests a late one from other consensus nodes;
+//     It requests a late one from other consensus nodes, and then rejects the block;
 //   - Height <= ExpiryHeight <= Height+MaxBatchLifetime for each batch;
 //   - no batch appears twice in the block or appears in an ancestor;
 //   - it has at most MaxBlockBatches batches and MaxBlockTransactions transactions, and its totals

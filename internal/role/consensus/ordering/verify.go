@@ -28,14 +28,14 @@ func (o *Orderer) RememberSeal(seal *protocol.Seal) {
 
 // VerifyBlock checks block as a child of ancestors, and calls done with the result in a later
 // event. It verifies no certificate of a batch for which the pool has a valid one. If block lacks only
-// the certificates of placeholders, it calls onWaiting, and calls done if and when those arrive.
+// the certificates of placeholders, it calls onWaiting, and calls done when those arrive or are overdue.
 func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate, onWaiting func(), done func(error)) {
 	if err := o.checkRules(ancestors, block, batchCertificates); err != nil {
 		o.env.After(0, func() { done(err) })
 		return
 	}
 	var unverified []*protocol.Certificate
-	waiting := &waitingBlock{parent: o.getParent(ancestors), onValid: func() { done(nil) }}
+	waiting := &waitingBlock{parent: o.getParent(ancestors), done: done}
 	if slices.ContainsFunc(batchCertificates, func(c protocol.Certificate) bool { return isPlaceholder(&c) }) {
 		o.watchAnticipation(block.Header.View)
 	}

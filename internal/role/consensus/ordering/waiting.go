@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,14 +16,14 @@ const (
 	// nodes. If a quarter of all nodes can answer, the request succeeds in about 97% of the cases.
 	maxRequestedCertificates, requestFanout = 8, 12
 	// maxRequestCount bounds the rounds of requests for one proposal.
-	maxRequestCount = 3
+	maxRequestCount = 2
 )
 
 // waitingBlock is a proposal that is valid once the pool has a certificate for each of batches.
 type waitingBlock struct {
 	batches      []protocol.BatchHeader
 	parent       *protocol.BlockHeader
-	onValid      func()
+	done         func(error)
 	requestCount int
 }
 
@@ -32,35 +33,41 @@ func (o *Orderer) getLateDelay() time.Duration {
 	return max(o.GetQuorumRoundTrip(), o.getBlockInterval())
 }
 
+// getRequestInterval returns the time before and between the requests for a proposal's missing certificates.
+func (o *Orderer) getRequestInterval() time.Duration {
+	return max(o.GetQuorumRoundTrip()*3/4, o.getBlockInterval())
+}
+
 func (o *Orderer) awaitCertificates(block *waitingBlock) {
 	o.waitingBlocks = append(o.waitingBlocks[max(len(o.waitingBlocks)+1-maxWaitingBlocks, 0):], block)
-	o.env.After(o.getLateDelay(), func() { o.handleLateCertificates(block) })
+	o.env.After(o.getRequestInterval(), func() { o.handleLateCertificates(block) })
 	o.releaseWaitingBlocks()
 }
 
-// handleLateCertificates suspends the authors of the certificates that block lacks, and requests those.
+// handleLateCertificates requests the certificates that block lacks, and rejects it if they do not come.
 func (o *Orderer) handleLateCertificates(block *waitingBlock) {
-	if len(block.batches) == 0 || block.requestCount == maxRequestCount {
+	if len(block.batches) == 0 {
+		return
+	}
+	if block.requestCount == maxRequestCount {
+		o.waitingBlocks = slices.DeleteFunc(o.waitingBlocks, func(other *waitingBlock) bool { return other == block })
+		block.done(fmt.Errorf("no certificate for %d batches after %d requests", len(block.batches), block.requestCount))
 		return
 	}
 	if block.requestCount == 0 {
 		o.lateCertificates.Inc()
-		for _, header := range block.batches {
-			o.announcers[header.Author].isSuspended = true
-		}
 	}
 	block.requestCount++
 	o.requestCertificates(block)
-	o.env.After(o.getLateDelay(), func() { o.handleLateCertificates(block) })
+	o.env.After(o.getRequestInterval(), func() { o.handleLateCertificates(block) })
 }
 
 // watchAnticipation charges the budget if a proposal with placeholders in view is not notarized within twice the
 // late delay. Every node sees that, also if the author has sent it the certificates and withheld them from others.
 func (o *Orderer) watchAnticipation(view uint64) {
-	startTime := o.env.Now()
 	o.env.After(2*o.getLateDelay(), func() {
 		if o.GetNotarizedView() < view {
-			o.failures.chargeDelay(startTime, o.env.Now(), o.Chain.GetTip().Height)
+			o.failures.chargeDelay(o.Chain.GetTip().Height)
 		}
 	})
 }
@@ -101,7 +108,7 @@ func (o *Orderer) releaseWaitingBlocks() {
 		return len(block.batches) == 0
 	})
 	for _, block := range released {
-		block.onValid()
+		block.done(nil)
 	}
 }
 

@@ -13,6 +13,8 @@
 //     valid, its parent must be notarized or have the node's own Notarize vote, and every view between the two
 //     must be nullified. The block's time must be at most ClockSkewMs ahead of the node's clock. Block times
 //     increase by at least BlockIntervalMs, and proposalAges rejects a backdated one.
+//   - A block with f+1 Notarize votes is attested: an honest node has verified it. A node fetches such a block if
+//     it has no proposal in that view, and needs none of its batch certificates.
 //   - It signs Finalize on a notarization, and Nullify up to L views ahead, but never both in one view.
 //   - A finalization makes its block and the ancestors final.
 //
@@ -41,14 +43,14 @@
 //
 // A node signs Nullify early:
 //
-//   - for up to f leaders that are disconnected, failed recently, or whose vote for a notarized block was recently
-//     overdue. It judges each just in time, so the views of dead, slow and returning nodes cost no delay. At least
-//     f+1 honest nodes voted for the last notarized block, and nobody skips them from L views after those votes;
+//   - for up to f leaders that are disconnected or whose vote for a notarized block is overdue, and up to f that
+//     lagged or failed recently. It judges each just in time, so the views of dead, slow and returning nodes cost
+//     no delay. A penalty ends after a number of views, and being skipped does not renew it;
 //   - after an invalid or conflicting proposal, f+1 Nullify votes, or f+1 Notarize votes for other blocks;
 //   - if f+1 nodes say that they abstain from Notarize.
 //
 // A view without a proposal has a shorter timeout, which grows only if proposals turn out to be late, or more than
-// f views time out. It is shorter still if the leader has not voted since the last notarization.
+// f views time out.
 //
 // # Messages
 //

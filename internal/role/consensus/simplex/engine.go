@@ -32,7 +32,7 @@ type Application interface {
 	// batches, and whether the block is worth proposing before the idle interval ends.
 	BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, batchCertificates []protocol.Certificate, hasWork bool)
 	// VerifyBlock checks what BuildBlock sets, and calls done on the loop, in a later event. If
-	// block is valid apart from certificates that may still arrive, it calls onWaiting first, and perhaps never done.
+	// block is valid apart from certificates that may still arrive, it calls onWaiting first.
 	VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate, onWaiting func(), done func(error))
 	// GetLongestWait returns the time for which the oldest batch that is not finalized has waited, or 0.
 	GetLongestWait() time.Duration
@@ -129,6 +129,7 @@ type Engine struct {
 	// awaitingWork is true while the node, as a leader, delays a block that has no work.
 	awaitingWork                        bool
 	viewTimer, proposalTimer, skewTimer timer
+	skipTimer, attestationTimer         timer
 	metrics                             metrics
 }
 
@@ -223,13 +224,15 @@ func (e *Engine) advance() {
 		return
 	}
 	e.blocks.commitBlocks()
+	previousView := e.views.current
 	e.enterView()
+	e.adoptAttestedBlocks()
 	e.verifyProposals()
 	e.voteForProposals()
 	e.nullifyFailingViews()
 	p := e.views.getPipeline()
 	e.acceptProposals(p)
-	if p.nextView != e.nextView {
+	if p.nextView != e.nextView || e.views.current != previousView {
 		e.nextView = p.nextView
 		e.skipLeaders()
 		e.reportUpcomingTurn(p.nextView)
@@ -238,6 +241,7 @@ func (e *Engine) advance() {
 	e.proposeBlock(p)
 	e.fetcher.requestMissingCertificates()
 	e.fetcher.requestMissingBlocks()
+	e.fetcher.requestAttestedBlock()
 	e.reportReady()
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
@@ -27,11 +29,12 @@ type fixture struct {
 	peers      map[int]node.Env
 	engine     *Engine
 	// reply is the peers' answer to a rejoin request.
-	reply           rejoinReply
-	sentVotes       []Vote
-	longestWait     time.Duration
-	verifiedViews   []uint64
-	intactNodeCount *int
+	reply             rejoinReply
+	sentVotes         []Vote
+	longestWait       time.Duration
+	lacksCertificates bool
+	verifiedViews     []uint64
+	intactNodeCount   *int
 }
 
 // newFixture makes the leader of view 3 the subject, so that peers lead views 1 and 2.
@@ -80,8 +83,12 @@ func (f *fixture) BuildBlock([]*protocol.Block) (*protocol.Block, []protocol.Cer
 	return &protocol.Block{}, nil, false
 }
 
-func (f *fixture) VerifyBlock(_ []*protocol.Block, block *protocol.Block, _ []protocol.Certificate, _ func(), done func(error)) {
+func (f *fixture) VerifyBlock(_ []*protocol.Block, block *protocol.Block, _ []protocol.Certificate, onWaiting func(), done func(error)) {
 	f.verifiedViews = append(f.verifiedViews, block.Header.View)
+	if f.lacksCertificates {
+		f.subject.Env().After(0, onWaiting)
+		return
+	}
 	f.subject.Env().After(0, func() { done(nil) })
 }
 
@@ -155,20 +162,20 @@ func TestNullifyVotesDoNotPenalizeLeader(t *testing.T) {
 	}
 }
 
-func TestOnlyLiveLeaderGetsIdleInterval(t *testing.T) {
+func TestLeaderWhoseVoteIsOverdueGetsNoTimeout(t *testing.T) {
 	for _, isLive := range []bool{false, true} {
 		f := newFixture(t)
-		proposal := f.makeProposal(f.engine.Chain.GetTip())
+		proposal, silentIndex := f.makeProposal(f.engine.Chain.GetTip()), -1
+		if !isLive {
+			silentIndex = f.engine.views.getLeader(2)
+		}
 		f.sendProposal(proposal)
-		if isLive {
-			f.peers[f.engine.views.schedule.GetLeader(2)].Send(&Votes{View: 2}, f.subject.ID())
-		}
-		f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: proposal.Block.Header.ComputeID()})
-		f.RunFor(f.engine.pacemaker.getTimeout() - minIdleInterval)
-		hasNullifiedEarly := f.hasSent(Nullify, 2)
-		if f.RunFor(minIdleInterval); hasNullifiedEarly == isLive || !f.hasSent(Nullify, 2) {
-			t.Errorf("isLive=%t: hasNullifiedEarly=%t and sentVotes=%v, expected %t and Nullify in view 2", isLive, hasNullifiedEarly, f.sentVotes, !isLive)
-		}
+		f.sendVotes(makeNotarizeBallot(proposal), silentIndex)
+		f.RunFor(f.engine.pacemaker.blockInterval)
+		require.Equal(t, !isLive, f.hasSent(Nullify, 2))
+		require.False(t, f.engine.pacemaker.isStalled)
+		f.RunFor(f.engine.pacemaker.getTimeout())
+		require.True(t, f.hasSent(Nullify, 2))
 	}
 }
 

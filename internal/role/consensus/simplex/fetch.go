@@ -58,6 +58,9 @@ type fetcher struct {
 	certificateRetry, blockRetry, runRetry retrier
 	// missingBlock is the ID of the block being fetched, or zero.
 	missingBlock protocol.Hash
+	// attestedBlock is the ID of the attested block that attestedRetry fetches, or zero.
+	attestedBlock protocol.Hash
+	attestedRetry retrier
 }
 
 type fetchSource struct {
@@ -185,6 +188,25 @@ func (f *fetcher) requestMissingBlocks() {
 	})
 }
 
+// requestAttestedBlock asks the voters for the lowest attested block that the node lacks, unless its proposal
+// arrives within half a block interval.
+func (f *fetcher) requestAttestedBlock() {
+	for view := f.views.current; view <= f.views.current+lookahead; view++ {
+		id, found := f.views.findAttested(view)
+		if !found || f.blocks.pending[id] != nil {
+			continue
+		}
+		r := f.views.rounds[view]
+		f.attestedBlock = id
+		f.attestedRetry.update(f.env, id, f.pacemaker.blockInterval/2, 2*f.pacemaker.latency, func() {
+			f.env.Send(&fetchRequest{BlockID: id}, f.choosePeers(hedgeCount, r.voters[Notarize].Has)...)
+		})
+		return
+	}
+	f.attestedBlock = protocol.Hash{}
+	f.attestedRetry.clear()
+}
+
 // getRunHeight returns the height of the next block to fetch. It skips the blocks that f+1 peers, and so
 // an honest one, have deleted. Those are too old to affect any vote.
 func (f *fetcher) getRunHeight() uint64 {
@@ -236,7 +258,8 @@ func (f *fetcher) handleFetchRequest(sender peer.ID, request *fetchRequest) {
 }
 
 func (f *fetcher) handleFetchReply(_ peer.ID, reply *fetchReply) {
-	if id := reply.Block.Header.ComputeID(); id == f.missingBlock && reply.Block.CheckPayloadHash() == nil {
+	id := reply.Block.Header.ComputeID()
+	if (id == f.missingBlock || id == f.attestedBlock) && reply.Block.CheckPayloadHash() == nil {
 		f.blocks.addBlock(id, &reply.Block)
 		f.onChange()
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
@@ -86,39 +87,55 @@ func (l *leaderReputation) recordNotarization(view uint64) {
 	l.notarizations = append(kept, notarizationTime{view, l.env.Now()})
 }
 
-// isLagging reports whether a peer is too far behind to lead in time, be it slow, dead or catching up: its vote for a
-// notarized block is overdue by a block interval, or it has not passed the last one within a timeout.
-func (l *leaderReputation) isLagging(state *peerState, roundTrip time.Duration) bool {
-	dueTime := l.env.Now().Add(-roundTrip/2 - l.pacemaker.blockInterval)
-	isOverdue := slices.ContainsFunc(l.notarizations, func(notarization notarizationTime) bool {
-		return notarization.view > state.latestVotes[Notarize].View && notarization.at.Before(dueTime)
-	})
-	return isOverdue || l.pacemaker.isStalled && state.view <= l.views.notarized.View
+// getDueTime returns when the vote of a peer is due for the oldest notarized block that is above all of its votes.
+func (l *leaderReputation) getDueTime(state *peerState, roundTrip time.Duration) (dueTime time.Time, isMissing bool) {
+	for _, notarization := range l.notarizations {
+		if notarization.view > state.latestVotes[Notarize].View {
+			return notarization.at.Add(roundTrip/2 + l.pacemaker.blockInterval), true
+		}
+	}
+	return time.Time{}, false
 }
 
-// updateSkippedLeaders returns at most f nodes: the lagging ones, which it penalizes briefly, then the penalized
-// ones with the most failures. It returns none if more than f lag, since the fault may then be local.
-func (l *leaderReputation) updateSkippedLeaders() bitmap.Bitmap {
-	var skipped bitmap.Bitmap
-	var penalized []int
+// findNextDueTime returns when the node with index will lag unless it votes, if it does not lag already.
+func (l *leaderReputation) findNextDueTime(index int) (dueTime time.Time, isPending bool) {
+	link := l.env.GetLink(peer.ID{Role: peer.Consensus, Index: index})
+	dueTime, isMissing := l.getDueTime(&l.peers.states[index], link.RoundTrip)
+	return dueTime, isMissing && index != l.self && dueTime.After(l.env.Now())
+}
+
+// isLagging reports whether a peer is too far behind to lead in time, be it slow, dead or catching up: its vote for a
+// notarized block is overdue, or it has not passed the last one within a timeout.
+func (l *leaderReputation) isLagging(id peer.ID) bool {
+	link, state := l.env.GetLink(id), &l.peers.states[id.Index]
+	dueTime, isMissing := l.getDueTime(state, link.RoundTrip)
+	isOverdue := isMissing && !dueTime.After(l.env.Now())
+	return !link.Up || isOverdue || l.pacemaker.isStalled && state.view <= l.views.notarized.View
+}
+
+// updateSkippedLeaders returns the f lagging nodes with the oldest votes, which it penalizes briefly, and the f other
+// penalized ones with the most failures. So it never returns all honest nodes.
+func (l *leaderReputation) updateSkippedLeaders() (skipped bitmap.Bitmap) {
+	var lagging, penalized []int
 	for _, id := range l.others {
-		link := l.env.GetLink(id)
-		if !link.Up || l.isLagging(&l.peers.states[id.Index], link.RoundTrip) {
-			skipped.Set(id.Index)
+		if l.isLagging(id) {
+			lagging = append(lagging, id.Index)
 		} else if l.penalties[id.Index].skipThroughView >= l.views.current {
 			penalized = append(penalized, id.Index)
 		}
 	}
-	spareCount := l.getFaultBound() - skipped.Count()
-	if spareCount < 0 {
-		return nil
-	}
+	slices.SortStableFunc(lagging, func(a, b int) int {
+		return cmp.Compare(l.peers.states[a].latestVotes[Notarize].View, l.peers.states[b].latestVotes[Notarize].View)
+	})
+	slices.SortStableFunc(penalized, func(a, b int) int {
+		return cmp.Compare(l.penalties[b].failureCount, l.penalties[a].failureCount)
+	})
 	// A node without spare processor time lags intermittently, and would probably be late as a leader.
-	for index := range skipped.All() {
+	for _, index := range lagging[:min(l.getFaultBound(), len(lagging))] {
 		l.penalties[index].skipThroughView = max(l.penalties[index].skipThroughView, l.views.current+lookahead)
+		skipped.Set(index)
 	}
-	slices.SortStableFunc(penalized, func(a, b int) int { return cmp.Compare(l.penalties[b].failureCount, l.penalties[a].failureCount) })
-	for _, index := range penalized[:min(spareCount, len(penalized))] {
+	for _, index := range penalized[:min(l.getFaultBound(), len(penalized))] {
 		skipped.Set(index)
 	}
 	return skipped

@@ -93,18 +93,25 @@ func (e *Engine) enterView() {
 	e.views.current = view
 	e.pacemaker.roundTrips = e.measureRoundTrips()
 	e.delegator.delegateViews()
-	e.viewTimer.set(e.env, e.pacemaker.getProposalTimeout(), e.checkLeader)
+	proposalTimeout := e.pacemaker.getProposalTimeout() + e.getMaxProposalDelay(e.views.notarized.BlockID)
+	e.viewTimer.set(e.env, proposalTimeout, func() { e.checkProposal(proposalTimeout) })
 }
 
-// skipLeaders votes Nullify in each view of the lookahead that is not expected to succeed in time. It judges a
-// leader once, at the last moment at which the nullification delays nothing. A later vote could cross the
-// leader's proposal, which would then be abandoned.
+// skipLeaders votes Nullify in each view whose leader is not expected to propose in time. It judges a leader at the
+// last moment at which the nullification delays nothing, and again only once no earlier view is pending. A vote in
+// between could cross the proposal of a leader that has recovered, which would then be abandoned.
 func (e *Engine) skipLeaders() {
+	if e.nextView == e.views.current {
+		e.judgedView = e.nextView - 1
+	}
 	skipped := e.reputation.updateSkippedLeaders()
 	// The last proposal has taken half a round trip to this node, and the Nullify votes take another half.
 	slack := e.pacemaker.roundTrips.quorum + e.pacemaker.blockInterval
 	for view := e.nextView; view <= e.views.current+lookahead && slack > 0; view++ {
-		if view > e.judgedView && (skipped.Has(e.views.getLeader(view)) || e.reputation.hasPenalizedDelegation(view)) {
+		isSkipped := skipped.Has(e.views.getLeader(view)) || e.reputation.hasPenalizedDelegation(view)
+		// Any received proposal would not do, because a penalized leader could send one early.
+		proposal := e.views.getProposal(view)
+		if view > e.judgedView && isSkipped && (proposal == nil || !proposal.isWellFormed) {
 			e.voteToNullify(view, "skipped")
 		}
 		e.judgedView = max(e.judgedView, view)
@@ -112,22 +119,23 @@ func (e *Engine) skipLeaders() {
 			slack -= e.pacemaker.blockInterval
 		}
 	}
+	// A vote can become overdue without any event.
+	dueTime, isPending := e.reputation.findNextDueTime(e.views.getLeader(e.nextView))
+	if isPending && e.nextView == e.views.current {
+		e.skipTimer.set(e.env, dueTime.Sub(e.env.Now()), func() {
+			e.skipLeaders()
+			e.voter.signVotes()
+		})
+	}
 }
 
-// checkLeader is called when the proposal is overdue. It grants more time only to a leader that has proposed, or
-// has voted since the highest notarization. Any other has probably crashed, which its link shows only a second later.
-func (e *Engine) checkLeader() {
-	leader, delay := e.views.getLeader(e.views.current), time.Duration(0)
-	if leader == e.self || e.peers.states[leader].view > e.views.notarized.View || e.views.notarized.View == 0 {
-		delay = e.getMaxProposalDelay(e.views.notarized.BlockID)
+// checkProposal is called when the current view has lasted elapsed, by which its proposal is due.
+func (e *Engine) checkProposal(elapsed time.Duration) {
+	if e.views.getProposal(e.views.current) == nil {
+		e.handleTimeout()
+		return
 	}
-	e.viewTimer.set(e.env, delay, func() {
-		if e.views.getProposal(e.views.current) == nil {
-			e.handleTimeout()
-		} else {
-			e.viewTimer.set(e.env, e.pacemaker.getTimeout()-e.pacemaker.getProposalTimeout()-delay, e.handleTimeout)
-		}
-	})
+	e.viewTimer.set(e.env, max(e.pacemaker.getTimeout()-elapsed, 0), e.handleTimeout)
 }
 
 // getMaxProposalDelay returns how long a leader without work waits after the block with parentID. After a
@@ -153,7 +161,6 @@ func (e *Engine) handleTimeout() {
 		e.voter.resendVotes()
 	} else {
 		e.failView(e.views.current)
-		e.judgedView = e.views.current // The next leaders may have failed with this one.
 		e.skipLeaders()
 		e.voter.signVotes()
 	}

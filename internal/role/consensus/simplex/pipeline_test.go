@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
 )
 
 // makeOptimisticProposal returns a child of parent in view.
@@ -117,6 +119,34 @@ func TestLeaderWaitsForTheNotarizationLongAfterAFinalization(t *testing.T) {
 	f.engine.views.current = view - 1
 	require.True(t, f.engine.mayPropose(pipeline{nextView: view}))
 	require.False(t, f.engine.mayPropose(pipeline{nextView: view, proposals: make([]*pendingProposal, 1)}))
+}
+
+// The proposal is lost, or comes from a delegate whose delegation was.
+func TestBlockWithMoreThanFVotesIsFetchedAndVotedFor(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.makeProposal(f.engine.Chain.GetTip())
+	for _, env := range f.peers {
+		node.Handle(env, func(sender peer.ID, _ *fetchRequest) { env.Send(&fetchReply{proposal.Block}, sender) }, peer.Consensus)
+	}
+	f.requireVoteAfterAttestation(t, proposal)
+}
+
+func TestMoreThanFVotesStandInForBatchCertificates(t *testing.T) {
+	f := newFixture(t)
+	f.lacksCertificates = true
+	proposal := f.makeProposal(f.engine.Chain.GetTip())
+	f.sendProposal(proposal)
+	f.requireVoteAfterAttestation(t, proposal)
+}
+
+func (f *fixture) requireVoteAfterAttestation(t *testing.T, proposal *Proposal) {
+	ballot := makeNotarizeBallot(proposal)
+	for _, share := range f.signBallot(ballot)[:2] {
+		require.False(t, f.hasSent(Notarize, 1))
+		f.peers[share.Index].Send(&Votes{View: 1, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+		f.RunFor(100 * time.Millisecond)
+	}
+	require.True(t, f.hasSent(Finalize, 1))
 }
 
 func TestViewsInWhichMoreThanFNodesAbstainNeedNoTimeout(t *testing.T) {

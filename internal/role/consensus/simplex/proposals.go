@@ -65,7 +65,7 @@ func (e *Engine) verifyProposal(c *pendingProposal) {
 		return
 	}
 	finish := func(err error) {
-		c.valid = err == nil
+		c.valid = c.valid || err == nil
 		c.isWellFormed = c.isWellFormed || c.valid
 		trace.Record(e.env, trace.ProposalVerified, c.Header.Height)
 		if !c.valid && c.Header.View > e.views.finalized.View {

@@ -60,9 +60,13 @@ func (e *Engine) countVote(voter int, vote Vote, hint bls.Hint) {
 		index, r.tallies = len(r.tallies), append(r.tallies, &tally{ballot: vote.Ballot})
 	}
 	r.tallies[index].AddShare(bls.Share{Index: voter, Signature: vote.Signature, Hint: hint})
-	if e.phase != phaseRejoining {
-		e.aggregateVotes(r.tallies[index])
-		e.nullifyFailingViews()
+	if e.phase == phaseRejoining {
+		return
+	}
+	e.aggregateVotes(r.tallies[index])
+	e.nullifyFailingViews()
+	if vote.Kind == Notarize && r.cast[Notarize] == nil && r.tallies[index].Count() == e.getFaultBound()+1 {
+		e.attestationTimer.set(e.env, 0, e.advance)
 	}
 }
 

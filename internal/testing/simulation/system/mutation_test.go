@@ -43,6 +43,12 @@ var plantedBugs = []plantedBug{
 		expected:    "abandoned draw: ",
 	},
 	{
+		name: "optimistic vote without the nullifications", file: "role/consensus/simplex/pipeline.go",
+		original:    "if v.getCertificate(Nullify, view) == nil {",
+		replacement: "if false {",
+		expected:    "fork: |abandoned draw: |node failure: .* has parent",
+	},
+	{
 		name: "no nonce check", file: "ledger/contract/admission.go",
 		original:    "case isReplay(",
 		replacement: "case false && isReplay(",
