@@ -19,7 +19,6 @@ package consensus
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
@@ -111,8 +110,6 @@ func Start(env node.Env, config Config) (*Node, error) {
 	}
 	n.orderer, err = ordering.New(env, ordering.Config{
 		Committee: config.Committee, Chain: chain.Recent{Chain: n.chain}, Sealer: n.sealer, OnWork: n.notifyWork,
-		GetQuorumRoundTrip: func() time.Duration { return n.engine.GetQuorumRoundTrip() },
-		GetNotarizedView:   func() uint64 { return n.engine.GetNotarizedView() },
 	})
 	if err != nil {
 		return nil, err
@@ -126,6 +123,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.orderer.Consensus = n.engine
 	return n, nil
 }
 

@@ -63,10 +63,11 @@ func (o *Orderer) listImminentBatches() (headers []protocol.BatchHeader) {
 	if !o.failures.hasToken(tipHeight) {
 		return nil
 	}
+	maxAge := max(o.Consensus.GetQuorumRoundTrip(), o.getBlockInterval())
 	var imminent []announcement
 	for _, a := range o.announcers {
 		for _, next := range a.announcements {
-			if now.Sub(next.arrivedAt) <= o.getLateDelay() && o.pool.admits(next.header) {
+			if now.Sub(next.arrivedAt) <= maxAge && o.pool.admits(next.header) {
 				imminent = append(imminent, next)
 			}
 		}

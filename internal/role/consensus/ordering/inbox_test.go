@@ -2,7 +2,6 @@ package ordering
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,7 +24,7 @@ func newPausedOrderer(t *testing.T) (*Orderer, *protocol.CertificateNotice) {
 	committee, err := protocol.NewCommittee(genesis)
 	require.NoError(t, err)
 	env := simulation.NewWorld(1, simulation.Options{}).AddNode(peer.ID{Role: peer.Consensus}, nil).Env()
-	o, err := New(env, Config{Committee: committee, Chain: emptyChain{}, GetQuorumRoundTrip: func() time.Duration { return 0 }})
+	o, err := New(env, Config{Committee: committee, Chain: emptyChain{}})
 	require.NoError(t, err)
 
 	signatures := []protocol.NodeSignature{{Index: 0}, {Index: 1}}
@@ -41,7 +40,7 @@ func TestNoticeFromAConsensusNodeIsQueuedOnlyIfAwaited(t *testing.T) {
 	o.handleNotice(sender, message)
 	require.Empty(t, o.inbox.queue)
 
-	o.awaitCertificates(&waitingBlock{batches: []protocol.BatchHeader{message.Certificate.Header}, parent: o.Chain.GetTip()})
+	o.waitingBlocks = []*waitingBlock{{batches: []protocol.BatchHeader{message.Certificate.Header}}}
 	o.handleNotice(sender, message)
 	require.Len(t, o.inbox.queue, 1)
 }

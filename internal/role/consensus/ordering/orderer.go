@@ -46,6 +46,16 @@ type Sealer interface {
 	ListSilenceReports(parent *protocol.BlockHeader) []protocol.SilenceReport
 }
 
+// Consensus reports the progress of the votes.
+type Consensus interface {
+	// GetNotarizedView returns the highest view with a notarization.
+	GetNotarizedView() uint64
+	// GetQuorumRoundTrip returns the round trip to the farthest node of the nearest quorum, or 0.
+	GetQuorumRoundTrip() time.Duration
+	// ListVoters returns the other nodes whose Notarize vote in view has arrived.
+	ListVoters(view uint64) []peer.ID
+}
+
 // Config configures an Orderer.
 type Config struct {
 	Committee *protocol.Committee
@@ -53,19 +63,17 @@ type Config struct {
 	Sealer    Sealer
 	// OnWork is called when the pool has new verified certificates.
 	OnWork func()
-	// GetNotarizedView returns the highest view with a notarization.
-	GetNotarizedView func() uint64
-	// GetQuorumRoundTrip returns the round trip to the farthest node of the nearest quorum, or 0.
-	GetQuorumRoundTrip func() time.Duration
 }
 
 // Orderer builds and verifies blocks.
 type Orderer struct {
 	env node.Env
 	Config
-	inbox inbox
-	pool  pool
-	pacer burstPacer
+	// Consensus must be set before the first block is built or verified.
+	Consensus Consensus
+	inbox     inbox
+	pool      pool
+	pacer     burstPacer
 	// announcers is indexed by author.
 	announcers []announcer
 	// announcementsEndAt is when the latest AnnouncementRequest expires.

@@ -35,7 +35,7 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 		return
 	}
 	var unverified []*protocol.Certificate
-	waiting := &waitingBlock{parent: o.getParent(ancestors), done: done}
+	waiting := &waitingBlock{view: block.Header.View, parent: o.getParent(ancestors), done: done}
 	if slices.ContainsFunc(batchCertificates, func(c protocol.Certificate) bool { return isPlaceholder(&c) }) {
 		o.watchAnticipation(block.Header.View)
 	}

@@ -12,73 +12,67 @@ import (
 const (
 	// maxWaitingBlocks covers the proposals of all the views that the engine verifies ahead.
 	maxWaitingBlocks = 32
-	// Up to maxRequestedCertificates late certificates of a proposal are requested from requestFanout random
-	// nodes. If a quarter of all nodes can answer, the request succeeds in about 97% of the cases.
-	maxRequestedCertificates, requestFanout = 8, 12
-	// maxRequestCount bounds the rounds of requests for one proposal.
-	maxRequestCount = 2
+	// A certificate is late after minLateIntervals block intervals, and not before a quorum's votes could have come.
+	minLateIntervals = 2
+	// Up to maxRequestedCertificates late certificates of a proposal are requested from voterFanout nodes that have
+	// voted for it, or else from requestFanout random ones.
+	maxRequestedCertificates   = 8
+	voterFanout, requestFanout = 2, 6
 )
 
 // waitingBlock is a proposal that is valid once the pool has a certificate for each of batches.
 type waitingBlock struct {
-	batches      []protocol.BatchHeader
-	parent       *protocol.BlockHeader
-	done         func(error)
-	requestCount int
+	view    uint64
+	batches []protocol.BatchHeader
+	parent  *protocol.BlockHeader
+	done    func(error)
 }
 
-// getLateDelay returns the time after which a proposal's missing certificate is late: the round trip to a quorum,
-// and at least a block interval.
 func (o *Orderer) getLateDelay() time.Duration {
-	return max(o.GetQuorumRoundTrip(), o.getBlockInterval())
+	return max(o.Consensus.GetQuorumRoundTrip()*5/4, minLateIntervals*o.getBlockInterval())
 }
 
-// getRequestInterval returns the time before and between the requests for a proposal's missing certificates.
-func (o *Orderer) getRequestInterval() time.Duration {
-	return max(o.GetQuorumRoundTrip()*3/4, o.getBlockInterval())
-}
-
+// awaitCertificates requests the certificates of block once they are late, and rejects it after as long again.
 func (o *Orderer) awaitCertificates(block *waitingBlock) {
 	o.waitingBlocks = append(o.waitingBlocks[max(len(o.waitingBlocks)+1-maxWaitingBlocks, 0):], block)
-	o.env.After(o.getRequestInterval(), func() { o.handleLateCertificates(block) })
+	o.env.After(o.getLateDelay(), func() { o.requestCertificates(block) })
+	o.env.After(2*o.getLateDelay(), func() {
+		if len(block.batches) > 0 {
+			o.waitingBlocks = slices.DeleteFunc(o.waitingBlocks, func(other *waitingBlock) bool { return other == block })
+			block.done(fmt.Errorf("%d announced batches have no certificate", len(block.batches)))
+		}
+	})
 	o.releaseWaitingBlocks()
-}
-
-// handleLateCertificates requests the certificates that block lacks, and rejects it if they do not come.
-func (o *Orderer) handleLateCertificates(block *waitingBlock) {
-	if len(block.batches) == 0 {
-		return
-	}
-	if block.requestCount == maxRequestCount {
-		o.waitingBlocks = slices.DeleteFunc(o.waitingBlocks, func(other *waitingBlock) bool { return other == block })
-		block.done(fmt.Errorf("no certificate for %d batches after %d requests", len(block.batches), block.requestCount))
-		return
-	}
-	if block.requestCount == 0 {
-		o.lateCertificates.Inc()
-	}
-	block.requestCount++
-	o.requestCertificates(block)
-	o.env.After(o.getRequestInterval(), func() { o.handleLateCertificates(block) })
 }
 
 // watchAnticipation charges the budget if a proposal with placeholders in view is not notarized within twice the
 // late delay. Every node sees that, also if the author has sent it the certificates and withheld them from others.
 func (o *Orderer) watchAnticipation(view uint64) {
 	o.env.After(2*o.getLateDelay(), func() {
-		if o.GetNotarizedView() < view {
+		if o.Consensus.GetNotarizedView() < view {
 			o.failures.chargeDelay(o.Chain.GetTip().Height)
 		}
 	})
 }
 
-// requestCertificates asks other consensus nodes for the certificates that block lacks. When an author or an
-// assembler fails after the announcement, only the other sites have the certificate.
+// requestCertificates asks other consensus nodes for the certificates that block lacks, unless f+1 votes stand in for
+// them. When an author or an assembler fails after the announcement, only the other sites have the certificate.
 func (o *Orderer) requestCertificates(block *waitingBlock) {
-	peers := slices.DeleteFunc(o.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == o.env.Self() })
+	if len(block.batches) == 0 {
+		return
+	}
+	o.lateCertificates.Inc()
+	peers, fanout := o.Consensus.ListVoters(block.view), voterFanout
+	if len(peers) > o.Committee.GetFaultBound(peer.Consensus) || o.Consensus.GetNotarizedView() >= block.view {
+		return
+	}
+	if len(peers) == 0 {
+		peers = slices.DeleteFunc(o.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == o.env.Self() })
+		fanout = requestFanout
+	}
 	o.env.Random().Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
 	for _, header := range block.batches[:min(len(block.batches), maxRequestedCertificates)] {
-		o.env.Send(&protocol.CertificateRequest{Header: header}, peers[:min(len(peers), requestFanout)]...)
+		o.env.Send(&protocol.CertificateRequest{Header: header}, peers[:min(len(peers), fanout)]...)
 	}
 }
 

@@ -210,6 +210,15 @@ func (e *Engine) GetNotarizedView() uint64 { return e.views.notarized.View }
 // GetQuorumRoundTrip returns the round trip to the farthest node of the nearest quorum, or 0 if that is unknown.
 func (e *Engine) GetQuorumRoundTrip() time.Duration { return e.pacemaker.roundTrips.quorum }
 
+// ListVoters returns the other nodes whose Notarize vote in view has arrived, if that view is open.
+func (e *Engine) ListVoters(view uint64) []peer.ID {
+	r := e.views.rounds[view]
+	if r == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(e.others), func(id peer.ID) bool { return !r.voters[Notarize].Has(id.Index) })
+}
+
 // NotifyWork tells the engine that Application.BuildBlock may now report work.
 func (e *Engine) NotifyWork() {
 	if e.awaitingWork {

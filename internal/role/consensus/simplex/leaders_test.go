@@ -39,9 +39,9 @@ func TestLeaderIsSkippedOnlyIfItsVoteWasOverdueBeforeItIsJudged(t *testing.T) {
 		firstDistance, lastDistance uint64
 		isSkipExpected              bool
 	}{
-		"overdue vote":                {3, 1, true},
-		"just recovered":              {5, 4, true},
-		"lagging after the judgement": {2, 2, false},
+		"overdue vote":   {3, 1, true},
+		"just recovered": {5, 4, true},
+		"no missed vote": {0, 0, false},
 	} {
 		f := newFixture(t)
 		leaderView := f.findTurn(6)
