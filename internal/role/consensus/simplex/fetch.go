@@ -188,12 +188,12 @@ func (f *fetcher) requestMissingBlocks() {
 	})
 }
 
-// requestAttestedBlock asks the voters for the lowest attested block that the node lacks, unless its proposal
+// requestAttestedBlock asks the voters for the attested block of the lowest view without a proposal, unless that
 // arrives within half a block interval.
 func (f *fetcher) requestAttestedBlock() {
 	for view := f.views.current; view <= f.views.current+lookahead; view++ {
 		id, found := f.views.findAttested(view)
-		if !found || f.blocks.pending[id] != nil {
+		if !found || f.blocks.pending[id] != nil || f.views.getProposal(view) != nil {
 			continue
 		}
 		r := f.views.rounds[view]

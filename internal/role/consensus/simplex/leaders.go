@@ -81,8 +81,12 @@ type notarizationTime struct {
 	at   time.Time
 }
 
-// recordNotarization is called with each new highest notarized view.
+// recordNotarization is called with each new highest notarized view. A failing view says nothing about the nodes
+// that did not vote there, because its leader or an ancestor's may have sent them another block.
 func (l *leaderReputation) recordNotarization(view uint64) {
+	if l.views.isFailing(view) || l.views.hasCast(Ballot{Kind: Nullify, View: view}) {
+		return
+	}
 	kept := l.notarizations[max(len(l.notarizations)-lookahead, 0):]
 	l.notarizations = append(kept, notarizationTime{view, l.env.Now()})
 }
