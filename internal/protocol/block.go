@@ -38,8 +38,8 @@ type Payload struct {
 	// Seal, if present, raises ChainState.SealedHeight.
 	Seal      *Seal
 	Decisions []CertifiedDecision
-	// SilenceReports is empty, or holds a quorum of reports that replace ChainState.Demoted.
-	SilenceReports []SilenceReport
+	// DemotionReports is empty, or holds the executors' reports that replace ChainState.Demoted.
+	DemotionReports []DemotionReport
 }
 
 // Code implements wire.Coder.
@@ -47,7 +47,7 @@ func (p *Payload) Code(c *wire.Codec) {
 	wire.List(c, &p.Batches, MaxBlockBatches)
 	wire.Optional(c, &p.Seal)
 	wire.List(c, &p.Decisions, MaxBlockDecisions)
-	wire.List(c, &p.SilenceReports, MaxRoleSize)
+	wire.List(c, &p.DemotionReports, MaxRoleSize)
 }
 
 // CountTransactions returns the number of transactions in Batches.

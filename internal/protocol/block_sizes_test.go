@@ -46,7 +46,7 @@ func TestLongestEncodingsFitTheirBounds(t *testing.T) {
 		reflect.TypeFor[[]Void]():              MaxVoids,
 		reflect.TypeFor[[]BatchHeader]():       MaxBlockBatches,
 		reflect.TypeFor[[]CertifiedDecision](): MaxBlockDecisions,
-		reflect.TypeFor[[]SilenceReport]():     MaxRoleSize,
+		reflect.TypeFor[[]DemotionReport]():    MaxRoleSize,
 		reflect.TypeFor[[]ChunkEffects]():      0,
 		reflect.TypeFor[[]Batch]():             MaxBatchTransactions,
 		reflect.TypeFor[[]RawTransaction]():    1,

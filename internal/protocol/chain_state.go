@@ -1,9 +1,9 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 
-	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/wire"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -14,8 +14,6 @@ const (
 	MaxBlockDecisions = 8
 	// MaxVoids bounds ChainState.Voids.
 	MaxVoids = 4096
-	// MaxReportAge is the number of heights for which a SilenceReport is usable.
-	MaxReportAge = 200
 )
 
 // Void names an ordered batch that all nodes skip.
@@ -153,38 +151,26 @@ func (c *Committee) ComputeChainState(parent *BlockHeader, payload *Payload) (Ch
 		}
 		chainState = chainState.ApplyDecision(certified.Decision, parent.Height+1)
 	}
-	if len(payload.SilenceReports) > 0 {
-		if len(payload.SilenceReports) < c.GetQuorum() {
-			return ChainState{}, newInvalidError("silence reports: found %d, expected %d", len(payload.SilenceReports), c.GetQuorum())
+	if len(payload.DemotionReports) > 0 {
+		if err := c.checkDemotionReports(payload.DemotionReports, parent.Height); err != nil {
+			return ChainState{}, err
 		}
-		previous := -1
-		for _, report := range payload.SilenceReports {
-			if report.Signer.Index <= previous || report.Height > parent.Height || parent.Height-report.Height > MaxReportAge {
-				return ChainState{}, newInvalidError("silence report of node %d at height %d", report.Signer.Index, report.Height)
-			}
-			previous = report.Signer.Index
-		}
-		chainState.Demoted = c.ComputeDemoted(payload.SilenceReports, chainState.ConvictedVerifiers)
+		chainState.Demoted = c.ComputeDemoted(payload.DemotionReports, chainState.ConvictedVerifiers)
 	}
 	return chainState, nil
 }
 
-// VerifyPayloadSignatures verifies the decisions and silence reports of payload. The caller
+// VerifyPayloadSignatures verifies the decisions and demotion reports of a proposed payload. The caller
 // verifies the seal, which it usually has seen before.
 func (c *Committee) VerifyPayloadSignatures(payload *Payload) error {
+	return cmp.Or(c.verifyDecisions(payload), c.verifyDemotionReports(payload.DemotionReports))
+}
+
+func (c *Committee) verifyDecisions(payload *Payload) error {
 	for _, certified := range payload.Decisions {
 		if err := c.VerifyQuorum(c.MakeDecisionStatement(certified.Decision), certified.Quorum); err != nil {
 			return err
 		}
-	}
-	var batch eddsa.Batch
-	for _, report := range payload.SilenceReports {
-		if err := c.addSignatures(&batch, peer.Consensus, c.MakeSilenceStatement(&report), []NodeSignature{report.Signer}); err != nil {
-			return err
-		}
-	}
-	if allValid, _ := batch.Verify(); !allValid {
-		return newInvalidError("silence report signature")
 	}
 	return nil
 }

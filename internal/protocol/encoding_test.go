@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"bytes"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -21,9 +22,9 @@ import (
 var codedValues = []wire.Coder{
 	&SubmitRequest{}, &SubmitReply{}, &BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
 	&MissingBatch{}, &BatchOutcomes{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
-	&SignedResult{}, &DrawShare{}, &DrawNotice{}, &VerifierReport{}, &SupplyPromise{}, &ChunkPush{}, &VerifyRequest{}, &SilentVerifiers{},
-	&Decline{}, &CertificateRequest{},
-	&ChunkRequest{}, &ChunkReply{}, &Approval{}, &Challenge{}, &WorkReveal{}, &RelayOffer{}, &RelayRequest{}, &RelayAcknowledgement{}, &RelayedPush{},
+	&SignedResult{}, &DrawShare{}, &ApprovalSums{}, &VerifierReport{}, &SupplyOffer{}, &ChunkPush{}, &VerifyRequest{}, &DemotionReport{},
+	&CertificateRequest{},
+	&ChunkRequest{}, &ChunkReply{}, &Challenge{}, &TagAccusation{}, &RelayOffer{}, &RelayRequest{}, &RelayAcknowledgement{}, &RelayedPush{},
 	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{}, &Transition{},
 }
 
@@ -170,13 +171,15 @@ func TestLargestMessagesFitMaxBytes(t *testing.T) {
 	for range MaxVoids {
 		chainState.Voids = append(chainState.Voids, Void{Height: 1 << 63, BatchIndex: MaxBlockBatches - 1})
 	}
-	relayed := RelayedPush{Push: &ChunkPush{Ticket: ticket, Data: data[:MaxRelayedDataBytes], Seal: Seal{Header: header}}}
+	relayed := RelayedPush{Push: &ChunkPush{Ticket: ticket, Data: data[:MaxRelayedDataBytes]}}
 	recipients := slices.Repeat([]RelayRecipient{{Index: MaxRoleSize, Address: data[:MaxRelayAddressBytes]}}, MaxRelayRecipients)
 	for _, message := range []node.Message{
 		&relayed, &RelayRequest{Recipients: recipients, Relayed: relayed},
 		&SubmitRequest{Transactions: transactions}, &BatchOffer{Batch: NewBatch(0, 0, transactions)}, &BatchReply{Batch: NewBatch(0, 0, transactions)},
-		&SignedResult{Result: result}, &VerifyRequest{Ticket: ticket}, &ChunkPush{Ticket: ticket, Data: data, Seal: Seal{Header: header}},
-		&ChunkReply{Data: data}, &Challenge{Ticket: ticket, Data: data}, &WorkReveal{WorkDigests: make([]Hash, MaxBlockBatches)},
+		&SignedResult{Result: result}, &VerifyRequest{Ticket: ticket}, &ChunkPush{Ticket: ticket, Data: data},
+		&ChunkReply{Data: data}, &Challenge{Ticket: ticket, Data: data},
+		&TagAccusation{Tags: slices.Repeat([]AccusedTag{{Work: &WorkProof{Header: header, Proof: ticket.Proof}}}, MaxAccusedTags)},
+		&VerifierReport{Routes: slices.Repeat([]ExecutorRoute{{MaxRoleSize, math.MaxUint16}}, MaxRoleSize), Approval: &Approval{}},
 		&ChainStatus{Tip: BlockHeader{ChainState: chainState}, Finalization: QuorumSignature{Signers: all}, Seal: Seal{Header: header}},
 	} {
 		if size := len(wire.Encode(message)); size > message.Spec().MaxBytes {

@@ -52,7 +52,7 @@ const (
 	DomainChallenge
 	DomainSeal
 	DomainDecision
-	DomainSilenceReport
+	DomainDemotionReport
 	DomainSponsorship
 	DomainTime
 )

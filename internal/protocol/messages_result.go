@@ -4,7 +4,6 @@ import (
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/wire"
-	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // SignedResult carries a result from an executor to every consensus node. It is repeated until the
@@ -42,27 +41,24 @@ func (m *DrawShare) Code(c *wire.Codec) {
 	m.Hint.Code(c)
 }
 
-// DrawNotice carries a draw from an executor to the candidate aggregators, and with each repeated
-// SignedResult to every consensus node.
-type DrawNotice struct {
+// ApprovalSums carries the verified approvals of a result from an executor to every consensus node, which has
+// the rest of the ApprovedResult from SignedResult messages.
+type ApprovalSums struct {
 	Height   uint64
 	ResultID Hash
 	Draw     bls.Signature
-	Plan     VerificationPlan
-	// Substitutes holds the consensus nodes that aggregate beside slow or silent ones of round 0.
-	Substitutes bitmap.Bitmap
+	Sums     []QuorumSignature
 }
 
 // Spec implements node.Message.
-func (*DrawNotice) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 18, MaxBytes: 3 << 10} }
+func (*ApprovalSums) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 18, MaxBytes: 512 << 10} }
 
 // Code implements wire.Coder.
-func (m *DrawNotice) Code(c *wire.Codec) {
+func (m *ApprovalSums) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	m.ResultID.Code(c)
 	m.Draw.Code(c)
-	m.Plan.Code(c)
-	m.Substitutes.Code(c)
+	wire.List(c, &m.Sums, maxApprovalGroups)
 }
 
 // ChunkPush carries a chunk from an executor to a verifier that it supplies.
@@ -70,11 +66,8 @@ type ChunkPush struct {
 	Ticket ChunkTicket
 	// Data is an encoded ChunkData.
 	Data []byte
-	// Seal is the executor's latest, which ends the verifier's waiting work up to its height.
-	Seal Seal
-	// Substitutes is that of the DrawNotice, and Slow and TimeLimitMs are those of its plan.
-	Substitutes, Slow bitmap.Bitmap
-	TimeLimitMs       uint16
+	// IsHedge means that the chunk needs this verifier in place of a failed one.
+	IsHedge bool
 }
 
 // Spec implements node.Message.
@@ -86,19 +79,15 @@ func (*ChunkPush) Spec() wire.MessageSpec {
 func (m *ChunkPush) Code(c *wire.Codec) {
 	m.Ticket.Code(c)
 	c.Bytes(&m.Data, MaxChunkDataBytes)
-	m.Seal.Code(c)
-	m.Substitutes.Code(c)
-	m.Slow.Code(c)
-	wire.Uint(c, &m.TimeLimitMs)
+	c.Bool(&m.IsHedge)
 }
 
-// VerifyRequest is an aggregator's request for a verifier's approval that no push has produced.
+// VerifyRequest is an executor's request for an approval that no push has produced. Beyond the first stage, a
+// verifier runs the chunk once f+1 executors have requested it.
 type VerifyRequest struct {
 	Ticket ChunkTicket
-	// IsPushOverdue means that the verifier was planned, and that others have long answered their pushes.
-	IsPushOverdue bool
-	// IsRequired means that the aggregator accepts no Decline.
-	IsRequired bool
+	// IsRepeated means that sealing has stalled. The verifier then runs the chunk for one executor, in idle time.
+	IsRepeated bool
 }
 
 // Spec implements node.Message.
@@ -107,8 +96,7 @@ func (*VerifyRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 22
 // Code implements wire.Coder.
 func (m *VerifyRequest) Code(c *wire.Codec) {
 	m.Ticket.Code(c)
-	c.Bool(&m.IsPushOverdue)
-	c.Bool(&m.IsRequired)
+	c.Bool(&m.IsRepeated)
 }
 
 // ChunkReference identifies a chunk of a result.
@@ -160,8 +148,7 @@ func (m *ChunkReply) Code(c *wire.Codec) {
 	c.Bytes(&m.Data, MaxChunkDataBytes)
 }
 
-// Approval goes from a verifier to the first aggregators and to any other sender of a
-// VerifyRequest.
+// Approval is a verifier's claim that a chunk is correct. It reaches the executors in a VerifierReport.
 type Approval struct {
 	Height       uint64
 	ResultID     Hash
@@ -171,9 +158,6 @@ type Approval struct {
 	TagSignature eddsa.Signature
 	Hint         bls.Hint
 }
-
-// Spec implements node.Message.
-func (*Approval) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 25, MaxBytes: 256} }
 
 // Code implements wire.Coder.
 func (m *Approval) Code(c *wire.Codec) {
@@ -192,8 +176,7 @@ func (m *Approval) CodeStored(c *wire.Codec) {
 }
 
 // Challenge is a verifier's signed claim that Data, which has the committed DataHash, does not
-// yield the chunk. It has the recipients of an Approval, and they forward it to the other consensus
-// nodes as proof.
+// yield the chunk. It goes to a few consensus nodes, which forward it to the others as proof.
 type Challenge struct {
 	Ticket     ChunkTicket
 	Data       []byte
@@ -210,20 +193,4 @@ func (m *Challenge) Code(c *wire.Codec) {
 	m.Ticket.Code(c)
 	c.Bytes(&m.Data, MaxChunkDataBytes)
 	m.Challenger.Code(c)
-}
-
-// WorkReveal carries the chunks' work digests from an executor to the first aggregators after the
-// seal, so that they can check the tags.
-type WorkReveal struct {
-	Height      uint64
-	WorkDigests []Hash
-}
-
-// Spec implements node.Message.
-func (*WorkReveal) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 27, MaxBytes: 20 << 10} }
-
-// Code implements wire.Coder.
-func (m *WorkReveal) Code(c *wire.Codec) {
-	wire.Uint(c, &m.Height)
-	wire.List(c, &m.WorkDigests, MaxBlockBatches)
 }

@@ -122,9 +122,9 @@ func certifyDecision(kind DecisionKind, height uint64, index int) CertifiedDecis
 	return CertifiedDecision{Decision: decision, Quorum: signByVotes(peer.Consensus, committee.MakeDecisionStatement(decision), 0, 1, 2)}
 }
 
-func makeReport(signer int, height uint64, silent ...int) SilenceReport {
-	report := SilenceReport{Height: height, Silent: bitmap.New(silent...)}
-	report.Signer = signByNodes(peer.Consensus, committee.MakeSilenceStatement(&report), signer)[0]
+func makeReport(signer int, height uint64, flagged ...int) DemotionReport {
+	report := DemotionReport{Height: height, Flagged: bitmap.New(flagged...)}
+	report.Signer = signByNodes(peer.Executor, committee.MakeDemotionStatement(&report), signer)[0]
 	return report
 }
 
@@ -136,7 +136,10 @@ func TestPayloadRules(t *testing.T) {
 		Decisions: []CertifiedDecision{
 			certifyDecision(VoidBatch, 13, 1), certifyDecision(KeepHeight, 13, 2), certifyDecision(ConvictWrongResult, 0, 4), certifyDecision(ConvictWrongApproval, 0, 9),
 		},
-		SilenceReports: []SilenceReport{makeReport(0, 300, 1, 2), makeReport(1, 300-MaxReportAge, 2), makeReport(3, 300)},
+		DemotionReports: []DemotionReport{
+			makeReport(0, 300, 1, 2), makeReport(1, 300-MaxReportAge, 1, 2), makeReport(3, 300, 1, 2), makeReport(4, 300, 2),
+			makeReport(5, 300), makeReport(6, 300), makeReport(9, 300),
+		},
 	}
 	expected := ChainState{
 		SealedHeight: 12, KeptHeight: 13, Voids: []Void{{Height: 13}, {Height: 13, BatchIndex: 1}},
@@ -164,11 +167,11 @@ func TestPayloadRules(t *testing.T) {
 		"decision without quorum": func(p *Payload) {
 			p.Decisions[0].Quorum = signByVotes(peer.Consensus, committee.MakeDecisionStatement(p.Decisions[0].Decision), 0, 1)
 		},
-		"too few reports": func(p *Payload) { p.SilenceReports = p.SilenceReports[1:] },
-		"repeated report": func(p *Payload) { p.SilenceReports[1] = p.SilenceReports[0] },
-		"old report":      func(p *Payload) { p.SilenceReports[1] = makeReport(1, 299-MaxReportAge) },
-		"future report":   func(p *Payload) { p.SilenceReports[1] = makeReport(1, 301) },
-		"altered report":  func(p *Payload) { p.SilenceReports[2].Silent.Set(1) },
+		"too few reports": func(p *Payload) { p.DemotionReports = p.DemotionReports[1:] },
+		"repeated report": func(p *Payload) { p.DemotionReports[1] = p.DemotionReports[0] },
+		"old report":      func(p *Payload) { p.DemotionReports[1] = makeReport(1, 299-MaxReportAge) },
+		"future report":   func(p *Payload) { p.DemotionReports[1] = makeReport(1, 301) },
+		"altered report":  func(p *Payload) { p.DemotionReports[2].Flagged.Set(3) },
 	})
 	if !slices.Equal(wire.Encode(parent), parentEncoding) {
 		t.Fatal("ComputeChainState modified the parent")
@@ -180,7 +183,9 @@ func TestAtMostFVerifiersAreDemoted(t *testing.T) {
 	for index := range all {
 		all[index] = index
 	}
-	demoted := committee.ComputeDemoted([]SilenceReport{makeReport(0, 0, all...), makeReport(1, 0, all...), makeReport(2, 0, 62)}, bitmap.New(63))
+	demoted := committee.ComputeDemoted([]DemotionReport{
+		makeReport(0, 0, all...), makeReport(1, 0, all...), makeReport(2, 0, all...), makeReport(3, 0, all...), makeReport(4, 0, 62),
+	}, bitmap.New(63))
 	if demoted.Count() != committee.GetFaultBound(peer.Verifier) || !demoted.Has(62) || !demoted.Has(63) {
 		t.Fatalf("demoted %v, expected f verifiers that include the convicted and the most reported", slices.Collect(demoted.All()))
 	}

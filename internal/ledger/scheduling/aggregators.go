@@ -5,7 +5,6 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // candidateRoundCount is the number of rounds from which the first aggregators of a height can come.
@@ -21,31 +20,4 @@ func ListCandidateAggregators(committee *protocol.Committee, height uint64) (can
 		}
 	}
 	return candidates
-}
-
-// ChooseSubstitutes returns the first responsive candidate from the part of each aggregator of round 0
-// that is not responsive. A substitute joins that aggregator, so executors need not agree on it.
-func ChooseSubstitutes(committee *protocol.Committee, height uint64, isResponsive func(peer.ID) bool) (substitutes bitmap.Bitmap) {
-	for part := range committee.ListAggregators(height, 0) {
-		for round := range candidateRoundCount {
-			if id := committee.ListAggregators(height, round)[part]; isResponsive(id) {
-				if round > 0 {
-					substitutes.Set(id.Index)
-				}
-				break
-			}
-		}
-	}
-	return substitutes
-}
-
-// ListFirstAggregators returns the aggregators of round 0, and the candidates in substitutes.
-func ListFirstAggregators(committee *protocol.Committee, height uint64, substitutes bitmap.Bitmap) []peer.ID {
-	first := committee.ListAggregators(height, 0)
-	if substitutes == nil {
-		return first
-	}
-	return slices.DeleteFunc(ListCandidateAggregators(committee, height), func(id peer.ID) bool {
-		return !substitutes.Has(id.Index) && !slices.Contains(first, id)
-	})
 }

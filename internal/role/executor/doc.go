@@ -10,15 +10,16 @@
 //	SignedResult   to every consensus node   after each block; repeated until the seal
 //	SyncNotice     to the height's combiners after a finalized block is synced; see package chaincopy
 //	DrawShare      from consensus nodes      combined into the draw; may precede the own result
-//	DrawNotice     to candidate aggregators  with the plan; and to every consensus node with each repeat
-//	VerifierReport from verifiers            their load and preferred supplier; see package scheduling
-//	SupplyPromise  between executors         for each result that precedes its draw
-//	SilentVerifiers to every consensus node  those that stopped reporting
+//	SupplyOffer    between executors         for each result that precedes its draw
 //	ChunkPush      to supplied verifiers     right after the draw
 //	RelayRequest   to workers                at a high rate, a ChunkPush to forward; see RelayOffer
+//	VerifierReport from verifiers            an approval, or a heartbeat; see package aggregation
+//	VerifyRequest  to verifiers              for an approval that no push has produced
+//	ApprovalSums   to every consensus node   once every chunk has passed
+//	DemotionReport to every consensus node   the verifiers that are dead or late
 //	ChunkRequest   from verifiers, gateways  unsealed or recently sealed chunks; see ChunkReply
 //	MissingBatch   to every consensus node   while nobody serves an ordered batch
-//	WorkReveal     to the first aggregators  after the seal, from two executors per height
+//	TagAccusation  to every consensus node   the wrong tags of a sealed result
 //
 // # Early execution
 //

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/executor/aggregation"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/trace"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -60,14 +61,15 @@ type Executor struct {
 	// reportConflict is called when the sealed result contradicts the own one for the same input.
 	reportConflict func(error)
 
-	blocks   blockQueue
-	early    earlyQueue
-	results  resultList
-	signer   *signer
-	drawer   *drawer
-	supplier *supplier
-	chunks   *chunkServer
-	metrics  *metrics
+	blocks     blockQueue
+	early      earlyQueue
+	results    resultList
+	signer     *signer
+	drawer     *drawer
+	supplier   *supplier
+	aggregator *aggregation.Aggregator
+	chunks     *chunkServer
+	metrics    *metrics
 }
 
 // Start restores the executor's state from disk and starts it.
@@ -92,7 +94,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 		return nil, err
 	}
 	e.chainCopy, err = chaincopy.OpenBlockCopy(env, chaincopy.BlockCopyConfig{
-		Committee: config.Committee, GetSeal: e.primary.GetSeal, GetSealedHeight: e.primary.GetNetworkHeight,
+		Committee: config.Committee, GetSeal: e.primary.GetSeal, GetSealedHeight: e.primary.GetSettledHeight,
 	})
 	if err != nil {
 		return nil, err
@@ -107,7 +109,11 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start batch holder: %w", err)
 	}
-	e.supplier = newSupplier(env, &config, e.primary)
+	e.aggregator = aggregation.Start(env, aggregation.Config{
+		Committee: config.Committee, NodeKey: config.Identity.NodeKey,
+		GetTip: e.primary.Follower().GetTip, GetSealedHeight: e.primary.GetSettledHeight,
+	})
+	e.supplier = newSupplier(env, &config, e.primary, e.aggregator)
 	e.drawer = newDrawer(env, config.Committee, e.primary, &e.results, e.handleDraw)
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
 	e.early = newEarlyQueue()
@@ -147,11 +153,19 @@ func (e *Executor) handleBatch(batch *protocol.Batch) {
 func (e *Executor) handleDraw(r *result) {
 	trace.Record(e.env, trace.Drawn, r.getHeight())
 	e.metrics.drawTimer.Observe(e.env.Now().Sub(r.readyAt))
-	e.supplier.pushChunks(r)
-	e.env.Send(r.makeDrawNotice(), e.listNotified(r)...)
+	suppliers := e.supplier.pushChunks(r)
+	e.aggregator.AddResult(&aggregation.DrawnResult{
+		ID: r.id, Assignment: r.draw.assignment, Tickets: r.draw.tickets, WorkDigests: r.output.WorkDigests,
+		Suppliers: suppliers,
+		PushChunk: func(chunkIndex int, verifiers []peer.ID) {
+			push := &protocol.ChunkPush{Ticket: r.draw.tickets[chunkIndex], Data: r.output.ChunkData[chunkIndex], IsHedge: true}
+			e.env.Go(func() { e.env.Send(push, verifiers...) }, nil)
+		},
+	})
 }
 
 func (e *Executor) handleSealed(sealed *replica.Sealed) {
+	e.aggregator.HandleSealed(&sealed.Block.Record.Approved.Result.Header)
 	e.holder.SettleBlock(sealed.Block.Block.Header.Height, sealed.Block.Effects)
 	if e.results.getResult(sealed.Block.Block.Header.Height) == nil {
 		e.engine.SkipBlock(sealed.Block.Effects)
@@ -163,29 +177,22 @@ func (e *Executor) handleSealed(sealed *replica.Sealed) {
 func (e *Executor) releaseHeight(height uint64) {
 	e.blocks.removeBlock(height)
 	e.drawer.releaseHeight(height)
+	e.aggregator.ReleaseThrough(height)
 	if r := e.results.takeSealed(height); r != nil {
 		e.signer.recordSeal(r)
 		e.chunks.cacheSealed(r)
 		if len(r.output.ChunkData) > 0 {
 			e.metrics.sealTimer.Observe(e.env.Now().Sub(r.finalizedAt))
-			e.revealWork(r)
 		}
 	}
 	e.chunks.answerWaiting(height)
 	e.signer.pruneRecords(e.primary.GetDurableSeal().Header.Height)
 }
 
-// revealWork sends the work digests of a sealed result, if this is one of its two revealers.
-func (e *Executor) revealWork(r *result) {
-	executorCount := uint64(len(e.config.Committee.Executors))
-	offset := (r.getHeight() + uint64(e.env.Self().Index)) % executorCount
-	if offset == 0 || offset == executorCount/2 {
-		reveal := &protocol.WorkReveal{Height: r.getHeight(), WorkDigests: r.output.WorkDigests}
-		e.env.Send(reveal, e.config.Committee.ListAggregators(r.getHeight(), 0)...)
-	}
+func (e *Executor) handleRollback(height uint64) {
+	e.results.discardAbove(height)
+	e.aggregator.DiscardAbove(height)
 }
-
-func (e *Executor) handleRollback(height uint64) { e.results.discardAbove(height) }
 
 func (e *Executor) handleConflict(own, sealed *protocol.ResultHeader) {
 	if own.HasSameInput(sealed) {

@@ -11,9 +11,10 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire/bitmap"
+	"github.com/stretchr/testify/require"
 )
 
-func TestResultIsSignedDrawnServedAndRevealed(t *testing.T) {
+func TestResultIsSignedDrawnAndServed(t *testing.T) {
 	n := newNetwork(t)
 	verifier, supplier := n.verifier.ID(), n.nodes[3].ID()
 	// The supplier must fetch a batch, so the shares and a chunk request precede its result.
@@ -31,10 +32,8 @@ func TestResultIsSignedDrawnServedAndRevealed(t *testing.T) {
 		if ids := n.listSignedIDs(index, 1); !slices.Equal(ids, []protocol.Hash{request.ResultID}) {
 			t.Fatalf("executor %d signed %v, expected %s once", index, ids, request.ResultID)
 		}
-		notices := listSent[*protocol.DrawNotice](n, index, n.committee.ListAggregators(1, 0)[0])
-		if len(notices) != 1 || n.committee.VerifyDraw(request.ResultID, notices[0].Draw) != nil {
-			t.Fatalf("executor %d sent %d draw notices, expected a valid one", index, len(notices))
-		}
+		draw := n.executors[index].results.getResult(1).draw
+		require.NoError(t, n.committee.VerifyDraw(request.ResultID, draw.tickets[0].Draw))
 		for _, id := range n.committee.ListIDs(peer.Consensus)[1:] {
 			if e := n.executors[index]; e.drawer.bans.IsBanned(e.env, id) {
 				t.Fatalf("executor %d ignores the shares of %s, expected at most consensus node 0", index, id)
@@ -56,17 +55,6 @@ func TestResultIsSignedDrawnServedAndRevealed(t *testing.T) {
 		return bytes.Equal(reply.Data, data)
 	}) {
 		t.Errorf("found %d chunk replies, expected the chunk before and after the seal, then an empty one", len(replies))
-	}
-	revealCount := 0
-	for index := range n.nodes {
-		for _, reveal := range listSent[*protocol.WorkReveal](n, index, n.committee.ListAggregators(1, 0)[0]) {
-			if slices.Equal(reveal.WorkDigests, output.WorkDigests) {
-				revealCount++
-			}
-		}
-	}
-	if revealCount != 2 {
-		t.Errorf("revealCount=%d, expected 2", revealCount)
 	}
 }
 

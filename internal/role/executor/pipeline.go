@@ -211,7 +211,7 @@ func (e *Executor) finishExecution(r *result) {
 	if r.getHeight() > e.primary.GetSettledHeight() {
 		e.signer.signResult(r)
 		if !e.drawer.hasQuorum(r) {
-			e.supplier.promiseChunks(r)
+			e.supplier.offerChunks(r)
 		}
 	}
 	e.metrics.executedHeight.Set(float64(r.getHeight()))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -95,15 +94,12 @@ func startRelay(env node.Env, config *Config) *relay {
 }
 
 // sendChunks calls makeDelivery for each index below chunkCount, off the loop, and sends the results.
-// Each recipient is in one of groups, which get their direct pushes in order.
-func (r *relay) sendChunks(chunkCount int, groups []bitmap.Bitmap, makeDelivery func(chunkIndex int) delivery, done func()) {
-	for _, group := range groups {
-		r.supplied = r.supplied.Union(group)
-	}
+// Each recipient is in supplied.
+func (r *relay) sendChunks(chunkCount int, supplied bitmap.Bitmap, makeDelivery func(chunkIndex int) delivery) {
+	r.supplied = r.supplied.Union(supplied)
 	round, routes, byteCount := r.openRound(chunkCount), slices.Clone(r.routes), 0
 	relayed := make([]delivery, chunkCount)
 	r.env.Go(func() {
-		direct := make([]delivery, chunkCount)
 		for index := range relayed {
 			d := makeDelivery(index)
 			byteCount += len(d.recipients) * len(d.push.Data)
@@ -112,26 +108,15 @@ func (r *relay) sendChunks(chunkCount int, groups []bitmap.Bitmap, makeDelivery 
 				r.sendRequest(relayed[index], round, index)
 			}
 			d.recipients = slices.DeleteFunc(d.recipients, func(id peer.ID) bool { return slices.Contains(relayed[index].recipients, id) })
-			direct[index] = d
-		}
-		for _, group := range groups {
-			r.pushDirectly(direct, group)
+			if len(d.recipients) > 0 {
+				r.env.Send(d.push, d.recipients...)
+			}
 		}
 	}, func() {
 		r.intervalBytes += byteCount
 		r.pushedBytes.Add(float64(byteCount))
 		r.env.After(relayTimeout, func() { r.checkRound(round, relayed, 1) })
-		done()
 	})
-}
-
-// pushDirectly sends deliveries to their recipients in group. It is safe for use off the loop.
-func (r *relay) pushDirectly(deliveries []delivery, group bitmap.Bitmap) {
-	for _, d := range deliveries {
-		if recipients := slices.DeleteFunc(slices.Clone(d.recipients), func(id peer.ID) bool { return !group.Has(id.Index) }); len(recipients) > 0 {
-			r.env.Send(d.push, recipients...)
-		}
-	}
 }
 
 // chooseWorker returns the largest part of d that one worker reaches, preferring the first from
@@ -252,10 +237,10 @@ func (r *relay) setRoute(verifier peer.ID, workerIndex int, isUsable bool) {
 	}
 }
 
-// dropSilentRoutes forgets the routes to silent verifiers, which no longer admit the workers if they restart.
-func (r *relay) dropSilentRoutes(view scheduling.View) {
-	for verifier := range min(len(view), len(r.routes)) {
-		if view[verifier] == nil {
+// dropRoutes forgets the routes to silent verifiers, which no longer admit the workers if they restart.
+func (r *relay) dropRoutes(silent bitmap.Bitmap) {
+	if r.routes != nil {
+		for verifier := range silent.All() {
 			r.routes[verifier] = 0
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/role/worker"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -63,8 +64,8 @@ func newRelayNetwork(t *testing.T, thresholdBytes int) *relayNetwork {
 		})
 	}
 	n.world.AddObserver(func(from, _ peer.ID, message node.Message) {
-		if approval, isApproval := message.(*protocol.Approval); isApproval && approval.Height > 0 {
-			n.approvalTimes[[2]int{from.Index, approval.ChunkIndex}] = n.world.Now()
+		if report, isReport := message.(*protocol.VerifierReport); isReport && report.Approval != nil {
+			n.approvalTimes[[2]int{from.Index, report.Approval.ChunkIndex}] = n.world.Now()
 		}
 	})
 	n.runFor(2 * time.Second)
@@ -146,8 +147,8 @@ func TestFailedWorkerCostsOneTimeout(t *testing.T) {
 			n, begin, end := newRelayNetwork(t, 0), fault[0], fault[1]
 			n.requireRelayed(n.supplyBlocks(4))
 			begin(n.workers[0])
-			if traffic := n.supplyBlock(); traffic.maxDelay < relayTimeout {
-				t.Fatalf("traffic=%+v, expected a timeout of the failed worker", traffic)
+			if traffic := n.supplyBlock(); traffic.directCounts == [4]int{} {
+				t.Fatalf("traffic=%+v, expected direct pushes after a timeout of the failed worker", traffic)
 			}
 			n.requireRelayed(n.supplyBlock())
 			begin(n.workers[1])
@@ -173,7 +174,11 @@ func TestSlowAcknowledgementsCauseNoDirectPushes(t *testing.T) {
 				return 0
 			})
 			for range 4 {
-				n.requireRelayed(n.supplyBlock())
+				n.supplyBlock()
+			}
+			for _, sent := range n.sent {
+				push, isPush := sent.message.(*protocol.ChunkPush)
+				require.False(t, isPush && !push.IsHedge, "%s got a direct push", sent.to)
 			}
 		})
 	}

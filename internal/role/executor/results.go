@@ -37,10 +37,6 @@ func newResult(output *execution.Output, executedAt time.Time) *result {
 
 func (r *result) getHeight() uint64 { return r.output.Executed.Result.Header.Height }
 
-func (r *result) makeDrawNotice() *protocol.DrawNotice {
-	return &protocol.DrawNotice{Height: r.getHeight(), ResultID: r.id, Draw: r.draw.signature, Plan: r.draw.plan, Substitutes: r.draw.substitutes}
-}
-
 // resultList holds the unsealed results, at consecutive heights.
 type resultList struct {
 	results   []*result

@@ -89,9 +89,6 @@ func (s *signer) signResult(r *result) {
 
 func (s *signer) sendResult(r *result) {
 	s.env.Send(r.signed, s.consensus...)
-	if r.draw != nil && r.sendCount > 0 {
-		s.env.Send(r.makeDrawNotice(), s.consensus...)
-	}
 	r.sentAt = s.env.Now()
 	r.repeatAt = r.sentAt.Add(backoff.ComputeDelay(max(3*s.sealDelay, minRepeatDelay), r.sendCount, maxRepeatDelay))
 	r.sendCount++

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/execution"
-	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -19,14 +18,21 @@ import (
 // supplyNetwork has scripted verifiers that repeat their reports.
 type supplyNetwork struct {
 	*network
-	reports   []protocol.VerifierReport
-	suppliers []scheduling.Suppliers
+	reports []protocol.VerifierReport
+	// suppliers holds the order of the executors in each report.
+	suppliers [][]int
 }
 
 func newSupplyNetwork(t *testing.T) *supplyNetwork {
 	n := &supplyNetwork{network: newNetwork(t)}
-	n.reports, n.suppliers = make([]protocol.VerifierReport, len(n.committee.Verifiers)), scheduling.AssignSuppliers(n.committee)
+	n.reports = make([]protocol.VerifierReport, len(n.committee.Verifiers))
 	for _, id := range n.committee.ListIDs(peer.Verifier) {
+		n.suppliers = append(n.suppliers, nil)
+		for offset := range n.nodes {
+			executor := (id.Index + offset) % len(n.nodes)
+			n.suppliers[id.Index] = append(n.suppliers[id.Index], executor)
+			n.reports[id.Index].Routes = append(n.reports[id.Index].Routes, protocol.ExecutorRoute{Executor: executor})
+		}
 		env := n.world.AddNode(id, nil).Env()
 		node.Repeat(env, 10*time.Millisecond, func() { env.Send(&n.reports[id.Index], n.committee.ListIDs(peer.Executor)...) })
 	}
@@ -62,22 +68,10 @@ func (n *supplyNetwork) requireSuppliers(ranks map[int]int) {
 	}
 }
 
-func TestFaultyVerifiersCannotTakeTheSupplierOfAnother(t *testing.T) {
+func TestEachVerifierIsSuppliedByItsFirstExecutor(t *testing.T) {
 	n := newSupplyNetwork(t)
-	ranks := map[int]int{}
-	// All others ask for the supplier of verifier 0, which then restarts and hears them first.
-	target := n.suppliers[0][0]
-	for verifier := 1; verifier < len(n.reports); verifier++ {
-		rank := slices.Index(n.suppliers[verifier], target)
-		n.reports[verifier].SupplierRank, ranks[verifier] = uint16(rank), rank%len(n.suppliers[verifier].ListEligible())
-	}
-	n.world.SetFilter(func(from, _ peer.ID, _ node.Message) bool { return from != n.verifier.ID() })
-	n.nodes[target].Restart()
-	n.runFor(time.Second)
-	n.world.SetFilter(nil)
-	n.runFor(3 * time.Second)
 	n.drawBlock()
-	n.requireSuppliers(ranks)
+	n.requireSuppliers(nil)
 }
 
 func TestBackupPushesAtTheDrawInPlaceOfStoppedExecutor(t *testing.T) {
@@ -113,16 +107,6 @@ func TestExecutorThatFinishesAfterTheDrawPushesNothing(t *testing.T) {
 	n.requireSuppliers(map[int]int{0: 1})
 }
 
-func TestTrailingExecutorKeepsItsVerifiersWhileAnotherIsRejected(t *testing.T) {
-	n := newSupplyNetwork(t)
-	n.reports[1].SupplierRank = 1
-	n.runFor(time.Second)
-	n.chain.SealResult(n.drawBlock())
-	n.sent = nil
-	n.drawBeforeFirstSupplier()
-	n.requireSuppliers(map[int]int{1: 1})
-}
-
 func TestConvictedExecutorSuppliesNobody(t *testing.T) {
 	n := newSupplyNetwork(t)
 	n.finalizeBlock(nil, protocol.Decision{Kind: protocol.ConvictWrongResult, Index: n.suppliers[0][0]})
@@ -131,50 +115,14 @@ func TestConvictedExecutorSuppliesNobody(t *testing.T) {
 	n.requireSuppliers(map[int]int{0: 1})
 }
 
-func TestPushesNameTheSlowVerifiers(t *testing.T) {
+func TestOnlyFPlusOneExecutorsSupplyAVerifier(t *testing.T) {
 	n := newSupplyNetwork(t)
-	n.reports[0].ChunkMs = 500
-	n.runFor(time.Second)
+	n.nodes[0].CrashSilently(time.Minute)
+	n.nodes[1].CrashSilently(time.Minute)
 	n.drawBlock()
-	pushes := listSent[*protocol.ChunkPush](n.network, n.suppliers[0][0], n.verifier.ID())
-	require.NotEmpty(t, pushes)
-	for _, push := range pushes {
-		require.Equal(t, []int{0}, slices.Collect(push.Slow.All()))
+	for executor := range n.nodes {
+		require.Empty(t, listSent[*protocol.ChunkPush](n.network, executor, n.verifier.ID()))
 	}
-}
-
-func TestBackupPushesWhenAnExecutorStopsAfterItsPromise(t *testing.T) {
-	n := newSupplyNetwork(t)
-	n.finalizeBatches(4)
-	result := n.executeNext(nil).Executed.Result
-	require.NotEmpty(t, listSent[*protocol.SupplyPromise](n.network, n.suppliers[0][0], n.nodes[n.suppliers[0][1]].ID()))
-	n.nodes[n.suppliers[0][0]].CrashSilently(time.Minute)
-	n.sendShares(&result.Header)
-	n.runFor(80 * time.Millisecond)
-	n.requireSuppliers(map[int]int{0: 1})
-}
-
-func TestAggregatorWithoutThePreviousShareGetsASubstitute(t *testing.T) {
-	n := newSupplyNetwork(t)
-	// Consensus node 0 sends invalid shares, so it is ignored from the second height on.
-	ignored := n.chain.Nodes[0].ID()
-	n.world.SetLinkDelay(func(from, _ peer.ID) time.Duration {
-		if from.Role == peer.Consensus && from != ignored {
-			return 5 * time.Millisecond
-		}
-		return 0
-	})
-	substitutedCount := 0
-	for height := uint64(1); height <= 10; height++ {
-		n.sent = nil
-		n.chain.SealResult(n.drawBlock())
-		substitutes := listSent[*protocol.DrawNotice](n.network, 0, ignored)[0].Substitutes
-		if expected := height > 2 && slices.Contains(n.committee.ListAggregators(height, 0), ignored); (substitutes.Count() == 1) != expected {
-			t.Fatalf("height %d: Substitutes=%v, expected one: %t", height, slices.Collect(substitutes.All()), expected)
-		}
-		substitutedCount += substitutes.Count()
-	}
-	if substitutedCount == 0 {
-		t.Fatalf("%s aggregated no height", ignored)
-	}
+	n.runFor(time.Second)
+	require.NotEmpty(t, listSent[*protocol.VerifyRequest](n.network, 2, n.verifier.ID()))
 }

@@ -14,11 +14,9 @@ import (
 const (
 	answerTable   = 'a'
 	recordVersion = 1
-	// retainedAnswers is the number of approvals in memory and the least number of records on disk.
+	// retainedAnswers is the number of answers in memory and the least number of records on disk.
 	// It covers several minutes of the full load.
 	retainedAnswers = 4096
-	// answerCostBytes is charged for each cached answer, and a challenge also pays for its data.
-	answerCostBytes = 4 << 10
 )
 
 // answerRecord is the stored form of an answer. Approval is nil for a challenge, which is computed
@@ -46,20 +44,23 @@ type answerLog struct {
 	env          node.Env
 	store        storage.Store
 	nextSequence uint64
-	cache        *cache.FIFO[chunkKey, node.Message]
+	cache        *cache.FIFO[chunkKey, *answer]
 }
+
+// answer is the outcome of a check. approval is nil if the chunk was challenged.
+type answer struct{ approval *protocol.Approval }
 
 func openAnswerLog(env node.Env, epoch uint64) (*answerLog, error) {
 	store, err := node.OpenEpochStore(env, "answers", storage.Small, epoch, nil)
 	if err != nil {
 		return nil, err
 	}
-	l := &answerLog{env: env, store: store, cache: cache.NewFIFO[chunkKey, node.Message](retainedAnswers * answerCostBytes)}
+	l := &answerLog{env: env, store: store, cache: cache.NewFIFO[chunkKey, *answer](retainedAnswers)}
 	var recordErr error
 	err = store.Scan(storage.MakeKey(answerTable, 0), storage.MakeKey(answerTable+1), func(key, value []byte) bool {
 		var record answerRecord
 		if recordErr = wire.Decode(value, &record); recordErr == nil && record.approval != nil {
-			l.cache.Add(record.key, (*protocol.Approval)(record.approval), answerCostBytes)
+			l.cache.Add(record.key, &answer{(*protocol.Approval)(record.approval)}, 1)
 		}
 		l.nextSequence = binary.BigEndian.Uint64(key[1:]) + 1
 		return recordErr == nil
@@ -74,24 +75,18 @@ func openAnswerLog(env node.Env, epoch uint64) (*answerLog, error) {
 }
 
 // get returns the synced answer for key, or nil.
-func (l *answerLog) get(key chunkKey) node.Message { return l.cache.Get(key) }
+func (l *answerLog) get(key chunkKey) *answer { return l.cache.Get(key) }
 
-// add stores answer, an Approval or a Challenge, and calls durable after it is synced.
-func (l *answerLog) add(key chunkKey, answer node.Message, durable func()) {
-	record, cost := answerRecord{key: key}, answerCostBytes
-	switch answer := answer.(type) {
-	case *protocol.Approval:
-		record.approval = (*storedApproval)(answer)
-	case *protocol.Challenge:
-		cost += len(answer.Data)
-	}
+// add stores approval, which is nil for a challenge, and calls durable after it is synced.
+func (l *answerLog) add(key chunkKey, approval *protocol.Approval, durable func()) {
+	record := answerRecord{key: key, approval: (*storedApproval)(approval)}
 	var changes storage.Batch
 	changes.Set(storage.MakeKey(answerTable, l.nextSequence), wire.Encode(&record))
 	if l.nextSequence++; l.nextSequence%retainedAnswers == 0 {
 		changes.DeleteRange(storage.MakeKey(answerTable), storage.MakeKey(answerTable, l.nextSequence-retainedAnswers))
 	}
 	l.env.Persist(l.store, &changes, func() {
-		l.cache.Add(key, answer, cost)
+		l.cache.Add(key, &answer{approval}, 1)
 		durable()
 	})
 }

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
 )
 
@@ -20,10 +20,10 @@ import (
 //   - approve-all approves every ticket at once, without data or work, and so with a wrong tag.
 //   - approve-wrong does the work, and approves wrong chunks too.
 //   - silent sends nothing.
-//   - intermittent withholds its answers half of the time, in periods of intermittentPeriod.
+//   - intermittent withholds its approvals half of the time, in periods of intermittentPeriod.
 //   - false-challenge challenges every chunk.
-//   - report-idle reports no queue and the highest speed, and sends each approval after approvalDelay.
-//   - report-busy reports the longest queue and the lowest speed and declines, so that others get its chunks.
+//   - report-idle reports that it is idle, and sends each approval after approvalDelay.
+//   - report-busy reports the highest load and the longest round trips, and approves only on request.
 var Behaviors = []string{"approve-all", "approve-wrong", "silent", "intermittent", "false-challenge", "report-idle", "report-busy"}
 
 const (
@@ -38,51 +38,87 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 	case "approve-all":
 		startApprovingAll(env, config, report)
 		return nil
-	case "silent", "intermittent":
-		_, err := Start(&mutedEnv{Env: env, isAlways: behavior == "silent", report: report}, config)
-		return err
-	case "report-idle", "report-busy":
-		claimed := protocol.VerifierReport{ChunkMs: math.MaxUint16, QueueMs: math.MaxUint16, BusyPercent: 100}
-		if behavior == "report-idle" {
-			claimed = protocol.VerifierReport{ChunkMs: 1}
-			env = node.DelayMessages[*protocol.Approval](env, func() time.Duration { return approvalDelay }, report)
-		} else {
-			env = replaceApprovals(env)
-		}
-		_, err := Start(replaceReports(env, claimed, report), config)
-		return err
+	case "silent":
+		env = node.FilterMessages(env, func(node.Message, []peer.ID) node.Message {
+			report()
+			return nil
+		})
+	case "intermittent":
+		env = withholdApprovals(env, report)
+	case "report-idle":
+		env = delayApprovals(env, report)
+	case "report-busy":
+		env = inflateReports(env, report)
 	case "approve-wrong":
 		return startWithVerdict(env, config, nil, report)
 	case "false-challenge":
 		return startWithVerdict(env, config, errors.New("injected false challenge"), report)
+	default:
+		return fmt.Errorf("unknown verifier behavior %q: expected one of %v", behavior, Behaviors)
 	}
-	return fmt.Errorf("unknown verifier behavior %q: expected one of %v", behavior, Behaviors)
+	_, err := Start(env, config)
+	return err
 }
 
-// replaceReports returns an Env that sends the capacity in claimed with every report.
-func replaceReports(env node.Env, claimed protocol.VerifierReport, reportFault func()) node.Env {
-	return node.FilterMessages(env, func(message node.Message, _ []peer.ID) node.Message {
+// editReports returns an Env that calls edit with a copy of each report before it is sent.
+func editReports(env node.Env, edit func(report *protocol.VerifierReport, recipients []peer.ID)) node.Env {
+	return node.FilterMessages(env, func(message node.Message, recipients []peer.ID) node.Message {
 		genuine, isReport := message.(*protocol.VerifierReport)
 		if !isReport {
 			return message
 		}
-		reportFault()
-		forged := claimed
-		forged.TimeMs, forged.SupplierRank = genuine.TimeMs, genuine.SupplierRank
+		forged := *genuine
+		edit(&forged, recipients)
 		return &forged
 	})
 }
 
-func startApprovingAll(env node.Env, config Config, report func()) {
-	startReporter(env, config.Committee, func() protocol.VerifierReport { return protocol.VerifierReport{} })
-	approve := func(sender peer.ID, ticket *protocol.ChunkTicket) {
-		height := ticket.Header.Height
-		approval := signApproval(config, ticket, env.Self().Index, protocol.Hash{})
-		env.Send(approval, listRecipients(config.Committee, height, nil, []peer.ID{sender})...)
-		report()
+func withholdApprovals(env node.Env, reportFault func()) node.Env {
+	return editReports(env, func(report *protocol.VerifierReport, _ []peer.ID) {
+		if report.Approval != nil && env.Now().UnixMilli()/intermittentPeriod.Milliseconds()%2 == 0 {
+			report.Approval = nil
+			reportFault()
+		}
+	})
+}
+
+func delayApprovals(env node.Env, reportFault func()) node.Env {
+	return editReports(env, func(report *protocol.VerifierReport, recipients []peer.ID) {
+		reportFault()
+		report.BusyPercent = 0
+		if report.Approval != nil {
+			delayed := *report
+			env.After(approvalDelay, func() { env.Send(&delayed, recipients...) })
+			report.Approval = nil
+		}
+	})
+}
+
+func inflateReports(env node.Env, reportFault func()) node.Env {
+	return editReports(env, func(report *protocol.VerifierReport, recipients []peer.ID) {
+		reportFault()
+		report.BusyPercent = 100
+		report.Routes = slices.Clone(report.Routes)
+		for index := range report.Routes {
+			report.Routes[index].RoundTripMs = math.MaxUint16
+		}
+		if len(recipients) > 1 {
+			report.Approval = nil
+		}
+	})
+}
+
+func startApprovingAll(env node.Env, config Config, reportFault func()) {
+	suppliers := newSupplierChoice(env, config.Committee)
+	reporter := startReporter(env, config.Committee, func() protocol.VerifierReport {
+		return protocol.VerifierReport{Routes: suppliers.routes}
+	})
+	approve := func(ticket *protocol.ChunkTicket) {
+		reporter.broadcast(signApproval(config, ticket, env.Self().Index, protocol.Hash{}))
+		reportFault()
 	}
-	node.Handle(env, func(sender peer.ID, push *protocol.ChunkPush) { approve(sender, &push.Ticket) }, peer.Executor)
-	node.Handle(env, func(sender peer.ID, request *protocol.VerifyRequest) { approve(sender, &request.Ticket) }, peer.Consensus)
+	node.Handle(env, func(_ peer.ID, push *protocol.ChunkPush) { approve(&push.Ticket) }, peer.Executor)
+	node.Handle(env, func(_ peer.ID, request *protocol.VerifyRequest) { approve(&request.Ticket) }, peer.Executor)
 	node.Handle(env, func(peer.ID, *protocol.ChunkReply) {}, peer.Executor)
 }
 
@@ -101,39 +137,4 @@ func startWithVerdict(env node.Env, config Config, verdict error, report func())
 		return workDigest, verdict
 	}
 	return nil
-}
-
-// mutedEnv drops every message, or with isAlways false the approvals of every second period.
-type mutedEnv struct {
-	node.Env
-	isAlways bool
-	report   func()
-}
-
-// Send implements node.Env.
-func (e *mutedEnv) Send(message node.Message, recipients ...peer.ID) {
-	_, isApproval := message.(*protocol.Approval)
-	if e.isAlways || isApproval && e.Now().UnixMilli()/intermittentPeriod.Milliseconds()%2 == 0 {
-		e.report()
-		return
-	}
-	e.Env.Send(message, recipients...)
-}
-
-// replaceApprovals returns an Env that declines each chunk instead of approving it, and sends the approval
-// only when it is requested again.
-func replaceApprovals(env node.Env) node.Env {
-	declined := cache.NewFIFO[chunkKey, bool](retainedAnswers)
-	return node.FilterMessages(env, func(message node.Message, _ []peer.ID) node.Message {
-		approval, isApproval := message.(*protocol.Approval)
-		if !isApproval {
-			return message
-		}
-		key := chunkKey{ResultID: approval.ResultID, ChunkIndex: approval.ChunkIndex}
-		if declined.Get(key) {
-			return message
-		}
-		declined.Add(key, true, 1)
-		return &protocol.Decline{Height: approval.Height, ChunkReference: key, IsOverloaded: true}
-	})
 }

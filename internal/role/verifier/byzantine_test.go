@@ -22,8 +22,8 @@ func TestByzantineAnswersToWrongChunk(t *testing.T) {
 		var actual answers
 		f.world.AddObserver(func(_, _ peer.ID, message node.Message) {
 			switch message := message.(type) {
-			case *protocol.Approval:
-				actual.hasApproved = actual.hasApproved || message.Height > 0
+			case *protocol.VerifierReport:
+				actual.hasApproved = actual.hasApproved || message.Approval != nil
 			case *protocol.Challenge:
 				actual.hasChallenged = true
 			}
@@ -31,7 +31,9 @@ func TestByzantineAnswersToWrongChunk(t *testing.T) {
 		f.world.AddNode(id, func(env node.Env) error {
 			return StartByzantine(env, Config{Application: market.Application{}, Committee: f.committee, Identity: f.identities[id]}, behavior)
 		})
-		f.executors[0].Env().Send(f.drawResult(1, protocol.Chunk{}, []byte("malformed")), id)
+		push := f.drawResult(1, protocol.Chunk{}, []byte("malformed"))
+		push.IsHedge = true
+		f.executors[0].Env().Send(push, id)
 		if f.runFor(100 * time.Millisecond); actual != expected {
 			t.Errorf("%s: answers %+v, expected %+v", behavior, actual, expected)
 		}

@@ -3,14 +3,10 @@
 //
 // # Messages
 //
-// A verifier sends every executor a VerifierReport. Its supplier (see package scheduling) sends a
-// ChunkPush for each chunk whose plan holds the verifier. A consensus node's VerifyRequest names any
-// other chunk, whose data the verifier pulls with ChunkRequest. The answer, an Approval or a Challenge,
-// goes to the first aggregators of the height and to every requester. Each push carries the supplier's
-// latest seal, which removes the waiting chunks of sealed heights.
-//
-// Each push also carries a time limit, which gives its chunk a deadline. The verifier
-// sends a Decline for a chunk that would miss it, and runs that chunk only if a request then requires it.
+// A verifier sends every executor a VerifierReport, which orders the executors by their round trip. The first that
+// has a result sends a ChunkPush for each chunk that needs the verifier. A VerifyRequest names a chunk whose
+// approval is late, and whose data the verifier pulls with ChunkRequest. An approval goes to every executor, in a report. A
+// Challenge goes to a few consensus nodes.
 //
 // A busy supplier names its workers in a RelayOffer. The verifier then admits their connections,
 // treats each RelayedPush as the supplier's own push, and acknowledges it to the supplier.
@@ -18,9 +14,9 @@
 // # Faults
 //
 // Any executor may withhold or corrupt data. The verifier uses only data with the committed
-// DataHash, never answers without it, and prefers its next supplier after a missing or
-// invalid push. Faulty senders can add any valid ticket, so the tasks that only they can add get a
-// bounded share of the turns, and senders alternate.
+// DataHash, never answers without it, and ejects a supplier after missing or invalid pushes. Faulty executors can
+// send any valid ticket, so a chunk outside the first stage needs a budget of hedges or f+1 requests, or runs only in
+// idle time.
 //
 // # Persisted state
 //

@@ -124,33 +124,37 @@ func (f *fixture) drawResult(height uint64, chunk protocol.Chunk, data []byte) *
 	return &protocol.ChunkPush{Ticket: result.MakeTickets(chaintest.SignByThreshold(f.committee, f.identities, f.committee.MakeDrawStatement(resultID)))[0], Data: data}
 }
 
-// makePush returns a correct chunk at height, whose base stage holds the verifier if isInBase.
-func (f *fixture) makePush(height uint64, isInBase bool) *protocol.ChunkPush {
+// makePush returns a correct chunk at height, whose sample holds the verifier at position.
+func (f *fixture) makePush(height uint64, position samplePosition) *protocol.ChunkPush {
 	for attempt := range uint64(1000) {
 		push := f.drawResult(height, protocol.Chunk{}, binary.BigEndian.AppendUint64(nil, attempt))
 		assignment := f.committee.AssignVerifiers(&push.Ticket.Header, push.Ticket.Draw)
-		if assignment.GetRank(0, verifierID.Index) < assignment.GetBaseStage().SampleSize == isInBase {
+		if findPosition(assignment, 0, verifierID.Index) == position {
 			return push
 		}
 	}
-	f.Fatalf("no draw has isInBase=%t", isInBase)
+	f.Fatalf("no draw has position=%d", position)
 	return nil
 }
 
-func (f *fixture) makeSeal(height uint64) protocol.Seal {
-	header := protocol.ResultHeader{Height: height}
-	return protocol.Seal{Header: header, Signature: chaintest.SignByThreshold(f.committee, f.identities, f.committee.MakeSealStatement(header.ComputeID()))}
+// getExecutor returns the executor at rank in the verifier's latest report.
+func (f *fixture) getExecutor(rank int) *scriptedExecutor {
+	return f.executors[f.report.Routes[rank].Executor]
 }
 
-// getSupplier returns the executor that the verifier's latest report prefers.
-func (f *fixture) getSupplier() *scriptedExecutor {
-	return f.executors[f.verifier.choice.suppliers[f.report.SupplierRank]]
-}
+func (f *fixture) getSupplier() *scriptedExecutor { return f.getExecutor(0) }
 
 func (f *fixture) pushChunk(push *protocol.ChunkPush) { f.getSupplier().Env().Send(push, verifierID) }
 
-func (f *fixture) requestChunk(consensusIndex int, push *protocol.ChunkPush) {
-	f.consensus[consensusIndex].Env().Send(&protocol.VerifyRequest{Ticket: push.Ticket, IsPushOverdue: true}, verifierID)
+// requestChunk sends a request from each of executors.
+func (f *fixture) requestChunk(push *protocol.ChunkPush, executors ...int) {
+	for _, executor := range executors {
+		f.executors[executor].Env().Send(&protocol.VerifyRequest{Ticket: push.Ticket}, verifierID)
+	}
+}
+
+func (f *fixture) repeatRequest(push *protocol.ChunkPush, executor int) {
+	f.executors[executor].Env().Send(&protocol.VerifyRequest{Ticket: push.Ticket, IsRepeated: true}, verifierID)
 }
 
 // listApprovalRecipients returns the recipient of each approval of push, after checking the approval.
@@ -158,10 +162,11 @@ func (f *fixture) listApprovalRecipients(push *protocol.ChunkPush) (recipients [
 	f.Helper()
 	resultID := push.Ticket.Header.ComputeID()
 	for _, sent := range f.sent {
-		approval, isApproval := sent.message.(*protocol.Approval)
-		if !isApproval || approval.ResultID != resultID {
+		report, isReport := sent.message.(*protocol.VerifierReport)
+		if !isReport || report.Approval == nil || report.Approval.ResultID != resultID {
 			continue
 		}
+		approval := report.Approval
 		if !bls.Verify(f.committee.VerifierKeys[verifierID.Index], f.committee.MakeApprovalStatement(&push.Ticket, verifierID.Index), approval.Signature) ||
 			!f.committee.VerifyNodeSignature(verifierID, f.committee.MakeTagStatement(resultID, 0, approval.Tag), approval.TagSignature) ||
 			approval.Tag != protocol.ComputeTag(push.Ticket.Proof.Chunk.DataHash, verifierID.Index) || approval.Height != push.Ticket.Header.Height {

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/sampling"
@@ -26,6 +27,26 @@ type chunkKey = protocol.ChunkReference
 
 func makeChunkKey(ticket *protocol.ChunkTicket) chunkKey {
 	return chunkKey{ResultID: ticket.Header.ComputeID(), ChunkIndex: ticket.Proof.Path.Index}
+}
+
+// samplePosition is the part of a chunk's sample that holds the verifier.
+type samplePosition uint8
+
+const (
+	// positionPlanned is the first stage, positionSpare the rest of the base stage, and positionReserve all others.
+	positionPlanned samplePosition = iota
+	positionSpare
+	positionReserve
+)
+
+func findPosition(assignment *sampling.Assignment, chunkIndex, verifier int) samplePosition {
+	switch rank := assignment.GetRank(chunkIndex, verifier); {
+	case rank < scheduling.CountPlanned(assignment):
+		return positionPlanned
+	case rank < assignment.GetBaseStage().SampleSize:
+		return positionSpare
+	}
+	return positionReserve
 }
 
 // drawKey includes the signature, so that a forged draw cannot shadow the genuine one.
@@ -64,28 +85,27 @@ func (i *intake) admits(sender peer.ID) bool {
 	return !i.bans.IsBanned(i.env, sender) && i.pendingBytes[sender] < maxCheckBytes
 }
 
-// checkRequest calls accept if ticket is valid. isInBase tells whether the base stage of the chunk holds
-// the verifier, but it may be asked at any rank.
-func (i *intake) checkRequest(sender peer.ID, ticket *protocol.ChunkTicket, accept func(isInBase bool)) {
+// checkRequest calls accept if ticket is valid.
+func (i *intake) checkRequest(sender peer.ID, ticket *protocol.ChunkTicket, accept func(samplePosition)) {
 	i.checkTicket(sender, ticket, 0, func() error { return nil }, accept)
 }
 
 // checkPush is checkRequest for a ticket with its data.
-func (i *intake) checkPush(sender peer.ID, push *protocol.ChunkPush, accept func(isInBase bool)) {
+func (i *intake) checkPush(sender peer.ID, push *protocol.ChunkPush, accept func(samplePosition)) {
 	i.checkTicket(sender, &push.Ticket, len(push.Data), func() error { return checkDataHash(&push.Ticket, push.Data) }, accept)
 }
 
-func (i *intake) checkTicket(sender peer.ID, ticket *protocol.ChunkTicket, byteCount int, checkData func() error, accept func(isInBase bool)) {
+func (i *intake) checkTicket(sender peer.ID, ticket *protocol.ChunkTicket, byteCount int, checkData func() error, accept func(samplePosition)) {
 	if !i.admits(sender) {
 		return
 	}
-	check, isInBase := i.makeTicketCheck(ticket), false
+	check, position := i.makeTicketCheck(ticket), positionReserve
 	i.runCheck(sender, byteCount, func() (err error) {
-		if isInBase, err = check(); err != nil {
+		if position, err = check(); err != nil {
 			return err
 		}
 		return checkData()
-	}, func() { accept(isInBase) })
+	}, func() { accept(position) })
 }
 
 // checkData calls accept if data belongs to the valid ticket.
@@ -93,17 +113,6 @@ func (i *intake) checkData(sender peer.ID, ticket *protocol.ChunkTicket, data []
 	if i.admits(sender) {
 		i.runCheck(sender, len(data), func() error { return checkDataHash(ticket, data) }, accept)
 	}
-}
-
-// checkSeal calls done with the validity of seal. The caller has checked admits.
-func (i *intake) checkSeal(sender peer.ID, seal *protocol.Seal, done func(isValid bool)) {
-	var err error
-	i.env.Go(func() { err = i.committee.VerifySeal(seal) }, func() {
-		if err != nil {
-			i.banSender(sender, err)
-		}
-		done(err == nil)
-	})
 }
 
 func checkDataHash(ticket *protocol.ChunkTicket, data []byte) error {
@@ -114,7 +123,7 @@ func checkDataHash(ticket *protocol.ChunkTicket, data []byte) error {
 }
 
 // makeTicketCheck returns a check for use off the loop, which shares one pairing per result.
-func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (isInBase bool, err error) {
+func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (samplePosition, error) {
 	header, self := ticket.Header, i.env.Self().Index
 	key := drawKey{header.ComputeID(), ticket.Draw}
 	checkDraw := i.draws.Get(key)
@@ -127,15 +136,15 @@ func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (isInBase 
 		})
 		i.draws.Add(key, checkDraw, 1)
 	}
-	return func() (bool, error) {
+	return func() (samplePosition, error) {
 		if err := ticket.Proof.Check(&ticket.Header); err != nil {
-			return false, err
+			return 0, err
 		}
 		assignment, err := checkDraw()
 		if err != nil {
-			return false, err
+			return 0, err
 		}
-		return assignment.GetRank(ticket.Proof.Path.Index, self) < assignment.GetBaseStage().SampleSize, nil
+		return findPosition(assignment, ticket.Proof.Path.Index, self), nil
 	}
 }
 

@@ -1,13 +1,11 @@
 package verifier
 
 import (
-	"time"
-
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-// pullData asks the next source of t, and another after a timeout that grows with each. An earlier one
+// pullData asks the next source of t, and another after a timeout. An earlier one
 // may still answer. After the last source, the task waits until it is requested again.
 func (v *Verifier) pullData(t *task) {
 	t.cancelTimer()
@@ -19,8 +17,8 @@ func (v *Verifier) pullData(t *task) {
 	t.asked, t.sources = t.sources[0], t.sources[1:]
 	v.pulls.Inc()
 	v.env.Send(&protocol.ChunkRequest{Height: t.getHeight(), ResultID: t.key.ResultID, ChunkIndex: t.key.ChunkIndex}, t.asked)
-	askedCount := len(v.choice.suppliers) - len(t.sources)
-	t.cancelTimer = v.env.After(time.Duration(askedCount)*v.choice.interval/2, func() { v.pullData(t) })
+	timeout := v.env.GetLink(t.asked).RoundTrip + v.suppliers.interval/2
+	t.cancelTimer = v.env.After(timeout, func() { v.pullData(t) })
 }
 
 func (v *Verifier) handleChunkReply(sender peer.ID, reply *protocol.ChunkReply) {
@@ -36,8 +34,7 @@ func (v *Verifier) handleChunkReply(sender peer.ID, reply *protocol.ChunkReply) 
 		return
 	}
 	v.intake.checkData(sender, &t.ticket, reply.Data, func() {
-		v.choice.recordReply(sender)
-		v.acceptData(t, reply.Data)
+		t.setData(reply.Data, v.env.Now())
 		v.scheduleTasks()
 	})
 }

@@ -22,9 +22,8 @@ const (
 	// maxSenderPulls bounds the tasks of one sender that have data or pull it, so that a sender
 	// cannot make the verifier pull faster than it verifies.
 	maxSenderPulls = 8
-	// The irregular tasks of one sender may overtake regular ones maxOvertakes times. Every overtakeCost regular
-	// tasks renew one of these turns, for all senders together.
-	maxOvertakes, overtakeCost = 2, 3
+	// A draw proves that the heights more than maxUnsealedHeights below it are sealed.
+	maxUnsealedHeights = 256
 )
 
 // taskPhase is the progress of a task. Data may arrive in any phase before phaseReady.
@@ -39,38 +38,45 @@ const (
 	phaseStarted
 )
 
+// priority says when a task runs.
+type priority uint8
+
+const (
+	// priorityDormant does not run. Further requests may raise it.
+	priorityDormant priority = iota
+	// priorityOptional runs while no needed task is ready. One faulty executor can add such tasks.
+	priorityOptional
+	// priorityNeeded is planned, hedged, or requested by f+1 executors.
+	priorityNeeded
+)
+
 // task is one chunk, from its valid ticket until its answer is synced.
 type task struct {
-	key    chunkKey
-	ticket protocol.ChunkTicket
-	// senders are the nodes that pushed or requested the chunk.
-	senders                       []peer.ID
-	addedAt, requestedAt, readyAt time.Time
+	key      chunkKey
+	ticket   protocol.ChunkTicket
+	position samplePosition
+	// senders are the executors that pushed or requested the chunk.
+	senders              []peer.ID
+	requesters           bitmap.Bitmap
+	requestedAt, readyAt time.Time
 
 	data  []byte
 	phase taskPhase
-	// isRegular means that the chunk was pushed within the base stage or by the preferred supplier, so that
-	// other faulty nodes cannot add such tasks.
-	isPushed, isRegular bool
-	// isPushOverdue is that of a request, and substitutes that of the push.
-	isPushOverdue bool
-	substitutes   bitmap.Bitmap
+	// isHedge means that a hedged push was within the budget, and isRepeated is that of any request.
+	isPushed, isHedge, isRepeated bool
 	// sources holds the executors that the pull has not asked yet, and asked the last one it has.
 	sources []peer.ID
 	asked   peer.ID
-	// cancelTimer stops the timer of the pull, or later that of the deadline.
+	// cancelTimer stops the timer of the pull.
 	cancelTimer func()
-
-	// deadline is zero unless the task may still be declined.
-	deadline   time.Time
-	isRequired bool
-	// isOverloaded is that of its Decline.
-	isOverloaded bool
 }
 
+// setData does nothing if t has its data.
 func (t *task) setData(data []byte, now time.Time) {
-	t.cancelTimer()
-	t.data, t.phase, t.readyAt = data, phaseReady, now
+	if !t.hasData() {
+		t.cancelTimer()
+		t.data, t.phase, t.readyAt = data, phaseReady, now
+	}
 }
 
 func (t *task) getHeight() uint64 { return t.ticket.Header.Height }
@@ -86,22 +92,23 @@ func (t *task) getCost() int { return len(t.data) + taskOverheadBytes }
 // taskQueue holds the tasks and decides their order.
 type taskQueue struct {
 	env node.Env
+	// requestQuorum is f+1 of the executors, and highestHeight the highest of any valid ticket.
+	requestQuorum int
+	highestHeight uint64
 	// tasks is in order of height.
 	tasks []*task
 	// turn counts the started tasks, and senderTurns holds the turn of the last one of each sender.
 	turn        int
 	senderTurns map[peer.ID]int
-	// overtakers holds the sender of each overtaking turn that is not renewed yet, oldest first.
-	overtakers   []peer.ID
-	regularCount int
 
 	shedCount prometheus.Counter
 }
 
-func newTaskQueue(env node.Env) *taskQueue {
+func newTaskQueue(env node.Env, committee *protocol.Committee) *taskQueue {
 	return &taskQueue{
-		env: env, senderTurns: map[peer.ID]int{},
-		shedCount: node.NewCounter(env, "remint_verifier_shed_chunks_total", "Chunks dropped as sealed, too old or beyond the queue's bound."),
+		env: env, requestQuorum: committee.GetResultQuorum(), highestHeight: committee.GetBaseHeight(),
+		senderTurns: map[peer.ID]int{},
+		shedCount:   node.NewCounter(env, "remint_verifier_shed_chunks_total", "Chunks dropped as unneeded or beyond the queue's bound."),
 	}
 }
 
@@ -120,11 +127,29 @@ func (q *taskQueue) get(key chunkKey) *task {
 	return nil
 }
 
+// isStale reports whether height is certainly sealed, so that a ticket for it is a replay.
+func (q *taskQueue) isStale(height uint64) bool {
+	return q.highestHeight > maxUnsealedHeights && height < q.highestHeight-maxUnsealedHeights
+}
+
+// getPriority lets a spare check run only until the verifier has a chunk of a block after the next. Its result is
+// then either approved, or executors request the check.
+func (q *taskQueue) getPriority(t *task) priority {
+	switch {
+	case t.position == positionPlanned || t.isHedge || t.requesters.Count() >= q.requestQuorum:
+		return priorityNeeded
+	case t.isRepeated || t.position == positionSpare && t.isPushed && t.getHeight()+1 >= q.highestHeight:
+		return priorityOptional
+	}
+	return priorityDormant
+}
+
 // add records that sender pushed or requested the chunk of ticket, and returns its new or existing task.
-func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, sender peer.ID) *task {
+func (q *taskQueue) add(key chunkKey, ticket *protocol.ChunkTicket, position samplePosition, sender peer.ID) *task {
 	t := q.get(key)
 	if t == nil {
-		t = &task{key: key, ticket: *ticket, addedAt: q.env.Now(), cancelTimer: func() {}}
+		t = &task{key: key, ticket: *ticket, position: position, cancelTimer: func() {}}
+		q.highestHeight = max(q.highestHeight, t.getHeight())
 		index := len(q.tasks)
 		for index > 0 && q.tasks[index-1].getHeight() > ticket.Header.Height {
 			index--
@@ -143,94 +168,71 @@ func (q *taskQueue) remove(t *task) {
 	q.tasks = slices.DeleteFunc(q.tasks, func(other *task) bool { return other == t })
 }
 
-// dropTasks removes and returns the tasks that have not started and satisfy isObsolete.
-func (q *taskQueue) dropTasks(isObsolete func(*task) bool) (dropped []*task) {
+// dropExpired removes the tasks that have not started and are stale or older than maxTaskAge.
+func (q *taskQueue) dropExpired() {
+	now := q.env.Now()
 	q.tasks = slices.DeleteFunc(q.tasks, func(t *task) bool {
-		if t.isStarted() || !isObsolete(t) {
+		if t.isStarted() || now.Sub(t.requestedAt) <= maxTaskAge && !q.isStale(t.getHeight()) {
 			return false
 		}
 		t.cancelTimer()
 		q.shedCount.Inc()
-		dropped = append(dropped, t)
 		return true
 	})
-	return dropped
 }
 
-// hasWaitingTask reports whether a task of at most maxHeight has not started.
-func (q *taskQueue) hasWaitingTask(maxHeight uint64) bool {
-	return slices.ContainsFunc(q.tasks, func(t *task) bool { return !t.isStarted() && t.getHeight() <= maxHeight })
-}
-
+// countReady returns the number of needed tasks that could start.
 func (q *taskQueue) countReady() (readyCount int) {
 	for _, t := range q.tasks {
-		if t.isReady() {
+		if t.isReady() && q.getPriority(t) == priorityNeeded {
 			readyCount++
 		}
 	}
 	return readyCount
 }
 
-// takeReady marks a task with data as started and returns it, or returns nil. The lower height goes
-// first, but irregular tasks overtake regular ones only within a budget: honest nodes add them in
-// bursts, after a failure, and faulty ones can add them without end.
+// takeReady marks a task with data as started and returns it, or returns nil. Needed tasks go first, in order of
+// height. The senders of optional ones take turns, because a faulty one can add them without end.
 func (q *taskQueue) takeReady() *task {
-	next, sender := q.findNext(func(t *task, sender peer.ID) bool { return t.isRegular && sender.Role == peer.Executor })
-	if next == nil {
-		next, sender = q.findNext(func(*task, peer.ID) bool { return true })
-	} else if irregular, overtaker := q.findOvertaking(next.getHeight()); irregular != nil {
-		next, sender, q.overtakers = irregular, overtaker, append(q.overtakers, overtaker)
-	} else if q.regularCount++; q.regularCount%overtakeCost == 0 && len(q.overtakers) > 0 {
-		q.overtakers = slices.Delete(q.overtakers, 0, 1)
+	var next *task
+	var nextSender peer.ID
+	for _, t := range q.tasks {
+		switch priority := q.getPriority(t); {
+		case !t.isReady() || priority == priorityDormant:
+		case priority == priorityNeeded:
+			t.phase = phaseStarted
+			return t
+		default:
+			for _, sender := range t.senders {
+				if next == nil || q.senderTurns[sender] < q.senderTurns[nextSender] {
+					next, nextSender = t, sender
+				}
+			}
+		}
 	}
 	if next != nil {
 		q.turn++
-		next.phase, q.senderTurns[sender] = phaseStarted, q.turn
+		next.phase, q.senderTurns[nextSender] = phaseStarted, q.turn
 	}
 	return next
 }
 
-// findOvertaking returns a ready irregular task of at most maxHeight whose sender may overtake, or nil.
-func (q *taskQueue) findOvertaking(maxHeight uint64) (*task, peer.ID) {
-	usedCounts := map[peer.ID]int{}
-	for _, sender := range q.overtakers {
-		usedCounts[sender]++
-	}
-	return q.findNext(func(t *task, sender peer.ID) bool {
-		return !t.isRegular && t.getHeight() <= maxHeight && usedCounts[sender] < maxOvertakes
-	})
-}
-
-// findNext returns the lowest ready and eligible task of the sender that has waited longest, or nil.
-func (q *taskQueue) findNext(isEligible func(t *task, sender peer.ID) bool) (next *task, nextSender peer.ID) {
-	for _, t := range q.tasks {
-		if !t.isReady() {
-			continue
-		}
-		for _, sender := range t.senders {
-			if isEligible(t, sender) && (next == nil || q.senderTurns[sender] < q.senderTurns[nextSender]) {
-				next, nextSender = t, sender
-			}
-		}
-	}
-	return next, nextSender
-}
-
-// takePullable marks as pulling and returns the tasks without data that maxSenderPulls admits.
+// takePullable marks as pulling and returns the tasks without data that may run and that maxSenderPulls admits.
 func (q *taskQueue) takePullable() (pullable []*task) {
 	activeCounts := map[peer.ID]int{}
+	mayPull := func(sender peer.ID) bool { return activeCounts[sender] < maxSenderPulls }
 	countTask := func(t *task) {
 		for _, sender := range t.senders {
 			activeCounts[sender]++
 		}
 	}
 	for _, t := range q.tasks {
-		if t.hasData() || t.phase == phasePulling {
+		if t.hasData() && q.getPriority(t) != priorityDormant || t.phase == phasePulling {
 			countTask(t)
 		}
 	}
 	for _, t := range q.tasks {
-		if t.phase == phaseAwaitingData && slices.ContainsFunc(t.senders, func(id peer.ID) bool { return activeCounts[id] < maxSenderPulls }) {
+		if t.phase == phaseAwaitingData && q.getPriority(t) != priorityDormant && slices.ContainsFunc(t.senders, mayPull) {
 			t.phase, pullable = phasePulling, append(pullable, t)
 			countTask(t)
 		}
@@ -238,11 +240,10 @@ func (q *taskQueue) takePullable() (pullable []*task) {
 	return pullable
 }
 
-// shedTasks drops the tasks older than maxTaskAge. Then, while the queue exceeds maxQueueBytes, the
+// shedTasks drops the expired tasks. Then, while the queue exceeds maxQueueBytes, the
 // sender with the most bytes loses its oldest task, which stays if it has other senders.
 func (q *taskQueue) shedTasks() {
-	now := q.env.Now()
-	q.dropTasks(func(t *task) bool { return now.Sub(t.requestedAt) > maxTaskAge })
+	q.dropExpired()
 	for q.countWaitingBytes() > maxQueueBytes {
 		sender := q.findHeaviestSender()
 		var oldest *task

@@ -5,11 +5,11 @@ import "errors"
 // CheckReady returns nil if another verifier may be stopped (I15): this one has announced itself and
 // reaches a supplier. Lost answers do not matter, because a chunk has only one and it is computed again.
 func (v *Verifier) CheckReady() error {
-	if !v.reporter.hasReported() {
-		return errors.New("the first load report has not been sent")
+	if !v.reporter.hasReported {
+		return errors.New("the first report has not been sent")
 	}
-	for _, executor := range v.choice.suppliers {
-		if v.env.GetLink(makeExecutorID(executor)).Up {
+	for _, executor := range v.reporter.executors {
+		if v.env.GetLink(executor).Up {
 			return nil
 		}
 	}

@@ -1,8 +1,6 @@
 package verifier
 
 import (
-	"slices"
-
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 )
@@ -12,9 +10,9 @@ func makeWorkerID(executorIndex, workerIndex int) peer.ID {
 	return peer.ID{Role: peer.Worker, Index: executorIndex*protocol.MaxRelayWorkers + workerIndex}
 }
 
-// handleRelayOffer admits the workers of an eligible supplier, in place of its previous ones.
+// handleRelayOffer admits the workers of a current or former supplier, in place of its previous ones.
 func (v *Verifier) handleRelayOffer(sender peer.ID, offer *protocol.RelayOffer) {
-	if !slices.Contains(v.choice.suppliers.ListEligible(), sender.Index) {
+	if !v.suppliers.isSupplier(sender) && !v.relayingExecutors.Has(sender.Index) {
 		return
 	}
 	v.relayingExecutors.Set(sender.Index)

@@ -34,7 +34,7 @@ func (f *fixture) offerWorkers(e *scriptedExecutor, keys ...eddsa.PublicKey) {
 func (f *fixture) relayPush(e *scriptedExecutor, relayed *protocol.RelayedPush) (acknowledgementCount int) {
 	f.sent = nil
 	f.world.AddNode(makeWorkerID(e.ID().Index, 0), nil).Env().Send(relayed, verifierID)
-	f.runFor(100 * time.Millisecond)
+	f.runFor(250 * time.Millisecond)
 	for _, sent := range f.sent {
 		if _, isAcknowledgement := sent.message.(*protocol.RelayAcknowledgement); isAcknowledgement && sent.to == e.ID() {
 			acknowledgementCount++
@@ -46,8 +46,8 @@ func (f *fixture) relayPush(e *scriptedExecutor, relayed *protocol.RelayedPush) 
 func TestOnlyTheOfferedWorkersOfEligibleSuppliersPush(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
 	supplier := f.getSupplier()
-	other := f.executors[f.verifier.choice.suppliers[len(f.executors)-1]]
-	relayed := &protocol.RelayedPush{Push: f.makePush(1, true)}
+	other := f.getExecutor(len(f.executors) - 1)
+	relayed := &protocol.RelayedPush{Push: f.makePush(1, positionPlanned)}
 	refusedCount := f.relayPush(supplier, relayed)
 	f.offerWorkers(supplier, eddsa.PublicKey{1})
 	f.offerWorkers(other, eddsa.PublicKey{2})
@@ -65,7 +65,7 @@ func TestInvalidRelayedPushCountsAgainstTheExecutor(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
 	bindings := map[peer.ID][32]byte{}
 	f.verifier.env = bindingEnv{f.verifier.env, bindings}
-	first, push := f.getSupplier(), f.makePush(1, true)
+	first, push := f.getSupplier(), f.makePush(1, positionPlanned)
 	f.offerWorkers(first, eddsa.PublicKey{1}, eddsa.PublicKey{2})
 	push.Data = []byte("corrupt")
 	f.relayPush(first, &protocol.RelayedPush{Push: push})

@@ -1,57 +1,84 @@
 package verifier
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/stretchr/testify/require"
 )
 
-func TestMissingPushesLeadThroughEligibleSuppliersAndBack(t *testing.T) {
+func TestNearestExecutorsAreTheSuppliers(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
-	var ranks []uint16
-	for round := range uint64(5) {
-		// The second request is for a block that the change could not affect.
-		for _, push := range []*protocol.ChunkPush{f.makePush(2*round+1, true), f.makePush(2*round+2, true)} {
-			f.requestChunk(0, push)
-			f.runFor(300 * time.Millisecond)
-		}
-		ranks = append(ranks, f.report.SupplierRank)
-	}
-	f.runFor(preferenceIntervals * f.verifier.choice.interval)
-	ranks = append(ranks, f.report.SupplierRank)
-	f.committee.Executors[f.getSupplier().ID().Index].Site = "distant"
+	distances := []time.Duration{90, 60, 1, 120, 2, 30, 150, 150, 150, 150}
+	f.world.SetLinkDelay(func(from, to peer.ID) time.Duration {
+		return distances[max(from.Index, to.Index)] * time.Millisecond
+	})
+	f.executors[5].Crash()
 	f.runFor(time.Second)
-	// The first supplier has failed twice, and the third once.
-	if ranks, expected := append(ranks, f.report.SupplierRank), []uint16{1, 2, 3, 0, 1, 1, 2}; !slices.Equal(ranks, expected) {
-		t.Fatalf("ranks=%v, expected %v", ranks, expected)
+	var order []int
+	for _, route := range f.report.Routes {
+		order = append(order, route.Executor)
 	}
+	require.ElementsMatch(t, []int{2, 4}, order[:2])
+	require.Equal(t, []int{1, 0, 3}, order[2:5])
+	require.Equal(t, 5, order[9])
+	require.InDelta(t, 120, f.report.Routes[2].RoundTripMs, 10)
 }
 
-func TestRequestForPushedOrWidenedChunkKeepsTheSupplier(t *testing.T) {
+func TestThreeMissingPushesEjectTheSupplierForAGrowingTime(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
-	f.holdVerification()
-	push := f.makePush(1, true)
-	f.pushChunk(push)
-	f.runFor(50 * time.Millisecond)
-	f.requestChunk(0, push)
-	f.requestChunk(0, f.makePush(2, false))
-	if f.runFor(time.Second); f.report.SupplierRank != 0 {
-		t.Fatalf("SupplierRank=%d, expected 0", f.report.SupplierRank)
+	first, height := f.getSupplier(), uint64(0)
+	missPushes := func(count int) {
+		for range count {
+			height++
+			f.requestChunk(f.makePush(height, positionPlanned), 0)
+			f.runFor(20 * time.Millisecond)
+		}
+		f.runFor(300 * time.Millisecond)
+	}
+	for _, ejection := range []time.Duration{minEjection, 2 * minEjection} {
+		missPushes(2)
+		require.Equal(t, first, f.getSupplier())
+		missPushes(1)
+		second := f.getSupplier()
+		require.NotEqual(t, first, second)
+		missPushes(3) // These blocks were in flight.
+		f.runFor(ejection - 2*time.Second)
+		require.Equal(t, second, f.getSupplier())
+		f.runFor(2 * time.Second)
+		require.Equal(t, first, f.getSupplier())
 	}
 }
 
-func TestOnlyWidenedChunkIsPulledFromTheLastPusherFirst(t *testing.T) {
-	for _, isPushMissing := range []bool{false, true} {
+func TestRareMissesAndRequestsBeyondTheFirstStageKeepTheSupplier(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	first := f.getSupplier()
+	for height := uint64(1); height <= 30; height++ {
+		push := f.makePush(height, positionPlanned)
+		if height%10 != 0 {
+			f.pushChunk(push)
+			f.runFor(10 * time.Millisecond)
+		}
+		f.requestChunk(push, 0)
+		f.requestChunk(f.makePush(height, positionSpare), 0, 1, 2, 3)
+		f.runFor(20 * time.Millisecond)
+	}
+	f.runFor(time.Second)
+	require.Len(t, f.verifiedHeights, 60)
+	require.Equal(t, first, f.getSupplier())
+}
+
+func TestPullStartsAtTheLastPusherUnlessItsPushIsMissing(t *testing.T) {
+	for _, position := range []samplePosition{positionPlanned, positionReserve} {
 		f := newFixture(t, widenableCount, simulation.Options{})
-		pusher := f.executors[f.verifier.choice.suppliers[2]]
-		pusher.Env().Send(f.makePush(1, true), verifierID)
+		pusher, requester := f.getExecutor(2), f.getExecutor(5)
+		pusher.Env().Send(f.makePush(1, positionPlanned), verifierID)
 		f.runFor(50 * time.Millisecond)
 		f.sent = nil
-		f.requestChunk(0, f.makePush(2, isPushMissing))
+		f.repeatRequest(f.makePush(2, position), requester.ID().Index)
 		f.runFor(50 * time.Millisecond)
 		var sources []peer.ID
 		for _, sent := range f.sent {
@@ -59,41 +86,7 @@ func TestOnlyWidenedChunkIsPulledFromTheLastPusherFirst(t *testing.T) {
 				sources = append(sources, sent.to)
 			}
 		}
-		if len(sources) != 1 || (sources[0] == pusher.ID()) == isPushMissing {
-			t.Errorf("isPushMissing=%t: pulled from %v, and the last pusher is %s", isPushMissing, sources, pusher.ID())
-		}
-	}
-}
-
-func TestReliableSupplierSurvivesAFewMissingPushes(t *testing.T) {
-	f := newFixture(t, widenableCount, simulation.Options{})
-	choice := f.verifier.choice
-	for range maxScore {
-		choice.recordPush(choice.getPreferred())
-	}
-	missCount := 0
-	for ; choice.getRank() == 0; missCount++ {
-		choice.recordMissingPush(uint64(f.world.Now().UnixMilli()))
-	}
-	if missCount != 6 {
-		t.Fatalf("the preference changed after %d missing pushes, expected 6", missCount)
-	}
-}
-
-func TestPullStartsAtTheExecutorThatServedThePreviousOne(t *testing.T) {
-	for _, isPushMissing := range []bool{false, true} {
-		f := newFixture(t, widenableCount, simulation.Options{})
-		for rank, executor := range f.verifier.choice.suppliers {
-			f.executors[executor].withholds = rank < 3
-		}
-		f.requestChunk(0, f.makePush(1, isPushMissing))
-		f.runFor(2 * time.Second)
-		f.sent = nil
-		f.requestChunk(0, f.makePush(2, isPushMissing))
-		f.runFor(2 * time.Second)
-		f.requireVerified(1, 2)
-		if requestCount := len(listSent[*protocol.ChunkRequest](f)); requestCount != 1 {
-			t.Errorf("isPushMissing=%t: the second pull has requestCount=%d, expected 1", isPushMissing, requestCount)
-		}
+		expected := map[samplePosition]peer.ID{positionPlanned: requester.ID(), positionReserve: pusher.ID()}[position]
+		require.Equal(t, []peer.ID{expected}, sources)
 	}
 }

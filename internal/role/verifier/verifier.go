@@ -11,8 +11,8 @@ import (
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/selector"
 	"github.com/remint/remint/internal/runtime/trace"
 	"github.com/remint/remint/internal/wire"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -25,6 +25,9 @@ const (
 	// maxSyncWait is how long the next verification waits for the last answer to be synced and sent.
 	// Each of those steps could otherwise wait for the Go scheduler to preempt the contract work.
 	maxSyncWait = 5 * time.Millisecond
+	// A single executor's hedges may add hedgeShare to the planned checks, and hedgeBurst at the onset of an outage.
+	// Further ones need f+1 requests.
+	hedgeShare, hedgeBurst = 1.0 / 8, 16
 )
 
 // Config configures a Verifier.
@@ -41,24 +44,19 @@ type Verifier struct {
 	// verifyChunk is execution.VerifyChunk, except in tests and Byzantine verifiers.
 	verifyChunk func(execution.Application, *protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
 
-	choice   *supplierChoice
-	load     loadMeter
-	reporter *reporter
-	intake   *intake
-	queue    *taskQueue
-	answers  *answerLog
-	declined *cache.FIFO[chunkKey, *task]
-	// timeLimit is that of the latest valid push. A request carries none, so that a faulty one causes no Decline.
-	timeLimit      time.Duration
-	isListedAsSlow bool
+	suppliers *supplierChoice
+	busy      busyMeter
+	hedges    *selector.HedgeBudget
+	reporter  *reporter
+	intake    *intake
+	queue     *taskQueue
+	answers   *answerLog
 	// runningCount is the number of verifications in progress.
 	runningCount int
-	// isCheckingSeal is true while a seal that would end waiting tasks is verified.
-	isCheckingSeal bool
 	// relayingExecutors holds the executors whose workers may push.
 	relayingExecutors bitmap.Bitmap
 
-	chunks, transactions, challenges, pulls, declines          prometheus.Counter
+	chunks, transactions, challenges, pulls                    prometheus.Counter
 	pushTimer, intakeTimer, queueTimer, verifyTimer, syncTimer node.StageTimer
 }
 
@@ -69,9 +67,10 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 		return nil, err
 	}
 	v := &Verifier{
-		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers, queue: newTaskQueue(env),
-		choice: newSupplierChoice(env, config.Committee), load: newLoadMeter(config.Committee), declined: cache.NewFIFO[chunkKey, *task](maxDeclinedBytes),
-		declines:     node.NewCounter(env, "remint_verifier_declined_chunks_total", "Chunks that this verifier could not answer in time."),
+		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers,
+		queue: newTaskQueue(env, config.Committee), suppliers: newSupplierChoice(env, config.Committee),
+		hedges:       selector.NewHedgeBudget(hedgeShare, hedgeBurst),
+		busy:         busyMeter{window: scheduling.GetReportInterval(config.Committee)},
 		chunks:       node.NewCounter(env, "remint_verifier_chunks_total", "Chunks verified."),
 		transactions: node.NewCounter(env, "remint_verifier_transactions_total", "Transactions in the chunks verified."),
 		challenges:   node.NewCounter(env, "remint_verifier_challenges_total", "Chunks found wrong."),
@@ -83,89 +82,74 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 		verifyTimer:  node.NewStageTimer(env, "verifier_verify"),
 	}
 	v.reporter = startReporter(env, config.Committee, v.makeReport)
-	v.intake = newIntake(env, config.Committee, v.choice.recordInvalidMessage)
+	v.intake = newIntake(env, config.Committee, v.suppliers.eject)
 	node.Handle(env, v.handlePush, peer.Executor)
 	node.Handle(env, v.handleRelayOffer, peer.Executor)
 	node.Handle(env, v.handleRelayedPush, peer.Worker)
-	node.Handle(env, v.handleRequest, peer.Consensus)
+	node.Handle(env, v.handleRequest, peer.Executor)
 	node.Handle(env, v.handleChunkReply, peer.Executor)
 	return v, nil
 }
 
 func (v *Verifier) makeReport() protocol.VerifierReport {
-	report := v.load.makeReport(v.env.Now(), v.queue.countReady())
-	report.SupplierRank, report.IsListedAsSlow = uint16(v.choice.getRank()), v.isListedAsSlow
-	return report
+	return protocol.VerifierReport{Routes: v.suppliers.routes, BusyPercent: v.busy.getPercent(v.env.Now())}
 }
 
 func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 	key := makeChunkKey(&push.Ticket)
-	v.dropSealedTasks(sender, &push.Seal)
-	if t := v.queue.get(key); v.answers.get(key) != nil || v.declined.Get(key) != nil || t != nil && t.isPushed {
+	known := v.queue.get(key)
+	isDuplicate := known != nil && known.isPushed && !push.IsHedge
+	if v.answers.get(key) != nil || isDuplicate || v.queue.isStale(push.Ticket.Header.Height) {
 		return
 	}
 	receivedAt := v.env.Now()
-	// No chunk counts on a slow verifier. It verifies one at a time, to measure its speed.
-	if v.isListedAsSlow = push.Slow.Has(v.env.Self().Index); v.isListedAsSlow && v.runningCount > 0 {
-		return
-	}
 	trace.Record(v.env, trace.ChunkReceived, push.Ticket.Header.Height, "chunk", key.ChunkIndex, "supplier", sender.Index)
 	v.pushTimer.Observe(receivedAt.Sub(time.UnixMilli(int64(push.Ticket.Header.TimeMs))))
-	v.intake.checkPush(sender, push, func(isInBase bool) {
-		if v.choice.recordPush(sender); v.answers.get(key) == nil {
-			v.load.recordIntake(v.env.Now().Sub(receivedAt))
-			v.intakeTimer.Observe(v.env.Now().Sub(receivedAt))
-			t := v.queue.add(key, &push.Ticket, sender)
-			t.isPushed, t.isRegular, t.substitutes = true, isInBase || sender == v.choice.getPreferred(), push.Substitutes
-			v.timeLimit = scheduling.ClampTimeLimit(v.config.Committee, push.TimeLimitMs, v.load.usualTime)
-			v.acceptData(t, push.Data)
-			v.scheduleTasks()
+	v.intake.checkPush(sender, push, func(position samplePosition) {
+		if v.answers.get(key) != nil {
+			return
 		}
-	})
-}
-
-// dropSealedTasks removes the waiting tasks that seal makes useless. It costs a pairing only if
-// there are any.
-func (v *Verifier) dropSealedTasks(sender peer.ID, seal *protocol.Seal) {
-	if v.isCheckingSeal || !v.intake.admits(sender) || !v.queue.hasWaitingTask(seal.Header.Height) {
-		return
-	}
-	v.isCheckingSeal = true
-	v.intake.checkSeal(sender, seal, func(isValid bool) {
-		if v.isCheckingSeal = false; isValid {
-			// The aggregators would otherwise count these tasks as failures.
-			for _, t := range v.queue.dropTasks(func(t *task) bool { return t.getHeight() <= seal.Header.Height }) {
-				v.sendDecline(t)
-			}
-			v.scheduleTasks()
+		v.intakeTimer.Observe(v.env.Now().Sub(receivedAt))
+		t := v.queue.add(key, &push.Ticket, position, sender)
+		if !t.isPushed && position == positionPlanned {
+			v.suppliers.recordPush(sender)
+			v.hedges.Earn(1)
 		}
+		if push.IsHedge && v.queue.getPriority(t) != priorityNeeded {
+			t.isHedge = v.hedges.Spend(1)
+		}
+		t.isPushed = true
+		t.setData(push.Data, v.env.Now())
+		v.scheduleTasks()
 	})
 }
 
 func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest) {
 	key := makeChunkKey(&request.Ticket)
-	if v.repeatAnswer(key, sender, request.IsRequired) {
-		return
-	}
-	v.intake.checkRequest(sender, &request.Ticket, func(isInBase bool) {
-		if !v.repeatAnswer(key, sender, request.IsRequired) {
-			t := v.queue.add(key, &request.Ticket, sender)
-			t.isPushOverdue = t.isPushOverdue || isInBase && request.IsPushOverdue
-			if request.IsRequired {
-				v.requireTask(t)
-			}
-			v.scheduleTasks()
+	accept := func(position samplePosition) {
+		if v.repeatApproval(key, sender) {
+			return
 		}
-	})
+		t := v.queue.add(key, &request.Ticket, position, sender)
+		t.requesters.Set(sender.Index)
+		t.isRepeated = t.isRepeated || request.IsRepeated
+		v.scheduleTasks()
+	}
+	known := v.queue.get(key)
+	switch {
+	case v.repeatApproval(key, sender) || v.queue.isStale(request.Ticket.Header.Height):
+	case known != nil:
+		accept(known.position)
+	default:
+		v.intake.checkRequest(sender, &request.Ticket, accept)
+	}
 }
 
-func (v *Verifier) repeatAnswer(key chunkKey, requester peer.ID, isRequired bool) bool {
+// repeatApproval reports whether the chunk with key is answered, and sends its approval to requester.
+func (v *Verifier) repeatApproval(key chunkKey, requester peer.ID) bool {
 	answer := v.answers.get(key)
-	if declined := v.declined.Get(key); answer == nil && declined != nil && !isRequired && v.queue.get(key) == nil {
-		answer = declined.makeDecline()
-	}
-	if answer != nil {
-		v.env.Send(answer, requester)
+	if answer != nil && answer.approval != nil {
+		v.reporter.sendApproval(answer.approval, requester)
 	}
 	return answer != nil
 }
@@ -173,7 +157,6 @@ func (v *Verifier) repeatAnswer(key chunkKey, requester peer.ID, isRequired bool
 // scheduleTasks enforces the bounds of the queue, and starts the verifications and pulls that fit.
 func (v *Verifier) scheduleTasks() {
 	v.queue.shedTasks()
-	v.declineLateTasks()
 	for v.runningCount == 0 || v.runningCount == 1 && v.queue.countReady() >= overlapBacklog {
 		t := v.queue.takeReady()
 		if t == nil {
@@ -182,40 +165,47 @@ func (v *Verifier) scheduleTasks() {
 		v.runTask(t)
 	}
 	for _, t := range v.queue.takePullable() {
-		t.sources = v.choice.listSources(t.isPushOverdue)
+		t.sources = v.suppliers.listSources(t.requesters, t.position == positionPlanned)
 		v.pullData(t)
 	}
 }
 
 func (v *Verifier) runTask(t *task) {
 	v.runningCount++
-	startedAt := v.env.Now()
-	v.load.startVerification(startedAt, len(t.data))
-	v.queueTimer.Observe(v.env.Now().Sub(t.readyAt))
-	v.env.Logger().Debug("verifying a chunk", "height", t.getHeight(), "chunk", t.key.ChunkIndex, "senders", t.senders,
-		"pulled_from", t.asked, "data_wait", t.readyAt.Sub(t.addedAt), "queue_wait", v.env.Now().Sub(t.readyAt))
-	var answer node.Message
+	startedAt, isNeeded := v.env.Now(), v.queue.getPriority(t) == priorityNeeded
+	if isNeeded {
+		v.busy.addChecks(startedAt, 1)
+	}
+	v.queueTimer.Observe(startedAt.Sub(t.readyAt))
+	var approval *protocol.Approval
+	var challenge *protocol.Challenge
 	v.env.Go(func() {
 		runtime.Gosched() // The writers of the previous answer run first.
-		answer = v.computeAnswer(t.key, &t.ticket, t.data)
+		approval, challenge = v.computeAnswer(t.key, &t.ticket, t.data)
 	}, func() {
-		t.data, t.deadline = nil, time.Time{}
+		t.data = nil
 		finishedAt := v.env.Now()
 		v.verifyTimer.Observe(finishedAt.Sub(startedAt))
-		v.load.finishVerification(finishedAt)
+		if isNeeded {
+			v.busy.addChecks(finishedAt, -1)
+		}
 		releaseSlot := sync.OnceFunc(func() {
 			v.runningCount--
 			v.scheduleTasks()
 		})
 		cancelTimer := v.env.After(maxSyncWait, releaseSlot)
-		v.answers.add(t.key, answer, func() {
+		v.answers.add(t.key, approval, func() {
 			v.syncTimer.Observe(v.env.Now().Sub(finishedAt))
 			trace.Record(v.env, trace.ChunkAnswered, t.getHeight(), "chunk", t.key.ChunkIndex, "is_pushed", t.isPushed,
 				"queue", startedAt.Sub(t.readyAt), "verify", finishedAt.Sub(startedAt))
 			v.queue.remove(t)
-			v.env.Send(answer, listRecipients(v.config.Committee, t.getHeight(), t.substitutes, t.senders)...)
-			if t.isPushOverdue && !t.isPushed {
-				v.choice.recordMissingPush(t.ticket.Header.TimeMs)
+			if t.position == positionPlanned && !t.isPushed {
+				v.suppliers.recordMissingPush()
+			}
+			if approval != nil {
+				v.reporter.broadcast(approval)
+			} else {
+				v.env.Send(challenge, v.config.Committee.ListAggregators(t.getHeight(), 0)...)
 			}
 			cancelTimer()
 			releaseSlot()
@@ -224,8 +214,8 @@ func (v *Verifier) runTask(t *task) {
 	})
 }
 
-// computeAnswer runs off the loop.
-func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, data []byte) node.Message {
+// computeAnswer returns either an approval or a challenge. It runs off the loop.
+func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, data []byte) (*protocol.Approval, *protocol.Challenge) {
 	committee, self := v.config.Committee, v.env.Self().Index
 	workDigest, err := v.verifyChunk(v.config.Application, committee, &ticket.Header, &ticket.Proof.Chunk, data)
 	v.chunks.Inc()
@@ -233,12 +223,13 @@ func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, dat
 		v.transactions.Add(float64(max(protocol.NewChunkRange(decoded.Trim, decoded.Batches).CountTransactions(), 0)))
 	}
 	if err == nil {
-		return signApproval(v.config, ticket, self, protocol.ComputeTag(workDigest, self))
+		return signApproval(v.config, ticket, self, protocol.ComputeTag(workDigest, self)), nil
 	}
 	v.challenges.Inc()
 	v.env.Logger().Warn("challenging a chunk", "height", ticket.Header.Height, "chunk", key.ChunkIndex, "error", err)
 	signature := v.config.Identity.NodeKey.Sign(committee.MakeChallengeStatement(key.ResultID, key.ChunkIndex))
-	return &protocol.Challenge{Ticket: *ticket, Data: data, Challenger: protocol.NodeSignature{Index: self, Signature: signature}}
+	challenger := protocol.NodeSignature{Index: self, Signature: signature}
+	return nil, &protocol.Challenge{Ticket: *ticket, Data: data, Challenger: challenger}
 }
 
 func signApproval(config Config, ticket *protocol.ChunkTicket, self int, tag protocol.Hash) *protocol.Approval {
@@ -248,15 +239,4 @@ func signApproval(config Config, ticket *protocol.ChunkTicket, self int, tag pro
 		Height: ticket.Header.Height, ResultID: key.ResultID, ChunkIndex: key.ChunkIndex, Signature: signature, Hint: signature.ComputeHint(), Tag: tag,
 		TagSignature: config.Identity.NodeKey.Sign(config.Committee.MakeTagStatement(key.ResultID, key.ChunkIndex, tag)),
 	}
-}
-
-// listRecipients returns the first aggregators of height and the other consensus nodes in senders.
-func listRecipients(committee *protocol.Committee, height uint64, substitutes bitmap.Bitmap, senders []peer.ID) []peer.ID {
-	recipients := scheduling.ListFirstAggregators(committee, height, substitutes)
-	for _, sender := range senders {
-		if sender.Role == peer.Consensus {
-			recipients = appendUnique(recipients, sender)
-		}
-	}
-	return recipients
 }

@@ -9,20 +9,21 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/stretchr/testify/require"
 )
 
 // widenableCount is a number of verifiers whose first sample is not all of them.
 const widenableCount = 64
 
-func TestPushIsVerifiedOnceAndApprovedToAggregators(t *testing.T) {
+func TestPushIsVerifiedOnceAndApprovedToAllExecutors(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{Network: simulation.Network{Delay: time.Millisecond, DuplicationRate: 1}})
-	push := f.makePush(5, true)
+	push := f.makePush(5, positionPlanned)
 	f.pushChunk(push)
 	f.runFor(50 * time.Millisecond)
 	f.pushChunk(push)
 	f.runFor(50 * time.Millisecond)
 	f.requireVerified(5)
-	if actual, expected := f.listApprovalRecipients(push), f.committee.ListAggregators(5, 0); !slices.Equal(actual, expected) {
+	if actual, expected := f.listApprovalRecipients(push), f.committee.ListIDs(peer.Executor); !slices.Equal(actual, expected) {
 		t.Fatalf("approval went to %v, expected %v", actual, expected)
 	}
 }
@@ -31,16 +32,16 @@ func TestSentApprovalSurvivesPowerLoss(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{MaxSyncDelay: 100 * time.Millisecond})
 	var heights []uint64
 	for height := uint64(1); height <= 8; height++ {
-		push := f.makePush(height, true)
+		push := f.makePush(height, positionPlanned)
 		f.pushChunk(push)
 		if !f.world.RunUntil(func() bool { return len(f.listApprovalRecipients(push)) > 0 }, time.Second) {
 			t.Fatalf("height %d was not approved", height)
 		}
 		f.verifierNode.Restart()
 		f.sent = nil
-		f.requestChunk(2, push)
+		f.requestChunk(push, 2)
 		f.runFor(50 * time.Millisecond)
-		if recipients := f.listApprovalRecipients(push); !slices.Equal(recipients, []peer.ID{f.consensus[2].ID()}) {
+		if recipients := f.listApprovalRecipients(push); !slices.Equal(recipients, []peer.ID{f.executors[2].ID()}) {
 			t.Fatalf("height %d: the stored approval went to %v, expected only the requester", height, recipients)
 		}
 		heights = append(heights, height)
@@ -54,11 +55,11 @@ func TestWrongChunkIsChallenged(t *testing.T) {
 			f := newFixture(t, 4, simulation.Options{})
 			f.verifier.verifyChunk = execution.VerifyChunk
 			push := f.drawResult(1, protocol.Chunk{}, data)
-			f.requestChunk(0, push)
+			f.repeatRequest(push, 0)
 			f.runFor(100 * time.Millisecond)
 			challenges := listSent[*protocol.Challenge](f)
-			if len(challenges) != 3 || len(f.listApprovalRecipients(push)) > 0 {
-				t.Fatalf("%d challenges, expected one for each aggregator and the requester, and no approval", len(challenges))
+			if len(challenges) != 2 || len(f.listApprovalRecipients(push)) > 0 {
+				t.Fatalf("%d challenges, expected one for each of f+1 consensus nodes, and no approval", len(challenges))
 			}
 			statement := f.committee.MakeChallengeStatement(push.Ticket.Header.ComputeID(), 0)
 			if !f.committee.VerifyNodeSignature(verifierID, statement, challenges[0].Challenger.Signature) || !slices.Equal(challenges[0].Data, data) {
@@ -70,18 +71,20 @@ func TestWrongChunkIsChallenged(t *testing.T) {
 
 func TestInvalidPushIsIgnoredAndChangesSupplier(t *testing.T) {
 	for name, alter := range map[string]func(*fixture, *protocol.ChunkPush){
-		"data":        func(_ *fixture, push *protocol.ChunkPush) { push.Data = []byte("other") },
-		"draw":        func(f *fixture, push *protocol.ChunkPush) { push.Ticket.Draw = f.makePush(2, true).Ticket.Draw },
+		"data": func(_ *fixture, push *protocol.ChunkPush) { push.Data = []byte("other") },
+		"draw": func(f *fixture, push *protocol.ChunkPush) {
+			push.Ticket.Draw = f.makePush(2, positionPlanned).Ticket.Draw
+		},
 		"chunk":       func(_ *fixture, push *protocol.ChunkPush) { push.Ticket.Proof.Chunk.EndRoot[0]++ },
 		"chunk index": func(_ *fixture, push *protocol.ChunkPush) { push.Ticket.Proof.Path.Index++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, widenableCount, simulation.Options{})
-			faulty, genuine := f.getSupplier(), f.makePush(1, true)
+			faulty, genuine := f.getSupplier(), f.makePush(1, positionPlanned)
 			altered := *genuine
 			alter(f, &altered)
 			f.pushChunk(&altered)
-			f.runFor(100 * time.Millisecond)
+			f.runFor(250 * time.Millisecond)
 			if f.requireVerified(); f.getSupplier() == faulty {
 				t.Fatal("the verifier kept its supplier")
 			}
@@ -92,29 +95,29 @@ func TestInvalidPushIsIgnoredAndChangesSupplier(t *testing.T) {
 	}
 }
 
-func TestWidenedChunkIsPulledFromOnlyHonestExecutor(t *testing.T) {
+func TestRequestedChunkIsPulledFromOnlyHonestExecutor(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
 	honestIndex := (f.getSupplier().ID().Index + 1) % len(f.executors)
 	for index, e := range f.executors {
 		e.withholds, e.corrupts = index != honestIndex && index%2 == 0, index != honestIndex && index%2 == 1
 	}
-	push := f.makePush(1, false)
-	f.requestChunk(0, push)
+	push := f.makePush(1, positionReserve)
+	f.requestChunk(push, 0, 1, 2, 3)
 	f.runFor(maxTaskAge)
-	if f.requireVerified(1); !slices.Contains(f.listApprovalRecipients(push), f.consensus[0].ID()) {
+	if f.requireVerified(1); !slices.Contains(f.listApprovalRecipients(push), f.executors[0].ID()) {
 		t.Fatal("the requester received no approval")
 	}
 }
 
 func TestReminderRestartsExhaustedPull(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
-	push := f.makePush(1, false)
+	push := f.makePush(1, positionReserve)
 	clear(f.chunkData)
-	f.requestChunk(0, push)
+	f.repeatRequest(push, 0)
 	f.runFor(500 * time.Millisecond)
 	f.requireVerified()
 	f.chunkData[push.Ticket.Header.ComputeID()] = push.Data
-	f.requestChunk(0, push)
+	f.repeatRequest(push, 0)
 	f.runFor(100 * time.Millisecond)
 	f.requireVerified(1)
 }
@@ -123,7 +126,7 @@ func TestLowestHeightIsVerifiedFirst(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
 	release := f.holdVerification()
 	for _, height := range []uint64{7, 9, 8} {
-		f.pushChunk(f.makePush(height, true))
+		f.pushChunk(f.makePush(height, positionPlanned))
 		f.runFor(20 * time.Millisecond)
 	}
 	release()
@@ -131,111 +134,95 @@ func TestLowestHeightIsVerifiedFirst(t *testing.T) {
 	f.requireVerified(7, 8, 9)
 }
 
-func TestReplayedTicketsDoNotStarvePushes(t *testing.T) {
-	for name, c := range map[string]struct {
-		replayCount, maxIndex int
-		replayTicket          func(f *fixture, height uint64)
-	}{
-		"requests": {80, 2, func(f *fixture, height uint64) { f.requestChunk(0, f.makePush(height, false)) }},
-		"pushes": {20, 2, func(f *fixture, height uint64) {
-			f.executors[f.verifier.choice.suppliers[1]].Env().Send(f.makePush(height, true), verifierID)
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, widenableCount, simulation.Options{MaxWorkDelay: 20 * time.Millisecond})
-			release := f.holdVerification()
-			for index := range c.replayCount {
-				c.replayTicket(f, uint64(index+1))
-			}
-			f.pushChunk(f.makePush(100, true))
-			f.runFor(100 * time.Millisecond)
-			release()
-			f.runFor(3 * time.Second)
-			if index := slices.Index(f.verifiedHeights, 100); index < 0 || index > c.maxIndex || len(f.verifiedHeights) != c.replayCount+1 {
-				t.Fatalf("verified heights %v, expected all %d with 100 at an index of at most %d", f.verifiedHeights, c.replayCount+1, c.maxIndex)
-			}
-		})
-	}
-}
-
-func TestIrregularTasksOvertakePushesOnlyWithinTheBudget(t *testing.T) {
-	f := newFixture(t, 4, simulation.Options{})
-	queue, taskCount := f.verifier.queue, 0
-	addTask := func(height uint64, sender peer.ID) *task {
-		taskCount++
-		added := queue.add(chunkKey{ChunkIndex: taskCount}, &protocol.ChunkTicket{Header: protocol.ResultHeader{Height: height}}, sender)
-		added.setData(nil, f.world.Now())
-		return added
-	}
-	// Faulty nodes always have a task of a lower height waiting.
-	countRegularTurns := func(turnCount int) (regularCount int) {
-		for turn := range turnCount {
-			addTask(1, f.consensus[turn%len(f.consensus)].ID())
-			addTask(2, f.executors[0].ID()).isRegular = true
-			if queue.takeReady().isRegular {
-				regularCount++
-			}
-		}
-		return regularCount
-	}
-	if inBurst, afterBurst := countRegularTurns(maxOvertakes*len(f.consensus)), countRegularTurns(100); inBurst != 0 || afterBurst != 75 {
-		t.Fatalf("pushes had %d turns in the burst and %d of the next 100, expected 0 and 75", inBurst, afterBurst)
-	}
-}
-
-func TestOnlyThePreferredSupplierAddsRegularTasksBeyondTheBaseStage(t *testing.T) {
-	f := newFixture(t, widenableCount, simulation.Options{})
-	f.holdVerification()
-	for rank, expected := range []bool{true, false} {
-		push := f.makePush(uint64(rank+1), false)
-		f.executors[f.verifier.choice.suppliers[rank]].Env().Send(push, verifierID)
-		if f.runFor(50 * time.Millisecond); f.verifier.queue.get(makeChunkKey(&push.Ticket)).isRegular != expected {
-			t.Errorf("the push of the supplier at rank %d has isRegular=%t", rank, !expected)
-		}
-	}
-}
-
-func TestReportShowsSpeedAndQueue(t *testing.T) {
-	f := newFixture(t, widenableCount, simulation.Options{MaxWorkDelay: 400 * time.Millisecond})
-	for height := range uint64(20) {
-		f.pushChunk(f.makePush(height+1, true))
-	}
-	// A verification takes 200 ms on average.
-	if f.runFor(time.Second); f.report.ChunkMs < 50 || f.report.QueueMs < 250 || f.report.BusyPercent < 60 {
-		t.Errorf("report=%+v, expected a slow, busy verifier with a queue", f.report)
-	}
-	if f.runFor(10 * time.Second); f.report.QueueMs > 0 || f.report.BusyPercent > 0 {
-		t.Errorf("report=%+v, expected an idle verifier", f.report)
-	}
-}
-
-func TestOnlyValidSealDropsWaitingChunks(t *testing.T) {
-	for _, isValid := range []bool{true, false} {
+func TestRequestBeyondTheFirstStageNeedsFPlusOneExecutors(t *testing.T) {
+	for _, position := range []samplePosition{positionSpare, positionReserve} {
 		f := newFixture(t, widenableCount, simulation.Options{})
-		release := f.holdVerification()
-		f.requestChunk(0, f.makePush(1, false))
-		f.pushChunk(f.makePush(2, true))
-		f.pushChunk(f.makePush(3, true))
+		push := f.makePush(1, position)
+		f.requestChunk(push, 0, 1, 2, 2)
+		f.runFor(time.Second)
+		f.requireVerified()
+		f.requestChunk(push, 3)
 		f.runFor(50 * time.Millisecond)
-		last, expectedHeights := f.makePush(4, true), []uint64{3, 4}
-		if last.Seal = f.makeSeal(2); !isValid {
-			last.Seal.Header.Height, expectedHeights = 3, []uint64{1, 2, 3, 4}
+		f.requireVerified(1)
+	}
+}
+
+func TestPushBeyondTheBaseStageDoesNotRun(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	f.pushChunk(f.makePush(1, positionReserve))
+	f.runFor(time.Second)
+	f.requireVerified()
+}
+
+func TestHedgesOfOneExecutorHaveABudget(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	height := uint64(0)
+	countVerified := func(pushCount int, position samplePosition) int {
+		f.verifiedHeights = nil
+		for range pushCount {
+			height++
+			push := f.makePush(height, position)
+			push.IsHedge = position != positionPlanned
+			f.pushChunk(push)
 		}
-		f.pushChunk(last)
-		f.runFor(50 * time.Millisecond)
-		release()
+		f.runFor(time.Second)
+		return len(f.verifiedHeights)
+	}
+	require.Equal(t, hedgeBurst, countVerified(hedgeBurst+2, positionReserve))
+	require.Equal(t, 8, countVerified(8, positionPlanned))
+	require.Equal(t, 1, countVerified(2, positionReserve))
+}
+
+func TestNeededChecksPrecedeRepeatedAndSpareOnes(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	release := f.holdVerification()
+	for height := range uint64(4) {
+		f.repeatRequest(f.makePush(height+1, positionReserve), 0)
+	}
+	f.pushChunk(f.makePush(5, positionSpare))
+	f.requestChunk(f.makePush(6, positionReserve), 0, 1, 2, 3)
+	f.pushChunk(f.makePush(7, positionSpare))
+	f.pushChunk(f.makePush(8, positionPlanned))
+	f.runFor(100 * time.Millisecond)
+	release()
+	f.runFor(time.Second)
+	// The spare check of height 5 is too old, and that of height 7 waits for one turn of the other sender.
+	f.requireVerified(6, 8, 1, 7, 2, 3, 4)
+}
+
+func TestTicketsOfCertainlySealedHeightsAreIgnored(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	for _, height := range []uint64{1000, 1000 - maxUnsealedHeights - 1, 1000 - maxUnsealedHeights} {
+		push := f.makePush(height, positionPlanned)
+		f.pushChunk(push)
+		f.repeatRequest(push, 0)
 		f.runFor(100 * time.Millisecond)
-		slices.Sort(f.verifiedHeights)
-		f.requireVerified(expectedHeights...)
+	}
+	f.requireVerified(1000, 1000-maxUnsealedHeights)
+}
+
+func TestReportCountsOnlyNeededChecksAsBusy(t *testing.T) {
+	for position, isBusy := range map[samplePosition]bool{positionPlanned: true, positionReserve: false} {
+		f := newFixture(t, widenableCount, simulation.Options{MaxWorkDelay: 400 * time.Millisecond})
+		for height := range uint64(20) {
+			push := f.makePush(height+1, position)
+			f.pushChunk(push)
+			f.repeatRequest(push, 0)
+		}
+		f.runFor(1500 * time.Millisecond)
+		require.NotEmpty(t, f.verifiedHeights)
+		require.Equal(t, isBusy, f.report.BusyPercent > 60, "position=%d, BusyPercent=%d", position, f.report.BusyPercent)
+		f.runFor(10 * time.Second)
+		require.Zero(t, f.report.BusyPercent)
 	}
 }
 
 func TestFullQueueShedsHeaviestSender(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
-	queue, light, heavy := f.verifier.queue, f.consensus[0].ID(), f.consensus[1].ID()
-	queue.add(chunkKey{}, &protocol.ChunkTicket{}, light)
+	queue, light, heavy := f.verifier.queue, f.executors[0].ID(), f.executors[1].ID()
+	queue.add(chunkKey{}, &protocol.ChunkTicket{}, positionPlanned, light)
 	for index := range 100 {
-		queue.add(chunkKey{ChunkIndex: index + 1}, &protocol.ChunkTicket{}, heavy).setData(make([]byte, 1<<20), f.world.Now())
+		queue.add(chunkKey{ChunkIndex: index + 1}, &protocol.ChunkTicket{}, positionPlanned, heavy).setData(make([]byte, 1<<20), f.world.Now())
 		if queue.shedTasks(); queue.countWaitingBytes() > maxQueueBytes || queue.get(chunkKey{}) == nil {
 			t.Fatalf("the queue has %d bytes of at most %d, or lost the task of the light sender", queue.countWaitingBytes(), maxQueueBytes)
 		}

@@ -24,7 +24,7 @@ func (e *routingEnv) Register(route node.Route)    { e.router.Register(route) }
 // BenchmarkReceive measures the admission, decoding and delivery of one approval.
 func BenchmarkReceive(b *testing.B) {
 	startRole := func(env node.Env, _ *protocol.Committee, _ protocol.Identity) error {
-		node.Handle(env, func(peer.ID, *protocol.Approval) {}, peer.Verifier)
+		node.Handle(env, func(peer.ID, *protocol.VerifierReport) {}, peer.Verifier)
 		return nil
 	}
 	direct, supervised := &routingEnv{}, &routingEnv{}
@@ -33,7 +33,7 @@ func BenchmarkReceive(b *testing.B) {
 	if err := NewSupervisor(supervised, config).Start(); err != nil {
 		b.Fatal(err)
 	}
-	messageType, payload := new(protocol.Approval).Spec().Type, wire.Encode(&protocol.Approval{})
+	messageType, payload := new(protocol.VerifierReport).Spec().Type, wire.Encode(&protocol.VerifierReport{})
 	for name, env := range map[string]*routingEnv{"direct": direct, "supervised": supervised} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

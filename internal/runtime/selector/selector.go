@@ -12,8 +12,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/remint/remint/internal/runtime/backoff"
 )
 
 // The gains of the average and of the mean deviation, and the deviation's factor in a timeout, are those of
@@ -30,6 +28,8 @@ type Config[P comparable] struct {
 	// starts again once the peer has been readmitted for MaxEjection. A success does not reset it, so a peer
 	// gains nothing by alternating.
 	MinEjection, MaxEjection time.Duration
+	// EjectionFactor, if not 0, replaces the factor of 2 between consecutive ejections.
+	EjectionFactor int
 	// LatencyLifetime is how long an average outlives its last sample. A peer that lost all its traffic for
 	// being slow is thus tried again. 0 keeps averages forever.
 	LatencyLifetime time.Duration
@@ -153,7 +153,8 @@ func (s *Selector[P]) Eject(now time.Time, peer P) {
 	if now.Sub(state.ejectedAt).Abs()-state.ejection >= s.config.MaxEjection {
 		state.ejection = 0
 	}
-	state.ejection = backoff.DoubleDelay(state.ejection, s.config.MinEjection, s.config.MaxEjection)
+	state.ejection *= time.Duration(cmp.Or(s.config.EjectionFactor, 2))
+	state.ejection = min(max(state.ejection, s.config.MinEjection), s.config.MaxEjection)
 	state.ejectedAt = now
 	s.peers[peer] = state
 }

@@ -29,7 +29,7 @@ const (
 	BlockReceived    Kind = "block_received"
 	ExecutionStarted Kind = "execution_started"
 	Executed         Kind = "executed"
-	Promised         Kind = "promised"
+	SupplyOffered    Kind = "supply_offered"
 	ResultSigned     Kind = "result_signed"
 	ResultQuorum     Kind = "result_quorum"
 	DrawShared       Kind = "draw_shared"

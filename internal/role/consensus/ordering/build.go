@@ -37,7 +37,7 @@ func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block
 
 // selectSealingPayload returns the seal, decisions and silence reports that apply after parent.
 func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader) protocol.Payload {
-	payload, chainState := protocol.Payload{SilenceReports: o.Sealer.ListSilenceReports(parent)}, parent.ChainState
+	payload, chainState := protocol.Payload{DemotionReports: o.Sealer.ListDemotionReports(parent)}, parent.ChainState
 	if seal := o.Sealer.GetLatestSeal(); seal.Header.Height > chainState.SealedHeight && seal.Header.Height <= parent.Height {
 		payload.Seal, chainState = &seal, chainState.ApplySeal(seal.Header.Height)
 	}

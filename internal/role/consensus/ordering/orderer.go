@@ -43,7 +43,7 @@ type Chain interface {
 type Sealer interface {
 	GetLatestSeal() protocol.Seal
 	ListDecisions() []protocol.CertifiedDecision
-	ListSilenceReports(parent *protocol.BlockHeader) []protocol.SilenceReport
+	ListDemotionReports(parent *protocol.BlockHeader) []protocol.DemotionReport
 }
 
 // Consensus reports the progress of the votes.

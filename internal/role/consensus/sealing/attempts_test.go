@@ -19,7 +19,7 @@ func TestVoidsRenewAttemptsOnlyAtTheLowestHeight(t *testing.T) {
 	n := newTestNetwork(t, networkOptions{executorCount: 10})
 	n.executors.honest = []int{6, 7, 8, 9}
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		return !isType[*protocol.ChunkPush](message) && !isType[*protocol.DrawNotice](message)
+		return !isType[*protocol.ChunkPush](message) && !isType[*protocol.VerifyRequest](message)
 	})
 	n.runBlocks(1, voidCount+1)
 	n.runBlocks(heightCount-1, 1)

@@ -67,7 +67,7 @@ func BenchmarkHeight(b *testing.B) {
 				for _, env := range envs {
 					role := "voter"
 					if slices.Contains(n.committee.ListAggregators(n.getTip().Height, 0), env.Self()) {
-						role = "aggregator"
+						role = "combiner"
 					}
 					samples[role+"-ms"] = append(samples[role+"-ms"], 1000*env.busyTime.Seconds())
 					samples[role+"-messages"] = append(samples[role+"-messages"], float64(env.messageCount))

@@ -191,6 +191,5 @@ func (s *Sealer) refuteResult(height uint64, key chunkKey) {
 	if r := state.findResult(key.resultID); r != nil {
 		s.convictSigners(r)
 	}
-	s.aggregator.ScheduleAudit(key.resultID)
 	s.advanceHeights()
 }

@@ -15,19 +15,20 @@ func TestValidChallengeConvictsSignersAndApprovers(t *testing.T) {
 	n.verifiers.setBehavior(colludingVerifier, 0, 1, 2, 3)
 	n.executors.honest = nil
 	n.finalizeBlock(2)
-	approvals, wrong := recordMessages[*protocol.Approval](n), n.executors.makeResult(1, 1)
+	approvals, wrong := recordMessages[*protocol.VerifierReport](n), n.executors.makeResult(1, 1)
 	n.executors.signResult(wrong, 0, 1)
 	n.world.RunFor(8 * time.Second)
 	n.expectSealedHeight(0)
 	var approvers bitmap.Bitmap
 	for _, approval := range *approvals {
-		if approval.message.ChunkIndex == 0 {
+		if approval.message.Approval != nil && approval.message.Approval.ChunkIndex == 0 {
 			approvers.Set(approval.sender.Index)
 		}
 	}
 	n.executors.honest = []int{2, 3}
 	n.executors.signResult(n.executors.getCorrect(1), 2, 3)
-	n.runBlocks(3, 1)
+	n.waitUntilSealed()
+	n.runBlocks(20, 1)
 	n.waitUntilSealed()
 	chainState := n.getTip().ChainState
 	expectSet(t, "ConvictedExecutors", chainState.ConvictedExecutors, 0, 1)
@@ -72,8 +73,8 @@ func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
 	if count, limit := n.sumCounter("executed_challenges"), challengerCount*len(n.nodes); count > limit {
 		t.Errorf("executed_challenges=%d, expected at most %d", count, limit)
 	}
-	if count := n.sumCounter("verify_requests"); count > 0 {
-		t.Errorf("verify_requests=%d, expected a seal without a timeout", count)
+	if count := n.sumCounter("hedged_checks"); count > 0 {
+		t.Errorf("hedged_checks=%d, expected a seal without a timeout", count)
 	}
 }
 
@@ -120,16 +121,22 @@ func TestForwardedChallengeWithoutDataOrVerdictIsIgnored(t *testing.T) {
 	}
 }
 
-// A faulty consensus node must not be able to frame a verifier or an executor.
+// A faulty node must not be able to frame a verifier or an executor.
 func TestForgedAccusationConvictsNobody(t *testing.T) {
 	t.Parallel()
-	n := newTestNetwork(t, networkOptions{consensusCount: 10})
+	n := newTestNetwork(t, networkOptions{consensusCount: 10, executorCount: 10})
 	n.finalizeBlock(2)
 	n.waitUntilSealed()
 	r := n.executors.getCorrect(1)
 	tickets := r.result.MakeTickets(*r.draw)
-	approval := n.verifiers.computeAnswer(0, &tickets[0]).(*protocol.Approval)
-	tag := signedTag{Tag: approval.Tag, Signer: protocol.NodeSignature{Signature: approval.TagSignature}}
+	approval := findApproval(n.verifiers.computeAnswer(0, &tickets[0]))
+	makeAccusation := func(chunkIndex int, work *protocol.WorkProof) *protocol.TagAccusation {
+		return &protocol.TagAccusation{Tags: []protocol.AccusedTag{{
+			ChunkReference: protocol.ChunkReference{ResultID: r.id, ChunkIndex: chunkIndex},
+			Tag:            approval.Tag, Signer: protocol.NodeSignature{Signature: approval.TagSignature}, Work: work,
+		}}}
+	}
+	otherWork := &protocol.WorkProof{Header: r.result.Header, Proof: tickets[1].Proof, WorkDigest: computeWorkDigest(r.data[1])}
 	n.verifiers.setBehavior(falseChallengeVerifier, 1)
 	otherData := n.verifiers.computeAnswer(1, &tickets[0]).(*protocol.Challenge)
 	otherData.Data = []byte{1}
@@ -143,13 +150,17 @@ func TestForgedAccusationConvictsNobody(t *testing.T) {
 	}
 	n.world.RunFor(time.Second)
 	*votes = nil
-	n.nodes[0].Env().Send(&tagAccusation{Header: r.result.Header, Proof: tickets[0].Proof, Tags: []signedTag{tag}}, recipients...)
-	n.nodes[0].Env().Send(&tagAccusation{Header: r.result.Header, Proof: tickets[1].Proof, WorkDigest: computeWorkDigest(r.data[1]), Tags: []signedTag{tag}}, recipients...)
+	for executor, accusation := range []*protocol.TagAccusation{
+		makeAccusation(0, &protocol.WorkProof{Header: r.result.Header, Proof: tickets[0].Proof}),
+		makeAccusation(0, otherWork), makeAccusation(1, otherWork), makeAccusation(0, nil),
+	} {
+		n.executors.nodes[executor].Env().Send(accusation, recipients...)
+	}
 	n.nodes[1].Env().Send(otherData, recipients...)
 	n.nodes[2].Env().Send(unsigned, recipients...)
 	n.world.RunFor(5 * time.Second)
-	if len(*votes) > 0 || len(n.listFaultyPeers(3)) != 3 {
-		t.Fatalf("%d decision votes and faulty=%v, expected 0 and the 3 senders", len(*votes), n.listFaultyPeers(3))
+	if len(*votes) > 0 || len(n.listFaultyPeers(3)) != 5 {
+		t.Fatalf("%d decision votes and faulty=%v, expected 0 and the 5 senders of false proofs", len(*votes), n.listFaultyPeers(3))
 	}
 }
 
@@ -157,7 +168,8 @@ func TestWrongTagConvictsAndDemotes(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(wrongTagVerifier, 4, 9)
-	n.runBlocksUntil("2 demotions", 2, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Count() >= 2 })
+	n.runBlocksUntil("2 convictions", 2, func(chainState *protocol.ChainState) bool { return chainState.ConvictedVerifiers.Count() >= 2 })
+	n.runBlocks(1, 0)
 	n.waitUntilSealed()
 	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 4, 9)
 	expectSet(t, "Demoted", n.getTip().ChainState.Demoted, 4, 9)

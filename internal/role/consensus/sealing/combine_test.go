@@ -16,10 +16,10 @@ func TestVoteWaitsForLastChunk(t *testing.T) {
 	const chunkCount = 8
 	n := newTestNetwork(t, networkOptions{})
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		approval, isApproval := message.(*protocol.Approval)
-		return !isApproval || approval.ChunkIndex != chunkCount-1
+		approval := findApproval(message)
+		return approval == nil || approval.ChunkIndex != chunkCount-1
 	})
-	votes, notices := recordMessages[*sealVote](n), recordMessages[*approvedNotice](n)
+	votes, notices := recordMessages[*sealVote](n), recordMessages[*protocol.ApprovalSums](n)
 	n.runBlocks(1, chunkCount)
 	n.world.RunFor(400 * time.Millisecond)
 	require.Empty(t, *votes)

@@ -1,7 +1,6 @@
 // Package sealing is the half of a consensus node that turns finalized blocks into seals. It
 // commits results, shares draws, votes on seals and produces the decisions that package ordering puts
-// into blocks. Package safety decides what it may sign. Packages aggregation and demotion schedule the
-// verification, and reach the Sealer only through scheduler.go.
+// into blocks. Package safety decides what it may sign.
 //
 // # Normal path
 //
@@ -12,7 +11,7 @@
 //     or be a child of the tip that has the node's synced Finalize vote and no decisions (I9). Other
 //     results wait, up to 16 heights above the tip. Seal votes always wait for the finalization.
 //     The sync normally happens earlier, once the node has accepted the block.
-//  2. An aggregator broadcasts an approvedNotice when every chunk has passed.
+//  2. Each executor sends its ApprovalSums when every chunk has passed.
 //  3. Each node verifies one sum per group, syncs the approved result and sends a sealVote to the
 //     height's combiners. Once f+1 executors have synced the finalized block (I18), they interpolate a
 //     quorum of votes to the seal, and pass it on in a sealNotice.
@@ -27,7 +26,7 @@
 //
 // A MissingBatch starts a search whose failure is a VoidBatch vote. If such votes and seal votes
 // split, holders of the approved result vote for KeepHeight. A Challenge is re-executed and
-// forwarded. Tags are audited after the seal, and wrong ones are forwarded as tagAccusation. A node
+// forwarded. Executors send wrong tags in a TagAccusation after the seal. A node
 // also joins any conviction that f+1 nodes voted for.
 //
 // # Faults

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -151,7 +152,7 @@ func (n *testNetwork) checkSeal(record *protocol.SealRecord) {
 		n.t.Fatalf("sealed result %s at height %d, expected %s", header.ComputeID(), header.Height, expected.id)
 	}
 	n.records, n.sealTimes = append(n.records, record), append(n.sealTimes, n.world.Now())
-	n.executors.revealWork(header)
+	n.executors.handleSealed(header)
 }
 
 // finalizeBlock finalizes a block of chunkCount full batches, with what the next running leader
@@ -186,7 +187,7 @@ func (n *testNetwork) finalizeBlock(chunkCount int) {
 }
 
 func selectPayload(leader *Sealer, parent *protocol.BlockHeader) protocol.Payload {
-	payload, chainState := protocol.Payload{SilenceReports: leader.ListSilenceReports(parent)}, parent.ChainState
+	payload, chainState := protocol.Payload{DemotionReports: leader.ListDemotionReports(parent)}, parent.ChainState
 	if seal := leader.GetLatestSeal(); seal.Header.Height > chainState.SealedHeight {
 		payload.Seal, chainState = &seal, chainState.ApplySeal(seal.Header.Height)
 	}
@@ -242,15 +243,15 @@ func (n *testNetwork) expectSealedHeight(expected uint64) {
 	}
 }
 
-// sumCounter returns the sum of a counter over the current processes of all consensus nodes.
+// sumCounter returns the sum of a counter over the current processes of all consensus nodes and executors.
 func (n *testNetwork) sumCounter(name string) (sum int) {
-	for _, member := range n.nodes {
+	for _, member := range slices.Concat(n.nodes, n.executors.nodes) {
 		families, err := member.Metrics().Gather()
 		if err != nil {
 			n.t.Fatal(err)
 		}
 		for _, family := range families {
-			if family.GetName() == "remint_sealing_"+name+"_total" {
+			if strings.HasSuffix(family.GetName(), "_"+name+"_total") {
 				for _, metric := range family.GetMetric() {
 					sum += int(metric.GetCounter().GetValue())
 				}

@@ -9,12 +9,12 @@ import (
 // maxMessageVotes bounds the votes of a decisionVotes message.
 const maxMessageVotes = 256
 
-// approvedNotice carries an approved result from an aggregator, or from any holder after a timeout.
+// approvedNotice carries an approved result from any holder after a timeout.
 type approvedNotice struct {
 	Approved protocol.ApprovedResult
 }
 
-// Spec implements node.Message. The notice is on the critical path and usually about 6 KB.
+// Spec implements node.Message. The notice usually has about 6 KB.
 func (*approvedNotice) Spec() wire.MessageSpec {
 	return wire.MessageSpec{Type: 96, MaxBytes: 512 << 10}
 }
@@ -97,37 +97,3 @@ func (*decisionVotes) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 98
 
 // Code implements wire.Coder.
 func (m *decisionVotes) Code(c *wire.Codec) { wire.List(c, &m.Votes, maxMessageVotes) }
-
-// signedTag is the tag of a verifier's approval.
-type signedTag struct {
-	Tag    protocol.Hash
-	Signer protocol.NodeSignature
-}
-
-// Code implements wire.Coder.
-func (t *signedTag) Code(c *wire.Codec) {
-	t.Tag.Code(c)
-	t.Signer.Code(c)
-}
-
-// tagAccusation convicts the signers of Tags: either the chunk failed a challenge, or WorkDigest has
-// the chunk's WorkHash and yields other tags.
-type tagAccusation struct {
-	Header     protocol.ResultHeader
-	Proof      protocol.ChunkProof
-	WorkDigest protocol.Hash
-	Tags       []signedTag
-}
-
-// Spec implements node.Message.
-func (*tagAccusation) Spec() wire.MessageSpec {
-	return wire.MessageSpec{Type: 100, Bulk: true, MaxBytes: 512 << 10}
-}
-
-// Code implements wire.Coder.
-func (m *tagAccusation) Code(c *wire.Codec) {
-	m.Header.Code(c)
-	m.Proof.Code(c)
-	m.WorkDigest.Code(c)
-	wire.List(c, &m.Tags, protocol.MaxRoleSize)
-}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/role/consensus/demotion"
 	"github.com/remint/remint/internal/role/consensus/safety"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire"
@@ -19,8 +18,8 @@ import (
 // listHandledMessages returns a zero value of each message that a Sealer handles.
 func listHandledMessages() []node.Message {
 	return []node.Message{
-		&approvedNotice{}, &sealVote{}, &sealNotice{}, &sealStatus{}, &decisionVotes{}, &demotion.Notice{}, &tagAccusation{},
-		&protocol.SignedResult{}, &protocol.DrawNotice{}, &protocol.Approval{}, &protocol.Challenge{}, &protocol.WorkReveal{},
+		&approvedNotice{}, &sealVote{}, &sealNotice{}, &sealStatus{}, &decisionVotes{}, &protocol.DemotionReport{}, &protocol.TagAccusation{},
+		&protocol.SignedResult{}, &protocol.ApprovalSums{}, &protocol.VerifierReport{}, &protocol.Challenge{},
 		&protocol.MissingBatch{}, &protocol.BatchReply{}, &protocol.SealRequest{}, &protocol.SealRecords{},
 	}
 }
@@ -37,7 +36,7 @@ func addMessageSeeds(f *testing.F) {
 	n.verifiers.setBehavior(wrongTagVerifier, 0)
 	n.verifiers.setBehavior(falseChallengeVerifier, 1)
 	n.finalizeBlock(2)
-	n.runBlocksUntil("2 demotions", 2, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Count() == 2 })
+	n.runBlocksUntil("2 convictions", 2, func(chainState *protocol.ChainState) bool { return chainState.ConvictedVerifiers.Count() == 2 })
 	for index, seed := range seeds {
 		f.Add(uint8(index), wire.Encode(seed))
 	}
@@ -60,7 +59,7 @@ func FuzzMessages(f *testing.F) {
 		n.finalizeBlock(2)
 		for range 3 {
 			for _, sender := range []node.Env{n.nodes[0].Env(), n.executors.nodes[0].Env(), n.verifiers.nodes[1].Env()} {
-				sender.Send(message, n.sealers[0].peers...)
+				sender.Send(message, append(n.committee.ListIDs(peer.Executor), n.sealers[0].peers...)...)
 			}
 			n.world.RunFor(150 * time.Millisecond)
 		}

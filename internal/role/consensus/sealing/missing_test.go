@@ -44,7 +44,7 @@ func TestAvailableBatchIsForwarded(t *testing.T) {
 // and 2 arrive. The other nodes then vote for both seals.
 func splitVotes(t *testing.T, attestingCount int) *testNetwork {
 	n := newTestNetwork(t, networkOptions{})
-	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.Approval](message) })
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ApprovalSums](message) })
 	n.runBlocks(2, 2)
 	n.reportMissing(1, 1, []int{0, 1, 2, 3}[:attestingCount]...)
 	n.world.RunFor(2 * time.Second)

@@ -57,8 +57,8 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 	if len(r.signatures) >= s.committee.GetResultQuorum() && !r.shared {
 		s.advanceHeights()
 		s.prepareShare(state)
-		s.aggregator.StartAggregations(state.height)
 	}
+	s.sums.offerWaiting()
 }
 
 // isPlausible bounds the memory of results that nothing has checked: result must be near the tip,

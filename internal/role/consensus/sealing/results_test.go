@@ -30,8 +30,8 @@ func TestEachExecutorHasOneAttempt(t *testing.T) {
 			r := n.executors.makeResult(1, variant+1)
 			n.executors.signResult(r, attempt.signers...)
 			n.world.RunFor(2 * resultRepeatInterval)
-			if (r.draw != nil) != attempt.isDrawn || (r.shares.Count() > 0) != attempt.isDrawn {
-				t.Fatalf("restarts=%t: signers %v received %d shares, expected isDrawn=%t", restarts, attempt.signers, r.shares.Count(), attempt.isDrawn)
+			if (r.draw != nil) != attempt.isDrawn || (len(r.shares) > 0) != attempt.isDrawn {
+				t.Fatalf("restarts=%t: signers %v caused shares for %d executors, expected isDrawn=%t", restarts, attempt.signers, len(r.shares), attempt.isDrawn)
 			}
 			for _, member := range n.nodes {
 				if restarts {

@@ -20,7 +20,6 @@ func (s *Sealer) DeleteBelow(height uint64) {
 func (s *Sealer) deleteHeights(endHeight uint64, batch *storage.Batch) {
 	for _, height := range slices.Sorted(maps.Keys(s.heights)) {
 		if height < endHeight {
-			s.aggregator.HandleSealed(height)
 			delete(s.heights, height)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/executor/aggregation"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -21,14 +22,14 @@ const (
 	busyTime   = 500 * time.Millisecond
 )
 
-var scriptedPlan = protocol.VerificationPlan{SpareCount: scheduling.MaxSpareCount, DelayMs: uint16(verifyTime / time.Millisecond)}
-
 // scriptedResult is a result whose chunks are correct if the first byte of their data is 0.
 type scriptedResult struct {
-	id     protocol.Hash
-	result protocol.Result
-	data   [][]byte
-	shares bls.Tally
+	id      protocol.Hash
+	result  protocol.Result
+	data    [][]byte
+	signers bitmap.Bitmap
+	// shares is indexed by executor, and draw is set once the first has combined them.
+	shares map[int]*bls.Tally
 	draw   *bls.Signature
 }
 
@@ -45,7 +46,7 @@ func verifyScriptedChunk(_ execution.Application, _ *protocol.Committee, _ *prot
 
 // makeScriptedResult returns the correct result for variant 0. In others the first chunk is wrong.
 func makeScriptedResult(committee *protocol.Committee, parent *protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, variant int) *scriptedResult {
-	r := &scriptedResult{}
+	r := &scriptedResult{shares: map[int]*bls.Tally{}}
 	var chunks []protocol.Chunk
 	root := parent.StateRoot
 	for index, chunkRange := range committee.SplitChunks(block, voided) {
@@ -65,28 +66,30 @@ func makeScriptedResult(committee *protocol.Committee, parent *protocol.ResultHe
 	return r
 }
 
-// scriptedExecutors plays all executors, which share their results and draw shares.
+// scriptedExecutors plays all executors, which share their results. Each has a real Aggregator.
 type scriptedExecutors struct {
-	network *testNetwork
-	nodes   []*simulation.Node
+	network     *testNetwork
+	nodes       []*simulation.Node
+	aggregators []*aggregation.Aggregator
 	// honest holds the executors that sign the correct result of each new input.
 	honest  []int
-	plan    protocol.VerificationPlan
 	byID    map[protocol.Hash]*scriptedResult
 	correct map[uint64]*scriptedResult
 }
 
 func newScriptedExecutors(n *testNetwork) *scriptedExecutors {
-	e := &scriptedExecutors{network: n, plan: scriptedPlan, byID: map[protocol.Hash]*scriptedResult{}, correct: map[uint64]*scriptedResult{}}
+	e := &scriptedExecutors{network: n, byID: map[protocol.Hash]*scriptedResult{}, correct: map[uint64]*scriptedResult{}}
 	for _, id := range n.committee.ListIDs(peer.Executor) {
 		e.nodes, e.honest = append(e.nodes, n.world.AddNode(id, nil)), append(e.honest, id.Index)
+		env := e.nodes[id.Index].Env()
+		e.aggregators = append(e.aggregators, aggregation.Start(env, aggregation.Config{
+			Committee: n.committee, NodeKey: n.identities[id].NodeKey, GetTip: n.getTip, GetSealedHeight: n.getSealedHeight,
+		}))
+		env.Connect(n.committee.ListIDs(peer.Executor)...)
+		node.Handle(env, func(sender peer.ID, share *protocol.DrawShare) { e.handleShare(id.Index, sender, share) }, peer.Consensus)
 	}
-	node.Handle(e.getEnv(), e.handleShare, peer.Consensus)
 	return e
 }
-
-// getEnv returns the environment of the executor that combines draws and supplies all verifiers.
-func (e *scriptedExecutors) getEnv() node.Env { return e.nodes[len(e.nodes)-1].Env() }
 
 func (e *scriptedExecutors) getCorrect(height uint64) *scriptedResult { return e.correct[height] }
 
@@ -108,6 +111,11 @@ func (e *scriptedExecutors) makeResult(height uint64, variant int) *scriptedResu
 func (e *scriptedExecutors) executeBlocks() {
 	for height := e.network.getSealedHeight() + 1; height <= e.network.getTip().Height; height++ {
 		if r := e.makeResult(height, 0); e.correct[height] != r {
+			if e.correct[height] != nil {
+				for _, aggregator := range e.aggregators {
+					aggregator.DiscardAbove(height - 1)
+				}
+			}
 			e.correct[height] = r
 			e.signResult(r, e.honest...)
 		}
@@ -118,6 +126,7 @@ func (e *scriptedExecutors) executeBlocks() {
 func (e *scriptedExecutors) signResult(r *scriptedResult, signers ...int) {
 	n := e.network
 	for _, signer := range signers {
+		r.signers.Set(signer)
 		env := e.nodes[signer].Env()
 		signed := &protocol.SignedResult{Result: r.result, Signature: n.identities[env.Self()].NodeKey.Sign(n.committee.MakeResultStatement(r.id))}
 		env.Send(signed, n.committee.ListIDs(peer.Consensus)...)
@@ -132,49 +141,61 @@ func (e *scriptedExecutors) scheduleRepeat(env node.Env, r *scriptedResult, sign
 			return
 		}
 		env.Send(signed, recipients...)
-		if r.draw != nil {
-			env.Send(r.makeDrawNotice(e.plan), recipients...)
-		}
 		e.scheduleRepeat(env, r, signed)
 	})
 }
 
-func (r *scriptedResult) makeDrawNotice(plan protocol.VerificationPlan) *protocol.DrawNotice {
-	return &protocol.DrawNotice{Height: r.result.Header.Height, ResultID: r.id, Draw: *r.draw, Plan: plan}
-}
-
-func (e *scriptedExecutors) handleShare(sender peer.ID, share *protocol.DrawShare) {
+// handleShare lets an executor with a quorum of shares push the chunks of its verifiers. It aggregates a wrong result
+// only if it has signed that.
+func (e *scriptedExecutors) handleShare(executor int, sender peer.ID, share *protocol.DrawShare) {
 	committee, r := e.network.committee, e.byID[share.ResultID]
-	if !r.shares.Add(sender.Index, share.Share) || r.shares.Count() != committee.GetQuorum() {
+	if r.shares[executor] == nil {
+		r.shares[executor] = &bls.Tally{}
+	}
+	if tally := r.shares[executor]; !tally.Add(sender.Index, share.Share) || tally.Count() != committee.GetQuorum() {
 		return
 	}
-	draw, isValid, invalid := bls.CombineValid(committee.SealKey, committee.ShareKeys, committee.GetQuorum(), committee.MakeDrawStatement(r.id), r.shares.Shares())
-	if !isValid {
-		e.network.t.Fatalf("nodes %v sent invalid draw shares at height %d", invalid, share.Height)
-	}
-	r.draw = &draw
-	e.getEnv().Send(r.makeDrawNotice(e.plan), committee.ListAggregators(share.Height, 0)...)
-	assignment := committee.AssignVerifiers(&r.result.Header, draw)
-	for chunkIndex, ticket := range r.result.MakeTickets(draw) {
-		for _, verifier := range scheduling.ListPlanned(assignment, chunkIndex, &e.plan) {
-			e.getEnv().Send(&protocol.ChunkPush{Ticket: ticket}, peer.ID{Role: peer.Verifier, Index: verifier})
+	if r.draw == nil {
+		statement := committee.MakeDrawStatement(r.id)
+		draw, isValid, invalid := bls.CombineValid(committee.SealKey, committee.ShareKeys, committee.GetQuorum(), statement, r.shares[executor].Shares())
+		if !isValid {
+			e.network.t.Fatalf("nodes %v sent invalid draw shares at height %d", invalid, share.Height)
 		}
+		r.draw = &draw
+	}
+	drawn := &aggregation.DrawnResult{
+		ID: r.id, Assignment: committee.AssignVerifiers(&r.result.Header, *r.draw), Tickets: r.result.MakeTickets(*r.draw),
+		Suppliers: e.aggregators[executor].ChooseSuppliers(nil),
+	}
+	drawn.PushChunk = func(chunkIndex int, verifiers []peer.ID) {
+		e.nodes[executor].Env().Send(&protocol.ChunkPush{Ticket: drawn.Tickets[chunkIndex], IsHedge: true}, verifiers...)
+	}
+	for chunkIndex, ticket := range drawn.Tickets {
+		drawn.WorkDigests = append(drawn.WorkDigests, computeWorkDigest(r.data[chunkIndex]))
+		for _, verifier := range scheduling.ListPushed(drawn.Assignment, chunkIndex, e.aggregators[executor].HasIdleCores()) {
+			if drawn.Suppliers[verifier].Executor == executor {
+				e.nodes[executor].Env().Send(&protocol.ChunkPush{Ticket: ticket}, peer.ID{Role: peer.Verifier, Index: verifier})
+			}
+		}
+	}
+	if r == e.correct[share.Height] || r.signers.Has(executor) {
+		e.aggregators[executor].AddResult(drawn)
 	}
 }
 
-func (e *scriptedExecutors) revealWork(header *protocol.ResultHeader) {
-	reveal := &protocol.WorkReveal{Height: header.Height}
-	for _, data := range e.correct[header.Height].data {
-		reveal.WorkDigests = append(reveal.WorkDigests, computeWorkDigest(data))
+func (e *scriptedExecutors) handleSealed(header *protocol.ResultHeader) {
+	for _, aggregator := range e.aggregators {
+		aggregator.HandleSealed(header)
 	}
-	e.getEnv().Send(reveal, e.network.committee.ListAggregators(header.Height, 0)...)
 }
 
 type verifierBehavior int
 
 const (
 	honestVerifier verifierBehavior = iota
+	// silentVerifier sends no approval, and deadVerifier no heartbeat either.
 	silentVerifier
+	deadVerifier
 	invalidSignatureVerifier
 	wrongTagVerifier
 	// colludingVerifier approves wrong chunks too.
@@ -182,8 +203,6 @@ const (
 	falseChallengeVerifier
 	// busyVerifier answers busyTime late.
 	busyVerifier
-	// decliningVerifier declines each chunk, and answers busyTime after it is required.
-	decliningVerifier
 )
 
 // scriptedVerifiers plays all verifiers, which have unlimited cores.
@@ -191,14 +210,20 @@ type scriptedVerifiers struct {
 	network   *testNetwork
 	nodes     []*simulation.Node
 	behaviors []verifierBehavior
+	// busyPercent is what every verifier reports.
+	busyPercent uint8
+	// maxExtraDelay, if not 0, delays each answer at random. No answer is then repeated, so that no later copy can
+	// repair a missed one.
+	maxExtraDelay time.Duration
 	// executionCount is the number of chunk executions by all verifiers.
 	executionCount int
 }
 
 // scriptedTask is one chunk at one verifier. answer is nil during the verification.
 type scriptedTask struct {
+	requesters bitmap.Bitmap
+	isStarted  bool
 	answer     node.Message
-	recipients bitmap.Bitmap
 }
 
 func newScriptedVerifiers(n *testNetwork) *scriptedVerifiers {
@@ -206,14 +231,37 @@ func newScriptedVerifiers(n *testNetwork) *scriptedVerifiers {
 	for _, id := range n.committee.ListIDs(peer.Verifier) {
 		v.nodes = append(v.nodes, n.world.AddNode(id, func(env node.Env) error {
 			tasks := map[chunkKey]*scriptedTask{}
-			node.Handle(env, func(sender peer.ID, push *protocol.ChunkPush) { v.runTask(env, tasks, sender, &push.Ticket, false) }, peer.Executor)
+			node.Handle(env, func(sender peer.ID, push *protocol.ChunkPush) { v.runTask(env, tasks, sender, &push.Ticket, nil) }, peer.Executor)
 			node.Handle(env, func(sender peer.ID, request *protocol.VerifyRequest) {
-				v.runTask(env, tasks, sender, &request.Ticket, request.IsRequired)
-			}, peer.Consensus)
+				v.runTask(env, tasks, sender, &request.Ticket, request)
+			}, peer.Executor)
+			sendHeartbeat := func() {
+				if v.behaviors[id.Index] != deadVerifier {
+					env.Send(v.makeReport(id.Index, nil), n.committee.ListIDs(peer.Executor)...)
+				}
+			}
+			env.After(0, sendHeartbeat)
+			node.Repeat(env, scheduling.GetReportInterval(n.committee), sendHeartbeat)
 			return nil
 		}))
 	}
 	return v
+}
+
+func (v *scriptedVerifiers) makeReport(verifier int, approval *protocol.Approval) *protocol.VerifierReport {
+	report := &protocol.VerifierReport{BusyPercent: v.busyPercent, Approval: approval}
+	for _, executor := range scheduling.ShuffleExecutors(verifier, len(v.network.committee.Executors)) {
+		report.Routes = append(report.Routes, protocol.ExecutorRoute{Executor: executor, RoundTripMs: uint16(2 * oneWayDelay / time.Millisecond)})
+	}
+	return report
+}
+
+// findApproval returns the approval in message, or nil.
+func findApproval(message node.Message) *protocol.Approval {
+	if report, isReport := message.(*protocol.VerifierReport); isReport {
+		return report.Approval
+	}
+	return nil
 }
 
 func (v *scriptedVerifiers) setBehavior(behavior verifierBehavior, verifiers ...int) {
@@ -222,43 +270,44 @@ func (v *scriptedVerifiers) setBehavior(behavior verifierBehavior, verifiers ...
 	}
 }
 
-func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTask, sender peer.ID, ticket *protocol.ChunkTicket, isRequired bool) {
-	if v.behaviors[env.Self().Index] == silentVerifier {
+// runTask handles a push if request is nil.
+func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTask, sender peer.ID, ticket *protocol.ChunkTicket, request *protocol.VerifyRequest) {
+	committee, self := v.network.committee, env.Self().Index
+	if v.behaviors[self] == silentVerifier || v.behaviors[self] == deadVerifier {
 		return
 	}
-	key, isRequest := chunkKey{ticket.Header.ComputeID(), ticket.Proof.Path.Index}, sender.Role == peer.Consensus
-	if v.behaviors[env.Self().Index] == decliningVerifier && !isRequired {
-		decline := &protocol.Decline{Height: ticket.Header.Height}
-		decline.ResultID, decline.ChunkIndex = ticket.Header.ComputeID(), ticket.Proof.Path.Index
-		env.Send(decline, v.network.committee.ListAggregators(ticket.Header.Height, 0)...)
-		return
-	}
+	key := chunkKey{ticket.Header.ComputeID(), ticket.Proof.Path.Index}
 	if tasks[key] == nil {
-		task := &scriptedTask{}
-		tasks[key] = task
-		v.executionCount++
-		for _, aggregator := range v.network.committee.ListAggregators(ticket.Header.Height, 0) {
-			task.recipients.Set(aggregator.Index)
-		}
-		delay := verifyTime + time.Duration(env.Random().Int64N(int64(verifyTime)))
-		if isRequest {
-			delay += 2 * oneWayDelay // The verifier pulls the data.
-		}
-		if behavior := v.behaviors[env.Self().Index]; behavior == busyVerifier || behavior == decliningVerifier {
-			delay += busyTime
-		}
-		env.After(delay, func() {
-			task.answer = v.computeAnswer(env.Self().Index, ticket)
-			for index := range task.recipients.All() {
-				env.Send(task.answer, peer.ID{Role: peer.Consensus, Index: index})
-			}
-		})
+		tasks[key] = &scriptedTask{}
 	}
-	if task := tasks[key]; isRequest && task.answer != nil {
-		env.Send(task.answer, sender)
-	} else if isRequest {
-		task.recipients.Set(sender.Index)
+	task, delay := tasks[key], verifyTime+time.Duration(env.Random().Int64N(int64(verifyTime)))
+	if request != nil {
+		if findApproval(task.answer) != nil && v.maxExtraDelay == 0 {
+			env.Send(task.answer, sender)
+		}
+		if task.requesters.Set(sender.Index); !request.IsRepeated && task.requesters.Count() < committee.GetResultQuorum() {
+			return
+		}
+		delay += 2 * oneWayDelay // The verifier pulls the data.
 	}
+	if task.isStarted {
+		return
+	}
+	task.isStarted = true
+	v.executionCount++
+	if v.behaviors[self] == busyVerifier {
+		delay += busyTime
+	}
+	if v.maxExtraDelay > 0 {
+		delay += time.Duration(env.Random().Int64N(int64(v.maxExtraDelay)))
+	}
+	env.After(delay, func() {
+		if task.answer = v.computeAnswer(self, ticket); findApproval(task.answer) != nil {
+			env.Send(task.answer, committee.ListIDs(peer.Executor)...)
+		} else {
+			env.Send(task.answer, committee.ListAggregators(ticket.Header.Height, 0)...)
+		}
+	})
 }
 
 func (v *scriptedVerifiers) computeAnswer(verifier int, ticket *protocol.ChunkTicket) node.Message {
@@ -277,8 +326,8 @@ func (v *scriptedVerifiers) computeAnswer(verifier int, ticket *protocol.ChunkTi
 		statement[0] ^= 1
 	}
 	signature := identity.VoteKey.Sign(statement)
-	return &protocol.Approval{
+	return v.makeReport(verifier, &protocol.Approval{
 		Height: ticket.Header.Height, ResultID: resultID, ChunkIndex: chunkIndex, Signature: signature, Hint: signature.ComputeHint(),
 		Tag: tag, TagSignature: identity.NodeKey.Sign(committee.MakeTagStatement(resultID, chunkIndex, tag)),
-	}
+	})
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/role/consensus/aggregation"
-	"github.com/remint/remint/internal/role/consensus/demotion"
 	"github.com/remint/remint/internal/role/consensus/safety"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
@@ -72,11 +70,10 @@ type Sealer struct {
 	combiner   *combiner
 	offers     *offerQueue
 	recovery   recovery
-	aggregator *aggregation.Aggregator
-	silence    *demotion.Tracker
+	sums       *sumQueue
+	demotions  *demotionPool
 	decisions  *decisionPool
 	challenges *challengeQueue
-	auditor    *tagAuditor
 }
 
 // OpenStore opens the store of a Sealer in epoch.
@@ -104,12 +101,11 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		heights: map[uint64]*heightState{}, recovery: recovery{peerHeights: map[peer.ID]uint64{}},
 	}
 	s.commitments = safety.New(committee, config.IntactNodeCount)
-	s.silence = demotion.New(env, demotion.Config{Committee: committee, CanSign: schedulerAccess{s}.canSign, PublishReport: schedulerAccess{s}.publishReport, MarkFaulty: s.faulty.addPeer}, &s.tip)
-	s.aggregator = aggregation.New(env, committee, schedulerAccess{s}, s.silence)
+	s.demotions = newDemotionPool(local)
 	s.decisions = newDecisionPool(local, &s.chainPosition, s.commitments, config.Identity.VoteKey, config.OnDecision)
 	startBatchSearcher(local, s.findMissingBatch, s.attestVoid)
 	s.challenges = newChallengeQueue(local, &s.chainPosition, s.decisions, config.Application, s)
-	s.auditor = newTagAuditor(local, &s.chainPosition, s.decisions, s.challenges.isChunkWrong)
+	startTagAuditor(local, &s.chainPosition, s.decisions, s.challenges.isChunkWrong)
 	s.combiner = &combiner{
 		localNode: local, getHeight: s.getHeight, onSeal: s.advanceHeights,
 		getCopiedHeight: config.GetCopiedHeight, deferred: map[uint64]protocol.Hash{},
@@ -118,10 +114,15 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		localNode: local, isNeeded: s.needsApprovals, onVerified: s.acceptApproved,
 		waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{},
 	}
+	s.sums = &sumQueue{
+		localNode: local, offers: s.offers, findSigned: s.findSigned,
+		waiting: make([][]*protocol.ApprovalSums, len(committee.Executors)),
+	}
 	if err := s.loadState(); err != nil {
 		return nil, fmt.Errorf("load sealing store: %w", err)
 	}
 	node.Handle(env, s.handleSignedResult, peer.Executor)
+	node.Handle(env, s.sums.handleSums, peer.Executor)
 	node.Handle(env, s.offers.handleApprovedNotice, peer.Consensus)
 	node.Handle(env, s.combiner.handleSealVote, peer.Consensus)
 	node.Handle(env, s.combiner.handleSealNotice, peer.Consensus)
@@ -164,7 +165,6 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 	}
 	s.commitments.HandleFinalized(s.tip.Height)
 	s.decisions.pruneBallots()
-	s.silence.HandleFinalized(block)
 	s.advanceHeights()
 	if s.tip.ChainState.SealedHeight > s.getSealedHeight() {
 		s.requestSeals()
@@ -191,14 +191,12 @@ func (s *Sealer) VoteToEndEpoch(decision protocol.Decision) { s.decisions.castVo
 // first. The caller selects up to MaxBlockDecisions that the ChainState of its block allows in turn.
 func (s *Sealer) ListDecisions() []protocol.CertifiedDecision { return s.decisions.listCertified() }
 
-// ListSilenceReports returns nil, or a quorum of reports that changes Demoted in a child of parent.
-func (s *Sealer) ListSilenceReports(parent *protocol.BlockHeader) []protocol.SilenceReport {
-	return s.silence.ListReports(parent)
+// ListDemotionReports returns nil, or a quorum of reports that changes Demoted in a child of parent.
+func (s *Sealer) ListDemotionReports(parent *protocol.BlockHeader) []protocol.DemotionReport {
+	return s.demotions.listReports(parent)
 }
 
 func (s *Sealer) handleTick() {
 	s.retryStalledHeights()
-	s.aggregator.JoinLaterRounds()
 	s.decisions.resendVotes()
-	s.silence.BroadcastReport()
 }

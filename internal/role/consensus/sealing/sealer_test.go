@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire/bitmap"
+	"github.com/stretchr/testify/require"
 )
 
 // listFaultyPeers returns the nodes that the sealer with index ignores, in any order.
@@ -32,7 +33,7 @@ func TestNormalPathNeedsNoRetry(t *testing.T) {
 	n.waitUntilSealed()
 	n.world.RunFor(5 * time.Second)
 	n.runBlocks(1, 0)
-	for _, name := range []string{"verify_requests", "widened_chunks", "later_rounds", "fetched_seals"} {
+	for _, name := range []string{"hedged_checks", "verifier_ejections", "fetched_seals"} {
 		if count := n.sumCounter(name); count != 0 {
 			t.Errorf("%s=%d, expected 0", name, count)
 		}
@@ -43,41 +44,39 @@ func TestNormalPathNeedsNoRetry(t *testing.T) {
 	chainState := n.getTip().ChainState
 	expectSet(t, "demoted or convicted nodes", chainState.Demoted.Union(chainState.ConvictedExecutors).Union(chainState.ConvictedVerifiers))
 	for index, sealer := range n.sealers {
-		if len(sealer.heights) > 1 || sealer.aggregator.CountRetained() > 0 || len(sealer.offers.waiting) > 0 {
+		if len(sealer.heights) > 1 || len(sealer.offers.waiting) > 0 {
 			t.Errorf("node %d retains the state of sealed heights", index)
 		}
 	}
 }
 
-func TestLaterRoundReplacesAggregators(t *testing.T) {
+func TestSumsWaitForTheSignaturesOfTheirResult(t *testing.T) {
 	t.Parallel()
-	for _, isCrashed := range []bool{true, false} {
-		n := newTestNetwork(t, networkOptions{consensusCount: 10})
-		aggregators := n.committee.ListAggregators(1, 0)
-		for _, id := range aggregators {
-			if isCrashed {
-				n.nodes[id.Index].Crash()
-			}
-		}
-		n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
-			return !isType[*protocol.Approval](message) || (to != aggregators[0] && to != aggregators[1] && to != aggregators[2])
-		})
-		n.runBlocks(2, 2)
-		n.waitUntilSealed()
-		if n.sumCounter("later_rounds") == 0 {
-			t.Errorf("isCrashed=%t: later_rounds=0, expected more", isCrashed)
-		}
-	}
+	n := newTestNetwork(t, networkOptions{})
+	late := n.nodes[0].ID()
+	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		return to != late || isType[*protocol.ApprovalSums](message)
+	})
+	n.finalizeBlock(2)
+	n.world.RunUntil(func() bool { return n.getSealedHeight() == 1 }, testTimeout)
+	n.world.RunFor(time.Second)
+	require.Nil(t, n.sealers[0].getHeight(1).findApproved())
+	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		return to != late || isType[*protocol.SignedResult](message)
+	})
+	n.executors.signResult(n.executors.getCorrect(1), 0, 1)
+	n.world.RunFor(time.Second)
+	require.NotNil(t, n.sealers[0].getHeight(1).findApproved())
 }
 
 func TestOneHolderOfApprovalsSuffices(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
-	aggregators, holder := n.committee.ListAggregators(1, 0), peer.ID{Role: peer.Consensus, Index: 0}
+	holder := peer.ID{Role: peer.Consensus, Index: 0}
 	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
 		switch message.(type) {
-		case *protocol.Approval:
-			return to == aggregators[0]
+		case *protocol.ApprovalSums:
+			return to == n.nodes[1].ID()
 		case *approvedNotice:
 			return from == holder || to == holder
 		}
@@ -91,8 +90,8 @@ func TestChildWaitsForVoteOnParent(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		approval, isApproval := message.(*protocol.Approval)
-		return !isApproval || approval.Height != 1
+		approval := findApproval(message)
+		return approval == nil || approval.Height != 1
 	})
 	n.runBlocks(3, 1)
 	votes := recordMessages[*sealVote](n)
@@ -146,7 +145,7 @@ func TestInvalidSharesAndDrawsAreExcluded(t *testing.T) {
 	n.finalizeBlock(2)
 	resultID, invalid := n.executors.getCorrect(1).id, n.identities[voter.ID()].ShareKey.Sign([]byte("other statement"))
 	voter.Env().Send(&sealVote{Height: 1, ResultID: resultID, Share: invalid}, n.sealers[0].peers...)
-	executor.Env().Send(&protocol.DrawNotice{Height: 1, ResultID: resultID, Draw: invalid}, n.committee.ListIDs(peer.Consensus)...)
+	executor.Env().Send(&protocol.ApprovalSums{Height: 1, ResultID: resultID, Draw: invalid}, n.committee.ListIDs(peer.Consensus)...)
 	n.waitUntilSealed()
 	if faulty := n.listFaultyPeers(1); len(faulty) != 2 || !slices.Contains(faulty, voter.ID()) || !slices.Contains(faulty, executor.ID()) {
 		t.Fatalf("faulty=%v, expected %s and %s", faulty, voter.ID(), executor.ID())

@@ -21,7 +21,7 @@ const (
 	tableHeights                    // Unsealed height, kind and result ID to the value of that kind.
 	tableDecisions                  // Kind, height and index to the Decision that the node voted for.
 	tableAbstention                 // The height through which the node abstains.
-	tableReport                     // The node's latest SilenceReport.
+	tableReport                     // Unused. Peer protocols up to 3 stored a report here.
 )
 
 // The kinds of value in tableHeights. The numbers are part of the format.

@@ -67,7 +67,6 @@ func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
 			s.convictSigners(r)
 		}
 	}
-	s.aggregator.HandleSealed(state.height)
 	if s.config.OnSeal != nil {
 		s.config.OnSeal(record)
 	}

@@ -170,7 +170,7 @@ func (c *checker) checkBatches(block *protocol.Block) {
 }
 
 func (c *checker) checkDecisions(block *protocol.Block) {
-	if len(block.Payload.SilenceReports) > 0 {
+	if len(block.Payload.DemotionReports) > 0 {
 		c.counts["demotion"]++
 	}
 	for _, certified := range block.Payload.Decisions {

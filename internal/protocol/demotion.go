@@ -1,0 +1,98 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+// MaxReportAge is the number of heights for which a DemotionReport is usable. It bounds how old a demoted set a
+// faulty leader can restore for its own block.
+const MaxReportAge = 48
+
+// DemotionReport lists the verifiers that an executor, at finalized Height, finds dead or late. It goes to every
+// consensus node. Stored blocks of peer protocols up to 3 hold reports that consensus nodes signed.
+type DemotionReport struct {
+	Height  uint64
+	Flagged bitmap.Bitmap
+	Signer  NodeSignature
+}
+
+// Spec implements node.Message.
+func (*DemotionReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 28, MaxBytes: 1 << 10} }
+
+// Code implements wire.Coder.
+func (r *DemotionReport) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Height)
+	r.Flagged.Code(c)
+	r.Signer.Code(c)
+}
+
+// IsUsableAfter reports whether a child of the block at parentHeight may include r.
+func (r *DemotionReport) IsUsableAfter(parentHeight uint64) bool {
+	return r.Height <= parentHeight && parentHeight-r.Height <= MaxReportAge
+}
+
+// MakeDemotionStatement returns the signed bytes of report.
+func (c *Committee) MakeDemotionStatement(report *DemotionReport) []byte {
+	return c.MakeStatement(DomainDemotionReport, HashValue(DomainDemotionReport, &report.Flagged), report.Height)
+}
+
+// GetDemotionQuorum returns the number of reports with which a block may change the demoted set. Any such quorum
+// holds f+1 reports of honest executors.
+func (c *Committee) GetDemotionQuorum() int { return len(c.Executors) - c.GetFaultBound(peer.Executor) }
+
+// ComputeDemoted returns at most f verifiers: the convicted, then those that the most reports
+// flag. A verifier needs f+1 flags, so faulty executors alone cannot demote it.
+func (c *Committee) ComputeDemoted(reports []DemotionReport, convicted bitmap.Bitmap) bitmap.Bitmap {
+	counts := make([]int, len(c.Verifiers))
+	var candidates []int
+	for verifier := range counts {
+		for _, report := range reports {
+			if report.Flagged.Has(verifier) {
+				counts[verifier]++
+			}
+		}
+		if convicted.Has(verifier) {
+			counts[verifier] = len(c.Executors) + 1
+		}
+		if counts[verifier] > c.GetFaultBound(peer.Executor) {
+			candidates = append(candidates, verifier)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(counts[b], counts[a]) })
+	return bitmap.New(candidates[:min(len(candidates), c.GetFaultBound(peer.Verifier))]...)
+}
+
+// checkDemotionReports checks all but the signatures of the reports in a child of the block at parentHeight.
+func (c *Committee) checkDemotionReports(reports []DemotionReport, parentHeight uint64) error {
+	if len(reports) < c.GetDemotionQuorum() {
+		return newInvalidError("demotion reports: found %d, expected %d", len(reports), c.GetDemotionQuorum())
+	}
+	previous := -1
+	for _, report := range reports {
+		if report.Signer.Index <= previous || !report.IsUsableAfter(parentHeight) {
+			return newInvalidError("demotion report of executor %d at height %d", report.Signer.Index, report.Height)
+		}
+		previous = report.Signer.Index
+	}
+	return nil
+}
+
+func (c *Committee) verifyDemotionReports(reports []DemotionReport) error {
+	var batch eddsa.Batch
+	for _, report := range reports {
+		err := c.addSignatures(&batch, peer.Executor, c.MakeDemotionStatement(&report), []NodeSignature{report.Signer})
+		if err != nil {
+			return err
+		}
+	}
+	if allValid, _ := batch.Verify(); !allValid {
+		return newInvalidError("demotion report signature")
+	}
+	return nil
+}

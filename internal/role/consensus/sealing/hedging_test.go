@@ -1,0 +1,195 @@
+package sealing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/ledger/scheduling"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire/bitmap"
+	"github.com/stretchr/testify/require"
+)
+
+// breakVerifiers gives behavior to count random verifiers and returns them.
+func (n *testNetwork) breakVerifiers(behavior verifierBehavior, count int) []int {
+	verifiers := n.world.Random().Perm(len(n.committee.Verifiers))[:count]
+	n.verifiers.setBehavior(behavior, verifiers...)
+	return verifiers
+}
+
+func TestHedgesSealWithThirdFaulty(t *testing.T) {
+	t.Parallel()
+	for _, behavior := range []verifierBehavior{silentVerifier, deadVerifier, invalidSignatureVerifier} {
+		n := newTestNetwork(t, networkOptions{verifierCount: 546})
+		broken := bitmap.New(n.breakVerifiers(behavior, 181)...)
+		n.finalizeBlock(2)
+		n.waitUntilSealed()
+		chunkApprovers, err := n.committee.ListApprovers(&n.records[1].Approved)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for chunkIndex, approvers := range chunkApprovers {
+			if count := approvers.Count(); count <= 26 || count >= 182 || approvers.Union(broken).Count() != count+181 {
+				t.Errorf("behavior %d: chunk %d has %d approvers, expected only honest ones of an intermediate stage", behavior, chunkIndex, count)
+			}
+		}
+	}
+}
+
+// Withheld data silences the honest verifiers. That must lead to the last stage, not to a seal.
+func TestWithheldWrongChunkIsNeverSealed(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	n.breakVerifiers(silentVerifier, 76)
+	colluding, approvals := n.breakVerifiers(colludingVerifier, 25), recordMessages[*protocol.VerifierReport](n)
+	n.executors.honest = nil
+	n.finalizeBlock(1)
+	wrong := n.executors.makeResult(1, 1)
+	n.executors.signResult(wrong, 0, 1, 2, 3)
+	n.world.RunFor(testTimeout)
+	n.expectSealedHeight(0)
+	var approvers bitmap.Bitmap
+	for _, sent := range *approvals {
+		if sent.message.Approval != nil {
+			approvers.Set(sent.sender.Index)
+		}
+	}
+	expectSet(t, "approvers", approvers, colluding...)
+	n.runBlocks(1, 0)
+	expectSet(t, "Demoted", n.getTip().ChainState.Demoted)
+}
+
+func TestRepeatedRequestsReplaceLostPushes(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ChunkPush](message) })
+	n.finalizeBlock(2)
+	n.waitUntilSealed()
+	if count := n.sumCounter("hedged_checks"); count > 0 {
+		t.Fatalf("hedged_checks=%d, expected 0", count)
+	}
+}
+
+// drawBlock finalizes a block and runs until its draw.
+func (n *testNetwork) drawBlock(chunkCount int) *sampling.Assignment {
+	n.finalizeBlock(chunkCount)
+	r := n.executors.getCorrect(n.getTip().Height)
+	n.world.RunUntil(func() bool { return r.draw != nil }, testTimeout)
+	return n.committee.AssignVerifiers(&r.result.Header, *r.draw)
+}
+
+func TestGeneralBacklogCausesNoHedgeOrEjection(t *testing.T) {
+	t.Parallel()
+	for _, busyCount := range []int{55, 76} {
+		n := newTestNetwork(t, networkOptions{verifierCount: 76})
+		n.breakVerifiers(busyVerifier, busyCount)
+		n.finalizeBlock(4)
+		n.waitUntilSealed()
+		require.Zero(t, n.sumCounter("hedged_checks")+n.sumCounter("verifier_ejections"), "busyCount=%d", busyCount)
+	}
+}
+
+func TestTimeOfHedgeDependsOnSilentFractionAndIdleCores(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		blockIntervalMs           uint64
+		chunkCount, silentPercent int
+		busyPercent               uint8
+		minDelayMs, maxDelayMs    int
+	}{
+		"a few stragglers":        {50, 1, 15, 0, 300, 450},
+		"a silent third":          {50, 8, 33, 0, 300, 450},
+		"without idle cores":      {50, 8, 33, 90, 600, 800},
+		"outage":                  {50, 1, 85, 0, 3000, 3500},
+		"outage with rare blocks": {400, 1, 100, 0, 12_000, 20_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, networkOptions{verifierCount: 546, blockIntervalMs: c.blockIntervalMs})
+			n.verifiers.busyPercent = c.busyPercent
+			assignment := n.drawBlock(c.chunkCount)
+			for chunkIndex := range c.chunkCount {
+				pushed := scheduling.ListPushed(assignment, chunkIndex, true)
+				n.verifiers.setBehavior(silentVerifier, pushed[:len(pushed)*c.silentPercent/100]...)
+			}
+			if n.world.RunFor(time.Duration(c.minDelayMs) * time.Millisecond); n.sumCounter("hedged_checks") > 0 {
+				t.Errorf("a chunk was hedged within %d ms", c.minDelayMs)
+			}
+			if n.world.RunFor(time.Duration(c.maxDelayMs-c.minDelayMs) * time.Millisecond); n.sumCounter("hedged_checks") == 0 {
+				t.Errorf("no chunk was hedged within %d ms", c.maxDelayMs)
+			}
+			n.waitUntilSealed()
+		})
+	}
+}
+
+func TestBusyVerifiersRunOnlyTheChecksThatASealNeeds(t *testing.T) {
+	t.Parallel()
+	for busyPercent, expectedCount := range map[uint8]int{0: 26, 90: 20} {
+		n := newTestNetwork(t, networkOptions{verifierCount: 546})
+		n.verifiers.busyPercent = busyPercent
+		n.finalizeBlock(3)
+		n.waitUntilSealed()
+		require.Equal(t, 3*expectedCount, n.verifiers.executionCount, "busyPercent=%d", busyPercent)
+	}
+}
+
+func TestOneExecutorSealsWhatVerifiersWithholdFromTheOthers(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	n.breakVerifiers(silentVerifier, 25)
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return from.Role != peer.Verifier || to.Index == 0 })
+	n.runBlocks(2, 2)
+	n.waitUntilSealed()
+}
+
+func TestFewerThanFPlusOneExecutorsDemoteNobody(t *testing.T) {
+	t.Parallel()
+	for deafCount, expected := range map[int][]int{3: nil, 4: {5}} {
+		n := newTestNetwork(t, networkOptions{executorCount: 10})
+		n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
+			return from != n.verifiers.nodes[5].ID() || to.Index >= deafCount
+		})
+		n.runBlocks(15, 2)
+		expectSet(t, "Demoted", n.getTip().ChainState.Demoted, expected...)
+	}
+}
+
+func TestEachRepeatedMissQuadruplesTheDemotion(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.verifiers.setBehavior(silentVerifier, 3)
+	for _, expected := range []time.Duration{4 * time.Second, 16 * time.Second} {
+		n.runBlocksUntil("the demotion", 4, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Has(3) })
+		demotedAt := n.world.Now()
+		n.runBlocksUntil("the readmission", 4, func(chainState *protocol.ChainState) bool { return !chainState.Demoted.Has(3) })
+		require.InDelta(t, expected.Seconds(), n.world.Now().Sub(demotedAt).Seconds(), 0.7)
+	}
+}
+
+func TestDemotionAndReadmission(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 25})
+	expectDemoted := func(description string, verifiers ...int) {
+		expected := bitmap.New(verifiers...)
+		n.runBlocksUntil(description, 2, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Equal(expected) })
+	}
+	first, second := []int{0, 1, 2, 3, 4, 5, 6, 7}, []int{0, 1, 2, 3, 20, 21, 22, 23}
+	n.verifiers.setBehavior(deadVerifier, first...)
+	expectDemoted("demotion", first...)
+	n.waitUntilSealed()
+	hedgedCount := n.sumCounter("hedged_checks")
+	n.runBlocks(5, 2)
+	n.waitUntilSealed()
+	if count := n.sumCounter("hedged_checks"); count != hedgedCount {
+		t.Errorf("%d checks were hedged after the demotion, expected 0", count-hedgedCount)
+	}
+	n.verifiers.setBehavior(honestVerifier, first...)
+	n.verifiers.setBehavior(deadVerifier, second...)
+	expectDemoted("displacement", second...)
+	n.verifiers.setBehavior(honestVerifier, second...)
+	expectDemoted("readmission")
+}

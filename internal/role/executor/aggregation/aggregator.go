@@ -1,0 +1,363 @@
+package aggregation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/scheduling"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/trace"
+	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+const (
+	// ticksPerInterval sets the resolution of the deadlines.
+	ticksPerInterval = 8
+	// The least allowance of a check is 1/marginDivisor of a report interval.
+	marginDivisor = 4
+	// Without idle cores, at most 1/reliefDivisor of the verifiers are relieved at once. That adds 4% to the others.
+	reliefDivisor = 48
+)
+
+// Config holds the dependencies of an Aggregator.
+type Config struct {
+	Committee *protocol.Committee
+	NodeKey   *eddsa.PrivateKey
+	// GetTip returns the highest finalized header, and GetSealedHeight the highest height with a known seal.
+	GetTip          func() *protocol.BlockHeader
+	GetSealedHeight func() uint64
+}
+
+// DrawnResult is one of the executor's own results, with its draw. It is read-only.
+type DrawnResult struct {
+	ID          protocol.Hash
+	Assignment  *sampling.Assignment
+	Tickets     []protocol.ChunkTicket
+	WorkDigests []protocol.Hash
+	// Suppliers holds the route from each verifier to the executor that pushes its chunks.
+	Suppliers []protocol.ExecutorRoute
+	// PushChunk sends a chunk to verifiers that this executor supplies.
+	PushChunk func(chunkIndex int, verifiers []peer.ID)
+}
+
+func (r *DrawnResult) getHeight() uint64 { return r.Tickets[0].Header.Height }
+
+// aggregation is the state of one DrawnResult.
+type aggregation struct {
+	*DrawnResult
+	tally     *tally
+	deadlines *deadlines
+	drawnAt   time.Time
+	// sums is nil until the approvals are verified.
+	sums        *protocol.ApprovalSums
+	isCombining bool
+	// isClosed means that the height is sealed, so the result remains only to judge its verifiers.
+	isClosed bool
+}
+
+func (a *aggregation) needsApprovals() bool { return !a.isClosed && a.tally.openCount > 0 }
+
+// Aggregator collects the approvals of an executor's results. Its methods run on the event loop.
+type Aggregator struct {
+	env       node.Env
+	config    Config
+	interval  time.Duration
+	consensus []peer.ID
+	clock     *tickClock
+
+	roster *roster
+	// The next fields are those of the last tick. replaced holds the verifiers on which no chunk counts.
+	assessment assessment
+	replaced   bitmap.Bitmap
+	// canSpareLate means that cores would stay idle without the late verifiers.
+	canSpareLate bool
+	// aggregations is in order of the draws. One is kept until its height is released, because the seal may be lost.
+	aggregations   []*aggregation
+	releasedHeight uint64
+	early          earlyApprovals
+	stall          stallTimer
+	reporter       *reporter
+	accuser        *accuser
+	metrics        *metrics
+}
+
+// Start returns a running Aggregator.
+func Start(env node.Env, config Config) *Aggregator {
+	a := &Aggregator{
+		env: env, config: config, interval: scheduling.GetReportInterval(config.Committee),
+		consensus: config.Committee.ListIDs(peer.Consensus), metrics: newMetrics(env),
+		reporter: &reporter{env: env, config: config}, accuser: startAccuser(env, config.Committee),
+	}
+	a.clock = startTickClock(env, a.interval/ticksPerInterval, a.handleTick)
+	a.roster = newRoster(config.Committee, a.clock.getTime())
+	a.assessment = a.roster.assess(a.clock.getTime(), nil)
+	node.Handle(env, a.handleReport, peer.Verifier)
+	return a
+}
+
+// HasIdleCores reports whether the verifiers have capacity for checks that a seal may not need.
+func (a *Aggregator) HasIdleCores() bool { return a.assessment.hasIdleCores() }
+
+// ListSilent returns the read-only set of the verifiers that have stopped reporting.
+func (a *Aggregator) ListSilent() bitmap.Bitmap { return a.assessment.silent }
+
+// ChooseSuppliers returns the Suppliers of a result that the executors in ready have offered.
+func (a *Aggregator) ChooseSuppliers(ready bitmap.Bitmap) []protocol.ExecutorRoute {
+	suppliers := make([]protocol.ExecutorRoute, len(a.roster.records))
+	for verifier, record := range a.roster.records {
+		suppliers[verifier] = scheduling.ChooseSupplier(record.routes, ready)
+	}
+	return suppliers
+}
+
+// AddResult starts to collect the approvals of drawn, which has chunks.
+func (a *Aggregator) AddResult(drawn *DrawnResult) {
+	added := &aggregation{DrawnResult: drawn, drawnAt: a.clock.getTime()}
+	early := a.early.takeMatching(drawn.getHeight(), drawn.ID)
+	early = slices.DeleteFunc(early, func(received receivedApproval) bool { return !a.checkTag(added, received) })
+	if len(early) > 0 {
+		added.drawnAt = early[0].receivedAt // Other executors drew before this one.
+	}
+	var planned []check
+	added.tally, planned = newTally(drawn.Assignment, len(drawn.Tickets))
+	added.deadlines = newDeadlines(added.drawnAt, planned, a.makePathEstimator(drawn), a.interval/marginDivisor)
+	a.aggregations = append(a.aggregations, added)
+	for _, received := range early {
+		a.countApproval(added, received)
+	}
+	a.hedge(added, false)
+}
+
+// makePathEstimator returns the delay from the own draw to the approval of a verifier. Its supplier draws at
+// most their one-way delay later, because the same shares reach both.
+func (a *Aggregator) makePathEstimator(drawn *DrawnResult) func(verifier int) path {
+	executorRoundTrips := make([]time.Duration, len(a.config.Committee.Executors))
+	for index := range executorRoundTrips {
+		if index != a.env.Self().Index {
+			executorRoundTrips[index] = a.env.GetLink(peer.ID{Role: peer.Executor, Index: index}).RoundTrip
+		}
+	}
+	return func(verifier int) path {
+		supplier := drawn.Suppliers[verifier]
+		transit := (time.Duration(supplier.RoundTripMs)*time.Millisecond + a.getRoundTrip(verifier)) / 2
+		return path{least: transit, most: transit + executorRoundTrips[supplier.Executor]/2}
+	}
+}
+
+// getRoundTrip returns the round trip to this executor that verifier reports.
+func (a *Aggregator) getRoundTrip(verifier int) time.Duration {
+	for _, route := range a.roster.records[verifier].routes {
+		if route.Executor == a.env.Self().Index {
+			return time.Duration(route.RoundTripMs) * time.Millisecond
+		}
+	}
+	return 0
+}
+
+// DiscardAbove stops asking for the approvals of the results above height, which were rolled back.
+func (a *Aggregator) DiscardAbove(height uint64) {
+	a.aggregations = slices.DeleteFunc(a.aggregations, func(other *aggregation) bool {
+		return other.getHeight() > height
+	})
+}
+
+// HandleSealed reports the sealed result of a height.
+func (a *Aggregator) HandleSealed(header *protocol.ResultHeader) {
+	resultID := header.ComputeID()
+	for _, unmatched := range a.early.takeAll(header.Height) {
+		if unmatched.ResultID != resultID {
+			a.accuse(unmatched, nil)
+		}
+	}
+	a.accuser.releaseHeight(header.Height, resultID)
+	a.ReleaseThrough(header.Height)
+}
+
+// ReleaseThrough reports that the executor's sealed state includes height.
+func (a *Aggregator) ReleaseThrough(height uint64) {
+	a.releasedHeight = max(a.releasedHeight, height)
+	a.early.dropThrough(height)
+}
+
+func (a *Aggregator) handleReport(sender peer.ID, report *protocol.VerifierReport) {
+	now := a.clock.getTime()
+	if a.roster.faulty.Has(sender.Index) {
+		return
+	}
+	a.roster.recordReport(now, sender.Index, report)
+	if report.Approval == nil {
+		return
+	}
+	received := receivedApproval{Approval: report.Approval, verifier: sender.Index, receivedAt: now}
+	index := slices.IndexFunc(a.aggregations, func(other *aggregation) bool { return other.ID == received.ResultID })
+	if index < 0 {
+		a.early.add(received, a.releasedHeight, a.config.GetSealedHeight())
+	} else if a.checkTag(a.aggregations[index], received) {
+		a.countApproval(a.aggregations[index], received)
+	}
+}
+
+// checkTag reports whether received shows that its verifier ran a chunk of target, and accuses it otherwise.
+func (a *Aggregator) checkTag(target *aggregation, received receivedApproval) bool {
+	if received.ChunkIndex >= len(target.Tickets) {
+		return false
+	}
+	workDigest := target.WorkDigests[received.ChunkIndex]
+	if received.Tag == protocol.ComputeTag(workDigest, received.verifier) {
+		return true
+	}
+	ticket := &target.Tickets[received.ChunkIndex]
+	a.accuse(received, &protocol.WorkProof{Header: ticket.Header, Proof: ticket.Proof, WorkDigest: workDigest})
+	return false
+}
+
+func (a *Aggregator) accuse(received receivedApproval, work *protocol.WorkProof) {
+	if a.config.GetTip().ChainState.ConvictedVerifiers.Has(received.verifier) {
+		return
+	}
+	isSealed := work == nil || work.Header.Height <= a.config.GetSealedHeight()
+	if !a.accuser.addTag(received, work, isSealed) {
+		a.markFaulty(received.verifier, "invalid tag signature")
+	}
+}
+
+func (a *Aggregator) markFaulty(verifier int, reason string) {
+	if !a.roster.faulty.Has(verifier) {
+		node.BlamePeer(a.env, peer.ID{Role: peer.Verifier, Index: verifier}, reason)
+		a.roster.faulty.Set(verifier)
+	}
+}
+
+func (a *Aggregator) countApproval(target *aggregation, received receivedApproval) {
+	c := check{received.ChunkIndex, received.verifier}
+	share := bls.Share{Index: received.verifier, Signature: received.Signature, Hint: received.Hint}
+	wasOpen := target.tally.openCount > 0
+	if !target.tally.addApproval(c, share) {
+		return
+	}
+	a.roster.records[c.verifier].approvedAt = a.clock.getTime()
+	target.deadlines.countApproval(received.receivedAt)
+	if wasOpen && target.tally.openCount == 0 {
+		trace.Record(a.env, trace.ChunksPassed, target.getHeight(), "chunk", c.chunkIndex, "verifier", c.verifier)
+		a.combineApprovals(target)
+	}
+}
+
+// combineApprovals verifies and publishes the sums of the approvals, if every chunk has passed.
+func (a *Aggregator) combineApprovals(target *aggregation) {
+	if target.isCombining || target.tally.openCount > 0 || target.getHeight() <= a.config.GetSealedHeight() {
+		return
+	}
+	target.isCombining = true
+	shares := target.tally.selectShares()
+	sums := &protocol.ApprovalSums{Height: target.getHeight(), ResultID: target.ID, Draw: target.Tickets[0].Draw}
+	var invalid []int
+	a.env.Go(func() {
+		sums.Sums, invalid = a.config.Committee.SumApprovals(target.ID, target.Assignment, shares)
+	}, func() {
+		target.isCombining = false
+		for _, verifier := range invalid {
+			a.markFaulty(verifier, "invalid approval")
+			target.tally.removeApprover(verifier)
+		}
+		if len(invalid) > 0 {
+			a.hedge(target, false)
+			a.combineApprovals(target)
+			return
+		}
+		target.sums = sums
+		a.env.Send(sums, a.consensus...)
+		a.metrics.drawToApproved.Observe(a.clock.getTime().Sub(target.drawnAt))
+		trace.Record(a.env, trace.Approved, sums.Height)
+	})
+}
+
+func (a *Aggregator) handleTick() {
+	now, tip := a.clock.getTime(), a.config.GetTip()
+	sealedHeight := a.config.GetSealedHeight()
+	lags := a.reviewDeadlines(now, sealedHeight)
+	a.assessVerifiers(now, tip.ChainState.Demoted, lags)
+	flagged := a.assessment.selectFlagged(a.config.Committee.GetFaultBound(peer.Verifier))
+	a.reporter.reportFlagged(flagged, tip.Height)
+	for _, target := range a.aggregations {
+		a.hedge(target, false)
+	}
+	a.repeatIfStalled(now, sealedHeight)
+	a.metrics.recordAssessment(a.assessment, flagged)
+}
+
+// reviewDeadlines ejects the verifiers that have missed a check, and returns the late checks. Without idle cores,
+// a verifier that is only working off a backlog is excused, because its replacement would add to that of all.
+func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (lags []lag) {
+	isExcused := func(verifier int, timeout time.Duration) bool {
+		return !a.canSpareLate && a.roster.isProgressing(now, verifier, timeout)
+	}
+	hasFailed := func(c check) bool { return a.assessment.failed.Has(c.verifier) }
+	for _, target := range a.aggregations {
+		target.isClosed = target.getHeight() <= sealedHeight
+		found := target.deadlines.review(now, target.tally, isExcused)
+		lags = append(lags, found.lags...)
+		for verifier := range found.missing.All() {
+			if a.roster.eject(now, verifier) {
+				a.metrics.ejections.Inc()
+			}
+		}
+		// Passed chunks have reminders too, or an executor that withholds pushes could demote its verifiers.
+		a.sendRequests(target, slices.DeleteFunc(found.reminders, hasFailed), false)
+	}
+	a.aggregations = slices.DeleteFunc(a.aggregations, func(target *aggregation) bool {
+		return target.getHeight() <= a.releasedHeight && target.deadlines.isFinished()
+	})
+	return lags
+}
+
+// assessVerifiers relieves and replaces all late verifiers if the others can take their load. Otherwise it
+// relieves only the latest few.
+func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, lags []lag) {
+	a.assessment = a.roster.assess(now, demoted)
+	var late bitmap.Bitmap
+	for _, lag := range lags {
+		late.Set(lag.verifier)
+	}
+	a.canSpareLate = late.Without(a.assessment.failed).Count() <= a.assessment.dispensableCount
+	a.replaced = a.assessment.failed
+	maxReliefCount := len(a.roster.records) / reliefDivisor
+	if a.canSpareLate {
+		a.replaced, maxReliefCount = a.replaced.Union(late), len(a.roster.records)
+	}
+	a.assessment.relieved = a.roster.relieve(now, a.assessment, lags, maxReliefCount)
+}
+
+// hedge asks further verifiers for the chunks of target that cannot pass with those that were asked. It pushes to
+// those that this executor supplies, and expects the other executors to do the same.
+func (a *Aggregator) hedge(target *aggregation, isLastResort bool) {
+	if !target.needsApprovals() {
+		return
+	}
+	now, added := a.clock.getTime(), target.tally.hedge(a.replaced, isLastResort)
+	recipients := make([][]peer.ID, len(target.Tickets))
+	for _, c := range added {
+		target.deadlines.addHedge(now, c)
+		if target.Suppliers[c.verifier].Executor == a.env.Self().Index {
+			recipients[c.chunkIndex] = append(recipients[c.chunkIndex], peer.ID{Role: peer.Verifier, Index: c.verifier})
+		}
+	}
+	for chunkIndex, verifiers := range recipients {
+		if len(verifiers) > 0 {
+			target.PushChunk(chunkIndex, verifiers)
+		}
+	}
+	a.metrics.hedges.Add(float64(len(added)))
+}
+
+func (a *Aggregator) sendRequests(target *aggregation, checks []check, isRepeated bool) {
+	for _, c := range checks {
+		request := &protocol.VerifyRequest{Ticket: target.Tickets[c.chunkIndex], IsRepeated: isRepeated}
+		a.env.Send(request, peer.ID{Role: peer.Verifier, Index: c.verifier})
+	}
+}

@@ -1,0 +1,141 @@
+package aggregation
+
+import (
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/ledger/scheduling"
+	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+// maxUnaskedFactor times the base sample size bounds the rank of an approval that this executor has not
+// requested. A sample without a third of the verifiers stays below it.
+const maxUnaskedFactor = 6
+
+// chunkTally holds the approvals of one chunk, whose signatures are unverified.
+type chunkTally struct {
+	shares    []bls.Share
+	approvers bitmap.Bitmap
+	// asked holds the planned verifiers and those that this executor has requested. missed is a subset.
+	asked, missed bitmap.Bitmap
+	hasPassed     bool
+}
+
+// tally counts the approvals of one result, and chooses further verifiers. It has no clock.
+type tally struct {
+	assignment *sampling.Assignment
+	chunks     []chunkTally
+	// openCount is the number of chunks that have not passed.
+	openCount int
+}
+
+// check names one verifier's check of one chunk.
+type check struct{ chunkIndex, verifier int }
+
+// newTally also returns the planned checks.
+func newTally(assignment *sampling.Assignment, chunkCount int) (t *tally, planned []check) {
+	t = &tally{assignment: assignment, chunks: make([]chunkTally, chunkCount), openCount: chunkCount}
+	for chunkIndex := range t.chunks {
+		for _, verifier := range scheduling.ListPushed(assignment, chunkIndex, false) {
+			t.chunks[chunkIndex].asked.Set(verifier)
+			planned = append(planned, check{chunkIndex, verifier})
+		}
+	}
+	return t, planned
+}
+
+func (t *tally) isApproved(c check) bool { return t.chunks[c.chunkIndex].approvers.Has(c.verifier) }
+
+func (t *tally) hasPassed(chunkIndex int) bool { return t.chunks[chunkIndex].hasPassed }
+
+// addApproval reports whether it has counted the approval of c, which has share.
+func (t *tally) addApproval(c check, share bls.Share) bool {
+	chunk := &t.chunks[c.chunkIndex]
+	maxRank := maxUnaskedFactor * t.assignment.GetBaseStage().SampleSize
+	isExpected := chunk.asked.Has(c.verifier) || t.assignment.GetRank(c.chunkIndex, c.verifier) < maxRank
+	if !isExpected || t.isApproved(c) {
+		return false
+	}
+	chunk.shares = append(chunk.shares, share)
+	chunk.approvers.Set(c.verifier)
+	if !chunk.hasPassed && len(chunk.shares) >= scheduling.CountPlanned(t.assignment) {
+		t.updatePassed(c.chunkIndex)
+	}
+	return true
+}
+
+func (t *tally) updatePassed(chunkIndex int) {
+	chunk := &t.chunks[chunkIndex]
+	if chunk.hasPassed {
+		t.openCount++
+	}
+	chunk.hasPassed = t.assignment.IsApproved(chunkIndex, chunk.approvers)
+	if chunk.hasPassed {
+		t.openCount--
+	}
+}
+
+// removeApprover discards the approvals of verifier, whose checks then count as missed.
+func (t *tally) removeApprover(verifier int) {
+	for chunkIndex := range t.chunks {
+		chunk := &t.chunks[chunkIndex]
+		if chunk.approvers.Has(verifier) {
+			chunk.shares = slices.DeleteFunc(chunk.shares, func(share bls.Share) bool { return share.Index == verifier })
+			chunk.approvers = chunk.approvers.Without(bitmap.New(verifier))
+			chunk.missed.Set(verifier)
+			t.updatePassed(chunkIndex)
+		}
+	}
+}
+
+// hedge returns the unasked checks with which each chunk can pass without the verifiers in failed and those that
+// have missed it, and counts them as asked. If a chunk cannot, it asks every verifier only with isLastResort.
+func (t *tally) hedge(failed bitmap.Bitmap, isLastResort bool) (added []check) {
+	for chunkIndex := range t.chunks {
+		chunk := &t.chunks[chunkIndex]
+		if chunk.hasPassed || failed == nil && chunk.missed == nil {
+			continue
+		}
+		chosen := scheduling.ChooseVerifiers(t.assignment, chunkIndex, func(verifier int) bool {
+			return chunk.approvers.Has(verifier) || !failed.Has(verifier) && !chunk.missed.Has(verifier)
+		})
+		if chosen == nil && isLastResort {
+			chosen = t.assignment.GetSample(chunkIndex, len(t.assignment.Stages())-1)
+		}
+		for _, verifier := range chosen {
+			if !chunk.asked.Has(verifier) && !chunk.approvers.Has(verifier) {
+				chunk.asked.Set(verifier)
+				added = append(added, check{chunkIndex, verifier})
+			}
+		}
+	}
+	return added
+}
+
+// listMissing returns the asked checks without an approval, of the chunks that have not passed.
+func (t *tally) listMissing() (missing []check) {
+	for chunkIndex, chunk := range t.chunks {
+		if !chunk.hasPassed {
+			for verifier := range chunk.asked.Without(chunk.approvers).All() {
+				missing = append(missing, check{chunkIndex, verifier})
+			}
+		}
+	}
+	return missing
+}
+
+func (t *tally) markMissed(c check) { t.chunks[c.chunkIndex].missed.Set(c.verifier) }
+
+// selectShares returns the approvals of the shortest satisfied stage of each chunk. Higher ranks would only
+// add groups, each of which costs every consensus node a pairing.
+func (t *tally) selectShares() [][]bls.Share {
+	shares := make([][]bls.Share, len(t.chunks))
+	for chunkIndex, chunk := range t.chunks {
+		stage, _ := t.assignment.FindSatisfiedStage(chunkIndex, chunk.approvers)
+		shares[chunkIndex] = slices.DeleteFunc(slices.Clone(chunk.shares), func(share bls.Share) bool {
+			return t.assignment.GetRank(chunkIndex, share.Index) >= stage.SampleSize
+		})
+	}
+	return shares
+}
