@@ -20,7 +20,8 @@ import (
 
 // codedValues has every message, and every other type that is decoded on its own.
 var codedValues = []wire.Coder{
-	&SubmitRequest{}, &SubmitReply{}, &BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
+	&SubmitRequest{}, &SubmitReply{}, &SubmitRefusal{}, &RoundTripReport{},
+	&BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
 	&MissingBatch{}, &BatchOutcomes{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
 	&SignedResult{}, &DrawShare{}, &ApprovalSums{}, &VerifierReport{}, &SupplyOffer{}, &ChunkPush{}, &VerifyRequest{}, &DemotionReport{},
 	&CertificateRequest{},

@@ -2,10 +2,19 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+const (
+	// ProbeID is the RequestID of a SubmitRequest without transactions, which asks whether one with them would be accepted.
+	ProbeID = 0
+	// MinRetryDelay is the retry delay of a SubmitRefusal for lack of credit or memory.
+	MinRetryDelay = 50 * time.Millisecond
 )
 
 // SubmitRequest carries transactions from a gateway to a collector, which keeps those that it accepts in
@@ -30,16 +39,10 @@ func (m *SubmitRequest) Code(c *wire.Codec) {
 	c.Bool(&m.IsHome)
 }
 
-// SubmitReply tells a gateway the fingerprints of the batches with its transactions, as soon as those
-// batches exist. A reply with Refused, which may also follow the first if certification fails, asks
-// the gateway to use another cluster.
+// SubmitReply tells a gateway the fingerprints of the batches with its transactions, once those are certified.
 type SubmitReply struct {
 	RequestID    uint64
 	Fingerprints []Hash
-	Refused      bool
-	RetryDelayMs uint64
-	// ExcessCount is the number of transactions at the end of an accepted request that were left out.
-	ExcessCount int
 	// CopyPercent is the share of copies among the recent transactions of all requests with IsHome.
 	CopyPercent int
 }
@@ -51,10 +54,65 @@ func (*SubmitReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 2, M
 func (m *SubmitReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.RequestID)
 	wire.List(c, &m.Fingerprints, MaxBatchTransactions)
-	c.Bool(&m.Refused)
-	wire.Uint(c, &m.RetryDelayMs)
-	wire.Uint(c, &m.ExcessCount)
 	wire.Uint(c, &m.CopyPercent)
+}
+
+// SubmitRefusal asks a gateway to use another author for the transactions of a request from AcceptedCount on. It is
+// sent at once, or when their batch has failed to gather a certificate.
+type SubmitRefusal struct {
+	RequestID     uint64
+	AcceptedCount int
+	RetryDelayMs  uint64
+}
+
+// Spec implements node.Message.
+func (*SubmitRefusal) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 192, MaxBytes: 32} }
+
+// Code implements wire.Coder.
+func (m *SubmitRefusal) Code(c *wire.Codec) {
+	wire.Uint(c, &m.RequestID)
+	wire.Uint(c, &m.AcceptedCount)
+	wire.Uint(c, &m.RetryDelayMs)
+}
+
+// RoundTripRequest asks a member of the sender's cluster for a RoundTripReport.
+type RoundTripRequest struct{}
+
+// Spec implements node.Message.
+func (*RoundTripRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 193} }
+
+// Code implements wire.Coder.
+func (*RoundTripRequest) Code(*wire.Codec) {}
+
+// UnknownRoundTripMs stands in a RoundTripReport for a node that the sender has not reached.
+const UnknownRoundTripMs = 1<<16 - 1
+
+// RoundTripReport holds the sender's unproven round trip to each consensus node, by which an author selects assemblers.
+type RoundTripReport struct {
+	RoundTripsMs []uint16
+}
+
+// Spec implements node.Message.
+func (*RoundTripReport) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 194, MaxBytes: 8 + 3*MaxRoleSize}
+}
+
+// Code implements wire.Coder.
+func (m *RoundTripReport) Code(c *wire.Codec) {
+	wire.ListFunc(c, &m.RoundTripsMs, MaxRoleSize, wire.Uint[uint16])
+}
+
+// Assembler is a member of the author's cluster that also gets the votes for a batch.
+type Assembler struct {
+	Index int
+	// Recipients holds the consensus nodes to which it sends its certificate.
+	Recipients bitmap.Bitmap
+}
+
+// Code implements wire.Coder.
+func (a *Assembler) Code(c *wire.Codec) {
+	wire.Uint(c, &a.Index)
+	a.Recipients.Code(c)
 }
 
 // MaxAssemblers bounds the copies of an AvailabilityVote that an author can request.
@@ -62,9 +120,8 @@ const MaxAssemblers = 6
 
 // BatchOffer carries a batch from its author to the cluster and the executors.
 type BatchOffer struct {
-	Batch Batch
-	// Assemblers holds the indexes of the other members of the cluster that also get the votes.
-	Assemblers []int
+	Batch      Batch
+	Assemblers []Assembler
 }
 
 // Spec implements node.Message.
@@ -75,7 +132,16 @@ func (*BatchOffer) Spec() wire.MessageSpec {
 // Code implements wire.Coder.
 func (m *BatchOffer) Code(c *wire.Codec) {
 	m.Batch.Code(c)
-	wire.ListFunc(c, &m.Assemblers, MaxAssemblers, wire.Uint[int])
+	wire.List(c, &m.Assemblers, MaxAssemblers)
+}
+
+// FindAssembler returns the first of assemblers that is the collector with index, or nil.
+func FindAssembler(assemblers []Assembler, index int) *Assembler {
+	position := slices.IndexFunc(assemblers, func(a Assembler) bool { return a.Index == index })
+	if position < 0 {
+		return nil
+	}
+	return &assemblers[position]
 }
 
 // ListVoteRecipients returns the assemblers that are in the author's cluster, then the author. The
@@ -83,7 +149,7 @@ func (m *BatchOffer) Code(c *wire.Codec) {
 func (m *BatchOffer) ListVoteRecipients(committee *Committee) (recipients []peer.ID) {
 	author := m.Batch.Header.Author
 	for _, index := range committee.GetCluster(author) {
-		if index != author && slices.Contains(m.Assemblers, index) {
+		if index != author && FindAssembler(m.Assemblers, index) != nil {
 			recipients = append(recipients, peer.ID{Role: peer.Collector, Index: index})
 		}
 	}
@@ -132,7 +198,7 @@ func (*BatchAnnouncement) Spec() wire.MessageSpec { return wire.MessageSpec{Type
 func (m *BatchAnnouncement) Code(c *wire.Codec) { m.Header.Code(c) }
 
 // CertificateNotice carries a certificate from its author or an assembler to consensus nodes. An
-// assembler sends the author a copy, to confirm that its site has the certificate.
+// assembler sends the author a copy, to confirm that its recipients have the certificate.
 type CertificateNotice struct {
 	Certificate Certificate
 }

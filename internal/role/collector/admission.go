@@ -21,9 +21,6 @@ const (
 
 	unavailableRetryDelay = 500 * time.Millisecond
 	backlogRetryDelay     = 250 * time.Millisecond
-	overloadRetryDelay    = 50 * time.Millisecond
-	// All collectors start together at a new epoch, so their gateways have no other author to use.
-	startRetryDelay = 50 * time.Millisecond
 )
 
 // connectPeers opens an author's connections, on the first call.
@@ -45,13 +42,14 @@ func (c *Collector) isConnecting() bool { return c.env.Now().Sub(c.connectedAt).
 func (c *Collector) getRetryDelay(gateway peer.ID) time.Duration {
 	switch {
 	case !c.chain.IsCurrent() && c.isConnecting():
-		return startRetryDelay
+		// All collectors start together at a new epoch, so their gateways have no other author to use.
+		return protocol.MinRetryDelay
 	case !c.chain.IsCurrent() || !c.canReachHolders():
 		return unavailableRetryDelay
 	case c.exceedsWindowShare(gateway):
 		return backlogRetryDelay
 	case c.pendingBytes.byGateway[node.GetParty(c.env, gateway)] >= maxPendingBytes-c.pendingBytes.total:
-		return overloadRetryDelay
+		return protocol.MinRetryDelay
 	}
 	return 0
 }
@@ -77,9 +75,11 @@ func (c *Collector) canReachHolders() bool {
 	return c.hasEnoughHolders(&certificate)
 }
 
-func (c *Collector) refuseRequest(gateway peer.ID, requestID uint64, retryDelay time.Duration) {
+func (c *Collector) refuseRequest(gateway peer.ID, requestID uint64, acceptedCount int, retryDelay time.Duration) {
 	c.metrics.refusals.Inc()
-	c.env.Send(&protocol.SubmitReply{RequestID: requestID, Refused: true, RetryDelayMs: uint64(retryDelay.Milliseconds())}, gateway)
+	c.env.Send(&protocol.SubmitRefusal{
+		RequestID: requestID, AcceptedCount: acceptedCount, RetryDelayMs: uint64(retryDelay.Milliseconds()),
+	}, gateway)
 }
 
 func countBytes(request *protocol.SubmitRequest) int {
@@ -89,8 +89,6 @@ func countBytes(request *protocol.SubmitRequest) int {
 	}
 	return byteCount
 }
-
-func (c *Collector) releaseBytes(s *submission) { c.pendingBytes.add(s.party, -s.byteCount) }
 
 // usage counts a resource in total and by gateway. The zero value is empty.
 type usage[K comparable] struct {

@@ -15,48 +15,63 @@ const (
 	maxHolderAssemblies = 256
 )
 
-// splitConsensusNodes returns the consensus nodes that share the site of the collector with index, and the others.
-func splitConsensusNodes(committee *protocol.Committee, index int) (near, distant []peer.ID) {
-	for _, id := range committee.ListIDs(peer.Consensus) {
-		if committee.Consensus[id.Index].Site == committee.Collectors[index].Site {
-			near = append(near, id)
-		} else {
-			distant = append(distant, id)
-		}
-	}
-	return near, distant
+// assembly is the certification of another author's batch.
+type assembly struct {
+	tally
+	// recipients is nil until the offer has arrived, which votes can overtake.
+	recipients []peer.ID
 }
 
-// listAssemblyRecipients returns the consensus nodes of the collector's site, and the author. The assembler of the
-// cluster's first other site adds those of the author's, whose votes would otherwise wait through any pause of the author.
-func (c *Collector) listAssemblyRecipients(author int) []peer.ID {
-	members, cluster, self := c.committee.Collectors, c.committee.GetCluster(author), c.env.Self().Index
-	recipients, _ := splitConsensusNodes(c.committee, self)
-	recipients = append(recipients, peer.ID{Role: peer.Collector, Index: author})
-	first := slices.IndexFunc(cluster, func(index int) bool { return members[index].Site != members[author].Site })
-	if first >= 0 && members[cluster[first]].Site == members[self].Site {
-		nearAuthor, _ := splitConsensusNodes(c.committee, author)
-		recipients = append(recipients, nearAuthor...)
-	}
-	return recipients
-}
-
-// joinAssembly returns the tally for header, another author's batch that voter has signed. It returns
-// nil if the author is outside the cluster or voter may start no more assemblies.
-func (c *Collector) joinAssembly(voter peer.ID, header protocol.BatchHeader) *tally {
-	if state := c.assemblies[header]; state != nil {
+// joinAssembly returns the assembly for header, which sender has offered or signed. It returns nil if the author
+// is outside the cluster or sender may start no more assemblies.
+func (c *Collector) joinAssembly(sender peer.ID, header protocol.BatchHeader) *assembly {
+	state := c.assemblies[header]
+	if state != nil {
 		return state
 	}
-	if !slices.Contains(c.committee.GetCluster(c.env.Self().Index), header.Author) || c.assemblyCounts[voter] >= maxHolderAssemblies {
+	if !c.isClusterMember(header.Author) || c.assemblyCounts[sender] >= maxHolderAssemblies {
 		return nil
 	}
-	c.assemblyCounts[voter]++
-	c.assemblies[header] = &tally{header: header, onCertificate: func(certificate *protocol.Certificate) {
-		c.env.Send(&protocol.CertificateNotice{Certificate: *certificate}, c.listAssemblyRecipients(header.Author)...)
+	state = &assembly{}
+	state.tally = tally{header: header, onCertificate: func(certificate *protocol.Certificate) {
+		c.env.Send(&protocol.CertificateNotice{Certificate: *certificate}, state.recipients...)
 	}}
+	c.assemblies[header] = state
+	c.assemblyCounts[sender]++
 	c.env.After(assemblyLifetime, func() {
 		delete(c.assemblies, header)
-		c.assemblyCounts[voter]--
+		c.assemblyCounts[sender]--
 	})
-	return c.assemblies[header]
+	return state
+}
+
+func (c *Collector) isClusterMember(index int) bool {
+	return slices.Contains(c.committee.GetCluster(c.env.Self().Index), index)
+}
+
+// handleOffer notes the recipients of an assembly, if offer names the collector as an assembler.
+func (c *Collector) handleOffer(author peer.ID, offer *protocol.BatchOffer) {
+	assembler := protocol.FindAssembler(offer.Assemblers, c.env.Self().Index)
+	if assembler == nil || author.Index != offer.Batch.Header.Author || author == c.env.Self() {
+		return
+	}
+	state := c.joinAssembly(author, offer.Batch.Header)
+	if state == nil || state.recipients != nil {
+		return
+	}
+	state.recipients = slices.DeleteFunc(c.committee.ListIDs(peer.Consensus), func(id peer.ID) bool {
+		return !assembler.Recipients.Has(id.Index)
+	})
+	state.recipients = append(state.recipients, author)
+	if state.certificate != nil {
+		state.onCertificate(state.certificate)
+	}
+}
+
+// handleRoundTripRequest opens the connections that an assembler needs, and reports their round trips.
+func (c *Collector) handleRoundTripRequest(author peer.ID, _ *protocol.RoundTripRequest) {
+	if c.isClusterMember(author.Index) {
+		c.connectPeers()
+		c.env.Send(&protocol.RoundTripReport{RoundTripsMs: c.assemblers.measureRoundTrips()}, author)
+	}
 }

@@ -5,52 +5,64 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
+// listAssemblerSites returns the sites of the assemblers of the next batch, whose recipients it checks.
+func (f *fixture) listAssemblerSites() (sites []int) {
+	assemblers, _ := f.collector.assemblers.selectAssemblers()
+	for _, assembler := range assemblers {
+		sites = append(sites, assembler.Index%siteCount)
+		require.True(f, assembler.Recipients.Has(assembler.Index%siteCount), "assembler %+v lacks the node of its site", assembler)
+		require.False(f, len(assemblers) > 1 && assembler.Recipients.Has(siteCount-assembler.Index%siteCount), "assembler %+v has a third site", assembler)
+		require.True(f, f.nodes[peer.ID{Role: peer.Collector, Index: assembler.Index}].IsRunning())
+	}
+	if len(assemblers) > 0 {
+		require.True(f, assemblers[0].Recipients.Has(authorID.Index), "the first assembler also covers the author's site")
+	}
+	return sites
+}
+
 func TestAuthorNamesOneReachableAssemblerPerDistantSite(t *testing.T) {
-	for _, test := range []struct {
-		name           string
-		delay          time.Duration
-		crashedIndexes []int
-		expected       []int
+	for name, test := range map[string]struct {
+		isSeparated              bool
+		crashedIndexes, expected []int
 	}{
-		{"near sites", time.Millisecond, nil, nil},
-		{"distant sites", minAssemblerRoundTrip, nil, []int{1, 2}},
-		{"crashed member", minAssemblerRoundTrip, []int{1}, []int{2, 4}},
-		{"crashed site", minAssemblerRoundTrip, []int{2, 5}, []int{1}},
+		"one site":       {false, nil, nil},
+		"distant sites":  {true, nil, []int{1, 2}},
+		"crashed member": {true, []int{1}, []int{1, 2}},
+		"crashed site":   {true, []int{2, 5}, []int{1}},
 	} {
 		f := newFixture(t)
-		f.world.SetNetwork(simulation.Network{Delay: test.delay})
+		if test.isSeparated {
+			f.separateSites()
+		}
 		for _, index := range test.crashedIndexes {
 			f.nodes[peer.ID{Role: peer.Collector, Index: index}].Crash()
 		}
-		var actual []int
-		f.world.AddObserver(func(_, _ peer.ID, message node.Message) {
-			if offer, isOffer := message.(*protocol.BatchOffer); isOffer {
-				actual = offer.Assemblers
-			}
-		})
 		id := f.sendRequest(0, f.makeTransactions(1))
 		f.runFor(200 * time.Millisecond)
 		// The scripted assemblers send nothing, so this is the author's certificate.
-		if f.getCertifiedBatch(id); !slices.Equal(actual, test.expected) {
-			t.Errorf("%s: Assemblers=%v, expected %v", test.name, actual, test.expected)
-		}
+		f.getCertifiedBatch(id)
+		require.ElementsMatch(t, test.expected, f.listAssemblerSites(), name)
 	}
 }
 
 // offerForeignBatch offers a new batch of author to the scripted holders, with the collector as assembler.
 func (f *fixture) offerForeignBatch(author int) protocol.BatchHeader {
-	offer := &protocol.BatchOffer{Batch: protocol.NewBatch(author, 100, f.makeTransactions(1)), Assemblers: []int{authorID.Index}}
-	f.nodes[peer.ID{Role: peer.Collector, Index: author}].Env().Send(offer, f.collector.holders[1:]...)
+	offer := &protocol.BatchOffer{Batch: protocol.NewBatch(author, 100, f.makeTransactions(1)), Assemblers: []protocol.Assembler{
+		{Index: authorID.Index, Recipients: bitmap.New(0, 1, siteCount)},
+	}}
+	f.nodes[peer.ID{Role: peer.Collector, Index: author}].Env().Send(offer, f.collector.holders...)
 	return offer.Batch.Header
 }
 
-func TestAssemblerSendsOneValidCertificateToItsSite(t *testing.T) {
+func TestAssemblerSendsOneValidCertificateToItsRecipients(t *testing.T) {
 	f := newFixture(t)
 	f.setFault(forging, peer.Collector, 2, 3)
 	f.setFault(forging, peer.Executor, 0, 1, 2)
@@ -60,8 +72,7 @@ func TestAssemblerSendsOneValidCertificateToItsSite(t *testing.T) {
 			recipients = append(recipients, to.Index)
 		}
 	})
-	// The collector's site is the cluster's first, so it also notifies node 1 in the author's site.
-	header, expected := f.offerForeignBatch(1), []int{0, siteCount, 1}
+	header, expected := f.offerForeignBatch(1), []int{0, 1, siteCount}
 	if f.requireIdle(); len(f.certificates) != 1 || f.certificates[0].Header != header || !slices.Equal(recipients, expected) {
 		t.Fatalf("%d certificates went to %v, expected the offered batch's to %v", len(f.certificates), recipients, expected)
 	}
@@ -70,29 +81,43 @@ func TestAssemblerSendsOneValidCertificateToItsSite(t *testing.T) {
 	}
 }
 
-func TestAuthorReplacesASlowAssembler(t *testing.T) {
+func TestAssemblerSendsACertificateThatOvertookItsOffer(t *testing.T) {
 	f := newFixture(t)
-	f.world.SetNetwork(simulation.Network{Delay: minAssemblerRoundTrip})
-	member := f.nodes[peer.ID{Role: peer.Collector, Index: 1}]
-	sendBatches := func(count int, isLate bool, expected ...int) {
-		for range count {
-			if isLate {
-				member.Pause()
-			}
-			f.sendRequest(0, f.makeTransactions(1))
-			f.runFor(60 * time.Millisecond)
-			member.Resume()
-			f.runFor(60 * time.Millisecond)
+	var held *protocol.BatchOffer
+	f.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		offer, isOffer := message.(*protocol.BatchOffer)
+		if isOffer && to == authorID {
+			held = offer
 		}
-		if actual := f.collector.assemblers.selectAssemblers(); !slices.Equal(actual, expected) {
-			t.Fatalf("after %d batches with isLate=%t: assemblers=%v, expected %v", count, isLate, actual, expected)
+		return !isOffer || to != authorID
+	})
+	f.offerForeignBatch(1)
+	f.runFor(100 * time.Millisecond)
+	require.Empty(t, f.certificates)
+	f.world.SetFilter(nil)
+	f.nodes[peer.ID{Role: peer.Collector, Index: 1}].Env().Send(held, authorID)
+	f.runFor(100 * time.Millisecond)
+	require.Len(t, f.certificates, 1)
+}
+
+func TestAuthorReplacesAFailedAssembler(t *testing.T) {
+	for _, isVoting := range []bool{false, true} {
+		f := newFixture(t)
+		f.separateSites()
+		assemblers, _ := f.collector.assemblers.selectAssemblers()
+		failedIndex := assemblers[0].Index
+		// A scripted assembler that votes still fails to confirm, which shows after the last repeat of the notice.
+		detectionTime := 3*noticeRepeatDelay + 200*time.Millisecond
+		if !isVoting {
+			f.setFault(silent, peer.Collector, failedIndex)
+			detectionTime = 4 * siteDelay
 		}
+		f.sendRequest(0, f.makeTransactions(1))
+		f.runFor(detectionTime)
+		assemblers, _ = f.collector.assemblers.selectAssemblers()
+		require.Len(t, assemblers, siteCount-1)
+		require.Nil(t, protocol.FindAssembler(assemblers, failedIndex), "isVoting=%t", isVoting)
 	}
-	sendBatches(maxLateVotes-1, true, 1, 2)
-	sendBatches(1, false, 1, 2)
-	sendBatches(maxLateVotes-1, true, 1, 2)
-	sendBatches(1, true, 2, 4)
-	sendBatches(maxLateVotes, false, 2, 4)
 }
 
 func TestFloodingHolderDoesNotDisplaceAssemblies(t *testing.T) {

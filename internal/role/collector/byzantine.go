@@ -16,7 +16,7 @@ import (
 //   - withhold serves no batch, and offers its own to only as many executors as a certificate needs.
 //   - garbage serves wrong bytes, and adds malformed and duplicate transactions to its batches.
 //   - silent sends nothing.
-//   - drop answers requests as if it had batched them, and drops them.
+//   - drop answers requests as if it had certified them, and drops them.
 //   - forge alters a signature of each certificate that it assembles for another author.
 //   - flood also offers batches that pay no fee, without end. No block may order every second one yet.
 var Behaviors = []string{"withhold", "garbage", "silent", "drop", "forge", "flood"}
@@ -29,6 +29,7 @@ func StartByzantine(env node.Env, config Config, behavior string, floodPayload [
 	}
 	faulty := &faultyEnv{Env: env, committee: config.Committee, behavior: behavior, report: node.NewFaultReporter(env, behavior)}
 	c, err := Start(faulty, config)
+	faulty.collector = c
 	if err == nil && behavior == "garbage" {
 		c.newBatch = faulty.newGarbageBatch
 	}
@@ -44,6 +45,20 @@ type faultyEnv struct {
 	committee *protocol.Committee
 	behavior  string
 	report    func()
+	collector *Collector
+}
+
+// feignCertificate answers the requests of the batch with fingerprint as if it were certified.
+func (e *faultyEnv) feignCertificate(fingerprint protocol.Hash) {
+	state := e.collector.certifications[fingerprint]
+	if state == nil {
+		return
+	}
+	for _, s := range state.submissions {
+		s.isCertified = true
+		e.collector.resolveSubmission(s)
+	}
+	state.submissions = nil
 }
 
 // Send implements node.Env.
@@ -56,6 +71,7 @@ func (e *faultyEnv) Send(message node.Message, recipients ...peer.ID) {
 			recipients = e.selectFewestExecutors(&m.Batch.Header, recipients)
 		case "drop":
 			recipients = nil
+			e.After(0, func() { e.feignCertificate(m.Batch.Header.ComputeFingerprint()) })
 		}
 	case *protocol.BatchReply:
 		if isServing := len(m.Batch.Transactions) > 0; isServing && e.behavior == "withhold" {
@@ -72,8 +88,8 @@ func (e *faultyEnv) Send(message node.Message, recipients ...peer.ID) {
 			message = &forged
 			e.report()
 		}
-	case *protocol.SubmitReply:
-		if m.Refused && e.behavior == "drop" {
+	case *protocol.SubmitRefusal:
+		if e.behavior == "drop" {
 			recipients = nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (
@@ -34,16 +35,19 @@ type certification struct {
 	offer       *protocol.BatchOffer
 	submissions []*submission
 	cancelTimer func()
-	// notifiedSites holds the sites of those assemblers that have confirmed their notices.
-	assemblers    []int
-	notifiedSites []string
+	// unconfirmed holds the assemblers that have not confirmed their notices, and notified the recipients of the others.
+	unconfirmed []protocol.Assembler
+	notified    bitmap.Bitmap
+	// delegated holds the consensus nodes that are nearer to an assembler than to the author.
+	delegated bitmap.Bitmap
 }
 
 func (c *Collector) startCertification(batch protocol.Batch, submissions []*submission) {
-	fingerprint, assemblers := batch.Header.ComputeFingerprint(), c.assemblers.selectAssemblers()
+	fingerprint := batch.Header.ComputeFingerprint()
+	assemblers, delegated := c.assemblers.selectAssemblers()
 	state := &certification{
-		fingerprint: fingerprint, startedAt: c.env.Now(),
-		offer: &protocol.BatchOffer{Batch: batch, Assemblers: assemblers}, assemblers: assemblers, submissions: submissions,
+		fingerprint: fingerprint, startedAt: c.env.Now(), delegated: delegated,
+		offer: &protocol.BatchOffer{Batch: batch, Assemblers: assemblers}, unconfirmed: slices.Clone(assemblers), submissions: submissions,
 	}
 	state.tally = tally{header: batch.Header, onCertificate: func(certificate *protocol.Certificate) { c.publishCertificate(state, certificate) }}
 	// A resubmission can yield the same batch. It starts again, on behalf of both requests.
@@ -52,6 +56,7 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 		state.submissions = append(previous.submissions, submissions...)
 	}
 	c.certifications[fingerprint] = state
+	c.assemblers.recordOffer()
 	c.sendOffer(state, 1)
 	if len(assemblers) > 0 {
 		c.announcer.announceBatch(batch.Header)
@@ -59,7 +64,6 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 	c.openSettlement(batch.Header, fingerprint, submissions)
 	for _, s := range submissions {
 		s.fingerprint = fingerprint
-		c.resolveSubmission(s)
 	}
 }
 
@@ -78,6 +82,9 @@ func (c *Collector) sendOffer(state *certification, attempt int) {
 // endCertification forgets a batch. If it is still not executed, it may be lost, so its copies are batched again.
 func (c *Collector) endCertification(state *certification) {
 	delete(c.certifications, state.fingerprint)
+	if state.certificate != nil {
+		c.assemblers.ejectMembers(state.unconfirmed)
+	}
 	if open := c.settlements[state.fingerprint]; open != nil {
 		c.copies.removeOriginals(open.submissions...)
 	}
@@ -89,8 +96,7 @@ func (c *Collector) abandonBatch(state *certification) {
 	// The failure counts as a sample, so that timeouts grow on a network that is merely slow.
 	c.recordDuration(c.env.Now().Sub(state.startedAt))
 	for _, s := range state.submissions {
-		c.releaseBytes(s)
-		c.refuseRequest(s.gateway.id, s.reply.RequestID, unavailableRetryDelay)
+		c.resolveSubmission(s)
 	}
 }
 
@@ -112,7 +118,8 @@ func (c *Collector) publishCertificate(state *certification, certificate *protoc
 		c.metrics.certifyTimer.Observe(duration)
 		c.metrics.certificates.Inc()
 		for _, s := range state.submissions {
-			c.releaseBytes(s)
+			s.isCertified = true
+			c.resolveSubmission(s)
 		}
 		state.offer, state.submissions = nil, nil
 	}

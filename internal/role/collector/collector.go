@@ -69,7 +69,7 @@ type Collector struct {
 
 	// assemblies holds the votes for batches of other authors, and assemblyCounts how many of them each
 	// holder has started.
-	assemblies     map[protocol.BatchHeader]*tally
+	assemblies     map[protocol.BatchHeader]*assembly
 	assemblyCounts map[peer.ID]int
 	announcer      *announcer
 	assemblers     *assemblerChoice
@@ -90,7 +90,7 @@ func Start(env node.Env, config Config) (*Collector, error) {
 		copies:         newCopyIndex(),
 		settlements:    map[protocol.Hash]*settlement{},
 		certifications: map[protocol.Hash]*certification{},
-		assemblies:     map[protocol.BatchHeader]*tally{},
+		assemblies:     map[protocol.BatchHeader]*assembly{},
 		assemblyCounts: map[peer.ID]int{},
 		announcer:      startAnnouncer(env, config.Committee),
 		assemblers:     newAssemblerChoice(env, config.Committee),
@@ -124,6 +124,8 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	node.Handle(env, c.handleVote, peer.Collector, peer.Executor)
 	node.Handle(env, c.handleOutcomes, peer.Executor)
 	node.Handle(env, c.handleConfirmation, peer.Collector)
+	node.Handle(env, c.handleOffer, peer.Collector)
+	node.Handle(env, c.handleRoundTripRequest, peer.Collector)
 	return c, nil
 }
 

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"testing"
@@ -80,7 +81,7 @@ func TestBatchWithoutQuorumIsRefused(t *testing.T) {
 		id := f.sendRequest(0, f.makeTransactions(1))
 		f.runFor(50 * time.Millisecond)
 		// A collector of another cluster cannot complete the majority.
-		outsider, fingerprint := peer.ID{Role: peer.Collector, Index: 7}, f.replies[id][0].Fingerprints[0]
+		outsider, fingerprint := peer.ID{Role: peer.Collector, Index: 7}, slices.Collect(maps.Keys(f.batches))[0]
 		signature := f.identities[outsider].NodeKey.Sign(f.committee.MakeAvailabilityStatement(fingerprint))
 		f.nodes[outsider].Env().Send(&protocol.AvailabilityVote{Header: f.batches[fingerprint].Header, Signature: signature}, authorID)
 		if f.requireIdle(); !f.isRefused(id) || len(f.certificates) > 0 {

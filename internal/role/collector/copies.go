@@ -29,7 +29,7 @@ func (x *copyIndex) linkCopy(s *submission, transaction protocol.RawTransaction)
 	switch x.copyShare -= x.copyShare / shareSampleCount; {
 	case original == nil:
 		return false
-	case original.batchedCount > 0:
+	case original.isCertified:
 		s.addFingerprint(original.fingerprint)
 	case original != s && (len(original.dependents) == 0 || original.dependents[len(original.dependents)-1] != s):
 		original.dependents = append(original.dependents, s)

@@ -19,8 +19,8 @@ func (f *fixture) exhaustCredit(gatewayIndex int) (batchedCount int) {
 			break
 		}
 		count := f.getCertifiedBatch(id).Header.TransactionCount
-		if excessCount := f.replies[id][0].ExcessCount; count+excessCount != protocol.MaxBatchTransactions {
-			f.Fatalf("ExcessCount=%d with a batch of %d, expected the rest of the request", excessCount, count)
+		if refusal, isPartial := f.refusals[id]; isPartial && refusal.AcceptedCount != count || !isPartial && count != protocol.MaxBatchTransactions {
+			f.Fatalf("refusal %+v with a batch of %d, expected that of the rest of the request", refusal, count)
 		}
 		batchedCount += count
 	}

@@ -2,16 +2,14 @@
 //
 // # Messages
 //
-// A gateway sends a SubmitRequest. The collector drops the transactions that fail the stateless
-// checks, puts the rest in a batch, and answers with a SubmitReply at once. It sends a BatchOffer
-// to its cluster, itself included, and to all executors. Their AvailabilityVotes form a certificate,
-// which a CertificateNotice carries to every consensus node. If the votes do not arrive, a second
-// SubmitReply refuses the request, although an assembler may have certified the batch.
+// A gateway sends a SubmitRequest. The collector drops the transactions that fail the stateless checks, puts the rest in
+// a batch, and sends a BatchOffer to its cluster, itself included, and to all executors. Their AvailabilityVotes form a
+// certificate, which a CertificateNotice carries to every consensus node. The gateway then gets a SubmitReply. If the
+// votes do not arrive, it gets a SubmitRefusal, although an assembler may have certified the batch.
 //
-// The offer names an assembler for each distant site: a member of the cluster there. Holders send it a
-// copy of their votes, and it sends its own certificate to the consensus nodes of its site. They get it
-// after one wide-area delay, and the author's after three. The author's own site needs two, from the author
-// or from one of the assemblers. The author replaces an assembler whose own votes are late.
+// The offer names assemblers: members of the cluster that are nearer to some consensus nodes than the author, by their
+// RoundTripReports. Holders send each a copy of their votes, and it sends its own certificate to those nodes. They get
+// it after one wide-area delay, and the author's after three.
 //
 // Upcoming leaders send an AnnouncementRequest. They get a BatchAnnouncement one voting round before the
 // last site is expected to have the certificate, and may then propose the batch.
@@ -31,7 +29,8 @@
 //
 // Gateways are untrusted, and any number of the cluster may be faulty (I1): a collector that cannot
 // gather a certificate refuses, and the gateway uses another cluster. A SubmitReply promises nothing.
-// A silent assembler leaves its site to wait for the author's certificate. One that falsely confirms its notices
+// A silent assembler, or one that reports false round trips, leaves its nodes to wait for the author's certificate.
+// One that falsely confirms its notices
 // can fail a view that anticipates the batch, as a faulty author can, within the budget of package ordering.
 //
 // # Persisted state

@@ -2,7 +2,6 @@ package collector
 
 import (
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -19,6 +18,8 @@ import (
 
 // siteCount is the number of sites. A node is in the site of its index modulo siteCount.
 const siteCount = 3
+
+const siteDelay = 20 * time.Millisecond
 
 var authorID = peer.ID{Role: peer.Collector}
 
@@ -43,6 +44,7 @@ type fixture struct {
 
 	nonce, requestID uint64
 	replies          map[uint64][]protocol.SubmitReply
+	refusals         map[uint64]protocol.SubmitRefusal
 	batches          map[protocol.Hash]protocol.Batch
 	// certificates holds the distinct certificates that reached consensus node 0.
 	certificates []protocol.Certificate
@@ -52,18 +54,14 @@ func newFixture(t *testing.T) *fixture {
 	world := simulation.NewWorld(1, simulation.Options{})
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 2, ClusterSize: 7, Consensus: 4, Executors: 10, Verifiers: 1})
 	genesis.TimeMs = uint64(world.Now().UnixMilli())
-	for _, members := range [][]protocol.Member{genesis.Collectors, genesis.Consensus} {
-		for index := range members {
-			members[index].Site = strconv.Itoa(index % siteCount)
-		}
-	}
 	committee, err := protocol.NewCommittee(genesis)
 	if err != nil {
 		t.Fatal(err)
 	}
 	f := &fixture{
 		T: t, world: world, committee: committee, identities: identities, nodes: map[peer.ID]*simulation.Node{},
-		faults: map[peer.ID]holderFault{}, replies: map[uint64][]protocol.SubmitReply{}, batches: map[protocol.Hash]protocol.Batch{},
+		refusals: map[uint64]protocol.SubmitRefusal{},
+		faults:   map[peer.ID]holderFault{}, replies: map[uint64][]protocol.SubmitReply{}, batches: map[protocol.Hash]protocol.Batch{},
 	}
 	for _, id := range slices.Concat(committee.ListIDs(peer.Collector)[1:], committee.ListIDs(peer.Executor)) {
 		f.nodes[id] = world.AddNode(id, f.startHolder)
@@ -76,6 +74,9 @@ func newFixture(t *testing.T) *fixture {
 		node.Handle(f.nodes[id].Env(), func(_ peer.ID, reply *protocol.SubmitReply) {
 			f.replies[reply.RequestID] = append(f.replies[reply.RequestID], *reply)
 		}, peer.Collector)
+		node.Handle(f.nodes[id].Env(), func(_ peer.ID, refusal *protocol.SubmitRefusal) {
+			f.refusals[refusal.RequestID] = *refusal
+		}, peer.Collector)
 	}
 	f.nodes[authorID] = world.AddNode(authorID, func(env node.Env) (err error) {
 		f.collector, err = Start(env, Config{Application: market.Application{}, Committee: committee, Identity: identities[authorID]})
@@ -86,7 +87,26 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
+// separateSites adds siteDelay between the sites, and lets the collector learn the round trips.
+func (f *fixture) separateSites() {
+	f.world.SetLinkDelay(func(from, to peer.ID) time.Duration {
+		if from.Index%siteCount == to.Index%siteCount {
+			return 0
+		}
+		return siteDelay
+	})
+	for range 3 {
+		f.sendRequest(0, nil)
+		f.runFor(reportInterval + siteDelay)
+	}
+}
+
 func (f *fixture) startHolder(env node.Env) error {
+	env.Connect(f.committee.ListIDs(peer.Consensus)...)
+	choice := &assemblerChoice{env: env, roundTripsMs: slices.Repeat([]uint16{protocol.UnknownRoundTripMs}, len(f.committee.Consensus))}
+	node.Handle(env, func(author peer.ID, _ *protocol.RoundTripRequest) {
+		env.Send(&protocol.RoundTripReport{RoundTripsMs: choice.measureRoundTrips()}, author)
+	}, peer.Collector)
 	node.Handle(env, func(_ peer.ID, offer *protocol.BatchOffer) {
 		vote, fingerprint := &protocol.AvailabilityVote{Header: offer.Batch.Header}, offer.Batch.Header.ComputeFingerprint()
 		f.batches[fingerprint] = offer.Batch
@@ -167,7 +187,7 @@ func (f *fixture) sendMessage(gatewayIndex int, request *protocol.SubmitRequest)
 }
 
 func (f *fixture) isRefused(requestID uint64) bool {
-	return slices.ContainsFunc(f.replies[requestID], func(reply protocol.SubmitReply) bool { return reply.Refused && reply.RetryDelayMs > 0 })
+	return f.refusals[requestID].RetryDelayMs > 0 && f.refusals[requestID].AcceptedCount == 0
 }
 
 // getCertifiedBatch returns the batch that answered requestID, whose last certificate must be valid.

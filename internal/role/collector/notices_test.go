@@ -9,7 +9,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/simulation"
 )
 
 func TestAuthorOmitsOnlyTheVotersOfASiteWhoseAssemblerConfirms(t *testing.T) {
@@ -24,7 +23,7 @@ func TestAuthorOmitsOnlyTheVotersOfASiteWhoseAssemblerConfirms(t *testing.T) {
 		"upcoming leader": {1, true, []int{0, 1, 2, 3}},
 	} {
 		f := newFixture(t)
-		f.world.SetNetwork(simulation.Network{Delay: minAssemblerRoundTrip})
+		f.separateSites()
 		confirmer := f.nodes[peer.ID{Role: peer.Collector, Index: test.confirmerIndex}].Env()
 		node.Handle(confirmer, func(author peer.ID, offer *protocol.BatchOffer) {
 			confirmer.Send(&protocol.CertificateNotice{Certificate: protocol.Certificate{Header: offer.Batch.Header}}, author)

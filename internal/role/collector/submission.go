@@ -27,10 +27,12 @@ type submission struct {
 	transactions []protocol.RawTransaction
 	batchedCount int
 	fingerprint  protocol.Hash
+	isCertified  bool
 
-	// reply is sent once awaitedCount submissions, this one and the originals of its copies, have their batches.
-	reply        protocol.SubmitReply
-	awaitedCount int
+	// reply is sent once awaitedCount submissions, this one and the originals of its copies, are resolved.
+	reply             protocol.SubmitReply
+	awaitedCount      int
+	hasAbandonedBatch bool
 	// dependents holds the submissions that await this one, and indexKeys its keys in the copyIndex.
 	dependents []*submission
 	indexKeys  []uint64
@@ -47,8 +49,9 @@ func (s *submission) addFingerprint(fingerprint protocol.Hash) {
 
 func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitRequest) {
 	c.connectPeers()
+	c.assemblers.requestReports()
 	if retryDelay := c.getRetryDelay(gateway); retryDelay > 0 {
-		c.refuseRequest(gateway, request.RequestID, retryDelay)
+		c.refuseRequest(gateway, request.RequestID, 0, retryDelay)
 		return
 	}
 	s := &submission{
@@ -56,9 +59,11 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 		isHome: request.IsHome, reply: protocol.SubmitReply{RequestID: request.RequestID}, awaitedCount: 1, party: node.GetParty(c.env, gateway),
 	}
 	acceptedCount := c.acceptPrefix(s, request.Transactions)
-	if s.reply.ExcessCount = len(request.Transactions) - acceptedCount; acceptedCount == 0 && s.reply.ExcessCount > 0 {
-		c.refuseRequest(gateway, request.RequestID, overloadRetryDelay)
-		return
+	if acceptedCount < len(request.Transactions) {
+		c.refuseRequest(gateway, request.RequestID, acceptedCount, protocol.MinRetryDelay)
+		if acceptedCount == 0 {
+			return
+		}
 	}
 	s.reply.CopyPercent = int(100 * c.copies.copyShare)
 	c.metrics.copies.Add(float64(acceptedCount - len(s.transactions)))
@@ -106,21 +111,29 @@ func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protoc
 	return valid
 }
 
-// resolveSubmission sends the replies that awaited only s, which is now in a batch or needs none.
+// resolveSubmission sends the answers that awaited only s, whose batch is now certified or abandoned, or which needs none.
 func (c *Collector) resolveSubmission(s *submission) {
-	if s.batchedCount == 0 {
+	if !s.isCertified {
 		c.copies.removeOriginals(s)
 	}
 	for _, waiter := range append(s.dependents, s) {
-		if s.batchedCount > 0 {
+		if s.isCertified {
 			waiter.addFingerprint(s.fingerprint)
 		}
-		if waiter.awaitedCount--; waiter.awaitedCount > 0 {
-			continue
-		}
-		if c.env.Send(&waiter.reply, waiter.gateway.id); waiter.batchedCount == 0 {
-			c.releaseBytes(waiter)
+		waiter.hasAbandonedBatch = waiter.hasAbandonedBatch || !s.isCertified && s.batchedCount > 0
+		waiter.awaitedCount--
+		if waiter.awaitedCount == 0 {
+			c.answerSubmission(waiter)
 		}
 	}
 	s.dependents = nil
+}
+
+func (c *Collector) answerSubmission(s *submission) {
+	c.pendingBytes.add(s.party, -s.byteCount)
+	if s.hasAbandonedBatch {
+		c.refuseRequest(s.gateway.id, s.reply.RequestID, 0, unavailableRetryDelay)
+	} else {
+		c.env.Send(&s.reply, s.gateway.id)
+	}
 }

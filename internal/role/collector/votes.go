@@ -40,11 +40,13 @@ func (c *Collector) handleVote(sender peer.ID, message *protocol.AvailabilityVot
 	}
 	var state *tally
 	if message.Header.Author != c.env.Self().Index {
-		state = c.joinAssembly(sender, message.Header)
+		if joined := c.joinAssembly(sender, message.Header); joined != nil {
+			state = &joined.tally
+		}
 	} else if own := c.certifications[message.Header.ComputeFingerprint()]; own != nil {
 		state = &own.tally
-		if sender.Role == peer.Collector {
-			c.assemblers.recordVote(sender, c.env.Now().Sub(own.startedAt))
+		if sender.Role == peer.Collector && !own.hasVoted(sender) {
+			c.assemblers.recordVote(sender.Index, c.env.Now().Sub(own.startedAt))
 		}
 	}
 	if state == nil || state.hasVoted(sender) {

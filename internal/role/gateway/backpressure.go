@@ -4,7 +4,6 @@ package gateway
 func (g *Gateway) applyBackpressure() {
 	now := g.env.Now()
 	g.limiter.Update(now)
-	g.router.SetQueueTime(g.limiter.GetQueueTime(now))
 	g.metrics.queueTime.Set(g.limiter.GetQueueTime(now).Seconds())
 	g.metrics.inFlight.Set(float64(g.limiter.CountInFlight()))
 	g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit(now)))

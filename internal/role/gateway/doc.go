@@ -22,7 +22,8 @@
 // # Messages
 //
 //	SubmitRequest  to collectors     transactions, or an empty probe
-//	SubmitReply    from collectors   the fingerprint of their batch, or a refusal
+//	SubmitReply    from collectors   the fingerprint of their batch, once it is certified
+//	SubmitRefusal  from collectors   for all of a request, or its end
 //	ChunkRequest   to executors      the data of a sealed chunk, for a client
 //	ChunkReply     from executors    checked against the sealed DataHash
 //

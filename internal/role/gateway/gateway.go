@@ -115,7 +115,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	unfinished, fetches := g.router.ListUnfinished(), g.fetcher.fetches
 	g.latest.Store(committee)
-	g.router, g.fetcher = g.router.StartSuccessor(epochEnv, committee), newExecutorFetcher(epochEnv, committee)
+	g.router, g.fetcher = routing.NewRouter(epochEnv, committee), newExecutorFetcher(epochEnv, committee)
 	g.limiter.SetConfig(admission.MakeConfig(committee))
 	g.timeProver = timestamp.NewProver(epochEnv, committee)
 	g.replica.EnterEpoch(epochEnv, committee)

@@ -1,209 +1,227 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/backoff"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/selector"
 )
 
 const (
-	// Beyond the first minActiveAuthors, an author is used only if it costs at most maxExtraCost more
-	// than the best, because the round trip adds to the wait of its transactions.
-	minActiveAuthors = 2
-	maxActiveAuthors = 8
-	maxExtraCost     = roundTripStep
-	probeInterval    = time.Second
-	// Another member of the cluster replaces an author that has missed maxMissedProbes consecutive
-	// probes, or has refused for maxRefusalDuration without getting a batch ordered.
-	maxMissedProbes    = 2
-	maxRefusalDuration = 3 * time.Second
-	// A cluster is excluded for minPenalty, doubled for each earlier failure up to maxPenalty.
-	minPenalty = time.Second
-	maxPenalty = 64 * time.Second
-	// Each failure ranks an author as if its round trip were failureCost longer, until it is dropped after
-	// failureMemory. Those of the rest of its cluster add failureCost at most, less than a distant region does.
-	failureCost   = 50 * time.Millisecond
-	failureMemory = 5 * time.Minute
-	// excessDelayMemory is the number of probes, or of replies, over which an excessDelay decays.
-	excessDelayMemory = 4
-	// roundTripStep is the resolution of the ranking, so that jitter does not change it.
+	// A gateway keeps nearAuthorCount authors ready, and a quarter as many in other places. Each opens connections
+	// to all consensus nodes, so more would cost more than they gain.
+	nearAuthorCount = 8
+	// Round trips that differ by less than roundTripStep count as equal, so that jitter does not change the choice.
 	roundTripStep = 20 * time.Millisecond
-	// The bounds of the retry delay that a refusing author may ask for.
-	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = time.Second
-	// maxWindow bounds an author's unanswered requests within their timeout: about 0.2 s of signature checks on one core.
+	// probeInterval is also the time for which an author may fail before its ejection, and the first ejection.
+	probeInterval = time.Second
+	maxEjection   = 16 * time.Second
+	// timeoutMargin is the least time by which a late request exceeds its author's average.
+	timeoutMargin = 100 * time.Millisecond
+	// maxWindow bounds an author's unanswered requests.
 	maxWindow = 32
 )
 
 // author is the gateway's view of one collector.
 type author struct {
-	id      peer.ID
-	key     eddsa.PublicKey
-	cluster *cluster
-	site    string
-	// failureCount counts lost requests. absenceCount counts replacements that lost none, which do not
-	// lower the cluster's rank: a start, an overload or the gateway's own outage causes them everywhere.
-	failureCount, absenceCount int
-	lastFailedAt               time.Time
-	// hasReplied is false from the author's selection to its first reply.
-	hasReplied       bool
-	missedProbeCount int
-	lastRepliedAt    time.Time
-	// minRoundTrip is the least round trip ever measured, which load does not raise, or 0 if unknown.
-	minRoundTrip time.Duration
-	// excessDelay is the recent time by which its replies took longer than those of other authors.
-	excessDelay time.Duration
-	// replyDuration is the moving average of the time to its replies, or 0 before the first.
-	replyDuration time.Duration
-	// refusingSince is the start of the current run of refusals, or zero.
+	id peer.ID
+	// roundTrip is the least ever measured, which load does not raise. isMeasured is false before the first.
+	roundTrip  time.Duration
+	isMeasured bool
+	// probedAt is the time of the latest probe, which isProbeOpen marks as unanswered. isAccepting is set if the
+	// answer was no refusal.
+	probedAt                 time.Time
+	isProbeOpen, isAccepting bool
+	// lateCount is the number of unanswered requests past their timeout.
+	lateCount int
+	// refusingSince is the first refusal since the last certificate, or zero, and retryAt ends the latest retry delay.
 	refusingSince, retryAt time.Time
-	// lastLateAt is the last check that found a late request, which suspends new ones.
-	lastLateAt time.Time
-	// lastOrderedID is the highest ID among this author's requests that were ordered.
-	lastOrderedID uint64
-	// window bounds unansweredCount. A refusal sets it to 1 and each accepted request adds 1, so that
-	// the end of a retry delay does not release the whole queue to an author that refuses again.
-	window, unansweredCount int
+	// window bounds the unanswered requests. A refusal sets it to 1 and each certificate adds 1, so that the end
+	// of a retry delay does not release the whole queue to an author that refuses again.
+	window int
 }
 
-func (a *author) canAcceptRequest(now time.Time) bool {
-	return !now.Before(a.retryAt) && a.unansweredCount < a.window && now.Sub(a.lastLateAt).Abs() > 2*checkInterval
-}
+func (a *author) isResponsive() bool { return a.isAccepting && a.lateCount == 0 }
 
-func (a *author) hasRecentReply(now time.Time) bool {
-	return now.Sub(a.lastRepliedAt).Abs() <= maxMissedProbes*probeInterval
-}
-
-type cluster struct {
-	members []*author
-	// preferred is the member that gets probes: at first the first, so that gateways tend to share it.
-	preferred    *author
-	penaltyUntil time.Time
-}
-
-func (c *cluster) countFailures() (failureCount int) {
-	for _, member := range c.members {
-		failureCount += member.failureCount
-	}
-	return failureCount
-}
-
-// authorPool selects the authors of requests. It connects only to each cluster's preferred member.
+// authorPool selects the authors of requests by measured times. It uses no site label.
 type authorPool struct {
-	env     node.Env
-	authors []*author
-	// homeCandidates holds the first member of each cluster, in the order of the registry.
-	homeCandidates []*author
-	// clusters is in a random order, which breaks ties differently on each gateway.
-	clusters  []*cluster
-	active    []*author
-	nextIndex int
-	// siteRoundTrips holds the median of the measured round trips to each labelled site.
-	siteRoundTrips map[string]time.Duration
+	env node.Env
+	// authors is indexed by collector, and commonOrder is the same on all gateways. preference breaks ties in distance. It
+	// starts as commonOrder, so that the gateways of one place share their authors.
+	authors, commonOrder, preference []*author
+	// candidates and homes are the authors that get probes. candidates is in order of rank.
+	candidates, homes []*author
+	// certification times a request until its reply, and ordering until its block is finalized. Only ordering ranks and
+	// ejects authors, because a reply proves nothing. The nil author stands for all, less their round trips.
+	certification, ordering *selector.Selector[*author]
+	// surveyIndex is that of the author whose round trip is measured again next.
+	surveyIndex int
+	lastBlockAt time.Time
 }
 
-// newAuthorPool starts with the collectors that have preferredKeys, and ranks their clusters in that order.
-func newAuthorPool(env node.Env, committee *protocol.Committee, preferredKeys []eddsa.PublicKey) *authorPool {
-	p := &authorPool{env: env, authors: make([]*author, len(committee.Collectors))}
-	for _, indexes := range committee.Clusters {
-		c := &cluster{}
-		for _, index := range indexes {
-			member := &committee.Collectors[index]
-			p.authors[index] = &author{id: peer.ID{Role: peer.Collector, Index: index}, key: member.NodeKey, cluster: c, site: member.Site, window: maxWindow}
-			c.members = append(c.members, p.authors[index])
+func newAuthorPool(env node.Env, committee *protocol.Committee) *authorPool {
+	p := &authorPool{env: env}
+	for _, id := range committee.ListIDs(peer.Collector) {
+		p.authors = append(p.authors, &author{id: id, window: maxWindow})
+	}
+	// Neighbours differ in their cluster and in their position in it, either of which may follow the site.
+	for round := 0; len(p.commonOrder) < len(p.authors); round++ {
+		for clusterIndex, members := range committee.Clusters {
+			if round < len(members) {
+				p.commonOrder = append(p.commonOrder, p.authors[members[(clusterIndex+round)%len(members)]])
+			}
 		}
-		p.clusters, p.homeCandidates = append(p.clusters, c), append(p.homeCandidates, c.members[0])
 	}
-	env.Random().Shuffle(len(p.clusters), func(i, j int) { p.clusters[i], p.clusters[j] = p.clusters[j], p.clusters[i] })
-	for _, c := range p.clusters {
-		index := slices.IndexFunc(c.members, func(a *author) bool { return slices.Contains(preferredKeys, a.key) })
-		p.preferMember(c.members[max(index, 0)])
-	}
-	slices.SortStableFunc(p.clusters, func(a, b *cluster) int {
-		return slices.Index(preferredKeys, a.preferred.key) - slices.Index(preferredKeys, b.preferred.key)
-	})
-	node.Repeat(env, probeInterval, p.probeAuthors)
-	node.Repeat(env, probeInterval, p.probeHomes)
-	node.Repeat(env, failureMemory, p.decayFailures)
+	p.preference = slices.Clone(p.commonOrder)
+	p.certification, p.ordering = newSelector(env), newSelector(env)
+	env.Connect(committee.ListIDs(peer.Collector)...)
+	p.refreshCandidates()
+	node.Repeat(env, timeoutMargin, p.refreshCandidates)
 	return p
 }
 
-func (p *authorPool) selectMember(c *cluster) {
-	if best := slices.MinFunc(c.members, p.compareMembers); best != c.preferred {
-		p.preferMember(best)
+// newSelector returns a selector that expects of an unused author what all others achieve.
+func newSelector(env node.Env) (s *selector.Selector[*author]) {
+	s = selector.New(selector.Config[*author]{
+		MinEjection: probeInterval, MaxEjection: maxEjection, LatencyLifetime: maxEjection / 4,
+		EstimateLatency: func(a *author) time.Duration {
+			if a == nil {
+				return probeInterval / 2
+			}
+			return s.GetLatency(env.Now(), nil) + a.roundTrip
+		},
+	})
+	return s
+}
+
+func (p *authorPool) recordLatency(s *selector.Selector[*author], a *author, latency time.Duration) {
+	s.RecordLatency(p.env.Now(), a, latency)
+	s.RecordLatency(p.env.Now(), nil, latency-a.roundTrip)
+}
+
+// getTimeout returns the time after which a request to a is late. A delay of all authors lengthens it at once.
+func (p *authorPool) getTimeout(s *selector.Selector[*author], a *author) time.Duration {
+	now := p.env.Now()
+	return max(s.GetTimeout(now, a, timeoutMargin), s.GetTimeout(now, nil, timeoutMargin)+a.roundTrip)
+}
+
+// isConnected also measures the round trip to a.
+func (p *authorPool) isConnected(a *author) bool {
+	link := p.env.GetLink(a.id)
+	if link.Up && (!a.isMeasured || link.RoundTrip < a.roundTrip) {
+		a.roundTrip, a.isMeasured = link.RoundTrip, true
+	}
+	return link.Up
+}
+
+func (p *authorPool) isEjected(a *author) bool { return p.ordering.IsEjected(p.env.Now(), a) }
+
+// compareRanks puts ejected authors last, and orders the others by distance.
+func (p *authorPool) compareRanks(a, b *author) int {
+	now := p.env.Now()
+	return cmp.Or(
+		cmp.Compare(p.ordering.GetRemainingEjection(now, a), p.ordering.GetRemainingEjection(now, b)),
+		cmp.Compare(a.roundTrip/roundTripStep, b.roundTrip/roundTripStep),
+	)
+}
+
+// refreshCandidates selects the authors that must be ready, and probes them. It reads few links, because each
+// reading causes a ping.
+func (p *authorPool) refreshCandidates() {
+	p.surveyIndex = (p.surveyIndex + 1) % len(p.authors)
+	ranked := slices.DeleteFunc(slices.Clone(p.preference), func(a *author) bool {
+		return (!a.isMeasured || a.id.Index == p.surveyIndex) && !p.isConnected(a)
+	})
+	slices.SortStableFunc(ranked, p.compareRanks)
+	p.candidates = p.candidates[:0]
+	nearCount, distantCount := 0, 0
+	for _, a := range ranked {
+		isNear := len(p.candidates) == 0 || p.compareRanks(a, p.candidates[0]) == 0
+		switch {
+		case isNear && nearCount < nearAuthorCount && p.isConnected(a):
+			p.candidates, nearCount = append(p.candidates, a), nearCount+1
+		case !isNear && distantCount < nearAuthorCount/4 && p.isConnected(a):
+			p.candidates, distantCount = append(p.candidates, a), distantCount+1
+		}
+	}
+	p.selectHomes()
+	for _, a := range slices.Concat(p.candidates, p.homes) {
+		p.probeAuthor(a)
 	}
 }
 
-func (p *authorPool) preferMember(a *author) {
-	a.cluster.preferred, a.hasReplied, a.missedProbeCount, a.refusingSince = a, false, 0, time.Time{}
-	p.env.Connect(a.id)
+// probeAuthor makes a keep its connections open, and shows whether it would accept a request.
+func (p *authorPool) probeAuthor(a *author) {
+	now := p.env.Now()
+	sinceProbe := now.Sub(a.probedAt).Abs()
+	switch {
+	case sinceProbe >= 2*probeInterval:
+		a.isAccepting = false
+	case a.isProbeOpen && sinceProbe >= probeInterval+a.roundTrip/2:
+		p.ejectAuthor(a)
+	case a.isProbeOpen || a.isAccepting && sinceProbe < probeInterval || now.Before(a.retryAt):
+		return
+	}
+	a.probedAt, a.isProbeOpen = now, true
 	p.env.Send(&protocol.SubmitRequest{}, a.id)
 }
 
-// probeAuthors makes each preferred collector keep its connections open, and finds silent ones
-// before they get transactions.
-func (p *authorPool) probeAuthors() {
-	p.decaySlowDurations()
-	recipients := make([]peer.ID, 0, len(p.clusters))
-	for _, c := range p.clusters {
-		if c.preferred.missedProbeCount >= maxMissedProbes {
-			p.replaceAuthor(c.preferred)
-		}
-		c.preferred.missedProbeCount++
-		recipients = append(recipients, c.preferred.id)
-	}
-	p.env.Send(&protocol.SubmitRequest{}, recipients...)
-	for _, a := range p.authors {
-		a.excessDelay -= a.excessDelay / excessDelayMemory
-	}
-	p.updateDistances()
-}
-
-func (p *authorPool) decayFailures() {
-	for _, a := range p.authors {
-		a.failureCount, a.absenceCount = a.failureCount/2, a.absenceCount/2
-	}
-}
-
-// recordReply notes that a is alive, and honours the retry delay of a whole or partial refusal.
-func (p *authorPool) recordReply(a *author, reply *protocol.SubmitReply) {
-	isFirstReply := !a.hasReplied
-	if a.hasReplied, a.missedProbeCount, a.lastRepliedAt = true, 0, p.env.Now(); isFirstReply {
-		p.updateDistances()
-	}
-	if !reply.Refused && reply.ExcessCount == 0 {
+// ejectAuthor replaces a by a random author, which it does not displace on its readmission. It spares a while no
+// block arrives, because the fault is then the network's or the gateway's own.
+func (p *authorPool) ejectAuthor(a *author) {
+	a.isAccepting, a.refusingSince = false, time.Time{}
+	if p.isEjected(a) || p.env.Now().Sub(p.lastBlockAt).Abs() >= probeInterval {
 		return
 	}
+	p.ordering.Eject(p.env.Now(), a)
+	kept := slices.DeleteFunc(slices.Clone(p.candidates), p.isEjected)
+	others := slices.DeleteFunc(p.preference, func(other *author) bool { return other == a || slices.Contains(kept, other) })
+	p.env.Random().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	p.preference = slices.Concat(kept, others, []*author{a})
+}
+
+// recordRefusal honours the retry delay of a whole or partial refusal, and ejects an author that keeps refusing.
+func (p *authorPool) recordRefusal(a *author, retryDelayMs uint64) {
 	now := p.env.Now()
-	if a.refusingSince.IsZero() || now.Sub(a.retryAt) > 2*probeInterval {
+	if a.refusingSince.IsZero() || now.Sub(a.retryAt) > probeInterval {
 		a.refusingSince = now
 	}
-	delay := time.Duration(min(reply.RetryDelayMs, uint64(maxRetryDelay.Milliseconds()))) * time.Millisecond
-	a.retryAt, a.window = now.Add(max(delay, minRetryDelay)), 1
-	if now.Sub(a.refusingSince) >= maxRefusalDuration {
-		p.replaceAuthor(a)
+	retryDelay := time.Duration(min(retryDelayMs, uint64(probeInterval.Milliseconds()))) * time.Millisecond
+	a.retryAt, a.window = now.Add(max(retryDelay, protocol.MinRetryDelay)), 1
+	if now.Sub(a.refusingSince) >= probeInterval {
+		p.ejectAuthor(a)
 	}
 }
 
-// replaceAuthor makes the cluster of a prefer another member, without a penalty.
-func (p *authorPool) replaceAuthor(a *author) {
-	a.absenceCount++
-	a.hasReplied, a.missedProbeCount, a.refusingSince = false, 0, time.Time{}
-	p.selectMember(a.cluster)
-	p.active = nil
+func (p *authorPool) recordCertificate(a *author, latency time.Duration) {
+	a.refusingSince, a.window = time.Time{}, min(a.window+1, maxWindow)
+	p.recordLatency(p.certification, a, latency)
 }
 
-// penalize excludes the cluster of a for a time, because the fault may be the cluster's.
-func (p *authorPool) penalize(a *author) {
+// pickAuthor returns the best of the nearest authors that can take a request, or nil. It passes over those that are
+// slower than the average.
+func (p *authorPool) pickAuthor() *author {
 	now := p.env.Now()
-	a.cluster.penaltyUntil = now.Add(backoff.ComputeDelay(minPenalty, a.cluster.countFailures(), maxPenalty))
-	a.failureCount++
-	a.lastFailedAt, a.missedProbeCount = now, 0
-	p.selectMember(a.cluster)
-	p.active = nil
+	var usable []*author
+	for _, a := range p.candidates {
+		switch {
+		case !a.isResponsive() || now.Before(a.retryAt) || p.certification.CountOutstanding(a) >= a.window:
+		case len(usable) == 0 || p.compareRanks(a, usable[0]) < 0:
+			usable = append(usable[:0], a)
+		case p.compareRanks(a, usable[0]) == 0:
+			usable = append(usable, a)
+		}
+	}
+	fast := slices.DeleteFunc(slices.Clone(usable), func(a *author) bool {
+		return p.ordering.GetLatency(now, a) > p.ordering.GetLatency(now, nil)+a.roundTrip+roundTripStep
+	})
+	if len(fast) > 0 {
+		usable = fast
+	}
+	best, _ := p.ordering.Pick(now, usable)
+	return best
 }

@@ -1,86 +1,16 @@
 package routing
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
-
-const (
-	// checkInterval is the resolution of timeouts. No timer runs while nothing waits.
-	checkInterval = 25 * time.Millisecond
-	// A request is late once it has been overtaken for half the stage's median plus minGrace, and for
-	// longer than recent requests that passed after all. maxReordering bounds what slow authors can add.
-	minGrace      = 150 * time.Millisecond
-	maxReordering = 750 * time.Millisecond
-	// maxQueueGrace bounds the grace for a network with a queue, in which a copy would only displace other work.
-	maxQueueGrace = 2 * time.Second
-	// reorderingMemory is the number of passes over which an observed reordering decays by a factor e.
-	reorderingMemory = 512
-	// The medians that apply until there are samples.
-	initialReplyDuration = 100 * time.Millisecond
-	initialOrderDuration = 500 * time.Millisecond
-	sampleCount          = 31
-	// retention is how long a request without transactions is kept, so that its late completion
-	// still lengthens the timeouts.
-	retention = 10 * time.Second
-)
-
-// stage tracks how requests pass one step: the reply or the finalization. It uses the median, which
-// a minority of slow authors cannot raise.
-type stage struct {
-	samples      []time.Duration
-	median       time.Duration
-	lastPassedID uint64
-	// reordering is the decaying maximum of the time from being overtaken to passing.
-	reordering time.Duration
-}
-
-func (s *stage) recordPass(q *request, now time.Time) {
-	s.lastPassedID = max(s.lastPassedID, q.id)
-	if s.reordering -= s.reordering / reorderingMemory; !q.overtakenAt.IsZero() {
-		s.reordering = max(s.reordering, min(now.Sub(q.overtakenAt)*5/4, maxReordering))
-	}
-	if s.samples = append(s.samples, now.Sub(q.sentAt)); len(s.samples) > sampleCount {
-		s.samples = s.samples[1:]
-	}
-	var buffer [sampleCount]time.Duration
-	sorted := append(buffer[:0], s.samples...)
-	slices.Sort(sorted)
-	s.median = sorted[len(sorted)/2]
-}
-
-func (s *stage) getGrace() time.Duration { return max(s.median/2+minGrace, s.reordering) }
-
-// recordPass notes that q has passed s. That is progress for the newer requests to its author, which wait behind it.
-func (r *Router) recordPass(s *stage, q *request, now time.Time) {
-	s.recordPass(q, now)
-	for _, other := range r.unordered {
-		if other.author == q.author && other.id > q.id && other.hasReply == q.hasReply {
-			other.progressedAt = now
-		}
-	}
-}
-
-func (q *request) releaseWindow() {
-	if q.isInWindow {
-		q.isInWindow = false
-		q.author.unansweredCount--
-	}
-}
-
-func compareID(q *request, id uint64) int { return cmp.Compare(q.id, id) }
-
-func (q *request) hasUnfinished() bool {
-	return slices.ContainsFunc(q.transactions, func(t *Transaction) bool { return !t.isFinished })
-}
 
 func (r *Router) scheduleCheck() {
 	if r.isCheckScheduled || len(r.unordered) == 0 {
 		return
 	}
 	r.isCheckScheduled = true
-	r.env.After(checkInterval, func() {
+	r.env.After(r.pacer.minInterval/2, func() {
 		r.isCheckScheduled = false
 		r.checkRequests()
 		r.flushQueue()
@@ -90,80 +20,75 @@ func (r *Router) scheduleCheck() {
 
 func (r *Router) checkRequests() {
 	now := r.env.Now()
-	r.unordered = slices.DeleteFunc(r.unordered, func(q *request) bool {
-		return q.isClosed || !q.isInWindow && now.Sub(q.sentAt) > retention && !q.hasUnfinished()
-	})
 	for _, q := range r.unordered {
-		if q.hasUnfinished() {
-			r.checkRequest(q, now)
-		} else {
-			q.releaseWindow()
+		switch {
+		case q.isClosed:
+		case q.isCertified:
+			r.checkOrdering(q, now)
+		default:
+			r.checkCertification(q, now)
 		}
+	}
+	r.unordered = slices.DeleteFunc(r.unordered, func(q *request) bool { return q.isClosed })
+}
+
+// checkCertification hedges a request whose reply is late. A delay of all authors causes few hedges, because it
+// leaves none responsive. Only a request that stays unanswered ejects its author.
+func (r *Router) checkCertification(q *request, now time.Time) {
+	excess := now.Sub(q.sentAt).Abs() - r.pool.getTimeout(r.pool.certification, q.author)
+	if excess < 0 {
+		return
+	}
+	if !q.isLate {
+		q.isLate = true
+		q.author.lateCount++
+	}
+	switch {
+	case excess >= probeInterval:
+		r.failRequest(q)
+	case q.hasUnfinished() && r.pool.pickAuthor() != nil && r.hedges.Spend(len(q.transactions)):
+		r.requeueTransactions(q, 0)
 	}
 }
 
-func (r *Router) checkRequest(q *request, now time.Time) {
-	current := &r.replyStage
-	if q.hasReply {
-		current = &r.orderStage
-	}
-	if q.overtakenAt.IsZero() && current.lastPassedID > q.id {
-		q.overtakenAt = now
-	}
-	link, grace := r.env.GetLink(q.author.id), current.getGrace()
-	expected := max(current.median, link.RoundTrip)
-	if !q.overtakenAt.IsZero() && now.Sub(q.overtakenAt) >= grace && now.Sub(q.sentAt) >= expected+grace {
-		q.author.lastLateAt = now
-	}
-	grace += r.queueGrace
-	timeout := expected + grace
-	// The request may be lost, and the author can only overtake it with a free window.
-	if now.Sub(q.sentAt) >= timeout {
-		q.releaseWindow()
-	}
+// checkOrdering fails a request whose batch stays unordered although one that was certified much later is ordered. A
+// stall of consensus therefore fails only one request per probeInterval, whose retry may then overtake the rest.
+func (r *Router) checkOrdering(q *request, now time.Time) {
+	timeout := r.pool.getTimeout(r.pool.ordering, q.author)
 	switch {
-	case q.wasLinkUp && !link.Up:
+	case len(q.transactions) > 0 && !q.hasUnfinished():
+		// The batch may have been sealed before the reply arrived.
+		r.closeRequest(q)
+	case r.lastOrderedCertifiedAt.Sub(q.certifiedAt) >= timeout:
 		r.failRequest(q)
-	case now.Sub(q.sentAt) < timeout || now.Sub(q.progressedAt).Abs() < grace:
-	case !q.overtakenAt.IsZero():
-		if now.Sub(q.overtakenAt) >= grace {
-			r.failLateRequest(q)
-		}
-	case now.Sub(r.lastBlindRetryAt) >= timeout:
+	case now.Sub(q.certifiedAt).Abs() >= timeout+probeInterval && now.Sub(r.lastBlindRetryAt).Abs() >= probeInterval:
 		r.lastBlindRetryAt = now
 		r.failRequest(q)
 	}
 }
 
-// failLateRequest also fails the newer requests to the same author, unless one of them was ordered.
-func (r *Router) failLateRequest(late *request) {
-	r.failRequest(late)
-	if late.author.lastOrderedID > late.id {
-		return
-	}
-	for _, q := range r.unordered {
-		if q.author == late.author && q.id > late.id {
-			r.failRequest(q)
-		}
-	}
-}
-
-// failRequest queues the unfinished transactions of q again. If there are any, it penalizes the
-// author, once for all requests that were in flight together.
+// failRequest gives up on q and ejects its author.
 func (r *Router) failRequest(q *request) {
-	if q.hasUnfinished() && !q.sentAt.Before(q.author.lastFailedAt) {
-		r.pool.penalize(q.author)
-		q.hasPenalized = true
-	}
+	r.closeRequest(q)
+	r.pool.ejectAuthor(q.author)
 	r.requeueTransactions(q, 0)
 }
 
-// revokePenalty turns the failure of q, if any, into an absence, because its author was only slow.
-func (q *request) revokePenalty() {
-	if a := q.author; q.hasPenalized {
-		a.failureCount, a.absenceCount = max(a.failureCount-1, 0), a.absenceCount+1
-		q.hasPenalized, a.cluster.penaltyUntil = false, time.Time{}
+// endCertification ends the wait for the reply to q.
+func (r *Router) endCertification(q *request) {
+	r.pool.certification.FinishRequest(q.author)
+	if q.isLate {
+		q.author.lateCount--
 	}
+}
+
+// closeRequest ends the wait for the block of q.
+func (r *Router) closeRequest(q *request) {
+	if !q.isCertified {
+		r.endCertification(q)
+	}
+	r.pool.ordering.FinishRequest(q.author)
+	q.isClosed = true
 }
 
 // requeueTransactions moves the transactions of q from firstIndex to the queue.

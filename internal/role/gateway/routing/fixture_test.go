@@ -12,12 +12,13 @@ import (
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
-// The scripted pipeline orders a batch after orderDelay, in a block that seals after sealDelay.
+// The scripted pipeline certifies a batch after certifyDelay and orders it after orderDelay, in a block that seals after sealDelay.
 const (
 	clusterCount, clusterSize = 40, 7
 	regionCount               = 3
 	regionDelay               = 40 * time.Millisecond
 	blockInterval             = 50 * time.Millisecond
+	certifyDelay              = 2 * regionDelay
 	orderDelay                = 300 * time.Millisecond
 	sealDelay                 = 300 * time.Millisecond
 	submitInterval            = 2 * time.Millisecond
@@ -28,10 +29,12 @@ type behavior int
 const (
 	honest behavior = iota
 	silent
-	// dropping replies with a fingerprint and never has the batch ordered.
+	// dropping replies at once with a fingerprint and never has the batch ordered.
 	dropping
 	// substituting has a batch ordered that lacks the transactions, which is also the effect of a void.
 	substituting
+	// ignoring answers only probes.
+	ignoring
 	// refusing answers probes and refuses transactions.
 	refusing
 	// lackingCredit refuses with the shortest retry delay.
@@ -136,10 +139,12 @@ func (n *network) handleRequest(env node.Env, sender peer.ID, request *protocol.
 		env.After(stallDuration-phase, func() { n.handleRequest(env, sender, request) })
 		return
 	case len(request.Transactions) == 0:
+		env.Send(reply, sender)
+	case b == ignoring:
 	case b == lackingCredit:
-		reply.Refused = true
+		env.Send(&protocol.SubmitRefusal{RequestID: request.RequestID}, sender)
 	case b == refusing:
-		reply.Refused, reply.RetryDelayMs = true, 250
+		env.Send(&protocol.SubmitRefusal{RequestID: request.RequestID, RetryDelayMs: 250}, sender)
 		n.refusedCount += len(request.Transactions)
 	default:
 		n.batchCount++
@@ -151,15 +156,20 @@ func (n *network) handleRequest(env node.Env, sender peer.ID, request *protocol.
 			request.Transactions = nil
 		}
 		batch := protocol.NewBatch(env.Self().Index, uint64(n.batchCount), request.Transactions)
-		if reply.Fingerprints = append(reply.Fingerprints, batch.Header.ComputeFingerprint()); b != dropping {
-			delay := orderDelay
-			if b == delaying {
-				delay += 2 * time.Second
-			}
-			env.After(delay, func() { n.certified = append(n.certified, batch) })
+		reply.Fingerprints = append(reply.Fingerprints, batch.Header.ComputeFingerprint())
+		if b == dropping {
+			env.Send(reply, sender)
+			return
 		}
+		delay := orderDelay
+		if b == delaying {
+			delay += 2 * time.Second
+		}
+		env.After(certifyDelay, func() {
+			env.Send(reply, sender)
+			n.world.After(delay-certifyDelay, func() { n.certified = append(n.certified, batch) })
+		})
 	}
-	env.Send(reply, sender)
 }
 
 func (n *network) finalizeBlock() {

@@ -55,7 +55,7 @@ func TestHomeRoutingFollowsTheShareOfCopies(t *testing.T) {
 	if n.sealCopies(150); n.countHomes() != 0 {
 		t.Error("a share of 15% started home routing")
 	}
-	n.sealCopies(250)
+	n.sealCopies(350)
 	if count := n.countHomes(); count != maxHomeCount {
 		t.Errorf("%d homes after a share of 25%%, expected %d", count, maxHomeCount)
 	}
@@ -67,8 +67,8 @@ func TestHomeRoutingFollowsTheShareOfCopies(t *testing.T) {
 func TestGatewaysAgreeOnTheSuccessorOfAFailedHome(t *testing.T) {
 	n := newNetwork(t, 3, nil)
 	n.collectors[0].Crash()
-	n.behaviors[n.routers[0].pool.findHome(1).id.Index] = silent
-	n.world.RunFor((maxMissedProbes + 1) * probeInterval)
+	n.behaviors[n.routers[0].pool.homes[1].id.Index] = silent
+	n.world.RunFor(3 * probeInterval)
 	n.sealCopies(500)
 	if count := n.countHomes(); count != maxHomeCount || len(n.waits) != len(n.transactions) {
 		t.Errorf("%d homes sealed %d of %d transactions, expected %d and all", count, len(n.waits), len(n.transactions), maxHomeCount)
@@ -79,7 +79,7 @@ func TestFaultyHomesCostOnlyFailovers(t *testing.T) {
 	for b := silent; b <= delaying; b++ {
 		n := newNetwork(t, 3, nil)
 		for index := range maxHomeCount {
-			n.behaviors[n.routers[0].pool.findHome(index).id.Index] = b
+			n.behaviors[n.routers[0].pool.homes[index].id.Index] = b
 		}
 		n.sealCopies(500)
 		if p99 := n.runLoad(3000, homeDuration); p99 > 4*time.Second {
@@ -91,7 +91,7 @@ func TestFaultyHomesCostOnlyFailovers(t *testing.T) {
 func TestShortRefusalIsRetriedAtTheHomeAndALastingOneElsewhere(t *testing.T) {
 	for refusalCount, isHomeExpected := range map[int]bool{maxHomeRetries: true, maxHomeRetries + 1: false} {
 		n := newNetwork(t, 1, nil)
-		home, recipients := n.routers[0].pool.findHome(0).id, []peer.ID{}
+		home, recipients := n.routers[0].pool.homes[0].id, []peer.ID{}
 		n.behaviors[home.Index] = lackingCredit
 		n.world.AddObserver(func(_, to peer.ID, message node.Message) {
 			if request, isRequest := message.(*protocol.SubmitRequest); isRequest && len(request.Transactions) > 0 {
@@ -110,8 +110,8 @@ func TestShortRefusalIsRetriedAtTheHomeAndALastingOneElsewhere(t *testing.T) {
 
 func TestUnrequestedRefusalsDoNotHoldATransactionAtItsHome(t *testing.T) {
 	n := newNetwork(t, 1, nil)
-	env := n.collectors[n.routers[0].pool.findHome(0).id.Index].Env()
-	node.Repeat(env, minRetryDelay/2, func() { env.Send(&protocol.SubmitReply{Refused: true}, n.gateways[0].ID()) })
+	env := n.collectors[n.routers[0].pool.homes[0].id.Index].Env()
+	node.Repeat(env, protocol.MinRetryDelay/2, func() { env.Send(&protocol.SubmitRefusal{}, n.gateways[0].ID()) })
 	n.world.RunFor(probeInterval)
 	n.sealCopies(500)
 	n.submitTransaction(n.routers[0])

@@ -1,34 +1,35 @@
 // Package routing gets a gateway's transactions ordered through collectors, none of which is
 // trusted (I1).
 //
-// Transactions are grouped into requests and spread over a few nearby authors of different
-// clusters. A request moves to another cluster when its author refuses it, loses its link, is late
-// to reply, is late to get the promised batch finalized, or when the height of that batch seals
-// without the transactions. Late means overtaken by a newer request, so a stall of the whole
-// pipeline makes no request late: it causes only one retry per timeout, whose success is the
-// reason to suspect the rest. A retry may order a transaction twice, which its nonce makes harmless.
+// Transactions are grouped into requests and spread over a few of the nearest authors, by package selector. An author
+// replies once the batch is certified. A request moves to another author when it is refused, when the reply is late,
+// when much newer batches are ordered before its own, or when its height seals without the transactions. A retry may
+// order a transaction twice, which its nonce makes harmless.
 //
-// Slowness must not multiply traffic. A request goes to an author with the fewest unanswered ones, and
-// a late author gets none. Its requests stay while it completes older ones, and for longer while
-// executors or verifiers report a queue.
+// Slowness must not multiply traffic. An author with a late request gets no further one, late requests are repeated
+// only within a hedge budget, and a stall of consensus makes no request late.
 //
 // While clients send many copies, a transaction goes first to the home of its account, an author on which
 // all gateways agree and which drops the copies.
 package routing
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/selector"
 	"github.com/remint/remint/internal/runtime/trace"
 )
+
+// hedgeShare of the transactions may be repeated while their authors may still answer. That is below minCopyPercent.
+const hedgeShare = 0.1
 
 // Transaction is one transaction on its way to a block. The router retries it until Finish.
 type Transaction struct {
@@ -36,11 +37,11 @@ type Transaction struct {
 	Account   uint64
 	ArrivedAt time.Time
 	// ShouldRetry is called before each retry. If it returns false, the router drops the transaction.
-	ShouldRetry    func() bool
-	isFinished     bool
+	ShouldRetry func() bool
+	isFinished  bool
+	// A home has refused the transaction homeRetryCount times, last at homeRefusedAt.
 	homeRetryCount int
-	// homeWaitStartedAt is when the retry delay of a home first held the transaction, or zero.
-	homeWaitStartedAt time.Time
+	homeRefusedAt  time.Time
 }
 
 // Finish ends the routing of t, because a sealed block contains it.
@@ -51,26 +52,17 @@ type request struct {
 	id     uint64
 	author *author
 	// transactions lacks those that have moved to other requests.
-	transactions      []*Transaction
-	arrivedAt, sentAt time.Time
-	wasLinkUp, isHome bool
-	// isInWindow is set while the request counts in its author's unansweredCount.
-	isInWindow bool
-
-	hasReply bool
-	// fingerprints holds the promised batches that are not finalized, and height the last height of the others.
+	transactions                              []*Transaction
+	arrivedAt, sentAt, certifiedAt, orderedAt time.Time
+	// isLate is set if the reply has missed its timeout, and isClosed once the request is ordered or given up.
+	isHome, isLate, isCertified, isClosed bool
+	// fingerprints holds the batches of the reply that are not finalized, and height the last height of the others.
 	fingerprints []protocol.Hash
 	height       uint64
-	// overtakenAt is when a newer request passed the stage that this one waits for, or zero.
-	overtakenAt time.Time
-	// progressedAt is when the author last got an older request through that stage, or zero.
-	progressedAt time.Time
-	// hasPenalized is set if the failure of this request counted against its author.
-	hasPenalized bool
+}
 
-	// isClosed is set once the request is refused or ordered.
-	isClosed  bool
-	orderedAt time.Time
+func (q *request) hasUnfinished() bool {
+	return slices.ContainsFunc(q.transactions, func(t *Transaction) bool { return !t.isFinished })
 }
 
 // orderedBatch locates a batch in a finalized block.
@@ -103,45 +95,33 @@ type Router struct {
 	unsealedBatches map[protocol.Hash]orderedBatch
 	blockHeight     uint64
 
-	replyStage, orderStage stage
-	lastBlindRetryAt       time.Time
-	isCheckScheduled       bool
-	queueGrace             time.Duration
+	hedges *selector.HedgeBudget
+	// lastOrderedCertifiedAt is the latest certifiedAt of an ordered request.
+	lastOrderedCertifiedAt, lastBlindRetryAt time.Time
+	isCheckScheduled                         bool
 
-	replyTimer, orderTimer, sealTimer node.StageTimer
-	requestCounter, retryCounter      prometheus.Counter
+	batchTimer, replyTimer, orderTimer, sealTimer node.StageTimer
+	requestCounter, retryCounter                  prometheus.Counter
 }
 
 // NewRouter starts a router and connects to collectors.
 func NewRouter(env node.Env, committee *protocol.Committee) *Router {
-	return newRouter(env, committee, nil)
-}
-
-// StartSuccessor starts the router of the next epoch. It keeps the authors of r, whose connections are open.
-func (r *Router) StartSuccessor(env node.Env, committee *protocol.Committee) *Router {
-	var keys []eddsa.PublicKey
-	for _, c := range r.pool.clusters {
-		keys = append(keys, c.preferred.key)
-	}
-	return newRouter(env, committee, keys)
-}
-
-func newRouter(env node.Env, committee *protocol.Committee, preferredKeys []eddsa.PublicKey) *Router {
 	r := &Router{
-		env: env, pool: newAuthorPool(env, committee, preferredKeys),
-		pacer: newPacer(&committee.Parameters), cancelFlush: func() {}, cancelHomeFlush: func() {},
+		env: env, pool: newAuthorPool(env, committee),
+		hedges: selector.NewHedgeBudget(hedgeShare, maxWindow*committee.Parameters.ChunkTransactions),
+		pacer:  newPacer(&committee.Parameters), cancelFlush: func() {}, cancelHomeFlush: func() {},
 		// Replies to an earlier process must not match the requests of this one.
 		lastRequestID:   env.Random().Uint64() >> 16,
 		unsealedBatches: map[protocol.Hash]orderedBatch{},
-		replyStage:      stage{median: initialReplyDuration},
-		orderStage:      stage{median: initialOrderDuration},
-		replyTimer:      node.NewStageTimer(env, "gateway_arrival_to_batch"),
+		batchTimer:      node.NewStageTimer(env, "gateway_arrival_to_batch"),
+		replyTimer:      node.NewStageTimer(env, "gateway_arrival_to_certified"),
 		orderTimer:      node.NewStageTimer(env, "gateway_arrival_to_ordered"),
 		sealTimer:       node.NewStageTimer(env, "gateway_ordered_to_sealed"),
 		requestCounter:  node.NewCounter(env, "remint_gateway_requests_total", "Groups of transactions sent to collectors."),
 		retryCounter:    node.NewCounter(env, "remint_gateway_rerouted_total", "Transactions resubmitted after a collector refused or failed."),
 	}
 	node.Handle(env, r.handleReply, peer.Collector)
+	node.Handle(env, r.handleRefusal, peer.Collector)
 	return r
 }
 
@@ -169,11 +149,6 @@ func (r *Router) ListUnfinished() []*Transaction {
 	return slices.DeleteFunc(slices.Concat(transactions, r.queue, r.homeQueue), func(t *Transaction) bool { return t.isFinished })
 }
 
-// SetQueueTime lengthens the timeouts of requests by twice the time that new work waits in the network.
-func (r *Router) SetQueueTime(queueTime time.Duration) {
-	r.queueGrace = min(2*queueTime, maxQueueGrace)
-}
-
 func (r *Router) flushQueue() {
 	r.flushHomeQueue()
 	r.cancelFlush()
@@ -184,7 +159,7 @@ func (r *Router) flushQueue() {
 		}
 		a := r.pool.pickAuthor()
 		if a == nil {
-			r.cancelFlush = r.env.After(minFlushInterval, r.flushQueue)
+			r.cancelFlush = r.env.After(r.pacer.minInterval, r.flushQueue)
 			return
 		}
 		count := min(len(r.queue), r.pacer.batchSize)
@@ -206,48 +181,71 @@ func (r *Router) sendRequest(a *author, transactions []*Transaction, isHome bool
 	}
 	r.env.Send(message, a.id)
 	r.requestCounter.Inc()
-	a.unansweredCount++
+	r.hedges.Earn(len(transactions))
+	r.pool.certification.StartRequest(a)
+	r.pool.ordering.StartRequest(a)
 	r.unordered = append(r.unordered, &request{
-		id: r.lastRequestID, author: a, transactions: transactions, isInWindow: true, isHome: isHome,
-		arrivedAt: transactions[0].ArrivedAt, sentAt: r.env.Now(), wasLinkUp: r.env.GetLink(a.id).Up,
+		id: r.lastRequestID, author: a, transactions: transactions, isHome: isHome,
+		arrivedAt: transactions[0].ArrivedAt, sentAt: r.env.Now(),
 	})
+	r.batchTimer.Observe(r.env.Now().Sub(transactions[0].ArrivedAt))
 	r.scheduleCheck()
 }
 
+// findUnanswered returns the request with id that awaits the reply of a, or nil.
+func (r *Router) findUnanswered(a *author, id uint64) *request {
+	index, found := slices.BinarySearchFunc(r.unordered, id, func(q *request, id uint64) int { return cmp.Compare(q.id, id) })
+	if !found || r.unordered[index].author != a || r.unordered[index].isCertified || r.unordered[index].isClosed {
+		return nil
+	}
+	return r.unordered[index]
+}
+
 func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
-	a := r.pool.authors[sender.Index]
-	r.pool.recordReply(a, reply)
-	index, found := slices.BinarySearchFunc(r.unordered, reply.RequestID, compareID)
-	if !found || r.unordered[index].author != a || r.unordered[index].isClosed {
+	a, now := r.pool.authors[sender.Index], r.env.Now()
+	if reply.RequestID == protocol.ProbeID && a.isProbeOpen {
+		a.isProbeOpen, a.isAccepting = false, true
+		r.flushQueue()
+	}
+	q := r.findUnanswered(a, reply.RequestID)
+	if q == nil {
 		return
 	}
-	q, now := r.unordered[index], r.env.Now()
-	q.releaseWindow()
-	r.retryAtHome(q, reply)
-	switch {
-	case reply.Refused:
-		q.isClosed = true
-		// A refusal in place of a batch is backpressure. After a batch, it reports a lost one.
-		if q.hasReply {
-			r.failRequest(q)
-		} else {
-			r.requeueTransactions(q, 0)
-		}
-	case !q.hasReply:
-		if reply.ExcessCount == 0 {
-			a.window = min(a.window+1, maxWindow)
-		}
-		r.requeueTransactions(q, max(len(q.transactions)-reply.ExcessCount, 0))
-		q.revokePenalty()
-		r.pool.recordExcessDelay(a, now.Sub(q.sentAt)-2*r.replyStage.median)
-		a.recordReplyDuration(now.Sub(q.sentAt))
-		r.recordPass(&r.replyStage, q, now)
-		q.hasReply, q.fingerprints, q.overtakenAt = true, reply.Fingerprints, time.Time{}
-		if q.isHome {
-			r.home.recordShare(reply.CopyPercent, now)
-		}
-		r.replyTimer.Observe(now.Sub(q.arrivedAt))
-		r.matchBatch(q)
+	// Screening has passed the transactions, so an honest author has a batch for them.
+	if len(reply.Fingerprints) == 0 {
+		r.failRequest(q)
+		r.flushQueue()
+		return
+	}
+	r.endCertification(q)
+	r.pool.recordCertificate(a, now.Sub(q.sentAt))
+	q.isCertified, q.certifiedAt, q.fingerprints = true, now, reply.Fingerprints
+	if q.isHome {
+		r.home.recordShare(reply.CopyPercent, now)
+	}
+	r.replyTimer.Observe(now.Sub(q.arrivedAt))
+	r.matchBatch(q)
+	r.flushQueue()
+}
+
+func (r *Router) handleRefusal(sender peer.ID, refusal *protocol.SubmitRefusal) {
+	a := r.pool.authors[sender.Index]
+	if refusal.RequestID == protocol.ProbeID && a.isProbeOpen {
+		a.isProbeOpen, a.isAccepting = false, false
+		r.pool.recordRefusal(a, refusal.RetryDelayMs)
+	}
+	q := r.findUnanswered(a, refusal.RequestID)
+	if q == nil {
+		return
+	}
+	r.pool.recordRefusal(a, refusal.RetryDelayMs)
+	firstIndex := min(refusal.AcceptedCount, len(q.transactions))
+	if q.isHome {
+		r.retryAtHome(q, firstIndex)
+	}
+	r.requeueTransactions(q, firstIndex)
+	if refusal.AcceptedCount == 0 {
+		r.closeRequest(q)
 	}
 	r.flushQueue()
 }
@@ -257,7 +255,7 @@ func (r *Router) HandleBlock(block *protocol.Block) {
 	if block.Header.Height <= r.blockHeight {
 		return
 	}
-	r.blockHeight = block.Header.Height
+	r.blockHeight, r.pool.lastBlockAt = block.Header.Height, r.env.Now()
 	r.pacer.recordBlock(&block.Header)
 	// A home may answer a later request with one of these batches.
 	if len(r.unordered) == 0 && !r.home.isActive(r.env.Now()) {
@@ -286,11 +284,11 @@ func (r *Router) matchBatch(q *request) {
 	if len(q.fingerprints) > 0 || q.height == 0 {
 		return
 	}
-	q.isClosed, q.orderedAt = true, r.env.Now()
-	q.author.lastOrderedID, q.author.refusingSince = max(q.author.lastOrderedID, q.id), time.Time{}
-	r.recordPass(&r.orderStage, q, q.orderedAt)
-	if q.orderedAt.Sub(q.sentAt) < r.orderStage.median+maxReordering {
-		q.revokePenalty()
+	r.closeRequest(q)
+	q.orderedAt = r.env.Now()
+	r.pool.recordLatency(r.pool.ordering, q.author, q.orderedAt.Sub(q.sentAt))
+	if q.certifiedAt.After(r.lastOrderedCertifiedAt) {
+		r.lastOrderedCertifiedAt = q.certifiedAt
 	}
 	r.orderTimer.Observe(q.orderedAt.Sub(q.arrivedAt))
 	trace.RecordAt(r.env, q.arrivedAt, trace.Arrived, q.height, "author", q.author.id.Index, "grouping", q.sentAt.Sub(q.arrivedAt))
@@ -307,7 +305,10 @@ func (r *Router) HandleSealed(block *protocol.Block) {
 			return false
 		}
 		r.sealTimer.Observe(r.env.Now().Sub(q.orderedAt))
-		r.failRequest(q)
+		if q.hasUnfinished() {
+			r.pool.ejectAuthor(q.author)
+			r.requeueTransactions(q, 0)
+		}
 		return true
 	})
 	maps.DeleteFunc(r.unsealedBatches, func(_ protocol.Hash, batch orderedBatch) bool { return batch.height <= height })

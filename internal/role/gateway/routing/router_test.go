@@ -2,17 +2,17 @@ package routing
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
 // normalWait bounds the wait of a transaction that is sent once.
-const normalWait = maxFlushInterval + 2*regionDelay + orderDelay + blockInterval + sealDelay
+const normalWait = 50*time.Millisecond + 2*regionDelay + orderDelay + blockInterval + sealDelay
 
 func TestBatchRateAndLocality(t *testing.T) {
 	for _, gatewayCount := range []int{1, 4, 8, 16} {
@@ -34,32 +34,38 @@ func TestBatchRateAndLocality(t *testing.T) {
 func TestIdleRouterSendsAtOnce(t *testing.T) {
 	n := newNetwork(t, 1, nil)
 	n.submitTransaction(n.routers[0])
-	if n.world.RunFor(minFlushInterval / 4); n.batchedCount != 1 {
+	if n.world.RunFor(5 * time.Millisecond); n.batchedCount != 1 {
 		t.Fatalf("batchedCount=%d, expected 1", n.batchedCount)
 	}
 }
 
-func TestPowerLossCostsOneRetry(t *testing.T) {
-	n := newNetwork(t, 3, nil)
-	n.world.After(2*time.Second, func() {
-		for _, router := range n.routers {
-			for _, a := range router.pool.active[:maxActiveAuthors/2] {
-				n.collectors[a.id.Index].Crash()
+func TestSilentAuthorsCostOneTimeout(t *testing.T) {
+	for _, silentCount := range []int{nearAuthorCount / 4, nearAuthorCount / 2, nearAuthorCount} {
+		n := newNetwork(t, 1, nil)
+		n.world.After(2*time.Second, func() {
+			for _, a := range n.routers[0].pool.candidates[:silentCount] {
+				n.behaviors[a.id.Index] = silent
 			}
+		})
+		n.runLoad(3000, 8*time.Second)
+		// Until every silent author has had a timeout, a retry can go to another of them.
+		maxWait := normalWait + time.Duration(silentCount/3+1)*(certifyDelay+timeoutMargin)
+		if wait := slices.Max(n.waits); wait > maxWait || n.batchedCount != len(n.waits) {
+			t.Errorf("silentCount=%d: maximum wait=%s batchedCount=%d, expected at most %s and no copy", silentCount, wait, n.batchedCount, maxWait)
 		}
-	})
-	if p99 := n.runLoad(3000, 5*time.Second); p99 > 2*normalWait || n.batchedCount == len(n.waits) {
-		t.Fatalf("p99=%s batchedCount=%d, expected retries within %s", p99, n.batchedCount, 2*normalWait)
+		if n.runLoad(3000, 2*time.Second); n.remoteCount != 0 {
+			t.Errorf("silentCount=%d: remoteCount=%d afterwards, expected 0", silentCount, n.remoteCount)
+		}
 	}
 }
 
 func TestFaultyThirdIsAvoided(t *testing.T) {
-	names := []string{silent: "silent", dropping: "dropping", substituting: "substituting", refusing: "refusing", lackingCredit: "lacking credit", delaying: "delaying"}
+	names := []string{silent: "silent", dropping: "dropping", substituting: "substituting", ignoring: "ignoring", refusing: "refusing", lackingCredit: "lacking credit", delaying: "delaying"}
 	for b := silent; b <= delaying; b++ {
 		t.Run(names[b], func(t *testing.T) {
-			// Half of the first members, which gateways try first, and a third of all collectors.
+			// A third of all collectors, and of those that gateways try first.
 			n := newNetwork(t, 3, func(index int) behavior {
-				if index%clusterSize < 5 && index/clusterSize%2 == 0 {
+				if index/clusterSize/regionCount%3 == 0 {
 					return b
 				}
 				return honest
@@ -74,14 +80,12 @@ func TestFaultyThirdIsAvoided(t *testing.T) {
 	}
 }
 
-func TestOtherMembersAreTried(t *testing.T) {
-	for b := silent; b <= refusing; b++ {
-		n := newNetwork(t, 1, func(index int) behavior {
-			if index%clusterSize == 0 {
-				return b
-			}
-			return honest
-		})
+func TestAuthorsBeyondAFaultyFirstThirdAreTried(t *testing.T) {
+	for b := silent; b <= lackingCredit; b++ {
+		n := newNetwork(t, 1, nil)
+		for _, a := range n.routers[0].pool.preference[:len(n.behaviors)/3] {
+			n.behaviors[a.id.Index] = b
+		}
 		n.runLoad(1000, 2*time.Second)
 	}
 }
@@ -103,23 +107,10 @@ func TestJitterCausesFewRetries(t *testing.T) {
 	}
 }
 
-func TestOverloadSuppressesRetriesOfLateRequests(t *testing.T) {
-	countRetries := func(queueTime time.Duration) int {
-		n := newNetwork(t, 1, nil)
-		n.routers[0].SetQueueTime(queueTime)
-		n.world.SetNetwork(simulation.Network{Delay: time.Millisecond, Jitter: 1500 * time.Millisecond})
-		n.runLoad(3000, 10*time.Second)
-		return n.batchedCount - len(n.waits)
-	}
-	if normal, overloaded := countRetries(0), countRetries(time.Second); normal == 0 || overloaded != 0 {
-		t.Fatalf("%d retries normally and %d in overload, expected some and 0", normal, overloaded)
-	}
-}
-
 func TestStallingAuthorsCauseFewDuplicates(t *testing.T) {
 	n := newNetwork(t, 3, func(int) behavior { return stalling })
-	if n.runLoad(50_000, 10*time.Second); n.batchedCount > len(n.waits)*105/100 {
-		t.Fatalf("batchedCount=%d for %d transactions, expected at most 5%% more", n.batchedCount, len(n.waits))
+	if n.runLoad(50_000, 10*time.Second); n.batchedCount >= len(n.waits)*(100+minCopyPercent)/100 {
+		t.Fatalf("batchedCount=%d for %d transactions, expected too few copies to start home routing", n.batchedCount, len(n.waits))
 	}
 }
 
@@ -131,8 +122,8 @@ func TestRefusalsDoNotMultiplyTraffic(t *testing.T) {
 		t.Fatalf("refusedCount=%d for %d transactions, expected at most twice as many", n.refusedCount, len(n.waits))
 	}
 	for _, a := range n.routers[0].pool.authors {
-		if a.unansweredCount != 0 {
-			t.Fatalf("%s has unansweredCount=%d after the load, expected 0", a.id, a.unansweredCount)
+		if count := n.routers[0].pool.certification.CountOutstanding(a) + n.routers[0].pool.ordering.CountOutstanding(a); count != 0 {
+			t.Fatalf("%s has %d outstanding requests after the load, expected 0", a.id, count)
 		}
 	}
 }
@@ -152,8 +143,8 @@ func TestLocalityReturnsAfterIsolation(t *testing.T) {
 	n.world.RunFor(30 * time.Second)
 	n.world.Heal()
 	n.world.RunFor(2 * probeInterval)
-	if p99 := n.runLoad(3000, 2*time.Second); p99 > normalWait || n.remoteCount != 0 || len(n.routers[0].pool.rankAuthors()) != maxActiveAuthors {
-		t.Fatalf("p99=%s remoteCount=%d, expected normal waits over %d local authors", p99, n.remoteCount, maxActiveAuthors)
+	if p99 := n.runLoad(3000, 2*time.Second); p99 > normalWait || n.remoteCount != 0 {
+		t.Fatalf("p99=%s remoteCount=%d, expected normal waits in the gateway's region", p99, n.remoteCount)
 	}
 }
 
@@ -161,7 +152,7 @@ func TestAbandonedTransactionIsDropped(t *testing.T) {
 	n := newNetwork(t, 1, func(int) behavior { return dropping })
 	router := n.routers[0]
 	n.submitTransaction(router).ShouldRetry = func() bool { return false }
-	n.world.RunFor(2 * retention)
+	n.world.RunFor(10 * time.Second)
 	if n.batchedCount != 1 || len(router.queue)+len(router.unordered)+len(router.ordered) != 0 {
 		t.Fatalf("batchedCount=%d with %d open requests, expected 1 and 0", n.batchedCount, len(router.unordered))
 	}
@@ -192,24 +183,17 @@ func TestGatewayFindsNearMembersWhenEveryFirstMemberIsDistant(t *testing.T) {
 func TestLostRequestsDoNotHoldTheWindowsOfWorkingAuthors(t *testing.T) {
 	n := newNetwork(t, 1, nil)
 	router := n.routers[0]
-	router.SetQueueTime(time.Second)
-	// A partition loses a request to a former author of each cluster, and then one to its present author.
 	for index := range n.behaviors {
 		n.behaviors[index] = silent
 	}
-	for _, memberIndex := range []int{1, 0} {
-		for _, c := range router.pool.clusters {
-			router.sendRequest(c.members[memberIndex], []*Transaction{n.makeTransaction()}, false)
-		}
+	for _, a := range router.pool.candidates {
+		router.sendRequest(a, []*Transaction{n.makeTransaction()}, false)
+		router.pool.recordRefusal(a, 0)
 	}
 	n.world.RunFor(200 * time.Millisecond)
 	clear(n.behaviors)
-	// The authors refuse a probe while they reconnect, which leaves each a window of 1.
-	for _, c := range router.pool.clusters {
-		router.pool.recordReply(c.preferred, &protocol.SubmitReply{Refused: true})
-	}
-	if !n.world.RunUntil(func() bool { return len(n.waits) == len(n.transactions) }, 4*maxQueueGrace) {
-		t.Errorf("%d of %d transactions are sealed after %s, expected all", len(n.waits), len(n.transactions), 4*maxQueueGrace)
+	if !n.world.RunUntil(func() bool { return len(n.waits) == len(n.transactions) }, 4*probeInterval) {
+		t.Errorf("%d of %d transactions are sealed after %s, expected all", len(n.waits), len(n.transactions), 4*probeInterval)
 	}
 }
 
@@ -217,11 +201,6 @@ func TestNearAuthorsAreUsedFromTheStart(t *testing.T) {
 	n := newNetworkInRegions(t, 3, nil, func(id peer.ID) int { return id.Index % clusterSize % regionCount })
 	if n.runLoad(3000, time.Second); n.remoteCount != 0 {
 		t.Errorf("remoteCount=%d, expected 0", n.remoteCount)
-	}
-	for _, router := range n.routers {
-		if count := len(router.pool.rankAuthors()); count != maxActiveAuthors {
-			t.Errorf("%d active authors, expected %d", count, maxActiveAuthors)
-		}
 	}
 }
 
@@ -242,39 +221,16 @@ func TestSlowAuthorsAreAvoided(t *testing.T) {
 		return 0
 	}
 	n.runLoad(4000, 20*time.Second)
-	if p95 := n.waits[len(n.waits)*95/100]; p95 > normalWait-2*regionDelay || n.batchedCount != len(n.waits) {
-		t.Errorf("p95=%s batchedCount=%d, expected the wait of a fast author and no copies", p95, n.batchedCount)
+	if p95 := n.waits[len(n.waits)*95/100]; p95 > normalWait-2*regionDelay || n.batchedCount > len(n.waits)*102/100 {
+		t.Errorf("p95=%s batchedCount=%d, expected the wait of a fast author and few copies", p95, n.batchedCount)
 	}
 }
 
-func TestSlightlySlowAuthorIsPassedOverUntilItRecovers(t *testing.T) {
-	n := newNetwork(t, 1, nil)
-	n.runLoad(1000, 2*time.Second)
-	slowIndex := n.routers[0].pool.pickAuthor().id.Index
-	countRequests := func(serviceTime time.Duration) (requestCount int) {
-		n.getServiceTime = func(index int) time.Duration {
-			if index != slowIndex {
-				return 5 * time.Millisecond
-			}
-			requestCount++
-			return serviceTime
-		}
-		n.runLoad(1000, 10*time.Second)
-		return requestCount
-	}
-	const evenShare = int(10*time.Second/minFlushInterval) / maxActiveAuthors
-	if slowCount, recoveredCount := countRequests(18*time.Millisecond), countRequests(5*time.Millisecond); slowCount > evenShare/3 || recoveredCount < evenShare*2/3 {
-		t.Errorf("%d requests while slow and %d after, expected at most a third and at least two thirds of %d", slowCount, recoveredCount, evenShare)
-	}
-}
-
-func TestSuccessorKeepsTheAuthors(t *testing.T) {
-	n := newNetworkInRegions(t, 1, nil, func(id peer.ID) int { return id.Index % regionCount })
-	n.runLoad(1000, 3*time.Second)
-	env := n.world.AddNode(peer.ID{Role: peer.Gateway, Index: regionCount}, nil).Env()
-	for index, c := range n.routers[0].StartSuccessor(env, n.committee).pool.clusters {
-		if expected := n.routers[0].pool.clusters[index].preferred.id; c.preferred.id != expected {
-			t.Errorf("the cluster at rank %d prefers %s, expected %s", index, c.preferred.id, expected)
+func TestNearestAuthorsAreFoundInAnyGeography(t *testing.T) {
+	for _, siteCount := range []int{1, 2, 12, clusterCount * clusterSize} {
+		n := newNetworkInRegions(t, 2, nil, func(id peer.ID) int { return id.Index % siteCount })
+		if p99 := n.runLoad(3000, 3*time.Second); p99 > normalWait || n.remoteCount != 0 || n.batchedCount != len(n.waits) {
+			t.Errorf("siteCount=%d: p99=%s remoteCount=%d, expected each transaction once, in its site", siteCount, p99, n.remoteCount)
 		}
 	}
 }
