@@ -38,6 +38,8 @@ type estimator struct {
 	// deficit is the time by which seals are behind normalRate, and stallTime the part of the current wait that
 	// deficits have caused. More load never lowers the seal rate, so an overload causes none.
 	deficit, stallTime time.Duration
+	// lastWait is that of the latest sample.
+	lastWait time.Duration
 	// peak is the sample with the largest backlog since a wait last met the target.
 	peak sample
 }
@@ -89,6 +91,7 @@ func computeDecay(elapsed time.Duration) float64 {
 
 // recordSample takes the sample of the oldest of sealedCount transactions, elapsed after the previous one.
 func (e *estimator) recordSample(s sample, sealedCount int, elapsed time.Duration) {
+	e.lastWait = s.wait
 	decay := computeDecay(elapsed)
 	rate := float64(s.ownCount) / s.interval.Seconds()
 	// A wait within the target may only show a lack of demand. Longer ones move the rate half of the way to their

@@ -38,6 +38,9 @@ type model struct {
 	capacity             int
 	delay, blockInterval time.Duration
 	isStalled            bool
+	// repeatedPercent of the admitted transactions are cancelled in the next tick.
+	repeatedPercent int
+	repeated        map[*Limiter]int
 	// Each of the first usedCount limiters gets requests.
 	limiters  []*Limiter
 	usedCount int
@@ -65,7 +68,7 @@ func (t *totals) getWait(percentile int) time.Duration {
 func newModel(gatewayCount, capacity int, delay time.Duration) *model {
 	m := &model{
 		now: time.Unix(1e9, 0), capacity: capacity, delay: delay, blockInterval: blockInterval,
-		usedCount: gatewayCount, open: &block{},
+		usedCount: gatewayCount, open: &block{}, repeated: map[*Limiter]int{},
 	}
 	for range gatewayCount {
 		m.limiters = append(m.limiters, NewLimiter(Config{}))
@@ -101,6 +104,9 @@ func (m *model) runLoad(duration time.Duration, rates ...int) *totals {
 			m.advancePipeline()
 		}
 		for _, limiter := range m.limiters {
+			for ; m.repeated[limiter] > 0; m.repeated[limiter]-- {
+				limiter.Cancel()
+			}
 			limiter.Update(m.now)
 		}
 	}
@@ -112,6 +118,10 @@ func (m *model) submitRequest(limiter *Limiter, client string, count int) {
 	limiter.Submit(m.now, Request{
 		Client: client, Count: count,
 		Admit: func(start, end int) {
+			// Screening answers the copies of executed transactions.
+			repeatedCount := (end - start) * m.repeatedPercent / 100
+			m.repeated[limiter] += repeatedCount
+			end -= repeatedCount
 			m.open.entries = append(m.open.entries, entry{limiter, client, end - start, arrivedAt})
 			m.open.count += end - start
 		},

@@ -124,6 +124,7 @@ func (l *Limiter) Complete() { l.completedCount++ }
 // Cancel releases one admitted transaction that did not pass through the pipeline itself.
 func (l *Limiter) Cancel() {
 	l.inFlightCount--
+	l.paceCredit++
 	last := &l.groups[len(l.groups)-1]
 	last.count--
 	if last.count == 0 {
@@ -174,7 +175,7 @@ func (l *Limiter) recordCompletions(now time.Time) {
 
 func (l *Limiter) admitQueued(now time.Time) {
 	count := min(l.GetLimit(now)-l.inFlightCount, l.queue.count)
-	if l.isOverloaded(now) {
+	if l.isOverloaded(now) && !l.estimator.isNormal(l.estimator.lastWait) {
 		count = l.paceAdmission(now, count)
 	}
 	if count <= 0 {
@@ -195,7 +196,7 @@ func (l *Limiter) admitQueued(now time.Time) {
 // once, would become one large block, which leaves each stage idle while it is in another.
 func (l *Limiter) paceAdmission(now time.Time, count int) int {
 	rate := pacingGain * float64(l.GetLimit(now)) / l.estimator.getTargetWait().Seconds()
-	l.paceCredit = min(l.paceCredit+rate*now.Sub(l.pacedAt).Abs().Seconds(), max(rate*UpdateInterval.Seconds(), 1))
+	l.paceCredit = min(l.paceCredit+rate*now.Sub(l.pacedAt).Abs().Seconds(), 2*rate*UpdateInterval.Seconds()+1)
 	count = min(max(count, 0), int(l.paceCredit))
 	l.paceCredit, l.pacedAt = l.paceCredit-float64(count), now
 	return count

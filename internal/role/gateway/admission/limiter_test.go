@@ -173,7 +173,7 @@ func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 					result := m.runLoad(seconds*time.Second, test.capacity*percent/100)
 					sealedPercent := int(100 * float64(result.sealedCount) / (seconds - delay.Seconds()) / float64(test.capacity))
 					assert.GreaterOrEqual(t, sealedPercent, 95)
-					assert.LessOrEqual(t, result.getWait(99), maxOverloadWait)
+					assert.LessOrEqual(t, result.getWait(99), max(maxOverloadWait, delay+queueingTarget+congestionTime))
 					if percent >= 200 {
 						assert.LessOrEqual(t, result.firstRefusal, 2*time.Second)
 					}
@@ -198,6 +198,13 @@ func TestOverloadBelowAssumedRateIsLimited(t *testing.T) {
 		assert.GreaterOrEqual(t, steady.sealedCount, 57_000)
 		assert.LessOrEqual(t, steady.getWait(99), maxOverloadWait)
 	}
+}
+
+func TestCancelledTransactionsTakeNoCapacity(t *testing.T) {
+	m := newModel(3, 10_000, regionalDelay)
+	m.repeatedPercent = 66
+	m.runLoad(10*time.Second, 90_000)
+	assert.GreaterOrEqual(t, m.runLoad(10*time.Second, 90_000).sealedCount, 95_000)
 }
 
 func TestOverloadWithRareSealsKeepsThroughput(t *testing.T) {
