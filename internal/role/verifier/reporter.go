@@ -9,9 +9,9 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 )
 
-// From minFrequentBusyPercent on, most reports carry an approval, so frequent heartbeats add few messages. At a
+// From minFrequentBusyPercent on, many reports carry an approval, so frequent heartbeats add few messages. At a
 // lower load, a late detection causes no backlog.
-const minFrequentBusyPercent = 25
+const minFrequentBusyPercent = 10
 
 // reporter sends the verifier's reports to all executors: with each approval, and otherwise once per interval.
 type reporter struct {

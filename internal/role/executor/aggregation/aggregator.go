@@ -282,7 +282,7 @@ func (a *Aggregator) handleTick() {
 	sealedHeight := a.config.GetSealedHeight()
 	lags := a.reviewDeadlines(now, sealedHeight)
 	a.assessVerifiers(now, tip.ChainState.Demoted, lags)
-	flagged := a.assessment.selectFlagged(a.config.Committee.GetFaultBound(peer.Verifier))
+	flagged := a.roster.selectFlagged(now, a.assessment)
 	a.reporter.reportFlagged(flagged, tip.Height)
 	for _, target := range a.aggregations {
 		a.hedge(target, false)
@@ -297,7 +297,7 @@ func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (lags [
 	isExcused := func(verifier int, timeout time.Duration) bool {
 		return !a.canSpareLate && a.roster.isProgressing(now, verifier, timeout)
 	}
-	hasFailed := func(c check) bool { return a.assessment.failed.Has(c.verifier) }
+	isSilent := func(c check) bool { return a.assessment.silent.Has(c.verifier) }
 	for _, target := range a.aggregations {
 		target.isClosed = target.getHeight() <= sealedHeight
 		found := target.deadlines.review(now, target.tally, isExcused)
@@ -308,7 +308,7 @@ func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (lags [
 			}
 		}
 		// Passed chunks have reminders too, or an executor that withholds pushes could demote its verifiers.
-		a.sendRequests(target, slices.DeleteFunc(found.reminders, hasFailed), false)
+		a.sendRequests(target, slices.DeleteFunc(found.reminders, isSilent), false)
 	}
 	a.aggregations = slices.DeleteFunc(a.aggregations, func(target *aggregation) bool {
 		return target.getHeight() <= a.releasedHeight && target.deadlines.isFinished()
@@ -325,10 +325,10 @@ func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, lags 
 		late.Set(lag.verifier)
 	}
 	a.canSpareLate = late.Without(a.assessment.failed).Count() <= a.assessment.dispensableCount
-	a.replaced = a.assessment.failed
+	a.replaced = a.roster.selectReplaced(now, a.assessment, late, a.canSpareLate)
 	maxReliefCount := len(a.roster.records) / reliefDivisor
 	if a.canSpareLate {
-		a.replaced, maxReliefCount = a.replaced.Union(late), len(a.roster.records)
+		maxReliefCount = len(a.roster.records)
 	}
 	a.assessment.relieved = a.roster.relieve(now, a.assessment, lags, maxReliefCount)
 }

@@ -75,10 +75,14 @@ func (r *roster) isProgressing(now time.Time, verifier int, timeout time.Duratio
 	return now.Sub(r.records[verifier].approvedAt) < timeout
 }
 
-// eject reports whether it has started an ejection of verifier.
+// eject reports whether it has started an ejection of verifier. One that reports but approves nothing skips the
+// shortest, because no failure of a machine explains that.
 func (r *roster) eject(now time.Time, verifier int) bool {
-	isNew := !r.ejections.IsEjected(now, verifier)
-	r.ejections.Eject(now, verifier)
+	isNew, least := !r.ejections.IsEjected(now, verifier), minEjection
+	if !now.After(r.records[verifier].silentAt) && !r.isProgressing(now, verifier, r.interval) {
+		least *= ejectionFactor
+	}
+	r.ejections.EjectAtLeast(now, verifier, least)
 	return isNew
 }
 
@@ -144,11 +148,24 @@ func (r *roster) relieve(now time.Time, a assessment, lags []lag, maxCount int) 
 	return relieved
 }
 
-// selectFlagged returns at most maxCount verifiers: the silent, then the otherwise failed, then the relieved.
-func (a assessment) selectFlagged(maxCount int) bitmap.Bitmap {
-	var flagged []int
-	for _, set := range []bitmap.Bitmap{a.silent, a.failed.Without(a.silent), a.relieved} {
-		flagged = slices.AppendSeq(flagged, set.All())
+// selectReplaced returns the verifiers on which no chunk should count: the silent, and the failed and the late unless
+// they make progress. With isAffordable, progress does not matter.
+func (r *roster) selectReplaced(now time.Time, a assessment, late bitmap.Bitmap, isAffordable bool) bitmap.Bitmap {
+	replaced := a.silent.Clone()
+	for verifier := range a.failed.Union(late).All() {
+		if isAffordable || !r.isProgressing(now, verifier, r.interval) {
+			replaced.Set(verifier)
+		}
 	}
-	return bitmap.New(flagged[:min(len(flagged), maxCount)]...)
+	return replaced
+}
+
+// selectFlagged returns at most f verifiers: the silent, then the otherwise failed by the remaining time of their
+// ejection, then the relieved.
+func (r *roster) selectFlagged(now time.Time, a assessment) bitmap.Bitmap {
+	ejected := slices.Collect(a.failed.Without(a.silent).All())
+	r.ejections.Rank(now, ejected)
+	slices.Reverse(ejected)
+	flagged := slices.Concat(slices.Collect(a.silent.All()), ejected, slices.Collect(a.relieved.All()))
+	return bitmap.New(flagged[:min(len(flagged), peer.ComputeFaultBound(len(r.records)))]...)
 }
