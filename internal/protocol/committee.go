@@ -35,8 +35,8 @@ type Committee struct {
 	Clusters [][]int
 	// The BLS keys, by node index.
 	ConsensusKeys, ShareKeys, VerifierKeys []*bls.PublicKey
-	// consensusParts holds the nodes from which each aggregator of a round is chosen.
-	consensusParts [][]peer.ID
+	// consensusBySite orders the consensus nodes by their site.
+	consensusBySite []peer.ID
 	// peerProtocol is the highest that a Change has named, or 0.
 	peerProtocol uint64
 }
@@ -80,7 +80,7 @@ func NewCommittee(genesis *Genesis) (*Committee, error) {
 	if err := c.validatePayoutAccounts(); err != nil {
 		return nil, err
 	}
-	c.consensusParts = c.partitionConsensus()
+	c.consensusBySite = c.sortConsensusBySite()
 	c.GenesisHash = genesis.computeHash()
 	c.ChainID = ChainID(c.GenesisHash[:])
 	return c, nil

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/ledger/blocktable"
-	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -127,7 +126,7 @@ func (c *BlockCopy) storeRun(run *protocol.FinalizedBlocks) {
 func (c *BlockCopy) reportHeight(syncedHeight uint64) {
 	var recipients []peer.ID
 	for height := max(c.syncedHeight, c.config.GetSealedHeight()) + 1; height <= syncedHeight; height++ {
-		for _, id := range scheduling.ListCandidateAggregators(c.config.Committee, height) {
+		for _, id := range c.config.Committee.ListCombiners(height) {
 			if !slices.Contains(recipients, id) {
 				recipients = append(recipients, id)
 			}

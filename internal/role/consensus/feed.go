@@ -3,7 +3,6 @@ package consensus
 import (
 	"slices"
 
-	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -85,7 +84,7 @@ func (f *feed) pushVotedBlock(block *protocol.Block) {
 
 func (f *feed) pushSeal(record *protocol.SealRecord) {
 	subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Seals })
-	combiners := scheduling.ListCandidateAggregators(f.committee, record.Approved.Result.Header.Height)
+	combiners := f.committee.ListCombiners(record.Approved.Result.Header.Height)
 	if f.started && slices.Contains(combiners, f.env.Self()) {
 		subscribers = append(f.combinedSealSubscriptions.ListHolders(nil), subscribers...)
 	}

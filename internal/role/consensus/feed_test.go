@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -45,7 +44,7 @@ func TestCombinedSealsSubscriberGetsOnlyTheHeightsThatTheNodeCombines(t *testing
 	for height := range uint64(heightCount) {
 		var record protocol.SealRecord
 		record.Approved.Result.Header.Height = height
-		if f.pushSeal(&record); slices.Contains(scheduling.ListCandidateAggregators(committee, height), source.ID()) {
+		if f.pushSeal(&record); slices.Contains(committee.ListCombiners(height), source.ID()) {
 			expected = append(expected, height)
 		}
 	}

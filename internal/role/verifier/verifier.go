@@ -205,7 +205,7 @@ func (v *Verifier) runTask(t *task) {
 			if approval != nil {
 				v.reporter.broadcast(approval)
 			} else {
-				v.env.Send(challenge, v.config.Committee.ListAggregators(t.getHeight(), 0)...)
+				v.env.Send(challenge, v.config.Committee.ListChallengeRecipients(t.getHeight())...)
 			}
 			cancelTimer()
 			releaseSlot()

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/crypto/bls"
-	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 )
@@ -26,12 +25,6 @@ type combiner struct {
 	deferred        map[uint64]protocol.Hash
 	// onSeal is called after a heightState has gained its seal.
 	onSeal func()
-}
-
-// listCombiners returns the few nodes of each site that get the first seal votes of height. Votes to all
-// nodes would cost five times the messages, so only the repeats of a stalled height go to all.
-func (c *combiner) listCombiners(height uint64) []peer.ID {
-	return scheduling.ListCandidateAggregators(c.committee, height)
 }
 
 func (c *combiner) handleSealVote(sender peer.ID, vote *sealVote) {
@@ -73,24 +66,12 @@ func (c *combiner) combineVotes(state *heightState, resultID protocol.Hash) {
 		}
 		if isCombined {
 			state.seal = seal
-			c.publishSeal(seal)
+			c.env.Send(seal, c.committee.ListSealRecipients(seal.Height, c.env.Self())...)
 			c.onSeal()
 		} else if len(invalid) > 0 {
 			c.combineVotes(state, resultID)
 		}
 	})
-}
-
-// publishSeal sends a combiner's seal to its neighbors. Those of round 0 also cover the other sites.
-func (c *combiner) publishSeal(seal *sealNotice) {
-	combiners, recipients := c.listCombiners(seal.Height), c.committee.ListNeighbors(c.env.Self())
-	if !slices.Contains(combiners, c.env.Self()) {
-		return
-	}
-	if slices.Contains(c.committee.ListAggregators(seal.Height, 0), c.env.Self()) {
-		recipients = slices.Clone(c.peers)
-	}
-	c.env.Send(seal, slices.DeleteFunc(recipients, func(id peer.ID) bool { return slices.Contains(combiners, id) })...)
 }
 
 func (c *combiner) handleSealNotice(sender peer.ID, notice *sealNotice) {

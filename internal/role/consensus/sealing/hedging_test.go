@@ -92,7 +92,7 @@ func TestGeneralBacklogCausesNoHedgeOrEjection(t *testing.T) {
 	}
 }
 
-func TestTimeOfHedgeDependsOnSilentFractionAndIdleCores(t *testing.T) {
+func TestTimeOfHedgeDependsOnSilentFraction(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		blockIntervalMs           uint64
@@ -102,7 +102,7 @@ func TestTimeOfHedgeDependsOnSilentFractionAndIdleCores(t *testing.T) {
 	}{
 		"a few stragglers":        {50, 1, 15, 0, 300, 450},
 		"a silent third":          {50, 8, 33, 0, 300, 450},
-		"without idle cores":      {50, 8, 33, 90, 600, 800},
+		"without idle cores":      {50, 8, 33, 90, 300, 450},
 		"outage":                  {50, 1, 85, 0, 3000, 3500},
 		"outage with rare blocks": {400, 1, 100, 0, 12_000, 20_000},
 	} {

@@ -137,8 +137,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 }
 
 func listPeers(committee *protocol.Committee, self peer.ID) []peer.ID {
-	neighbors := committee.ListNeighbors(self)
-	return append(neighbors, slices.DeleteFunc(committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == self || slices.Contains(neighbors, id) })...)
+	return slices.DeleteFunc(committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == self })
 }
 
 // Start allows signing. The node signs no draw share, seal vote or void attestation at heights up

@@ -23,7 +23,7 @@ func (s *Sealer) voteForSeal(state *heightState, r *resultState) {
 	batch := s.makeHeightBatch(state, kindVote, r.id, r.approved)
 	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeSealStatement(r.id), func(share bls.Signature) {
 		r.vote = &sealVote{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()}
-		s.env.Send(r.vote, slices.DeleteFunc(s.combiner.listCombiners(state.height), func(id peer.ID) bool { return id == s.env.Self() })...)
+		s.env.Send(r.vote, slices.DeleteFunc(s.committee.ListCombiners(state.height), func(id peer.ID) bool { return id == s.env.Self() })...)
 		trace.Record(s.env, trace.SealVote, state.height)
 		s.combiner.handleSealVote(s.env.Self(), r.vote)
 	})

@@ -26,12 +26,12 @@ func makeSiteCommittee(t *testing.T, nodeCounts []int) *protocol.Committee {
 	return committee
 }
 
-func TestAggregatorsCoverEverySite(t *testing.T) {
-	for _, nodeCounts := range [][]int{{6, 6, 6}, {24, 20, 20}, {5, 8, 5}} {
+func TestCombinersCoverEverySite(t *testing.T) {
+	for _, nodeCounts := range [][]int{{24, 20, 20}, {4, 56, 4}, {3, 3, 3, 3, 2, 2}, slices.Repeat([]int{5}, 12), {1}} {
 		committee := makeSiteCommittee(t, nodeCounts)
 		for height := range uint64(100) {
 			covered := map[string]bool{}
-			for _, id := range committee.ListAggregators(height, 0) {
+			for _, id := range committee.ListCombiners(height) {
 				covered[committee.Consensus[id.Index].Site] = true
 			}
 			require.Len(t, covered, len(nodeCounts), "nodeCounts=%v height=%d", nodeCounts, height)
@@ -39,15 +39,20 @@ func TestAggregatorsCoverEverySite(t *testing.T) {
 	}
 }
 
-func TestNodeOfSmallSiteDoesNotAggregateMostHeights(t *testing.T) {
-	for _, nodeCounts := range [][]int{{16, 1, 1}, {1, 16, 1}, {18}, {9, 9}, {3, 3, 4, 4, 4}} {
-		committee, heightCounts := makeSiteCommittee(t, nodeCounts), make([]int, 18)
-		for height := range uint64(300) {
-			for _, id := range committee.ListAggregators(height, 0) {
-				heightCounts[id.Index]++
+func TestEveryNodeCombinesEquallyOftenAndOtherwiseGetsThreeSeals(t *testing.T) {
+	for _, nodeCount := range []int{4, 17, 40, 64} {
+		committee, heightCounts := makeSiteCommittee(t, []int{nodeCount - 2, 1, 1}), make([]int, nodeCount)
+		for height := range uint64(nodeCount) {
+			sealCounts := make([]int, nodeCount)
+			for _, combiner := range committee.ListCombiners(height) {
+				heightCounts[combiner.Index]++
+				sealCounts[combiner.Index] += 3
+				for _, id := range committee.ListSealRecipients(height, combiner) {
+					sealCounts[id.Index]++
+				}
 			}
+			require.Equal(t, slices.Repeat([]int{3}, nodeCount), sealCounts)
 		}
-		require.Positive(t, slices.Min(heightCounts), "nodeCounts=%v", nodeCounts)
-		require.Less(t, slices.Max(heightCounts), 100, "nodeCounts=%v", nodeCounts)
+		require.Equal(t, slices.Repeat([]int{min(nodeCount, 16)}, nodeCount), heightCounts)
 	}
 }

@@ -1,0 +1,54 @@
+package scheduling
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/wire/bitmap"
+	"github.com/stretchr/testify/require"
+)
+
+func TestChosenVerifiersAreTheFewestThatPass(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, verifierCount := range []int{4, 13, 96, 546} {
+		for trial := range 50 {
+			assignment := sampling.NewAssignment([32]byte{byte(trial)}, verifierCount, nil, 30)
+			failed := bitmap.New(random.Perm(verifierCount)[:random.IntN(verifierCount*2/3)]...)
+			chosen := ChooseVerifiers(assignment, trial, func(verifier int) bool { return !failed.Has(verifier) })
+			require.False(t, slices.ContainsFunc(chosen, failed.Has))
+			require.True(t, assignment.IsApproved(trial, bitmap.New(chosen...)))
+			require.False(t, assignment.IsApproved(trial, bitmap.New(chosen[:len(chosen)-1]...)))
+		}
+	}
+}
+
+func TestNoVerifiersAreChosenIfNoStageCanPass(t *testing.T) {
+	assignment := sampling.NewAssignment([32]byte{}, 4, nil, 30)
+	require.Nil(t, ChooseVerifiers(assignment, 0, func(verifier int) bool { return verifier == 0 }))
+}
+
+func TestSparesLetAChunkPassWithoutAnyTwoVerifiers(t *testing.T) {
+	assignment := sampling.NewAssignment([32]byte{}, 546, nil, 30)
+	require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, false)...)))
+	require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, true)[2:]...)))
+}
+
+func TestShuffledOrdersSpreadVerifiersOverTheExecutors(t *testing.T) {
+	counts := make([]int, 10)
+	for verifier := range 546 {
+		counts[ShuffleExecutors(verifier, len(counts))[0]]++
+	}
+	require.Less(t, slices.Max(counts), 546*3/2/len(counts))
+}
+
+func TestSupplierIsTheFirstReadyOfFPlusOne(t *testing.T) {
+	var routes []protocol.ExecutorRoute
+	for _, executor := range []int{6, 5, 4, 3, 2, 1, 0} {
+		routes = append(routes, protocol.ExecutorRoute{Executor: executor})
+	}
+	require.Equal(t, 5, ChooseSupplier(routes, bitmap.New(0, 4, 5)).Executor)
+	require.Equal(t, 6, ChooseSupplier(routes, bitmap.New(0, 3)).Executor)
+}

@@ -1,0 +1,102 @@
+package aggregation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/wire/bitmap"
+	"github.com/stretchr/testify/require"
+)
+
+const testMargin = 50 * time.Millisecond
+
+// testResult has one chunk, whose last planned verifier is 200 ms away and the others 0.
+type testResult struct {
+	tally     *tally
+	deadlines *deadlines
+	planned   []check
+	isExcused bool
+}
+
+func newTestResult() *testResult {
+	r := &testResult{}
+	r.tally, r.planned = newTally(sampling.NewAssignment([32]byte{}, 546, nil, 30), 1)
+	r.deadlines = newDeadlines(startTime, r.planned, func(verifier int) path {
+		if verifier == r.planned[len(r.planned)-1].verifier {
+			return path{least: 100 * time.Millisecond, most: 200 * time.Millisecond}
+		}
+		return path{}
+	}, testMargin)
+	return r
+}
+
+func (r *testResult) approve(nowMs int, checks []check) {
+	for _, c := range checks {
+		if r.tally.addApproval(c, bls.Share{Index: c.verifier}) {
+			r.deadlines.countApproval(afterMs(nowMs))
+		}
+	}
+}
+
+func (r *testResult) review(nowMs int) verdicts {
+	return r.deadlines.review(afterMs(nowMs), r.tally, func(int, time.Duration) bool { return r.isExcused })
+}
+
+func TestNobodyIsLateBeforeHalfHaveApproved(t *testing.T) {
+	r := newTestResult()
+	r.approve(10, r.planned[:9])
+	r.approve(10, r.planned[:9])
+	require.Zero(t, r.review(60_000))
+}
+
+func TestCheckIsLateAfterItsPathAndOneAllowanceAndMissedAfterTwo(t *testing.T) {
+	r := newTestResult()
+	near, distant := r.planned[18], r.planned[19]
+	r.approve(25, r.planned[:18]) // The allowance is 100 ms.
+	require.Zero(t, r.review(99))
+	require.Equal(t, verdicts{lags: []lag{{near.verifier, startTime}}, reminders: []check{near}}, r.review(100))
+	require.Equal(t, verdicts{lags: []lag{{near.verifier, startTime}}}, r.review(199))
+	require.Equal(t, verdicts{missing: bitmap.New(near.verifier)}, r.review(200))
+	require.Equal(t, []check{distant}, r.review(300).reminders)
+	r.approve(350, []check{distant})
+	require.Zero(t, r.review(400))
+	require.True(t, r.deadlines.isFinished())
+}
+
+func TestExcuseIsBounded(t *testing.T) {
+	r := newTestResult()
+	r.isExcused = true
+	r.approve(25, r.planned[1:])
+	require.Nil(t, r.review(1199).missing)
+	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(1200).missing)
+}
+
+func TestMissedHedgeIsReplacedWithoutBlame(t *testing.T) {
+	r := newTestResult()
+	r.approve(25, r.planned[1:])
+	require.Empty(t, r.tally.hedge(nil, false))
+	failed := bitmap.New(r.planned[0].verifier)
+	added := r.tally.hedge(failed, false)
+	require.Len(t, added, 4)
+	require.Empty(t, r.tally.hedge(failed, false))
+	r.review(200)
+	for _, c := range added {
+		r.deadlines.addHedge(afterMs(200), c)
+	}
+	r.approve(250, added[1:])
+	require.Zero(t, r.review(400))
+	r.approve(450, r.tally.hedge(nil, false))
+	require.Zero(t, r.tally.openCount)
+	require.Len(t, r.tally.selectShares()[0], 24)
+}
+
+func TestInvalidApprovalReopensItsChunk(t *testing.T) {
+	r := newTestResult()
+	r.approve(25, r.planned)
+	require.Zero(t, r.tally.openCount)
+	r.tally.removeApprover(r.planned[3].verifier)
+	require.Equal(t, 1, r.tally.openCount)
+	require.Len(t, r.tally.hedge(nil, false), 4)
+}

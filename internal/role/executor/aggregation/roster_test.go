@@ -1,0 +1,114 @@
+package aggregation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/wire/bitmap"
+	"github.com/stretchr/testify/require"
+)
+
+const verifierCount = 96
+
+var startTime = time.Unix(1_000_000, 0)
+
+func afterMs(milliseconds int) time.Time {
+	return startTime.Add(time.Duration(milliseconds) * time.Millisecond)
+}
+
+func newTestRoster(t *testing.T) *roster {
+	size := devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 1, Executors: 1, Verifiers: verifierCount}
+	genesis, _ := devkeys.Deal(protocol.Hash{1}, size)
+	committee, err := protocol.NewCommittee(genesis)
+	require.NoError(t, err)
+	return newRoster(committee, startTime)
+}
+
+// reportFrom records report for the verifiers from firstVerifier on.
+func (r *roster) reportFrom(now time.Time, firstVerifier int, report protocol.VerifierReport) {
+	report.Routes = make([]protocol.ExecutorRoute, 1)
+	for verifier := firstVerifier; verifier < verifierCount; verifier++ {
+		r.recordReport(now, verifier, &report)
+	}
+}
+
+func TestSilenceFollowsTheAnnouncedGap(t *testing.T) {
+	r := newTestRoster(t)
+	r.reportFrom(startTime, 0, protocol.VerifierReport{IsFrequent: true})
+	r.reportFrom(startTime, 1, protocol.VerifierReport{})
+	r.reportFrom(afterMs(100), 2, protocol.VerifierReport{})
+	for nowMs, expected := range map[int]bitmap.Bitmap{100: nil, 110: bitmap.New(0), 370: bitmap.New(0, 1), 470: nil} {
+		require.Equal(t, expected, r.assess(afterMs(nowMs), nil).silent, "nowMs=%d", nowMs)
+	}
+}
+
+func TestReportWithUnknownExecutorsIsIgnored(t *testing.T) {
+	r := newTestRoster(t)
+	for _, routes := range [][]protocol.ExecutorRoute{nil, {{Executor: 1}}, {{}, {}}} {
+		r.recordReport(afterMs(1000), 0, &protocol.VerifierReport{Routes: routes})
+		require.True(t, r.records[0].silentAt.Before(afterMs(1000)))
+	}
+}
+
+func TestFaultyThirdCannotDecideWhetherCoresAreIdle(t *testing.T) {
+	for busyPercent, isIdle := range map[uint8]bool{40: true, 70: false} {
+		for _, claimedPercent := range []uint8{0, 255} {
+			r := newTestRoster(t)
+			r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: claimedPercent})
+			r.reportFrom(startTime, verifierCount/3, protocol.VerifierReport{BusyPercent: busyPercent})
+			require.Equal(t, isIdle, r.assess(startTime, nil).hasIdleCores())
+		}
+	}
+}
+
+func TestSilentQuarterEndsIdleCoresBeforeItsLoadArrives(t *testing.T) {
+	r := newTestRoster(t)
+	r.reportFrom(afterMs(300), verifierCount/4, protocol.VerifierReport{BusyPercent: 40})
+	require.False(t, r.assess(afterMs(400), nil).hasIdleCores())
+}
+
+func TestProgressingVerifiersAreReplacedOnlyIfThatIsAffordable(t *testing.T) {
+	r, now := newTestRoster(t), afterMs(1000)
+	r.reportFrom(now, 1, protocol.VerifierReport{})
+	r.records[1].approvedAt, r.records[2].approvedAt = now, now
+	r.eject(now, 1)
+	late := bitmap.New(2, 3)
+	require.Equal(t, bitmap.New(0, 3), r.selectReplaced(now, r.assess(now, nil), late, false))
+	require.Equal(t, bitmap.New(0, 1, 2, 3), r.selectReplaced(now, r.assess(now, nil), late, true))
+}
+
+func TestOnlyAVerifierThatReportsWithoutApprovingSkipsTheShortestEjection(t *testing.T) {
+	r, now := newTestRoster(t), afterMs(1000)
+	r.reportFrom(now, 1, protocol.VerifierReport{})
+	r.records[1].approvedAt = now
+	for verifier, expected := range []time.Duration{minEjection, minEjection, ejectionFactor * minEjection} {
+		require.True(t, r.eject(now, verifier))
+		require.False(t, r.eject(now, verifier))
+		require.Equal(t, expected, r.ejections.GetRemainingEjection(now, verifier))
+	}
+}
+
+func TestReliefGoesToTheLatestAndLastsAsLongAsTheLag(t *testing.T) {
+	r := newTestRoster(t)
+	relieve := func(nowMs int, lags ...lag) bitmap.Bitmap {
+		r.reportFrom(afterMs(nowMs), 0, protocol.VerifierReport{})
+		return r.relieve(afterMs(nowMs), r.assess(afterMs(nowMs), nil), lags, 2)
+	}
+	require.Equal(t, bitmap.New(1, 2), relieve(1000, lag{0, afterMs(900)}, lag{1, afterMs(700)}, lag{2, afterMs(800)}))
+	require.Equal(t, bitmap.New(1), relieve(1250))
+	require.Nil(t, relieve(1600, lag{1, afterMs(1400)}), "the check was drawn before the relief had ended on the chain")
+	require.Equal(t, bitmap.New(1), relieve(1700, lag{1, afterMs(1550)}))
+}
+
+func TestAtMostFVerifiersAreFlaggedAndTheWorstFirst(t *testing.T) {
+	r, now := newTestRoster(t), afterMs(1000)
+	r.reportFrom(now, 30, protocol.VerifierReport{})
+	r.records[40].approvedAt, r.records[50].reliefEnd = now, afterMs(2000)
+	r.eject(now, 40)
+	r.eject(now, 35)
+	flagged := r.selectFlagged(now, r.assess(now, nil))
+	require.Equal(t, 31, flagged.Count())
+	require.True(t, flagged.Has(0) && flagged.Has(29) && flagged.Has(35))
+}
