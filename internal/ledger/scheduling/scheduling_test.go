@@ -44,11 +44,28 @@ func TestShuffledOrdersSpreadVerifiersOverTheExecutors(t *testing.T) {
 	require.Less(t, slices.Max(counts), 546*3/2/len(counts))
 }
 
-func TestSupplierIsTheFirstReadyOfFPlusOne(t *testing.T) {
-	var routes []protocol.ExecutorRoute
-	for _, executor := range []int{6, 5, 4, 3, 2, 1, 0} {
+func makeRoutes(executors ...int) (routes []protocol.ExecutorRoute) {
+	for _, executor := range executors {
 		routes = append(routes, protocol.ExecutorRoute{Executor: executor})
 	}
-	require.Equal(t, 5, ChooseSupplier(routes, bitmap.New(0, 4, 5)).Executor)
-	require.Equal(t, 6, ChooseSupplier(routes, bitmap.New(0, 3)).Executor)
+	return routes
+}
+
+func TestSupplierIsTheFirstReadyOfFPlusOne(t *testing.T) {
+	routes := [][]protocol.ExecutorRoute{makeRoutes(6, 5, 4, 3, 2, 1, 0)}
+	require.Equal(t, makeRoutes(5), ChooseSuppliers(routes, bitmap.New(0, 4, 5)))
+	require.Equal(t, makeRoutes(6), ChooseSuppliers(routes, bitmap.New(0, 3)))
+}
+
+func TestFaultyVerifiersCannotAllChooseOneExecutor(t *testing.T) {
+	all := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+	routes := slices.Repeat([][]protocol.ExecutorRoute{makeRoutes(all...)}, 181)
+	for verifier := len(routes); verifier < 546; verifier++ {
+		routes = append(routes, makeRoutes(ShuffleExecutors(verifier, len(all))...))
+	}
+	counts := make([]int, len(all))
+	for _, route := range ChooseSuppliers(routes, bitmap.New(all...)) {
+		counts[route.Executor]++
+	}
+	require.Equal(t, 2*546/len(all)+1, slices.Max(counts))
 }

@@ -1,7 +1,10 @@
 package scheduling
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -18,13 +21,23 @@ func ShuffleExecutors(verifier, executorCount int) []int {
 // limit keeps an executor that finishes first from supplying every verifier.
 func CountSuppliers(executorCount int) int { return peer.ComputeFaultBound(executorCount) + 1 }
 
-// ChooseSupplier returns the executor that pushes a result's chunks to the verifier with routes: the first of its
-// suppliers in ready, or else the first of all. routes is not empty.
-func ChooseSupplier(routes []protocol.ExecutorRoute, ready bitmap.Bitmap) protocol.ExecutorRoute {
-	for _, route := range routes[:CountSuppliers(len(routes))] {
-		if ready.Has(route.Executor) {
-			return route
+// ChooseSuppliers returns the route from each verifier to the executor that pushes a result's chunks to it. routes
+// holds each verifier's order of all executors. Its supplier is the first of its suppliers that is in ready and has
+// less than twice an even share, so that faulty verifiers cannot overload one executor (I14).
+func ChooseSuppliers(routes [][]protocol.ExecutorRoute, ready bitmap.Bitmap) []protocol.ExecutorRoute {
+	chosen, shares := make([]protocol.ExecutorRoute, len(routes)), map[int]int{}
+	maxShare := 2*len(routes)/max(ready.Count(), 1) + 1
+	getCost := func(route protocol.ExecutorRoute) int {
+		if !ready.Has(route.Executor) {
+			return math.MaxInt
 		}
+		return shares[route.Executor] / maxShare
 	}
-	return routes[0]
+	for verifier, order := range routes {
+		chosen[verifier] = slices.MinFunc(order[:CountSuppliers(len(order))], func(a, b protocol.ExecutorRoute) int {
+			return cmp.Compare(getCost(a), getCost(b))
+		})
+		shares[chosen[verifier].Executor]++
+	}
+	return chosen
 }

@@ -108,11 +108,11 @@ func (a *Aggregator) ListSilent() bitmap.Bitmap { return a.assessment.silent }
 
 // ChooseSuppliers returns the Suppliers of a result that the executors in ready have offered.
 func (a *Aggregator) ChooseSuppliers(ready bitmap.Bitmap) []protocol.ExecutorRoute {
-	suppliers := make([]protocol.ExecutorRoute, len(a.roster.records))
+	routes := make([][]protocol.ExecutorRoute, len(a.roster.records))
 	for verifier, record := range a.roster.records {
-		suppliers[verifier] = scheduling.ChooseSupplier(record.routes, ready)
+		routes[verifier] = record.routes
 	}
-	return suppliers
+	return scheduling.ChooseSuppliers(routes, ready)
 }
 
 // AddResult starts to collect the approvals of drawn, which has chunks.
