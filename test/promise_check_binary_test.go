@@ -23,24 +23,32 @@ const (
 	scaledNonceRetention                             = 10 * time.Second
 )
 
+// sourcePatch replaces the matches of the regular expression pattern in the source file with path.
+type sourcePatch struct{ path, pattern, replacement string }
+
+func patchConstant(path, name string, value int64) sourcePatch {
+	return sourcePatch{path, name + ` += [0-9_]+\n`, fmt.Sprintf("%s = %d\n", name, value)}
+}
+
 // buildScaledBinary returns a binary that differs only in two constants, which a short run would never reach.
 var buildScaledBinary = sync.OnceValues(func() (string, error) {
-	outputPath, replacements := binaryPath+"-scaled", map[string]string{}
-	for _, constant := range []struct {
-		path, name string
-		value      int64
-	}{
-		{"../internal/ledger/contract/nonces.go", "NonceRetentionMs", scaledNonceRetention.Milliseconds()},
-		{"../internal/market/index/index.go", "maxSegmentHeights", scaledIndexSegmentHeights},
-	} {
-		sourcePath, pathErr := filepath.Abs(constant.path)
+	return buildPatchedBinary("scaled",
+		patchConstant("../internal/ledger/contract/nonces.go", "NonceRetentionMs", scaledNonceRetention.Milliseconds()),
+		patchConstant("../internal/market/index/index.go", "maxSegmentHeights", scaledIndexSegmentHeights))
+})
+
+// buildPatchedBinary returns the path of a binary with patches, each for another file.
+func buildPatchedBinary(name string, patches ...sourcePatch) (string, error) {
+	outputPath, replacements := binaryPath+"-"+name, map[string]string{}
+	for _, patch := range patches {
+		sourcePath, pathErr := filepath.Abs(patch.path)
 		source, err := os.ReadFile(sourcePath)
-		definition := regexp.MustCompile(constant.name + ` += [0-9_]+\n`)
-		if !definition.Match(source) {
-			return "", errors.Join(fmt.Errorf("%s does not define %s", constant.path, constant.name), pathErr, err)
+		pattern := regexp.MustCompile(patch.pattern)
+		if !pattern.Match(source) {
+			return "", errors.Join(fmt.Errorf("%s has no match of %s", patch.path, patch.pattern), pathErr, err)
 		}
 		replacements[sourcePath] = outputPath + "-" + filepath.Base(sourcePath)
-		if err := os.WriteFile(replacements[sourcePath], definition.ReplaceAll(source, fmt.Appendf(nil, "%s = %d\n", constant.name, constant.value)), 0o600); err != nil {
+		if err := os.WriteFile(replacements[sourcePath], pattern.ReplaceAllLiteral(source, []byte(patch.replacement)), 0o600); err != nil {
 			return "", err
 		}
 	}
@@ -52,7 +60,7 @@ var buildScaledBinary = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("build %s: %w\n%s", outputPath, err, output)
 	}
 	return outputPath, nil
-})
+}
 
 func (s *scenario) selectScaledBinary() {
 	var err error
