@@ -14,8 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const oldDiskReason = "empty or old disk"
-
 func (n *network) killAllNodes() { n.killNodes(slices.Sorted(maps.Keys(n.running))...) }
 
 // replaceBackups copies the data of names, which must be stopped.
@@ -90,7 +88,6 @@ func (n *network) restoreAndRecover(r restoration) {
 	n.killAllNodes()
 	n.restoreBackups(".", restored...)
 	n.startNodes(excludeNodes(r.offline)...)
-	n.waitForReadiness(oldDiskReason, r.lost...)
 	n.waitForReadiness("that answered has", slices.Concat(r.lost, r.lagging)...)
 	require.Zero(n.T, n.sumMetric("remint_consensus_views_total", slices.Concat(r.lost, r.lagging)...))
 	n.recoverConsensusNodes(r.lost...)

@@ -58,7 +58,11 @@ func (n *Node) GetProgress() *outage.Progress {
 	tip := n.chain.GetTip()
 	progress := &outage.Progress{
 		Epoch: n.committee.Epoch, Tip: *tip, SealedHeight: n.sealer.GetLatestSeal().Header.Height,
-		AwaitedRole: n.sealer.FindAwaitedRole(), IsFollowing: n.checkVoting() == nil && n.getTipAge() <= maxReadyTipAge,
+		AwaitedRole: n.sealer.FindAwaitedRole(),
+		IsVoting:    n.checkVoting() == nil, HasRecentTip: n.getTipAge() <= maxReadyTipAge,
+	}
+	if progress.SealedHeight >= n.syncs.GetCopiedHeight() {
+		progress.AwaitedRole = peer.Executor
 	}
 	progress.Absent[peer.Consensus] = n.presence.listAbsent()
 	progress.Absent[peer.Verifier] = tip.ChainState.ConvictedVerifiers

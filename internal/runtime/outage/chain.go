@@ -28,8 +28,8 @@ type Progress struct {
 	// Absent holds the consensus nodes that do not vote, the executors that do not follow the chain, and the convicted
 	// nodes.
 	Absent Absences
-	// IsFollowing is true if the node votes and has a recent tip.
-	IsFollowing bool
+	// IsVoting is true if the node casts every kind of vote, and HasRecentTip if it is neither cut off nor in a stall.
+	IsVoting, HasRecentTip bool
 }
 
 // counterTracker records when a counter last changed.
@@ -62,8 +62,9 @@ func (d *chainDetector) findStalls(ctx context.Context, p prober, progress *Prog
 	if isOrderingStalled || isSealingStalled {
 		faultBound := p.committee.GetFaultBound(peer.Consensus)
 		missing := p.listMissing(ctx, peer.Consensus, nil)
-		if len(missing) <= faultBound {
+		if len(missing) <= faultBound && progress.IsVoting {
 			// The nodes that are down do not explain the stall. One that abstains, or whose clock is slow, answers a probe.
+			// While this node waits in a rejoin, the others probably wait for the same nodes.
 			missing = slices.Collect(progress.Absent[peer.Consensus].Union(bitmap.New(missing...)).All())
 		}
 		lacksQuorum := len(missing) > faultBound

@@ -194,7 +194,7 @@ func (m *Monitor) observeAbsences(committee *protocol.Committee, progress *Progr
 	if progress == nil || progress.Epoch != committee.Epoch {
 		return
 	}
-	if !progress.IsFollowing {
+	if !progress.IsVoting || !progress.HasRecentTip {
 		// A node that is cut off or catching up would name the others.
 		m.publishChange(committee, func(r *report) { r.Absent = nil })
 		return

@@ -94,7 +94,7 @@ func (n *testNetwork) getProgress(role peer.Role) *Progress {
 	return &Progress{
 		Tip:          protocol.BlockHeader{Height: getCounter(&n.isOrderingStopped, 2), OrderedTransactions: getCounter(&n.isIdle, 0)},
 		SealedHeight: getCounter(&n.isSealingStopped, 1), AwaitedRole: n.awaitedRole,
-		Absent: *cmp.Or(n.observed.Load(), &Absences{}), IsFollowing: true,
+		Absent: *cmp.Or(n.observed.Load(), &Absences{}), IsVoting: true, HasRecentTip: true,
 	}
 }
 
