@@ -45,10 +45,11 @@ func OpenTipCopy(env node.Env, store storage.Store, getSeal func() protocol.Seal
 	return c, nil
 }
 
-// SaveTip syncs the verified header if it is higher than the stored one. An epoch's first block has no finalization,
-// and is ignored.
+// SaveTip syncs the verified header if it is later than the stored one. A lower one with a later seal is, because a
+// recovery can replace unsealed blocks. An epoch's first block has no finalization, and is ignored.
 func (c *TipCopy) SaveTip(header *protocol.BlockHeader, finalization protocol.QuorumSignature) {
-	if header.View > 0 && header.Height > c.tip.GetHeight() {
+	isLater := c.tip == nil || header.Height > c.tip.Header.Height || header.ChainState.SealedHeight > c.tip.Header.ChainState.SealedHeight
+	if header.View > 0 && isLater {
 		c.persistTip(&Tip{*header, finalization}, &storage.Batch{}, nil)
 	}
 }

@@ -99,6 +99,14 @@ func TestProcedureKeepsTheSealThatOnlyAClientHolds(t *testing.T) {
 		members, intactCount := s.shuffleMembers(peer.Consensus), s.random.IntN(s.committee.GetFaultBound(peer.Consensus)+1)
 		crashMembers(members[:intactCount])
 		s.waitForSeals(1 + s.random.Uint64N(8))
+		deliverBlocks := func() {}
+		if s.random.IntN(2) == 0 {
+			// Executors go on to sign blocks whose finalization they never learn.
+			deliverBlocks = s.dropMessages(new(protocol.FinalizedBlocks).Spec().Type)
+			s.runFor(time.Second)
+		}
+		crashMembers(s.members)
+		deliverBlocks()
 		s.resumeOrderingAfterFullStop(members[intactCount:])
 		s.waitUntilReady(members...)
 	})
