@@ -83,12 +83,14 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | Entry | Decision | Replaced |
 |---|---|---|
 | [recovery](recovery.md) | After a fault, probe with the lowest height instead of waiting for backoffs | |
-| [lost-disks](lost-disks.md) | Resume sealing by keeping heights, and ordering by the operators' count of intact nodes | |
+| [lost-disks](lost-disks.md) | Resume sealing by keeping heights, and ordering by the operators' count of intact nodes | The check of seals: [restored-disks](restored-disks.md) |
+| [restored-disks](restored-disks.md) | Let executors sync each block before its seal, and compare every cold start with their copies | |
 | [lost-stores](lost-stores.md) | Detect a lost store by a sync count and its witness file | |
 | [outage-diagnosis](outage-diagnosis.md) | Let consensus nodes probe on a stall, and the others poll them | |
+| [absent-nodes](absent-nodes.md) | Let a joiner vote at once, reshare without a declared absent holder, and fail readiness at f absent nodes | |
 | [ceremony](ceremony.md) | Generate the seal key in Pedersen rounds through a shared directory | For resharing: [resharing](resharing.md) |
 | [epochs](epochs.md) | End an epoch at a sealed, empty block, and restart the role | |
-| [resharing](resharing.md) | Reshare through the running nodes, with verifiable accusations | |
+| [resharing](resharing.md) | Reshare through the running nodes, with verifiable accusations | Absent holders: [absent-nodes](absent-nodes.md) |
 | [address-changes](address-changes.md) | Sign the epoch that a move starts | |
 | [rules-versions](rules-versions.md) | Let each epoch name its rules | |
 | [upgrade](upgrade.md) | Refuse peers of another protocol version | Coordinated restarts: [staged-upgrades](staged-upgrades.md) |

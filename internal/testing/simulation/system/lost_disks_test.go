@@ -220,7 +220,7 @@ func (s diskScenario) permitNullifyWithoutFinalization(signers map[peer.ID]bool)
 	})
 }
 
-// forgetUnrecordedViews makes the checker forget the votes, draws and finalizations above the last view
+// forgetUnrecordedViews makes the checker forget the Finalize votes, draws and finalizations above the last view
 // in which an intact node voted Finalize. It does nothing unless lost is a quorum, and never forgets a sealed block.
 func (s diskScenario) forgetUnrecordedViews(lost map[peer.ID]bool) {
 	if len(lost) < s.committee.GetQuorum() {
@@ -233,9 +233,8 @@ func (s diskScenario) forgetUnrecordedViews(lost map[peer.ID]bool) {
 		}
 	}
 	isUnrecorded := func(blockID protocol.Hash) bool { return c.blocks[blockID].Header.View > recordedView }
-	maps.DeleteFunc(c.signed, func(slot signingSlot, _ protocol.Hash) bool {
-		isOrderingVote := strings.HasPrefix(slot.kind, "notarize") || strings.HasPrefix(slot.kind, "finalize")
-		return isOrderingVote && lost[slot.signer] && slot.number > recordedView
+	maps.DeleteFunc(c.signed, func(slot signingSlot, blockID protocol.Hash) bool {
+		return isFinalizeVote(slot, blockID) && isUnrecorded(blockID)
 	})
 	maps.DeleteFunc(c.draws.blockIDs, func(_ uint64, blockID protocol.Hash) bool { return isUnrecorded(blockID) })
 	for height := len(c.chain) - 1; height >= len(c.sealed) && isUnrecorded(c.chain[height]); height-- {

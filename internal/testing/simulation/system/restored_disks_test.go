@@ -101,9 +101,11 @@ func TestProcedureKeepsTheSealThatOnlyAClientHolds(t *testing.T) {
 		s.waitForSeals(1 + s.random.Uint64N(8))
 		deliverBlocks := func() {}
 		if s.random.IntN(2) == 0 {
-			// Executors go on to sign blocks whose finalization they never learn.
+			// Executors go on to sign blocks whose finalization they never learn. The blocks are few enough that the
+			// abstention of the emptied nodes covers their views.
 			deliverBlocks = s.dropMessages(new(protocol.FinalizedBlocks).Spec().Type)
-			s.runFor(time.Second)
+			expected := len(s.checker.chain) + 6
+			s.waitUntil("further blocks are finalized", func() bool { return len(s.checker.chain) >= expected })
 		}
 		crashMembers(s.members)
 		deliverBlocks()
