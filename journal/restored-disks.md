@@ -84,6 +84,9 @@ Resuming ordering without the flag was rejected again: it can replace finalized 
 The notice needs a finalization, a sync and two message delays. The seal of a block with chunks needs the draw and four more. In the model of
 the drop day, which is a hypothesis and not a measurement of machines, with and without the copy and the wait:
 
-MODEL_TABLE
+| p50 / p99 of the wait in ms, seeds 1 to 3 | Without | With |
+|---|---|---|
+| R, three sites, 2,000 tx/s | 400 / 513, 388 / 462, 393 / 477 | 398 / 521, 387 / 465, 395 / 476 |
+| W, six regions, 2,000 tx/s | 641 / 740, 637 / 757, 636 / 736 | 639 / 740, 640 / 742, 638 / 729 |
 
 Each executor makes one more sync and sends about 9 small messages per block, and each collector one sync per second.
