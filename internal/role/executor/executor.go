@@ -94,7 +94,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 		return nil, err
 	}
 	e.chainCopy, err = chaincopy.OpenBlockCopy(env, chaincopy.BlockCopyConfig{
-		Committee: config.Committee, GetSeal: e.primary.GetSeal, GetSealedHeight: e.primary.GetSettledHeight,
+		Committee: config.Committee, GetSeal: e.primary.GetSeal, GetSealedHeight: e.primary.GetNetworkHeight,
 	})
 	if err != nil {
 		return nil, err

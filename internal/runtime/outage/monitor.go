@@ -137,13 +137,7 @@ func (m *Monitor) checkNetwork(ctx context.Context) time.Duration {
 	if progress != nil {
 		findings = m.detector.findStalls(ctx, p, progress)
 	} else {
-		sample := p.fetchSample(ctx)
-		if len(m.previous) > 0 || sample == nil {
-			findings = p.pollConsensus(ctx)
-		}
-		if sample != nil && !sample.Absent.isEmpty() || !m.published.Load().Absent.isEmpty() {
-			m.pollAbsences(ctx, p)
-		}
+		findings = m.pollNetwork(ctx, p)
 	}
 	if ctx.Err() != nil {
 		return m.computeInterval() // The cancellation has failed the queries.
@@ -159,6 +153,25 @@ func (m *Monitor) checkNetwork(ctx context.Context) time.Duration {
 		return confirmationDelay
 	}
 	return m.computeInterval()
+}
+
+// pollNetwork returns the findings of the consensus nodes, and updates the absences.
+func (m *Monitor) pollNetwork(ctx context.Context, p prober) (findings []finding) {
+	var sample *report
+	if len(m.previous) == 0 {
+		sample = p.fetchSample(ctx)
+	}
+	if sample == nil {
+		findings = p.pollConsensus(ctx)
+	}
+	switch {
+	case slices.ContainsFunc(findings, func(f finding) bool { return f.stallCause == causeOrdering }):
+		// Without a recent tip, no consensus node reports absences, and the last ones would stay.
+		m.publishChange(p.committee, func(r *report) { r.Absent = nil })
+	case sample == nil || !sample.Absent.isEmpty() || !m.published.Load().Absent.isEmpty():
+		m.pollAbsences(ctx, p)
+	}
+	return findings
 }
 
 // pollAbsences keeps the last result if no consensus node answers. A gateway asks all, because it informs the operators.

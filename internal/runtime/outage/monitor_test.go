@@ -222,6 +222,19 @@ func TestReadinessFailsAtTheFaultBound(t *testing.T) {
 	})
 }
 
+func TestOrderingStallEndsTheReportOfAbsences(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startTestNetwork(t, peer.Verifier, 7)
+		n.observed.Store(&Absences{peer.Executor: bitmap.New(0)})
+		time.Sleep(15 * time.Second)
+		require.Equal(t, []string{"executor-0"}, n.listAbsentNames("gateway-0"))
+		n.replaceAnswers(peer.Consensus, 64, nil)
+		time.Sleep(15 * time.Second)
+		require.Empty(t, n.listAbsentNames("gateway-0"))
+		require.Equal(t, []string{"ordering is stalled: 64 of 64 consensus nodes are missing"}, n.listMessages("gateway-0"))
+	})
+}
+
 // The node has shared the draw, so it awaits verifiers, but too few others share it.
 func TestSealingWithoutAVotingQuorumAwaitsConsensus(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
