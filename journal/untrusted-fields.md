@@ -18,7 +18,13 @@ payload no longer matches its hash. A review's mutator of whole fields found it 
 A test compares the mutated types with every `wire.MessageSpec` in the source, so a type that no simulated node registers
 fails it. With the new check removed, seed 16 finds the panic again. The first 400 seeds with the check found no other panic.
 
-Two findings were not defects. A `Job` with a work of 2^63 occupies its worker for good, but a worker belongs to its executor's
+A mutation invalidates the signatures that cover it, but a Byzantine node can sign anything. The first version signed results again, and no
+other message. In the signature double, the Byzantine members now have wildcard keys, whose signature is the same for every message. That covers
+votes, approvals and any later signed type.
+
+The one "wrong result" that a sweep reported came from the checker, which had kept a mutated batch under the header of the real one.
+
+Two further findings were not defects. A `Job` with a work of 2^63 occupies its worker for good, but a worker belongs to its executor's
 operator, so the simulation drops such jobs. A faulty member that stays can withhold its confirmation of a resharing.
 
 ## Message type numbers

@@ -23,7 +23,36 @@ func init() {
 }
 
 // PublicKey is the secret scalar itself. The zero value verifies no signature.
-type PublicKey struct{ scalar uint64 }
+type PublicKey struct {
+	scalar uint64
+	// offset is the sum of the wildcard keys in an aggregate, which scalar then omits.
+	offset uint64
+}
+
+// wildcardScalars holds the arguments of SetWildcardKeys.
+var wildcardScalars []uint64
+
+// SetWildcardKeys selects the keys whose signature is the same for every message, so that a test can alter a
+// Byzantine node's message without signing it again. It is not safe for concurrent use.
+func SetWildcardKeys(keys ...*PublicKey) {
+	wildcardScalars = nil
+	for _, key := range keys {
+		wildcardScalars = append(wildcardScalars, key.scalar)
+	}
+}
+
+// getTerms returns the factor of a message's hash in a signature, and the constant that is added to it.
+func (k *PublicKey) getTerms() (factor, offset uint64) {
+	if slices.Contains(wildcardScalars, k.scalar) {
+		return 0, k.scalar + k.offset
+	}
+	return k.scalar, k.offset
+}
+
+func (k *PublicKey) signHash(hash uint64) Signature {
+	factor, offset := k.getTerms()
+	return encodeSignature(factor*hash + offset)
+}
 
 // PrivateKey is a signing key or a share of a threshold key.
 type PrivateKey struct{ PublicKey }
@@ -53,11 +82,13 @@ func (k *PublicKey) UnmarshalText(text []byte) error {
 }
 
 func (k *PublicKey) computeSignature(message []byte) Signature {
-	return encodeSignature(k.scalar * hashToScalar(message))
+	return k.signHash(hashToScalar(message))
 }
 
 // NewPrivateKey derives a key from seed.
-func NewPrivateKey(seed [32]byte) *PrivateKey { return &PrivateKey{PublicKey{hashToScalar(seed[:])}} }
+func NewPrivateKey(seed [32]byte) *PrivateKey {
+	return &PrivateKey{PublicKey{scalar: hashToScalar(seed[:])}}
+}
 
 // Public returns the public key.
 func (k *PrivateKey) Public() *PublicKey { return &k.PublicKey }
@@ -83,7 +114,7 @@ func Verify(key *PublicKey, message []byte, signature Signature) bool {
 }
 
 func isSignedBy(key *PublicKey, message []byte, signature Signature) bool {
-	return key != nil && key.scalar != 0 && signature == key.computeSignature(message)
+	return key != nil && *key != PublicKey{} && signature == key.computeSignature(message)
 }
 
 func countPairings(messageCount int) {
@@ -106,7 +137,8 @@ func AggregateKeys(keys []*PublicKey) *PublicKey {
 	meter.Count(meter.PointAddition, len(keys))
 	sum := &PublicKey{}
 	for _, key := range keys {
-		sum.scalar += key.scalar
+		factor, offset := key.getTerms()
+		sum.scalar, sum.offset = sum.scalar+factor, sum.offset+offset
 	}
 	return sum
 }
@@ -131,7 +163,7 @@ func AggregateValid(keys []*PublicKey, message []byte, shares []Share) (aggregat
 	shares, invalid = normalizeShares(keys, shares)
 	hash := hashToScalar(message)
 	aggregate, signers = Aggregate(slices.DeleteFunc(shares, func(share Share) bool {
-		isInvalid := share.Signature != encodeSignature(keys[share.Index].scalar*hash)
+		isInvalid := share.Signature != keys[share.Index].signHash(hash)
 		if isInvalid {
 			invalid = append(invalid, share.Index)
 		}

@@ -17,7 +17,16 @@ func init() {
 	}
 }
 
+// wildcardKeys holds the arguments of SetWildcardKeys.
+var wildcardKeys []PublicKey
+
+// SetWildcardKeys is that of package bls.
+func SetWildcardKeys(keys ...PublicKey) { wildcardKeys = keys }
+
 func computeSignature(key PublicKey, message []byte) Signature {
+	if slices.Contains(wildcardKeys, key) {
+		message = nil
+	}
 	digest := sha256.Sum256(append(append(make([]byte, 0, 256), key[:]...), message...))
 	return Signature(append(digest[:], digest[:]...))
 }

@@ -235,6 +235,10 @@ func (r *run) addJoiningMember(role peer.Role) protocol.Entry {
 	}
 	r.checker.idsByKey[entry.NodeKey] = id
 	r.addMember(id, m, identities[peer.ID{Role: role}])
+	if m.identity.VoteKey != nil {
+		// addMember may have made it a wildcard key.
+		entry.Possession = m.identity.VoteKey.ProvePossession()
+	}
 	return entry
 }
 

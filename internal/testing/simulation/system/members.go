@@ -183,6 +183,10 @@ func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 		r.checker.draws.faulty.Set(id.Index)
 	}
 	m.identity, m.committee = identity, r.checker.committee
+	if r.mutator != nil && m.behavior != "" && !r.isCollusion {
+		r.wildcardIdentities = append(r.wildcardIdentities, identity)
+		setWildcardKeys(r.wildcardIdentities)
+	}
 	startRole := func(env node.Env, config roles.Config) (running roles.Running, err error) {
 		env = observedEnv{env, id, config.Committee.Epoch, m, r.checker}
 		if m.behavior == "" || m.behavior == fieldMutation {

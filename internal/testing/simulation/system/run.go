@@ -73,6 +73,8 @@ type run struct {
 	windowTransactions uint64
 	// mutator, if not nil, forges messages of the Byzantine members.
 	mutator *mutator.Mutator
+	// wildcardIdentities holds the keys of the Byzantine members, which sign every mutation.
+	wildcardIdentities []protocol.Identity
 	// workers holds the worker of each executor with the behaviour fieldMutation.
 	workers map[peer.ID]*simulation.Node
 
@@ -97,6 +99,9 @@ func runScenario(seed uint64, log io.Writer, scenario func(*run) error, options 
 	}
 	startedAt := r.world.Now()
 	defer func() {
+		if r.mutator != nil {
+			setWildcardKeys(nil)
+		}
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
