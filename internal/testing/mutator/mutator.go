@@ -18,8 +18,13 @@ import (
 	"github.com/remint/remint/internal/wire/mutation"
 )
 
-// forgeryInterval is the time between two forged messages to one receiver.
-const forgeryInterval = 20 * time.Millisecond
+const (
+	// forgeryInterval is the time between two forged messages to one receiver.
+	forgeryInterval = 20 * time.Millisecond
+	// maxMutations bounds the mutated messages to one receiver in that time. Their number would otherwise double with
+	// each exchange in which a reply can be mutated into a request.
+	maxMutations = 32
+)
 
 // Config configures a Mutator.
 type Config struct {
@@ -77,6 +82,8 @@ type receiver struct {
 	node.Env
 	mutator *Mutator
 	routes  []node.Route
+	// mutationCount is the number of mutations in this forgeryInterval.
+	mutationCount int
 }
 
 // Register implements node.Env.
@@ -94,9 +101,11 @@ func (r *receiver) Register(route node.Route) {
 func (r *receiver) precedeMessage(route *node.Route, sender peer.ID, message node.Message) {
 	m, encoding := r.mutator, wire.Encode(message)
 	m.samples[route.Spec.Type] = encoding
-	if !m.isSelected(route.Spec.Type) || !slices.Contains(m.config.ListFaulty(r.Self()), sender) {
+	isSelected := r.mutationCount < maxMutations && m.isSelected(route.Spec.Type)
+	if !isSelected || !slices.Contains(m.config.ListFaulty(r.Self()), sender) {
 		return
 	}
+	r.mutationCount++
 	random := m.config.Random
 	// All recipients of half of the messages get the same mutation, which a quorum can then accept.
 	checksum := uint64(crc32.ChecksumIEEE(encoding))
@@ -108,6 +117,7 @@ func (r *receiver) precedeMessage(route *node.Route, sender peer.ID, message nod
 
 // deliverForgery delivers a mutation of the latest message of a random route, or of its zero value.
 func (r *receiver) deliverForgery() {
+	r.mutationCount = 0
 	if len(r.routes) == 0 {
 		return
 	}
