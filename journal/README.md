@@ -53,10 +53,11 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [sealing](sealing.md) | Draw and seal with one threshold signature each | Widening: [scheduling](scheduling.md) |
 | [early-draw](early-draw.md) | Release the draw share with the Finalize vote | |
 | [draw-budget](draw-budget.md) | Bound the draws per block and per executor | |
-| [scheduling](scheduling.md) | Schedule verifiers from their reported capacity | Skips and timeouts: [deadlines](deadlines.md) |
-| [deadlines](deadlines.md) | Let a verifier decline what it would answer late | |
-| [draw-to-receipt](draw-to-receipt.md) | Push to slow verifiers first, ask spare ones in bursts, and omit the slowest | |
-| [byzantine-mix](byzantine-mix.md) | Prefetch withheld batches, score declines, and batch the votes on challenges | |
+| [scheduling](scheduling.md) | Schedule verifiers from their reported capacity | [executor-aggregation](executor-aggregation.md) |
+| [deadlines](deadlines.md) | Let a verifier decline what it would answer late | [executor-aggregation](executor-aggregation.md) |
+| [draw-to-receipt](draw-to-receipt.md) | Push to slow verifiers first, ask spare ones in bursts, and omit the slowest | [executor-aggregation](executor-aggregation.md) |
+| [byzantine-mix](byzantine-mix.md) | Prefetch withheld batches, score declines, and batch the votes on challenges | Declines: [executor-aggregation](executor-aggregation.md) |
+| [executor-aggregation](executor-aggregation.md) | Collect approvals at every executor, with one demoted set, one hedge and one miss score | |
 | [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
 | [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |
 | [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | |

@@ -34,7 +34,7 @@ func delayProposals(env node.Env, committee *protocol.Committee, reportFault fun
 }
 
 // withholdSealing returns an Env that only orders and reports its status, so that the node seems healthy.
-// It sends no share, no block or seal to a subscriber, and nothing as an aggregator.
+// It sends no share, no block or seal to a subscriber, and no seal that it combines.
 func withholdSealing(env node.Env, reportFault func()) node.Env {
 	return node.FilterMessages(env, func(message node.Message, recipients []peer.ID) node.Message {
 		_, isStatus := message.(*protocol.ChainStatus)
