@@ -66,7 +66,7 @@ func (e *estimator) computeLimit() int {
 // recordSeals takes the transactions that the network sealed in elapsed, after which transactions wait for age.
 func (e *estimator) recordSeals(elapsed time.Duration, sealedCount int, age time.Duration) {
 	increase := float64(sealedCount) / queueingTarget.Seconds()
-	e.networkRate = e.networkRate*math.Exp(-elapsed.Seconds()/queueingTarget.Seconds()) + increase
+	e.networkRate = e.networkRate*computeDecay(elapsed, queueingTarget) + increase
 	if sealedCount > 0 && e.isNormal(age) {
 		// The average is half of increase too high just after a seal.
 		e.normalRate = max(e.normalRate, e.networkRate-increase/2)
@@ -85,14 +85,14 @@ func (e *estimator) recordSeals(elapsed time.Duration, sealedCount int, age time
 func (e *estimator) forgetStall() { e.deficit, e.stallTime = 0, 0 }
 
 // computeDecay bounds elapsed, because the time of a stall or of an idle gateway makes nothing obsolete.
-func computeDecay(elapsed time.Duration) float64 {
-	return math.Exp(-min(elapsed, queueingTarget).Seconds() / memory.Seconds())
+func computeDecay(elapsed, timeConstant time.Duration) float64 {
+	return math.Exp(-min(elapsed, queueingTarget).Seconds() / timeConstant.Seconds())
 }
 
 // recordSample takes the sample of the oldest of sealedCount transactions, elapsed after the previous one.
 func (e *estimator) recordSample(s sample, sealedCount int, elapsed time.Duration) {
 	e.lastWait = s.wait
-	decay := computeDecay(elapsed)
+	decay := computeDecay(elapsed, memory)
 	rate := float64(s.ownCount) / s.interval.Seconds()
 	// A wait within the target may only show a lack of demand. Longer ones move the rate half of the way to their
 	// samples in each round trip.
@@ -100,8 +100,9 @@ func (e *estimator) recordSample(s sample, sealedCount int, elapsed time.Duratio
 		e.rate += (rate - e.rate) * float64(sealedCount) / float64(s.ownCount) / 2
 	}
 	e.rate = max(e.rate*decay, rate)
-	if e.isNormal(s.wait) {
-		e.normalRate *= decay
+	// Only a wait that shows no stall at all proves that the load has fallen.
+	if s.wait < e.latency+congestionTime/4 {
+		e.normalRate *= computeDecay(elapsed, maxWait)
 	}
 	e.updateLatency(s, decay)
 }
