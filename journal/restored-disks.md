@@ -89,4 +89,8 @@ the drop day, which is a hypothesis and not a measurement of machines, with and 
 | R, three sites, 2,000 tx/s | 400 / 513, 388 / 462, 393 / 477 | 398 / 521, 387 / 465, 395 / 476 |
 | W, six regions, 2,000 tx/s | 641 / 740, 637 / 757, 636 / 736 | 639 / 740, 640 / 742, 638 / 729 |
 
+With a quarter of network A silent, the mean from approval to seal, which is the only stage that can wait, was 73 and 71 ms without and
+72 and 77 ms with it (seeds 1 and 2). The p99 of the whole wait was 1,255 and 1,369 ms without, and 1,131 and 1,619 ms with it. That difference
+lay between the draw and the approval, where the verifiers are saturated, and two seeds do not show whether it is noise.
+
 Each executor makes one more sync and sends about 9 small messages per block, and each collector one sync per second.

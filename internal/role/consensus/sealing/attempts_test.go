@@ -50,7 +50,7 @@ func TestVoidsRenewAttemptsOnlyAtTheLowestHeight(t *testing.T) {
 	startedAt := n.world.Now()
 	n.waitUntilSealed()
 	t.Logf("drawCount=%d, and the backlog was sealed in %s", drawCount, n.world.Now().Sub(startedAt))
-	if count := n.sealers[0].commitments.CountUnsealedAttempts; count(0) != drawCount || count(9) != drawCount {
+	if count := n.sealers[0].table.commitments.CountUnsealedAttempts; count(0) != drawCount || count(9) != drawCount {
 		t.Errorf("%d and %d unsealed attempts, expected %d for each signer", count(0), count(9), drawCount)
 	}
 }
@@ -60,7 +60,7 @@ func TestExhaustedAttemptsWaitForTheRefund(t *testing.T) {
 	n := newTestNetwork(t, networkOptions{consensusCount: 1})
 	for offset := range uint64(safety.MaxUnsealedAttempts) {
 		header := protocol.ResultHeader{Height: 1<<20 + offset}
-		n.sealers[0].commitments.RestoreAttempts(&safety.AttemptRecord{Header: header, Executors: bitmap.New(0, 1, 2, 3)})
+		n.sealers[0].table.commitments.RestoreAttempts(&safety.AttemptRecord{Header: header, Executors: bitmap.New(0, 1, 2, 3)})
 	}
 	shares := recordMessages[*protocol.DrawShare](n)
 	n.runBlocks(3, 1)

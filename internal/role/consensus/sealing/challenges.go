@@ -39,12 +39,6 @@ type queuedChallenge struct {
 	challenge *protocol.Challenge
 }
 
-// refutableResults is all that a challengeQueue can do with the results of a Sealer.
-type refutableResults interface {
-	isRefuted(height uint64, resultID protocol.Hash) bool
-	refuteResult(height uint64, key chunkKey)
-}
-
 // challengeQueue decides challenges one at a time, with at most half of one core. Nothing waits
 // for it: an open challenge delays no share, vote or seal.
 type challengeQueue struct {
@@ -52,7 +46,9 @@ type challengeQueue struct {
 	*chainPosition
 	decisions   *decisionPool
 	application execution.Application
-	results     refutableResults
+	disputes    *disputeRules
+	// onWrongChunk is called with each verdict that a chunk at height is wrong.
+	onWrongChunk func(height uint64, key chunkKey)
 	// verifyChunk is execution.VerifyChunk, except in tests.
 	verifyChunk func(execution.Application, *protocol.Committee, *protocol.ResultHeader, *protocol.Chunk, []byte) (protocol.Hash, error)
 
@@ -63,9 +59,12 @@ type challengeQueue struct {
 	verdicts     *cache.FIFO[chunkKey, verdict]
 }
 
-func newChallengeQueue(local *localNode, chain *chainPosition, decisions *decisionPool, application execution.Application, results refutableResults) *challengeQueue {
+func newChallengeQueue(
+	disputes *disputeRules, decisions *decisionPool, application execution.Application, onWrongChunk func(uint64, chunkKey),
+) *challengeQueue {
 	q := &challengeQueue{
-		localNode: local, chainPosition: chain, decisions: decisions, application: application, results: results, verifyChunk: execution.VerifyChunk,
+		localNode: disputes.localNode, chainPosition: &disputes.chainPosition, disputes: disputes, decisions: decisions,
+		onWrongChunk: onWrongChunk, application: application, verifyChunk: execution.VerifyChunk,
 		senderCounts: map[peer.ID]int{}, verdicts: cache.NewFIFO[chunkKey, verdict](maxVerdicts),
 	}
 	node.Handle(q.env, q.handleChallenge, peer.Verifier, peer.Consensus)
@@ -103,7 +102,7 @@ func (q *challengeQueue) isOpen(entry queuedChallenge) bool {
 		return false
 	}
 	// One wrong chunk refutes a result. Forwarded ones are still executed, to convict their approvers.
-	return entry.sender.Role == peer.Consensus || !q.results.isRefuted(entry.challenge.Ticket.Header.Height, entry.key.resultID)
+	return entry.sender.Role == peer.Consensus || !q.disputes.isRefuted(entry.challenge.Ticket.Header.Height, entry.key.resultID)
 }
 
 // lacksData reports whether entry was forwarded without its data, and this node has no verdict that replaces it.
@@ -170,26 +169,6 @@ func (q *challengeQueue) applyVerdict(entry queuedChallenge, outcome verdict) {
 	if outcome == verdictCorrect {
 		q.decisions.voteToConvict(protocol.ConvictFalseChallenge, entry.challenge.Challenger.Index)
 	} else {
-		q.results.refuteResult(entry.challenge.Ticket.Header.Height, entry.key)
+		q.onWrongChunk(entry.challenge.Ticket.Header.Height, entry.key)
 	}
-}
-
-func (s *Sealer) isRefuted(height uint64, resultID protocol.Hash) bool {
-	state := s.heights[height]
-	return state != nil && slices.Contains(state.refuted, resultID)
-}
-
-// refuteResult bars a result with a wrong chunk, and thereby its descendants, from being sealed.
-func (s *Sealer) refuteResult(height uint64, key chunkKey) {
-	state := s.getHeight(height)
-	if state == nil || slices.Contains(state.refuted, key.resultID) {
-		return
-	}
-	s.env.Logger().Info("challenge refuted a result", "height", height, "result", key.resultID.String(), "chunk", key.chunkIndex)
-	state.refuted = append(state.refuted, key.resultID)
-	s.env.Persist(s.store, s.makeHeightBatch(state, kindRefutation, key.resultID, &key.resultID), nil)
-	if r := state.findResult(key.resultID); r != nil {
-		s.convictSigners(r)
-	}
-	s.advanceHeights()
 }

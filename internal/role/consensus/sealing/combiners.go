@@ -17,9 +17,7 @@ type receivedSeal struct {
 
 // combiner obtains the seal signature of each height, from a quorum of votes or from another node.
 type combiner struct {
-	*localNode
-	// getHeight is Sealer.getHeight.
-	getHeight func(height uint64) *heightState
+	*heightTable
 	// getCopiedHeight is that of Config, and deferred holds the result with a quorum of votes at each height above it.
 	getCopiedHeight func() uint64
 	deferred        map[uint64]protocol.Hash

@@ -126,6 +126,12 @@ func (p *decisionPool) voteToConvict(kind protocol.DecisionKind, index int) {
 	p.castVote(protocol.Decision{Kind: kind, Index: index})
 }
 
+func (p *decisionPool) castVotes(decisions []protocol.Decision) {
+	for _, decision := range decisions {
+		p.castVote(decision)
+	}
+}
+
 // castVote signs decision, once. Only attestVoid may decide on a VoidBatch, and it stores that.
 func (p *decisionPool) castVote(decision protocol.Decision) {
 	if !p.isUndecided(decision) || p.hasVoted(decision) {

@@ -29,6 +29,12 @@
 // forwarded. Executors send wrong tags in a TagAccusation after the seal. A node
 // also joins any conviction that f+1 nodes voted for.
 //
+// # Components
+//
+// Sealer passes events to three components that share a heightTable: resultTracker decides which results are live,
+// voter signs their draws and seals, and disputeRules returns the decisions to vote for. The queues, the combiner and
+// the recordRequester verify what peers send, off the loop.
+//
 // # Faults
 //
 // Safety needs at most f faulty consensus nodes, and either at most f faulty executors (I8) or at

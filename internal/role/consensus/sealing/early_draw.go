@@ -14,11 +14,10 @@ type votedBlock struct {
 	hasOwnVote bool
 }
 
-// HandleFinalizeVote reports that the node's Finalize vote for the last block of branch is synced. The other blocks
-// are its unfinalized ancestors. The Sealer retains them read-only.
-func (s *Sealer) HandleFinalizeVote(branch []*protocol.Block) {
+// recordFinalizeVote is Sealer.HandleFinalizeVote.
+func (v *voter) recordFinalizeVote(branch []*protocol.Block) {
 	for index, block := range branch {
-		state := s.getHeight(block.Header.Height)
+		state := v.getHeight(block.Header.Height)
 		if state == nil {
 			continue
 		}
@@ -29,7 +28,7 @@ func (s *Sealer) HandleFinalizeVote(branch []*protocol.Block) {
 			state.votedBranch.hasOwnVote = true
 		}
 	}
-	s.shareEarlyDraws()
+	v.shareEarlyDraws()
 }
 
 // shareEarlyDraws shares the draws of the unfinalized blocks that have this node's Finalize vote. A draw
@@ -39,18 +38,18 @@ func (s *Sealer) HandleFinalizeVote(branch []*protocol.Block) {
 //
 // It stops at a block with decisions, because they can void an ancestor's batch or convict a signer.
 // Below that, the tip's ChainState gives the same answers as each block's own.
-func (s *Sealer) shareEarlyDraws() {
+func (v *voter) shareEarlyDraws() {
 	var parents []*resultState
-	for height := s.tip.Height + 1; s.heights[height] != nil; height++ {
-		state := s.heights[height]
+	for height := v.tip.Height + 1; v.heights[height] != nil; height++ {
+		state := v.heights[height]
 		block := state.votedBranch.block
 		if block == nil || len(block.Payload.Decisions) > 0 {
 			return
 		}
-		parents = s.listEarlyResults(state, parents)
+		parents = v.listEarlyResults(state, parents)
 		for _, r := range parents {
 			if state.votedBranch.hasOwnVote {
-				s.shareDraw(state, r)
+				v.shareDraw(state, r)
 			}
 		}
 	}
@@ -58,26 +57,26 @@ func (s *Sealer) shareEarlyDraws() {
 
 // listEarlyResults returns the results at the height of state that will be live once its votedBranch is final.
 // parents holds those of the previous height, unless that is the tip's.
-func (s *Sealer) listEarlyResults(state *heightState, parents []*resultState) (results []*resultState) {
+func (v *voter) listEarlyResults(state *heightState, parents []*resultState) (results []*resultState) {
 	block := state.votedBranch.block
 	for _, r := range state.results {
 		header := &r.result.Header
 		if header.BlockID != state.votedBranch.id || header.Voided.Count() > 0 || slices.Contains(state.refuted, r.id) {
 			continue
 		}
-		parentHeader := s.findLiveParent(r)
-		parent := s.findParent(r)
+		parentHeader := v.findLiveParent(r)
+		parent := v.findParent(r)
 		if slices.Contains(parents, parent) {
 			parentHeader = &parent.result.Header
 		}
 		if parentHeader == nil || parentHeader.BlockID != block.Header.Parent {
 			continue
 		}
-		if !r.shared && len(s.commitments.ListUsableSigners(s.getChain(), header, r.signatures)) < s.committee.GetResultQuorum() {
+		if !r.shared && len(v.commitments.ListUsableSigners(v.getChain(), header, r.signatures)) < v.committee.GetResultQuorum() {
 			continue
 		}
 		if r.validity == resultUnchecked {
-			r.checkValidity(s.committee, parentHeader, block)
+			r.checkValidity(v.committee, parentHeader, block)
 		}
 		if r.validity == resultValid {
 			results = append(results, r)

@@ -40,7 +40,7 @@ func TestFinalizeVoteReleasesShareButNoSealVote(t *testing.T) {
 			n.reportFinalizeVotes(block)
 		}
 		n.world.RunFor(time.Second)
-		if r.draw == nil || n.sealers[0].getHeight(1).findResult(r.id).approved == nil || len(*sealVotes) > 0 {
+		if r.draw == nil || n.sealers[0].table.getHeight(1).findResult(r.id).approved == nil || len(*sealVotes) > 0 {
 			t.Fatalf("isVoteFirst=%t: draw=%v and %d seal votes, expected a draw, approvals and 0 seal votes", isVoteFirst, r.draw, len(*sealVotes))
 		}
 		for _, chain := range n.chains {

@@ -228,7 +228,7 @@ func (n *testNetwork) waitUntilSealed() {
 	n.t.Helper()
 	isSealed := func() bool {
 		return !slices.ContainsFunc(n.nodes, func(member *simulation.Node) bool {
-			return member.IsRunning() && n.sealers[member.ID().Index].getSealedHeight() < n.getTip().Height
+			return member.IsRunning() && n.sealers[member.ID().Index].table.getSealedHeight() < n.getTip().Height
 		})
 	}
 	if !n.world.RunUntil(isSealed, testTimeout) || n.world.Err() != nil {

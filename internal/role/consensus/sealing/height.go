@@ -1,9 +1,7 @@
 package sealing
 
 import (
-	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -65,7 +63,7 @@ type resultState struct {
 	// signatures holds the verified executor signatures, in ascending order of Index.
 	signatures []protocol.NodeSignature
 	validity   resultValidity
-	// advanceHeights maintains status.
+	// updateResult maintains status.
 	status resultStatus
 	// committedAt is zero until the result has an executor quorum.
 	committedAt time.Time
@@ -93,6 +91,14 @@ func (r *resultState) checkValidity(committee *protocol.Committee, parent *proto
 
 func (r *resultState) hasSigner(executor int) bool {
 	return slices.ContainsFunc(r.signatures, func(signature protocol.NodeSignature) bool { return signature.Index == executor })
+}
+
+// listConvictions returns the decision that convicts each signer of r.
+func (r *resultState) listConvictions() (convictions []protocol.Decision) {
+	for _, signature := range r.signatures {
+		convictions = append(convictions, protocol.Decision{Kind: protocol.ConvictWrongResult, Index: signature.Index})
+	}
+	return convictions
 }
 
 func (h *heightState) findResult(resultID protocol.Hash) *resultState {
@@ -124,71 +130,49 @@ func (h *heightState) findApproved() *resultState {
 	return nil
 }
 
-// getHeight returns the state of height, or nil if height is sealed or too far ahead.
-func (s *Sealer) getHeight(height uint64) *heightState {
-	if height < s.getNextHeight() || height-s.getSealedHeight() > maxPendingHeights {
-		return nil
-	}
-	state := s.heights[height]
-	if state == nil {
-		state = &heightState{height: height, votes: map[int]*sealVote{}}
-		s.heights[height] = state
-	}
-	return state
-}
-
-// listLowestHeights returns the existing states of the lowest count unsealed, finalized heights.
-func (s *Sealer) listLowestHeights(count uint64) []*heightState {
-	var states []*heightState
-	for height := s.getSealedHeight() + 1; height <= min(s.getSealedHeight()+count, s.tip.Height); height++ {
-		if state := s.heights[height]; state != nil {
-			states = append(states, state)
-		}
-	}
-	return states
-}
-
-// readBlock returns the finalized block at height, or stops the node and returns nil.
-func (s *Sealer) readBlock(height uint64) *protocol.Block {
-	block, err := s.config.Chain.GetBlock(height)
-	if err != nil {
-		s.env.Fail(fmt.Errorf("read finalized block %d: %w", height, err))
-		return nil
-	}
-	return block
-}
-
-// loadBlock is readBlock with a cache.
-func (s *Sealer) loadBlock(state *heightState) *protocol.Block {
-	if state.block == nil {
-		state.block = s.readBlock(state.height)
-	}
-	return state.block
-}
-
-// getVoided returns the batches that the finalized chain voids at a finalized height. If the chain
-// has sealed the height, they are read from the last block before that seal. The node must still be
-// able to vote there, because a faulty leader can record a seal whose parent has no signature yet.
-func (s *Sealer) getVoided(state *heightState) bitmap.Bitmap {
-	if state.height > s.tip.ChainState.SealedHeight {
-		return s.tip.ChainState.GetVoided(state.height)
-	}
-	if state.finalVoided == nil {
-		var voided bitmap.Bitmap
-		// The last probe that returns false is the block before the one that sealed the height.
-		sort.Search(int(s.tip.Height-state.height), func(offset int) bool {
-			block := s.readBlock(state.height + uint64(offset))
-			if block == nil || block.Header.ChainState.SealedHeight >= state.height {
-				return true
-			}
-			voided = block.Header.ChainState.GetVoided(state.height)
-			return false
-		})
-		state.finalVoided = &voided
-	}
-	return *state.finalVoided
-}
-
 func isSubset(subset, superset bitmap.Bitmap) bool {
 	return len(subset) == 0 || superset.Union(subset).Equal(superset)
+}
+
+// dropAbandoned removes the results of other blocks than the finalized one with blockID. Honest
+// executors sign before finalization, so such a result is no fault and must not use their quota.
+func (h *heightState) dropAbandoned(blockID protocol.Hash) {
+	h.results = slices.DeleteFunc(h.results, func(r *resultState) bool { return r.result.Header.BlockID != blockID })
+}
+
+// isProvenWrong reports whether signing header convicts executor: the result is refuted, or the
+// executor signed another one for the same input.
+func (h *heightState) isProvenWrong(executor int, header *protocol.ResultHeader, resultID protocol.Hash) bool {
+	return slices.Contains(h.refuted, resultID) || slices.ContainsFunc(h.results, func(r *resultState) bool {
+		return r.id != resultID && r.result.Header.HasSameInput(header) && r.hasSigner(executor)
+	})
+}
+
+// reserveResult reports whether executor may add a result. At the limit it evicts the executor's
+// oldest signature on a result that is not live. Honest executors sign again after each void.
+func (h *heightState) reserveResult(executor int) bool {
+	var evicted *resultState
+	count := 0
+	for _, r := range h.results {
+		if r.hasSigner(executor) {
+			count++
+			if evicted == nil && !r.isLive() {
+				evicted = r
+			}
+		}
+	}
+	if count < maxExecutorResults {
+		return true
+	}
+	if evicted == nil {
+		return false
+	}
+	evicted.signatures = slices.DeleteFunc(evicted.signatures, func(signature protocol.NodeSignature) bool { return signature.Index == executor })
+	h.dropUnsupported()
+	return true
+}
+
+// dropUnsupported removes the results that have neither a signature nor approvals.
+func (h *heightState) dropUnsupported() {
+	h.results = slices.DeleteFunc(h.results, func(r *resultState) bool { return len(r.signatures) == 0 && r.approved == nil })
 }

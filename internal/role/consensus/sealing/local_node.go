@@ -33,7 +33,7 @@ func (n *localNode) signDurably(batch *storage.Batch, key *bls.PrivateKey, state
 	n.env.Go(func() { signature = key.Sign(statement) }, finishStep)
 }
 
-// chainPosition holds the ends of the finalized and the sealed chain. Only the Sealer changes it.
+// chainPosition holds the ends of the finalized and the sealed chain. Only its heightTable changes it.
 type chainPosition struct {
 	tip      protocol.BlockHeader
 	seal     protocol.Seal

@@ -73,8 +73,8 @@ func FuzzStoredValue(f *testing.F) {
 		f.Add(uint64(kind), wire.Encode(addVersion(value)))
 	}
 	f.Fuzz(func(t *testing.T, kind uint64, value []byte) {
-		sealer := &Sealer{heights: map[uint64]*heightState{}, commitments: safety.New(&protocol.Committee{}, 0)}
-		err := sealer.loadHeightValue(makeHeightKey(1, kind, protocol.Hash{}), value)
+		table := &heightTable{heights: map[uint64]*heightState{}, commitments: safety.New(&protocol.Committee{}, 0)}
+		err := table.loadHeightValue(makeHeightKey(1, kind, protocol.Hash{}), value)
 		if err == nil && (kind > kindRefutation || value[0] != storeVersion) {
 			t.Fatalf("kind %d with value %x was loaded, expected an error", kind, value)
 		}

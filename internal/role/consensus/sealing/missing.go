@@ -34,7 +34,7 @@ type batchSearch struct {
 // batchSearcher answers missing-batch challenges.
 type batchSearcher struct {
 	*localNode
-	// findBatch is Sealer.findMissingBatch.
+	// findBatch is disputeRules.findMissingBatch.
 	findBatch func(peer.ID, protocol.Void) *protocol.BatchHeader
 	// onFailure is called when no holder has supplied a batch.
 	onFailure func(protocol.Void)

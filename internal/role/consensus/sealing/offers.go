@@ -18,8 +18,7 @@ type offer struct {
 // verified only if it is invalid.
 type offerQueue struct {
 	*localNode
-	// isNeeded reports whether the result with resultID at height still lacks approvals.
-	isNeeded   func(height uint64, resultID protocol.Hash) bool
+	results    *resultTracker
 	onVerified func(resultID protocol.Hash, approved *protocol.ApprovedResult)
 
 	waiting map[protocol.Hash][]offer
@@ -29,7 +28,7 @@ type offerQueue struct {
 func (q *offerQueue) handleApprovedNotice(sender peer.ID, message *approvedNotice) {
 	header := &message.Approved.Result.Header
 	resultID := header.ComputeID()
-	if q.faulty.hasPeer(sender) || q.counts[sender] >= maxSenderOffers || !q.isNeeded(header.Height, resultID) {
+	if q.faulty.hasPeer(sender) || q.counts[sender] >= maxSenderOffers || !q.results.needsApprovals(header.Height, resultID) {
 		return
 	}
 	q.counts[sender]++
@@ -44,7 +43,7 @@ func (q *offerQueue) verifyNextOffer(resultID protocol.Hash) {
 	for len(q.waiting[resultID]) > 0 {
 		next := q.waiting[resultID][0]
 		height := next.Approved.Result.Header.Height
-		if q.faulty.hasPeer(next.sender) || !q.isNeeded(height, resultID) {
+		if q.faulty.hasPeer(next.sender) || !q.results.needsApprovals(height, resultID) {
 			q.removeFirst(resultID)
 			continue
 		}

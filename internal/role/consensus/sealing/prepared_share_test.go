@@ -26,7 +26,7 @@ func TestPreparedShareLeavesWithTheFinalizeVoteUnlessTheNodeAbstains(t *testing.
 	n.sealers[0].Start(1)
 	n.reportFinalizeVotes(block)
 	for index, sealer := range n.sealers {
-		require.Equal(t, index > 0, sealer.getHeight(1).findResult(r.id).drawShare != nil, "node %d", index)
+		require.Equal(t, index > 0, sealer.table.getHeight(1).findResult(r.id).drawShare != nil, "node %d", index)
 	}
 }
 
@@ -40,5 +40,5 @@ func TestAbandonedBlocksOfAHeightHoldOneAttempt(t *testing.T) {
 		n.executors.signResult(makeScriptedResult(n.committee, &parent, &block, nil, 0), 0, 1)
 		n.world.RunFor(time.Second)
 	}
-	require.Equal(t, 1, n.sealers[0].commitments.CountUnsealedAttempts(0))
+	require.Equal(t, 1, n.sealers[0].table.commitments.CountUnsealedAttempts(0))
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/ledger/execution"
-	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/safety"
@@ -51,29 +50,25 @@ type Config struct {
 	IntactNodeCount int
 }
 
-// Sealer is the sealing half of a consensus node. Its methods run on the event loop.
+// Sealer is the sealing half of a consensus node. It connects its components, none of which references it: they return
+// their outputs, or pass those of background work to a callback. Its methods run on the event loop.
 type Sealer struct {
 	*localNode
-	chainPosition
-	config Config
+	onSeal func(*protocol.SealRecord)
 
-	// commitments decides what the node may sign.
-	commitments *safety.Commitments
-	// record is that of seal, or nil if the epoch has no seal yet.
-	record *protocol.SealRecord
-	// recentSealed holds the latest sealed headers in height order, ending with seal's.
-	recentSealed []protocol.ResultHeader
-	heights      map[uint64]*heightState
-	// provenHeight is the highest argument of RecordSealedHeight.
-	provenHeight uint64
+	table    *heightTable
+	results  *resultTracker
+	votes    *voter
+	disputes *disputeRules
 
-	combiner   *combiner
 	offers     *offerQueue
-	recovery   recovery
 	sums       *sumQueue
-	demotions  *demotionPool
-	decisions  *decisionPool
+	combiner   *combiner
 	challenges *challengeQueue
+	decisions  *decisionPool
+	demotions  *demotionPool
+	requester  *recordRequester
+	stall      stallTimer
 }
 
 // OpenStore opens the store of a Sealer in epoch.
@@ -96,30 +91,34 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		env: env, committee: committee, store: store, metrics: newMetrics(env),
 		peers: listPeers(committee, env.Self()), executors: committee.ListIDs(peer.Executor), faulty: &faultyPeers{env: env},
 	}
-	s := &Sealer{
-		localNode: local, chainPosition: chainPosition{tip: *config.Chain.GetTip()}, config: config,
-		heights: map[uint64]*heightState{}, recovery: recovery{peerHeights: map[peer.ID]uint64{}},
+	table := newHeightTable(local, config)
+	votedDecisions, err := table.loadState()
+	if err != nil {
+		return nil, fmt.Errorf("load sealing store: %w", err)
 	}
-	s.commitments = safety.New(committee, config.IntactNodeCount)
+	s := &Sealer{localNode: local, onSeal: config.OnSeal, table: table, results: &resultTracker{table}}
+	s.stall.restart(env.Now())
 	s.demotions = newDemotionPool(local)
-	s.decisions = newDecisionPool(local, &s.chainPosition, s.commitments, config.Identity.VoteKey, config.OnDecision)
-	startBatchSearcher(local, s.findMissingBatch, s.attestVoid)
-	s.challenges = newChallengeQueue(local, &s.chainPosition, s.decisions, config.Application, s)
-	startTagAuditor(local, &s.chainPosition, s.decisions, s.challenges.isChunkWrong)
+	s.decisions = newDecisionPool(local, &table.chainPosition, table.commitments, config.Identity.VoteKey, config.OnDecision)
+	s.decisions.deferred = votedDecisions
+	s.disputes = &disputeRules{heightTable: table, ballots: s.decisions}
+	startBatchSearcher(local, s.disputes.findMissingBatch, func(void protocol.Void) {
+		s.decisions.castVotes(s.disputes.attestVoid(void))
+	})
+	s.challenges = newChallengeQueue(s.disputes, s.decisions, config.Application, s.handleWrongChunk)
+	startTagAuditor(local, &table.chainPosition, s.decisions, s.challenges.isChunkWrong)
 	s.combiner = &combiner{
-		localNode: local, getHeight: s.getHeight, onSeal: s.advanceHeights,
+		heightTable: table, onSeal: s.advanceHeights,
 		getCopiedHeight: config.GetCopiedHeight, deferred: map[uint64]protocol.Hash{},
 	}
+	s.votes = &voter{heightTable: table, shareKey: config.Identity.ShareKey, combiner: s.combiner}
 	s.offers = &offerQueue{
-		localNode: local, isNeeded: s.needsApprovals, onVerified: s.acceptApproved,
+		localNode: local, results: s.results, onVerified: s.handleApproved,
 		waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{},
 	}
 	s.sums = &sumQueue{
-		localNode: local, offers: s.offers, findSigned: s.findSigned,
+		localNode: local, offers: s.offers, results: s.results,
 		waiting: make([][]*protocol.ApprovalSums, len(committee.Executors)),
-	}
-	if err := s.loadState(); err != nil {
-		return nil, fmt.Errorf("load sealing store: %w", err)
 	}
 	node.Handle(env, s.handleSignedResult, peer.Executor)
 	node.Handle(env, s.sums.handleSums, peer.Executor)
@@ -127,12 +126,13 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	node.Handle(env, s.combiner.handleSealVote, peer.Consensus)
 	node.Handle(env, s.combiner.handleSealNotice, peer.Consensus)
 	node.Handle(env, s.handleSealStatus, peer.Consensus)
-	s.recovery.fetcher = follower.NewRecordFetcher(env, follower.RecordFetcherConfig{
-		Committee: committee, SourceRoles: []peer.Role{peer.Consensus, peer.Executor}, MaxOpenRequests: maxOpenRequests, SelectHeights: s.selectNextHeights, OnVerified: s.appendFetchedSeals,
-	})
+	s.requester = newRecordRequester(table, &s.stall, s.handleFetchedRecords)
 	startSealServer(env, store)
 	env.Connect(slices.Concat(s.peers, s.executors)...)
-	node.Repeat(env, tickInterval, s.handleTick)
+	node.Repeat(env, tickInterval, func() {
+		s.retryStalledHeights()
+		s.decisions.resendVotes()
+	})
 	return s, nil
 }
 
@@ -144,44 +144,76 @@ func listPeers(committee *protocol.Committee, self peer.ID) []peer.ID {
 // to abstainThroughHeight, or up to the argument of an earlier Start on the same disk, unless more
 // than f nodes abstain there.
 func (s *Sealer) Start(abstainThroughHeight uint64) {
-	if s.commitments.AbstainThrough(abstainThroughHeight) {
-		s.saveAbstention()
+	commitments := s.table.commitments
+	if commitments.AbstainThrough(abstainThroughHeight) {
+		s.table.saveAbstention()
 	}
-	s.commitments.Start()
-	s.recordAbstention(s.env.Self().Index, s.commitments.GetAbstentionHeight())
+	commitments.Start()
+	s.recordAbstention(s.env.Self().Index, commitments.GetAbstentionHeight())
 	s.advanceHeights()
 }
 
-// HandleFinalized reports the next finalized block, which the Sealer retains read-only.
-func (s *Sealer) HandleFinalized(block *protocol.Block) {
-	if block.Header.Height <= s.tip.Height {
-		return
+// CheckVoting returns nil if the node abstains at no unsealed height, or else the reason.
+func (s *Sealer) CheckVoting() error {
+	sealedHeight, abstentionHeight := s.table.getSealedHeight(), s.table.commitments.GetAbstentionHeight()
+	if sealedHeight < abstentionHeight {
+		return fmt.Errorf("abstaining from sealing through height %d after an empty or old disk: the sealed height is %d",
+			abstentionHeight, sealedHeight)
 	}
-	s.tip = block.Header
-	if state := s.getHeight(s.tip.Height); state != nil {
-		state.block, state.finalizedAt = block, s.env.Now()
-		state.dropAbandoned(block.Header.ComputeID())
-	}
-	s.commitments.HandleFinalized(s.tip.Height)
-	s.decisions.pruneBallots()
-	s.advanceHeights()
-	if s.tip.ChainState.SealedHeight > s.getSealedHeight() {
-		s.requestSeals()
+	return nil
+}
+
+// HandleAccepted reports that the node votes to notarize block.
+func (s *Sealer) HandleAccepted(block *protocol.Block) {
+	if state := s.table.getHeight(block.Header.Height); state != nil {
+		state.acceptedID = block.Header.ComputeID()
+		s.votes.prepareShare(state)
 	}
 }
+
+// HandleFinalizeVote reports that the node's Finalize vote for the last block of branch is synced. The other blocks
+// are its unfinalized ancestors. The Sealer retains them read-only.
+func (s *Sealer) HandleFinalizeVote(branch []*protocol.Block) { s.votes.recordFinalizeVote(branch) }
+
+// HandleFinalized reports the next finalized block, which the Sealer retains read-only.
+func (s *Sealer) HandleFinalized(block *protocol.Block) {
+	if block.Header.Height <= s.table.tip.Height {
+		return
+	}
+	s.table.addBlock(block)
+	s.decisions.pruneBallots()
+	s.advanceHeights()
+	if block.Header.ChainState.SealedHeight > s.table.getSealedHeight() {
+		s.requester.requestSeals()
+	}
+}
+
+// DeleteBelow reports that the chain has no block below height. It drops all that the node knows about
+// those heights, except for its latest seal.
+func (s *Sealer) DeleteBelow(height uint64) {
+	if height > s.table.lowestHeight {
+		s.table.lowestHeight = height
+		s.table.deleteHeights(height, &storage.Batch{})
+	}
+}
+
+// FindAwaitedRole returns the role whose signatures the lowest unsealed height lacks.
+func (s *Sealer) FindAwaitedRole() peer.Role { return s.results.findAwaitedRole() }
 
 // HandleCopiedHeight combines the seals that have waited for Config.GetCopiedHeight.
 func (s *Sealer) HandleCopiedHeight() { s.combiner.combineDeferred() }
 
 // RecordSealedHeight reports a proof that height is sealed. The node then attests no missing batch up to that height,
 // even if it has forgotten its seal vote (I18).
-func (s *Sealer) RecordSealedHeight(height uint64) { s.provenHeight = max(s.provenHeight, height) }
+func (s *Sealer) RecordSealedHeight(height uint64) {
+	s.table.provenHeight = max(s.table.provenHeight, height)
+}
 
 // GetLatestSeal returns the highest seal, which is the epoch's base seal at first.
-func (s *Sealer) GetLatestSeal() protocol.Seal { return s.seal }
+func (s *Sealer) GetLatestSeal() protocol.Seal { return s.table.seal }
 
 // GetLatestRecord returns the read-only record of GetLatestSeal, or nil if the epoch has no seal yet.
-func (s *Sealer) GetLatestRecord() *protocol.SealRecord { return s.record }
+func (s *Sealer) GetLatestRecord() *protocol.SealRecord { return s.table.record }
 
 // VoteToEndEpoch votes for an EndEpoch decision that the node's operator has approved.
 func (s *Sealer) VoteToEndEpoch(decision protocol.Decision) { s.decisions.castVote(decision) }
@@ -193,9 +225,4 @@ func (s *Sealer) ListDecisions() []protocol.CertifiedDecision { return s.decisio
 // ListDemotionReports returns nil, or a quorum of reports that changes Demoted in a child of parent.
 func (s *Sealer) ListDemotionReports(parent *protocol.BlockHeader) []protocol.DemotionReport {
 	return s.demotions.listReports(parent)
-}
-
-func (s *Sealer) handleTick() {
-	s.retryStalledHeights()
-	s.decisions.resendVotes()
 }

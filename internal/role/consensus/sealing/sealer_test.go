@@ -44,7 +44,7 @@ func TestNormalPathNeedsNoRetry(t *testing.T) {
 	chainState := n.getTip().ChainState
 	expectSet(t, "demoted or convicted nodes", chainState.Demoted.Union(chainState.ConvictedExecutors).Union(chainState.ConvictedVerifiers))
 	for index, sealer := range n.sealers {
-		if len(sealer.heights) > 1 || len(sealer.offers.waiting) > 0 {
+		if len(sealer.table.heights) > 1 || len(sealer.offers.waiting) > 0 {
 			t.Errorf("node %d retains the state of sealed heights", index)
 		}
 	}
@@ -60,13 +60,13 @@ func TestSumsWaitForTheSignaturesOfTheirResult(t *testing.T) {
 	n.finalizeBlock(2)
 	n.world.RunUntil(func() bool { return n.getSealedHeight() == 1 }, testTimeout)
 	n.world.RunFor(time.Second)
-	require.Nil(t, n.sealers[0].getHeight(1).findApproved())
+	require.Nil(t, n.sealers[0].table.getHeight(1).findApproved())
 	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
 		return to != late || isType[*protocol.SignedResult](message)
 	})
 	n.executors.signResult(n.executors.getCorrect(1), 0, 1)
 	n.world.RunFor(time.Second)
-	require.NotNil(t, n.sealers[0].getHeight(1).findApproved())
+	require.NotNil(t, n.sealers[0].table.getHeight(1).findApproved())
 }
 
 func TestOneHolderOfApprovalsSuffices(t *testing.T) {
@@ -98,7 +98,7 @@ func TestChildWaitsForVoteOnParent(t *testing.T) {
 	n.world.RunFor(time.Second)
 	notices := recordMessages[*approvedNotice](n)
 	n.world.RunFor(5 * time.Second)
-	if n.sealers[0].heights[3].findApproved() == nil || len(*votes) > 0 || len(*notices) > 0 {
+	if n.sealers[0].table.heights[3].findApproved() == nil || len(*votes) > 0 || len(*notices) > 0 {
 		t.Fatalf("%d votes and %d repeated notices, expected an approved height 3 with neither", len(*votes), len(*notices))
 	}
 	n.world.SetFilter(nil)
@@ -211,8 +211,8 @@ func TestCatchUpRejectsInvalidRecords(t *testing.T) {
 		return !isType[*protocol.SealRecords](message) || message == node.Message(reply)
 	})
 	lagging.Restart()
-	if !n.world.RunUntil(func() bool { return n.sealers[0].faulty.hasPeer(faulty.ID()) }, testTimeout) || n.sealers[0].getSealedHeight() != 0 {
-		t.Fatalf("sealed height %d and faulty=%v, expected 0 and %s", n.sealers[0].getSealedHeight(), n.listFaultyPeers(0), faulty.ID())
+	if !n.world.RunUntil(func() bool { return n.sealers[0].faulty.hasPeer(faulty.ID()) }, testTimeout) || n.sealers[0].table.getSealedHeight() != 0 {
+		t.Fatalf("sealed height %d and faulty=%v, expected 0 and %s", n.sealers[0].table.getSealedHeight(), n.listFaultyPeers(0), faulty.ID())
 	}
 	n.world.SetFilter(nil)
 	n.waitUntilSealed()

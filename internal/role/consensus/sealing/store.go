@@ -49,7 +49,7 @@ func makeHeightKey(height, kind uint64, resultID protocol.Hash) []byte {
 }
 
 // makeHeightBatch returns the write of a value that is kept until state's height is sealed.
-func (s *Sealer) makeHeightBatch(state *heightState, kind uint64, resultID protocol.Hash, value wire.Coder) *storage.Batch {
+func (t *heightTable) makeHeightBatch(state *heightState, kind uint64, resultID protocol.Hash, value wire.Coder) *storage.Batch {
 	key := makeHeightKey(state.height, kind, resultID)
 	state.storedKeys = append(state.storedKeys, key)
 	return makeBatch(key, value)
@@ -60,45 +60,47 @@ func makeDecisionKey(decision protocol.Decision) []byte {
 }
 
 // saveSeal replaces the values of state with record, atomically.
-func (s *Sealer) saveSeal(record *protocol.SealRecord, state *heightState) {
+func (t *heightTable) saveSeal(record *protocol.SealRecord, state *heightState) {
 	batch := makeBatch(storage.MakeKey(tableSeals, state.height), record)
 	for _, key := range state.storedKeys {
 		batch.Delete(key)
 	}
-	s.env.Persist(s.store, batch, nil)
+	t.env.Persist(t.store, batch, nil)
 }
 
-func (s *Sealer) codeAbstention(c *wire.Codec) {
-	height := s.commitments.GetAbstentionHeight()
+func (t *heightTable) codeAbstention(c *wire.Codec) {
+	height := t.commitments.GetAbstentionHeight()
 	wire.Uint(c, &height)
-	s.commitments.AbstainThrough(height)
+	t.commitments.AbstainThrough(height)
 }
 
 // saveAbstention needs no callback, because any later signature waits for a later sync.
-func (s *Sealer) saveAbstention() {
-	s.env.Persist(s.store, makeBatch(storage.MakeKey(tableAbstention), wire.Func(s.codeAbstention)), nil)
+func (t *heightTable) saveAbstention() {
+	t.env.Persist(t.store, makeBatch(storage.MakeKey(tableAbstention), wire.Func(t.codeAbstention)), nil)
 }
 
-func (s *Sealer) loadState() error {
-	if err := s.loadSeal(); err != nil {
-		return err
+// loadState restores the table, and returns the undecided decisions that the node has voted for.
+func (t *heightTable) loadState() (voted []protocol.Decision, err error) {
+	if err := t.loadSeal(); err != nil {
+		return nil, err
 	}
-	return errors.Join(
-		s.scanTable(tableAbstention, func(_, value []byte) error { return decodeValue(value, wire.Func(s.codeAbstention)) }),
-		s.scanTable(tableHeights, s.loadHeightValue),
-		s.scanTable(tableDecisions, func(_, value []byte) error {
+	err = errors.Join(
+		t.scanTable(tableAbstention, func(_, value []byte) error { return decodeValue(value, wire.Func(t.codeAbstention)) }),
+		t.scanTable(tableHeights, t.loadHeightValue),
+		t.scanTable(tableDecisions, func(_, value []byte) error {
 			var decision protocol.Decision
 			err := decodeValue(value, &decision)
-			s.decisions.deferred = append(s.decisions.deferred, decision)
+			voted = append(voted, decision)
 			return err
 		}),
 	)
+	return voted, err
 }
 
 // scanTable calls load with a copy of each entry of table, until load fails.
-func (s *Sealer) scanTable(table byte, load func(key, value []byte) error) error {
+func (t *heightTable) scanTable(table byte, load func(key, value []byte) error) error {
 	var loadErr error
-	scanErr := s.store.Scan(storage.MakeKey(table), storage.MakeKey(table+1), func(key, value []byte) bool {
+	scanErr := t.store.Scan(storage.MakeKey(table), storage.MakeKey(table+1), func(key, value []byte) bool {
 		if err := load(slices.Clone(key), slices.Clone(value)); err != nil {
 			loadErr = fmt.Errorf("key %x: %w", key, err)
 		}
@@ -107,29 +109,29 @@ func (s *Sealer) scanTable(table byte, load func(key, value []byte) error) error
 	return errors.Join(scanErr, loadErr)
 }
 
-func (s *Sealer) loadSeal() error {
-	seal := s.committee.GetBaseSeal()
+func (t *heightTable) loadSeal() error {
+	seal := t.committee.GetBaseSeal()
 	var decodeErr error
-	scanErr := s.store.ScanReverse(storage.MakeKey(tableSeals), storage.MakeKey(tableSeals+1), func(_, value []byte) bool {
+	scanErr := t.store.ScanReverse(storage.MakeKey(tableSeals), storage.MakeKey(tableSeals+1), func(_, value []byte) bool {
 		var record protocol.SealRecord
 		decodeErr = decodeValue(slices.Clone(value), &record)
-		seal, s.record = record.GetSeal(), &record
+		seal, t.record = record.GetSeal(), &record
 		return false
 	})
-	s.setSeal(seal)
+	t.setSeal(seal)
 	return errors.Join(scanErr, decodeErr)
 }
 
-func (s *Sealer) loadHeightValue(key, value []byte) error {
+func (t *heightTable) loadHeightValue(key, value []byte) error {
 	if expected := len(makeHeightKey(0, 0, protocol.Hash{})); len(key) != expected {
 		return fmt.Errorf("length %d, expected %d", len(key), expected)
 	}
 	height, kind := binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:])
-	state := s.getHeight(height)
-	if height < s.config.LowestHeight {
+	state := t.getHeight(height)
+	if height < t.lowestHeight {
 		return nil // A crash came between the deletions in the two stores.
 	} else if state == nil {
-		return fmt.Errorf("height %d is not pending after sealed height %d", height, s.getSealedHeight())
+		return fmt.Errorf("height %d is not pending after sealed height %d", height, t.getSealedHeight())
 	}
 	state.storedKeys = append(state.storedKeys, key)
 	var err error
@@ -137,17 +139,17 @@ func (s *Sealer) loadHeightValue(key, value []byte) error {
 	case kindAttempt:
 		var record safety.AttemptRecord
 		err = decodeValue(value, &record)
-		s.commitments.RestoreAttempts(&record)
+		t.commitments.RestoreAttempts(&record)
 	case kindVote:
 		approved := &protocol.ApprovedResult{}
 		err = decodeValue(value, approved)
 		r := state.addResult(approved.Result.Header.ComputeID(), &approved.Result)
 		r.approved = approved
-		s.commitments.RestoreVote(&approved.Result.Header)
+		t.commitments.RestoreVote(&approved.Result.Header)
 	case kindAttestations:
 		var attested bitmap.Bitmap
 		err = decodeValue(value, &attested)
-		s.commitments.RestoreAttestations(height, attested)
+		t.commitments.RestoreAttestations(height, attested)
 	case kindRefutation:
 		var resultID protocol.Hash
 		err = decodeValue(value, &resultID)

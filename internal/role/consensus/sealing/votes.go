@@ -1,81 +1,102 @@
 package sealing
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/safety"
 	"github.com/remint/remint/internal/runtime/trace"
 )
 
-// recentSealCount is the number of sealed heights at which a late, wrong result still convicts.
-const recentSealCount = 64
+// voter signs and sends the draw shares and seal votes that the commitments allow, each after its sync (I4).
+type voter struct {
+	*heightTable
+	shareKey *bls.PrivateKey
+	// combiner gets the node's own seal votes.
+	combiner *combiner
+}
 
-// voteForSeal votes for the live result r if it is approved and the rules allow it.
-// The approved result is stored as the vote, so that it survives a restart of every node.
-func (s *Sealer) voteForSeal(state *heightState, r *resultState) {
-	if r.approved == nil || r.voteSigning || !s.commitments.CastVote(s.getChain(), &r.result.Header) {
+// preparedShare is a draw share whose attempts are synced. It stays in memory until shareDraw releases it.
+type preparedShare struct {
+	share *protocol.DrawShare
+	// signatures holds those of the executors whose attempts are synced.
+	signatures []protocol.NodeSignature
+}
+
+// shareDraw sends the draw share of the valid result r, if its signers have the attempts.
+func (v *voter) shareDraw(state *heightState, r *resultState) {
+	if r.shared || len(r.result.Chunks) == 0 {
 		return
 	}
-	r.voteSigning = true
-	batch := s.makeHeightBatch(state, kindVote, r.id, r.approved)
-	s.signDurably(batch, s.config.Identity.ShareKey, s.committee.MakeSealStatement(r.id), func(share bls.Signature) {
-		r.vote = &sealVote{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()}
-		s.env.Send(r.vote, slices.DeleteFunc(s.committee.ListCombiners(state.height), func(id peer.ID) bool { return id == s.env.Self() })...)
-		trace.Record(s.env, trace.SealVote, state.height)
-		s.combiner.handleSealVote(s.env.Self(), r.vote)
+	sendShare := func(share *protocol.DrawShare) {
+		r.drawShare = share
+		v.env.Send(share, v.executors...)
+		trace.Record(v.env, trace.DrawShared, state.height)
+	}
+	// A conviction or an abstention may have come since the share was prepared.
+	if r.prepared != nil && v.commitments.SpendAttempts(v.getChain(), &r.result.Header, r.prepared.signatures) != nil {
+		r.shared = true
+		sendShare(r.prepared.share)
+	} else if record := v.commitments.SpendAttempts(v.getChain(), &r.result.Header, r.signatures); record != nil {
+		r.shared = true
+		v.signDraw(state, r, record, sendShare)
+	}
+}
+
+// signDraw calls done with the draw share of r once record is synced.
+func (v *voter) signDraw(state *heightState, r *resultState, record *safety.AttemptRecord, done func(*protocol.DrawShare)) {
+	batch := v.makeHeightBatch(state, kindAttempt, r.id, record)
+	v.signDurably(batch, v.shareKey, v.committee.MakeDrawStatement(r.id), func(share bls.Signature) {
+		done(&protocol.DrawShare{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()})
 	})
 }
 
-// commitSeals appends the consecutive heights whose block, seal and evidence are known.
-func (s *Sealer) commitSeals() {
-	for s.getSealedHeight() < s.tip.Height {
-		state := s.heights[s.getSealedHeight()+1]
-		if state == nil || state.seal == nil {
-			return
-		}
-		r := state.findResult(state.seal.ResultID)
-		if r == nil || r.approved == nil || !s.appendSeal(&protocol.SealRecord{Approved: *r.approved, Signature: state.seal.Signature}) {
-			return
-		}
-	}
-}
-
-// appendSeal stores and publishes the verified record of the lowest unsealed height. It stops the
-// node and returns false if the record forks the sealed chain, which takes over f faulty nodes.
-func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
-	header := &record.Approved.Result.Header
-	if header.Parent != s.sealedID {
-		s.env.Fail(fmt.Errorf("seal at height %d has parent %s, expected the sealed result %s", header.Height, header.Parent, s.sealedID))
-		return false
-	}
-	state := s.getHeight(header.Height)
-	s.saveSeal(record, state)
-	s.setSeal(record.GetSeal())
-	s.record = record
-	s.commitments.HandleSealed(header)
-	delete(s.heights, state.height)
-	now := s.env.Now()
-	trace.Record(s.env, trace.Sealed, state.height)
-	observeSince(s.metrics.finalizedToSealed, state.finalizedAt, now)
+// prepareShare signs the draw of a result of the accepted block while that awaits its notarization, so that
+// the share can leave ahead of the Finalize vote. The attempts for an abandoned block are refunded only
+// with the seal of its height, so a node prepares one share per height.
+func (v *voter) prepareShare(state *heightState) {
 	for _, r := range state.results {
-		if r.id == s.sealedID {
-			observeSince(s.metrics.approvedToSealed, r.approvedAt, now)
-		} else if r.result.Header.HasSameInput(header) {
-			s.convictSigners(r)
+		if state.hasPreparedShare || r.shared || r.result.Header.BlockID != state.acceptedID || len(r.result.Chunks) == 0 {
+			continue
+		}
+		if record := v.commitments.SpendAttempts(v.getChain(), &r.result.Header, r.signatures); record != nil {
+			state.hasPreparedShare = true
+			signatures := slices.DeleteFunc(slices.Clone(r.signatures), func(signature protocol.NodeSignature) bool { return !record.Executors.Has(signature.Index) })
+			v.signDraw(state, r, record, func(share *protocol.DrawShare) { r.prepared = &preparedShare{share, signatures} })
 		}
 	}
-	if s.config.OnSeal != nil {
-		s.config.OnSeal(record)
-	}
-	return true
 }
 
-func (s *Sealer) setSeal(seal protocol.Seal) {
-	s.seal, s.sealedID = seal, seal.Header.ComputeID()
-	s.recentSealed = append(s.recentSealed[max(len(s.recentSealed)+1-recentSealCount, 0):], seal.Header)
-	s.restartStallTimers()
-	s.metrics.sealedHeight.Set(float64(seal.Header.Height))
+// voteForSeal votes for the live result r if it is approved and the rules allow it.
+// The approved result is stored as the vote, so that it survives a restart of every node.
+func (v *voter) voteForSeal(state *heightState, r *resultState) {
+	if r.approved == nil || r.voteSigning || !v.commitments.CastVote(v.getChain(), &r.result.Header) {
+		return
+	}
+	r.voteSigning = true
+	batch := v.makeHeightBatch(state, kindVote, r.id, r.approved)
+	v.signDurably(batch, v.shareKey, v.committee.MakeSealStatement(r.id), func(share bls.Signature) {
+		r.vote = &sealVote{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()}
+		v.env.Send(r.vote, slices.DeleteFunc(v.committee.ListCombiners(state.height), func(id peer.ID) bool { return id == v.env.Self() })...)
+		trace.Record(v.env, trace.SealVote, state.height)
+		v.combiner.handleSealVote(v.env.Self(), r.vote)
+	})
+}
+
+// repeatVote repeats the node's vote for the approved result r, and forwards the approved result
+// to the peers that have not voted for it.
+func (v *voter) repeatVote(state *heightState, r *resultState) {
+	if state.seal != nil || v.env.Now().Sub(r.approvedAt) < probeInterval/2 {
+		return
+	}
+	if r.vote != nil {
+		v.env.Send(r.vote, v.peers...)
+	}
+	recipients := slices.DeleteFunc(slices.Clone(v.peers), func(id peer.ID) bool {
+		vote := state.votes[id.Index]
+		return vote != nil && vote.ResultID == r.id
+	})
+	v.env.Send(&approvedNotice{Approved: *r.approved}, recipients...)
 }

@@ -1,0 +1,141 @@
+package sealing
+
+import (
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// The methods of this file pass each event to a component, and that component's outputs to the others.
+
+func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResult) {
+	outcome := s.results.addSignature(sender, message)
+	if outcome.repeatedShare != nil {
+		s.env.Send(outcome.repeatedShare, sender)
+	}
+	if outcome.isConvicting {
+		s.decisions.voteToConvict(protocol.ConvictWrongResult, sender.Index)
+	}
+	if outcome.unshared != nil {
+		s.advanceHeights()
+		s.votes.prepareShare(outcome.unshared)
+	}
+	if outcome.isAdded {
+		s.sums.offerWaiting()
+	}
+}
+
+func (s *Sealer) handleApproved(resultID protocol.Hash, approved *protocol.ApprovedResult) {
+	if state, r := s.results.addApproved(resultID, approved); r != nil {
+		s.advanceHeights()
+		s.results.dropIfEmptyAndInactive(state, r)
+	}
+}
+
+func (s *Sealer) handleWrongChunk(height uint64, key chunkKey) {
+	if convictions, isNew := s.disputes.refuteResult(height, key); isNew {
+		s.decisions.castVotes(convictions)
+		s.advanceHeights()
+	}
+}
+
+func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {
+	if status.Height < s.table.getSealedHeight() {
+		s.sendSealStatus(sender)
+	}
+	s.requester.peerHeights[sender] = status.Height
+	s.recordAbstention(sender.Index, status.AbstainThroughHeight)
+	s.requester.requestSeals()
+}
+
+func (s *Sealer) sendSealStatus(recipients ...peer.ID) {
+	status := &sealStatus{Height: s.table.getSealedHeight(), AbstainThroughHeight: s.table.commitments.GetAbstentionHeight()}
+	s.env.Send(status, recipients...)
+}
+
+// recordAbstention notes the height through which the consensus node with index claims to abstain.
+func (s *Sealer) recordAbstention(index int, throughHeight uint64) {
+	commitments := s.table.commitments
+	if commitments.RecordAbstention(index, throughHeight) && commitments.GetRecoveryHeight() > s.table.getSealedHeight() {
+		s.env.Logger().Warn("more than f consensus nodes abstain, so heights are kept before they are sealed",
+			"through_height", commitments.GetRecoveryHeight())
+		s.advanceHeights()
+	}
+}
+
+func (s *Sealer) handleFetchedRecords(records []*protocol.SealRecord) {
+	for _, record := range records {
+		height, nextHeight := record.Approved.Result.Header.Height, s.table.getSealedHeight()+1
+		if height > nextHeight && s.table.canSkipTo(height) {
+			s.table.skipToRecord(record)
+			s.stall.restart(s.env.Now())
+		} else if height == nextHeight && height >= s.table.lowestHeight && s.appendSeal(record) {
+			s.metrics.fetchedSeals.Inc()
+		}
+	}
+	s.advanceHeights()
+}
+
+// advanceHeights seals what it can, and then signs every share and vote that the rules allow.
+func (s *Sealer) advanceHeights() {
+	record := s.table.findNextRecord()
+	for record != nil && s.appendSeal(record) {
+		record = s.table.findNextRecord()
+	}
+	for _, state := range s.table.listLowestHeights(maxPendingHeights) {
+		for _, r := range state.results {
+			s.results.updateResult(state, r)
+			if r.isLive() {
+				s.votes.shareDraw(state, r)
+				s.votes.voteForSeal(state, r)
+			}
+		}
+	}
+	s.votes.shareEarlyDraws()
+	s.decisions.castVotes(s.disputes.listRecoveryKeeps())
+}
+
+// appendSeal stores and publishes the verified record of the lowest unsealed height, or stops the node and returns false.
+func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
+	convictions, err := s.table.appendRecord(record)
+	if err != nil {
+		s.env.Fail(err)
+		return false
+	}
+	s.stall.restart(s.env.Now())
+	s.decisions.castVotes(convictions)
+	if s.onSeal != nil {
+		s.onSeal(record)
+	}
+	return true
+}
+
+// retryStalledHeights fetches the seals that exist elsewhere and, if the sealed height has not risen
+// for a timeout, repeats what other nodes may lack.
+func (s *Sealer) retryStalledHeights() {
+	now, sealedHeight := s.env.Now(), s.table.getSealedHeight()
+	if sealedHeight >= s.table.tip.Height {
+		s.stall.restart(now)
+		return
+	}
+	lowest := s.table.getHeight(sealedHeight + 1)
+	s.requester.requestSeals()
+	if lowest == nil {
+		return
+	}
+	heightCount := s.stall.takeDueHeights(now)
+	if heightCount == 0 {
+		return
+	}
+	s.sendSealStatus(s.peers...)
+	// Nobody can vote above a height that lacks approvals, so repeats there would only add load.
+	isVotable := true
+	for _, state := range s.table.listLowestHeights(heightCount) {
+		s.decisions.castVotes(s.disputes.listAttestations(state))
+		approved := state.findApproved()
+		isVotable = isVotable && approved != nil
+		if isVotable {
+			s.votes.repeatVote(state, approved)
+		}
+	}
+	s.decisions.castVotes(s.disputes.listStallKeeps())
+}
