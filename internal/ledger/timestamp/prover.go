@@ -80,7 +80,7 @@ func (p *Prover) sendBatch() {
 
 func (p *Prover) handleShare(sender peer.ID, share *protocol.TimeShare) {
 	b := p.current
-	if b != nil && share.Request == b.request && b.shares.Add(int(sender.Index), share.Signature) {
+	if b != nil && share.Request == b.request && b.shares.Add(sender.Index, share.Signature) {
 		p.combineShares(b)
 	}
 }

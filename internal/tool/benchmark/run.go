@@ -53,9 +53,10 @@ func (c *Config) listNodeSites(manifest *devnet.Manifest) (sites []string) {
 	executorCount := 0
 	for index, id := range manifest.ListIDs() {
 		// The executors precede the workers, which were dealt to them in turn.
-		if id.Role == peer.Executor {
+		switch id.Role {
+		case peer.Executor:
 			executorCount++
-		} else if id.Role == peer.Worker {
+		case peer.Worker:
 			id.Index %= executorCount
 		}
 		if emulated := c.Start.EmulatedSites; emulated != nil {
