@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Prints the hosts file of a network of docs/benchmarks.md. It reads one machine address per line.
+# Prints the hosts file of a benchmark network. It reads one machine address per line.
 # Each line of the output ends with a comment that gives the cores that its machine needs.
 # SITES names a sites file, whose sites replace the network's own.
 #

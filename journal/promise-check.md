@@ -3,7 +3,7 @@
 ## The committed driver
 
 Both earlier drivers were lost, so this one is in the repository: `test/promise_check.sh`. Its author wrote none of the code under
-test, except the two fixes below. [Guarantees](../docs/guarantees.md#the-promise-check) maps the promises to its scenarios.
+test, except the two fixes below. [Guarantees](../test/README.md#the-promise-check) maps the promises to its scenarios.
 
 | Need | Choice | Rejected, by reasoning only |
 |---|---|---|

@@ -89,7 +89,7 @@ second run, a consensus node's stores stayed at 11 to 12 MiB from minute 8.
 
 ### Ninety minutes with both fixes
 
-The unmodified `02981f1` ran for 90 minutes. [The manual](../docs/state.md#a-long-run) has the table. Blocks of 40 ms let consensus nodes reach their
+The unmodified `02981f1` ran for 90 minutes. [The manual](runs/before-ccfd265/README.md#a-long-run) has the table. Blocks of 40 ms let consensus nodes reach their
 limit of 112,500 heights, after which their stores moved between 131 and 149 MiB.
 
 | MiB in minute | 30 | 40 | 50 | 60 | 70 | 80 | 90 |

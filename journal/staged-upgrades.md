@@ -31,7 +31,7 @@ Nodes of different peer protocols refuse each other, so each of the last two rel
 
 ## Measured
 
-[Upgrading](../docs/upgrades.md#measured) has the runs. In one run with 29 processes, a node was running again 140 to 240 ms after its
+[Upgrading](runs/before-ccfd265/README.md#an-upgrade) has the runs. In one run with 29 processes, a node was running again 140 to 240 ms after its
 switch. The gap grows with the blocks that executors and gateways replay above their checkpoints. Finishing a sweep before the vote would
 shorten that, and is not built.
 

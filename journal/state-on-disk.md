@@ -118,7 +118,7 @@ memory was not limited. Instead, the kernel's cached copy of the aged states' ta
 | Blocking reads of one executor | 0 | 66 of 267,000 | 0 of 622,000 |
 | Restart, then catch-up of 150,000 transactions (s) | 3.3, 1.0 | 5.0, 2.5 | 11.9, 3.0 |
 
-[The manual](../docs/state.md#measurements) has the same runs at 2c983aa, with both changes and other work on the nodes. At a billion entries an
+[The manual](runs/before-ccfd265/README.md#an-old-ledger) has the same runs at 2c983aa, with both changes and other work on the nodes. At a billion entries an
 executor then wrote 140 MB of pages instead of 566, nothing was refused, the p99 was 706 ms and the restart took 6.2 s. Two further runs at
 that size gave no result, because generating the ledger took 355 s or more and they had 360.
 

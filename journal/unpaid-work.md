@@ -86,4 +86,4 @@ fail over from flooding authors, whose batches executors refuse.
 Earlier runs were much worse through faults of the model, which did not scale the credit limits and multiplied the size of a proposal
 by 16. The burst was not tried on real machines.
 
-[docs/security.md](../docs/security.md#work-that-pays-no-fee) lists what remains.
+[docs/security.md](../docs/guarantees.md#work-that-pays-no-fee) lists what remains.

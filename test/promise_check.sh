@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs the promise check of docs/guarantees.md. The arguments go to `go test`, as in `-first-seed 7` or
+# Runs the promise check of test/README.md. The arguments go to `go test`, as in `-first-seed 7` or
 # `-run TestPromiseUpgrade`. It needs root, iproute2, util-linux, e2fsprogs and Node.js.
 set -euo pipefail
 cd "$(dirname "$0")/.."

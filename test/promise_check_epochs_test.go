@@ -121,7 +121,7 @@ func (s *scenario) replaceConsensusNode(leaving string) (joining string) {
 	return joining
 }
 
-// upgradeThroughFaults follows "Procedure" in docs/upgrades.md. unstagedNames get the binary after the activation.
+// upgradeThroughFaults follows "Upgrading" in docs/membership.md. unstagedNames get the binary after the activation.
 func (s *scenario) upgradeThroughFaults(next release, unstagedNames []string) {
 	staged, consensus := s.listOtherNodes(unstagedNames), excludeNames(s.listNodes("consensus"), unstagedNames...)
 	s.stageBinary(next.path, staged...)

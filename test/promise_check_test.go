@@ -229,7 +229,7 @@ func TestPromiseArchive(t *testing.T) {
 }
 
 // damageAndRepairSegment requires that an audit names a pruned segment after damage, and then copies the
-// segment back as docs/archive.md says.
+// segment back as docs/storage.md says.
 func (s *scenario) damageAndRepairSegment(damage func(path string, content []byte) error) {
 	var paths []string
 	require.NoError(s.T, filepath.WalkDir(s.getPath("segments"), func(path string, entry os.DirEntry, err error) error {

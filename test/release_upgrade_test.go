@@ -15,7 +15,7 @@ import (
 
 var previousBinaryPath = flag.String("previous-binary", "", "the remint `FILE` of the previous release, to upgrade from")
 
-// A running network of the previous release follows docs/upgrades.md under the load of that release's client.
+// A running network of the previous release follows docs/membership.md under the load of that release's client.
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	if *previousBinaryPath == "" {
 		t.Skip("needs -previous-binary")

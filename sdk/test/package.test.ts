@@ -16,7 +16,7 @@ test("the example of the manual compiles and runs in a fresh project, from the p
   const tarball = requireValue((await readdir(cwd))[0]);
   await writeFile(join(cwd, "package.json"), '{"type":"module"}');
   await runCommand("npm", ["install", "--prefer-offline", "--no-audit", `./${tarball}`, "@types/node@20"], { cwd });
-  const manual = await readFile(join(sdkDirectory, "../docs/sdk.md"), "utf8");
+  const manual = await readFile(join(sdkDirectory, "README.md"), "utf8");
   await writeFile(join(cwd, "example.ts"), requireValue(/```ts\n(.*?)```/s.exec(manual)?.[1]));
   await runCommand(
     join(sdkDirectory, "node_modules/.bin/tsc"),

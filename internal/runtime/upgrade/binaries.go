@@ -1,5 +1,5 @@
 // Package upgrade replaces a node's process with a binary that its operator has staged, at the epoch that
-// requires that binary. docs/upgrades.md has the procedure.
+// requires that binary. docs/membership.md has the procedure.
 //
 // A node's directory has up to two binaries. The staged one waits for its epoch, and then becomes the active
 // one. An older binary that starts on the directory executes the active one, so no service file changes.

@@ -1,0 +1,91 @@
+//go:build linux
+
+package test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	markdownLinkPattern    = regexp.MustCompile(`\]\(([^)\s:]+)\)`)
+	markdownHeadingPattern = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	nonAnchorPattern       = regexp.MustCompile(`[^\w -]`)
+	testReferencePattern   = regexp.MustCompile("[`.](Test[A-Z]\\w*)`")
+	testDeclarationPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
+)
+
+func listRepositoryFiles(t *testing.T, suffix string) (paths []string) {
+	err := filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && (entry.Name() == "node_modules" || entry.Name() == ".git"):
+			return fs.SkipDir
+		case strings.HasSuffix(path, suffix):
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found %d files with suffix=%q, error: %v", len(paths), suffix, err)
+	}
+	return paths
+}
+
+// findCaptures returns the first group of each match of pattern in the file at path.
+func findCaptures(t *testing.T, pattern *regexp.Regexp, path string) (captures []string) {
+	for _, match := range pattern.FindAllSubmatch(readFile(t, path), -1) {
+		captures = append(captures, string(match[1]))
+	}
+	return captures
+}
+
+func hasAnchor(t *testing.T, markdownPath, anchor string) bool {
+	return slices.ContainsFunc(findCaptures(t, markdownHeadingPattern, markdownPath), func(heading string) bool {
+		words := nonAnchorPattern.ReplaceAllString(strings.ToLower(heading), "")
+		return strings.ReplaceAll(words, " ", "-") == anchor
+	})
+}
+
+func TestMarkdownLinksResolve(t *testing.T) {
+	for _, path := range listRepositoryFiles(t, ".md") {
+		for _, link := range findCaptures(t, markdownLinkPattern, path) {
+			relativePath, anchor, _ := strings.Cut(link, "#")
+			targetPath := path
+			if relativePath != "" {
+				targetPath = filepath.Join(filepath.Dir(path), relativePath)
+			}
+			_, err := os.Stat(targetPath)
+			switch {
+			case err != nil:
+				t.Errorf("%s links to %s: %v", path, link, err)
+			case anchor != "" && !hasAnchor(t, targetPath, anchor):
+				t.Errorf("%s links to %s, which matches no heading", path, link)
+			}
+		}
+	}
+}
+
+// The journal is exempt, because it describes earlier commits.
+func TestMarkdownNamesExistingTests(t *testing.T) {
+	var declaredNames []string
+	for _, path := range listRepositoryFiles(t, "_test.go") {
+		declaredNames = append(declaredNames, findCaptures(t, testDeclarationPattern, path)...)
+	}
+	for _, path := range listRepositoryFiles(t, ".md") {
+		if strings.HasPrefix(path, "../journal/") {
+			continue
+		}
+		for _, name := range findCaptures(t, testReferencePattern, path) {
+			if !slices.Contains(declaredNames, name) {
+				t.Errorf("%s names %s, which no test file declares", path, name)
+			}
+		}
+	}
+}
