@@ -83,7 +83,7 @@ func (n *network) reduceSpeed(m *machine, factor float64, duration time.Duration
 // drawMachines returns one in every divisor machines of each role, and at least one.
 func (n *network) drawMachines(divisor int) (drawn []*machine) {
 	for role, machines := range n.machines {
-		if n.faultsOnlyVerifiers && peer.Role(role) != peer.Verifier {
+		if len(machines) == 0 || n.faultsOnlyVerifiers && peer.Role(role) != peer.Verifier {
 			continue
 		}
 		for _, index := range n.world.Random().Perm(len(machines))[:max(len(machines)/divisor, 1)] {
