@@ -20,7 +20,7 @@ const (
 	blockInterval = 100 * time.Millisecond
 	oneWayDelay   = 40 * time.Millisecond
 	// testTimeout is in virtual time.
-	testTimeout = 70 * time.Second
+	testTimeout = 60 * time.Second
 )
 
 // networkOptions configures a testNetwork. The default has 4 consensus nodes, 4 executors and 13

@@ -83,13 +83,30 @@ func (n *testNetwork) drawBlock(chunkCount int) *sampling.Assignment {
 
 func TestGeneralBacklogCausesNoHedgeOrEjection(t *testing.T) {
 	t.Parallel()
-	for _, busyCount := range []int{55, 76} {
+	for _, busyCount := range []int{50, 76} {
 		n := newTestNetwork(t, networkOptions{verifierCount: 76})
 		n.breakVerifiers(busyVerifier, busyCount)
 		n.finalizeBlock(4)
 		n.waitUntilSealed()
 		require.Zero(t, n.sumCounter("hedged_checks")+n.sumCounter("verifier_ejections"), "busyCount=%d", busyCount)
 	}
+}
+
+// A faulty executor gives its verifiers the work digests, so they can approve every chunk at the draw.
+func TestInstantApprovalsOfFaultyVerifiersEjectNobody(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	n.breakVerifiers(busyVerifier, 76)
+	n.drawBlock(4)
+	r := n.executors.getCorrect(1)
+	for _, verifier := range n.breakVerifiers(silentVerifier, 25) {
+		for _, ticket := range r.result.MakeTickets(*r.draw) {
+			answer := n.verifiers.computeAnswer(verifier, &ticket)
+			n.verifiers.nodes[verifier].Env().Send(answer, n.committee.ListIDs(peer.Executor)...)
+		}
+	}
+	n.waitUntilSealed()
+	require.Zero(t, n.sumCounter("verifier_ejections"))
 }
 
 func TestTimeOfHedgeDependsOnSilentFraction(t *testing.T) {
@@ -103,6 +120,7 @@ func TestTimeOfHedgeDependsOnSilentFraction(t *testing.T) {
 		"a few stragglers":        {50, 1, 15, 0, 300, 450},
 		"a silent third":          {50, 8, 33, 0, 300, 450},
 		"without idle cores":      {50, 8, 33, 90, 300, 450},
+		"most of a small sample":  {50, 1, 66, 0, 600, 1600},
 		"outage":                  {50, 1, 85, 0, 3000, 3500},
 		"outage with rare blocks": {400, 1, 100, 0, 12_000, 20_000},
 	} {
@@ -112,8 +130,8 @@ func TestTimeOfHedgeDependsOnSilentFraction(t *testing.T) {
 			n.verifiers.busyPercent = c.busyPercent
 			assignment := n.drawBlock(c.chunkCount)
 			for chunkIndex := range c.chunkCount {
-				pushed := scheduling.ListPushed(assignment, chunkIndex, true)
-				n.verifiers.setBehavior(silentVerifier, pushed[:len(pushed)*c.silentPercent/100]...)
+				planned := scheduling.ListPushed(assignment, chunkIndex, false)
+				n.verifiers.setBehavior(silentVerifier, planned[:len(planned)*c.silentPercent/100]...)
 			}
 			if n.world.RunFor(time.Duration(c.minDelayMs) * time.Millisecond); n.sumCounter("hedged_checks") > 0 {
 				t.Errorf("a chunk was hedged within %d ms", c.minDelayMs)
@@ -165,6 +183,9 @@ func TestEachRepeatedMissQuadruplesTheDemotion(t *testing.T) {
 	for _, expected := range []time.Duration{16 * time.Second, 64 * time.Second} {
 		n.runBlocksUntil("the demotion", 4, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Has(3) })
 		demotedAt := n.world.Now()
+		n.runBlocksUntil("half of the demotion", 4, func(chainState *protocol.ChainState) bool {
+			return !chainState.Demoted.Has(3) || n.world.Now().Sub(demotedAt) > expected/2
+		})
 		n.runBlocksUntil("the readmission", 4, func(chainState *protocol.ChainState) bool { return !chainState.Demoted.Has(3) })
 		require.InDelta(t, expected.Seconds(), n.world.Now().Sub(demotedAt).Seconds(), 0.7)
 	}

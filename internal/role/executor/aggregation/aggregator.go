@@ -241,7 +241,9 @@ func (a *Aggregator) countApproval(target *aggregation, received receivedApprova
 		return
 	}
 	a.roster.records[c.verifier].approvedAt = a.clock.getTime()
-	target.deadlines.countApproval(received.receivedAt)
+	if target.tally.isPlanned(c) {
+		target.deadlines.countApproval(received.receivedAt)
+	}
 	if wasOpen && target.tally.openCount == 0 {
 		trace.Record(a.env, trace.ChunksPassed, target.getHeight(), "chunk", c.chunkIndex, "verifier", c.verifier)
 		a.combineApprovals(target)

@@ -30,9 +30,9 @@ type deadlines struct {
 	margin time.Duration
 	// medianStartAt is the time at which half of the planned approvals would arrive if checks took no time.
 	medianStartAt time.Time
-	// remainingCount is the number of approvals until the allowance is known.
-	remainingCount int
-	// allowance is the time that a check may take, with its wait in the verifier's queue.
+	// approvedCount of the plannedCount planned checks are approved.
+	plannedCount, approvedCount int
+	// allowance is the time that a check may take, with its wait in the verifier's queue. It is 0 until it is known.
 	allowance time.Duration
 }
 
@@ -41,7 +41,9 @@ type path struct{ least, most time.Duration }
 
 // newDeadlines awaits the planned checks of a result that was drawn at drawnAt.
 func newDeadlines(drawnAt time.Time, planned []check, getPath func(verifier int) path, margin time.Duration) *deadlines {
-	d := &deadlines{pending: make([]pendingCheck, len(planned)), getPath: getPath, margin: margin, remainingCount: (len(planned) + 1) / 2}
+	d := &deadlines{
+		pending: make([]pendingCheck, len(planned)), getPath: getPath, margin: margin, plannedCount: len(planned),
+	}
 	delays := make([]time.Duration, len(planned))
 	for index, c := range planned {
 		checkPath := getPath(c.verifier)
@@ -58,15 +60,29 @@ func (d *deadlines) addHedge(now time.Time, c check) {
 	d.pending = append(d.pending, pendingCheck{check: c, dueAt: now.Add(min(d.getPath(c.verifier).most, maxPath))})
 }
 
-// countApproval sets the allowance at the median approval, which a faulty third can neither cause nor prevent.
+// countApproval is called for planned checks only, because a faulty verifier can approve any other at once. It sets the
+// allowance at their median, which a faulty third can neither cause nor prevent.
 func (d *deadlines) countApproval(now time.Time) {
-	d.remainingCount--
-	if d.remainingCount == 0 {
-		d.allowance = 2*max(now.Sub(d.medianStartAt), 0) + d.margin
+	d.approvedCount++
+	if 2*d.approvedCount >= d.plannedCount {
+		d.setAllowance(now)
 	}
 }
 
-func (d *deadlines) hasAllowance() bool { return d.remainingCount <= 0 }
+// handleStall accepts a quarter of the approvals in place of the median, because most of a small sample may be faulty.
+func (d *deadlines) handleStall(now time.Time) {
+	if 4*d.approvedCount >= d.plannedCount {
+		d.setAllowance(now)
+	}
+}
+
+func (d *deadlines) setAllowance(medianAt time.Time) {
+	if !d.hasAllowance() {
+		d.allowance = 2*max(medianAt.Sub(d.medianStartAt), 0) + d.margin
+	}
+}
+
+func (d *deadlines) hasAllowance() bool { return d.allowance > 0 }
 
 // lag is a planned check of verifier that is late.
 type lag struct {

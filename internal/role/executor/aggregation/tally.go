@@ -45,6 +45,10 @@ func newTally(assignment *sampling.Assignment, chunkCount int) (t *tally, planne
 	return t, planned
 }
 
+func (t *tally) isPlanned(c check) bool {
+	return t.assignment.GetRank(c.chunkIndex, c.verifier) < scheduling.CountPlanned(t.assignment)
+}
+
 func (t *tally) isApproved(c check) bool { return t.chunks[c.chunkIndex].approvers.Has(c.verifier) }
 
 func (t *tally) hasPassed(chunkIndex int) bool { return t.chunks[chunkIndex].hasPassed }
