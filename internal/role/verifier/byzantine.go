@@ -24,7 +24,11 @@ import (
 //   - false-challenge challenges every chunk.
 //   - report-idle reports that it is idle, and sends each approval after approvalDelay.
 //   - report-busy reports the highest load and the longest round trips, and approves only on request.
-var Behaviors = []string{"approve-all", "approve-wrong", "silent", "intermittent", "false-challenge", "report-idle", "report-busy"}
+//   - selective withholds its approvals from f executors, which are too few to demote it.
+var Behaviors = []string{
+	"approve-all", "approve-wrong", "silent", "intermittent", "false-challenge", "report-idle", "report-busy",
+	"selective",
+}
 
 const (
 	intermittentPeriod = 5 * time.Second
@@ -49,6 +53,8 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		env = delayApprovals(env, report)
 	case "report-busy":
 		env = inflateReports(env, report)
+	case "selective":
+		env = approveSelectively(env, config.Committee, report)
 	case "approve-wrong":
 		return startWithVerdict(env, config, nil, report)
 	case "false-challenge":
@@ -90,6 +96,19 @@ func delayApprovals(env node.Env, reportFault func()) node.Env {
 			delayed := *report
 			env.After(approvalDelay, func() { env.Send(&delayed, recipients...) })
 			report.Approval = nil
+		}
+	})
+}
+
+func approveSelectively(env node.Env, committee *protocol.Committee, reportFault func()) node.Env {
+	omitted := env.Random().Perm(len(committee.Executors))[:committee.GetFaultBound(peer.Executor)]
+	isOmitted := func(executor peer.ID) bool { return slices.Contains(omitted, executor.Index) }
+	return editReports(env, func(report *protocol.VerifierReport, recipients []peer.ID) {
+		if report.Approval != nil {
+			genuine := *report
+			env.Send(&genuine, slices.DeleteFunc(slices.Clone(recipients), isOmitted)...)
+			report.Approval = nil
+			reportFault()
 		}
 	})
 }
