@@ -21,9 +21,11 @@ func (c *Committee) ListCombiners(height uint64) []peer.ID {
 	return c.selectEvenly(height, maxCombinerCount)
 }
 
-// ListChallengeRecipients returns the consensus nodes to which verifiers send a Challenge of height.
-func (c *Committee) ListChallengeRecipients(height uint64) []peer.ID {
-	return c.selectEvenly(height, min(redundancy, c.GetFaultBound(peer.Consensus)+1))
+// ListChallengeRecipients returns the consensus nodes to which verifiers send a Challenge of height. One of later
+// is honest.
+func (c *Committee) ListChallengeRecipients(height uint64) (first, later []peer.ID) {
+	count := c.GetFaultBound(peer.Consensus) + 1
+	return c.selectEvenly(height, min(redundancy, count)), c.selectEvenly(height, count)
 }
 
 func (c *Committee) selectEvenly(height uint64, maxCount int) []peer.ID {

@@ -25,9 +25,11 @@ const (
 	// maxSyncWait is how long the next verification waits for the last answer to be synced and sent.
 	// Each of those steps could otherwise wait for the Go scheduler to preempt the contract work.
 	maxSyncWait = 5 * time.Millisecond
-	// A single executor's hedges may add hedgeShare to the planned checks, and hedgeBurst at the onset of an outage.
-	// Further ones need f+1 requests.
+	// An executor's hedges may add hedgeShare to the planned checks that it pushes, and hedgeBurst at the onset of an
+	// outage (I14). Further ones need f+1 requests.
 	hedgeShare, hedgeBurst = 1.0 / 8, 16
+	// challengeRepeatDelay exceeds the time in which consensus nodes decide and forward a challenge.
+	challengeRepeatDelay = time.Second
 )
 
 // Config configures a Verifier.
@@ -46,11 +48,12 @@ type Verifier struct {
 
 	suppliers *supplierChoice
 	busy      busyMeter
-	hedges    *selector.HedgeBudget
 	reporter  *reporter
 	intake    *intake
 	queue     *taskQueue
 	answers   *answerLog
+	// hedges is indexed by executor.
+	hedges []*selector.HedgeBudget
 	// runningCount is the number of verifications in progress.
 	runningCount int
 	// relayingExecutors holds the executors whose workers may push.
@@ -69,7 +72,6 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	v := &Verifier{
 		env: env, config: config, verifyChunk: execution.VerifyChunk, answers: answers,
 		queue: newTaskQueue(env, config.Committee), suppliers: newSupplierChoice(env, config.Committee),
-		hedges:       selector.NewHedgeBudget(hedgeShare, hedgeBurst),
 		busy:         busyMeter{window: scheduling.GetReportInterval(config.Committee)},
 		chunks:       node.NewCounter(env, "remint_verifier_chunks_total", "Chunks verified."),
 		transactions: node.NewCounter(env, "remint_verifier_transactions_total", "Transactions in the chunks verified."),
@@ -80,6 +82,9 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 		syncTimer:    node.NewStageTimer(env, "verifier_sync"),
 		queueTimer:   node.NewStageTimer(env, "verifier_queue"),
 		verifyTimer:  node.NewStageTimer(env, "verifier_verify"),
+	}
+	for range config.Committee.Executors {
+		v.hedges = append(v.hedges, selector.NewHedgeBudget(hedgeShare, hedgeBurst))
 	}
 	v.reporter = startReporter(env, config.Committee, v.makeReport)
 	v.intake = newIntake(env, config.Committee, v.suppliers.eject)
@@ -113,10 +118,10 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 		t := v.queue.add(key, &push.Ticket, position, sender)
 		if !t.isPushed && position == positionPlanned {
 			v.suppliers.recordPush(sender)
-			v.hedges.Earn(1)
+			v.hedges[sender.Index].Earn(1)
 		}
 		if push.IsHedge && v.queue.getPriority(t) != priorityNeeded {
-			t.isHedge = v.hedges.Spend(1)
+			t.isHedge = v.hedges[sender.Index].Spend(1)
 		}
 		t.isPushed = true
 		t.setData(push.Data, v.env.Now())
@@ -205,13 +210,21 @@ func (v *Verifier) runTask(t *task) {
 			if approval != nil {
 				v.reporter.broadcast(approval)
 			} else {
-				v.env.Send(challenge, v.config.Committee.ListChallengeRecipients(t.getHeight())...)
+				v.sendChallenge(challenge)
 			}
 			cancelTimer()
 			releaseSlot()
 			v.scheduleTasks()
 		})
 	})
+}
+
+// sendChallenge sends challenge to a few consensus nodes, which forward it. They may all be faulty, so it later goes to
+// f+1 nodes, which ignore it if they have a verdict by then.
+func (v *Verifier) sendChallenge(challenge *protocol.Challenge) {
+	first, later := v.config.Committee.ListChallengeRecipients(challenge.Ticket.Header.Height)
+	v.env.Send(challenge, first...)
+	v.env.After(challengeRepeatDelay, func() { v.env.Send(challenge, later...) })
 }
 
 // computeAnswer returns either an approval or a challenge. It runs off the loop.

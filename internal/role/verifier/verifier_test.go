@@ -58,8 +58,8 @@ func TestWrongChunkIsChallenged(t *testing.T) {
 			f.repeatRequest(push, 0)
 			f.runFor(100 * time.Millisecond)
 			challenges := listSent[*protocol.Challenge](f)
-			if len(challenges) != 2 || len(f.listApprovalRecipients(push)) > 0 {
-				t.Fatalf("%d challenges, expected one for each of f+1 consensus nodes, and no approval", len(challenges))
+			if len(challenges) != 3 || len(f.listApprovalRecipients(push)) > 0 {
+				t.Fatalf("%d challenges, expected one for each of the first 3 recipients, and no approval", len(challenges))
 			}
 			statement := f.committee.MakeChallengeStatement(push.Ticket.Header.ComputeID(), 0)
 			if !f.committee.VerifyNodeSignature(verifierID, statement, challenges[0].Challenger.Signature) || !slices.Equal(challenges[0].Data, data) {
@@ -67,6 +67,19 @@ func TestWrongChunkIsChallenged(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestChallengeReachesAnHonestConsensusNode(t *testing.T) {
+	f := newFixture(t, 4, simulation.Options{})
+	f.repeatRequest(f.drawResult(1, protocol.Chunk{WorkHash: protocol.Hash{1}}, []byte("wrong")), 0)
+	f.runFor(2 * time.Second)
+	recipients := map[peer.ID]bool{}
+	for _, sent := range f.sent {
+		if _, isChallenge := sent.message.(*protocol.Challenge); isChallenge {
+			recipients[sent.to] = true
+		}
+	}
+	require.Greater(t, len(recipients), f.committee.GetFaultBound(peer.Consensus))
 }
 
 func TestInvalidPushIsIgnoredAndChangesSupplier(t *testing.T) {
@@ -171,6 +184,22 @@ func TestHedgesOfOneExecutorHaveABudget(t *testing.T) {
 	require.Equal(t, hedgeBurst, countVerified(hedgeBurst+2, positionReserve))
 	require.Equal(t, 8, countVerified(8, positionPlanned))
 	require.Equal(t, 1, countVerified(2, positionReserve))
+}
+
+func TestFaultyExecutorCannotSpendTheHedgesOfAnother(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	pushHedge := func(e *scriptedExecutor, height uint64) {
+		push := f.makePush(height, positionReserve)
+		push.IsHedge = true
+		e.Env().Send(push, verifierID)
+		f.runFor(50 * time.Millisecond)
+	}
+	for height := range uint64(hedgeBurst + 1) {
+		pushHedge(f.getExecutor(9), height+1)
+	}
+	f.verifiedHeights = nil
+	pushHedge(f.getSupplier(), 100)
+	f.requireVerified(100)
 }
 
 func TestNeededChecksPrecedeRepeatedAndSpareOnes(t *testing.T) {

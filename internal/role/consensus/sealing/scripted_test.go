@@ -305,7 +305,8 @@ func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTa
 		if task.answer = v.computeAnswer(self, ticket); findApproval(task.answer) != nil {
 			env.Send(task.answer, committee.ListIDs(peer.Executor)...)
 		} else {
-			env.Send(task.answer, committee.ListChallengeRecipients(ticket.Header.Height)...)
+			recipients, _ := committee.ListChallengeRecipients(ticket.Header.Height)
+			env.Send(task.answer, recipients...)
 		}
 	})
 }
