@@ -1,4 +1,4 @@
-# Draws the plots of docs/performance.md. Run from the repository root: gnuplot bench/plot.gnuplot
+# Plots the timelines in bench/results/a. Run from the repository root: gnuplot bench/plot.gnuplot
 # A timeline file is the output of `remint load merge`.
 set terminal svg size 820,320 font "sans,12" background "white"
 set grid
