@@ -13,9 +13,9 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// Event is an executed transaction. Its Receipt proves every field except the amounts and the fee. After the network has
-// activated later rules than this package has, Operation.IsUnknown may be true. That such an event
-// matches a filter is only the gateway's claim.
+// Event is an executed transaction. Its Receipt proves every field except the amounts and the fee. After the network
+// has activated later rules than this package has, Operation.IsUnknown may be true. That such an event matches a filter
+// is only the gateway's claim.
 type Event struct {
 	// Cursor resumes StreamEvents after this event, on any gateway.
 	Cursor         string

@@ -35,7 +35,8 @@ func (n *network) restoreBackups(relativePath string, names ...string) {
 	}
 }
 
-// recoverConsensusNodes follows "More than f consensus nodes lost their data" in docs/operations.md, up to the last step.
+// recoverConsensusNodes follows "More than f consensus nodes lost their data" in docs/operations.md, up to the last
+// step.
 func (n *network) recoverConsensusNodes(lost ...string) {
 	n.Helper()
 	consensus := n.listNodes("consensus")
@@ -55,7 +56,8 @@ func (n *network) recoverConsensusNodes(lost ...string) {
 type restoration struct {
 	// lost holds the restored consensus nodes, and replicas the restored executors and gateways.
 	lost, replicas []string
-	// lagging holds the intact nodes that are down from the backup on, and offline those that are down after the restore.
+	// lagging holds the intact nodes that are down from the backup on, and offline those that are down after the
+	// restore.
 	lagging, offline []string
 }
 

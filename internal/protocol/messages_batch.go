@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// ProbeID is the RequestID of a SubmitRequest without transactions, which asks whether one with them would be accepted.
+	// ProbeID is the RequestID of a SubmitRequest without transactions, which asks whether one with them would be
+	// accepted.
 	ProbeID = 0
 	// MinRetryDelay is the retry delay of a SubmitRefusal for lack of credit or memory.
 	MinRetryDelay = 50 * time.Millisecond

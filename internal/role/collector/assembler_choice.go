@@ -16,7 +16,8 @@ const (
 	// copies of the votes.
 	minAssemblerGain = 10 * time.Millisecond
 	// reportInterval is the time between two RoundTripRequests, and an assembler's first ejection. Each measurement
-	// costs a ping, so a known round trip is measured again only after surveyInterval, which is also the longest ejection.
+	// costs a ping, so a known round trip is measured again only after surveyInterval, which is also the longest
+	// ejection.
 	reportInterval = 500 * time.Millisecond
 	surveyInterval = 16 * time.Second
 )

@@ -35,7 +35,8 @@ type certification struct {
 	offer       *protocol.BatchOffer
 	submissions []*submission
 	cancelTimer func()
-	// unconfirmed holds the assemblers that have not confirmed their notices, and notified the recipients of the others.
+	// unconfirmed holds the assemblers that have not confirmed their notices, and notified the recipients of the
+	// others.
 	unconfirmed []protocol.Assembler
 	notified    bitmap.Bitmap
 	// delegated holds the consensus nodes that are nearer to an assembler than to the author.

@@ -2,10 +2,10 @@
 //
 // # Messages
 //
-// A gateway sends a SubmitRequest. The collector drops the transactions that fail the stateless checks, puts the rest in
-// a batch, and sends a BatchOffer to its cluster, itself included, and to all executors. Their AvailabilityVotes form a
-// certificate, which a CertificateNotice carries to every consensus node. The gateway then gets a SubmitReply. If the
-// votes do not arrive, it gets a SubmitRefusal, although an assembler may have certified the batch.
+// A gateway sends a SubmitRequest. The collector drops the transactions that fail the stateless checks, puts the rest
+// in a batch, and sends a BatchOffer to its cluster, itself included, and to all executors. Their AvailabilityVotes
+// form a certificate, which a CertificateNotice carries to every consensus node. The gateway then gets a SubmitReply.
+// If the votes do not arrive, it gets a SubmitRefusal, although an assembler may have certified the batch.
 //
 // The offer names assemblers: members of the cluster that are nearer to some consensus nodes than the author, by their
 // RoundTripReports. Holders send each a copy of their votes, and it sends its own certificate to those nodes. They get

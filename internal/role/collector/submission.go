@@ -111,7 +111,8 @@ func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protoc
 	return valid
 }
 
-// resolveSubmission sends the answers that awaited only s, whose batch is now certified or abandoned, or which needs none.
+// resolveSubmission sends the answers that awaited only s, whose batch is now certified or abandoned, or which needs
+// none.
 func (c *Collector) resolveSubmission(s *submission) {
 	if !s.isCertified {
 		c.copies.removeOriginals(s)

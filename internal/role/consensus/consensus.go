@@ -36,8 +36,8 @@ type Config struct {
 	Application execution.Application
 	Committee   *protocol.Committee
 	Identity    protocol.Identity
-	// IntactNodeCount, if not nil, lets the node resume after more than f nodes lost their disks, by relying on this many
-	// that kept theirs and on the executors. It is off by default, because it tolerates only IntactNodeCount-f-1
+	// IntactNodeCount, if not nil, lets the node resume after more than f nodes lost their disks, by relying on this
+	// many that kept theirs and on the executors. It is off by default, because it tolerates only IntactNodeCount-f-1
 	// Byzantine nodes. Set it only for the procedure in docs/operations.md; see journal/restored-disks.md.
 	IntactNodeCount *int
 	// Memory, if not nil, is shared by the epochs of a process.

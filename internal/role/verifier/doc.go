@@ -5,8 +5,8 @@
 //
 // A verifier sends every executor a VerifierReport, which orders the executors by their round trip. The first that
 // has a result sends a ChunkPush for each chunk that needs the verifier. A VerifyRequest names a chunk whose
-// approval is late, and whose data the verifier pulls with ChunkRequest. An approval goes to every executor, in a report. A
-// Challenge goes to a few consensus nodes.
+// approval is late, and whose data the verifier pulls with ChunkRequest. An approval goes to every executor, in a
+// report. A Challenge goes to a few consensus nodes.
 //
 // A busy supplier names its workers in a RelayOffer. The verifier then admits their connections,
 // treats each RelayedPush as the supplier's own push, and acknowledges it to the supplier.

@@ -63,8 +63,8 @@ func (d *chainDetector) findStalls(ctx context.Context, p prober, progress *Prog
 		faultBound := p.committee.GetFaultBound(peer.Consensus)
 		missing := p.listMissing(ctx, peer.Consensus, nil)
 		if len(missing) <= faultBound && progress.IsVoting {
-			// The nodes that are down do not explain the stall. One that abstains, or whose clock is slow, answers a probe.
-			// While this node waits in a rejoin, the others probably wait for the same nodes.
+			// The nodes that are down do not explain the stall. One that abstains, or whose clock is slow, answers a
+			// probe. While this node waits in a rejoin, the others probably wait for the same nodes.
 			missing = slices.Collect(progress.Absent[peer.Consensus].Union(bitmap.New(missing...)).All())
 		}
 		lacksQuorum := len(missing) > faultBound

@@ -174,7 +174,8 @@ func (m *Monitor) pollNetwork(ctx context.Context, p prober) (findings []finding
 	return findings
 }
 
-// pollAbsences keeps the last result if no consensus node answers. A gateway asks all, because it informs the operators.
+// pollAbsences keeps the last result if no consensus node answers. A gateway asks all, because it informs the
+// operators.
 func (m *Monitor) pollAbsences(ctx context.Context, p prober) {
 	sampleCount := absenceSampleCount
 	if m.config.Role == peer.Gateway {

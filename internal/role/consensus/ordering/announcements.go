@@ -28,8 +28,9 @@ type announcer struct {
 	inactiveHeight uint64
 }
 
-// RequestAnnouncements is called repeatedly before the node builds a block, at least delay before that. The request also
-// gets it the authors' own certificates, so it is sent without a token too, but not if all collectors share a site.
+// RequestAnnouncements is called repeatedly before the node builds a block, at least delay before that. The request
+// also gets it the authors' own certificates, so it is sent without a token too, but not if all collectors share a
+// site.
 func (o *Orderer) RequestAnnouncements(delay time.Duration) {
 	now := o.env.Now()
 	remaining := o.announcementsEndAt.Sub(now)

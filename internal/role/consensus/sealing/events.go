@@ -94,7 +94,8 @@ func (s *Sealer) advanceHeights() {
 	s.decisions.castVotes(s.disputes.listRecoveryKeeps())
 }
 
-// appendSeal stores and publishes the verified record of the lowest unsealed height, or stops the node and returns false.
+// appendSeal stores and publishes the verified record of the lowest unsealed height, or stops the node and returns
+// false.
 func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
 	convictions, err := s.table.appendRecord(record)
 	if err != nil {

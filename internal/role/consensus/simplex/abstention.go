@@ -60,10 +60,10 @@ func (j *rejoiner) checkRejoined() error {
 	if j.record == nil {
 		subject, expectedCount = "rejoining with an empty or old disk", j.getIntactCount()
 	}
-	silent := slices.DeleteFunc(slices.Clone(j.others), func(id peer.ID) bool { return j.responders.Has(id.Index) })
+	nonResponders := slices.DeleteFunc(slices.Clone(j.others), func(id peer.ID) bool { return j.responders.Has(id.Index) })
 	return errors.Join(
 		fmt.Errorf("%s: %d other consensus nodes with an intact disk have answered, expected %d; no answer from %v",
-			subject, j.informed.Count(), expectedCount, silent),
+			subject, j.informed.Count(), expectedCount, nonResponders),
 		j.checkCopies())
 }
 
@@ -86,7 +86,8 @@ func (e *Engine) CheckVoting() error {
 }
 
 // reportReady calls OnReady once the tip has reached readyView. Whatever was finalized before the
-// node lost its disk has a view of at most floor.View+forgottenViews[Finalize], and so is not above the first such block.
+// node lost its disk has a view of at most floor.View+forgottenViews[Finalize], and so is not above the first such
+// block.
 func (e *Engine) reportReady() {
 	tip := e.Chain.GetTip()
 	if e.phase == phaseReady || tip.View < e.readyView {

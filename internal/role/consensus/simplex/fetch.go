@@ -284,7 +284,8 @@ func (f *fetcher) handleFinalizedBlocks(sender peer.ID, run *protocol.FinalizedB
 	f.appendRun(run, f.getRunHeight, nil)
 }
 
-// appendRun verifies a non-empty run, and appends its blocks from getNextHeight on. It then calls onAppended, if not nil.
+// appendRun verifies a non-empty run, and appends its blocks from getNextHeight on. It then calls onAppended, if not
+// nil.
 func (f *fetcher) appendRun(run *protocol.FinalizedBlocks, getNextHeight func() uint64, onAppended func()) {
 	var finalization *Certificate
 	f.env.Go(func() { finalization = verifyRun(f.Committee, run) }, func() {

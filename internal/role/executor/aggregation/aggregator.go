@@ -326,7 +326,7 @@ func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, lags 
 	for _, lag := range lags {
 		late.Set(lag.verifier)
 	}
-	a.canSpareLate = late.Without(a.assessment.failed).Count() <= a.assessment.dispensableCount
+	a.canSpareLate = late.Without(a.assessment.failed).Count() <= a.assessment.demotableCount
 	a.replaced = a.roster.selectReplaced(now, a.assessment, late, a.canSpareLate)
 	maxReliefCount := len(a.roster.records) / reliefDivisor
 	if a.canSpareLate {

@@ -90,12 +90,12 @@ func (r *roster) eject(now time.Time, verifier int) bool {
 type assessment struct {
 	// failed holds the silent, the ejected and the faulty verifiers. relieved holds none of them.
 	silent, failed, relieved bitmap.Bitmap
-	// dispensableCount is the number of further verifiers that could be demoted while cores stay idle. It is
+	// demotableCount is the number of further verifiers that could be demoted while cores stay idle. It is
 	// negative if none are idle.
-	dispensableCount int
+	demotableCount int
 }
 
-func (a assessment) hasIdleCores() bool { return a.dispensableCount >= 0 }
+func (a assessment) hasIdleCores() bool { return a.demotableCount >= 0 }
 
 // assess finds nobody silent while most verifiers are, because the cause is then probably this executor.
 func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
@@ -121,7 +121,7 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 	if len(busyPercents) > 0 {
 		medianPercent = int(busyPercents[len(busyPercents)/2])
 	}
-	a.dispensableCount = countAffordable(len(r.records), demoted.Count(), medianPercent) - a.failed.Count()
+	a.demotableCount = countAffordable(len(r.records), demoted.Count(), medianPercent) - a.failed.Count()
 	return a
 }
 

@@ -50,8 +50,8 @@ func (a *author) isResponsive() bool { return a.isAccepting && a.lateCount == 0 
 // authorPool selects the authors of requests by measured times. It uses no site label.
 type authorPool struct {
 	env node.Env
-	// authors is indexed by collector, and commonOrder is the same on all gateways. preference breaks ties in distance. It
-	// starts as commonOrder, so that the gateways of one place share their authors.
+	// authors is indexed by collector, and commonOrder is the same on all gateways. preference breaks ties in distance.
+	// It starts as commonOrder, so that the gateways of one place share their authors.
 	authors, commonOrder, preference []*author
 	// candidates and homes are the authors that get probes. candidates is in order of rank.
 	candidates, homes []*author

@@ -12,7 +12,8 @@ import (
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
-// The scripted pipeline certifies a batch after certifyDelay and orders it after orderDelay, in a block that seals after sealDelay.
+// The scripted pipeline certifies a batch after certifyDelay and orders it after orderDelay, in a block that seals
+// after sealDelay.
 const (
 	clusterCount, clusterSize = 40, 7
 	regionCount               = 3

@@ -23,7 +23,8 @@
 // TestEpochSeeds adds changes of membership during the faults: nodes of every role join with an empty
 // disk, leave or replace convicted ones, and proposals compete. All nodes must enter the same epochs.
 //
-// TestFieldMutationSeeds makes one member of each role, and a worker, send messages of every type with arbitrary fields.
+// TestFieldMutationSeeds makes one member of each role, and a worker, send messages of every type with arbitrary
+// fields.
 //
 // Byzantine nodes, twins and nodes that join, leave or lose their disk share the fault bound of their
 // role. The exception is a collusion run, in which all executors forge results, f verifiers approve them and
