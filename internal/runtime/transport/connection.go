@@ -34,11 +34,12 @@ func (c *connection) close() {
 }
 
 // retire stops the use of the connection for new frames, without losing those in transit: each side
-// shuts down its direction after its last write, and reads until the other has done so.
+// shuts down its direction after its last write, and reads until the other has done so. Reading has no
+// deadline, which would discard what a starved process has received. maxDrainingConnections bounds them instead.
 func (c *connection) retire() {
 	if !c.retired {
 		c.retired = true
-		_ = c.socket.SetDeadline(time.Now().Add(drainTimeout)) // It fails only when closed already.
+		_ = c.socket.SetWriteDeadline(time.Now().Add(maxQueuedAge)) // It fails only when closed already.
 	}
 	switch {
 	case c.writing:

@@ -85,7 +85,7 @@ func dialProtocol(ctx context.Context, certificate tls.Certificate, entry Peer, 
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}, outbound: true}
+	c := &connection{socket: newSocket(tcp), outbound: true}
 	if err = c.completeHandshake(ctx, tls.Client, makeTLSConfig(certificate, name)); err == nil && c.key != entry.Key {
 		err = fmt.Errorf("%w %x, expected %x", errUnexpectedKey, c.key, entry.Key)
 	} else if err != nil && strings.Contains(err.Error(), "no application protocol") {
@@ -122,7 +122,7 @@ func (c *connection) completeHandshake(ctx context.Context, newSession func(net.
 	c.tls = newSession(limited, config)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	c.socket.limitRetransmissionBackoff()
+	c.socket.tuneLossRecovery()
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		return err
 	}

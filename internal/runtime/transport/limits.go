@@ -62,6 +62,10 @@ const (
 	// selfPendingBytes bounds a node's unreleased messages to itself.
 	selfPendingBytes = 128 * mebibyte
 
+	// maxDrainingConnections bounds the replaced connections of a link. Ends that disagree about a simultaneous
+	// dial replace two, and then dial again.
+	maxDrainingConnections = 4
+
 	// maxHandshakeBytes replaces the 256 KiB that package tls buffers for an unauthenticated certificate.
 	maxHandshakeBytes = 8 * kibibyte
 
@@ -75,15 +79,15 @@ const (
 	handshakeTimeout = 10 * time.Second
 	minDialBackoff   = 50 * time.Millisecond
 	maxDialBackoff   = time.Second
-	// maxUnreachableAge and maxQueuedAge are how long a frame waits after a failed dial, and otherwise.
+	// maxUnreachableAge and maxQueuedAge are how long a frame waits while dials keep failing, and otherwise.
 	maxUnreachableAge = 2 * time.Second
 	maxQueuedAge      = 15 * time.Second
-	// drainTimeout bounds the life of a connection that has been replaced.
-	drainTimeout = 5 * time.Second
 	// simultaneousDialWindow is the age below which a connection is not presumed stale when the
 	// opposite dial completes.
 	simultaneousDialWindow = 5 * time.Second
-	keepAliveInterval      = 30 * time.Second
+	// minDistantRoundTrip separates the peers in other sites from those nearby.
+	minDistantRoundTrip = 10 * time.Millisecond
+	keepAliveInterval   = 30 * time.Second
 )
 
 // acknowledgementTimeouts is how long sent bytes may stay unacknowledged by the peer's kernel, which

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,13 +26,14 @@ type link struct {
 	rate      *rate.Limiter
 
 	queue sendQueue
-	// active carries new frames. draining is the connection retired last, which may still be read.
-	active, draining *connection
+	// active carries new frames. draining holds the retired connections that are still read, oldest first.
+	active   *connection
+	draining []*connection
 	// used is true once either side has needed the lane, which a persistent peer then keeps open.
 	used    bool
 	dialing bool
-	// isUnreachable is true from a failed dial until the next connection.
-	isUnreachable bool
+	// unreachableSince is the time of the first failed dial since the last connection, or zero.
+	unreachableSince time.Time
 	// backoff is the delay before the next dial.
 	backoff time.Duration
 }
@@ -68,7 +70,8 @@ func (l *link) enqueueFrame(frame []byte, now time.Time) bool {
 
 func (l *link) expireFrames(now time.Time) {
 	maxAge := maxQueuedAge
-	if l.isUnreachable {
+	// One dial can time out merely because this process was starved.
+	if !l.unreachableSince.IsZero() && now.Sub(l.unreachableSince) >= maxUnreachableAge {
 		maxAge = maxUnreachableAge
 	}
 	for {
@@ -147,7 +150,9 @@ func (l *link) runDialer() {
 // handleFailedDial takes the mutex and records that the dial to entry failed with err.
 func (l *link) handleFailedDial(entry Peer, err error) {
 	l.remote.mutex.Lock()
-	l.isUnreachable = l.active == nil
+	if l.active == nil && l.unreachableSince.IsZero() {
+		l.unreachableSince = time.Now()
+	}
 	l.remote.mutex.Unlock()
 	if !errors.Is(err, errProtocolMismatch) && !errors.Is(err, errUnexpectedKey) {
 		l.transport.config.Logger.Debug("dial failed", "peer", l.remote.ID, "address", entry.Address, "error", err)
@@ -206,6 +211,7 @@ func (l *link) addConnection(c *connection, onClosed func()) {
 	defer r.mutex.Unlock()
 	// A new goroutine reads, because the handshake has grown the stack of this one.
 	t.goroutines.Go(func() {
+		l.prepareForLoss(ctx, c)
 		l.removeConnection(c, l.readFrames(ctx, c))
 		t.metrics.connections.Dec()
 		onClosed()
@@ -224,6 +230,17 @@ func (l *link) addConnection(c *connection, onClosed func()) {
 	l.advance()
 }
 
+// prepareForLoss makes a lost packet of c cheap. A near peer can simply retransmit sooner. Towards a distant
+// one that takes a round trip, so the bulk lane, whose messages have many packets and no quorum to hide a
+// late one, sends copies. Copying the control lane too costs more CPU time than it saves.
+func (l *link) prepareForLoss(ctx context.Context, c *connection) {
+	if c.socket.getMinRoundTrip() < l.transport.distantRoundTrip {
+		c.socket.shortenRetransmissionTimeout()
+	} else if l.lane == bulkLane {
+		l.transport.datagrams.attachConnection(ctx, c)
+	}
+}
+
 // selectActive keeps the newer connection, because a peer dials only when it has lost the older one.
 // After a simultaneous dial, both sides keep the one dialled by the side with the lower key.
 func (l *link) selectActive(c *connection) {
@@ -234,7 +251,7 @@ func (l *link) selectActive(c *connection) {
 			return
 		}
 	}
-	l.active, l.isUnreachable = c, false
+	l.active, l.unreachableSince = c, time.Time{}
 	if previous != nil {
 		l.retireConnection(previous)
 	}
@@ -246,10 +263,11 @@ func (l *link) selectActive(c *connection) {
 
 func (l *link) retireConnection(c *connection) {
 	if !c.retired && !c.readFinished {
-		if l.draining != nil {
-			l.draining.close()
+		if len(l.draining) == maxDrainingConnections {
+			l.draining[0].close()
+			l.draining = l.draining[1:]
 		}
-		l.draining = c
+		l.draining = append(l.draining, c)
 	}
 	c.retire()
 	if l.active == c {
@@ -271,7 +289,5 @@ func (l *link) removeConnection(c *connection, readErr error) {
 		c.close()
 	}
 	l.retireConnection(c)
-	if l.draining == c {
-		l.draining = nil
-	}
+	l.draining = slices.DeleteFunc(l.draining, func(other *connection) bool { return other == c })
 }

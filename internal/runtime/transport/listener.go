@@ -3,7 +3,6 @@ package transport
 import (
 	"crypto/tls"
 	"fmt"
-	"net"
 	"net/netip"
 
 	"github.com/remint/remint/internal/protocol/peer"
@@ -26,7 +25,7 @@ func (t *Transport) acceptConnections() {
 			t.logWarning("accept failed", "error", err)
 			continue
 		}
-		c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}}
+		c := &connection{socket: newSocket(tcp)}
 		address, handshakes := tcp.RemoteAddr(), otherHandshakes
 		if t.isRegisteredAddress(getRemoteAddress(tcp)) {
 			handshakes = registeredHandshakes

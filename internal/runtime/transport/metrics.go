@@ -25,9 +25,10 @@ const (
 )
 
 type metrics struct {
-	messages, bytes, drops *prometheus.CounterVec
-	handshakes             prometheus.Counter
-	connections            prometheus.Gauge
+	messages, bytes, drops          *prometheus.CounterVec
+	handshakes                      prometheus.Counter
+	connections                     prometheus.Gauge
+	sentDatagrams, omittedDatagrams prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -43,7 +44,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		connections: prometheus.NewGauge(prometheus.GaugeOpts{
 			Name: "remint_transport_connections", Help: "Open connections."}),
 	}
-	registerer.MustRegister(m.messages, m.bytes, m.drops, m.handshakes, m.connections)
+	datagrams := makeCounters("remint_transport_datagrams_total",
+		"UDP copies sent, or omitted above the rate limit.", "outcome")
+	m.sentDatagrams, m.omittedDatagrams = datagrams.WithLabelValues("sent"), datagrams.WithLabelValues("omitted")
+	registerer.MustRegister(datagrams, m.messages, m.bytes, m.drops, m.handshakes, m.connections)
 	return m
 }
 

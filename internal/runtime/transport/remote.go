@@ -71,10 +71,11 @@ func (r *remote) setAddress(address string) {
 // closeConnections closes all connections. The caller holds the mutex.
 func (r *remote) closeConnections() {
 	for _, l := range r.links {
-		for _, c := range []*connection{l.active, l.draining} {
-			if c != nil {
-				c.close()
-			}
+		if l.active != nil {
+			l.active.close()
+		}
+		for _, c := range l.draining {
+			c.close()
 		}
 		l.active, l.draining = nil, nil
 	}

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxRetransmissionTimeout is the lowest value that Linux accepts.
-const maxRetransmissionTimeout = time.Second
+// These are the lowest values that every build of Linux accepts.
+const minRetransmissionTimeout, maxRetransmissionTimeout = 20 * time.Millisecond, time.Second
 
 // setAcknowledgementTimeout makes the kernel fail the connection when sent bytes stay
 // unacknowledged for timeout.
@@ -20,36 +20,63 @@ func (s *socket) setAcknowledgementTimeout(timeout time.Duration) error {
 	return s.setOption(unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
-// limitRetransmissionBackoff makes the connection resume soon after a partition, which TCP's backoff
-// can double. An error is ignored, because it affects only speed and the option needs Linux 6.15.
-func (s *socket) limitRetransmissionBackoff() {
+// tuneLossRecovery makes the connection resume soon after a partition, which TCP's backoff can double. It also
+// selects BBR, which neither shrinks its window after a random loss nor starts slowly after a pause. Errors are
+// ignored, because they affect only speed: the timer needs Linux 6.15, and BBR needs its module.
+func (s *socket) tuneLossRecovery() {
 	_ = s.setOption(unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
+	_ = s.controlDescriptor(func(descriptor int) error {
+		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	})
+}
+
+// shortenRetransmissionTimeout replaces Linux's 200 ms. An error is ignored as in tuneLossRecovery.
+func (s *socket) shortenRetransmissionTimeout() {
+	_ = s.setOption(unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
+}
+
+// getMinRoundTrip returns the least round trip that the kernel has measured, or 0.
+func (s *socket) getMinRoundTrip() (roundTrip time.Duration) {
+	_ = s.controlDescriptor(func(descriptor int) error {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+		return err
+	})
+	return roundTrip
 }
 
 func (s *socket) setOption(option, value int) error {
+	return s.controlDescriptor(func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, option, value)
+	})
+}
+
+func (s *socket) controlDescriptor(apply func(descriptor int) error) error {
 	raw, err := s.SyscallConn()
 	if err != nil {
 		return err
 	}
-	return setSocketOption(raw, unix.IPPROTO_TCP, option, value)
+	return controlRawDescriptor(raw, apply)
 }
 
 // AllowAddressReuse is a net.Dialer.Control that sets SO_REUSEADDR. A node can then listen on a port
 // that the kernel has assigned to the outbound connection, also while that is in TIME_WAIT.
 func AllowAddressReuse(_, _ string, raw syscall.RawConn) error {
-	return setSocketOption(raw, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	return controlRawDescriptor(raw, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	})
 }
 
-func setSocketOption(raw syscall.RawConn, level, option, value int) error {
-	var optionErr error
-	err := raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), level, option, value)
-	})
-	return errors.Join(err, optionErr)
+func controlRawDescriptor(raw syscall.RawConn, apply func(descriptor int) error) error {
+	var applyErr error
+	err := raw.Control(func(descriptor uintptr) { applyErr = apply(int(descriptor)) })
+	return errors.Join(err, applyErr)
 }
 
 // readDirectly is TCPConn.Read through callNonblocking.
-func (s *socket) readDirectly(buffer []byte) (int, error) {
+func (s *stream) readDirectly(buffer []byte) (int, error) {
 	raw, err := s.SyscallConn()
 	if err != nil || len(buffer) == 0 {
 		return 0, err
@@ -73,7 +100,7 @@ func (s *socket) readDirectly(buffer []byte) (int, error) {
 
 // writeDirectly is TCPConn.Write through callNonblocking. TCPConn.Write takes what that call has not
 // written, and waits for buffer space or reports the failure of the connection.
-func (s *socket) writeDirectly(data []byte) (int, error) {
+func (s *stream) writeDirectly(data []byte) (int, error) {
 	raw, err := s.SyscallConn()
 	if err != nil {
 		return 0, err

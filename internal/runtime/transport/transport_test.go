@@ -46,6 +46,14 @@ func TestSimultaneousDialsLoseNothingAndLeaveOneConnection(t *testing.T) {
 	for _, config := range makeConfigs(t, nodeCount) {
 		nodes = append(nodes, startNode(t, config))
 	}
+	t.Cleanup(func() {
+		expiredCount, failedCount := 0, 0
+		for _, n := range nodes {
+			expiredCount += n.countDrops(dropExpired)
+			failedCount += n.countDrops(dropWriteFailed)
+		}
+		t.Logf("%d frames expired, and %d were in failed writes", expiredCount, failedCount)
+	})
 	for range messageCount {
 		for _, n := range nodes {
 			n.Send(&testMessage{spec: controlSpec}, peer.ListIDs(peer.Consensus, nodeCount)...)
@@ -222,4 +230,18 @@ func TestUpdatedPeerIsNoLongerAnonymous(t *testing.T) {
 	if err := member.UpdatePeers([]Peer{{ID: peers[1].ID, Key: [32]byte{1}}}); err == nil {
 		t.Fatal("an ID got another key, expected an error")
 	}
+}
+
+func TestFramesOutlastOneFailedDial(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, 2)
+	startNode(t, configs[0]).sendText(controlSpec, "delayed", secondID)
+	unanswered, err := configs[1].Listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(maxUnreachableAge)
+	second := startNode(t, configs[1])
+	_ = unanswered.Close()
+	second.expectText(t, "delayed")
 }

@@ -6,7 +6,11 @@ const (
 	// packetPayloadBytes is what one TCP segment carries with an MTU of 1,500.
 	packetPayloadBytes = 1448
 	// minRetransmissionTimeout is what Linux adds to the round trip before it repeats a lone segment.
-	minRetransmissionTimeout = 200 * time.Millisecond
+	// The transport shortens it for peers within minDistantRoundTrip.
+	minRetransmissionTimeout, nearRetransmissionTimeout = 200 * time.Millisecond, 20 * time.Millisecond
+	minDistantRoundTrip                                 = 10 * time.Millisecond
+	// The transport sends a UDP copy of a bulk message to a distant peer, up to maxCopiedBytes.
+	maxCopiedBytes = 76 << 10
 )
 
 type connectionKey struct {
@@ -36,7 +40,12 @@ func (w *World) holdForRetransmission(sent *packet, recipient *Node, delay time.
 	roundTrip := 2 * w.getBaseDelay(sent.sender.id, recipient.id)
 	// The sender repeats a packet a quarter of a round trip after it learns that a later one has arrived.
 	fastRecovery := roundTrip + roundTrip/4
-	recovery := w.drawRecovery(max(sent.byteCount, len(sent.payload)), roundTrip, fastRecovery)
+	byteCount := max(sent.byteCount, len(sent.payload))
+	recovery := w.drawRecovery(byteCount, roundTrip, fastRecovery)
+	isCopied := sent.spec.Bulk && roundTrip >= minDistantRoundTrip && byteCount <= maxCopiedBytes
+	if isCopied && recovery > 0 && w.drawRecovery(byteCount, roundTrip, fastRecovery) == 0 {
+		recovery = 0
+	}
 	connection := w.stalled[key]
 	if connection == nil && recovery == 0 {
 		return false
@@ -62,6 +71,9 @@ func (w *World) drawRecovery(byteCount int, roundTrip, fastRecovery time.Duratio
 	if w.drawOutcome(lossRate) {
 		// No later packet reveals the loss of the last one.
 		timeout := roundTrip + minRetransmissionTimeout
+		if roundTrip < minDistantRoundTrip {
+			timeout = roundTrip + nearRetransmissionTimeout
+		}
 		if packetCount > 1 {
 			return max(min(2*roundTrip, timeout), fastRecovery)
 		}
