@@ -49,16 +49,8 @@ var (
 	receiverHost = flag.String("receiver", "", "the receiver's address")
 	duration     = flag.Duration("duration", 20*time.Second, "length of the measurement")
 	patternName  = flag.String("patterns", "w", "w, a-control or a-bulk")
-	useQUIC      = flag.Bool("quic", false, "send each message on its own QUIC stream")
 	stripeCount  = flag.Int("connections", 1, "connections of each link, which carry its messages in turn")
 )
-
-// endpoint is one end of all connections.
-type endpoint interface {
-	// listen calls receive concurrently for each message of connectionCount connections.
-	listen(ctx context.Context, connectionCount int, receive func(message []byte)) error
-	dial(ctx context.Context, connectionCount int) (send func(connection int, message []byte), err error)
-}
 
 func main() {
 	flag.Parse()
@@ -73,10 +65,6 @@ func run() error {
 	if patterns == nil || *stripeCount < 1 || *host != *senderHost && *host != *receiverHost {
 		return errors.New("expected known -patterns, positive -connections, and a -host that is -sender or -receiver")
 	}
-	var end endpoint = transportEndpoint{}
-	if *useQUIC {
-		end = quicEndpoint{}
-	}
 	connectionCount := 0
 	for _, p := range patterns {
 		connectionCount += p.linkCount * *stripeCount
@@ -84,14 +72,14 @@ func run() error {
 	ctx, cancel := context.WithTimeout(context.Background(), warmup+*duration+drainTime)
 	defer cancel()
 	if *host == *senderHost {
-		return runSender(ctx, end, patterns, connectionCount)
+		return runSender(ctx, patterns, connectionCount)
 	}
-	return runReceiver(ctx, end, patterns, connectionCount)
+	return runReceiver(ctx, patterns, connectionCount)
 }
 
-func runSender(ctx context.Context, end endpoint, patterns []pattern, connectionCount int) error {
+func runSender(ctx context.Context, patterns []pattern, connectionCount int) error {
 	endTime := time.Now().Add(warmup + *duration)
-	send, err := end.dial(ctx, connectionCount)
+	send, err := dialReceivers(ctx, connectionCount)
 	if err != nil {
 		return err
 	}
@@ -126,11 +114,11 @@ func (p pattern) sendMessages(patternIndex int, endTime time.Time, send func(seq
 	}
 }
 
-func runReceiver(ctx context.Context, end endpoint, patterns []pattern, connectionCount int) error {
+func runReceiver(ctx context.Context, patterns []pattern, connectionCount int) error {
 	var mutex sync.Mutex
 	delays, startTime := make([][]time.Duration, len(patterns)), time.Now().Add(warmup)
 	minDelay := time.Hour
-	err := end.listen(ctx, connectionCount, func(message []byte) {
+	err := startReceivers(ctx, connectionCount, func(message []byte) {
 		sentAt := time.Unix(0, int64(binary.BigEndian.Uint64(message[1:])))
 		delay := time.Since(sentAt)
 		mutex.Lock()

@@ -26,9 +26,6 @@ func (p *payload) Spec() wire.MessageSpec {
 	return wire.MessageSpec{Type: 1, Bulk: len(p.data) > maxControlBytes, MaxBytes: maxMessageBytes}
 }
 
-// transportEndpoint uses the nodes' transport, with one receiving node for each connection.
-type transportEndpoint struct{}
-
 func makeKey(index int) ed25519.PrivateKey {
 	seed := [ed25519.SeedSize]byte{byte(index), byte(index >> 8)}
 	return ed25519.NewKeyFromSeed(seed[:])
@@ -62,7 +59,8 @@ func startTransport(ctx context.Context, config transport.Config) (*transport.Tr
 	return started, err
 }
 
-func (transportEndpoint) listen(ctx context.Context, connectionCount int, receive func([]byte)) error {
+// startReceivers starts one node for each connection, and calls receive concurrently for their messages.
+func startReceivers(ctx context.Context, connectionCount int, receive func([]byte)) error {
 	peers := listPeers(connectionCount)
 	for _, self := range peers[:connectionCount] {
 		listener, err := net.Listen("tcp", self.Address)
@@ -83,7 +81,8 @@ func (transportEndpoint) listen(ctx context.Context, connectionCount int, receiv
 	return nil
 }
 
-func (transportEndpoint) dial(ctx context.Context, connectionCount int) (func(int, []byte), error) {
+// dialReceivers returns a function that sends a message on the connection with an index.
+func dialReceivers(ctx context.Context, connectionCount int) (func(int, []byte), error) {
 	peers := listPeers(connectionCount)
 	sender, err := startTransport(ctx, transport.Config{Self: peers[connectionCount].ID, Peers: peers})
 	if err != nil {
