@@ -95,8 +95,7 @@ func makeGatewayConfig(peers []Peer, keyIndex int) Config {
 	return Config{Self: peer.ID{Role: peer.Gateway}, Key: makeKey(1000 + keyIndex), Peers: peers}
 }
 
-// startNode applies adjustments to the Transport before it runs.
-func startNode(t testing.TB, config Config, adjustments ...func(*Transport)) *testNode {
+func startNode(t testing.TB, config Config) *testNode {
 	n := &testNode{inbox: make(chan delivery, 10_000)}
 	config.Router, config.Metrics = new(node.Router), prometheus.NewRegistry()
 	config.Logger = slog.New(slog.NewTextHandler(&n.log, nil))
@@ -112,9 +111,6 @@ func startNode(t testing.TB, config Config, adjustments ...func(*Transport)) *te
 	var err error
 	if n.Transport, err = New(ctx, config); err != nil {
 		t.Fatal(err)
-	}
-	for _, adjust := range adjustments {
-		adjust(n.Transport)
 	}
 	var running sync.WaitGroup
 	running.Go(n.Run)
@@ -173,8 +169,6 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 type proxy struct {
 	address    string
 	generation atomic.Int64
-	// gate delays all forwarding while a test holds it.
-	gate sync.RWMutex
 }
 
 func startProxy(t *testing.T, target string) *proxy {
@@ -205,10 +199,7 @@ func (p *proxy) forward(source, destination net.Conn, generation int64) {
 	buffer := make([]byte, 4*kibibyte)
 	for {
 		count, err := source.Read(buffer)
-		p.gate.RLock()
-		isSilenced := p.generation.Load() != generation
-		p.gate.RUnlock()
-		if isSilenced {
+		if p.generation.Load() != generation {
 			return
 		}
 		if _, writeErr := destination.Write(buffer[:count]); err != nil || writeErr != nil {

@@ -85,7 +85,7 @@ func dialProtocol(ctx context.Context, certificate tls.Certificate, entry Peer, 
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: newSocket(tcp), outbound: true}
+	c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}, outbound: true}
 	if err = c.completeHandshake(ctx, tls.Client, makeTLSConfig(certificate, name)); err == nil && c.key != entry.Key {
 		err = fmt.Errorf("%w %x, expected %x", errUnexpectedKey, c.key, entry.Key)
 	} else if err != nil && strings.Contains(err.Error(), "no application protocol") {

@@ -211,7 +211,6 @@ func (l *link) addConnection(c *connection, onClosed func()) {
 	defer r.mutex.Unlock()
 	// A new goroutine reads, because the handshake has grown the stack of this one.
 	t.goroutines.Go(func() {
-		l.prepareForLoss(ctx, c)
 		l.removeConnection(c, l.readFrames(ctx, c))
 		t.metrics.connections.Dec()
 		onClosed()
@@ -228,17 +227,6 @@ func (l *link) addConnection(c *connection, onClosed func()) {
 	l.expireFrames(c.establishedAt)
 	l.selectActive(c)
 	l.advance()
-}
-
-// prepareForLoss makes a lost packet of c cheap. A near peer can simply retransmit sooner. Towards a distant
-// one that takes a round trip, so the bulk lane, whose messages have many packets and no quorum to hide a
-// late one, sends copies. Copying the control lane too costs more CPU time than it saves.
-func (l *link) prepareForLoss(ctx context.Context, c *connection) {
-	if c.socket.getMinRoundTrip() < l.transport.distantRoundTrip {
-		c.socket.shortenRetransmissionTimeout()
-	} else if l.lane == bulkLane {
-		l.transport.datagrams.attachConnection(ctx, c)
-	}
 }
 
 // selectActive keeps the newer connection, because a peer dials only when it has lost the older one.

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"fmt"
+	"net"
 	"net/netip"
 
 	"github.com/remint/remint/internal/protocol/peer"
@@ -25,7 +26,7 @@ func (t *Transport) acceptConnections() {
 			t.logWarning("accept failed", "error", err)
 			continue
 		}
-		c := &connection{socket: newSocket(tcp)}
+		c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}}
 		address, handshakes := tcp.RemoteAddr(), otherHandshakes
 		if t.isRegisteredAddress(getRemoteAddress(tcp)) {
 			handshakes = registeredHandshakes

@@ -25,10 +25,9 @@ const (
 )
 
 type metrics struct {
-	messages, bytes, drops          *prometheus.CounterVec
-	handshakes                      prometheus.Counter
-	connections                     prometheus.Gauge
-	sentDatagrams, omittedDatagrams prometheus.Counter
+	messages, bytes, drops *prometheus.CounterVec
+	handshakes             prometheus.Counter
+	connections            prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -44,10 +43,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		connections: prometheus.NewGauge(prometheus.GaugeOpts{
 			Name: "remint_transport_connections", Help: "Open connections."}),
 	}
-	datagrams := makeCounters("remint_transport_datagrams_total",
-		"UDP copies sent, or omitted above the rate limit.", "outcome")
-	m.sentDatagrams, m.omittedDatagrams = datagrams.WithLabelValues("sent"), datagrams.WithLabelValues("omitted")
-	registerer.MustRegister(datagrams, m.messages, m.bytes, m.drops, m.handshakes, m.connections)
+	registerer.MustRegister(m.messages, m.bytes, m.drops, m.handshakes, m.connections)
 	return m
 }
 

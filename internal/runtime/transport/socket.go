@@ -20,7 +20,7 @@ var (
 // socket lies under TLS, which would otherwise make one system call per record. It borrows buffers
 // only while data is in transit, so an idle connection holds none.
 type socket struct {
-	stream
+	*net.TCPConn
 	// readAhead is set by the reading goroutine while several more records are expected.
 	readAhead bool
 	reader    *bufio.Reader
@@ -30,15 +30,13 @@ type socket struct {
 	writer     *bufio.Writer
 }
 
-func newSocket(tcp net.Conn) *socket { return &socket{stream: stream{TCPConn: tcp.(*net.TCPConn)}} }
-
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.reader == nil {
 		if !s.readAhead {
-			return s.stream.Read(buffer)
+			return s.readDirectly(buffer)
 		}
 		s.reader = socketReaders.Get().(*bufio.Reader)
-		s.reader.Reset(&s.stream)
+		s.reader.Reset(s.TCPConn)
 	}
 	count, err := s.reader.Read(buffer)
 	if s.reader.Buffered() == 0 {
@@ -52,7 +50,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.writer == nil {
-		return s.stream.Write(data)
+		return s.writeDirectly(data)
 	}
 	return s.writer.Write(data)
 }
@@ -62,7 +60,7 @@ func (s *socket) startBuffering() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.writer = socketWriters.Get().(*bufio.Writer)
-	s.writer.Reset(&s.stream)
+	s.writer.Reset(s.TCPConn)
 }
 
 func (s *socket) flush() error {

@@ -20,19 +20,19 @@ func (s *socket) setAcknowledgementTimeout(timeout time.Duration) error {
 	return s.setOption(unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
-// tuneLossRecovery makes the connection resume soon after a partition, which TCP's backoff can double. It also
-// selects BBR, which neither shrinks its window after a random loss nor starts slowly after a pause. Errors are
-// ignored, because they affect only speed: the timer needs Linux 6.15, and BBR needs its module.
+// tuneLossRecovery makes lost packets cheaper: see journal/packet-loss.md. Errors are ignored, because they
+// affect only speed. The timeouts need Linux 6.15, and BBR must be in net.ipv4.tcp_allowed_congestion_control.
 func (s *socket) tuneLossRecovery() {
-	_ = s.setOption(unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
+	// Unlike CUBIC, BBR neither shrinks its window after a random loss nor repeats slow start after a pause.
 	_ = s.controlDescriptor(func(descriptor int) error {
 		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 	})
-}
-
-// shortenRetransmissionTimeout replaces Linux's 200 ms. An error is ignored as in tuneLossRecovery.
-func (s *socket) shortenRetransmissionTimeout() {
-	_ = s.setOption(unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
+	// TCP's backoff could otherwise double the length of a partition.
+	_ = s.setOption(unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
+	// Linux's 200 ms are hundreds of round trips within a site.
+	if s.getMinRoundTrip() < minDistantRoundTrip {
+		_ = s.setOption(unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
+	}
 }
 
 // getMinRoundTrip returns the least round trip that the kernel has measured, or 0.
@@ -76,7 +76,7 @@ func controlRawDescriptor(raw syscall.RawConn, apply func(descriptor int) error)
 }
 
 // readDirectly is TCPConn.Read through callNonblocking.
-func (s *stream) readDirectly(buffer []byte) (int, error) {
+func (s *socket) readDirectly(buffer []byte) (int, error) {
 	raw, err := s.SyscallConn()
 	if err != nil || len(buffer) == 0 {
 		return 0, err
@@ -100,7 +100,7 @@ func (s *stream) readDirectly(buffer []byte) (int, error) {
 
 // writeDirectly is TCPConn.Write through callNonblocking. TCPConn.Write takes what that call has not
 // written, and waits for buffer space or reports the failure of the connection.
-func (s *stream) writeDirectly(data []byte) (int, error) {
+func (s *socket) writeDirectly(data []byte) (int, error) {
 	raw, err := s.SyscallConn()
 	if err != nil {
 		return 0, err

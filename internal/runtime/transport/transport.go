@@ -2,8 +2,7 @@
 //
 // Each pair of nodes shares at most one connection per lane (control and bulk), which either side
 // may dial. Delivery is best effort: Send never blocks, and drops what exceeds a peer's queue.
-// Receivers apply backpressure per peer and lane, so a peer can slow only its own messages. The bulk
-// lane to a distant peer also sends a copy of its bytes over UDP, which hides most lost packets.
+// Receivers apply backpressure per peer and lane, so a peer can slow only its own messages.
 //
 // A peer is identified by the Ed25519 key of its self-signed certificate. The certificate's serial
 // number is random per process and reveals a restart. The ALPN protocol name carries the protocol
@@ -65,15 +64,12 @@ type Transport struct {
 	publicKey   [32]byte
 	certificate tls.Certificate
 	metrics     *metrics
-	datagrams   *datagramPath
 	selfBudget  *semaphore.Weighted
 	answerRate  *rate.Limiter
 	warnings    rate.Sometimes
 	started     chan struct{}
 	ctx         context.Context
 	goroutines  sync.WaitGroup
-	// distantRoundTrip is minDistantRoundTrip, except in tests.
-	distantRoundTrip time.Duration
 
 	mutex              sync.RWMutex
 	directory          map[peer.ID]*Peer
@@ -108,10 +104,8 @@ func New(ctx context.Context, config Config) (*Transport, error) {
 		remotes:     map[peer.ID]*remote{},
 		anonymous:   map[[32]byte]*remote{},
 
-		distantRoundTrip:    minDistantRoundTrip,
 		registeredAddresses: map[netip.Addr]bool{},
 	}
-	t.datagrams = newDatagramPath(t)
 	for index := range config.Peers {
 		if err := t.addPeer(&config.Peers[index]); err != nil {
 			return nil, err

@@ -9,8 +9,6 @@ const (
 	// The transport shortens it for peers within minDistantRoundTrip.
 	minRetransmissionTimeout, nearRetransmissionTimeout = 200 * time.Millisecond, 20 * time.Millisecond
 	minDistantRoundTrip                                 = 10 * time.Millisecond
-	// The transport sends a UDP copy of a bulk message to a distant peer, up to maxCopiedBytes.
-	maxCopiedBytes = 76 << 10
 )
 
 type connectionKey struct {
@@ -42,10 +40,6 @@ func (w *World) holdForRetransmission(sent *packet, recipient *Node, delay time.
 	fastRecovery := roundTrip + roundTrip/4
 	byteCount := max(sent.byteCount, len(sent.payload))
 	recovery := w.drawRecovery(byteCount, roundTrip, fastRecovery)
-	isCopied := sent.spec.Bulk && roundTrip >= minDistantRoundTrip && byteCount <= maxCopiedBytes
-	if isCopied && recovery > 0 && w.drawRecovery(byteCount, roundTrip, fastRecovery) == 0 {
-		recovery = 0
-	}
 	connection := w.stalled[key]
 	if connection == nil && recovery == 0 {
 		return false
