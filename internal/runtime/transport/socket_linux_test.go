@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +23,24 @@ func TestOutboundConnectionAllowsAddressReuse(t *testing.T) {
 			t.Errorf("SO_REUSEADDR=%d with error %v, expected 1", value, err)
 		}
 	}))
+}
+
+func TestNearConnectionHasShortRetransmissionTimeout(t *testing.T) {
+	configs := makeConfigs(t, 2)
+	startNode(t, configs[1])
+	outbound, err := startNode(t, configs[0]).dialPeer(configs[0].Peers[1], bulkLane)
+	require.NoError(t, err)
+	defer outbound.close()
+	// A starved kernel can take longer than minDistantRoundTrip for the first segment, but not for all.
+	outbound.socket.tuneLossRecovery()
+	var timeoutMicroseconds int
+	err = outbound.socket.controlDescriptor(func(descriptor int) (err error) {
+		timeoutMicroseconds, err = unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
+		return err
+	})
+	if errors.Is(err, unix.ENOPROTOOPT) {
+		t.Skip("TCP_RTO_MIN_US needs Linux 6.15")
+	}
+	require.NoError(t, err)
+	require.EqualValues(t, minRetransmissionTimeout.Microseconds(), timeoutMicroseconds)
 }
