@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/remint/remint/internal/protocol/peer"
 )
 
 // remote is the state of one peer.
@@ -50,9 +52,19 @@ func (r *remote) keepConnected() bool {
 	defer r.mutex.Unlock()
 	changed := !r.persistent
 	r.persistent = true
-	r.links[controlLane].used = true
-	r.links[controlLane].advance()
+	for _, l := range r.links {
+		if l.lane == controlLane || opensBulkLaneEarly(r.transport.config.Self.Role, r.ID.Role) {
+			l.used = true
+			l.advance()
+		}
+	}
 	return changed
+}
+
+// opensBulkLaneEarly reports whether Connect opens the bulk lane too, which saves its first message two round
+// trips. The exception is the feed: every node connects to all consensus nodes, and subscribes to only a few.
+func opensBulkLaneEarly(self, other peer.Role) bool {
+	return (self == peer.Consensus) == (other == peer.Consensus)
 }
 
 func (r *remote) getEntry() Peer {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/wire"
 )
@@ -244,4 +246,17 @@ func TestFramesOutlastOneFailedDial(t *testing.T) {
 	second := startNode(t, configs[1])
 	_ = unanswered.Close()
 	second.expectText(t, "delayed")
+}
+
+func TestConnectOpensBulkLaneExceptForTheFeed(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, 2)
+	configs[1].AllowAnonymous = true
+	startNode(t, configs[1])
+	member, gateway := startNode(t, configs[0]), startNode(t, makeGatewayConfig(configs[0].Peers, 0))
+	member.Connect(secondID)
+	gateway.Connect(secondID)
+	waitUntil(t, "both lanes are open", func() bool { return member.countConnections() == 2 })
+	waitUntil(t, "the gateway's link is up", func() bool { return gateway.GetLink(secondID).Up })
+	require.Equal(t, 1, gateway.countConnections())
 }
