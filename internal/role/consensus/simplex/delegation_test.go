@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // delegateView sends a delegation of view to leader from sender.
@@ -36,17 +38,24 @@ func TestOnlyTheFirstDelegationOfTheScheduledLeaderCounts(t *testing.T) {
 func TestFailedDelegationCostsNeitherNodeItsOwnViews(t *testing.T) {
 	f := newFixture(t)
 	reputation := f.engine.reputation
-	scheduled, delegate := f.engine.views.getLeader(1), f.engine.views.getLeader(2)
-	f.delegateView(scheduled, 1, delegate)
-	require.True(t, f.RunUntil(func() bool { return f.hasSent(Nullify, 1) }, time.Minute))
+	views, view := f.engine.views, uint64(lookahead+2)
+	for bitmap.New(views.getLeader(view), views.getLeader(view+1), f.engine.self).Count() < 3 {
+		view++
+	}
+	scheduled, delegate := views.getLeader(view), views.getLeader(view+1)
+	f.delegateView(scheduled, view, delegate)
+	for earlierView := uint64(1); earlierView < view; earlierView++ {
+		f.sendQuorum(Ballot{Kind: Nullify, View: earlierView})
+	}
+	require.True(t, f.RunUntil(func() bool { return f.hasSent(Nullify, view) }, time.Minute))
 	for _, index := range []int{scheduled, delegate} {
 		require.True(t, reputation.isDelegationPenalized(index))
 		require.False(t, reputation.isTrustedDelegate(index))
 		require.Zero(t, reputation.penalties[index].failureCount)
 	}
-	require.False(t, reputation.hasPenalizedDelegation(2))
-	f.delegateView(delegate, 2, f.engine.self)
-	require.True(t, reputation.hasPenalizedDelegation(2))
+	require.False(t, reputation.hasPenalizedDelegation(view+1))
+	f.delegateView(delegate, view+1, f.engine.self)
+	require.True(t, reputation.hasPenalizedDelegation(view+1))
 }
 
 func TestNodeKeepsItsViewIfTheNetworkIsNearOrABatchIsOverdue(t *testing.T) {
@@ -64,4 +73,16 @@ func TestNodeKeepsItsViewIfTheNetworkIsNearOrABatchIsOverdue(t *testing.T) {
 		f.engine.pacemaker.roundTrips.quorum, f.longestWait = test.roundTrip, test.longestWait
 		require.Equal(t, test.expected, f.engine.delegator.shouldDelegate(test.view), name)
 	}
+}
+
+// The scheduled leader could otherwise fail each of its views and never be skipped, by delegating after it is judged.
+func TestLateDelegationLeavesThePenaltyToTheScheduledLeader(t *testing.T) {
+	f := newFixture(t)
+	reputation := f.engine.reputation
+	scheduled, delegate := f.engine.views.getLeader(1), f.engine.views.getLeader(2)
+	f.delegateView(scheduled, 1, delegate)
+	require.True(t, f.RunUntil(func() bool { return f.hasSent(Nullify, 1) }, time.Minute))
+	require.Equal(t, 1, reputation.penalties[scheduled].failureCount)
+	require.False(t, reputation.isDelegationPenalized(delegate))
+	require.True(t, reputation.shouldSkipView(1, bitmap.New(scheduled)))
 }

@@ -45,7 +45,8 @@
 //
 //   - for up to f leaders that are disconnected or whose vote for a notarized block is overdue, and up to f that
 //     lagged or failed recently. It judges each just in time, so the views of dead, slow and returning nodes cost
-//     no delay. A penalty ends after a number of views, and being skipped does not renew it;
+//     no delay. A penalty ends after a number of views, and being skipped does not renew it. While a batch may be
+//     censored, an overdue vote counts only against a silent leader;
 //   - after an invalid or conflicting proposal, f+1 Nullify votes, or f+1 Notarize votes for other blocks;
 //   - if f+1 nodes say that they abstain from Notarize.
 //

@@ -13,8 +13,12 @@ import (
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
-// A leader is skipped for 4^failureCount cycles, with failureCount at most maxFailureCount.
-const maxFailureCount = 4
+const (
+	// A leader is skipped for 4^failureCount cycles, with failureCount at most maxFailureCount.
+	maxFailureCount = 4
+	// A batch that has waited for maxWaitTimeouts view timeouts may be censored. A running node sends Votes more often.
+	maxWaitTimeouts = 2
+)
 
 // LeaderSchedule gives each node one view in each cycle of n views, in an order that differs
 // between cycles, so that nodes which fail together do not lead consecutive views.
@@ -62,8 +66,8 @@ type leaderReputation struct {
 	views     *viewTable
 	peers     *peerTable
 	pacemaker *pacemaker
-	// penalties and delegationPenalties are indexed by node. The latter are for delegated views, whose failure
-	// either of two nodes can cause. They never cost a node the views that it keeps.
+	// penalties and delegationPenalties are indexed by node. The latter are for views that were delegated early, whose
+	// failure either of two nodes can cause. They never cost a node the views that it keeps.
 	penalties, delegationPenalties []leaderPenalty
 	// notarizations holds the latest ones, oldest first.
 	notarizations []notarizationTime
@@ -110,19 +114,28 @@ func (l *leaderReputation) findNextDueTime(index int) (dueTime time.Time, isPend
 
 // isLagging reports whether a peer is too far behind to lead in time, be it slow, dead or catching up: its vote for a
 // notarized block is overdue, or it has not passed the last one within a timeout.
-func (l *leaderReputation) isLagging(id peer.ID) bool {
+//
+// A faulty leader can make the votes of the next f honest leaders overdue, by withholding its proposal from them. So
+// if mayBeCensored, an overdue vote counts only against a peer that is silent, which no other node can cause.
+func (l *leaderReputation) isLagging(id peer.ID, mayBeCensored bool) bool {
 	link, state := l.env.GetLink(id), &l.peers.states[id.Index]
 	dueTime, isMissing := l.getDueTime(state, link.RoundTrip)
-	isOverdue := isMissing && !dueTime.After(l.env.Now())
+	isSilent := l.env.Now().Sub(state.heardAt) > l.getMaxWait()
+	isOverdue := isMissing && !dueTime.After(l.env.Now()) && (isSilent || !mayBeCensored)
 	return !link.Up || isOverdue || l.pacemaker.isStalled && state.view <= l.views.notarized.View
+}
+
+func (l *leaderReputation) getMaxWait() time.Duration {
+	return maxWaitTimeouts * l.pacemaker.getTimeout()
 }
 
 // updateSkippedLeaders returns the f lagging nodes with the oldest votes, which it penalizes briefly, and the f other
 // penalized ones with the most failures. So it never returns all honest nodes.
 func (l *leaderReputation) updateSkippedLeaders() (skipped bitmap.Bitmap) {
 	var lagging, penalized []int
+	mayBeCensored := l.Application.GetLongestWait() > l.getMaxWait()
 	for _, id := range l.others {
-		if l.isLagging(id) {
+		if l.isLagging(id, mayBeCensored) {
 			lagging = append(lagging, id.Index)
 		} else if l.penalties[id.Index].skipThroughView >= l.views.current {
 			penalized = append(penalized, id.Index)
@@ -155,6 +168,13 @@ func (l *leaderReputation) hasPenalizedDelegation(view uint64) bool {
 		(l.isDelegationPenalized(l.views.schedule.GetLeader(view)) || l.isDelegationPenalized(l.views.getLeader(view)))
 }
 
+// shouldSkipView reports whether a node that is responsible for view is in skipped, or has a penalty for delegations.
+// Only an early delegation relieves the scheduled leader, which could otherwise fail views without being skipped.
+func (l *leaderReputation) shouldSkipView(view uint64, skipped bitmap.Bitmap) bool {
+	return skipped.Has(l.views.getLeader(view)) || l.hasPenalizedDelegation(view) ||
+		!l.views.isDelegatedEarly(view) && skipped.Has(l.views.schedule.GetLeader(view))
+}
+
 // isTrustedDelegate reports whether the peer with index has no penalty. A lagging one has a brief one.
 func (l *leaderReputation) isTrustedDelegate(index int) bool {
 	return !l.isDelegationPenalized(index) && l.penalties[index].skipThroughView < l.views.current
@@ -163,7 +183,7 @@ func (l *leaderReputation) isTrustedDelegate(index int) bool {
 // listPenalties returns those that the outcome of view changes.
 func (l *leaderReputation) listPenalties(view uint64) []*leaderPenalty {
 	scheduled := l.views.schedule.GetLeader(view)
-	if l.views.isDelegated(view) {
+	if l.views.isDelegatedEarly(view) {
 		return []*leaderPenalty{&l.delegationPenalties[scheduled], &l.delegationPenalties[l.views.getLeader(view)]}
 	}
 	return []*leaderPenalty{&l.penalties[scheduled]}
@@ -188,7 +208,7 @@ func (l *leaderReputation) recordSuccess(view uint64) {
 		return
 	}
 	for _, penalty := range l.listPenalties(view) {
-		if penalty.skipThroughView < view || !l.views.isDelegated(view) {
+		if penalty.skipThroughView < view || !l.views.isDelegatedEarly(view) {
 			*penalty = leaderPenalty{}
 		}
 	}

@@ -108,7 +108,7 @@ func (e *Engine) skipLeaders() {
 	// The last proposal has taken half a round trip to this node, and the Nullify votes take another half.
 	slack := e.pacemaker.roundTrips.quorum + e.pacemaker.blockInterval
 	for view := e.nextView; view <= e.views.current+lookahead && slack > 0; view++ {
-		isSkipped := skipped.Has(e.views.getLeader(view)) || e.reputation.hasPenalizedDelegation(view)
+		isSkipped := e.reputation.shouldSkipView(view, skipped)
 		// Any received proposal would not do, because a penalized leader could send one early.
 		proposal := e.views.getProposal(view)
 		if view > e.judgedView && isSkipped && (proposal == nil || !proposal.isWellFormed) {

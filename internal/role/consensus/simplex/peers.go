@@ -30,7 +30,8 @@ type peerTable struct {
 type peerState struct {
 	// view is the highest view that the peer claimed to be in.
 	view uint64
-	// abstainsThroughView and meanRoundTrip are those of the peer's latest Votes.
+	// heardAt, abstainsThroughView and meanRoundTrip are those of the peer's latest Votes.
+	heardAt             time.Time
 	abstainsThroughView uint64
 	meanRoundTrip       time.Duration
 	latestVotes         [kindCount]Vote

@@ -36,8 +36,10 @@ type round struct {
 	votedAt time.Time
 	// prepared holds signatures for the proposal, whose ballots need not be cast.
 	prepared []hintedVote
-	// delegation is nil if the scheduled leader keeps the view.
-	delegation *Delegation
+	// delegation is nil if the scheduled leader keeps the view. isDelegatedEarly is true if it arrived before the view
+	// was within the lookahead, and so before the node could judge its leader.
+	delegation       *Delegation
+	isDelegatedEarly bool
 	// proposal is the leader's first, or nil.
 	proposal *pendingProposal
 	// failed is true once the leader misbehaved or timed out.
@@ -142,6 +144,11 @@ func (v *viewTable) isDelegated(view uint64) bool {
 	return r != nil && r.delegation != nil
 }
 
+func (v *viewTable) isDelegatedEarly(view uint64) bool {
+	r := v.rounds[view]
+	return r != nil && r.isDelegatedEarly
+}
+
 // addDelegation records delegation if sender is the scheduled leader of its view, and has neither delegated
 // nor proposed there. delegation.Leader must be the index of a node.
 func (v *viewTable) addDelegation(sender int, delegation Delegation) {
@@ -151,6 +158,7 @@ func (v *viewTable) addDelegation(sender int, delegation Delegation) {
 	r := v.getRound(delegation.View)
 	if r.delegation == nil && r.proposal == nil {
 		r.delegation = &delegation
+		r.isDelegatedEarly = !v.isInWindow(delegation.View, lookahead)
 	}
 }
 

@@ -24,6 +24,7 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 	}
 	state := &e.peers.states[sender.Index]
 	state.view = max(state.view, message.View)
+	state.heardAt = e.env.Now()
 	state.abstainsThroughView = message.AbstainsThroughView
 	state.meanRoundTrip = time.Duration(message.MeanRoundTripMs) * time.Millisecond
 	for _, delegation := range message.Delegations {
