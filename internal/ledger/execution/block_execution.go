@@ -110,7 +110,6 @@ func (b *blockExecution) startPass() {
 			b.engine.metrics.rounds.Inc()
 			b.engine.pool.submitRound(result.critical, result.tasks, b.block.Header.TimeMs)
 		}
-		b.engine.pool.copyAwaitedJob()
 		if len(b.inbox) > 0 {
 			b.startPass()
 		}
@@ -170,7 +169,7 @@ func (b *blockExecution) makeTasks(requests []request) (result passResult) {
 	}
 	slices.SortStableFunc(blocking, func(a, b *request) int { return cmp.Compare(b.countBlocked(), a.countBlocked()) })
 	var overflow []task
-	budget := b.engine.pool.getTinyRoundCost()
+	budget := b.engine.pool.getLocalWindow()
 	for _, next := range blocking {
 		if made := next.makeTask(); budget > 0 {
 			result.critical, budget = append(result.critical, made), budget-made.estimateCost(b.committee.Parameters.Work)
@@ -204,7 +203,7 @@ func (b *blockExecution) applyBlock() (output *Output) {
 func (b *blockExecution) finish(output *Output) {
 	e := b.engine
 	e.current = nil
-	e.pool.dropUrgentJobs()
+	e.pool.dropBlockJobs()
 	b.done(output)
 	if output != nil {
 		e.metrics.reruns.Add(float64(b.transition.countReruns()))

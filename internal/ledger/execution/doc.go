@@ -42,8 +42,8 @@
 // # Workers
 //
 // An Engine sends a Job (message type 128) and receives a JobResult (129). Workers belong to the
-// executor's operator and are trusted to compute correctly. Each result reports the worker's speed,
-// which decides how much it gets. A worker may be slow, crash or lose messages: the job then also runs
+// executor's operator and are trusted to compute correctly. The time in which a worker answers decides
+// how much it gets. A worker may be slow, crash or lose messages: the job then also runs
 // elsewhere, and the first result counts. Nothing is persisted. Workers also check the approvals of
-// seal records (Engine.DelegateEvidence), for which an EpochUpdate (130) gives them each new committee.
+// seal records (Engine.DelegateEvidence), for which an EpochUpdate (134) gives them each new committee.
 package execution

@@ -50,7 +50,6 @@ func NewEngine(env node.Env, config Config) *Engine {
 	e.speculator = newSpeculator(env, config.Committee, e.metrics)
 	e.pool = newPool(env, config, e.metrics)
 	e.pool.takeSpeculativeTasks, e.pool.deliverResults = e.speculator.takeTasks, e.deliverResults
-	e.pool.estimateBacklogCost, e.pool.isAwaited = e.speculator.estimateBacklogCost, e.isAwaited
 	return e
 }
 
@@ -138,27 +137,18 @@ func (e *Engine) RetainRuns() (release func()) {
 	}
 }
 
-func (e *Engine) isAwaited(job *Job) bool {
-	for index := 0; e.current != nil && index < len(job.tasks); index++ {
-		if e.current.findTransaction(job.tasks[index].id) != nil {
-			return true
-		}
-	}
-	return false
-}
-
 // deliverResults passes each result to the speculator and to the current block, by transaction ID.
 func (e *Engine) deliverResults(job *Job, results []taskResult) {
 	if job.onVerified != nil {
 		job.onVerified(results[0].code == protocol.CodeNone)
 		return
 	}
-	runCount := 0
+	runCount, isSpeculative := 0, job.tasks[0].speculation != nil
 	for index, result := range results {
 		if result.run != nil {
 			runCount++
 		}
-		if job.priority == prioritySpeculative {
+		if isSpeculative {
 			e.speculator.acceptResult(job.tasks[index].speculation, result)
 		}
 		if tx := e.current.findTransaction(job.tasks[index].id); tx != nil {
@@ -166,7 +156,7 @@ func (e *Engine) deliverResults(job *Job, results []taskResult) {
 		}
 	}
 	e.metrics.runs.Add(float64(runCount))
-	if job.priority == prioritySpeculative {
+	if isSpeculative {
 		e.metrics.speculativeRuns.Add(float64(runCount))
 	}
 	if e.current != nil && len(e.current.inbox) > 0 && !e.current.isPassRunning {

@@ -270,14 +270,14 @@ func TestNonceIsUsedAtMostOnce(t *testing.T) {
 	}
 }
 
-func TestSpeculationRunsLocallyOnlyAboveBacklogLimit(t *testing.T) {
-	// The worker's 2 cores take 2 jobs of 64 transactions, and about 50 more may wait for them.
-	for transactionCount, expectsLocalRuns := range map[int]bool{176: false, 256: true} {
+func TestSpeculationRunsLocallyOnlyAboveWorkersWindow(t *testing.T) {
+	// The worker's 2 cores have a window of 4 jobs of 33 transactions.
+	for transactionCount, expectsLocalRuns := range map[int]bool{128: false, 256: true} {
 		s := &scenario{committee: newCommittee(protocol.GetDefaultParameters()), accountCount: 10_000, balance: 1_000_000}
 		c, g := newCluster(t, s, 1, 1), newTraffic(s.committee, uint64(s.accountCount), 0)
 		c.workers[0].Pause()
-		c.speculateBlock(g.generateBlock(workloads[0], 1, transactionCount, 88))
-		c.world.RunFor(40 * time.Millisecond) // No job is overdue yet.
+		c.speculateBlock(g.generateBlock(workloads[0], 1, transactionCount, 128))
+		c.world.RunFor(30 * time.Millisecond) // The worker is not suspended yet.
 		if runCount := getMetric(t, c.executor.Metrics(), "remint_execution_runs_total"); (runCount > 0) != expectsLocalRuns {
 			t.Errorf("transactionCount=%d: runs_total=%v, expected local runs: %t", transactionCount, runCount, expectsLocalRuns)
 		}

@@ -1,9 +1,6 @@
 package execution
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -15,17 +12,15 @@ import (
 func (e *Engine) DelegateEvidence(approved *protocol.ApprovedResult, done func(isValid bool)) (isDelegated bool) {
 	job := e.pool.newJob([]task{{evidence: approved}}, prioritySpeculative, 0)
 	job.onVerified = func(isValid bool) {
-		if isValid && !job.isLocal {
+		if isValid && job.lastWorker != nil {
 			e.metrics.delegatedEvidence.Inc()
 		}
 		done(isValid)
 	}
-	eligible := slices.DeleteFunc(slices.Clone(e.pool.workers), func(worker *remoteWorker) bool { return !worker.isActive() || worker.epoch < job.epoch })
-	if len(eligible) == 0 || len(approved.Approvals) == 0 || len(wire.Encode(&job.Job)) > maxJobBytes/2 {
+	worker := e.pool.chooseWorker(func(worker *remoteWorker) bool { return worker.epoch >= job.epoch })
+	if worker == nil || len(approved.Approvals) == 0 || len(wire.Encode(&job.Job)) > maxJobBytes/2 {
 		return false
 	}
-	e.pool.sendJob(job, slices.MinFunc(eligible, func(a, b *remoteWorker) int {
-		return cmp.Compare(a.estimateDuration(job.cost, true), b.estimateDuration(job.cost, true))
-	}))
+	e.pool.sendJob(job, worker)
 	return true
 }

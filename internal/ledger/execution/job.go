@@ -129,9 +129,9 @@ func (j *Job) Code(c *wire.Codec) {
 
 // runnerStatus is what a Runner reports with each result.
 type runnerStatus struct {
-	coreCount, slowdownPercent uint16
-	// isIdle is true if the Runner has answered every job that it received.
-	isIdle bool
+	coreCount uint16
+	// firstOpenID is the lowest ID of the Runner's unanswered jobs, or the largest uint64 if it has none.
+	firstOpenID uint64
 	// epoch is the latest one whose committee the Runner knows.
 	epoch uint64
 }
@@ -152,8 +152,7 @@ func (*JobResult) Spec() wire.MessageSpec {
 func (r *JobResult) Code(c *wire.Codec) {
 	wire.Uint(c, &r.id)
 	wire.Uint(c, &r.status.coreCount)
-	wire.Uint(c, &r.status.slowdownPercent)
-	c.Bool(&r.status.isIdle)
+	wire.Uint(c, &r.status.firstOpenID)
 	wire.Uint(c, &r.status.epoch)
 	wire.List(c, &r.results, maxJobTasks)
 }

@@ -24,7 +24,7 @@ func newMetrics(env node.Env) *metrics {
 		shedTransactions:  node.NewCounter(env, "remint_execution_shed_transactions_total", "Transactions not speculated on because of a backlog."),
 		retriedJobs:       node.NewCounter(env, "remint_execution_retried_jobs_total", "Jobs started again because a worker was late or lost them."),
 		delegatedEvidence: node.NewCounter(env, "remint_execution_delegated_evidence_total", "Seal records whose approvals a worker found valid."),
-		activeWorkers:     node.NewGauge(env, "remint_execution_active_workers", "Workers that answer and have no overdue job."),
+		activeWorkers:     node.NewGauge(env, "remint_execution_active_workers", "Workers that answer."),
 		speculationBytes:  node.NewGauge(env, "remint_execution_speculation_bytes", "Estimated memory of the remembered runs."),
 		validation:        node.NewStageTimer(env, "execution_validation"),
 		merkleUpdate:      node.NewStageTimer(env, "execution_merkle_update"),

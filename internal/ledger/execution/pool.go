@@ -7,65 +7,76 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/selector"
 )
 
 const (
 	// reservedCoreCount is the number of cores left to the rest of an executor that has workers.
 	reservedCoreCount = 3
-	// minJobCost and maxJobCost bound the core time of a job. A job takes at least minJobCost of
-	// the budget, which bounds the number of outstanding jobs.
+	// minJobCost and maxJobCost bound the core time of an urgent job. Every job counts as at least minJobCost,
+	// which bounds the number of outstanding jobs.
 	minJobCost, maxJobCost = 4 * time.Millisecond, 16 * time.Millisecond
-	// maxSpeculativeJobCost is larger, because the executor pays for each message and a worker spreads
-	// a job over its cores. It fits 64 transactions with the default work.
-	maxSpeculativeJobCost = 34 * time.Millisecond
-	// localWorkPerCore is the work per local core that finishes within one round trip to a worker.
-	localWorkPerCore = 4 * time.Millisecond
-	// maxUrgentQueueTime is the queue time below which a worker gets another urgent job. It covers a
-	// round trip and the signature check of that job, so that the worker does not idle.
-	maxUrgentQueueTime = 14 * time.Millisecond
-	// maxSpeculativeQueueTime is larger, because speculative jobs are larger and arrive in bursts.
-	maxSpeculativeQueueTime = 2 * maxUrgentQueueTime
-	// maxBacklogTime bounds the speculation that waits for the workers. Only the excess runs locally.
-	// With more, a block arrives before the speculation on its last batches has started.
-	maxBacklogTime = 14 * time.Millisecond
+	// speculativeJobCostPerCore makes speculative jobs larger, because the executor pays for each message, and a
+	// larger batch of signatures costs less. 8 cores get maxJobTasks transactions with the default work.
+	speculativeJobCostPerCore = 8400 * time.Microsecond
+	// localWindowPerCore is the work per local core that finishes within one round trip to a worker.
+	localWindowPerCore = 4 * time.Millisecond
+	// remoteWindowPerCore is the outstanding work per core of the workers. It keeps them busy during a stall of the
+	// executor, and is less than the time from a batch to its block.
+	remoteWindowPerCore = 30 * time.Millisecond
 	// maxRemoteAttempts is the number of workers that get a job before it runs only locally.
 	maxRemoteAttempts = 2
 )
 
-// pooledJob is a job that awaits or occupies targets.
+// load is the estimated core time of the unanswered jobs of a Runner, by priority.
+type load [priorityCount]time.Duration
+
+// getCostAhead returns the core time that a further job of priority waits for.
+func (l *load) getCostAhead(priority priority) (cost time.Duration) {
+	for _, next := range l[:priority+1] {
+		cost += next
+	}
+	return cost
+}
+
+// pooledJob is a job that is queued or running.
 type pooledJob struct {
 	Job
 	cost               time.Duration
 	remoteAttemptCount int
-	// isLocal is set once the job has started on the local cores, which always answer.
-	isQueued, isLocal, isAnswered bool
+	// lastWorker runs the latest attempt. It is nil while the job is queued, and once it has started on the local
+	// cores, which always answer. failedWorker caused the latest retry.
+	lastWorker, failedWorker *remoteWorker
+	// isBlockJob is set if only the current block needs the result.
+	isBlockJob, isAnswered bool
 }
 
-// dependsOnWorkers reports whether only a worker's result can answer the job.
-func (j *pooledJob) dependsOnWorkers() bool { return !j.isQueued && !j.isLocal && !j.isAnswered }
+// dependsOn reports whether only a result from worker can answer the job in time.
+func (j *pooledJob) dependsOn(worker *remoteWorker) bool {
+	return j.lastWorker == worker && !j.isAnswered
+}
 
-// pool distributes jobs over the local cores and the workers. A job goes to the target that will finish
-// it first, by the speed that each reports. It runs a second time if a worker is overdue, or if the
-// current block waits for it and the local cores are idle. The first result counts, so every job is
-// answered exactly once, unless dropUrgentJobs removes it. Its methods run on the event loop.
+// pool distributes jobs over the local cores and the workers. The workers share one window of outstanding work,
+// within which a job goes to the one that will finish it first. The local cores take the first urgent jobs, and
+// speculation while that window is full. A job runs a second time if it is overdue or its worker is silent. The
+// first result counts, so every job is answered exactly once, unless dropBlockJobs removes it. Its methods run
+// on the event loop.
 type pool struct {
-	env        node.Env
-	committee  *protocol.Committee
-	parameters *protocol.Parameters
-	metrics    *metrics
-	runner     *Runner
-	local      target
-	workers    []*remoteWorker
-	// queue holds the urgent and the retried jobs that await a target.
-	queue                        []*pooledJob
-	nextJobID, answeredTaskCount uint64
-	// takeSpeculativeTasks returns the tasks of the next speculative job, if any.
-	takeSpeculativeTasks func() []task
-	// estimateBacklogCost returns the core time of the speculation that awaits a job.
-	estimateBacklogCost func() time.Duration
-	// isAwaited reports whether the current block contains a transaction of job.
-	isAwaited      func(job *Job) bool
-	deliverResults func(job *Job, results []taskResult)
+	env         node.Env
+	committee   *protocol.Committee
+	parameters  *protocol.Parameters
+	metrics     *metrics
+	runner      *Runner
+	localLoad   load
+	workers     []*remoteWorker
+	selector    *selector.Selector[*remoteWorker]
+	hedgeBudget *selector.HedgeBudget
+	// queue holds the urgent jobs that await space.
+	queue     []*pooledJob
+	nextJobID uint64
+	// takeSpeculativeTasks returns the tasks of the next speculative job, if any, until they reach maxCost.
+	takeSpeculativeTasks func(maxCost time.Duration) []task
+	deliverResults       func(job *Job, results []taskResult)
 }
 
 func newPool(env node.Env, config Config, metrics *metrics) *pool {
@@ -77,29 +88,33 @@ func newPool(env node.Env, config Config, metrics *metrics) *pool {
 	}
 	p := &pool{
 		env: env, committee: config.Committee, parameters: &config.Committee.Parameters, metrics: metrics,
-		runner: NewRunner(env, config.Application, config.Committee, coreCount),
-		local:  target{coreCount: coreCount, slowdown: 1},
+		runner:   NewRunner(env, config.Application, config.Committee, coreCount),
+		selector: newWorkerSelector(), hedgeBudget: selector.NewHedgeBudget(hedgeShare, maxHedgeBurst),
 		// A random start keeps results that were meant for a previous process from matching a job.
 		nextJobID: env.Random().Uint64() >> 1,
 	}
 	node.Handle(env, p.handleJobResult, peer.Worker)
 	env.Connect(config.Workers...)
 	for _, id := range config.Workers {
-		worker := &remoteWorker{id: id, target: target{slowdown: 1}}
+		worker := &remoteWorker{id: id}
 		p.workers = append(p.workers, worker)
-		p.probeWorker(worker, minProbeInterval)
+		p.repeatProbe(worker, timeoutMargin)
 	}
 	return p
 }
 
-// getTinyRoundCost returns the core time up to which tasks finish sooner locally than on a worker.
-func (p *pool) getTinyRoundCost() time.Duration {
-	return time.Duration(p.runner.coreCount) * localWorkPerCore
+// getLocalWindow returns the core time up to which tasks finish sooner locally than on a worker.
+func (p *pool) getLocalWindow() time.Duration {
+	return time.Duration(p.runner.coreCount) * localWindowPerCore
 }
 
 func (p *pool) newJob(tasks []task, priority priority, timeMs uint64) *pooledJob {
-	job := Job{priority: priority, epoch: p.committee.Epoch, environment: makeRunEnvironment(p.committee, p.parameters, timeMs), tasks: tasks}
-	return &pooledJob{Job: job, cost: estimateTotalCost(tasks, p.parameters.Work)}
+	environment := makeRunEnvironment(p.committee, p.parameters, timeMs)
+	return &pooledJob{
+		Job:        Job{priority: priority, epoch: p.committee.Epoch, environment: environment, tasks: tasks},
+		cost:       max(estimateTotalCost(tasks, p.parameters.Work), minJobCost),
+		isBlockJob: priority != prioritySpeculative,
+	}
 }
 
 // submitRound schedules the tasks of one plan. The critical ones start locally at once.
@@ -108,50 +123,52 @@ func (p *pool) submitRound(critical, tasks []task, timeMs uint64) {
 		p.runLocally(p.newJob(critical, priorityCritical, timeMs))
 	}
 	cost := estimateTotalCost(tasks, p.parameters.Work)
-	if len(tasks) > 0 && p.local.estimateDuration(cost, false) <= localWorkPerCore && len(tasks) <= maxJobTasks {
-		p.runLocally(p.newJob(tasks, priorityUrgent, timeMs))
-		return
-	}
 	jobCost := min(max(cost/time.Duration(2*(len(p.workers)+1)), minJobCost), maxJobCost)
 	for len(tasks) > 0 {
 		count := 0
 		for taken := time.Duration(0); taken < jobCost && count < min(len(tasks), maxJobTasks); count++ {
 			taken += tasks[count].estimateCost(p.parameters.Work)
 		}
-		job := p.newJob(tasks[:count], priorityUrgent, timeMs)
-		p.queue, tasks, job.isQueued = append(p.queue, job), tasks[count:], true
+		p.queue = append(p.queue, p.newJob(tasks[:count], priorityUrgent, timeMs))
+		tasks = tasks[count:]
 	}
 	p.dispatchJobs()
 }
 
-// dropUrgentJobs removes the queued jobs of a block that has finished without them.
-func (p *pool) dropUrgentJobs() {
-	p.queue = slices.DeleteFunc(p.queue, func(job *pooledJob) bool { return job.priority != prioritySpeculative })
+// dropBlockJobs removes the queued jobs of a block that has finished without them.
+func (p *pool) dropBlockJobs() {
+	p.queue = slices.DeleteFunc(p.queue, func(job *pooledJob) bool { return job.isBlockJob })
 }
 
-// dispatchJobs hands out queued jobs, copies of awaited ones and then speculative ones, while a target
-// has space.
+// dispatchJobs starts queued jobs and then speculative ones, while there is space.
 func (p *pool) dispatchJobs() {
 	for len(p.queue) > 0 {
-		job := p.queue[0]
-		if !job.isAnswered && !p.startQueuedJob(job) {
+		if !p.queue[0].isAnswered && !p.startUrgentJob(p.queue[0]) {
 			return
 		}
-		p.queue, job.isQueued = p.queue[1:], false
+		p.queue = p.queue[1:]
 	}
-	p.copyAwaitedJob()
 	for {
-		// Speculation takes local cores only if the workers are saturated, because the executor needs
-		// them for its critical path.
-		worker, _ := p.chooseWorker(maxSpeculativeJobCost, true)
-		if worker == nil && (!p.hasLocalSpace(true) || float64(p.estimateBacklogCost()) <= p.sumWorkerSpeed()*float64(maxBacklogTime)) {
+		// Speculation prefers workers, because the executor needs its cores for its critical path.
+		var worker *remoteWorker
+		if p.hasRemoteSpace(prioritySpeculative) {
+			worker = p.chooseWorker(func(*remoteWorker) bool { return true })
+		}
+		coreCount := p.runner.coreCount
+		if worker != nil {
+			coreCount = worker.coreCount
+		}
+		jobCost := time.Duration(coreCount) * speculativeJobCostPerCore
+		// One job beyond the local window keeps the cores busy during the signature check of the next one.
+		if worker == nil && p.localLoad.getCostAhead(prioritySpeculative) >= p.getLocalWindow()+jobCost {
 			return
 		}
-		tasks := p.takeSpeculativeTasks()
+		tasks := p.takeSpeculativeTasks(jobCost)
 		if len(tasks) == 0 {
 			return
 		}
-		if job := p.newJob(tasks, prioritySpeculative, getTimeMs(p.env)); worker == nil {
+		job := p.newJob(tasks, prioritySpeculative, getTimeMs(p.env))
+		if worker == nil {
 			p.runLocally(job)
 		} else {
 			p.sendJob(job, worker)
@@ -159,59 +176,25 @@ func (p *pool) dispatchJobs() {
 	}
 }
 
-// startQueuedJob gives job to the target that will finish it first, and returns false if none has space.
-func (p *pool) startQueuedJob(job *pooledJob) bool {
-	worker, duration := p.chooseWorker(job.cost, false)
-	switch {
-	case job.remoteAttemptCount >= maxRemoteAttempts || job.onVerified != nil,
-		p.hasLocalSpace(false) && (worker == nil || p.local.estimateDuration(job.cost, false) <= duration):
+// startUrgentJob returns false if neither the local cores nor the workers have space for job.
+func (p *pool) startUrgentJob(job *pooledJob) bool {
+	hasLocalSpace := p.localLoad.getCostAhead(priorityUrgent) < p.getLocalWindow()
+	if hasLocalSpace || job.remoteAttemptCount >= maxRemoteAttempts || job.onVerified != nil {
 		p.runLocally(job)
-	case worker != nil:
-		p.sendJob(job, worker)
-	default:
+		return true
+	}
+	worker := p.chooseWorker(func(worker *remoteWorker) bool { return worker != job.failedWorker })
+	if worker == nil || !p.hasRemoteSpace(priorityUrgent) {
 		return false
 	}
+	p.sendJob(job, worker)
 	return true
 }
 
-// hasLocalSpace allows one job beyond localWorkPerCore, which keeps the cores busy during the
-// signature check of the next one.
-func (p *pool) hasLocalSpace(isSpeculative bool) bool {
-	jobCost := maxJobCost
-	if isSpeculative {
-		jobCost = maxSpeculativeJobCost
-	}
-	return p.local.estimateDuration(-jobCost, isSpeculative) < localWorkPerCore
-}
-
-// copyAwaitedJob gives idle local cores the remote job for which the current block will wait longest,
-// if they will finish it first. A job that is late by some time is expected to take that time again.
-func (p *pool) copyAwaitedJob() {
-	if p.local.urgent+p.local.speculative > 0 {
-		return
-	}
-	var chosen *pooledJob
-	now, maxGain := p.env.Now(), time.Duration(0)
-	for _, worker := range p.workers {
-		for _, job := range worker.jobs {
-			gain := job.expectedAt.Sub(now).Abs() - p.local.estimateDuration(job.cost, false) - localWorkPerCore
-			if gain > maxGain && job.dependsOnWorkers() && p.isAwaited(&job.Job) {
-				chosen, maxGain = job.pooledJob, gain
-			}
-		}
-	}
-	if chosen != nil {
-		p.metrics.retriedJobs.Inc()
-		p.runLocally(chosen)
-	}
-}
-
 func (p *pool) runLocally(job *pooledJob) {
-	job.isLocal = true
-	p.local.addJob(job, +1)
+	p.localLoad[job.priority] += job.cost
 	p.runner.Submit(&job.Job, func(result *JobResult) {
-		p.local.addJob(job, -1)
-		p.local.slowdown = p.runner.speed.getSlowdown()
+		p.localLoad[job.priority] -= job.cost
 		p.answerJob(job, result.results)
 		p.dispatchJobs()
 	})
@@ -220,7 +203,6 @@ func (p *pool) runLocally(job *pooledJob) {
 func (p *pool) answerJob(job *pooledJob, results []taskResult) {
 	if !job.isAnswered {
 		job.isAnswered = true
-		p.answeredTaskCount += uint64(len(results))
 		p.deliverResults(&job.Job, results)
 	}
 }

@@ -1,26 +1,31 @@
 package execution
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/selector"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
-// poolFixture is a pool whose workers have 8 cores each and answer at the speed that they report.
+// poolFixture is a pool whose workers have 8 cores each and run one job at a time.
 type poolFixture struct {
 	*pool
-	world *simulation.World
+	world    *simulation.World
+	executor *simulation.Node
 	// slowdowns and taskCounts are indexed by worker. A slowdown of 0 drops every job.
 	slowdowns, taskCounts       []int
 	backlogCount, answeredCount int
-	isBlockWaiting              bool
+	// lostJobCount is the number of further jobs that are lost on their way.
+	lostJobCount int
 }
 
 // tasksPerJob makes a job of 32 ms. The transactions are malformed, so no test runs the contract.
@@ -42,16 +47,15 @@ func newPoolFixture(epoch uint64, slowdowns ...int) *poolFixture {
 	for _, id := range config.Workers {
 		f.startWorker(f.world.AddNode(id, nil).Env())
 	}
-	env := f.world.AddNode(peer.ID{Role: peer.Executor}, nil).Env()
+	f.executor = f.world.AddNode(peer.ID{Role: peer.Executor}, nil)
+	env := f.executor.Env()
 	f.pool = newPool(env, config, newMetrics(env))
-	f.takeSpeculativeTasks = func() []task {
+	f.takeSpeculativeTasks = func(time.Duration) []task {
 		count := min(f.backlogCount, tasksPerJob)
 		f.backlogCount -= count
 		return makeTasks(count)
 	}
-	f.estimateBacklogCost = func() time.Duration { return estimateTotalCost(makeTasks(f.backlogCount), 5000) }
 	f.deliverResults = func(_ *Job, results []taskResult) { f.answeredCount += len(results) }
-	f.isAwaited = func(*Job) bool { return f.isBlockWaiting }
 	f.world.RunFor(10 * time.Millisecond)
 	config.Committee.Epoch = epoch
 	return f
@@ -59,19 +63,32 @@ func newPoolFixture(epoch uint64, slowdowns ...int) *poolFixture {
 
 func (f *poolFixture) startWorker(env node.Env) {
 	index, freeAt := env.Self().Index, env.Now()
+	var openIDs []uint64
+	sendResult := func(job *Job, recipient peer.ID) {
+		status := runnerStatus{coreCount: 8, firstOpenID: slices.Min(append(slices.Clone(openIDs), math.MaxUint64))}
+		env.Send(&JobResult{id: job.id, status: status, results: make([]taskResult, len(job.tasks))}, recipient)
+	}
 	node.Handle(env, func(sender peer.ID, job *Job) {
 		slowdown := f.slowdowns[index]
-		if f.taskCounts[index] += len(job.tasks); slowdown == 0 {
-			return
+		f.taskCounts[index] += len(job.tasks)
+		switch {
+		case slowdown == 0:
+		case len(job.tasks) == 0:
+			sendResult(job, sender)
+		case f.lostJobCount > 0:
+			f.lostJobCount--
+		default:
+			delay := max(freeAt.Sub(env.Now()), 0) + estimateTotalCost(job.tasks, 5000)*time.Duration(slowdown)/8
+			freeAt, openIDs = env.Now().Add(delay), append(openIDs, job.id)
+			env.After(delay, func() {
+				openIDs = slices.DeleteFunc(openIDs, func(id uint64) bool { return id == job.id })
+				sendResult(job, sender)
+			})
 		}
-		delay := max(freeAt.Sub(env.Now()), 0) + estimateTotalCost(job.tasks, 5000)*time.Duration(slowdown)/8
-		freeAt = env.Now().Add(delay)
-		env.After(delay, func() {
-			status := runnerStatus{coreCount: 8, slowdownPercent: uint16(100 * slowdown), isIdle: !freeAt.After(env.Now())}
-			env.Send(&JobResult{id: job.id, status: status, results: make([]taskResult, len(job.tasks))}, sender)
-		})
 	}, peer.Executor)
 }
+
+func (f *poolFixture) countRetries() int { return int(testutil.ToFloat64(f.metrics.retriedJobs)) }
 
 func (f *poolFixture) speculateJobs(jobCount int, interval time.Duration) {
 	for range jobCount {
@@ -83,6 +100,9 @@ func (f *poolFixture) speculateJobs(jobCount int, interval time.Duration) {
 
 func TestSlowWorkerGetsOnlyWhatItFinishesInTime(t *testing.T) {
 	f := newPoolFixture(0, 4, 1, 1)
+	f.speculateJobs(50, 1840*time.Microsecond) // The pool measures the speeds.
+	f.world.RunFor(100 * time.Millisecond)
+	f.answeredCount, f.taskCounts = 0, make([]int, 3)
 	for index := range 500 {
 		// The load is 17.5 cores, of which the fast workers have 16.
 		if f.speculateJobs(1, 1840*time.Microsecond); f.answeredCount < (index-16)*tasksPerJob {
@@ -94,28 +114,66 @@ func TestSlowWorkerGetsOnlyWhatItFinishesInTime(t *testing.T) {
 	}
 }
 
-func TestIdleLocalCoresCopyOnlyAwaitedJob(t *testing.T) {
-	for _, isBlockWaiting := range []bool{false, true} {
-		f := newPoolFixture(0, 16)
-		f.speculateJobs(1, time.Millisecond)
-		f.isBlockWaiting = isBlockWaiting
-		f.copyAwaitedJob()
-		if f.world.RunFor(20 * time.Millisecond); (f.answeredCount > 0) != isBlockWaiting {
-			t.Errorf("isBlockWaiting=%t: answeredCount=%d before the worker's result", isBlockWaiting, f.answeredCount)
-		}
-		if f.world.RunFor(time.Second); f.answeredCount != tasksPerJob {
-			t.Errorf("isBlockWaiting=%t: answeredCount=%d, expected %d", isBlockWaiting, f.answeredCount, tasksPerJob)
-		}
-	}
+func TestJobOfSlowedWorkerIsHedgedOnce(t *testing.T) {
+	f := newPoolFixture(0, 1)
+	f.speculateJobs(20, 5*time.Millisecond)
+	f.slowdowns[0] = 64
+	f.speculateJobs(1, 40*time.Millisecond)
+	require.Equal(t, 21*tasksPerJob, f.answeredCount, "answeredCount before the worker's result")
+	f.world.RunFor(time.Second)
+	require.Equal(t, 21*tasksPerJob, f.answeredCount, "answeredCount after the worker's result")
+	require.Equal(t, 1, f.countRetries())
 }
 
-func TestBacklogOccupiesLocalCoresWithoutCopies(t *testing.T) {
-	f := newPoolFixture(0, 1)
-	f.backlogCount, f.isBlockWaiting = 200*tasksPerJob, true
-	for f.dispatchJobs(); f.backlogCount > 20*tasksPerJob; f.world.RunFor(time.Millisecond) {
+func TestBacklogOccupiesAllCoresWithoutCopies(t *testing.T) {
+	f := newPoolFixture(0, 1, 2, 4)
+	f.backlogCount = 4000 * tasksPerJob
+	f.dispatchJobs()
+	f.world.RunFor(500 * time.Millisecond)
+	retryCount := f.countRetries()
+	for ; f.backlogCount > 20*tasksPerJob; f.world.RunFor(time.Millisecond) {
 		require.GreaterOrEqual(t, f.runner.CountJobs(), 2, "local jobs at backlogCount=%d", f.backlogCount)
-		require.False(t, slices.ContainsFunc(f.workers[0].jobs, func(job *remoteJob) bool { return job.isLocal }), "a remote job also runs locally")
+		for index, worker := range f.workers {
+			require.GreaterOrEqual(t, len(worker.jobs), 2, "jobs of worker %d at backlogCount=%d", index, f.backlogCount)
+		}
 	}
+	require.Equal(t, retryCount, f.countRetries(), "retries after the speeds were measured")
+}
+
+func TestExecutorPauseSuspendsNoWorker(t *testing.T) {
+	f := newPoolFixture(0, 1, 1)
+	f.speculateJobs(100, 2100*time.Microsecond)
+	f.executor.Pause()
+	f.world.RunFor(time.Second)
+	f.executor.Resume()
+	for range 100 {
+		f.world.RunFor(time.Millisecond)
+		require.True(t, f.workers[0].isActive() && f.workers[1].isActive(), "both workers are active")
+	}
+	require.Equal(t, 100*tasksPerJob, f.answeredCount)
+}
+
+func TestLostJobIsRepeatedWhileWorkerIsBusy(t *testing.T) {
+	f := newPoolFixture(0, 1)
+	f.hedgeBudget, f.lostJobCount = selector.NewHedgeBudget(0, 0), 1
+	f.speculateJobs(8, 0)
+	f.world.RunFor(10 * time.Millisecond)
+	require.NotEmpty(t, f.workers[0].jobs)
+	require.Equal(t, 1, f.countRetries())
+	f.world.RunFor(time.Second)
+	require.Equal(t, 8*tasksPerJob, f.answeredCount)
+}
+
+func TestDeadWorkerCostsItsJobsOnce(t *testing.T) {
+	f := newPoolFixture(0, 1, 1, 1)
+	f.hedgeBudget = selector.NewHedgeBudget(0, 0)
+	f.speculateJobs(100, 2500*time.Microsecond)
+	f.slowdowns[0] = 0
+	for index := range 1000 {
+		f.speculateJobs(1, 2500*time.Microsecond)
+		require.GreaterOrEqual(t, f.answeredCount, (100+index-12)*tasksPerJob, "answeredCount after %d jobs", index)
+	}
+	require.LessOrEqual(t, f.countRetries(), 4)
 }
 
 func TestSilentWorkerDelaysOneRoundAndReturns(t *testing.T) {
@@ -125,13 +183,14 @@ func TestSilentWorkerDelaysOneRoundAndReturns(t *testing.T) {
 	if f.world.RunFor(25 * time.Millisecond); f.answeredCount != 100 || f.taskCounts[0] == 0 {
 		t.Fatalf("answeredCount=%d and taskCounts=%v, expected 100 and tasks for the silent worker", f.answeredCount, f.taskCounts)
 	}
+	require.True(t, f.world.RunUntil(func() bool { return !f.workers[0].isActive() }, timeoutMargin), "suspension")
 	f.taskCounts[0] = 0
 	if f.speculateJobs(100, 5*time.Millisecond); f.taskCounts[0] != 0 {
 		t.Errorf("taskCounts=%v, expected none for the suspended worker", f.taskCounts)
 	}
 	f.slowdowns[0] = 1
-	if f.speculateJobs(300, 5*time.Millisecond); f.taskCounts[0] == 0 || f.workers[0].urgent != 0 {
-		t.Errorf("taskCounts=%v and urgent=%s after the return, expected tasks and no lost job", f.taskCounts, f.workers[0].urgent)
+	if f.speculateJobs(300, 5*time.Millisecond); f.taskCounts[0] == 0 || f.workers[0].load[priorityUrgent] != 0 {
+		t.Errorf("taskCounts=%v and urgent=%s after the return, expected tasks and no lost job", f.taskCounts, f.workers[0].load[priorityUrgent])
 	}
 }
 
@@ -148,18 +207,5 @@ func TestEvidenceNeedsWorkerOfItsEpoch(t *testing.T) {
 	NewRunner(nil, nil, &protocol.Committee{}, 1).Submit(&Job{epoch: 1, tasks: []task{{evidence: approved}}}, func(actual *JobResult) { result = actual })
 	if result == nil || len(result.results) != 0 {
 		t.Errorf("result=%+v, expected a refusal", result)
-	}
-}
-
-func TestSpeedMeterFollowsSlowdownButNotPause(t *testing.T) {
-	var meter speedMeter
-	if meter.addSample(2*time.Millisecond, time.Minute); meter.getSlowdown() > 1.5 {
-		t.Errorf("slowdown=%v after a pause, expected at most 1.5", meter.getSlowdown())
-	}
-	for range 128 {
-		meter.addSample(2*time.Millisecond, 8*time.Millisecond)
-	}
-	if slowdown := meter.getSlowdown(); slowdown < 3.9 || slowdown > 4 {
-		t.Errorf("slowdown=%v, expected about 4", slowdown)
 	}
 }

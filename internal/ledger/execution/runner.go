@@ -2,6 +2,7 @@ package execution
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -28,7 +29,6 @@ type Runner struct {
 	committee            *protocol.Committee
 	coreCount, busyCount int
 	submittedCount       int
-	speed                speedMeter
 	isChangingEpoch      bool
 	// queue holds the unfinished jobs in ascending order of rank.
 	queue []*runningJob
@@ -60,7 +60,11 @@ func NewRunner(env node.Env, application Application, committee *protocol.Commit
 func (r *Runner) CountJobs() int { return len(r.queue) }
 
 func (r *Runner) getStatus() runnerStatus {
-	return runnerStatus{coreCount: uint16(r.coreCount), slowdownPercent: uint16(100 * r.speed.getSlowdown()), isIdle: len(r.queue) == 0, epoch: r.committee.Epoch}
+	status := runnerStatus{coreCount: uint16(r.coreCount), firstOpenID: math.MaxUint64, epoch: r.committee.Epoch}
+	for _, running := range r.queue {
+		status.firstOpenID = min(status.firstOpenID, running.result.id)
+	}
+	return status
 }
 
 // Submit executes job and calls done on the loop. It does so before it returns, without results, if job
@@ -111,10 +115,9 @@ func (r *Runner) startSlice(running *runningJob) {
 	for ; cost < sliceCosts[job.priority] && running.startedCount < len(job.tasks); running.startedCount++ {
 		cost += job.tasks[running.startedCount].estimateCost(job.environment.Work)
 	}
-	end, startedAt := running.startedCount, r.env.Now()
+	end := running.startedCount
 	r.busyCount++
 	r.env.Go(func() { running.runTasks(start, end) }, func() {
-		r.speed.addSample(cost, r.env.Now().Sub(startedAt))
 		r.busyCount--
 		if running.finishedCount += end - start; running.finishedCount == len(job.tasks) {
 			r.queue = slices.DeleteFunc(r.queue, func(other *runningJob) bool { return other == running })

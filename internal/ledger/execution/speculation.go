@@ -77,8 +77,6 @@ type speculator struct {
 	rotation           []*authorQueue
 	backlog, byteCount int
 	isSweepScheduled   bool
-	// queuedCount and takenCount are the totals that have entered and left the backlog.
-	queuedCount, takenCount uint64
 }
 
 func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics) *speculator {
@@ -99,10 +97,6 @@ func (s *speculator) hasCapacity(author *authorQueue) bool {
 func (s *speculator) addBacklog(author *authorQueue, count int) {
 	author.backlog += count
 	s.backlog += count
-}
-
-func (s *speculator) estimateBacklogCost() time.Duration {
-	return time.Duration(s.backlog) * s.estimateTaskCost()
 }
 
 func (s *speculator) estimateTaskCost() time.Duration {
@@ -175,7 +169,6 @@ func (s *speculator) queueSpeculation(next *speculation) {
 	}
 	next.stage, author.queued = stageQueued, append(author.queued, next)
 	s.addBacklog(author, 1)
-	s.queuedCount++
 }
 
 func (s *speculator) addBytes(author *authorQueue, count int) {
@@ -183,21 +176,20 @@ func (s *speculator) addBytes(author *authorQueue, count int) {
 	s.byteCount += count
 }
 
-// takeTasks returns the tasks of one job and marks them in flight. Authors take turns.
-func (s *speculator) takeTasks() []task {
+// takeTasks returns the tasks of one job, until they reach maxCost, and marks them in flight. Authors take turns.
+func (s *speculator) takeTasks(maxCost time.Duration) []task {
 	var tasks []task
 	if len(s.rotation) > 0 {
-		tasks = make([]task, 0, min(s.backlog, maxJobTasks, 1+int(maxSpeculativeJobCost/s.estimateTaskCost())))
+		tasks = make([]task, 0, min(s.backlog, maxJobTasks, 1+int(maxCost/s.estimateTaskCost())))
 	}
 	var cost time.Duration
-	hasSpace := func() bool { return cost < maxSpeculativeJobCost && len(tasks) < maxJobTasks }
+	hasSpace := func() bool { return cost < maxCost && len(tasks) < maxJobTasks }
 	for len(s.rotation) > 0 && hasSpace() {
 		author := s.rotation[0]
 		for len(author.queued) > 0 && hasSpace() {
 			next := author.queued[0]
 			author.queued[0], author.queued = nil, author.queued[1:]
 			s.addBacklog(author, -1)
-			s.takenCount++
 			if next.stage == stageQueued {
 				next.stage, tasks = stageInFlight, append(tasks, next.task)
 				cost += next.task.estimateCost(s.work)
