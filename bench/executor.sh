@@ -1,41 +1,56 @@
 #!/usr/bin/env bash
-# Usage: bench/executor.sh REMINT RATE WORK EXECUTOR_CORES WORKER_CORES VERIFIER_CORES OTHER_CORES
-# Offers RATE drop transactions per second to one executor with one worker, each on its own cores, such as 0-7.
-# It prints the rates and the busy cores of 6 s under that load. It needs curl and jq.
+# Usage: bench/executor.sh REMINT FEEDER RATE WORK OTHER_CORES EXECUTOR_CORES WORKER_CORES...
+# Offers RATE drop transactions per second to one executor with a worker for each WORKER_CORES, such as 0-7.
+# FEEDER is a build of bench/feeder. It prints the rates, busy cores and stage times of 6 s under that load.
+# FAULT=stop pauses the first worker after 1 s of those, and FAULT=slow gives it a quarter of its speed.
+# The sample of verifiers is as small as possible, so that the executor is the limit. It needs curl and jq.
 set -euo pipefail
-remint=$1 rate=$2 work=$3
-declare -A cores=([executor]=$4 [worker]=$5 [verifier]=$6)
+remint=$1 feeder=$2 rate=$3 work=$4
+declare -A cores=([executor-0]=$6) pids
+for index in $(seq 0 $(($# - 7))); do cores[worker-$index]=${*:7+index:1}; done
 
-taskset -cp "$7" $$ >/dev/null
-source "$(dirname "$0")/start-devnet.sh" --accounts 1000000 --work "$work" --clusters 2 --cluster-size 1 --consensus 1 \
-  --executors 1 --workers 1 --verifiers 1 --gateways 1 --emulate-round-trip 80ms --pprof "${@:8}"
+taskset -cp "$5" $$ >/dev/null
+source "$(dirname "$0")/start-devnet.sh" --accounts "${ACCOUNTS:-6000000}" --work "$work" --clusters 8 --cluster-size 1 \
+  --consensus 1 --executors 1 --workers $(($# - 6)) --verifiers "${VERIFIERS:-3}" --security-bits 1 --gateways 1 \
+  --emulate-round-trip 80ms --base-port "${BASE_PORT:-9000}"
 
-get_field() { jq -r --arg role "$1" ".nodes[] | select(.role == \$role) | .$2" "$network/cluster.json"; }
+get_field() { jq -r --arg name "$1" ".nodes[] | select(.name == \$name) | .$2" "$network/cluster.json"; }
 
 # A node counts its cores at its start.
-for role in "${!cores[@]}"; do
-  pid=$(get_field "$role" pid)
+for name in "${!cores[@]}"; do
+  pid=$(get_field "$name" pid)
   kill "$pid"
   tail --pid "$pid" -s 0.1 -f /dev/null
-  environment=()
-  [[ $role != verifier ]] || environment=(GOMAXPROCS="$(taskset -c "$6" nproc)" GOMEMLIMIT=2GiB)
-  env "${environment[@]}" taskset -c "${cores[$role]}" "$remint" node --pprof --dir "$(get_field "$role" dir)" 2>"$directory/$role.log" &
+  taskset -c "${cores[$name]}" "$remint" node --pprof --dir "$(get_field "$name" dir)" 2>"$directory/$name.log" &
+  pids[$name]=$!
 done
-for role in "${!cores[@]}"; do
-  until curl -sf "$(get_field "$role" monitor)/readyz" >/dev/null; do sleep 0.2; done
+for name in "${!cores[@]}"; do
+  until curl -sf "$(get_field "$name" monitor)/readyz" >/dev/null; do sleep 0.2; done
 done
 
-read_counters() {
-  for role in executor worker verifier; do
-    curl -s "$(get_field $role monitor)/metrics" | awk -v role=$role -v time="$EPOCHREALTIME" '
-      $1 == "process_cpu_seconds_total" { print role "_cores", $2, time }
-      $1 ~ /^remint_(executor_transactions|execution_runs|execution_retried_jobs)_total$/ { print $1, $2, time }'
+inject_fault() {
+  local pid=${pids[worker-0]} end=$((SECONDS + 7)) idle
+  exec {idle}<> <(:)
+  sleep 1
+  while ((SECONDS < end)); do
+    kill -STOP "$pid"
+    read -rt 0.006 -u "$idle" || true
+    [[ $FAULT == stop ]] || kill -CONT "$pid"
+    read -rt 0.002 -u "$idle" || true
   done
+  kill -CONT "$pid"
 }
 
-"$remint" load --dir "$network" --workload drop --warmup 1s --warmup-rate 2000 --rate "$rate" --duration 9s >"$directory/summary" &
-sleep 4
-read_counters >"$directory/counters"
+"$feeder" -genesis "$network/genesis.json" -rate "$rate" -duration 9s >"$directory/feeder" &
+feeder_pid=$!
+until grep -q started "$directory/feeder"; do
+  kill -0 "$feeder_pid"
+  sleep 0.1
+done
 sleep 6
-read_counters | paste "$directory/counters" - | awk '{ gsub(/remint_[a-z]*_|_total/, "", $1); printf "%s=%.2f ", $1, ($5 - $2) / ($6 - $3) } END { print "" }'
-wait $!
+[[ -z ${FAULT:-} ]] || inject_fault &
+[[ -z ${PROFILE:-} ]] || curl -so "$PROFILE" "$(get_field executor-0 monitor)/debug/pprof/profile?seconds=6" &
+"$remint" stats --dir "$network" --interval 6s --verbose |
+  grep -E '^(role|\w+ +[0-9])|^executor +(execution_|finalization_to)|_(transactions|runs|retried_jobs)_total' | tr -s ' '
+wait "$feeder_pid"
+tail -1 "$directory/feeder"
