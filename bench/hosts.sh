@@ -3,7 +3,7 @@
 # Each line of the output ends with a comment that gives the cores that its machine needs.
 # SITES names a sites file, whose sites replace the network's own.
 #
-# Usage: hosts.sh A|H|S|R|W|P <addresses
+# Usage: hosts.sh A|C|L|H|S|R|W|P <addresses
 set -euo pipefail
 [[ ${1:-} == W ]] && default_sites=six-regions || default_sites=three-equidistant
 sites_line=$(jq -r '.sites | join(" ")' "${SITES:-$(dirname "$0")/sites/$default_sites.json}")
@@ -20,7 +20,7 @@ print_hosts() {
 
 case ${1:-} in
 A | H)
-  print_hosts ${#sites[@]} 8
+  print_hosts 9 8
   print_hosts 6 8 gateway 6
   print_hosts 16 8 consensus 64
   print_hosts 12 4 collector 280
@@ -33,6 +33,25 @@ A | H)
   else
     print_hosts 39 8 verifier 546
   fi
+  ;;
+C)
+  print_hosts 9 8
+  print_hosts 6 8 gateway 6
+  print_hosts 12 8 consensus 64
+  print_hosts 12 4 collector 280
+  print_hosts 10 8 executor 10
+  for _ in 1 2 3 4; do print_hosts 10 8 worker 10; done
+  print_hosts 104 8 verifier 546
+  ;;
+L)
+  print_hosts 9 8
+  print_hosts 12 8 gateway 12
+  print_hosts 16 8 consensus 64
+  print_hosts 12 4 collector 140
+  print_hosts 6 8 collector 140
+  print_hosts 10 8 executor 10
+  for _ in 1 2 3; do print_hosts 10 8 worker 10; done
+  print_hosts 98 8 verifier 546
   ;;
 S)
   print_hosts ${#sites[@]} 2
@@ -65,5 +84,5 @@ P)
   print_hosts 8 1 executor 8
   print_hosts 12 1 verifier 96
   ;;
-*) echo "usage: hosts.sh A|H|S|R|W|P <addresses" >&2 && exit 2 ;;
+*) echo "usage: hosts.sh A|C|L|H|S|R|W|P <addresses" >&2 && exit 2 ;;
 esac
