@@ -46,11 +46,17 @@ type roleCounts [peer.RoleCount]int
 
 var fullSize = devkeys.Size{Clusters: 40, ClusterSize: 7, Consensus: 64, Executors: 10, Verifiers: 546}
 
-// layouts holds the networks A, H, R and W of docs/performance.md, and a small one for tests.
+// layouts holds the networks A, C, H, R and W of docs/performance.md, and a small one for tests.
 var layouts = map[string]layout{
 	"A": {
 		size: fullSize, gateways: 6, workersEach: 3, work: 5000, coreCount: 8, scale: 16,
 		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 110, peer.Gateway: 6, peer.Worker: 30},
+	},
+	"C": {
+		size: fullSize, gateways: 6, workersEach: 4, work: 5000, coreCount: 8, scale: 16,
+		machineCounts: roleCounts{
+			peer.Collector: 6, peer.Consensus: 12, peer.Executor: 10, peer.Verifier: 104, peer.Gateway: 6, peer.Worker: 40,
+		},
 	},
 	"H": {
 		size: fullSize, gateways: 6, workersEach: 1, work: 1000, coreCount: 8, scale: 16,

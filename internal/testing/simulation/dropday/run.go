@@ -34,8 +34,10 @@ const (
 // Config describes one run.
 type Config struct {
 	Seed uint64
-	// Network is A, H, R, W or small, and Scenario is healthy, slow, outage, region or pauses.
+	// Network is A, C, H, R, W or small, and Scenario is healthy, slow, outage, region or pauses.
 	Network, Scenario string
+	// VerifierCount, unless it is 0, replaces that of Network. The number of their machines changes in proportion.
+	VerifierCount int
 	// Sites is nil for three sites 80 ms apart. Labeling selects what the nodes register.
 	Sites    *topology.Topology
 	Labeling topology.Labeling
@@ -66,6 +68,11 @@ func Run(config Config) (*Report, error) {
 	}
 	if config.Rate < shape.scale || config.CopyCount < 1 || config.Duration < time.Second || config.FaultPeriod <= 0 {
 		return nil, fmt.Errorf("%+v: expected a Rate of at least %d, a Duration of at least 1s, and a positive CopyCount and FaultPeriod", config, shape.scale)
+	}
+	if config.VerifierCount > 0 {
+		machineCount := &shape.machineCounts[peer.Verifier]
+		*machineCount = max(*machineCount*config.VerifierCount/shape.size.Verifiers, 1)
+		shape.size.Verifiers = config.VerifierCount
 	}
 	shape.sites, shape.labeling = cmp.Or(config.Sites, topology.NewEquidistant(3, 80*time.Millisecond)), config.Labeling
 	credit.ConfigureModel(uint64(shape.scale))
