@@ -128,6 +128,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | Entry | Decision | Replaced |
 |---|---|---|
 | [transport](transport.md) | Separate reporting a silent peer from closing its connection | |
+| [packet-loss](packet-loss.md) | Keep TCP, with BBR and a short timeout within a site, instead of QUIC or UDP copies | |
 | [shared-resources](shared-resources.md) | Bound what f members or one address can exhaust | |
 | [untrusted-fields](untrusted-fields.md) | Mutate the fields of every message type at its receiver, and check them before use | |
 | [input-validation](input-validation.md) | Reject input that a lenient parser would misread | |

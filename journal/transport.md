@@ -95,3 +95,6 @@ its first messages to live peers, and the package's tests failed once in CI unde
 connection.
 Under the same starvation, one test in 72 runs of the package still lost a frame, in a simultaneous dial that took about 7 s. The likely
 cause is the 5 s for which a replaced connection is read. Every protocol repeats what it needs, so that limit stays.
+
+Commit `68b3425` later removed that limit: a replaced connection is read to its end, and a link keeps at most four. The short expiry now
+also waits until dials have failed for 2 s, because one dial can time out in a starved process.
