@@ -119,7 +119,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [players](players.md) | Charge each response to a quota before it is encoded | |
 | [player-cost](player-cost.md) | Coalesce a connection's first writes, and pace handshakes and screening | |
 | [connection-memory](connection-memory.md) | Share 4 GiB between the state cache and the connections | |
-| [client-freshness](client-freshness.md) | Bound the time by seals, and leave gateways that report a stale height | |
+| [client-freshness](client-freshness.md) | Bound the time by seals, and leave gateways that report a stale height | A fast clock: [time-proofs](time-proofs.md) |
+| [time-proofs](time-proofs.md) | Sign batches of challenges and the time with the seal key | |
 | [sdk](sdk.md) | Prove each refusal, and derive cursors from receipts | |
 | [explorer-resilience](explorer-resilience.md) | Keep the explorer's pages working through stalls | |
 
