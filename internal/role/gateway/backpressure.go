@@ -1,5 +1,8 @@
 package gateway
 
+// maxFreeCopies is the number of copies of a pending transaction that wait without an admission slot.
+const maxFreeCopies = 4
+
 // applyBackpressure lets the limiter decide on its queue, and publishes its state.
 func (g *Gateway) applyBackpressure() {
 	now := g.env.Now()
@@ -9,12 +12,25 @@ func (g *Gateway) applyBackpressure() {
 	g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit(now)))
 }
 
-// releaseSlot ends the admission of the waiter at waiterIndex of a sealed transaction. Only the first has taken
-// capacity of the pipeline.
-func (g *Gateway) releaseSlot(waiterIndex int) {
-	if waiterIndex == 0 {
-		g.limiter.Complete()
-	} else {
-		g.limiter.Cancel()
+// holdsSlot reports whether the waiter at waiterIndex of a pending transaction counts as in flight. A copy takes no
+// capacity of the pipeline, so it keeps its slot only to bound the memory of many.
+func holdsSlot(waiterIndex int) bool { return waiterIndex == 0 || waiterIndex > maxFreeCopies }
+
+// addCopy adds w to the waiters of p.
+func (g *Gateway) addCopy(p *pendingTransaction, w waiter) {
+	if !holdsSlot(len(p.waiters)) {
+		g.limiter.Cancel(w.submission.client)
+	}
+	p.waiters = append(p.waiters, w)
+}
+
+// releaseSlots ends the admission of the waiters of p.
+func (g *Gateway) releaseSlots(p *pendingTransaction, isSealed bool) {
+	for index, w := range p.waiters {
+		if index == 0 && isSealed {
+			g.limiter.Complete(w.submission.client)
+		} else if holdsSlot(index) {
+			g.limiter.Cancel(w.submission.client)
+		}
 	}
 }

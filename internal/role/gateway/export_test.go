@@ -13,3 +13,6 @@ func (g *Gateway) SpendPriorityTokens(client string) {
 func (g *Gateway) GetSentRefusal(update Update) string {
 	return convertUpdates([]Update{update}, g.getProgress(), g.storefront.GetCodeName).Updates[0].GetRefusal().GetCode()
 }
+
+// CountInFlight returns the number of admission slots in use.
+func (g *Gateway) CountInFlight() int { return g.limiter.CountInFlight() }

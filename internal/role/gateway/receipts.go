@@ -123,12 +123,12 @@ func (g *Gateway) answerMatches(matches []match) {
 	now := g.env.Now()
 	var submissions []*submission
 	for index := range matches {
-		for waiterIndex, w := range matches[index].pending.waiters {
+		g.releaseSlots(matches[index].pending, true)
+		for _, w := range matches[index].pending.waiters {
 			if len(w.submission.unsent) == 0 {
 				submissions = append(submissions, w.submission)
 			}
 			g.addUpdate(w, matches[index].update)
-			g.releaseSlot(waiterIndex)
 			g.metrics.receiptTimer.Observe(now.Sub(w.submission.arrivedAt))
 		}
 	}

@@ -89,10 +89,10 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 			}
 			switch {
 			case v.answer != nil:
-				g.limiter.Cancel()
+				g.limiter.Cancel(s.client)
 				g.addUpdate(w, *v.answer)
 			case p != nil:
-				p.waiters = append(p.waiters, w)
+				g.addCopy(p, w)
 			case !v.isDoubtful() || g.admitDoubtful(v, s.limits, now):
 				p = &pendingTransaction{id: v.id, waiters: []waiter{w}, wasExecutable: v.code == protocol.CodeNone}
 				g.pending[v.id] = p
@@ -101,7 +101,7 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 					attempts = append(attempts, attempt)
 				}
 			default:
-				g.limiter.Cancel()
+				g.limiter.Cancel(s.client)
 				g.addUpdate(w, v.makeRefusal())
 			}
 		}

@@ -198,8 +198,8 @@ func (g *Gateway) refuseWaiting(queued []*pendingTransaction) {
 			continue
 		}
 		g.removePending(p)
+		g.releaseSlots(p, false)
 		for _, w := range p.waiters {
-			g.limiter.Cancel()
 			g.addUpdate(w, Update{Refusal: RefusalRateLimited, RetryDelay: minRetryDelay})
 			submissions = append(submissions, w.submission)
 		}

@@ -42,6 +42,7 @@ type Update struct {
 
 // submission is one call of Submit.
 type submission struct {
+	client    string
 	arrivedAt time.Time
 	limits    *clientLimits
 	// deliver is nil after the client has left.
@@ -87,7 +88,7 @@ func (p *pendingTransaction) getLimits() *clientLimits { return p.waiters[0].sub
 // receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
 // must not block or call Submit. cancel stops the deliveries and retries, and is called on the loop.
 func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, deliver func([]Update)) (cancel func()) {
-	s := &submission{arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client)}
+	s := &submission{client: client, arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client)}
 	g.metrics.submitted.Add(float64(len(transactions)))
 	switch {
 	case s.limits.forgeries.TokensAt(s.arrivedAt) < 0:
@@ -164,9 +165,7 @@ func (g *Gateway) retainIfAwaited(p *pendingTransaction) bool {
 		return true
 	}
 	g.removePending(p)
-	for range p.waiters {
-		g.limiter.Cancel()
-	}
+	g.releaseSlots(p, false)
 	return false
 }
 

@@ -68,6 +68,19 @@ func TestConcurrentCopiesShareOneOutcome(t *testing.T) {
 	}
 }
 
+func TestFewCopiesHoldNoAdmissionSlot(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	for copyCount, expected := range map[int]int{3: 1, 100: 96} {
+		copies := slices.Repeat([]protocol.RawTransaction{n.signTransfer(1, uint64(copyCount), 1)}, copyCount)
+		updates, _ := n.startSubmission(g, copies...)
+		n.world.RunFor(10 * time.Millisecond)
+		require.Equal(t, expected, g.CountInFlight())
+		n.waitUntil("each copy has an update", func() bool { return len(updates) == copyCount })
+		require.Zero(t, g.CountInFlight())
+	}
+}
+
 func TestUnexecutableTransactionsAreRefused(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)

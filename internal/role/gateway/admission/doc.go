@@ -9,4 +9,5 @@
 //
 // Transactions above the limit wait in the queue, where clients take turns (I14). While the pipeline is congested,
 // the newest go first and the oldest are refused, so that the queue adds nothing to the wait of the admitted ones.
+// While a few clients hold more than the limit, the others may exceed it up to their share.
 package admission

@@ -38,7 +38,7 @@ type model struct {
 	capacity             int
 	delay, blockInterval time.Duration
 	isStalled            bool
-	// repeatedPercent of the admitted transactions are cancelled in the next tick.
+	// repeatedPercent of the admitted transactions are cancelled in the next tick. It needs a single client.
 	repeatedPercent int
 	repeated        map[*Limiter]int
 	// Each of the first usedCount limiters gets requests.
@@ -105,7 +105,7 @@ func (m *model) runLoad(duration time.Duration, rates ...int) *totals {
 		}
 		for _, limiter := range m.limiters {
 			for ; m.repeated[limiter] > 0; m.repeated[limiter]-- {
-				limiter.Cancel()
+				limiter.Cancel("0")
 			}
 			limiter.Update(m.now)
 		}
@@ -151,7 +151,7 @@ func (m *model) advancePipeline() {
 func (m *model) sealBlock(sealed *block) {
 	for _, e := range sealed.entries {
 		for range e.count {
-			e.limiter.Complete()
+			e.limiter.Complete(e.client)
 			m.totals.waits = append(m.totals.waits, m.now.Sub(e.arrivedAt))
 		}
 		m.totals.clientSealedCounts[e.client] += e.count

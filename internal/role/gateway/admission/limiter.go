@@ -66,6 +66,7 @@ type Limiter struct {
 	// one therefore changes the measured waits by only the time between two admissions.
 	groups        []group
 	inFlightCount int
+	clientCounts  clientCounts
 	// ownTotal and networkTotal count the sealed transactions of this gateway and of all.
 	ownTotal, networkTotal int
 	// completedCount and sealedCount are the parts of them since the last Update.
@@ -82,6 +83,7 @@ func NewLimiter(config Config) *Limiter {
 	l := &Limiter{}
 	l.SetConfig(config)
 	l.estimator.latency = l.estimator.getMaxLatency()
+	l.clientCounts = clientCounts{}
 	l.queue.clients = map[string]*list.Element{}
 	return l
 }
@@ -118,11 +120,15 @@ func (l *Limiter) RecordSeal(transactionCount int) {
 	l.sealedCount += transactionCount
 }
 
-// Complete releases one admitted transaction that was sealed. It takes effect in the next Update.
-func (l *Limiter) Complete() { l.completedCount++ }
+// Complete releases one admitted transaction of client that was sealed. It takes effect in the next Update.
+func (l *Limiter) Complete(client string) {
+	l.clientCounts.add(client, -1)
+	l.completedCount++
+}
 
-// Cancel releases one admitted transaction that did not pass through the pipeline itself.
-func (l *Limiter) Cancel() {
+// Cancel releases one admitted transaction of client that did not pass through the pipeline itself.
+func (l *Limiter) Cancel(client string) {
+	l.clientCounts.add(client, -1)
 	l.inFlightCount--
 	l.paceCredit++
 	last := &l.groups[len(l.groups)-1]
@@ -148,6 +154,7 @@ func (l *Limiter) Update(now time.Time) {
 	l.admitQueued(now)
 	if now.Sub(l.trimmedAt).Abs() >= UpdateInterval/2 {
 		l.trimmedAt = now
+		l.admitBelowShare(now)
 		l.trimQueue(now)
 	}
 }
@@ -178,16 +185,36 @@ func (l *Limiter) admitQueued(now time.Time) {
 	if l.isOverloaded(now) && !l.estimator.isNormal(l.estimator.lastWait) {
 		count = l.paceAdmission(now, count)
 	}
-	if count <= 0 {
+	if count > 0 {
+		l.admitTaken(now, count, l.queue.take(count, l.isNewestFirst(now)))
+	}
+}
+
+// admitBelowShare lets the clients below their share exceed the limit (I14). Turns in the queue do not protect them
+// from a client whose transactions stay in flight for long, because those free no slots. Each call may double the excess.
+func (l *Limiter) admitBelowShare(now time.Time) {
+	limit := l.GetLimit(now)
+	budget := min(l.inFlightCount-limit+1, limit, l.config.Window-l.inFlightCount)
+	if budget <= 0 || l.queue.count == 0 {
 		return
 	}
+	share := l.clientCounts.computeShare(limit)
+	requests, count := l.queue.takeNewest(budget, func(client string) int { return share - l.clientCounts[client] })
+	if count > 0 {
+		l.admitTaken(now, count, requests)
+	}
+}
+
+// admitTaken admits the undecided transactions of requests that have left the queue, which are count in all.
+func (l *Limiter) admitTaken(now time.Time, count int, requests []*queuedRequest) {
 	l.groups = append(l.groups, group{
 		admittedAt: now, count: count, ownTotal: l.ownTotal, networkTotal: l.networkTotal, backlogAge: l.getAge(now),
 	})
 	l.inFlightCount += count
-	for _, request := range l.queue.take(count, l.isNewestFirst(now)) {
+	for _, request := range requests {
 		start := request.decidedCount
 		request.decidedCount = request.takenCount
+		l.clientCounts.add(request.Client, request.takenCount-start)
 		request.Admit(start, request.takenCount)
 	}
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -236,6 +237,21 @@ func TestHeavyClientDoesNotDisplaceLightClient(t *testing.T) {
 	assert.GreaterOrEqual(t, m.runLoad(10*time.Second, 100_000, 1000).clientSealedCounts["1"], 9500)
 }
 
+// Transactions stay in flight for long if they lack credit, or wait for a contended key.
+func TestClientWithSlowTransactionsDoesNotBlockOthers(t *testing.T) {
+	m := newModel(1, 10_000, regionalDelay)
+	m.runLoad(5*time.Second, 500, 500)
+	refusedCount := 0
+	for range 30 {
+		m.limiters[0].Submit(m.now, Request{
+			Client: "slow", Count: 20_000, Admit: func(int, int) {}, Refuse: func(int, int, time.Duration) {},
+		})
+		refusedCount += m.runLoad(time.Second, 500, 500).refusedCount
+	}
+	assert.Zero(t, refusedCount)
+	assert.GreaterOrEqual(t, m.totals.sealedCount, 950)
+}
+
 func TestWindowBoundsAllClients(t *testing.T) {
 	limiter, now := NewLimiter(Config{Window: 1000, BatchSize: batchSize, AssumedRate: 1e6}), time.Unix(1e9, 0)
 	const clientCount, requestSize = 2000, 100
@@ -256,11 +272,13 @@ func TestWindowBoundsAllClients(t *testing.T) {
 	require.Equal(t, 1000, limiter.CountInFlight())
 	require.LessOrEqual(t, limiter.CountQueued(), 1000)
 	limiter.Update(now.Add(time.Minute))
-	for limiter.CountInFlight() > 0 {
-		limiter.Cancel()
+	for client, count := range limiter.clientCounts {
+		for range count {
+			limiter.Cancel(client)
+		}
 	}
 	require.Equal(t, clientCount*requestSize, decidedCount)
-	require.Zero(t, limiter.CountQueued()+len(limiter.queue.clients)+len(limiter.groups))
+	require.Zero(t, limiter.CountQueued()+len(limiter.queue.clients)+len(limiter.groups)+len(limiter.clientCounts))
 }
 
 // Receipts precede RecordSeal, so a sample may have no seal of the network, and clocks jump.
@@ -268,22 +286,23 @@ func TestLimitStaysValidUnderRandomCalls(t *testing.T) {
 	for seed := range uint64(200) {
 		random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(1e9, 0)
 		limiter := NewLimiter(Config{Window: 1000, BatchSize: 8, BlockInterval: blockInterval})
-		openCount := 0
+		var openClients []string
 		for range 500 {
 			now = now.Add([]time.Duration{0, ms, 100 * ms, 3 * time.Second, -time.Second}[random.IntN(5)])
+			client := strconv.Itoa(random.IntN(3))
 			limiter.Submit(now, Request{
-				Client: strconv.Itoa(random.IntN(3)), Count: random.IntN(30),
-				Admit:  func(start, end int) { openCount += end - start },
+				Client: client, Count: random.IntN(30),
+				Admit:  func(start, end int) { openClients = append(openClients, slices.Repeat([]string{client}, end-start)...) },
 				Refuse: func(_, _ int, retryDelay time.Duration) { require.GreaterOrEqual(t, retryDelay, time.Duration(0)) },
 			})
-			for range random.IntN(openCount + 1) {
-				openCount--
-				[]func(){limiter.Complete, limiter.Cancel}[random.IntN(2)]()
+			for range random.IntN(len(openClients) + 1) {
+				[]func(string){limiter.Complete, limiter.Cancel}[random.IntN(2)](openClients[0])
+				openClients = openClients[1:]
 			}
 			limiter.RecordSeal(random.IntN(2) * random.IntN(100))
 			limiter.Update(now)
 			require.Positive(t, limiter.GetLimit(now), "seed=%d", seed)
-			require.Equal(t, openCount, limiter.CountInFlight(), "seed=%d", seed)
+			require.Len(t, openClients, limiter.CountInFlight(), "seed=%d", seed)
 		}
 	}
 }

@@ -80,6 +80,21 @@ func (q *fairQueue) take(count int, isNewestFirst bool) (requests []*queuedReque
 	return requests
 }
 
+// takeNewest removes at most maxCount transactions, and at most getQuota of each client. It returns their requests and
+// their number.
+func (q *fairQueue) takeNewest(maxCount int, getQuota func(client string) int) (requests []*queuedRequest, count int) {
+	for element := q.rotation.Front(); element != nil && count < maxCount; {
+		next, own := element.Next(), element.Value.(*clientQueue)
+		for endCount := min(count+getQuota(own.client), maxCount); count < endCount && own.count > 0; {
+			index := len(own.requests) - 1
+			requests = append(requests, own.requests[index])
+			count += q.remove(element, index, endCount-count)
+		}
+		element = next
+	}
+	return requests, count
+}
+
 // trim removes the requests that arrived before deadline. While more than maxCount transactions remain, it also
 // removes the oldest of each client above an equal share of maxCount. It returns the requests concerned.
 func (q *fairQueue) trim(deadline time.Time, maxCount int) (requests []*queuedRequest) {
