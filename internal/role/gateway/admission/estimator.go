@@ -12,8 +12,6 @@ const (
 	maxNetworkLatency = 800 * time.Millisecond
 	// memory is the time constant with which an unconfirmed rate or latency is forgotten.
 	memory = 20 * time.Second
-	// Each gateway's limit includes sharedTime of the whole network's seals, so that their shares converge.
-	sharedTime = 20 * time.Millisecond
 )
 
 // sample describes the wait of one transaction.
@@ -60,7 +58,7 @@ func (e *estimator) getTargetWait() time.Duration {
 
 // computeLimit returns the number of transactions in flight that gives the target wait.
 func (e *estimator) computeLimit() int {
-	return int(e.getRate()*e.getTargetWait().Seconds() + e.networkRate*sharedTime.Seconds())
+	return int(e.getRate() * e.getTargetWait().Seconds())
 }
 
 // recordSeals takes the transactions that the network sealed in elapsed, after which transactions wait for age.

@@ -191,7 +191,8 @@ func (l *Limiter) admitQueued(now time.Time) {
 }
 
 // admitBelowShare lets the clients below their share exceed the limit (I14). Turns in the queue do not protect them
-// from a client whose transactions stay in flight for long, because those free no slots. Each call may double the excess.
+// from a client whose transactions stay in flight for long, because those free no slots.
+// Each call may double the excess.
 func (l *Limiter) admitBelowShare(now time.Time) {
 	limit := l.GetLimit(now)
 	budget := min(l.inFlightCount-limit+1, limit, l.config.Window-l.inFlightCount)

@@ -32,6 +32,16 @@ func TestStepWithinAssumedRateIsAdmittedAtOnce(t *testing.T) {
 	}
 }
 
+func TestStepToNearlyTheCapacityRefusesNothing(t *testing.T) {
+	for _, delay := range delays {
+		m := newModel(6, 47_000, delay)
+		m.setAssumedRate(referenceRate)
+		m.runLoad(10*time.Second, 3000)
+		refusedCount := m.runLoad(3*time.Second, 45_000).refusedCount + m.runStall(time.Second, 45_000)
+		assert.Zero(t, refusedCount+m.runLoad(15*time.Second, 45_000).refusedCount, "delay=%s", delay)
+	}
+}
+
 func TestStepBeyondAssumedRateIsOnlyDelayed(t *testing.T) {
 	for _, delay := range delays {
 		for _, priorRate := range []int{0, 3000} {
