@@ -86,7 +86,8 @@ func (m *ChunkPush) Code(c *wire.Codec) {
 // verifier runs the chunk once f+1 executors have requested it.
 type VerifyRequest struct {
 	Ticket ChunkTicket
-	// IsRepeated means that sealing has stalled. The verifier then runs the chunk for one executor, in idle time.
+	// IsRepeated means that sealing has stalled or that a hedge is late. The verifier then runs the chunk for one
+	// executor, in idle time.
 	IsRepeated bool
 }
 

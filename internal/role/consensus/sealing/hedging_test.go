@@ -164,6 +164,20 @@ func TestOneExecutorSealsWhatVerifiersWithholdFromTheOthers(t *testing.T) {
 	n.waitUntilSealed()
 }
 
+// Each executor lacks other verifiers, too few for a demotion, so no supplier pushes all the hedges that one needs.
+func TestSelectiveApprovalsCauseNoStall(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 546, executorCount: 10, blockIntervalMs: 250})
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		return findApproval(message) == nil || from.Index >= 181 || (from.Index+to.Index)%10 >= 3
+	})
+	n.runBlocks(2, 27) // Each executor finds the verifiers that it lacks.
+	n.waitUntilSealed()
+	n.drawBlock(20)
+	n.world.RunFor(2 * scheduling.GetReportInterval(n.committee))
+	n.expectSealedHeight(3)
+}
+
 func TestFewerThanFPlusOneExecutorsDemoteNobody(t *testing.T) {
 	t.Parallel()
 	for deafCount, expected := range map[int][]int{3: nil, 4: {5}} {

@@ -359,7 +359,9 @@ func (a *Aggregator) hedge(target *aggregation, isLastResort bool) {
 
 func (a *Aggregator) sendRequests(target *aggregation, checks []check, isRepeated bool) {
 	for _, c := range checks {
-		request := &protocol.VerifyRequest{Ticket: target.Tickets[c.chunkIndex], IsRepeated: isRepeated}
+		// This executor alone may need a hedge, because verifiers can withhold their approvals from a few.
+		isOwnHedge := !target.tally.isPlanned(c) && target.needsApprovals()
+		request := &protocol.VerifyRequest{Ticket: target.Tickets[c.chunkIndex], IsRepeated: isRepeated || isOwnHedge}
 		a.env.Send(request, peer.ID{Role: peer.Verifier, Index: c.verifier})
 	}
 }
