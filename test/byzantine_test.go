@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const faultMetric = "remint_byzantine_faults_total"
@@ -77,7 +79,13 @@ func TestGatewaysLeaveUnresponsiveCluster(t *testing.T) {
 			n.killNodes(honest...)
 			n.startLoad(defaultRate)
 			n.waitForIncrease(faultMetric, faulty.listNames()...)
-			n.waitForIncrease("remint_gateway_rerouted_total", n.listNodes("gateway")...)
+			// A silent collector answers no probe, so it gets no transaction that could be rerouted.
+			if behavior == "silent" {
+				n.waitForMetric("remint_gateway_in_flight", 0, n.listNodes("gateway")...)
+				require.Zero(t, n.sumMetric("remint_gateway_rerouted_total", n.listNodes("gateway")...))
+			} else {
+				n.waitForIncrease("remint_gateway_rerouted_total", n.listNodes("gateway")...)
+			}
 			n.startNodes(honest...)
 			n.requireSealing()
 			n.checkPromisesAllowingRefusals()

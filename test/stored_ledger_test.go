@@ -4,6 +4,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"net"
@@ -118,9 +119,10 @@ func testStoredLedger(t *testing.T, fixturePath string) {
 			if actual, expected := n.exportUpTo(stored.SealedHeight), readFile(t, n.getPath(exportName)); !bytes.Equal(actual, expected) {
 				t.Errorf("the export is:\n%s\nexpected:\n%s", actual, expected)
 			}
-			if found := n.runWallet("lookup", receipt.ID, "--json"); !bytes.Equal(found, verified) {
-				t.Errorf("lookup printed %s, expected %s", found, verified)
-			}
+			// The gateway also reports the fee, which a receipt does not prove.
+			expected := decodeJSON[map[string]json.RawMessage](t, verified)
+			expected["reported_fee"] = json.RawMessage("1")
+			require.Equal(t, expected, decodeJSON[map[string]json.RawMessage](t, n.runWallet("lookup", receipt.ID, "--json")))
 		}
 		n.killNodes(name)
 	}

@@ -40,7 +40,13 @@ func (r *run) runFlood(t *testing.T) error {
 		r.members[3*index].behavior = "flood"
 		r.members[3*index].Restart()
 	}
-	r.world.AddObserver(func(_, _ peer.ID, message node.Message) {
+	// A flooding collector also carries paying transactions, whose fees earn it credit.
+	earnedCredit := 0
+	r.world.AddObserver(func(from, to peer.ID, message node.Message) {
+		outcomes, isOutcomes := message.(*protocol.BatchOutcomes)
+		if isOutcomes && from == (peer.ID{Role: peer.Executor}) && r.members[to.Index].behavior == "flood" {
+			earnedCredit += credit.ComputeRefund(credit.AuthorReward, outcomes.Codes...)
+		}
 		if notice, isNotice := message.(*protocol.CertificateNotice); isNotice && notice.Certificate.Header.TransactionCount == r.chunkTransactions {
 			certified[notice.Certificate.Header] = true
 		}
@@ -58,7 +64,7 @@ func (r *run) runFlood(t *testing.T) error {
 	unpaidCount, height := len(certified)*r.chunkTransactions, len(r.checker.chain)
 	t.Logf("unpaidCount=%d at height %d", unpaidCount, height)
 	burst := faultBound * credit.GetAuthorDebtLimit(r.committee)
-	if limit := burst + burst*height/512; unpaidCount < burst/2 || unpaidCount > limit {
+	if limit := burst + burst*height/512 + earnedCredit; unpaidCount < burst/2 || unpaidCount > limit {
 		return fmt.Errorf("unpaidCount=%d at height %d, expected %d to %d", unpaidCount, height, burst/2, limit)
 	}
 	return nil
