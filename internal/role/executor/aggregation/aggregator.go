@@ -305,7 +305,7 @@ func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (lags [
 		found := target.deadlines.review(now, target.tally, isExcused)
 		lags = append(lags, found.lags...)
 		for verifier := range found.missing.All() {
-			if a.roster.eject(now, verifier) {
+			if a.roster.eject(now, verifier, target.deadlines.getTimeout()) {
 				a.metrics.ejections.Inc()
 			}
 		}

@@ -84,6 +84,9 @@ func (d *deadlines) setAllowance(medianAt time.Time) {
 
 func (d *deadlines) hasAllowance() bool { return d.allowance > 0 }
 
+// getTimeout returns the time after its dueAt at which a check is missed.
+func (d *deadlines) getTimeout() time.Duration { return 2 * d.allowance }
+
 // lag is a planned check of verifier that is late.
 type lag struct {
 	verifier int
@@ -106,7 +109,7 @@ func (d *deadlines) review(now time.Time, t *tally, isExcused func(verifier int,
 	if !d.hasAllowance() {
 		return v
 	}
-	remaining, timeout := d.pending[:0], 2*d.allowance
+	remaining, timeout := d.pending[:0], d.getTimeout()
 	for _, p := range d.pending {
 		elapsed := now.Sub(p.dueAt)
 		switch {

@@ -22,8 +22,8 @@ const (
 )
 
 type verifierRecord struct {
-	// The verifier is silent after silentAt. approvedAt is the time of its latest approval.
-	silentAt, approvedAt time.Time
+	// The verifier is silent after silentAt. reportedAt and approvedAt time its latest report and approval.
+	silentAt, reportedAt, approvedAt time.Time
 	// reliefEnd is the end of its latest relief: a demotion that lasts until it has worked off its backlog.
 	reliefEnd   time.Time
 	routes      []protocol.ExecutorRoute
@@ -66,6 +66,7 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 		return
 	}
 	record := &r.records[verifier]
+	record.reportedAt = now
 	record.silentAt = now.Add(scheduling.GetReportGap(r.interval, report) * (100 + silenceMarginPercent) / 100)
 	record.routes, record.busyPercent = report.Routes, report.BusyPercent
 }
@@ -75,11 +76,11 @@ func (r *roster) isProgressing(now time.Time, verifier int, timeout time.Duratio
 	return now.Sub(r.records[verifier].approvedAt) < timeout
 }
 
-// eject reports whether it has started an ejection of verifier. One that reports but approves nothing skips the
-// shortest, because no failure of a machine explains that.
-func (r *roster) eject(now time.Time, verifier int) bool {
+// eject reports whether it has started an ejection of verifier, whose check has been due for timeout. One that has
+// reported in that time but approves nothing skips the shortest, because no failure of a machine explains that.
+func (r *roster) eject(now time.Time, verifier int, timeout time.Duration) bool {
 	isNew, least := !r.ejections.IsEjected(now, verifier), minEjection
-	if !now.After(r.records[verifier].silentAt) && !r.isProgressing(now, verifier, r.interval) {
+	if now.Sub(r.records[verifier].reportedAt) < timeout && !r.isProgressing(now, verifier, r.interval) {
 		least *= ejectionFactor
 	}
 	r.ejections.EjectAtLeast(now, verifier, least)

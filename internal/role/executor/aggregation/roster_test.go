@@ -73,7 +73,7 @@ func TestProgressingVerifiersAreReplacedOnlyIfThatIsAffordable(t *testing.T) {
 	r, now := newTestRoster(t), afterMs(1000)
 	r.reportFrom(now, 1, protocol.VerifierReport{})
 	r.records[1].approvedAt, r.records[2].approvedAt = now, now
-	r.eject(now, 1)
+	r.eject(now, 1, r.interval)
 	late := bitmap.New(2, 3)
 	require.Equal(t, bitmap.New(0, 3), r.selectReplaced(now, r.assess(now, nil), late, false))
 	require.Equal(t, bitmap.New(0, 1, 2, 3), r.selectReplaced(now, r.assess(now, nil), late, true))
@@ -84,10 +84,18 @@ func TestOnlyAVerifierThatReportsWithoutApprovingSkipsTheShortestEjection(t *tes
 	r.reportFrom(now, 1, protocol.VerifierReport{})
 	r.records[1].approvedAt = now
 	for verifier, expected := range []time.Duration{minEjection, minEjection, ejectionFactor * minEjection} {
-		require.True(t, r.eject(now, verifier))
-		require.False(t, r.eject(now, verifier))
+		require.True(t, r.eject(now, verifier, r.interval))
+		require.False(t, r.eject(now, verifier, r.interval))
 		require.Equal(t, expected, r.ejections.GetRemainingEjection(now, verifier))
 	}
+}
+
+func TestVerifierThatCrashedBeforeItsCheckGetsTheShortestEjection(t *testing.T) {
+	r, now := newTestRoster(t), afterMs(1250)
+	r.reportFrom(afterMs(1000), 0, protocol.VerifierReport{})
+	require.Nil(t, r.assess(now, nil).silent)
+	r.eject(now, 0, 200*time.Millisecond)
+	require.Equal(t, minEjection, r.ejections.GetRemainingEjection(now, 0))
 }
 
 func TestReliefGoesToTheLatestAndLastsAsLongAsTheLag(t *testing.T) {
@@ -106,8 +114,8 @@ func TestAtMostFVerifiersAreFlaggedAndTheWorstFirst(t *testing.T) {
 	r, now := newTestRoster(t), afterMs(1000)
 	r.reportFrom(now, 30, protocol.VerifierReport{})
 	r.records[40].approvedAt, r.records[50].reliefEnd = now, afterMs(2000)
-	r.eject(now, 40)
-	r.eject(now, 35)
+	r.eject(now, 40, r.interval)
+	r.eject(now, 35, r.interval)
 	flagged := r.selectFlagged(now, r.assess(now, nil))
 	require.Equal(t, 31, flagged.Count())
 	require.True(t, flagged.Has(0) && flagged.Has(29) && flagged.Has(35))
