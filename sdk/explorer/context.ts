@@ -4,11 +4,17 @@ import { LedgerService } from "../src/generated/remint/v1/ledger_pb.js";
 import { Client, InvalidProofError } from "../src/index.js";
 import { createGatewayTransport } from "../src/network/transport.js";
 
-const TIMEOUT_MS = 15_000;
+export const TIMEOUT_MS = 15_000;
+/** A gateway without a current view of the chain refuses lists, so the wait for one is short during a stall. */
+const STALLED_TIMEOUT_MS = 3000;
+/** The largest duration that a Client accepts, 24 days. */
+const MAX_STALENESS_MS = 2 ** 31 - 1;
 
 export interface Connection {
   /** Returns only verified answers. */
   client: Client;
+  /** Also accepts an old seal as the latest. */
+  staleClient: Client;
   /** Returns the gateway's unproven reports. */
   reports: ServiceClient<typeof ExplorerService>;
   /** Returns unverified answers. */
@@ -19,8 +25,10 @@ export interface Connection {
 
 /** The input of a page. */
 export interface PageContext extends Connection {
-  /** The options of each call. The signal aborts when the user leaves the page. */
+  /** The options of each call. The signal aborts when the page is discarded. */
   options: { signal: AbortSignal; timeoutMs: number };
+  /** During a stall, the height of the gateway's last seal, which stands for the latest state. */
+  stalledHeight?: bigint;
 }
 
 /** Loads the genesis from the serving gateway, and checks it against the URL's genesis parameter if there is one. */
@@ -34,9 +42,18 @@ export async function connectToGateway(): Promise<Connection> {
   if (expectedHash !== undefined && expectedHash !== client.genesis.hash) {
     throw new InvalidProofError(`the gateway has genesis ${client.genesis.hash}, expected ${expectedHash}`);
   }
-  return { client, reports, ledger: createClient(LedgerService, transport), isPinned: expectedHash !== undefined };
+  const staleClient = new Client({ genesis, gateways: [url], maxStalenessMs: MAX_STALENESS_MS });
+  return {
+    client,
+    staleClient,
+    reports,
+    ledger: createClient(LedgerService, transport),
+    isPinned: expectedHash !== undefined,
+  };
 }
 
-export function createPageContext(connection: Connection, signal: AbortSignal): PageContext {
-  return { ...connection, options: { signal, timeoutMs: TIMEOUT_MS } };
+export function createPageContext(connection: Connection, signal: AbortSignal, stalledHeight?: bigint): PageContext {
+  if (stalledHeight === undefined) return { ...connection, options: { signal, timeoutMs: TIMEOUT_MS } };
+  const options = { signal, timeoutMs: STALLED_TIMEOUT_MS };
+  return { ...connection, client: connection.staleClient, options, stalledHeight };
 }

@@ -60,3 +60,8 @@ export function openRoute(route: string): void {
   location.hash = `#/${route}`;
   if (location.hash === previousHash) dispatchEvent(new HashChangeEvent("hashchange"));
 }
+
+/** Reports whether the current page waits for a request. */
+export function isLoading(): boolean {
+  return document.querySelector("main[aria-busy], main [aria-busy]") !== null;
+}

@@ -13,6 +13,7 @@ const FAILURE_KINDS = {
   rejection: { title: "Request rejected", color: "warning", badge: "No verified answer", isRetried: false },
   forgery: { title: "Verification failed", color: "error", badge: "The gateway's proof is invalid", isRetried: false },
   outage: { title: "Request failed", color: "error", badge: "No answer from the gateway", isRetried: true },
+  stall: { title: "Unavailable during the stall", color: "warning", badge: "No new seals", isRetried: true },
 } as const;
 
 export function classifyError(error: unknown): keyof typeof FAILURE_KINDS {
@@ -26,8 +27,9 @@ export function classifyError(error: unknown): keyof typeof FAILURE_KINDS {
   return "outage";
 }
 
-export function renderError(error: unknown): HTMLElement {
-  const { title, color, badge, isRetried } = FAILURE_KINDS[classifyError(error)];
+export function renderError(error: unknown, isStalled = false): HTMLElement {
+  const kind = classifyError(error);
+  const { title, color, badge, isRetried } = FAILURE_KINDS[isStalled && kind === "outage" ? "stall" : kind];
   return renderCard(
     title,
     renderBadge(color, badge),

@@ -33,6 +33,11 @@ function formatAmount({ receipt, sale }: LedgerEvent, amount: bigint | undefined
   return `${amount > 0n ? positiveSign : ""}${formatInteger(amount)}${sale?.isProven === false ? " (unproven)" : ""}`;
 }
 
+function formatFee({ transaction, reportedFee }: LedgerEvent, account: bigint): string {
+  const payer = transaction.sponsor?.account ?? transaction.account;
+  return payer === account && reportedFee !== undefined ? formatInteger(-reportedFee) : "";
+}
+
 /** columns maps the headings of the additional columns to their cells. */
 function renderHistory(
   context: PageContext,
@@ -58,10 +63,15 @@ function renderHistory(
 
 export function renderAccountHistory(context: PageContext, account: bigint): HTMLElement {
   const { storefront } = context.client;
-  return renderHistory(context, (options) => storefront.listTransactions(account, { ...options, withEarnings: true }), {
-    Subject: renderSubject,
-    "Amount before the fee": (event) => formatAmount(event, computeBalanceChange(event, account), "+"),
-  });
+  return renderHistory(
+    context,
+    (options) => storefront.listTransactions(account, { ...options, withEarnings: true, withSponsored: true }),
+    {
+      Subject: renderSubject,
+      "Amount before the fee": (event) => formatAmount(event, computeBalanceChange(event, account), "+"),
+      "Fee, as reported": (event) => formatFee(event, account),
+    },
+  );
 }
 
 function renderNewOwner({ transaction: { operation }, sale }: LedgerEvent): Content {

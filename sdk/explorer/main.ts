@@ -1,6 +1,7 @@
+import type { Seal } from "../src/index.js";
 import { renderNote } from "./components.js";
 import { connectToGateway, createPageContext, type Connection, type PageContext } from "./context.js";
-import { createElement, getElement, openRoute, updateChildren } from "./dom.js";
+import { createElement, createLink, getElement, openRoute, updateChildren } from "./dom.js";
 import { loadWithRetries, renderError } from "./failure.js";
 import { renderAccountPage } from "./pages/account.js";
 import { renderDecisionsPage } from "./pages/decisions.js";
@@ -13,6 +14,8 @@ import { renderEntryPage } from "./pages/raffle.js";
 import { renderHexSearchPage, renderKeyPage, renderNumberSearchPage } from "./pages/search.js";
 import { renderTransactionPage } from "./pages/transaction.js";
 import { convertSearchToRoute, describeUnknownRoute } from "./search.js";
+import { renderSealStall, watchForStall } from "./stall.js";
+import { discardKeptPages, enterVisit, restoreScrollOffset } from "./visits.js";
 
 type PageRenderer = (context: PageContext, ...parameters: string[]) => HTMLElement | Promise<HTMLElement>;
 
@@ -36,8 +39,8 @@ const ROUTES: [RegExp, PageRenderer][] = [
   [/^(?:search|key)\/((?:[0-9a-f]{2}){32,33})$/, renderKeyPage],
 ];
 
-/** Aborts the requests of the current page. */
-let pageController = new AbortController();
+/** The gateway's last seal during a stall. */
+let stalledSeal: Seal | undefined;
 
 async function renderRoute(context: PageContext, route: string): Promise<HTMLElement> {
   for (const [pattern, renderContent] of ROUTES) {
@@ -48,23 +51,33 @@ async function renderRoute(context: PageContext, route: string): Promise<HTMLEle
 }
 
 function showError(error: unknown): void {
-  updateChildren(getElement("main"), renderError(error));
+  updateChildren(getElement("main"), renderError(error, stalledSeal !== undefined));
+}
+
+/** The pipeline page, whose route is empty, reports a stall itself. */
+function showStall(route: string): void {
+  const note = createElement("p", "Pages show the state at that height. ", createLink("", "See the cause"));
+  const cards = stalledSeal && route !== "" ? [createElement("div.alerts", renderSealStall(stalledSeal, note))] : [];
+  getElement("aside").replaceChildren(...cards);
 }
 
 async function showCurrentRoute(connection: Connection): Promise<void> {
-  pageController.abort();
-  pageController = new AbortController();
-  const { signal } = pageController;
-  const route = location.hash.slice(2);
+  const visit = enterVisit();
+  const [main, route] = [getElement("main"), location.hash.slice(2)];
   for (const link of document.querySelectorAll("nav a"))
     link.ariaCurrent = link.getAttribute("href") === `#/${route}` ? "page" : null;
-  getElement("main").replaceChildren(renderNote("Loading…"));
-  const page = await loadWithRetries(
-    signal,
-    () => renderRoute(createPageContext(connection, signal), route),
-    showError,
-  );
-  if (page) getElement("main").replaceChildren(page);
+  showStall(route);
+  main.replaceChildren(visit.page ?? renderNote("Loading…"));
+  main.ariaBusy = visit.page ? null : "true";
+  restoreScrollOffset(visit);
+  if (visit.page) return;
+  const { signal } = visit.controller;
+  const context = createPageContext(connection, signal, stalledSeal?.height);
+  const page = await loadWithRetries(signal, () => renderRoute(context, route), showError);
+  if (signal.aborted) return;
+  main.ariaBusy = null;
+  visit.page = page;
+  if (page) main.replaceChildren(page);
 }
 
 function showGenesis({ client: { genesis }, isPinned }: Connection): void {
@@ -87,9 +100,16 @@ getElement("header form").addEventListener("submit", (event) => {
 addEventListener("click", ({ target }) => {
   if (target instanceof Element && target.closest("a")?.hash === location.hash) openRoute(location.hash.slice(2));
 });
-const connection = await loadWithRetries(pageController.signal, connectToGateway, showError);
+const { signal } = new AbortController();
+const connection = await loadWithRetries(signal, connectToGateway, showError);
 if (connection) {
   showGenesis(connection);
   addEventListener("hashchange", () => void showCurrentRoute(connection));
-  await showCurrentRoute(connection);
+  const firstPage = showCurrentRoute(connection);
+  watchForStall(createPageContext(connection, signal), (lastSeal) => {
+    stalledSeal = lastSeal;
+    discardKeptPages();
+    void showCurrentRoute(connection);
+  });
+  await firstPage;
 }

@@ -9,8 +9,18 @@ export interface PollState<T> {
   error?: unknown;
 }
 
-/** Calls load repeatedly while the page is visible, until signal aborts. It calls onUpdate after each request. */
-export function startPolling<T>(signal: AbortSignal, load: () => Promise<T>, onUpdate: () => void): PollState<T> {
+export interface PollScope {
+  signal: AbortSignal;
+  isActive: () => boolean;
+}
+
+/** Calls load repeatedly while the tab is visible and isActive, until signal aborts. It calls onUpdate after each request. */
+export function startPolling<T>(
+  { signal, isActive }: PollScope,
+  load: () => Promise<T>,
+  onUpdate: () => void,
+  intervalMs = POLL_INTERVAL_MS,
+): PollState<T> {
   const state: PollState<T> = {};
   const updateState = async () => {
     try {
@@ -23,8 +33,8 @@ export function startPolling<T>(signal: AbortSignal, load: () => Promise<T>, onU
   };
   const runLoop = async () => {
     while (!signal.aborted) {
-      if (!document.hidden) await updateState();
-      await waitForDelay(POLL_INTERVAL_MS, signal).catch(() => undefined);
+      if (!document.hidden && isActive()) await updateState();
+      await waitForDelay(intervalMs, signal).catch(() => undefined);
     }
   };
   void runLoop();

@@ -1,11 +1,14 @@
 import type { Seal } from "../src/index.js";
 import { renderBadge, renderCard, renderSource, renderTable } from "./components.js";
-import type { PageContext } from "./context.js";
-import { createElement } from "./dom.js";
+import { TIMEOUT_MS, type PageContext } from "./context.js";
+import { createElement, isLoading, type Content } from "./dom.js";
 import { formatInteger, formatName, formatTime } from "./format.js";
+import { startPolling } from "./poller.js";
 
 /** The time without a new seal after which the page reports a stall. */
 const STALL_TIMEOUT_MS = 5000;
+/** It suffices if the local clock, which may be wrong, also finds the seal older than STALL_TIMEOUT_MS. */
+const OLD_SEAL_TIMEOUT_MS = 1500;
 
 export interface SealProgress {
   seal: Seal;
@@ -26,11 +29,27 @@ export function createSealLoader({ client, ledger, options }: PageContext): () =
     const requestTimeMs = performance.now();
     const seal = client.verifier.verifySeal((await ledger.getStatus({}, options)).seal);
     if (seal.height > highestHeight) [highestHeight, advanceTimeMs] = [seal.height, performance.now()];
-    return { seal, isStalled: requestTimeMs - advanceTimeMs > STALL_TIMEOUT_MS };
+    const isOld = Date.now() - Number(seal.timeMs) > STALL_TIMEOUT_MS;
+    return { seal, isStalled: requestTimeMs - advanceTimeMs > (isOld ? OLD_SEAL_TIMEOUT_MS : STALL_TIMEOUT_MS) };
   };
 }
 
-export function renderSealStall({ height, timeMs }: Seal): HTMLElement {
+/**
+ * Looks for a stall while a page is loading, and then for its end. It passes onChange the last seal when a stall
+ * begins, and undefined when it ends.
+ */
+export function watchForStall(context: PageContext, onChange: (lastSeal: Seal | undefined) => void): void {
+  let isStalled = false;
+  const scope = { signal: context.options.signal, isActive: () => isStalled || isLoading() };
+  const progress = startPolling(scope, createSealLoader(context), () => {
+    const latest = progress.error ? undefined : progress.value;
+    if ((latest?.isStalled ?? false) === isStalled) return;
+    isStalled = !isStalled;
+    onChange(isStalled ? latest?.seal : undefined);
+  });
+}
+
+export function renderSealStall({ height, timeMs }: Seal, ...details: Content[]): HTMLElement {
   return renderCard(
     "No new seals",
     renderBadge("error", "Stalled"),
@@ -38,11 +57,12 @@ export function renderSealStall({ height, timeMs }: Seal): HTMLElement {
       "p",
       `This gateway's latest seal is still that of height ${formatInteger(height)}, from ${formatTime(timeMs)}.`,
     ),
+    ...details,
   );
 }
 
-export async function fetchStageStalls({ options }: PageContext): Promise<StageStall[]> {
-  const response = await fetch("../diagnosis", { signal: AbortSignal.timeout(options.timeoutMs) });
+export async function fetchStageStalls(): Promise<StageStall[]> {
+  const response = await fetch("../diagnosis", { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (response.status === 404) return []; // A proxy may not forward this path.
   if (!response.ok) throw new Error(`/diagnosis returned HTTP status ${response.status}`);
   return ((await response.json()) as { stalls: StageStall[] }).stalls;

@@ -9,11 +9,12 @@ import { GetStatusResponseSchema } from "../src/generated/remint/v1/ledger_pb.js
 import { ListTransactionsResponseSchema } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
 import { launchBrowser } from "./browser.js";
-import { startDevnet, submitOperation, waitUntilIndexed } from "./devnet.js";
+import { FORGING_GATEWAY, startDevnet, submitOperation, waitUntilIndexed } from "./devnet.js";
 import { ExplorerPage } from "./explorer-page.js";
 import { requireValue } from "./vectors.js";
 
 const PHONE_WIDTH = 390;
+const MAX_STALENESS_MS = 30_000;
 const TRUNCATED_NAME = `${"x".repeat(59)}👩‍👩‍👧`;
 const TIME_PATTERN = /^\d{4}-\d\d-\d\d [\d:.]+ UTC$/;
 const [ISSUER, MARKETPLACE, CREATOR, SELLER, BUYER, PAYER] = [1, 2, 3, 4, 5, 6];
@@ -131,6 +132,89 @@ test("a number finds its account, drop and height, and a mistyped ID is no outag
   }
 });
 
+test("an ID is found in quotes, after a name and in a line of output", async (context) => {
+  const explorer = await openExplorer(context);
+  const id = resale.transactionId;
+  for (const query of [
+    `id=${id}`,
+    `"${id}"`,
+    `{"id":"${id}",`,
+    `ok: add_key key=${"ab".repeat(32)} height=5 id=${id}`,
+  ]) {
+    await explorer.openRoute("funds", "Fee pool");
+    await explorer.submitSearch(query, "Price paid");
+  }
+  await explorer.submitSearch(`account=${BUYER}`, `Account ${BUYER}`);
+  await explorer.openRoute(`tx/${id}`, "unknown page");
+});
+
+test("more rows are those of the same height, and Back returns to them and to the scroll offset", async (context) => {
+  const [drop, owner, serials] = [35, 35, [...Array(25).keys()]];
+  await submitOperation(client, owner, { op: "create_drop", drop, supply: serials.length, price: 1 });
+  await Promise.all(serials.map(() => submitOperation(client, owner, { op: "buy_drop", drop, maxPrice: 1 })));
+  const setPrice = async (serial: number, price: number) => {
+    await waitUntilIndexed(
+      client,
+      (await submitOperation(client, owner, { op: "list_item", drop, serial, price })).height,
+    );
+  };
+  await Promise.all(serials.map((serial) => setPrice(serial, 100 + serial)));
+  const explorer = await openExplorer(context);
+  const { page } = explorer;
+  await explorer.openRoute(`drop/${drop}`, "Show more");
+  await Promise.all([setPrice(0, 500), setPrice(22, 600)]);
+  await page.getByRole("button", { name: "Show more" }).click();
+  const expected = serials.map((serial) => [`Item ${drop}/${serial}`, String(100 + serial), String(owner)]);
+  assert.deepEqual(await explorer.getRows("Listings", serials.length), expected);
+
+  const link = page.getByRole("link", { name: `Item ${drop}/24` });
+  await link.scrollIntoViewIfNeeded();
+  const offset = await page.evaluate("scrollY");
+  assert.ok(Number(offset) > 0);
+  await link.click();
+  await explorer.waitForText("Owner");
+  assert.equal(await page.evaluate("scrollY"), 0);
+  await page.goBack();
+  assert.deepEqual(await explorer.getRows("Listings", serials.length), expected);
+  assert.equal(await page.evaluate("scrollY"), offset);
+  // A link to the current page and a reload fetch the latest state.
+  for (const loadAgain of [
+    () =>
+      page.evaluate(
+        `document.querySelector("header input").value = "drop ${drop}"; document.querySelector("header form").requestSubmit()`,
+      ),
+    () => page.reload(),
+  ]) {
+    await loadAgain();
+    await page.getByRole("button", { name: "Show more" }).waitFor();
+    assert.equal(await page.evaluate("scrollY"), offset);
+  }
+});
+
+test("a sponsor's history has the fees that it paid", async (context) => {
+  const sponsor: sdk.Sponsor = (request) => sdk.approveSponsorship(request, 32, deriveKey(32));
+  const operation = { op: "transfer", to: 34, amount: 5 } as const;
+  await waitUntilIndexed(client, (await client.submitOperation(33, deriveKey(33), operation, { sponsor })).height);
+  assert.deepEqual((await client.storefront.listTransactions(32, { withEarnings: true })).rows, []);
+  const explorer = await openExplorer(context);
+  for (const [account, expected] of Object.entries({ 32: ["0", "-1"], 33: ["-5", ""] })) {
+    await explorer.openRoute(`account/${account}`, "History");
+    assert.deepEqual(
+      (await explorer.getRows("History")).map((cells) => cells.slice(3, 5)),
+      [expected],
+    );
+  }
+  assert.equal(await explorer.locateCard("Fee payouts").isVisible(), false);
+});
+
+test("a lying gateway keeps running after the drops page", async (context) => {
+  const explorer = await ExplorerPage.openTab(browser, requireValue(devnet.gateways[FORGING_GATEWAY]));
+  context.after(() => explorer.page.close());
+  for (const route of ["drops", "drop/1/at/1", `drop/1/at/${listing.height}`])
+    await explorer.openRoute(route, /Verification failed|State at height/);
+  assert.equal((await fetch(`${requireValue(devnet.gateways[FORGING_GATEWAY])}/explorer/`)).status, 200);
+});
+
 test("every page recovers after an outage of the gateway", async (context) => {
   const checkRecovery = async ([method, route, expectedText]: readonly [string, string, string]) => {
     const explorer = await openExplorer(context);
@@ -183,6 +267,10 @@ test("a list with a forged page is not labelled as verified", async (context) =>
 test("the height page and the pipeline page reject a forged seal", async (context) => {
   const explorer = await openExplorer(context);
   await explorer.openRoute("", /Seal [\d,]+ verified/);
+  assert.match(
+    String(await explorer.locateCard("Pipeline").textContent()),
+    /^PipelineReported by the gateway.*Sealed height[^✓]*$/,
+  );
   for (const [method, schema] of Object.entries({
     GetStatus: GetStatusResponseSchema,
     GetHeight: GetHeightResponseSchema,
@@ -297,7 +385,10 @@ test("a raffle shows its verified draw, its winner and the result of each entry"
   const explorer = await openExplorer(context);
   await explorer.openRoute(`drop/${drop}`, "Escrow");
   assert.deepEqual(await explorer.getFields("Entries", "Escrow"), ["2", "20"]);
+  const entryTab = await openExplorer(context);
+  await entryTab.openRoute(`entry/${drop}/0`, "Not drawn yet");
   const raffle = await new sdk.Settler(client, 60, deriveKey(60)).settleRaffle(drop);
+  await Promise.all([entryTab.waitForText(/^(Awarded|Refunded)$/), explorer.waitForText("Winners")]);
   const [winner, owner] = [Number(sdk.findWinner(raffle, 0)), (await client.getItem(drop, 0)).value?.owner];
   await explorer.submitSearch(`drop ${drop}`, "Recomputed from the verified seal");
   assert.deepEqual(await explorer.getRows("Winners"), [
@@ -315,9 +406,10 @@ test("a raffle shows its verified draw, its winner and the result of each entry"
   );
 });
 
-test("the pipeline page shows a stall with its figures, also when the latest seal is old", async (context) => {
-  const explorer = await openExplorer(context);
+test("during a stall, the pipeline page shows its figures and the others the last sealed state", async (context) => {
+  const [explorer, accountTab] = [await openExplorer(context), await openExplorer(context)];
   devnet.signalRole("executor", "SIGSTOP");
+  const lastSealIsStale = setTimeout(MAX_STALENESS_MS + 2000);
   try {
     await explorer.page.clock.setSystemTime(Date.now() + 60_000);
     await explorer.openRoute("", "No new seals");
@@ -325,8 +417,14 @@ test("the pipeline page shows a stall with its figures, also when the latest sea
     assert.equal((await explorer.getRows("Latest sealed heights")).length, 8);
     const missingNodes = (await explorer.getRows("Execution is stalled", 4)).map(([node]) => node);
     assert.deepEqual(missingNodes, ["executor-0", "executor-1", "executor-2", "executor-3"]);
+
+    await lastSealIsStale;
+    await accountTab.openRoute(`account/${BUYER}`, "No new seals");
+    assert.equal((await accountTab.getRows("History")).length, 3);
+    await accountTab.clickLink("Drops");
+    await accountTab.waitForText(`${TRUNCATED_NAME}…`);
   } finally {
     devnet.signalRole("executor", "SIGCONT");
   }
-  await explorer.page.locator(".alerts").waitFor({ state: "hidden" });
+  for (const { page } of [explorer, accountTab]) await page.locator(".alerts").waitFor({ state: "hidden" });
 });

@@ -1,9 +1,10 @@
 import type { AccountKeys } from "../../src/index.js";
-import { renderBadge, renderItemLink, renderKey, renderPage } from "../components.js";
+import { renderBadge, renderIdLink, renderItemLink, renderKey, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement, type Content } from "../dom.js";
 import { formatDuration, formatInteger, formatTime } from "../format.js";
 import { renderAccountHistory } from "../history.js";
+import { pinItems } from "../items.js";
 import { renderList } from "../list.js";
 import { makeReadOptions, renderValue } from "./value.js";
 
@@ -21,6 +22,24 @@ function listKeyFields({ keys, recovery }: AccountKeys): Record<string, Content>
   };
 }
 
+function renderPayouts(context: PageContext, account: bigint): HTMLElement {
+  return renderList(context, {
+    title: "Fee payouts",
+    source: "reported",
+    headings: ["Epoch", "Amount", "Height", "Time"],
+    emptyText: "No payouts.",
+    isOptional: true,
+    limit: 10,
+    loadPage: (options) => context.client.storefront.listPayouts(account, options),
+    renderRow: ({ epoch, amount, height, timeMs }) => [
+      String(epoch),
+      `+${formatInteger(amount)}`,
+      renderIdLink("height", height),
+      formatTime(timeMs),
+    ],
+  });
+}
+
 export async function renderAccountPage(context: PageContext, id: string, height?: string): Promise<HTMLElement> {
   const { client } = context;
   const account = BigInt(id);
@@ -36,13 +55,18 @@ export async function renderAccountPage(context: PageContext, id: string, height
   if (height !== undefined || !answer.value) return page;
   page.append(
     renderAccountHistory(context, account),
+    renderPayouts(context, account),
     renderList(context, {
       title: "Items",
       source: "rows",
       headings: ["Item", "Listed for"],
       emptyText: "No items.",
       limit: 20,
-      loadPage: (options) => client.storefront.listItems(account, options),
+      ...pinItems(context, {
+        height: answer.height,
+        loadPage: (options) => client.storefront.listItems(account, options),
+        getSortKey: ({ owner, drop, serial }) => (owner === account ? (drop << 64n) | serial : undefined),
+      }),
       renderRow: ({ drop, serial, price }) => [
         renderItemLink(drop, serial),
         price === null ? "–" : formatInteger(price),

@@ -3,6 +3,7 @@ import { renderBadge, renderBar, renderIdLink, renderItemLink, renderPage } from
 import type { PageContext } from "../context.js";
 import { createElement } from "../dom.js";
 import { formatDropName, formatInteger, formatName, formatTime } from "../format.js";
+import { pinItems } from "../items.js";
 import { renderList } from "../list.js";
 import { renderRaffle } from "./raffle.js";
 import { makeReadOptions, renderValue } from "./value.js";
@@ -25,10 +26,11 @@ function renderKind({ endTimeMs, status }: Drop): HTMLElement {
   );
 }
 
-export function renderDropsPage(context: PageContext): HTMLElement {
+export async function renderDropsPage(context: PageContext): Promise<HTMLElement> {
   const { client } = context;
+  const { height } = await client.getDrop(0, makeReadOptions(context));
   const loadDrop = async (id: bigint) => {
-    const { value } = await client.getDrop(id, context.options);
+    const { value } = await client.getDrop(id, makeReadOptions(context, height));
     return value ? [{ ...value, id }] : [];
   };
   const list = renderList(context, {
@@ -36,6 +38,7 @@ export function renderDropsPage(context: PageContext): HTMLElement {
     source: "rows",
     headings: ["Drop", "Name", "Kind", "Creator", "Price", "Minted"],
     emptyText: "No drops.",
+    height,
     limit: PAGE_LIMIT,
     loadPage: async (options) => {
       const { rows: ids, nextCursor } = await client.storefront.listDrops(options);
@@ -72,8 +75,7 @@ export async function renderDropPage(context: PageContext, idText: string, heigh
     })),
   );
   if (height !== undefined || !answer.value) return page;
-  if (answer.value.endTimeMs !== undefined)
-    page.append(...renderRaffle(context, await client.getRaffle(id, context.options)));
+  if (answer.value.endTimeMs !== undefined) page.append(await renderRaffle(context, id));
   page.append(
     renderList(context, {
       title: "Listings by price",
@@ -81,7 +83,11 @@ export async function renderDropPage(context: PageContext, idText: string, heigh
       headings: ["Item", "Price", "Seller"],
       emptyText: "No item is listed.",
       limit: PAGE_LIMIT,
-      loadPage: (options) => client.storefront.listListings(id, options),
+      ...pinItems(context, {
+        height: answer.height,
+        loadPage: (options) => client.storefront.listListings(id, options),
+        getSortKey: ({ price, serial }) => (price === null ? undefined : (price << 64n) | serial),
+      }),
       renderRow: ({ serial, price, owner }) => [
         renderItemLink(id, serial),
         formatInteger(price ?? 0n),

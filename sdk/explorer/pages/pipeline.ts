@@ -17,12 +17,14 @@ function hasCurrentRates({ windowMs }: GetPipelineResponse): boolean {
   return windowMs > 0n && windowMs <= MAX_WINDOW_MS;
 }
 
-function renderSealStatus({ value, error }: PollState<SealProgress>): Content {
-  if (error && classifyError(error) === "forgery") return createElement("span.error", "The seal is invalid");
-  return value ? createElement("span.sealed", `✓ Seal ${formatInteger(value.seal.height)} verified`) : "Not verified";
+function renderSealStatus({ value, error }: PollState<SealProgress>): HTMLElement {
+  if (error && classifyError(error) === "forgery")
+    return renderCard("The seal is invalid", renderBadge("error", "Verification failed"));
+  if (!value) return renderCard("No seal is verified yet", "");
+  return renderCard(`Seal ${formatInteger(value.seal.height)} verified`, renderSource("verified"));
 }
 
-function renderTiles(pipeline: GetPipelineResponse, sealStatus: Content): HTMLElement {
+function renderTiles(pipeline: GetPipelineResponse): HTMLElement {
   const renderTile = (label: string, value: string, detail: Content) =>
     createElement(
       "div.tile",
@@ -43,7 +45,7 @@ function renderTiles(pipeline: GetPipelineResponse, sealStatus: Content): HTMLEl
       formatInteger(pipeline.orderedHeight),
       `${pipeline.orderedHeight - pipeline.sealedHeight} ahead of sealed`,
     ),
-    renderTile("Sealed height", formatInteger(pipeline.sealedHeight), sealStatus),
+    renderTile("Sealed height", formatInteger(pipeline.sealedHeight), "at this gateway"),
     renderTile(
       "Ordered, not sealed",
       formatInteger(pipeline.orderedTransactions - pipeline.sealedTransactions),
@@ -108,6 +110,7 @@ function renderRates(pipeline: GetPipelineResponse, samples: RateSample[]): HTML
   );
   return renderCard(
     "Transactions per second",
+    renderSource("reported"),
     hasCurrentRates(pipeline) ? legend : "Measuring…",
     renderRateChart(samples),
   );
@@ -118,9 +121,11 @@ export function renderPipelinePage(context: PageContext): HTMLElement {
   const { reports, options } = context;
   const container = createElement("div.stack");
   const samples: RateSample[] = [];
-  const pollGateway = <T>(load: () => Promise<T>) => startPolling(options.signal, load, updatePage);
+  // The container is empty at the first request, and detached while the user is on another page.
+  const scope = { signal: options.signal, isActive: () => container.isConnected || !container.hasChildNodes() };
+  const pollGateway = <T>(load: () => Promise<T>) => startPolling(scope, load, updatePage);
   const progress = pollGateway(createSealLoader(context));
-  const stalls = pollGateway(() => fetchStageStalls(context));
+  const stalls = pollGateway(fetchStageStalls);
   const heights = pollGateway(() => reports.listHeights({ page: { limit: 8 } }, options));
   const decisions = pollGateway(() => reports.listDecisions({ page: { limit: 3 } }, options));
   const pipeline = pollGateway(async () => {
@@ -147,7 +152,8 @@ export function renderPipelinePage(context: PageContext): HTMLElement {
       decisions.value &&
       renderTable(DECISION_HEADINGS, decisions.value.decisions.map(renderDecisionRow), NO_DECISIONS_TEXT);
     return [
-      renderTiles(report, renderSealStatus(progress)),
+      renderSealStatus(progress),
+      renderCard("Pipeline", renderSource("reported"), renderTiles(report)),
       createElement("div.columns", renderRates(report, samples), renderStages(report)),
       createElement(
         "div.columns",

@@ -13,6 +13,7 @@ import type { PageContext } from "../context.js";
 import { createElement, type Content } from "../dom.js";
 import { formatInteger, formatName, formatTime } from "../format.js";
 import { renderList } from "../list.js";
+import { renderLive } from "../live.js";
 import { makeReadOptions, renderValue } from "./value.js";
 
 function describePhase(raffle: Raffle, timeMs: bigint): string {
@@ -22,18 +23,19 @@ function describePhase(raffle: Raffle, timeMs: bigint): string {
   return timeMs < raffle.endTimeMs ? "Before the end time" : "Waiting for the draw";
 }
 
-function renderWinners(context: PageContext, raffle: Raffle): HTMLElement {
+function renderWinners(context: PageContext, raffle: Raffle, height: bigint): HTMLElement {
   const winnerCount = Number(raffle.supply < raffle.entryCount ? raffle.supply : raffle.entryCount);
   const loadWinner = async (serial: bigint) => {
     const index = findWinner(raffle, serial) ?? 0n;
-    const { value: entry } = await context.client.getEntry(raffle.drop, index, context.options);
+    const { value: entry } = await context.client.getEntry(raffle.drop, index, makeReadOptions(context, height));
     return { serial, index, entry };
   };
   return renderList(context, {
-    title: "Winners, computed in this browser",
+    title: "Winners, computed in this browser,",
     source: "rows",
     headings: ["Item", "Entry", "Account", "Status"],
     emptyText: "The raffle has no entries.",
+    height,
     limit: 20,
     loadPage: async ({ cursor, limit }) => {
       const start = Number(cursor);
@@ -53,7 +55,10 @@ function renderWinners(context: PageContext, raffle: Raffle): HTMLElement {
 }
 
 /** Returns the cards for a result of Client.getRaffle, which has verified the seed. */
-export function renderRaffle(context: PageContext, { value: raffle, seal }: Answer<Raffle | null>): HTMLElement[] {
+function renderRaffleCards(
+  context: PageContext,
+  { value: raffle, seal, height }: Answer<Raffle | null>,
+): HTMLElement[] {
   if (!raffle) return [];
   const { closeHeight, seed } = raffle;
   const fields = renderFields({
@@ -72,7 +77,18 @@ export function renderRaffle(context: PageContext, { value: raffle, seal }: Answ
     }),
   });
   const card = renderCard("Raffle", renderSource("verified"), fields);
-  return seed === null ? [card] : [card, renderWinners(context, raffle)];
+  return seed === null ? [card] : [card, renderWinners(context, raffle, height)];
+}
+
+/** Returns cards that follow the raffle drop until it is drawn or canceled. */
+export function renderRaffle(context: PageContext, drop: bigint): Promise<HTMLElement> {
+  return renderLive(context, {
+    load: () => context.client.getRaffle(drop, makeReadOptions(context)),
+    render: (answer) => renderRaffleCards(context, answer),
+    getVersion: ({ value, seal }) =>
+      value ? `${describePhase(value, seal.timeMs)} ${value.entryCount} ${value.closeHeight}` : "",
+    isFinal: ({ value }) => value?.seed !== null || value.isCanceled,
+  });
 }
 
 function renderDrawResult(raffle: Raffle, index: bigint): Content {
@@ -88,15 +104,23 @@ export async function renderEntryPage(
   height?: string,
 ): Promise<HTMLElement> {
   const [drop, index] = [BigInt(dropText), BigInt(indexText)];
-  const answer = await context.client.getEntry(drop, index, makeReadOptions(context, height));
-  const { value: raffle } = await context.client.getRaffle(drop, makeReadOptions(context, answer.height));
-  return renderPage(
-    `Entry ${drop}/${index}`,
-    renderValue(`entry/${drop}/${index}`, answer, ({ account, status }) => ({
-      Drop: renderIdLink("drop", drop),
-      Account: renderIdLink("account", account),
-      ...(raffle && { Result: renderDrawResult(raffle, index) }),
-      Status: formatName(status),
-    })),
-  );
+  const loadEntry = async () => {
+    const answer = await context.client.getEntry(drop, index, makeReadOptions(context, height));
+    const { value: raffle } = await context.client.getRaffle(drop, makeReadOptions(context, answer.height));
+    return { answer, raffle };
+  };
+  const content = await renderLive(context, {
+    load: loadEntry,
+    render: ({ answer, raffle }) => [
+      renderValue(`entry/${drop}/${index}`, answer, ({ account, status }) => ({
+        Drop: renderIdLink("drop", drop),
+        Account: renderIdLink("account", account),
+        ...(raffle && { Result: renderDrawResult(raffle, index) }),
+        Status: formatName(status),
+      })),
+    ],
+    getVersion: ({ answer, raffle }) => `${answer.value?.status} ${raffle?.seed} ${raffle?.isCanceled}`,
+    isFinal: ({ answer }) => height !== undefined || answer.value?.status !== "pending",
+  });
+  return renderPage(`Entry ${drop}/${index}`, content);
 }

@@ -6,10 +6,11 @@ import { classifyError } from "../failure.js";
 import { formatDropName, formatInteger } from "../format.js";
 import { renderAccountPage } from "./account.js";
 import { renderTransactionPage } from "./transaction.js";
+import { makeReadOptions } from "./value.js";
 
 /** Lists the account, the drop and the height that have the number idText. */
-export async function renderNumberSearchPage({ client, options }: PageContext, idText: string): Promise<HTMLElement> {
-  const id = BigInt(idText);
+export async function renderNumberSearchPage(context: PageContext, idText: string): Promise<HTMLElement> {
+  const [{ client }, options, id] = [context, makeReadOptions(context), BigInt(idText)];
   const [account, drop] = await Promise.all([client.getAccount(id, options), client.getDrop(id, options)]);
   const rows: Content[][] = [];
   if (account.value)
@@ -22,7 +23,7 @@ export async function renderNumberSearchPage({ client, options }: PageContext, i
 }
 
 export async function renderKeyPage(context: PageContext, publicKey: string): Promise<HTMLElement> {
-  const account = await context.client.findAccount(publicKey, context.options);
+  const account = await context.client.findAccount(publicKey, makeReadOptions(context));
   if (account !== null) return renderAccountPage(context, String(account));
   const note = renderNote(
     "This key finds no account. It has been removed, or neither open_account nor link_key has linked it.",
@@ -39,7 +40,7 @@ export async function renderHexSearchPage(context: PageContext, identifier: stri
     return await renderTransactionPage(context, identifier);
   } catch (cause) {
     if (classifyError(cause) !== "absence") throw cause;
-    const account = await context.client.findAccount(identifier, context.options);
+    const account = await context.client.findAccount(identifier, makeReadOptions(context));
     if (account !== null) return renderAccountPage(context, String(account));
     throw new NotFoundError(`the gateway has no executed transaction and no linked key ${identifier}`, { cause });
   }

@@ -5,8 +5,8 @@ import { createElement, openRoute, type Content } from "../dom.js";
 import { renderAnswerProof } from "../proof.js";
 
 /** height is undefined for the latest sealed height. */
-export function makeReadOptions({ options }: PageContext, height: string | bigint | undefined): ReadOptions {
-  return { ...options, height: height === undefined ? undefined : BigInt(height) };
+export function makeReadOptions({ options, stalledHeight }: PageContext, height?: string | bigint): ReadOptions {
+  return { ...options, height: height === undefined ? stalledHeight : BigInt(height) };
 }
 
 /** Returns a form that opens route at another height. */
