@@ -107,7 +107,9 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [keys](keys.md) | Keep further keys, passkeys and recovery in one record beside the account | |
 | [sponsors](sponsors.md) | Let the sponsor sign first, and the sender over that | |
 | [money](money.md) | Issue and redeem under a proven supply, and pay the fee pool in equal shares | |
-| [raffles](raffles.md) | Draw from the seal of the close, and settle each entry separately | |
+| [raffles](raffles.md) | Draw from the seal of the close, and settle each entry separately | Pauses and pruned seals: [raffle-abuse](raffle-abuse.md) |
+| [raffle-abuse](raffle-abuse.md) | Forbid the pause of a raffle, and fetch a pruned seal from executors | |
+| [reconciliation](reconciliation.md) | List sponsored fees and payouts from the existing postings of writes | |
 | [proven-sales](proven-sales.md) | Prove a resale by a record among its chunk's writes | |
 
 ## Gateways and clients
@@ -123,6 +125,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [time-proofs](time-proofs.md) | Sign batches of challenges and the time with the seal key | |
 | [sdk](sdk.md) | Prove each refusal, and derive cursors from receipts | |
 | [explorer-resilience](explorer-resilience.md) | Keep the explorer's pages working through stalls | |
+| [explorer-navigation](explorer-navigation.md) | Show the last sealed state in a stall, page at one height, and keep visited pages | |
 
 ## Runtime and structure
 
@@ -133,6 +136,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [shared-resources](shared-resources.md) | Bound what f members or one address can exhaust | |
 | [untrusted-fields](untrusted-fields.md) | Mutate the fields of every message type at its receiver, and check them before use | |
 | [input-validation](input-validation.md) | Reject input that a lenient parser would misread | |
+| [plausible-input](plausible-input.md) | Refuse to sign valid values that are almost certainly mistakes | |
 | [resident-heap](resident-heap.md) | Touch the heap before the load arrives | |
 | [fixed-costs](fixed-costs.md) | On one machine, use longer blocks, fewer pings and fewer threads | Thread limits: [one-machine-capacity](one-machine-capacity.md) |
 | [one-machine-capacity](one-machine-capacity.md) | Limit the threads from 4 nodes per core | |

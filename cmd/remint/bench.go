@@ -61,7 +61,10 @@ func newBenchCommand() *cobra.Command {
 		}
 		config.Directory, config.Hosts, config.WarmupRate = *directory, spec.Layout.Hosts, min(config.WarmupRate, config.Rate)
 		if *host != "" {
-			config.StartTime = time.Unix(*startUnixTime, 0)
+			config.StartTime, err = parseStartTime(*startUnixTime)
+			if err != nil {
+				return err
+			}
 		} else if !devnet.IsGenerated(*directory) {
 			if spec.GetSite, err = makeSiteFunc(); err != nil {
 				return err

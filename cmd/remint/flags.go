@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -88,4 +89,12 @@ func refuseZeroFlags(flags *pflag.FlagSet, names ...string) error {
 		}
 	}
 	return nil
+}
+
+// parseStartTime returns the time of --start-at, which is in Unix seconds.
+func parseStartTime(unixTime int64) (time.Time, error) {
+	if unixTime > time.Now().AddDate(1, 0, 0).Unix() {
+		return time.Time{}, fmt.Errorf("--start-at %d is over a year ahead, expected a Unix time in seconds", unixTime)
+	}
+	return time.Unix(unixTime, 0), nil
 }

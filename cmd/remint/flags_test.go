@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -67,4 +68,13 @@ func TestIncompleteOrContradictoryFlagsAreErrors(t *testing.T) {
 		command.SetArgs(strings.Fields(line))
 		require.ErrorContains(t, command.ExecuteContext(t.Context()), expected)
 	}
+}
+
+func TestStartTimeInMillisecondsIsRefused(t *testing.T) {
+	now := time.Now()
+	_, err := parseStartTime(now.UnixMilli())
+	require.ErrorContains(t, err, "expected a Unix time in seconds")
+	parsed, err := parseStartTime(now.Unix())
+	require.NoError(t, err)
+	require.Equal(t, now.Unix(), parsed.Unix())
 }

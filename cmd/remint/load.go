@@ -86,7 +86,11 @@ func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
 		return errors.New("--warmup-rate needs --warmup")
 	}
 	if o.startUnixTime != 0 {
-		config.StartTime = time.Unix(o.startUnixTime, 0)
+		startTime, err := parseStartTime(o.startUnixTime)
+		if err != nil {
+			return err
+		}
+		config.StartTime = startTime
 	}
 	config.Progress = getProgressOutput()
 	if o.tracePath != "" {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -101,12 +102,32 @@ func (p *lineParser) parseLine(line []byte) (event, error) {
 	default:
 		p.parseTransaction(name, &parsed)
 	}
+	p.rejectMisspelledFields()
 	for _, name := range resultFields {
 		if p.hasField(name) {
 			p.reject(name, "no such field, because the history adds it")
 		}
 	}
 	return parsed, p.err
+}
+
+// optionalFields maps the normalized name of each field that has a default to its name.
+var optionalFields = map[string]string{
+	"starttime": "start_time_ms", "maxprice": "max_price", "creator": "creator",
+	"cosigner": "cosigner", "metadata": "metadata", "publickey": "public_key", "sponsor": "sponsor", "copies": "copies",
+}
+
+var separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
+
+// rejectMisspelledFields keeps another spelling of an optional field from passing through as an unknown one.
+func (p *lineParser) rejectMisspelledFields() {
+	for name := range p.fields {
+		normalized := strings.TrimSuffix(separatorRemover.Replace(strings.ToLower(name)), "ms")
+		expected, isOptional := optionalFields[normalized]
+		if isOptional && name != expected && !p.hasField(expected) {
+			p.reject(name, fmt.Sprintf("it under the name %q", expected))
+		}
+	}
 }
 
 func (p *lineParser) parseDueTime() time.Duration {
