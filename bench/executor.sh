@@ -3,6 +3,7 @@
 # Offers RATE drop transactions per second to one executor with a worker for each WORKER_CORES, such as 0-7.
 # FEEDER is a build of bench/feeder. It prints the rates, busy cores and stage times of 6 s under that load.
 # FAULT=stop pauses the first worker after 1 s of those, and FAULT=slow gives it a quarter of its speed.
+# PROFILE=PREFIX writes a CPU profile of each role to PREFIX.ROLE.
 # The sample of verifiers is as small as possible, so that the executor is the limit. It needs curl and jq.
 set -euo pipefail
 remint=$1 feeder=$2 rate=$3 work=$4
@@ -12,7 +13,7 @@ for index in $(seq 0 $(($# - 7))); do cores[worker-$index]=${*:7+index:1}; done
 taskset -cp "$5" $$ >/dev/null
 source "$(dirname "$0")/start-devnet.sh" --accounts "${ACCOUNTS:-6000000}" --work "$work" --clusters 8 --cluster-size 1 \
   --consensus 1 --executors 1 --workers $(($# - 6)) --verifiers "${VERIFIERS:-3}" --security-bits 1 --gateways 1 \
-  --emulate-round-trip 80ms --base-port "${BASE_PORT:-9000}"
+  --pprof --emulate-round-trip 80ms --base-port "${BASE_PORT:-9000}"
 
 get_field() { jq -r --arg name "$1" ".nodes[] | select(.name == \$name) | .$2" "$network/cluster.json"; }
 
@@ -49,7 +50,9 @@ until grep -q started "$directory/feeder"; do
 done
 sleep 6
 [[ -z ${FAULT:-} ]] || inject_fault &
-[[ -z ${PROFILE:-} ]] || curl -so "$PROFILE" "$(get_field executor-0 monitor)/debug/pprof/profile?seconds=6" &
+for role in ${PROFILE:+executor worker gateway verifier}; do
+  curl -so "$PROFILE.$role" "$(get_field "$role-0" monitor)/debug/pprof/profile?seconds=6" &
+done
 "$remint" stats --dir "$network" --interval 6s --verbose |
   grep -E '^(role|\w+ +[0-9])|^executor +(execution_|finalization_to)|_(transactions|runs|retried_jobs)_total' | tr -s ' '
 wait "$feeder_pid"
