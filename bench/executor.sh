@@ -32,6 +32,7 @@ done
 inject_fault() {
   local pid=${pids[worker-0]} end=$((SECONDS + 7)) idle
   exec {idle}<> <(:)
+  trap 'kill -CONT "${pids[worker-0]}"' EXIT
   sleep 1
   while ((SECONDS < end)); do
     kill -STOP "$pid"
@@ -39,7 +40,6 @@ inject_fault() {
     [[ $FAULT == stop ]] || kill -CONT "$pid"
     read -rt 0.002 -u "$idle" || true
   done
-  kill -CONT "$pid"
 }
 
 "$feeder" -genesis "$network/genesis.json" -rate "$rate" -duration 9s >"$directory/feeder" &
@@ -54,6 +54,7 @@ for role in ${PROFILE:+executor worker gateway verifier}; do
   curl -so "$PROFILE.$role" "$(get_field "$role-0" monitor)/debug/pprof/profile?seconds=6" &
 done
 "$remint" stats --dir "$network" --interval 6s --verbose |
-  grep -E '^(role|\w+ +[0-9])|^executor +(execution_|finalization_to)|_(transactions|runs|retried_jobs)_total' | tr -s ' '
+  grep -E -e '^(role|\w+ +[0-9])|^executor +(execution_|finalization_to)|_(transactions|runs|retried_jobs)_total' \
+    -e '^(executor|gateway) .*(loop_busy|replica_|sealed_height)' | tr -s ' '
 wait "$feeder_pid"
 tail -1 "$directory/feeder"
