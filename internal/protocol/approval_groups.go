@@ -58,13 +58,49 @@ func (c *Committee) SumApprovals(resultID Hash, assignment *sampling.Assignment,
 			groups[group] = append(groups[group], share)
 		}
 	}
-	sums, groupInvalid := make([]QuorumSignature, len(groups)), make([][]int, len(groups))
+	sums, isValid := c.sumGroups(resultID, groups)
+	if isValid {
+		return sums, nil
+	}
+	groupInvalid := make([][]int, len(groups))
 	parallel.ForEach(len(groups), func(group int) {
 		if sum := &sums[group]; groups[group] != nil {
 			sum.Signature, sum.Signers, groupInvalid[group] = bls.AggregateValid(c.VerifierKeys, c.makeGroupStatement(resultID, group), groups[group])
 		}
 	})
 	return sums, slices.Concat(groupInvalid...)
+}
+
+// sumGroups sums all shares of each group, and reports whether every sum verifies. One multi-pairing costs about
+// half as much as a pairing for each group, but does not name the invalid shares.
+func (c *Committee) sumGroups(resultID Hash, groups [][]bls.Share) (sums []QuorumSignature, isValid bool) {
+	sums = make([]QuorumSignature, len(groups))
+	keys := make([]*bls.PublicKey, len(groups))
+	parallel.ForEach(len(groups), func(group int) {
+		if groups[group] != nil {
+			sums[group].Signature, sums[group].Signers = bls.Aggregate(groups[group])
+			keys[group] = c.sumVerifierKeys(sums[group].Signers)
+		}
+	})
+	var batch signatureBatch
+	for group, sum := range sums {
+		if sum.Signers.Count() != len(groups[group]) {
+			return sums, false
+		}
+		if groups[group] != nil {
+			batch.addSignature(keys[group], c.makeGroupStatement(resultID, group), sum.Signature)
+		}
+	}
+	return sums, bls.VerifyMany(batch.keys, batch.statements, batch.signatures)
+}
+
+// sumVerifierKeys returns the aggregate key of signers, all of which must exist.
+func (c *Committee) sumVerifierKeys(signers bitmap.Bitmap) *bls.PublicKey {
+	keys := make([]*bls.PublicKey, 0, signers.Count())
+	for verifier := range signers.All() {
+		keys = append(keys, c.VerifierKeys[verifier])
+	}
+	return bls.AggregateKeys(keys)
 }
 
 // ListApprovers returns the verifiers that approved names for each chunk. It verifies no signature, and fails

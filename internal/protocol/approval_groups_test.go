@@ -84,3 +84,45 @@ func BenchmarkVerifyApprovedResult(b *testing.B) {
 		}
 	}
 }
+
+// signShares returns the approval of each verifier in r.samples, indexed like it.
+func (r *drawnResult) signShares() [][]bls.Share {
+	shares := make([][]bls.Share, len(r.samples))
+	for chunkIndex, ticket := range r.drawn.Result.MakeTickets(r.drawn.Draw) {
+		for _, verifier := range r.samples[chunkIndex] {
+			key := r.identities[peer.ID{Role: peer.Verifier, Index: verifier}].VoteKey
+			signature := key.Sign(r.committee.MakeApprovalStatement(&ticket, verifier))
+			share := bls.Share{Index: verifier, Signature: signature, Hint: signature.ComputeHint()}
+			shares[chunkIndex] = append(shares[chunkIndex], share)
+		}
+	}
+	return shares
+}
+
+func TestSumApprovalsOmitsInvalidShare(t *testing.T) {
+	r := drawResult(t, LatestRules, 25)
+	header, shares := &r.drawn.Result.Header, r.signShares()
+	assignment, corrupted := r.committee.AssignVerifiers(header, r.drawn.Draw), &shares[24][0]
+	for name, signature := range map[string]bls.Signature{"wrong signer": shares[24][1].Signature, "no point": {1}} {
+		corrupted.Signature = signature
+		sums, invalid := r.committee.SumApprovals(header.ComputeID(), assignment, shares)
+		require.Greater(t, len(sums), 1, name)
+		require.Equal(t, []int{corrupted.Index}, invalid, name)
+		r.drawn.Approvals = sums
+		require.NoError(t, r.committee.VerifyApprovedResult(&r.drawn), name)
+	}
+}
+
+// BenchmarkSumApprovals sums a block at 100,000 tx/s. Rules1 has a group for each chunk, as small networks do.
+func BenchmarkSumApprovals(b *testing.B) {
+	for _, rules := range []RulesVersion{Rules1, LatestRules} {
+		r := drawResult(b, rules, 40)
+		header, shares := &r.drawn.Result.Header, r.signShares()
+		assignment := r.committee.AssignVerifiers(header, r.drawn.Draw)
+		b.Run(fmt.Sprintf("rules=%d", rules), func(b *testing.B) {
+			for b.Loop() {
+				r.committee.SumApprovals(header.ComputeID(), assignment, shares)
+			}
+		})
+	}
+}

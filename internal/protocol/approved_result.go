@@ -40,17 +40,12 @@ func (c *Committee) VerifyApprovedResult(approved *ApprovedResult) error {
 	}
 	var batch signatureBatch
 	batch.addSignature(c.SealKey, c.MakeDrawStatement(resultID), approved.Draw)
-	signerKeys := make([]*bls.PublicKey, 0, len(c.Verifiers))
 	for group, sum := range approved.Approvals {
 		// The last group must have signers, so that nobody can pad a stored record.
 		if len(sum.Signers) == 0 && sum.Signature == (bls.Signature{}) && group < len(approved.Approvals)-1 {
 			continue
 		}
-		signerKeys = signerKeys[:0]
-		for verifier := range sum.Signers.All() {
-			signerKeys = append(signerKeys, c.VerifierKeys[verifier])
-		}
-		batch.addSignature(bls.AggregateKeys(signerKeys), c.makeGroupStatement(resultID, group), sum.Signature)
+		batch.addSignature(c.sumVerifierKeys(sum.Signers), c.makeGroupStatement(resultID, group), sum.Signature)
 	}
 	if !bls.VerifyMany(batch.keys, batch.statements, batch.signatures) {
 		return newInvalidError("draw or approval signature at height %d", header.Height)
