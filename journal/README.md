@@ -38,9 +38,10 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [execution](execution.md) | Speculate runs as records of host calls, and replay them in block order | Congestion: [dependency-depth](dependency-depth.md) |
 | [dependency-depth](dependency-depth.md) | Bound the depth of a chain by rule, and hedge chains of failures | |
 | [early-execution](early-execution.md) | Start a block at the vote of one source | |
-| [slow-workers](slow-workers.md) | Assign jobs by reported speed, and copy late ones | |
+| [slow-workers](slow-workers.md) | Assign jobs by reported speed, and copy late ones | [capacity](capacity.md) |
 | [executor-cpu](executor-cpu.md) | Make small savings in the engine and the trie, without custom hash assembly | |
 | [executor-saturation](executor-saturation.md) | Run a second local job | |
+| [capacity](capacity.md) | Choose workers with the selector, verify approval sums together, and leave the state unsharded | |
 | [relay](relay.md) | Let workers forward chunks above a threshold | |
 
 ## Verification and sealing
