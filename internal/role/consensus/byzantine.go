@@ -4,6 +4,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -12,7 +13,7 @@ import (
 )
 
 // Behaviors lists the arguments that StartByzantine accepts.
-var Behaviors = []string{"equivocate", "censor", "silent", "forge-block", "delay", "withhold", "fork"}
+var Behaviors = []string{"equivocate", "censor", "silent", "forge-block", "delay", "withhold", "fork", "uncertified"}
 
 // StartByzantine starts a consensus node that misbehaves.
 func StartByzantine(env node.Env, config Config, behavior string) error {
@@ -26,6 +27,8 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		forker := &forkingEnv{Env: env, reportFault: reportFault}
 		node.Handle(env, forker.handleProposal, peer.Consensus)
 		env = forker
+	case "uncertified":
+		env = &uncertifiedBatchEnv{equivocatingEnv{env, config, reportFault}}
 	case "censor":
 		env = &censoringEnv{env, reportFault}
 	case "silent":
@@ -84,6 +87,29 @@ func (e *forkingEnv) Send(message node.Message, recipients ...peer.ID) {
 		e.reportFault()
 	}
 	e.Env.Send(message, recipients...)
+}
+
+// uncertifiedBatchEnv adds the placeholder of a batch that does not exist to each proposal, and votes for that.
+type uncertifiedBatchEnv struct{ equivocatingEnv }
+
+func (e *uncertifiedBatchEnv) Send(message node.Message, recipients ...peer.ID) {
+	proposal, isProposal := message.(*simplex.Proposal)
+	if !isProposal {
+		e.Env.Send(message, recipients...)
+		return
+	}
+	forged := *proposal
+	header, payload := &forged.Block.Header, &forged.Block.Payload
+	batch := protocol.BatchHeader{
+		ContentHash: header.Parent, TransactionCount: 1, ByteCount: 1, ExpiryHeight: header.Height,
+	}
+	payload.Batches = append(slices.Clip(payload.Batches), batch)
+	forged.BatchCertificates = append(slices.Clip(forged.BatchCertificates), protocol.Certificate{Header: batch})
+	header.OrderedTransactions++
+	header.OrderedBytes++
+	header.PayloadHash = payload.ComputeHash()
+	e.Env.Send(&forged, recipients...)
+	e.sendAllVotes(*header, recipients)
 }
 
 // equivocatingEnv sends different proposals to two halves of the nodes, and casts all three votes

@@ -103,6 +103,10 @@ func (c *checker) observeMessage(id peer.ID, epoch uint64, sender *member, messa
 		return
 	}
 	switch m := message.(type) {
+	case *simplex.Votes:
+		if len(m.Delegations) > 0 {
+			c.counts["delegation"]++
+		}
 	case *protocol.DrawShare:
 		c.recordDrawShare(id, m)
 	case *protocol.ChainStatus:
@@ -154,6 +158,9 @@ func (c *checker) checkBatches(block *protocol.Block) {
 	for _, batch := range block.Payload.Batches {
 		if c.isOrdered[batch] || batch.ExpiryHeight < header.Height || header.ChainState.EndHeight > 0 {
 			c.reportViolation("invalid order: height %d has a repeated or expired batch with ExpiryHeight=%d", header.Height, batch.ExpiryHeight)
+		}
+		if c.batches[batch] == nil {
+			c.reportViolation("uncertified batch: height %d has a batch that no node was offered", header.Height)
 		}
 		c.isOrdered[batch] = true
 		transactionCount += uint64(batch.TransactionCount)

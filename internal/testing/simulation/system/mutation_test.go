@@ -49,6 +49,18 @@ var plantedBugs = []plantedBug{
 		expected:    "fork: |abandoned draw: |node failure: .* has parent",
 	},
 	{
+		name: "optimistic vote without a vote for the parent", file: "role/consensus/simplex/pipeline.go",
+		original:    " || !v.hasCast(parent)",
+		replacement: "",
+		expected:    "uncertified batch: |fork: |abandoned draw: ",
+	},
+	{
+		name: "attestation by f votes", file: "role/consensus/simplex/attestation.go",
+		original:    "t.Count() > v.faultBound",
+		replacement: "t.Count() >= v.faultBound",
+		expected:    "uncertified batch: ",
+	},
+	{
 		name: "no nonce check", file: "ledger/contract/admission.go",
 		original:    "case isReplay(",
 		replacement: "case false && isReplay(",
@@ -77,7 +89,10 @@ func TestQuickSet(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}
-	names := []string{"twin", "collusion", "wrong_result", "demotion", "full window", "draw before finalization", "end_epoch"}
+	names := []string{
+		"twin", "collusion", "wrong_result", "demotion", "full window", "draw before finalization", "end_epoch",
+		"delegation",
+	}
 	for _, f := range faults {
 		names = append(names, f.name)
 	}
