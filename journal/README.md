@@ -155,6 +155,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [test-checks](test-checks.md) | Count blame in one function, and run nodes under the race detector | |
 | [long-tests](long-tests.md) | Skip long tests unless a build tag or `-run` selects them | |
 | [review](review.md) | Record an independent reading of the changes since `198a0f1` | |
+| [consensus-review](consensus-review.md) | Skip only silent leaders while a batch may be censored, and blame a late delegation on its sender | |
 | [audit](audit.md) | Verify chunks in parallel, from the proofs of one serial pass | |
 | [load](load.md) | Generate open-loop load, and verify every receipt | |
 | [benchmark](benchmark.md) | Run one command on every machine, from a common start time | |

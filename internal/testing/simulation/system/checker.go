@@ -38,6 +38,8 @@ type checker struct {
 	signed        map[signingSlot]protocol.Hash
 	reference     *reference
 	draws         drawRecord
+	// finalizations is nil in a scenario that may exceed the fault bound, and so replace an unreported block.
+	finalizations *finalizationRecord
 }
 
 func newChecker(committee *protocol.Committee, trie *state.Trie, counts map[string]int) *checker {
@@ -107,6 +109,7 @@ func (c *checker) observeMessage(id peer.ID, epoch uint64, sender *member, messa
 		if len(m.Delegations) > 0 {
 			c.counts["delegation"]++
 		}
+		c.recordFinalizeVotes(id, epoch, m.Votes)
 	case *protocol.DrawShare:
 		c.recordDrawShare(id, m)
 	case *protocol.ChainStatus:

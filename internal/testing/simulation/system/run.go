@@ -139,6 +139,7 @@ func (r *run) createWorld(seed uint64, log io.Writer) {
 }
 
 func (r *run) runPhases() error {
+	r.checker.finalizations = newFinalizationRecord()
 	faultDuration := r.drawDuration(2*time.Second, 6*time.Second)
 	if r.isCollusion {
 		faultDuration = collusionDuration
