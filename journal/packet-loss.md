@@ -68,3 +68,30 @@ Other geographies needed no change. These runs have no loss:
 | W's six, where nodes register no site | 648 / 739 |
 | W's six, where each node registers its own site | 626 / 717 |
 | W's six, where nodes register wrong sites | 627 / 737 |
+
+With 0.1% loss and UDP copies of the bulk lane, sending each transaction through three gateways gave 653 / 810, so [home routing](copies.md) adds 8% to the
+p99 and stays. With one region cut off for 6 s, the wait was 659 / 878, and nothing was refused.
+
+## Real processes in the first 20 s
+
+`remint bench` under `bench/wan`, at commit `2d6e5ef` with each transport: 7 collectors, 7 consensus nodes, 6 executors, 12 verifiers and 6 gateways in W's
+sites, at 300 tx/s and `--work 100`. Each run has 2 s of warm-up and 18 s of load on a new ledger, and the transports alternated. BBR was the kernel's default.
+The nodes took 5 of the 6 cores, beside the router and the generators, so the waits include queueing for a core and serve only for comparison.
+
+| Transport | p99 of each run at 0.1%, ms | At 1% | Longest seal gap at 1% |
+|---|---|---|---|
+| Before (`1b4b21e`) | 1,486, 1,348, 1,465 | 1,953, 1,753, 1,775 | 887, 1,616, 920 |
+| **With the three smaller changes** | 1,277, 1,420, 1,488 | 1,493, 1,560, 1,702 | 512, 427, 1,018 |
+| And UDP copies of the bulk lane | 1,432, 1,549, 1,522 | 1,508, 1,577, 1,455 | 391, 445, 351 |
+
+Each site was one host, without loss inside it, so the gain of the second row probably comes from opening the bulk lane early.
+
+## Choice
+
+TCP with the three smaller changes, none of which alters a byte of the protocol. UDP copies are the best option on one link, but add 35 to 60% to the
+CPU time of a message. The whole network gained nothing from them at 0.1%, and 3 to 6% of its p99 at 1%. Operators who lose 1% all the time would be a reason to
+restore them for both lanes, which gained 15% in the model.
+
+## Limits
+
+None of these options was compared on W's separate machines. The CPU figures are those of one link at A's rates, and not of network A.
