@@ -198,6 +198,9 @@ func TestFramesOutlastASlowHandshake(t *testing.T) {
 func TestUnreleasedMessagesBlockOnlyTheirLane(t *testing.T) {
 	t.Parallel()
 	first, second := startPair(t)
+	// On a starved core, the sends below could make a later dial time out, after which its frame would expire.
+	first.sendText(controlSpec, "connect", secondID)
+	second.expectText(t, "connect")
 	message := &testMessage{bulkSpec, make([]byte, mebibyte)}
 	for first.countDrops(dropQueueFull) == 0 {
 		first.Send(message, secondID)
