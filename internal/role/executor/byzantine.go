@@ -146,8 +146,12 @@ func (f forgingEngine) Execute(parent protocol.ResultHeader, block *protocol.Blo
 		}
 		f.env.Go(func() {
 			executed := &output.Executed
-			if f.behavior == "wrong-coverage" || f.forgeLastChunk(executed) {
+			if f.behavior == "wrong-coverage" {
 				f.reportFault()
+			} else if f.forgeLastChunk(executed) {
+				f.reportFault()
+				// A verifier that approves a wrong chunk derives its tag from the zero digest.
+				output.WorkDigests[len(output.WorkDigests)-1] = protocol.Hash{}
 			}
 			executed.Result = protocol.NewResult(&parent, &block.Header, voided, executed.Result.Chunks)
 		}, func() { done(output) })

@@ -160,7 +160,7 @@ func (r *run) drawMembers(role peer.Role, count int) []*member {
 			m.behavior = fieldMutation
 		case rank >= faultBound || r.isFaultFree:
 		case r.isCollusion && role == peer.Verifier:
-			m.behavior = "approve-all"
+			m.behavior = "approve-wrong"
 		case choice < 4 && len(behaviors) > 0:
 			m.behavior = behaviors[pickOne(r.random, sharedIndex, r.random.IntN(len(behaviors)))]
 		case choice < 6 && role != peer.Gateway:
