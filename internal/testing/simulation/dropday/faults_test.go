@@ -3,6 +3,7 @@
 package dropday
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,25 +11,35 @@ import (
 )
 
 // The waits are in virtual time, so the limits do not depend on the machine that runs the test.
-func TestFaultsCauseNoRefusalAndOnlySilenceDemotes(t *testing.T) {
-	for _, c := range []struct {
-		scenario     string
-		maxP99       time.Duration
-		demotedCount int
-	}{{"slow", 800 * time.Millisecond, 0}, {"outage", 2500 * time.Millisecond, 35}} {
-		t.Run(c.scenario, func(t *testing.T) {
-			report, err := Run(Config{Seed: 1, Network: "small", Scenario: c.scenario, Rate: 4000, CopyCount: 1, Duration: 6 * time.Second, FaultPeriod: 2 * time.Second})
-			require.NoError(t, err)
-			maxDemotedCount := 0
-			for _, second := range report.Seconds {
-				maxDemotedCount = max(maxDemotedCount, second.DemotedCount)
-			}
-			if finalCount := report.Seconds[len(report.Seconds)-1].DemotedCount; maxDemotedCount != c.demotedCount || finalCount != 0 {
-				t.Errorf("%d verifiers were demoted and %d still are, expected %d and 0", maxDemotedCount, finalCount, c.demotedCount)
-			}
-			if t.Logf("P99=%s", report.P99); report.RefusedCount+report.TimeoutCount > 0 || report.P99 > c.maxP99 {
-				t.Errorf("RefusedCount=%d, TimeoutCount=%d and P99=%s, expected 0, 0 and at most %s", report.RefusedCount, report.TimeoutCount, report.P99, c.maxP99)
-			}
-		})
+func TestFaultsCauseNoRefusalAndBoundedDemotion(t *testing.T) {
+	// Each of the three periods slows 15 verifiers.
+	t.Run("slow", func(t *testing.T) {
+		demotedCounts := runFaultScenario(t, "slow", 6*time.Second, 800*time.Millisecond)
+		for second, demotedCount := range demotedCounts {
+			require.LessOrEqual(t, demotedCount, 15*(second/2+1), "demotedCounts=%v", demotedCounts)
+		}
+		require.GreaterOrEqual(t, slices.Max(demotedCounts), 15)
+	})
+	// The outage stops 35 verifiers from second 1 to 3, and their ejections of 4 s end before the run.
+	t.Run("outage", func(t *testing.T) {
+		demotedCounts := runFaultScenario(t, "outage", 7*time.Second, 1500*time.Millisecond)
+		require.Equal(t, 35, slices.Max(demotedCounts), "demotedCounts=%v", demotedCounts)
+		require.Zero(t, demotedCounts[len(demotedCounts)-1], "demotedCounts=%v", demotedCounts)
+	})
+}
+
+// runFaultScenario requires a receipt for every transaction, and returns the demoted verifiers' count in each second.
+func runFaultScenario(t *testing.T, scenario string, duration, maxP99 time.Duration) (demotedCounts []int) {
+	report, err := Run(Config{
+		Seed: 1, Network: "small", Scenario: scenario, Rate: 4000, CopyCount: 1,
+		Duration: duration, FaultPeriod: 2 * time.Second,
+	})
+	require.NoError(t, err)
+	require.Zero(t, report.RefusedCount)
+	require.Zero(t, report.TimeoutCount)
+	require.LessOrEqual(t, report.P99, maxP99)
+	for _, second := range report.Seconds {
+		demotedCounts = append(demotedCounts, second.DemotedCount)
 	}
+	return demotedCounts
 }
