@@ -67,6 +67,8 @@ func startTestNetwork(t *testing.T, awaitedRole peer.Role, verifierCount int) *t
 	}
 	for _, monitor := range n.monitors {
 		go monitor.Run(t.Context())
+		// Concurrent timers without a delay crash the race detector, because a bubble's timers share one context.
+		synctest.Wait()
 	}
 	return n
 }
