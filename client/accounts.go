@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -18,7 +19,16 @@ type (
 	AccountKeys = market.AccountKeys
 	// Recovery is an account's recovery key, and the state of its recovery.
 	Recovery = market.Recovery
+	// RecoveryChange is a replacement or removal of the recovery key that waits for its delay.
+	RecoveryChange = market.RecoveryChange
+	// KeyLimits is what a limited key may do.
+	KeyLimits = market.KeyLimits
+	// LimitedKey is a key with its KeyLimits.
+	LimitedKey = market.LimitedKey
 )
+
+// NoDailyLimit is the KeyLimits.DailyLimit of a key that may spend any amount.
+const NoDailyLimit = contract.NoDailyLimit
 
 // ErrNoAccount reports a proof that a key is linked to no account for which it can sign.
 var ErrNoAccount = errors.New("the key finds no account")
@@ -49,10 +59,24 @@ func LinkKey(key AccountKey) Operation { return Operation{Kind: market.LinkKey, 
 // AddKey lets key sign for the signing account, with the same authority as its other keys.
 func AddKey(key AccountKey) Operation { return Operation{Kind: market.AddKey, Key: key} }
 
-// RemoveKey removes the recovery key, or any key of the signing account but the one that signs.
+// AddLimitedKey lets key sign alone for the signing account, within limits, or replaces the limits of key. It,
+// SetThreshold and Revoke need rules version 4.
+func AddLimitedKey(key AccountKey, limits KeyLimits) Operation { return limits.MakeOperation(key) }
+
+// SetThreshold makes the signing account require keyCount of its unlimited keys, which then sign with SignAtomic or
+// a Draft. Sign it with the first of AccountKeys.Keys.
+func SetThreshold(keyCount uint64) Operation {
+	return Operation{Kind: market.SetThreshold, Threshold: keyCount}
+}
+
+// Revoke only consumes its nonce. With SignOptions.Nonce, it invalidates every unsent transaction that has that nonce.
+func Revoke() Operation { return Operation{Kind: market.Revoke} }
+
+// RemoveKey removes the recovery key as SetRecovery replaces it, or any key but the one that signs.
 func RemoveKey(key AccountKey) Operation { return Operation{Kind: market.RemoveKey, Key: key} }
 
-// SetRecovery replaces the recovery key, and cancels a pending recovery. delay is from 1 ms to a year.
+// SetRecovery replaces the recovery key, and cancels a pending recovery. delay is from 1 ms to a year. From rules
+// version 4 on, a replacement takes effect after the current key's delay. The current key and delay withdraw it.
 func SetRecovery(key AccountKey, delay time.Duration) Operation {
 	return Operation{Kind: market.SetRecovery, Key: key, DelayMs: uint64(max(delay.Milliseconds(), 0))}
 }
@@ -121,7 +145,7 @@ func (c *Client) checkKeyIsUnused(ctx context.Context, key AccountKey) error {
 // FindOrOpenAccount returns the account of newKey, and opens it at the expense of payer if there is none. It is
 // safe to repeat after any error, and to call concurrently: a key never opens a second account. A key that
 // AddKey, FinishRecovery, RotateKey or CreateAccount gave to an account gets an UnlinkedKeyError until it is linked.
-func (c *Client) FindOrOpenAccount(ctx context.Context, payer uint64, payerKey *PrivateKey, newKey AccountKey) (uint64, error) {
+func (c *Client) FindOrOpenAccount(ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey) (uint64, error) {
 	if !newKey.IsSecure() {
 		return 0, fmt.Errorf("newKey=%s is not a curve point or has small order", newKey)
 	}

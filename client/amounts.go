@@ -35,20 +35,30 @@ func (e *Event) convertToMarket() *market.Event {
 	} else if e.Escrow != nil {
 		converted.Sale.Buyer = e.Escrow.Account
 	}
+	for index := range e.Steps {
+		converted.Steps = append(converted.Steps, *e.Steps[index].convertToMarket())
+	}
 	return converted
 }
 
 // HasProvableAmounts reports whether a gateway has an AmountsProof for e.
 func (e *Event) HasProvableAmounts() bool {
+	if e.Steps != nil {
+		return e.Receipt.Status == StatusOK
+	}
 	_, source := e.convertToMarket().LocateAmounts()
 	return source == market.AmountsInDrop || source == market.AmountsInWrite
 }
 
 // VerifyAmounts checks, without network access, that proof is the AmountsProof of the verified event, and sets
-// its Sale or Escrow. Otherwise it returns ErrInvalidProof or ErrUnknownRecord.
+// its Sale or Escrow. Otherwise it returns ErrInvalidProof or ErrUnknownRecord. For an atomic transaction it sets
+// the Receipt.Allocated of each step, whose own AmountsProof can then be verified.
 func (c *Client) VerifyAmounts(event *Event, proof []byte) error {
 	if !event.HasProvableAmounts() {
 		return newProofError("transaction %s has no amounts to prove", event.Transaction.id)
+	}
+	if event.Steps != nil {
+		return c.verifyAllocations(event, proof)
 	}
 	converted := event.convertToMarket()
 	value, seal, err := openAmountsProof(converted, event.location, proof)
@@ -88,6 +98,8 @@ func openAmountsProof(event *market.Event, location protocol.Location, data []by
 // completeAmounts sets the amounts of event from the gateway's message.
 func (c *Client) completeAmounts(event *Event, message *remintv1.Event) error {
 	switch _, source := event.convertToMarket().LocateAmounts(); {
+	case event.Steps != nil:
+		return c.completeSteps(event, message)
 	case source == market.UnprovenAmounts:
 		event.Sale = &Sale{Sale: market.Sale{Buyer: event.Account, Seller: message.Sale.GetSeller(), Price: message.Sale.GetPrice()}}
 	case source == market.NoAmounts:

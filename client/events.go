@@ -32,6 +32,9 @@ type Event struct {
 	Escrow *Escrow
 	// AmountsProof is the encoding from which VerifyAmounts derives them.
 	AmountsProof []byte
+	// Steps is nil unless Operation has KindAtomic. Each has the Status and Code of the whole transaction, and its own
+	// Account, Nonce, Operation, amounts and Receipt.Allocated. VerifyTransaction sets only the first three.
+	Steps []Event
 
 	location protocol.Location
 }
@@ -69,10 +72,14 @@ func (c *Client) VerifyTransaction(transaction, proof []byte) (Event, error) {
 	if parsed.Sponsor != nil {
 		sponsor = &parsed.Sponsor.Account
 	}
-	return Event{
+	event := Event{
 		Cursor: receipt.location.FormatCursor(), Account: parsed.Account, Nonce: parsed.Nonce, Operation: operation,
 		Transaction: newTransaction(transaction, &parsed), Receipt: receipt, Sponsor: sponsor, location: receipt.location,
-	}, nil
+	}
+	if parsed.Atomic != nil {
+		event.Steps = makeStepEvents(event, &parsed.Transaction)
+	}
+	return event, nil
 }
 
 func (c *Client) verifyEvent(message *remintv1.Event, filter EventFilter) (Event, error) {

@@ -246,7 +246,7 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 		answer.Account = &Account{Balance: account.Balance, PublicKey: account.PublicKey}
 		return err
 	case q.kind == queryKeys:
-		keys, err := market.DecodeAccountKeys(values[0], values[1])
+		keys, err := market.DecodeAccountKeys(values[0], values[1], uint64(max(answer.sealedTime.UnixMilli(), 0)))
 		answer.Keys = &keys
 		return err
 	case q.kind == queryKeyLink:

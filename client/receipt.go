@@ -32,6 +32,7 @@ type Receipt struct {
 	// and "unknown(N)" for a code of later rules.
 	Code string
 	// Allocated is the serial of a successful BuyDrop, the new account, the entry of an EnterRaffle or the number of a resale.
+	// For a failed atomic transaction, it is the index of the step that has Code.
 	Allocated uint64
 	// Height and Time are those of the block that ordered the transaction.
 	Height uint64

@@ -24,7 +24,7 @@ const (
 type Settler struct {
 	Client  *Client
 	Account uint64
-	Key     *PrivateKey
+	Key     Signer
 	// Sponsor, if not nil, pays the fees instead.
 	Sponsor Sponsor
 	// MaxInFlight bounds the entries that are being settled at once. The default is 8,192.

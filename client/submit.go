@@ -76,11 +76,11 @@ type submission struct {
 
 func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
 	switch reason := receipt.reason; {
-	case reason == protocol.CodeCongested:
+	case reason.IsCausedByPosition():
 		s.mutex.Lock()
 		s.openCopyCount--
 		s.mutex.Unlock()
-		s.retry(g, fmt.Errorf("skipped as congested at height %d", receipt.Height), 0)
+		s.retry(g, fmt.Errorf("skipped as %s at height %d", reason, receipt.Height), 0)
 	case reason == protocol.CodeNonceUsed:
 		s.searchReceipt(ErrNonceUsed)
 	case receipt.Status == StatusSkipped && reason != protocol.CodeBadSignature && reason != protocol.CodeWrongChain:

@@ -12,14 +12,14 @@ import (
 // early, it signs once more with the ledger's time and the same nonce, after the proof that the first will
 // never execute. It also returns the last transaction, which is safe to pass to Submit after an error.
 func (c *Client) SubmitOperation(
-	ctx context.Context, account uint64, key *PrivateKey, operation Operation,
+	ctx context.Context, account uint64, key Signer, operation Operation,
 ) (*Transaction, *Receipt, error) {
 	return c.SubmitWithOptions(ctx, account, key, operation, SignOptions{})
 }
 
 // SubmitSponsored is SubmitOperation for a transaction whose fee sponsor pays. With a nil sponsor, account pays.
 func (c *Client) SubmitSponsored(
-	ctx context.Context, account uint64, key *PrivateKey, operation Operation, sponsor Sponsor,
+	ctx context.Context, account uint64, key Signer, operation Operation, sponsor Sponsor,
 ) (*Transaction, *Receipt, error) {
 	return c.SubmitWithOptions(ctx, account, key, operation, SignOptions{Sponsor: sponsor})
 }
@@ -27,7 +27,7 @@ func (c *Client) SubmitSponsored(
 // SubmitWithOptions is SubmitOperation with options. It never signs again if options has an Expiry. A call that
 // repeats the Nonce of an executed transaction returns ErrNonceUsed, or the first receipt if the bytes are equal.
 func (c *Client) SubmitWithOptions(
-	ctx context.Context, account uint64, key *PrivateKey, operation Operation, options SignOptions,
+	ctx context.Context, account uint64, key Signer, operation Operation, options SignOptions,
 ) (*Transaction, *Receipt, error) {
 	startTime, nonce := time.Now(), c.selectNonce(account, options)
 	signAndSubmit := func() (*Transaction, *Receipt, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (
@@ -115,13 +116,13 @@ type SignOptions struct {
 }
 
 // Sign signs operation for account, with a new nonce and an expiry of DefaultLifetime after Now.
-func (c *Client) Sign(account uint64, key *PrivateKey, operation Operation) (*Transaction, error) {
+func (c *Client) Sign(account uint64, key Signer, operation Operation) (*Transaction, error) {
 	return c.SignWithOptions(context.Background(), account, key, operation, SignOptions{})
 }
 
 // SignWithExpiry is Sign with a chosen expiry.
 func (c *Client) SignWithExpiry(
-	account uint64, key *PrivateKey, operation Operation, expiry time.Time,
+	account uint64, key Signer, operation Operation, expiry time.Time,
 ) (*Transaction, error) {
 	return c.SignSponsored(context.Background(), account, key, operation, expiry, nil)
 }
@@ -129,14 +130,14 @@ func (c *Client) SignWithExpiry(
 // SignWithNonce is SignWithExpiry with SignOptions.Nonce. The ledger may have dropped an earlier use of nonce by
 // Sign after NonceRetention.
 func (c *Client) SignWithNonce(
-	account uint64, key *PrivateKey, operation Operation, nonce uint64, expiry time.Time,
+	account uint64, key Signer, operation Operation, nonce uint64, expiry time.Time,
 ) (*Transaction, error) {
 	return c.signOperation(context.Background(), account, key, operation, nonce, SignOptions{Nonce: &nonce, Expiry: expiry})
 }
 
 // SignWithOptions is Sign with options. ctx applies to options.Sponsor.
 func (c *Client) SignWithOptions(
-	ctx context.Context, account uint64, key *PrivateKey, operation Operation, options SignOptions,
+	ctx context.Context, account uint64, key Signer, operation Operation, options SignOptions,
 ) (*Transaction, error) {
 	return c.signOperation(ctx, account, key, operation, c.selectNonce(account, options), c.completeExpiry(options))
 }
@@ -157,28 +158,33 @@ func (c *Client) completeExpiry(options SignOptions) SignOptions {
 
 // signOperation signs with nonce, which is permanent if options has one or the known rules require that.
 func (c *Client) signOperation(
-	ctx context.Context, account uint64, key *PrivateKey, operation Operation, nonce uint64, options SignOptions,
+	ctx context.Context, account uint64, key Signer, operation Operation, nonce uint64, options SignOptions,
 ) (*Transaction, error) {
 	if err := operation.Validate(); err != nil {
 		return nil, err
 	}
 	rules := max(c.config.RulesVersion, c.getKnownRules(), operation.GetRequiredRules())
 	unsigned := &protocol.Transaction{
-		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, Payload: operation.Encode(),
+		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, Payload: operation.Encode(), PublicKey: key.Public(),
 		ExpiryMs:         uint64(max(options.Expiry.UnixMilli(), 0)),
 		HasExpiringNonce: options.Nonce == nil && (rules >= protocol.Rules2 || options.Sponsor != nil),
 	}
 	if options.Sponsor != nil {
-		if err := addSponsorship(ctx, unsigned, key.Public(), options.Sponsor); err != nil {
+		if err := addSponsorship(ctx, unsigned, options.Sponsor); err != nil {
 			return nil, fmt.Errorf("get a sponsorship for %s of account %d: %w", operation.Kind, account, err)
 		}
 	}
-	return signTransaction(unsigned, key), nil
+	signature, err := key.SignMessage(unsigned.MakeSenderStatement())
+	if err != nil {
+		return nil, err
+	}
+	unsigned.Signature = signature
+	return newUnsentTransaction(unsigned), nil
 }
 
-func signTransaction(unsigned *protocol.Transaction, key *PrivateKey) *Transaction {
-	raw := unsigned.Sign(key)
-	transaction := newTransaction(raw, &protocol.CheckedTransaction{Transaction: *unsigned, ID: raw.ComputeID()})
+func newUnsentTransaction(signed *protocol.Transaction) *Transaction {
+	raw := protocol.RawTransaction(wire.Encode(signed))
+	transaction := newTransaction(raw, &protocol.CheckedTransaction{Transaction: *signed, ID: raw.ComputeID()})
 	transaction.isUnsent.Store(true)
 	return transaction
 }

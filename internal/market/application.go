@@ -21,7 +21,9 @@ func (Application) DeclareOperation(transaction *protocol.Transaction, declarati
 	}
 	declaration.RequiredRules = max(declaration.RequiredRules, layout.rules)
 	definition := operation.Kind.getDefinition()
-	if declaration.Authority = definition.authority; definition.declare != nil {
+	declaration.Authority, declaration.ChangesKeys = definition.authority, definition.managesKeys
+	declaration.Permission = operation.Kind.getPermission()
+	if definition.declare != nil {
 		definition.declare(declaration, transaction.Account, operation)
 	}
 	return true

@@ -40,7 +40,12 @@ const (
 	RefundEntry
 	Issue
 	Redeem
+	AddLimitedKey
+	SetThreshold
+	Revoke
 
+	// Atomic stands for the steps of an atomic transaction in its event. It has no payload.
+	Atomic OperationKind = 254
 	// UnknownOperation is a payload that no layout describes. Later rules may define it.
 	UnknownOperation OperationKind = 255
 )
@@ -76,10 +81,15 @@ var definitions = [...]*definition{
 	RefundEntry:  &refundEntryDefinition,
 	Issue:        &issueDefinition,
 	Redeem:       &redeemDefinition,
+
+	AddLimitedKey: &addLimitedKeyDefinition,
+	SetThreshold:  &setThresholdDefinition,
+	Revoke:        &revokeDefinition,
 }
 
 var (
 	zeroDefinition    = definition{layouts: []layout{{}}}
+	atomicDefinition  = definition{name: "atomic", layouts: []layout{{}}}
 	unknownDefinition = definition{name: "unknown", layouts: []layout{{fields: []string{payloadField}}}}
 )
 
@@ -126,6 +136,8 @@ func (k OperationKind) getDefinition() *definition {
 		return definitions[k]
 	case k == 0:
 		return &zeroDefinition
+	case k == Atomic:
+		return &atomicDefinition
 	}
 	return &unknownDefinition
 }

@@ -103,6 +103,9 @@ func (o *Operation) codeFields(c *wire.Codec, l *layout) {
 // operation is an UnknownOperation if its payload or its envelope is of a later format.
 func DescribeTransaction(chainID protocol.ChainID, raw protocol.RawTransaction) (protocol.CheckedTransaction, Operation) {
 	parsed := protocol.ParseTransaction(chainID, raw)
+	if parsed.Atomic != nil {
+		return parsed, Operation{Kind: Atomic}
+	}
 	if parsed.Code != protocol.CodeMalformed {
 		return parsed, DecodeOperation(parsed.Payload)
 	}

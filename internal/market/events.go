@@ -3,6 +3,7 @@ package market
 import (
 	"slices"
 
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -21,6 +22,20 @@ type Event struct {
 	Index int
 	// Sale is zero for NoAmounts. With UnprovenAmounts it has only Buyer, Seller and Price.
 	Sale Sale
+	// Steps has an event without Raw for each operation of an Atomic. All have the transaction's Outcome.Reason.
+	Steps []Event
+}
+
+// VisitOperations iterates over the Steps of an Atomic, and otherwise yields e.
+func (e *Event) VisitOperations(yield func(*Event) bool) {
+	if e.Steps == nil {
+		yield(e)
+	}
+	for index := range e.Steps {
+		if !yield(&e.Steps[index]) {
+			return
+		}
+	}
 }
 
 func (e *Event) getItemID() ItemID { return ItemID{e.Operation.Drop, e.Operation.Serial} }
@@ -59,6 +74,27 @@ func (h *chunkHistory) completeEvent(e *Event) {
 	}
 }
 
+// completeSteps is completeEvent for the event of envelope, an atomic transaction.
+func (h *chunkHistory) completeSteps(e *Event, envelope *protocol.Transaction) {
+	var result contract.AtomicResult
+	writeIndex, found := protocol.SearchWrites(h.writes, contract.MakeAtomicResultKey(e.Index))
+	if found {
+		result, _ = contract.DecodeAtomicResult(h.writes[writeIndex].Value) // Sealed records are valid.
+	}
+	e.Operation, e.Steps = Operation{Kind: Atomic}, make([]Event, len(envelope.Atomic.Steps))
+	for index := range e.Steps {
+		step, fields := &e.Steps[index], envelope.ExtractStep(index)
+		*step = Event{
+			Account: fields.Account, Nonce: fields.Nonce, Operation: DecodeOperation(fields.Payload),
+			Outcome: protocol.Outcome{Reason: e.Outcome.Reason}, Sponsor: e.Sponsor, Index: e.Index,
+		}
+		if index < len(result.Allocated) {
+			step.Outcome.Allocated = result.Allocated[index]
+		}
+		h.completeEvent(step)
+	}
+}
+
 // AppendEvents appends the events of a sealed chunk to events. They alias effects. Those with AmountsInDrop
 // lack their Sale.
 func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
@@ -72,6 +108,10 @@ func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
 		envelope, _ := raw.DecodeEnvelope() // A malformed transaction is skipped, so this one decodes.
 		events = append(events, Event{Account: envelope.Account, Nonce: envelope.Nonce, Sponsor: envelope.Sponsor, Raw: raw, Outcome: outcome, Index: index})
 		event := &events[len(events)-1]
+		if envelope.Atomic != nil {
+			chunk.completeSteps(event, &envelope)
+			continue
+		}
 		event.Operation.decodePayload(envelope.Payload)
 		chunk.completeEvent(event)
 	}
@@ -99,8 +139,12 @@ type EventFilter struct {
 	Drop *uint64
 }
 
-// MatchesFilter reports whether filter selects e. An UnknownOperation matches every filter.
+// MatchesFilter reports whether filter selects e. An UnknownOperation matches every filter, and an Atomic those
+// of its steps.
 func (e *Event) MatchesFilter(filter EventFilter) bool {
+	if e.Steps != nil {
+		return slices.ContainsFunc(e.Steps, func(step Event) bool { return step.MatchesFilter(filter) })
+	}
 	if e.Operation.IsUnknown() {
 		return true
 	}
@@ -121,6 +165,8 @@ func (e *Event) ChangesItem(item ItemID) bool {
 	switch {
 	case e.Outcome.Reason != protocol.CodeNone:
 		return false
+	case e.Steps != nil:
+		return slices.ContainsFunc(e.Steps, func(step Event) bool { return step.ChangesItem(item) })
 	case e.Operation.Kind == BuyDrop:
 		return item == ItemID{e.Operation.Drop, e.Outcome.Allocated}
 	}

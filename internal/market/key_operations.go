@@ -62,7 +62,13 @@ var removeKeyDefinition = definition{
 		case o.Key == c.transaction.GetSenderKey():
 			return CodeKeyInUse
 		case keyring.HasRecoveryKey(o.Key):
-			c.writeKeyring(contract.Keyring{Keys: keyring.Keys})
+			c.changeRecoveryKey(keyring, contract.RecoveryChange{})
+		case keyring.FindLimitedKey(o.Key) != nil:
+			isRemoved := func(limited contract.LimitedKey) bool { return limited.Key == o.Key }
+			keyring.LimitedKeys = slices.DeleteFunc(keyring.LimitedKeys, isRemoved)
+			c.writeKeyring(keyring)
+		case keyring.HasKey(o.Key) && len(keyring.Keys) <= keyring.Threshold:
+			return CodeTooFewKeys
 		case keyring.HasKey(o.Key):
 			keyring.Keys = slices.DeleteFunc(keyring.Keys, func(key protocol.AccountKey) bool { return key == o.Key })
 			c.writeKeyring(keyring)
@@ -79,7 +85,9 @@ func declareKeyring(d *contract.Declaration, sender uint64, _ Operation) {
 	d.AddInput(contract.MakeKeyringKey(sender), contract.AccessWrite)
 }
 
-func (c runContext) readKeyring() contract.Keyring { return contract.ReadKeyring(c.Read, c.sender) }
+func (c runContext) readKeyring() contract.Keyring {
+	return contract.ReadKeyring(c.Read, c.sender).ApplyDueChange(c.HasTimeReached)
+}
 
 func (c runContext) writeKeyring(keyring contract.Keyring) {
 	c.Write(contract.MakeKeyringKey(c.sender), keyring.Encode())
@@ -95,5 +103,7 @@ func (c runContext) isPrimaryKey(key protocol.AccountKey) bool {
 
 // hasKey reports whether key has any role in the sender's account, which has keyring. No key gets two.
 func (c runContext) hasKey(keyring contract.Keyring, key protocol.AccountKey) bool {
-	return keyring.HasKey(key) || keyring.HasRecoveryKey(key) || c.isPrimaryKey(key)
+	isNextRecoveryKey := keyring.RecoveryChange != nil && keyring.RecoveryChange.Key == key
+	return keyring.HasKey(key) || keyring.FindLimitedKey(key) != nil ||
+		keyring.HasRecoveryKey(key) || isNextRecoveryKey || c.isPrimaryKey(key)
 }

@@ -40,6 +40,7 @@ func (o *Operation) checkMistakes() error {
 		checkReference(o.Reference),
 		checkMetadata(o.Metadata),
 		o.checkNewKey(),
+		o.checkPermissions(),
 	)
 }
 

@@ -14,6 +14,7 @@ var issueDefinition = definition{
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		declarePayment(d, o)
 		d.AddInput(contract.MakeAccountKey(o.To), contract.AccessDeferred)
+		d.MaxIssuance = o.Amount
 	},
 	run: func(c runContext, o Operation) protocol.Code {
 		// A sponsorship does not suffice, so that an issuer that pays fees cannot create funds by mistake.

@@ -49,6 +49,8 @@ type Operation struct {
 	Metadata []byte
 	// With HasCosigner, a CreateDrop or CreateRaffle requires the signature of Cosigner on each purchase or entry.
 	Cosigner, EndTimeMs, Entry uint64
+	// Permissions and DailyLimit encode the KeyLimits of AddLimitedKey, with EndTimeMs.
+	Permissions, DailyLimit, Threshold uint64
 	// Seal is the encoded protocol.Seal of DrawRaffle.
 	Seal []byte
 	// Reference identifies the payment of Issue and Redeem outside the ledger.
@@ -102,6 +104,12 @@ func (o *Operation) findInteger(name string) *uint64 {
 		return &o.Entry
 	case "creator":
 		return &o.Creator
+	case "permissions":
+		return &o.Permissions
+	case "daily_limit":
+		return &o.DailyLimit
+	case "threshold":
+		return &o.Threshold
 	}
 	return nil
 }

@@ -13,17 +13,31 @@ var setRecoveryDefinition = definition{
 	layouts: []layout{{prefix: []byte{24}, fields: []string{keyField, "delay_ms"}, rules: protocol.Rules3}},
 	declare: declareKeyring,
 	run: func(c runContext, o Operation) protocol.Code {
-		keyring := contract.Keyring{Keys: c.readKeyring().Keys}
+		keyring := c.readKeyring()
 		switch {
 		case !o.Key.IsSecure() || o.DelayMs == 0 || o.DelayMs > maxRecoveryDelayMs:
 			return CodeInvalidArgument
-		case c.hasKey(keyring, o.Key):
+		case c.hasKey(contract.Keyring{Keys: keyring.Keys, LimitedKeys: keyring.LimitedKeys}, o.Key):
 			return CodeKeyExists
 		}
-		keyring.RecoveryKey, keyring.RecoveryDelayMs = o.Key, o.DelayMs
-		c.writeKeyring(keyring)
+		c.changeRecoveryKey(keyring, contract.RecoveryChange{Key: o.Key, DelayMs: o.DelayMs})
 		return protocol.CodeNone
 	},
+}
+
+// changeRecoveryKey cancels a pending recovery and an earlier change. From protocol.Rules4 on, change waits for the
+// delay of the current recovery key, so it is due no later than any recovery that this key can still start.
+func (c runContext) changeRecoveryKey(keyring contract.Keyring, change contract.RecoveryChange) {
+	keyring.RecoveryStartMs, keyring.RecoveryChange = 0, nil
+	isUnchanged := keyring.RecoveryKey == change.Key && keyring.RecoveryDelayMs == change.DelayMs
+	if c.Rules < protocol.Rules4 || keyring.RecoveryDelayMs == 0 || isUnchanged {
+		keyring.RecoveryKey, keyring.RecoveryDelayMs = change.Key, change.DelayMs
+		c.writeKeyring(keyring)
+		return
+	}
+	keyring.RecoveryChange = &change
+	c.writeKeyring(keyring)
+	c.StoreTrailingTime(contract.MakeKeyringKey(c.sender))
 }
 
 var startRecoveryDefinition = definition{
@@ -32,6 +46,9 @@ var startRecoveryDefinition = definition{
 	authority: contract.AuthorityStartRecovery,
 	declare:   declareKeyring,
 	run: func(c runContext, _ Operation) protocol.Code {
+		if c.Rules >= protocol.Rules4 {
+			c.writeKeyring(c.readKeyring()) // A due change that stayed in the record would cancel this recovery.
+		}
 		c.StoreTime(contract.MakeKeyringKey(c.sender))
 		return protocol.CodeNone
 	},
@@ -65,7 +82,8 @@ var finishRecoveryDefinition = definition{
 		case keyring.HasRecoveryKey(o.Key):
 			return CodeKeyExists
 		}
-		if keyring.Keys, keyring.RecoveryStartMs = nil, 0; o.Key.IsPasskey() {
+		keyring = contract.Keyring{RecoveryKey: keyring.RecoveryKey, RecoveryDelayMs: keyring.RecoveryDelayMs}
+		if o.Key.IsPasskey() {
 			keyring.Keys, primaryKey = []protocol.AccountKey{o.Key}, contract.NoPrimaryKey
 		}
 		c.setPrimaryKey(primaryKey)

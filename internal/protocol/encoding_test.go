@@ -75,7 +75,30 @@ func restrictValue(random *rand.Rand, pointer any) {
 		if value.Kind != EndEpoch {
 			value.ChangeID = Hash{}
 		}
+	case *KeySignature:
+		value.Key[0] &= 2
+		if value.Key.IsPasskey() {
+			clear(value.Signature[:])
+		} else {
+			value.Assertion = KeySignature{}.Assertion
+		}
+	case *Atomic:
+		*value = Atomic{}
+		for index := range 1 + random.IntN(MaxAtomicParties) {
+			party := Party{Account: random.Uint64(), Nonce: random.Uint64(), Signatures: make([]KeySignature, 1+index)}
+			for offset := range party.Signatures {
+				fillValue(random, reflect.ValueOf(&party.Signatures[offset]).Elem())
+			}
+			value.Parties = append(value.Parties, party)
+			value.Steps = append(value.Steps, Step{PartyIndex: index, Payload: []byte{byte(random.Uint32())}})
+		}
 	case *Transaction:
+		if value.Atomic != nil {
+			value.Account, value.Nonce = value.Atomic.Parties[0].Account, value.Atomic.Parties[0].Nonce
+			value.Passkey, value.Payload = nil, nil
+			clear(value.PublicKey[:])
+			clear(value.Signature[:])
+		}
 		if value.Passkey != nil {
 			value.Passkey.PublicKey[0] = 2 | value.Passkey.PublicKey[0]&1
 			clear(value.PublicKey[:])

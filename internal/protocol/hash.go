@@ -36,6 +36,7 @@ const (
 	DomainRaffleSeed
 	DomainRaffleShuffle
 	DomainPaymentReference
+	DomainStepTask
 )
 
 // Domains of signatures.

@@ -39,11 +39,25 @@ const (
 	CodeRecoveryNotDue
 )
 
+// The skip codes of Rules4.
+const (
+	CodeKeyExpired = CodeRecoveryNotDue + 1 + iota
+	CodeKeyNotPermitted
+	CodeOverKeyLimit
+	CodeTooFewSignatures
+	CodeSponsorOverLimit
+	// CodeMissingPadding skips a copy of an atomic transaction that a faulty collector has batched.
+	CodeMissingPadding
+)
+
 var codeNames = []string{
 	"", "malformed", "bad_signature", "wrong_chain", "expired", "unknown_account", "wrong_key", "nonce_used",
 	"cannot_pay_fee", "congested",
 	CodeWrongSponsorKey: "wrong_sponsor_key", CodeSponsorCannotPay: "sponsor_cannot_pay",
 	CodeRecoveryPending: "recovery_pending", CodeRecoveryNotDue: "recovery_not_due",
+	CodeKeyExpired: "key_expired", CodeKeyNotPermitted: "key_not_permitted", CodeOverKeyLimit: "over_key_limit",
+	CodeTooFewSignatures: "too_few_signatures", CodeSponsorOverLimit: "sponsor_over_limit",
+	CodeMissingPadding: "missing_padding",
 }
 
 // String returns the name of a skip code, and "unknown(N)" for a code that this package does not define.
@@ -60,14 +74,20 @@ func getName[T ~uint8](names []string, value T) string {
 // which a later state may have.
 func (c Code) IsConditional() bool {
 	switch c {
-	case CodeUnknownAccount, CodeWrongKey, CodeCannotPayFee, CodeRecoveryPending, CodeRecoveryNotDue:
+	case CodeUnknownAccount, CodeWrongKey, CodeCannotPayFee, CodeRecoveryPending, CodeRecoveryNotDue,
+		CodeKeyExpired, CodeKeyNotPermitted, CodeOverKeyLimit, CodeTooFewSignatures:
 		return true
 	}
 	return c.IsCausedBySponsor()
 }
 
 // IsCausedBySponsor reports whether c skips a transaction because of the state of its sponsor.
-func (c Code) IsCausedBySponsor() bool { return c == CodeWrongSponsorKey || c == CodeSponsorCannotPay }
+func (c Code) IsCausedBySponsor() bool {
+	return c == CodeWrongSponsorKey || c == CodeSponsorCannotPay || c == CodeSponsorOverLimit
+}
+
+// IsCausedByPosition reports whether c skips a copy because of its batch or chunk, so that a resubmission may execute.
+func (c Code) IsCausedByPosition() bool { return c == CodeCongested || c == CodeMissingPadding }
 
 // Status is the class of an outcome.
 type Status string

@@ -17,7 +17,8 @@ const (
 	Rules2
 	// Rules3 adds sponsored fees, several keys per account, co-signed drops, raffles and issuance.
 	Rules3
-	// Rules4 forbids the pause of a raffle.
+	// Rules4 adds limited keys, thresholds and atomic transactions, delays each change of a recovery key, and
+	// forbids the pause of a raffle.
 	Rules4
 	// LatestRules is the highest version that this binary implements.
 	LatestRules = Rules4

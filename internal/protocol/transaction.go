@@ -10,9 +10,12 @@ import (
 //	1, 2  chainID account publicKey nonce expiry payload signature
 //	3     chainID account nonce expiry hasExpiringNonce senderKey payloadLength payload
 //	      hasSponsor [sponsorship] (signature | assertion)
+//	4     chainID account nonce expiry hasExpiringNonce keys otherParties steps
+//	      hasSponsor [sponsorship] (signature | assertion) for each key
 const (
 	expiringNonceFormat = 2
 	extendedFormat      = 3
+	atomicFormat        = 4
 )
 
 // Transaction is the signed envelope of one operation. It is expired in a block whose time exceeds ExpiryMs.
@@ -31,10 +34,14 @@ type Transaction struct {
 	Sponsor *Sponsorship
 	// Passkey, if not nil, replaces PublicKey and Signature.
 	Passkey *PasskeySignature
+	// Atomic, if not nil, replaces PublicKey, Payload, Signature and Passkey.
+	Atomic *Atomic
 }
 
 func (t *Transaction) getFormat() uint8 {
 	switch {
+	case t.Atomic != nil:
+		return atomicFormat
 	case t.Sponsor != nil || t.Passkey != nil:
 		return extendedFormat
 	case t.HasExpiringNonce:
@@ -49,9 +56,12 @@ func (t *Transaction) Code(c *wire.Codec) {
 	wire.Uint(c, &format)
 	c.Fixed(t.ChainID[:])
 	wire.Uint(c, &t.Account)
-	if format == extendedFormat {
+	switch format {
+	case atomicFormat:
+		t.codeAtomicFields(c)
+	case extendedFormat:
 		t.codeExtendedFields(c)
-	} else {
+	default:
 		t.codePlainFields(c, format)
 	}
 	if format != t.getFormat() {
@@ -70,15 +80,28 @@ func (t *Transaction) codePlainFields(c *wire.Codec, format uint8) {
 	t.Signature.Code(c)
 }
 
-func (t *Transaction) codeExtendedFields(c *wire.Codec) {
+func (t *Transaction) codeNonceFields(c *wire.Codec) {
 	wire.Uint(c, &t.Nonce)
 	wire.Uint(c, &t.ExpiryMs)
 	c.Bool(&t.HasExpiringNonce)
+}
+
+func (t *Transaction) codeExtendedFields(c *wire.Codec) {
+	t.codeNonceFields(c)
 	key := t.GetSenderKey()
 	if key.Code(c); c.IsDecoding() {
 		t.SetSenderKey(key)
 	}
 	c.Bytes(&t.Payload, MaxTransactionBytes)
+	t.codeSponsor(c)
+	if t.Passkey != nil {
+		t.Passkey.Assertion.Code(c)
+	} else {
+		t.Signature.Code(c)
+	}
+}
+
+func (t *Transaction) codeSponsor(c *wire.Codec) {
 	// The indirect call in wire.Optional would move the Codec of every transaction to the heap.
 	hasSponsor := t.Sponsor != nil
 	if c.Bool(&hasSponsor); hasSponsor {
@@ -87,17 +110,14 @@ func (t *Transaction) codeExtendedFields(c *wire.Codec) {
 		}
 		t.Sponsor.Code(c)
 	}
-	if t.Passkey != nil {
-		t.Passkey.Assertion.Code(c)
-	} else {
-		t.Signature.Code(c)
-	}
 }
 
 // GetEnvelopeRules returns the first version that knows the format of t. Under earlier rules t
 // is malformed.
 func (t *Transaction) GetEnvelopeRules() RulesVersion {
-	return [...]RulesVersion{Version: Rules1, expiringNonceFormat: Rules2, extendedFormat: Rules3}[t.getFormat()]
+	return [...]RulesVersion{
+		Version: Rules1, expiringNonceFormat: Rules2, extendedFormat: Rules3, atomicFormat: Rules4,
+	}[t.getFormat()]
 }
 
 // GetPayer returns the account that pays the fee.
@@ -137,10 +157,10 @@ func (r RawTransaction) DecodeEnvelope() (t Transaction, err error) {
 // ParseTransaction decodes the envelope of raw and checks its chain ID, but not its signature.
 func ParseTransaction(chainID ChainID, raw RawTransaction) CheckedTransaction {
 	t, err := raw.DecodeEnvelope()
-	return t.checkEnvelope(chainID, raw, err == nil)
+	return t.checkEnvelope(chainID, raw, err == nil && len(raw) <= MaxTransactionBytes)
 }
 
-// ParseLaterTransaction is ParseTransaction for the formats above extendedFormat, which no rules of
+// ParseLaterTransaction is ParseTransaction for the formats above atomicFormat, which no rules of
 // this binary accept. So that older clients can describe them, they must all begin with the format, the
 // chain ID, the account, the nonce and the expiry. The rest becomes Payload.
 func ParseLaterTransaction(chainID ChainID, raw RawTransaction) CheckedTransaction {
@@ -155,7 +175,7 @@ func ParseLaterTransaction(chainID ChainID, raw RawTransaction) CheckedTransacti
 	c.Remainder(&t.Payload, 0)
 	// With a permanent nonce, an unused one would prove that the transaction never executed.
 	t.HasExpiringNonce = true
-	return t.checkEnvelope(chainID, raw, c.FinishDecoding() == nil && format > extendedFormat)
+	return t.checkEnvelope(chainID, raw, c.FinishDecoding() == nil && format > atomicFormat)
 }
 
 func (t *Transaction) checkEnvelope(chainID ChainID, raw RawTransaction, isWellFormed bool) CheckedTransaction {

@@ -50,8 +50,14 @@ func (t *Transaction) SetSenderKey(key AccountKey) {
 // SignAsSponsor makes account, which has key, pay the fee. It follows SetSenderKey and precedes the sender's signature.
 func (t *Transaction) SignAsSponsor(account uint64, key *eddsa.PrivateKey) {
 	t.Sponsor = &Sponsorship{Account: account, PublicKey: key.Public()}
-	t.Sponsor.Signature = key.Sign(t.makeSponsorStatement(wire.Encode(t)))
+	t.Sponsor.Signature = key.Sign(t.MakeSponsorStatement())
 }
+
+// MakeSponsorStatement returns what the key of t.Sponsor signs.
+func (t *Transaction) MakeSponsorStatement() []byte { return t.makeSponsorStatement(wire.Encode(t)) }
+
+// MakeSenderStatement returns what the sender's key signs, or each key of t.Atomic.
+func (t *Transaction) MakeSenderStatement() []byte { return t.makeSenderStatement(wire.Encode(t)) }
 
 // Sign sets PublicKey and Signature from key and returns the encoded transaction.
 func (t *Transaction) Sign(key *eddsa.PrivateKey) RawTransaction {
@@ -71,6 +77,9 @@ func (t *Transaction) SignWithPasskey(authenticator *passkey.SoftwareAuthenticat
 
 // trimSenderSignature returns the bytes of raw, the encoding of t, that precede the sender's signature.
 func (t *Transaction) trimSenderSignature(raw RawTransaction) []byte {
+	if t.Atomic != nil {
+		return raw[:len(raw)-len(wire.Encode(wire.Func(t.Atomic.codeSignatures)))]
+	}
 	if t.Passkey != nil {
 		return raw[:len(raw)-len(wire.Encode(&t.Passkey.Assertion))]
 	}
@@ -112,10 +121,26 @@ func (b *SignatureBatch) Add(t *Transaction, raw RawTransaction) {
 	if t.Sponsor != nil {
 		b.addEd25519(t.Sponsor.PublicKey, t.makeSponsorStatement(raw), t.Sponsor.Signature)
 	}
+	if t.Atomic != nil {
+		b.addParties(t.Atomic, t.makeSenderStatement(raw))
+		return
+	}
 	if t.Passkey == nil {
 		b.addEd25519(t.PublicKey, t.makeSenderStatement(raw), t.Signature)
 	}
 	b.isValid = append(b.isValid, t.Passkey == nil || passkey.Verify(t.Passkey.PublicKey, t.computeChallenge(raw), &t.Passkey.Assertion))
+}
+
+func (b *SignatureBatch) addParties(atomic *Atomic, statement []byte) {
+	arePasskeysValid := true
+	for signature := range atomic.VisitSignatures {
+		if signature.Key.IsPasskey() {
+			arePasskeysValid = arePasskeysValid && signature.Verify(statement)
+		} else {
+			b.addEd25519(signature.Key.GetEd25519(), statement, signature.Signature)
+		}
+	}
+	b.isValid = append(b.isValid, arePasskeysValid)
 }
 
 func (b *SignatureBatch) addEd25519(key eddsa.PublicKey, statement []byte, signature eddsa.Signature) {

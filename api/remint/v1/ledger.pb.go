@@ -1451,7 +1451,10 @@ type AccountKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Unset if the account has no recovery key.
-	Recovery      *Recovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Recovery `protobuf:"bytes,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The number of keys that must sign, or 0 if one suffices.
+	Threshold     uint32        `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	LimitedKeys   []*LimitedKey `protobuf:"bytes,4,rep,name=limited_keys,json=limitedKeys,proto3" json:"limited_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1500,19 +1503,115 @@ func (x *AccountKeys) GetRecovery() *Recovery {
 	return nil
 }
 
+func (x *AccountKeys) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *AccountKeys) GetLimitedKeys() []*LimitedKey {
+	if x != nil {
+		return x.LimitedKeys
+	}
+	return nil
+}
+
+// LimitedKey signs alone, within its limits.
+type LimitedKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The names of the permitted operations.
+	Kinds      []string `protobuf:"bytes,2,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	CanSponsor bool     `protobuf:"varint,3,opt,name=can_sponsor,json=canSponsor,proto3" json:"can_sponsor,omitempty"`
+	// The most that the key spends in one UTC day. 2^64-1 is no limit.
+	DailyLimit uint64 `protobuf:"varint,4,opt,name=daily_limit,json=dailyLimit,proto3" json:"daily_limit,omitempty"`
+	// The Unix time at which the key expires, or 0.
+	EndTimeMs     uint64 `protobuf:"varint,5,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitedKey) Reset() {
+	*x = LimitedKey{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitedKey) ProtoMessage() {}
+
+func (x *LimitedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitedKey.ProtoReflect.Descriptor instead.
+func (*LimitedKey) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LimitedKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LimitedKey) GetKinds() []string {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *LimitedKey) GetCanSponsor() bool {
+	if x != nil {
+		return x.CanSponsor
+	}
+	return false
+}
+
+func (x *LimitedKey) GetDailyLimit() uint64 {
+	if x != nil {
+		return x.DailyLimit
+	}
+	return 0
+}
+
+func (x *LimitedKey) GetEndTimeMs() uint64 {
+	if x != nil {
+		return x.EndTimeMs
+	}
+	return 0
+}
+
 type Recovery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	DelayMs uint64                 `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// The Unix time from which the pending recovery can finish, or 0 if none is pending.
-	DueTimeMs     uint64 `protobuf:"varint,3,opt,name=due_time_ms,json=dueTimeMs,proto3" json:"due_time_ms,omitempty"`
+	DueTimeMs uint64 `protobuf:"varint,3,opt,name=due_time_ms,json=dueTimeMs,proto3" json:"due_time_ms,omitempty"`
+	// If set, it replaces the fields above from its due_time_ms on, which may have passed.
+	Change        *RecoveryChange `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1623,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1636,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recovery) GetKey() []byte {
@@ -1561,6 +1660,74 @@ func (x *Recovery) GetDueTimeMs() uint64 {
 	return 0
 }
 
+func (x *Recovery) GetChange() *RecoveryChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+type RecoveryChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the recovery key is removed.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	DelayMs       uint64 `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	DueTimeMs     uint64 `protobuf:"varint,3,opt,name=due_time_ms,json=dueTimeMs,proto3" json:"due_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryChange) Reset() {
+	*x = RecoveryChange{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryChange) ProtoMessage() {}
+
+func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryChange.ProtoReflect.Descriptor instead.
+func (*RecoveryChange) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RecoveryChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RecoveryChange) GetDelayMs() uint64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *RecoveryChange) GetDueTimeMs() uint64 {
+	if x != nil {
+		return x.DueTimeMs
+	}
+	return 0
+}
+
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner uint64                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1572,7 +1739,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1751,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1764,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -1636,7 +1803,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1815,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1828,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -1760,7 +1927,7 @@ type Raffle struct {
 
 func (x *Raffle) Reset() {
 	*x = Raffle{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1939,7 @@ func (x *Raffle) String() string {
 func (*Raffle) ProtoMessage() {}
 
 func (x *Raffle) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1952,7 @@ func (x *Raffle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raffle.ProtoReflect.Descriptor instead.
 func (*Raffle) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Raffle) GetSupply() uint64 {
@@ -1855,7 +2022,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2034,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2047,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Entry) GetAccount() uint64 {
@@ -1908,7 +2075,7 @@ type Funds struct {
 
 func (x *Funds) Reset() {
 	*x = Funds{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2087,7 @@ func (x *Funds) String() string {
 func (*Funds) ProtoMessage() {}
 
 func (x *Funds) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2100,7 @@ func (x *Funds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funds.ProtoReflect.Descriptor instead.
 func (*Funds) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Funds) GetSupply() uint64 {
@@ -1961,7 +2128,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2140,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2153,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Payment) GetRedemption() bool {
@@ -2018,7 +2185,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2197,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2210,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 type GetStatusResponse struct {
@@ -2065,7 +2232,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2244,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2257,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -2175,7 +2342,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2354,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2367,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -2226,7 +2393,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2405,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2418,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -2271,7 +2438,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2450,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2463,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -2322,7 +2489,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2501,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2514,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -2367,7 +2534,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2546,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2559,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -2412,7 +2579,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2591,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2604,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -2536,11 +2703,27 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\aAccount\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"R\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xaa\x01\n" +
 	"\vAccountKeys\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12/\n" +
-	"\brecovery\x18\x02 \x01(\v2\x13.remint.v1.RecoveryR\brecovery\"W\n" +
+	"\brecovery\x18\x02 \x01(\v2\x13.remint.v1.RecoveryR\brecovery\x12\x1c\n" +
+	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x128\n" +
+	"\flimited_keys\x18\x04 \x03(\v2\x15.remint.v1.LimitedKeyR\vlimitedKeys\"\x96\x01\n" +
+	"\n" +
+	"LimitedKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05kinds\x18\x02 \x03(\tR\x05kinds\x12\x1f\n" +
+	"\vcan_sponsor\x18\x03 \x01(\bR\n" +
+	"canSponsor\x12\x1f\n" +
+	"\vdaily_limit\x18\x04 \x01(\x04R\n" +
+	"dailyLimit\x12\x1e\n" +
+	"\vend_time_ms\x18\x05 \x01(\x04R\tendTimeMs\"\x8a\x01\n" +
 	"\bRecovery\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\bdelay_ms\x18\x02 \x01(\x04R\adelayMs\x12\x1e\n" +
+	"\vdue_time_ms\x18\x03 \x01(\x04R\tdueTimeMs\x121\n" +
+	"\x06change\x18\x04 \x01(\v2\x19.remint.v1.RecoveryChangeR\x06change\"]\n" +
+	"\x0eRecoveryChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x04R\adelayMs\x12\x1e\n" +
 	"\vdue_time_ms\x18\x03 \x01(\x04R\tdueTimeMs\"A\n" +
@@ -2643,7 +2826,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -2666,21 +2849,23 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*Answer)(nil),                // 18: remint.v1.Answer
 	(*Account)(nil),               // 19: remint.v1.Account
 	(*AccountKeys)(nil),           // 20: remint.v1.AccountKeys
-	(*Recovery)(nil),              // 21: remint.v1.Recovery
-	(*Item)(nil),                  // 22: remint.v1.Item
-	(*Drop)(nil),                  // 23: remint.v1.Drop
-	(*Raffle)(nil),                // 24: remint.v1.Raffle
-	(*Entry)(nil),                 // 25: remint.v1.Entry
-	(*Funds)(nil),                 // 26: remint.v1.Funds
-	(*Payment)(nil),               // 27: remint.v1.Payment
-	(*GetStatusRequest)(nil),      // 28: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 29: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 30: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 31: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 32: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 33: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 34: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 35: remint.v1.GetTransitionResponse
+	(*LimitedKey)(nil),            // 21: remint.v1.LimitedKey
+	(*Recovery)(nil),              // 22: remint.v1.Recovery
+	(*RecoveryChange)(nil),        // 23: remint.v1.RecoveryChange
+	(*Item)(nil),                  // 24: remint.v1.Item
+	(*Drop)(nil),                  // 25: remint.v1.Drop
+	(*Raffle)(nil),                // 26: remint.v1.Raffle
+	(*Entry)(nil),                 // 27: remint.v1.Entry
+	(*Funds)(nil),                 // 28: remint.v1.Funds
+	(*Payment)(nil),               // 29: remint.v1.Payment
+	(*GetStatusRequest)(nil),      // 30: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 31: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 32: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 33: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 34: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 35: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 36: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 37: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -2695,37 +2880,39 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	18, // 9: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
 	9,  // 10: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
 	19, // 11: remint.v1.Answer.account:type_name -> remint.v1.Account
-	22, // 12: remint.v1.Answer.item:type_name -> remint.v1.Item
-	23, // 13: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	24, // 12: remint.v1.Answer.item:type_name -> remint.v1.Item
+	25, // 13: remint.v1.Answer.drop:type_name -> remint.v1.Drop
 	20, // 14: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
-	24, // 15: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
-	25, // 16: remint.v1.Answer.entry:type_name -> remint.v1.Entry
-	26, // 17: remint.v1.Answer.funds:type_name -> remint.v1.Funds
-	27, // 18: remint.v1.Answer.payment:type_name -> remint.v1.Payment
-	21, // 19: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
-	0,  // 20: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
-	6,  // 21: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
-	8,  // 22: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
-	14, // 23: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	16, // 24: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
-	28, // 25: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	30, // 26: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	32, // 27: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	34, // 28: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 29: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	7,  // 30: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	13, // 31: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	15, // 32: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	17, // 33: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
-	29, // 34: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	31, // 35: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	33, // 36: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	35, // 37: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	26, // 15: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
+	27, // 16: remint.v1.Answer.entry:type_name -> remint.v1.Entry
+	28, // 17: remint.v1.Answer.funds:type_name -> remint.v1.Funds
+	29, // 18: remint.v1.Answer.payment:type_name -> remint.v1.Payment
+	22, // 19: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
+	21, // 20: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
+	23, // 21: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
+	0,  // 22: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
+	6,  // 23: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
+	8,  // 24: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
+	14, // 25: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
+	16, // 26: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
+	30, // 27: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	32, // 28: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	34, // 29: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	36, // 30: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 31: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 32: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	13, // 33: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	15, // 34: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	17, // 35: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
+	31, // 36: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	33, // 37: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	35, // 38: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	37, // 39: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	31, // [31:40] is the sub-list for method output_type
+	22, // [22:31] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_ledger_proto_init() }
@@ -2762,17 +2949,17 @@ func file_remint_v1_ledger_proto_init() {
 		(*Answer_Funds)(nil),
 		(*Answer_Payment)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -543,9 +543,14 @@ type Event struct {
 	// Set for a successful enter_raffle or refund_entry.
 	Escrow *Escrow `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// A value proof, which is set with the receipt. A buy_item under rules before version 3 has none.
+	// That of a successful atomic transaction proves what each of its operations allocated.
 	AmountsProof []byte `protobuf:"bytes,31,opt,name=amounts_proof,json=amountsProof,proto3" json:"amounts_proof,omitempty"`
 	// What the sponsor, or else the account, paid. It is a parameter of the epoch.
-	Fee           *uint64 `protobuf:"varint,32,opt,name=fee,proto3,oneof" json:"fee,omitempty"`
+	// For an atomic transaction it is the total, of which each operation's payer pays an equal part.
+	Fee *uint64 `protobuf:"varint,32,opt,name=fee,proto3,oneof" json:"fee,omitempty"`
+	// The operations of a transaction whose op is atomic. Each has only account, nonce, operation,
+	// outcome without a receipt, sale, escrow and amounts_proof.
+	Operations    []*Event `protobuf:"bytes,40,rep,name=operations,proto3" json:"operations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +676,13 @@ func (x *Event) GetFee() uint64 {
 	return 0
 }
 
+func (x *Event) GetOperations() []*Event {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
 // Operation has the fields that its op uses, and no others.
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -692,12 +704,16 @@ type Operation struct {
 	DelayMs  *uint64 `protobuf:"varint,21,opt,name=delay_ms,json=delayMs,proto3,oneof" json:"delay_ms,omitempty"`
 	Metadata []byte  `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// The expected creator of a buy_drop.
-	Creator       *uint64 `protobuf:"varint,14,opt,name=creator,proto3,oneof" json:"creator,omitempty"`
-	Cosigner      *uint64 `protobuf:"varint,30,opt,name=cosigner,proto3,oneof" json:"cosigner,omitempty"`
-	EndTimeMs     *uint64 `protobuf:"varint,31,opt,name=end_time_ms,json=endTimeMs,proto3,oneof" json:"end_time_ms,omitempty"`
-	Entry         *uint64 `protobuf:"varint,32,opt,name=entry,proto3,oneof" json:"entry,omitempty"`
-	Seal          []byte  `protobuf:"bytes,33,opt,name=seal,proto3" json:"seal,omitempty"`
-	Reference     string  `protobuf:"bytes,34,opt,name=reference,proto3" json:"reference,omitempty"`
+	Creator   *uint64 `protobuf:"varint,14,opt,name=creator,proto3,oneof" json:"creator,omitempty"`
+	Cosigner  *uint64 `protobuf:"varint,30,opt,name=cosigner,proto3,oneof" json:"cosigner,omitempty"`
+	EndTimeMs *uint64 `protobuf:"varint,31,opt,name=end_time_ms,json=endTimeMs,proto3,oneof" json:"end_time_ms,omitempty"`
+	Entry     *uint64 `protobuf:"varint,32,opt,name=entry,proto3,oneof" json:"entry,omitempty"`
+	Seal      []byte  `protobuf:"bytes,33,opt,name=seal,proto3" json:"seal,omitempty"`
+	Reference string  `protobuf:"bytes,34,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Bit 0 permits sponsoring, and bit N the operation with the number N.
+	Permissions   *uint64 `protobuf:"varint,40,opt,name=permissions,proto3,oneof" json:"permissions,omitempty"`
+	DailyLimit    *uint64 `protobuf:"varint,41,opt,name=daily_limit,json=dailyLimit,proto3,oneof" json:"daily_limit,omitempty"`
+	Threshold     *uint64 `protobuf:"varint,42,opt,name=threshold,proto3,oneof" json:"threshold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +893,27 @@ func (x *Operation) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *Operation) GetPermissions() uint64 {
+	if x != nil && x.Permissions != nil {
+		return *x.Permissions
+	}
+	return 0
+}
+
+func (x *Operation) GetDailyLimit() uint64 {
+	if x != nil && x.DailyLimit != nil {
+		return *x.DailyLimit
+	}
+	return 0
+}
+
+func (x *Operation) GetThreshold() uint64 {
+	if x != nil && x.Threshold != nil {
+		return *x.Threshold
+	}
+	return 0
 }
 
 // The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
@@ -1893,7 +1930,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x05drops\x18\x01 \x03(\x04R\x05drops\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xd8\x03\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\x8a\x04\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12 \n" +
@@ -1907,10 +1944,13 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x04sale\x18\t \x01(\v2\x0f.remint.v1.SaleR\x04sale\x12)\n" +
 	"\x06escrow\x18\x1e \x01(\v2\x11.remint.v1.EscrowR\x06escrow\x12#\n" +
 	"\ramounts_proof\x18\x1f \x01(\fR\famountsProof\x12\x15\n" +
-	"\x03fee\x18  \x01(\x04H\x01R\x03fee\x88\x01\x01B\n" +
+	"\x03fee\x18  \x01(\x04H\x01R\x03fee\x88\x01\x01\x120\n" +
+	"\n" +
+	"operations\x18( \x03(\v2\x10.remint.v1.EventR\n" +
+	"operationsB\n" +
 	"\n" +
 	"\b_sponsorB\x06\n" +
-	"\x04_fee\"\x9b\x06\n" +
+	"\x04_fee\"\xb9\a\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x13\n" +
 	"\x02to\x18\x02 \x01(\x04H\x00R\x02to\x88\x01\x01\x12\x1b\n" +
@@ -1936,7 +1976,11 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\vend_time_ms\x18\x1f \x01(\x04H\rR\tendTimeMs\x88\x01\x01\x12\x19\n" +
 	"\x05entry\x18  \x01(\x04H\x0eR\x05entry\x88\x01\x01\x12\x12\n" +
 	"\x04seal\x18! \x01(\fR\x04seal\x12\x1c\n" +
-	"\treference\x18\" \x01(\tR\treferenceB\x05\n" +
+	"\treference\x18\" \x01(\tR\treference\x12%\n" +
+	"\vpermissions\x18( \x01(\x04H\x0fR\vpermissions\x88\x01\x01\x12$\n" +
+	"\vdaily_limit\x18) \x01(\x04H\x10R\n" +
+	"dailyLimit\x88\x01\x01\x12!\n" +
+	"\tthreshold\x18* \x01(\x04H\x11R\tthreshold\x88\x01\x01B\x05\n" +
 	"\x03_toB\t\n" +
 	"\a_amountB\a\n" +
 	"\x05_dropB\t\n" +
@@ -1953,7 +1997,11 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\b_creatorB\v\n" +
 	"\t_cosignerB\x0e\n" +
 	"\f_end_time_msB\b\n" +
-	"\x06_entry\"\xc9\x01\n" +
+	"\x06_entryB\x0e\n" +
+	"\f_permissionsB\x0e\n" +
+	"\f_daily_limitB\f\n" +
+	"\n" +
+	"_threshold\"\xc9\x01\n" +
 	"\x04Sale\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\x04R\x06seller\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x14\n" +
@@ -2091,39 +2139,40 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	25, // 6: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
 	10, // 7: remint.v1.Event.sale:type_name -> remint.v1.Sale
 	11, // 8: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
-	0,  // 9: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
-	0,  // 10: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
-	8,  // 11: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	0,  // 12: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
-	8,  // 13: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	0,  // 14: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
-	20, // 15: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
-	8,  // 16: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	8,  // 17: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	26, // 18: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 19: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	4,  // 20: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	6,  // 21: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	12, // 22: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
-	14, // 23: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	16, // 24: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	18, // 25: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	21, // 26: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	23, // 27: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	3,  // 28: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	5,  // 29: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	7,  // 30: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	13, // 31: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
-	15, // 32: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	17, // 33: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	19, // 34: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	22, // 35: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	24, // 36: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	8,  // 9: remint.v1.Event.operations:type_name -> remint.v1.Event
+	0,  // 10: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
+	0,  // 11: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
+	8,  // 12: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
+	0,  // 13: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
+	8,  // 14: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	0,  // 15: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	20, // 16: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	8,  // 17: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	8,  // 18: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	26, // 19: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 20: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	4,  // 21: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	6,  // 22: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	12, // 23: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	14, // 24: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	16, // 25: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	18, // 26: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	21, // 27: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	23, // 28: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	3,  // 29: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	5,  // 30: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	7,  // 31: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	13, // 32: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	15, // 33: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	17, // 34: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	19, // 35: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	22, // 36: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	24, // 37: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }

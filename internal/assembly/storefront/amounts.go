@@ -2,8 +2,10 @@ package storefront
 
 import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/cache"
 )
@@ -19,6 +21,9 @@ func (s *service) loadDrop(key state.Key) (gateway.ProvenValue, error) {
 // applyDropTerms completes the events whose amounts follow from their drop.
 func (s *service) applyDropTerms(events []market.Event) error {
 	for offset := range events {
+		if err := s.applyDropTerms(events[offset].Steps); err != nil {
+			return err
+		}
 		key, source := events[offset].LocateAmounts()
 		if source != market.AmountsInDrop {
 			continue
@@ -36,6 +41,9 @@ func (s *service) applyDropTerms(events []market.Event) error {
 
 // proveAmounts returns the value proof of the amounts of event, which is in chunk, or nil if there is none.
 func (s *service) proveAmounts(chunk gateway.ChunkProver, event *market.Event) ([]byte, error) {
+	if event.Steps != nil && event.Outcome.Reason == protocol.CodeNone {
+		return chunk.ProveWrite(contract.MakeAtomicResultKey(event.Index)), nil
+	}
 	switch key, source := event.LocateAmounts(); source {
 	case market.AmountsInDrop:
 		drop, err := s.loadDrop(key)

@@ -78,6 +78,12 @@ func (s *service) convertEvent(chunk *eventChunk, event *market.Event, withProof
 	}
 	update := prover.ProveOutcome(event.Index)
 	message := chunk.makeMessage(event, &update)
+	for index, step := range message.Operations {
+		step.AmountsProof, err = s.proveAmounts(prover, &event.Steps[index])
+		if err != nil {
+			return nil, err
+		}
+	}
 	message.AmountsProof, err = s.proveAmounts(prover, event)
 	return message, err
 }
@@ -87,13 +93,25 @@ func (c *eventChunk) makeMessage(event *market.Event, update *gateway.Update) *r
 	message := &remintv1.Event{
 		Cursor: c.getLocation(event).FormatCursor(), TransactionId: id[:], Transaction: event.Raw, Account: event.Account,
 		Nonce: event.Nonce, Operation: convertOperation(event.Operation), TimeMs: c.timeMs,
-		Fee:     &c.fee,
+		Fee:     new(c.fee * uint64(max(len(event.Steps), 1))),
 		Outcome: gateway.ConvertOutcome(update, market.GetCodeName),
 	}
 	if event.Sponsor != nil {
 		message.Sponsor = &event.Sponsor.Account
 	}
 	message.Sale, message.Escrow = convertAmounts(event)
+	for index := range event.Steps {
+		message.Operations = append(message.Operations, convertStep(&event.Steps[index], update.Height))
+	}
+	return message
+}
+
+func convertStep(step *market.Event, height uint64) *remintv1.Event {
+	message := &remintv1.Event{
+		Account: step.Account, Nonce: step.Nonce, Operation: convertOperation(step.Operation),
+		Outcome: gateway.ConvertOutcome(&gateway.Update{Outcome: step.Outcome, Height: height}, market.GetCodeName),
+	}
+	message.Sale, message.Escrow = convertAmounts(step)
 	return message
 }
 
@@ -104,6 +122,7 @@ func convertOperation(operation market.Operation) *remintv1.Operation {
 		"max_price": &message.MaxPrice, "supply": &message.Supply, "limit": &message.Limit, "royalty_bps": &message.RoyaltyBps,
 		"start_time_ms": &message.StartTimeMs, "creator": &message.Creator, "delay_ms": &message.DelayMs,
 		"cosigner": &message.Cosigner, "end_time_ms": &message.EndTimeMs, "entry": &message.Entry,
+		"permissions": &message.Permissions, "daily_limit": &message.DailyLimit, "threshold": &message.Threshold,
 	}
 	operation.VisitFields(func(name string, value *uint64) { *fields[name] = value })
 	if operation.HasKey() {

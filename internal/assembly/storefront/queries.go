@@ -65,7 +65,7 @@ func (Storefront) DecodeAnswer(
 		answer.Value = &remintv1.Answer_Account{Account: &remintv1.Account{Balance: account.Balance, PublicKey: account.PublicKey[:]}}
 		return answer, err
 	case *remintv1.Query_Keys:
-		keys, err := market.DecodeAccountKeys(value, records[1])
+		keys, err := market.DecodeAccountKeys(value, records[1], 0)
 		answer.Value = &remintv1.Answer_Keys{Keys: convertAccountKeys(keys)}
 		return answer, err
 	case *remintv1.Query_KeyLink:
@@ -121,12 +121,34 @@ func convertRaffle(raffle *market.Raffle) *remintv1.Raffle {
 }
 
 func convertAccountKeys(keys market.AccountKeys) *remintv1.AccountKeys {
-	message := new(remintv1.AccountKeys)
+	message := &remintv1.AccountKeys{Threshold: uint32(keys.Threshold)}
+	for _, limited := range keys.LimitedKeys {
+		converted := &remintv1.LimitedKey{
+			Key: limited.Key.Bytes(), CanSponsor: limited.CanSponsor,
+			DailyLimit: limited.DailyLimit, EndTimeMs: limited.EndTimeMs,
+		}
+		for _, kind := range limited.Kinds {
+			converted.Kinds = append(converted.Kinds, kind.String())
+		}
+		message.LimitedKeys = append(message.LimitedKeys, converted)
+	}
 	for _, key := range keys.Keys {
 		message.Keys = append(message.Keys, key.Bytes())
 	}
 	if recovery := keys.Recovery; recovery != nil {
 		message.Recovery = &remintv1.Recovery{Key: recovery.Key.Bytes(), DelayMs: recovery.DelayMs, DueTimeMs: recovery.DueTimeMs}
+		message.Recovery.Change = convertRecoveryChange(recovery.Change)
+	}
+	return message
+}
+
+func convertRecoveryChange(change *market.RecoveryChange) *remintv1.RecoveryChange {
+	if change == nil {
+		return nil
+	}
+	message := &remintv1.RecoveryChange{DelayMs: change.DelayMs, DueTimeMs: change.DueTimeMs}
+	if change.Key != nil {
+		message.Key = change.Key.Bytes()
 	}
 	return message
 }

@@ -81,6 +81,9 @@ func NewPrivateKey(seed [32]byte) *PrivateKey {
 // Public returns the public key.
 func (k *PrivateKey) Public() PublicKey { return PublicKey(k.key[ed25519.SeedSize:]) }
 
+// SignMessage is Sign with the signature of a signer that can fail. Its error is always nil.
+func (k *PrivateKey) SignMessage(message []byte) (Signature, error) { return k.Sign(message), nil }
+
 // Seed returns the seed from which the key was derived.
 func (k *PrivateKey) Seed() [32]byte { return [32]byte(k.key) }
 

@@ -70,8 +70,10 @@ func (c *authorCredits) chargeBatch(batch *protocol.Batch, fingerprint protocol.
 
 // settleBatch refunds the author of a batch, and returns the codes that count. A copy counts as executed in
 // the batch that brought it first, because any holder of a batch could otherwise take its author's fees by
-// having the same transactions ordered sooner.
-func (c *authorCredits) settleBatch(author int, fingerprint protocol.Hash, outcomes []protocol.Outcome) []protocol.Code {
+// having the same transactions ordered sooner. Padding counts like the atomic transaction that needs it.
+func (c *authorCredits) settleBatch(
+	batch *protocol.Batch, fingerprint protocol.Hash, outcomes []protocol.Outcome,
+) []protocol.Code {
 	codes := make([]protocol.Code, len(outcomes))
 	for index, outcome := range outcomes {
 		codes[index] = outcome.Reason
@@ -89,7 +91,13 @@ func (c *authorCredits) settleBatch(author int, fingerprint protocol.Hash, outco
 		}
 		charged.origins = nil
 	}
-	c.balances[author].Add(c.settledHeight, float64(credit.ComputeRefund(credit.AuthorReward, codes...)))
+	for index, transaction := range batch.Transactions {
+		following := batch.Transactions[index+1 : min(index+transaction.CountOperations(), len(codes))]
+		for offset := range protocol.CountLeadingPadding(following) {
+			codes[index+1+offset] = codes[index]
+		}
+	}
+	c.balances[batch.Header.Author].Add(c.settledHeight, float64(credit.ComputeRefund(credit.AuthorReward, codes...)))
 	return codes
 }
 
@@ -121,7 +129,7 @@ func (h *Holder) SettleBlock(height uint64, effects []protocol.ChunkEffects) {
 	for _, batch := range protocol.JoinBatches(effects) {
 		header := &batch.Header
 		fingerprint := header.ComputeFingerprint()
-		codes := h.credits.settleBatch(header.Author, fingerprint, outcomes[:header.TransactionCount])
+		codes := h.credits.settleBatch(&batch, fingerprint, outcomes[:header.TransactionCount])
 		outcomes = outcomes[header.TransactionCount:]
 		// An executor that catches up on old blocks holds none of their batches.
 		if h.store.has(fingerprint) {

@@ -1,66 +1,154 @@
 package contract
 
 import (
+	"math/bits"
+
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
 
-// CheckAdmission returns the first code other than CodeCongested that skips transaction in a block with
-// timeMs, or CodeNone. get returns the value of a key, empty if absent. It is called at most for the
-// sender's AppendNonceKeys, and for the MakeAccountKey and MakeKeyringKey of the sender and the sponsor.
-func CheckAdmission(get func(state.Key) []byte, transaction *DeclaredTransaction, timeMs uint64, parameters *protocol.Parameters) protocol.Code {
-	if transaction.RequiredRules > max(parameters.RulesVersion, protocol.Rules1) {
-		return protocol.CodeMalformed
-	}
-	if transaction.Code != protocol.CodeNone {
-		return transaction.Code
-	}
-	if timeMs > transaction.ExpiryMs {
-		return protocol.CodeExpired
-	}
-	account, err := DecodeAccount(get(MakeAccountKey(transaction.Account)))
-	if err != nil {
-		return protocol.CodeUnknownAccount
-	}
-	if transaction.Passkey != nil || account.PublicKey != transaction.PublicKey || transaction.Authority != AuthorityOwner {
-		// The chunks of earlier rules have no proof of a keyring.
-		if parameters.RulesVersion < protocol.Rules3 {
-			return protocol.CodeWrongKey
-		}
-		keyring := ReadKeyring(get, transaction.Account)
-		if code := keyring.checkAuthority(transaction.GetSenderKey(), transaction.Authority, timeMs); code != protocol.CodeNone {
-			return code
-		}
-	}
-	switch {
-	case isReplay(get, &transaction.Transaction, parameters.RulesVersion):
-		return protocol.CodeNonceUsed
-	case transaction.Sponsor != nil:
-		return checkSponsor(get, transaction.Sponsor, parameters.Fee)
-	case account.Balance < parameters.Fee:
-		return protocol.CodeCannotPayFee
-	}
-	return protocol.CodeNone
+// Metering says which signers of an admitted transaction have a daily limit. Their fees, and the spending of their
+// successful operations, must be added to their MakeSpendingKey. The sender of a single operation is party 0.
+type Metering struct {
+	Parties [protocol.MaxAtomicParties]bool
+	Sponsor bool
 }
 
-func checkSponsor(get func(state.Key) []byte, sponsor *protocol.Sponsorship, fee uint64) protocol.Code {
-	account, err := DecodeAccount(get(MakeAccountKey(sponsor.Account)))
+// CheckAdmission returns the first code that skips every copy of transaction in a block with timeMs, or CodeNone.
+// get returns the value of a key, empty if absent. It is called at most for the AppendNonceKeys of each party, and
+// for the MakeAccountKey, MakeKeyringKey and MakeSpendingKey of each party and the sponsor.
+func CheckAdmission(
+	get func(state.Key) []byte, transaction *DeclaredTransaction, timeMs uint64, parameters *protocol.Parameters,
+) (code protocol.Code, metering Metering) {
+	check := admissionCheck{get, transaction, timeMs, parameters}
 	switch {
-	case err != nil,
-		account.PublicKey != sponsor.PublicKey && !ReadKeyring(get, sponsor.Account).HasKey(protocol.MakeAccountKey(sponsor.PublicKey)):
-		return protocol.CodeWrongSponsorKey
-	case account.Balance < fee:
-		return protocol.CodeSponsorCannotPay
+	case transaction.RequiredRules > max(parameters.RulesVersion, protocol.Rules1), !transaction.FitsChunk(parameters):
+		return protocol.CodeMalformed, metering
+	case transaction.Code != protocol.CodeNone:
+		return transaction.Code, metering
+	case timeMs > transaction.ExpiryMs:
+		return protocol.CodeExpired, metering
+	case transaction.Atomic != nil:
+		return check.checkParties()
 	}
-	return protocol.CodeNone
+	request := keyRequest{account: transaction.Account, keys: []protocol.AccountKey{transaction.GetSenderKey()}}
+	request.addOperation(&transaction.Declaration)
+	code, metering.Parties[0] = check.checkParty(&request, transaction.Nonce, 1)
+	if code == protocol.CodeNone && transaction.Sponsor != nil {
+		code, metering.Sponsor = check.checkSponsor()
+	}
+	return code, metering
+}
+
+// admissionCheck holds the arguments of CheckAdmission.
+type admissionCheck struct {
+	get         func(state.Key) []byte
+	transaction *DeclaredTransaction
+	timeMs      uint64
+	parameters  *protocol.Parameters
+}
+
+// keyRequest is what keys sign for account.
+type keyRequest struct {
+	account     uint64
+	keys        []protocol.AccountKey
+	authority   Authority
+	permissions uint64
+	// amount is the most that the transaction adds to the spending of a limited key.
+	amount uint64
+}
+
+func (r *keyRequest) addOperation(declaration *Declaration) {
+	r.authority = declaration.Authority
+	r.permissions |= declaration.Permission
+	r.amount = AddSaturating(r.amount, declaration.GetSpending())
+}
+
+func (r *keyRequest) addFees(fee uint64, count int) {
+	for range count {
+		r.amount = AddSaturating(r.amount, fee)
+	}
+}
+
+// checkParty checks the keys, the nonce and the fees of an account that sends operationCount operations.
+func (a *admissionCheck) checkParty(
+	request *keyRequest, nonce uint64, operationCount int,
+) (code protocol.Code, isMetered bool) {
+	account, err := DecodeAccount(a.get(MakeAccountKey(request.account)))
+	if err != nil {
+		return protocol.CodeUnknownAccount, false
+	}
+	sponsor := a.transaction.Sponsor
+	if sponsor == nil {
+		request.addFees(a.parameters.Fee, operationCount)
+	} else if sponsor.Account == request.account && protocol.MakeAccountKey(sponsor.PublicKey) == request.keys[0] {
+		request.addFees(a.parameters.Fee, a.transaction.CountOperations())
+	}
+	code, isMetered = a.checkKeys(&account, request)
+	switch {
+	case code != protocol.CodeNone:
+		return code, false
+	case a.isReplay(request.account, nonce):
+		return protocol.CodeNonceUsed, false
+	case sponsor == nil && !a.coversFees(account.Balance, operationCount):
+		return protocol.CodeCannotPayFee, false
+	}
+	return protocol.CodeNone, isMetered
+}
+
+func (a *admissionCheck) checkSponsor() (code protocol.Code, isMetered bool) {
+	sponsor, operationCount := a.transaction.Sponsor, a.transaction.CountOperations()
+	account, err := DecodeAccount(a.get(MakeAccountKey(sponsor.Account)))
+	if err != nil {
+		return protocol.CodeWrongSponsorKey, false
+	}
+	keys := []protocol.AccountKey{protocol.MakeAccountKey(sponsor.PublicKey)}
+	request := keyRequest{account: sponsor.Account, keys: keys, permissions: PermissionSponsor}
+	request.addFees(a.parameters.Fee, operationCount)
+	code, isMetered = a.checkKeys(&account, &request)
+	switch {
+	case code == protocol.CodeOverKeyLimit:
+		return protocol.CodeSponsorOverLimit, false
+	case code != protocol.CodeNone:
+		return protocol.CodeWrongSponsorKey, false
+	case !a.coversFees(account.Balance, operationCount):
+		return protocol.CodeSponsorCannotPay, false
+	}
+	return protocol.CodeNone, isMetered
+}
+
+func (a *admissionCheck) coversFees(balance uint64, operationCount int) bool {
+	overflow, total := bits.Mul64(a.parameters.Fee, uint64(operationCount))
+	return overflow == 0 && total <= balance
+}
+
+// checkKeys reads no keyring for the primary key, which an account with a threshold does not have.
+func (a *admissionCheck) checkKeys(account *Account, request *keyRequest) (code protocol.Code, isMetered bool) {
+	primaryKey := protocol.MakeAccountKey(account.PublicKey)
+	if len(request.keys) == 1 && request.keys[0] == primaryKey && request.authority == AuthorityOwner {
+		return protocol.CodeNone, false
+	}
+	// The chunks of earlier rules have no proof of a keyring.
+	if a.parameters.RulesVersion < protocol.Rules3 {
+		return protocol.CodeWrongKey, false
+	}
+	keyring := ReadKeyring(a.get, request.account)
+	if request.authority != AuthorityOwner {
+		return keyring.checkRecoveryKey(request, a.timeMs), false
+	}
+	limitedKey := keyring.FindLimitedKey(request.keys[0])
+	if limitedKey != nil && len(request.keys) == 1 {
+		return limitedKey.checkRequest(a.get, request, a.timeMs), limitedKey.DailyLimit != NoDailyLimit
+	}
+	return keyring.checkOwnerKeys(primaryKey, request.keys), false
 }
 
 // isReplay reads no bucket under protocol.Rules1, whose chunks have no proof of one.
-func isReplay(get func(state.Key) []byte, transaction *protocol.Transaction, rules protocol.RulesVersion) bool {
-	if rules < protocol.Rules2 {
-		return IsNonceUsed(get(MakeNonceKey(transaction.Account, transaction.Nonce)), transaction.Nonce)
+func (a *admissionCheck) isReplay(account, nonce uint64) bool {
+	if a.parameters.RulesVersion < protocol.Rules2 {
+		return IsNonceUsed(a.get(MakeNonceKey(account, nonce)), nonce)
 	}
-	return LookUpNonce(get, transaction.Account, transaction.Nonce).IsUsed
+	return LookUpNonce(a.get, account, nonce).IsUsed
 }
 
 // AdmissionKeyCount is the number of keys that AppendAdmissionKeys appends without a sponsor and a passkey.

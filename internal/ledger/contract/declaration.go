@@ -18,7 +18,8 @@ const (
 	AccessAllocate
 	// AccessRead allows Read, Exists, IsLongerThan and HasPrefix.
 	AccessRead
-	// AccessWrite allows the calls of AccessRead, Write, Amend, WriteAllocated, WriteHeight and StoreTime.
+	// AccessWrite allows the calls of AccessRead, Write, Amend, WriteAllocated, WriteHeight, StoreTime and
+	// StoreTrailingTime.
 	AccessWrite
 )
 
@@ -38,6 +39,10 @@ type Declaration struct {
 	RequiredRules protocol.RulesVersion
 	// MaxPayment bounds what the operation takes from its sender, apart from the fee.
 	MaxPayment uint64
+	// MaxIssuance bounds the funds that the operation creates.
+	MaxIssuance uint64
+	// Permission holds the bits that a LimitedKey needs to sign the operation.
+	Permission uint64
 	inputs     [MaxInputs]Input
 	inputCount uint8
 	// Authority selects the keys that may sign the operation.
@@ -45,7 +50,13 @@ type Declaration struct {
 	// IsCostly is set if the run may take much longer than the work that its fee pays for. A chunk executes at
 	// most CongestionLimit such operations, whether they succeed or fail.
 	IsCostly bool
+	// ChangesKeys is set if the operation concerns its sender's keys. Neither it nor one with IsCostly may share a
+	// transaction with another operation.
+	ChangesKeys bool
 }
+
+// GetSpending returns what a success counts towards the DailyLimit of a LimitedKey.
+func (d *Declaration) GetSpending() uint64 { return AddSaturating(d.MaxPayment, d.MaxIssuance) }
 
 // AddInput declares key. A run passes no undeclared key to its Host, except to Increase.
 func (d *Declaration) AddInput(key state.Key, access Access) {

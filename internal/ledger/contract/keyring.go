@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// MaxKeyringKeys bounds Keyring.Keys.
+// MaxKeyringKeys bounds Keyring.Keys, and separately Keyring.LimitedKeys.
 const MaxKeyringKeys = 8
 
 // NoPrimaryKey is the Account.PublicKey of an account whose keys are all in its Keyring. It is not a curve
@@ -38,6 +39,35 @@ type Keyring struct {
 	RecoveryKey     protocol.AccountKey
 	// RecoveryStartMs is the block time at which the pending recovery started, or 0.
 	RecoveryStartMs uint64
+
+	// The remaining fields are encoded only if one of them is set, so that older clients read every other keyring.
+
+	// Threshold is the number of Keys that must sign, or 0 if one suffices. An account with one has NoPrimaryKey.
+	Threshold   int
+	LimitedKeys []LimitedKey
+	// RecoveryChange stays in the record after it is due, so every reader calls ApplyDueChange.
+	RecoveryChange *RecoveryChange
+}
+
+// RecoveryChange replaces the recovery key, or removes it if DelayMs is 0, once that key's delay has passed.
+type RecoveryChange struct {
+	DelayMs uint64
+	Key     protocol.AccountKey
+	// RequestTimeMs is the last 8 bytes of the encoded Keyring, which Host.StoreTrailingTime sets.
+	RequestTimeMs uint64
+}
+
+// Code implements wire.Coder.
+func (r *RecoveryChange) Code(c *wire.Codec) {
+	wire.Uint(c, &r.DelayMs)
+	if r.DelayMs > 0 {
+		r.Key.Code(c)
+	}
+	requestTime := EncodeCounter(r.RequestTimeMs)
+	c.Fixed(requestTime)
+	if c.IsDecoding() {
+		r.RequestTimeMs = binary.BigEndian.Uint64(requestTime)
+	}
 }
 
 func (k *Keyring) codeKeys(c *wire.Codec) {
@@ -45,6 +75,19 @@ func (k *Keyring) codeKeys(c *wire.Codec) {
 	if wire.Uint(c, &k.RecoveryDelayMs); k.RecoveryDelayMs > 0 {
 		k.RecoveryKey.Code(c)
 	}
+	if !k.isExtended() && !c.HasInput() {
+		return
+	}
+	wire.Uint(c, &k.Threshold)
+	wire.List(c, &k.LimitedKeys, MaxKeyringKeys)
+	wire.Optional(c, &k.RecoveryChange)
+	if !k.isExtended() {
+		c.Reject("a keyring encodes an empty extension")
+	}
+}
+
+func (k *Keyring) isExtended() bool {
+	return k.Threshold > 0 || len(k.LimitedKeys) > 0 || k.RecoveryChange != nil
 }
 
 // Encode returns the state value of k.
@@ -78,16 +121,50 @@ func (k Keyring) HasRecoveryKey(key protocol.AccountKey) bool {
 	return k.RecoveryDelayMs > 0 && k.RecoveryKey == key
 }
 
-// checkAuthority returns the skip code of an operation that requires authority and is signed by key, or CodeNone.
-func (k Keyring) checkAuthority(key protocol.AccountKey, authority Authority, timeMs uint64) protocol.Code {
+// FindLimitedKey returns the element of k.LimitedKeys with key, or nil.
+func (k Keyring) FindLimitedKey(key protocol.AccountKey) *LimitedKey {
+	for index := range k.LimitedKeys {
+		if k.LimitedKeys[index].Key == key {
+			return &k.LimitedKeys[index]
+		}
+	}
+	return nil
+}
+
+// checkOwnerKeys returns CodeNone if the distinct keys all have full authority, and reach the threshold.
+func (k Keyring) checkOwnerKeys(primaryKey protocol.AccountKey, keys []protocol.AccountKey) protocol.Code {
+	for _, key := range keys {
+		if key != primaryKey && !k.HasKey(key) {
+			return protocol.CodeWrongKey
+		}
+	}
+	if len(keys) < k.Threshold {
+		return protocol.CodeTooFewSignatures
+	}
+	return protocol.CodeNone
+}
+
+// ApplyDueChange returns k after its RecoveryChange, if hasTimeReached is true of the end of that change's delay.
+func (k Keyring) ApplyDueChange(hasTimeReached func(timeMs uint64) bool) Keyring {
+	change := k.RecoveryChange
+	if change != nil && hasTimeReached(change.RequestTimeMs+k.RecoveryDelayMs) {
+		k.RecoveryKey, k.RecoveryDelayMs = change.Key, change.DelayMs
+		k.RecoveryStartMs, k.RecoveryChange = 0, nil
+	}
+	return k
+}
+
+// checkRecoveryKey returns the skip code of a request that needs the recovery key, or CodeNone.
+func (k Keyring) checkRecoveryKey(request *keyRequest, timeMs uint64) protocol.Code {
+	k = k.ApplyDueChange(func(dueTimeMs uint64) bool { return timeMs >= dueTimeMs })
 	isPending := k.RecoveryStartMs > 0
 	isDue := isPending && timeMs >= k.RecoveryStartMs && timeMs-k.RecoveryStartMs >= k.RecoveryDelayMs
 	switch {
-	case authority == AuthorityOwner && !k.HasKey(key), authority != AuthorityOwner && !k.HasRecoveryKey(key):
+	case len(request.keys) > 1 || !k.HasRecoveryKey(request.keys[0]):
 		return protocol.CodeWrongKey
-	case authority == AuthorityStartRecovery && isPending:
+	case request.authority == AuthorityStartRecovery && isPending:
 		return protocol.CodeRecoveryPending
-	case authority == AuthorityFinishRecovery && !isDue:
+	case request.authority == AuthorityFinishRecovery && !isDue:
 		return protocol.CodeRecoveryNotDue
 	}
 	return protocol.CodeNone

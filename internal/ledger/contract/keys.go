@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
 )
 
 // The ledger's tables and its fields in them. The numbers are part of the format.
@@ -11,12 +12,14 @@ const (
 	TableGlobal  = 0
 	TableAccount = 1
 
-	fieldFeePool = 0
+	fieldFeePool      = 0
+	fieldAtomicResult = 5
 
 	fieldAccount     = 0
 	fieldNonces      = 1
 	fieldNonceBucket = 3
 	FieldKeyring     = 4
+	fieldSpending    = 5
 )
 
 // MakeKey returns a state key. An application may use every table and field that this package does not.
@@ -41,6 +44,12 @@ func MakeAccountKey(account uint64) state.Key { return MakeKey(TableAccount, acc
 
 // MakeKeyringKey returns the key of a Keyring.
 func MakeKeyringKey(account uint64) state.Key { return MakeKey(TableAccount, account, FieldKeyring, 0) }
+
+// MakeSpendingKey returns the state key of what the LimitedKey key of account has spent on one day. Keys of one
+// account whose first 8 bytes are equal share it, which only makes their limits stricter.
+func MakeSpendingKey(account uint64, key protocol.AccountKey) state.Key {
+	return MakeKey(TableAccount, account, fieldSpending, binary.BigEndian.Uint64(key[1:]))
+}
 
 // MakeNonceKey returns the key of the permanent word that may hold nonce of account.
 func MakeNonceKey(account, nonce uint64) state.Key {

@@ -51,6 +51,8 @@ type Host interface {
 	// StoreTime sets the counter of key to the block's time in milliseconds, or to 1 if that is 0. The run
 	// must not access key afterwards.
 	StoreTime(key state.Key)
+	// StoreTrailingTime is StoreTime for the last 8 bytes of the value of key.
+	StoreTrailingTime(key state.Key)
 	// WriteHeight replaces the value of key by a counter with the block's height, which the contract does not learn.
 	WriteHeight(key state.Key)
 }

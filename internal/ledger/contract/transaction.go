@@ -6,7 +6,14 @@ import "github.com/remint/remint/internal/protocol"
 type DeclaredTransaction struct {
 	protocol.CheckedTransaction
 	Declaration
+	// Steps is nil unless the transaction is atomic. Declaration then has no operation.
+	Steps []DeclaredStep
+	// ChainLength is that of the longest sequence of Steps in which each may write an input of the next.
+	ChainLength int
 }
+
+// CountOperations returns the number of fees that t pays.
+func (t *DeclaredTransaction) CountOperations() int { return max(len(t.Steps), 1) }
 
 // DeclareTransaction returns checked with the declaration of its operation.
 func DeclareTransaction(application Declarer, checked protocol.CheckedTransaction) *DeclaredTransaction {
@@ -15,18 +22,26 @@ func DeclareTransaction(application Declarer, checked protocol.CheckedTransactio
 	return t
 }
 
-// ParseRaw replaces t with the decoding of raw. It checks no signature, and allocates only for a sponsor or a passkey.
+// ParseRaw replaces t with the decoding of raw. It checks no signature, and allocates nothing for the
+// formats 1 and 2.
 func (t *DeclaredTransaction) ParseRaw(application Declarer, chainID protocol.ChainID, raw protocol.RawTransaction) {
 	t.CheckedTransaction = protocol.ParseTransaction(chainID, raw)
 	t.declareOperation(application)
 }
 
 func (t *DeclaredTransaction) declareOperation(application Declarer) {
-	t.Declaration = Declaration{RequiredRules: t.GetEnvelopeRules()}
+	t.Declaration, t.Steps, t.ChainLength = Declaration{RequiredRules: t.GetEnvelopeRules()}, nil, 0
 	t.AddInput(MakeAccountKey(t.Account), AccessDeferred)
-	if t.Code == protocol.CodeMalformed || !application.DeclareOperation(&t.Transaction, &t.Declaration) {
+	if t.Code == protocol.CodeMalformed || !t.declarePayload(application) {
 		*t = DeclaredTransaction{CheckedTransaction: protocol.CheckedTransaction{ID: t.ID, Code: protocol.CodeMalformed}}
 	}
+}
+
+func (t *DeclaredTransaction) declarePayload(application Declarer) (isWellFormed bool) {
+	if t.Atomic != nil {
+		return t.declareSteps(application)
+	}
+	return application.DeclareOperation(&t.Transaction, &t.Declaration)
 }
 
 // CheckTransactions parses transactions and verifies their signatures as one batch.

@@ -51,7 +51,7 @@ func GetMinBatchCost() int { return max(minBatchCost/int(modelScale), 1) }
 
 // GetTransactionCost returns the cost of transaction.
 func GetTransactionCost(transaction protocol.RawTransaction) int {
-	return max((len(transaction)+bytesPerUnit-1)/bytesPerUnit, 1)
+	return max((len(transaction)+bytesPerUnit-1)/bytesPerUnit, transaction.CountOperations())
 }
 
 // GetBatchCost returns the cost of the batch with header. It is at most the larger of GetMinBatchCost and

@@ -183,7 +183,7 @@ func (b *blockExecution) makeTasks(requests []request) (result passResult) {
 
 func (r *request) makeTask() task {
 	tx := r.transaction
-	return task{id: tx.ID, raw: tx.raw, needsCheck: !tx.isChecked, needsRun: r.needsRun, inputs: r.inputs}
+	return task{id: tx.getTaskID(), raw: tx.raw, needsCheck: !tx.isChecked, needsRun: r.needsRun, inputs: r.inputs}
 }
 
 func (b *blockExecution) applyBlock() (output *Output) {

@@ -15,9 +15,11 @@ type chunkExecution struct {
 	trim         protocol.Trim
 	wholeBatches []protocol.Batch
 	transactions []transactionState
-	loader       slotLoader
-	outcomes     []protocol.Outcome
-	digests      []protocol.Hash
+	// stepCount is the total of the atomic ones among transactions.
+	stepCount int
+	loader    slotLoader
+	outcomes  []protocol.Outcome
+	digests   []protocol.Hash
 	// accesses is the result of workingSet.closeChunk.
 	accesses []protocol.Write
 }
@@ -44,11 +46,16 @@ func (e *chunkExecution) reset(application Application, chainID protocol.ChainID
 // parseTransactions replaces the transactions of e, in their memory, with the unchecked ones of encodings.
 func (e *chunkExecution) parseTransactions(application Application, chainID protocol.ChainID, encodings []protocol.RawTransaction) {
 	clear(e.transactions)
+	e.stepCount = 0
 	e.transactions = slices.Grow(e.transactions[:0], len(encodings))[:len(encodings)]
 	for index, raw := range encodings {
 		tx := &e.transactions[index]
 		tx.ParseRaw(application, chainID, raw)
 		tx.raw, tx.isChecked = raw, tx.Code == protocol.CodeMalformed
+		if tx.Atomic != nil {
+			tx.parseSteps()
+			e.stepCount += len(tx.steps)
+		}
 	}
 }
 

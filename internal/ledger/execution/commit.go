@@ -20,12 +20,16 @@ func (t *transition) commitPrefix() bool {
 		}
 		outcome := protocol.Outcome{Reason: t.admitTransaction(next)}
 		if outcome.Reason == protocol.CodeNone {
-			var run *contractRun
-			if run, outcome = t.applyValidRun(next); run == nil {
+			var isComplete bool
+			if tx.steps == nil {
+				outcome, isComplete = t.commitOperation(next)
+			} else {
+				outcome, isComplete = t.commitSteps(next)
+			}
+			if !isComplete {
 				t.rollBack(0)
 				return false
 			}
-			chunk.digests = append(chunk.digests, run.digest)
 		} else if tx.requestedRunCount > 0 && tx.copyCount == 1 {
 			t.lookahead.wastedRunCount++
 		}
@@ -40,6 +44,15 @@ func (t *transition) commitPrefix() bool {
 	return true
 }
 
+// commitOperation applies the valid run of an admitted operation, if there is one, and adds its digest to the chunk.
+func (t *transition) commitOperation(at position) (outcome protocol.Outcome, hasRun bool) {
+	run, outcome := t.applyValidRun(at)
+	if run != nil {
+		t.chunks[at.chunk].digests = append(t.chunks[at.chunk].digests, run.digest)
+	}
+	return outcome, run != nil
+}
+
 // payOperators commits the result of contract.PayOperators. It is idempotent.
 func (t *transition) payOperators() {
 	getValue := func(key state.Key) []byte { return t.access(t.getSlot(key)).value }
@@ -49,18 +62,40 @@ func (t *transition) payOperators() {
 
 // admitTransaction returns the code that skips the transaction, or charges its nonce and fee.
 func (t *transition) admitTransaction(at position) protocol.Code {
-	tx, fee := at.transaction, t.parameters.Fee
+	tx := at.transaction
 	getValue := func(key state.Key) []byte { return t.access(t.getAdmissionSlot(tx, key)).value }
 	mark := len(t.journal)
-	if code := contract.CheckAdmission(getValue, &tx.DeclaredTransaction, t.timeMs, t.parameters); code != protocol.CodeNone {
+	code, metering := contract.CheckAdmission(getValue, &tx.DeclaredTransaction, t.timeMs, t.parameters)
+	if code != protocol.CodeNone {
 		return code
 	}
-	if tx.dependencies = t.measureDependencies(at, t.journal[mark:]); int(tx.dependencies.all) >= t.parameters.CongestionLimit {
+	if tx.steps == nil {
+		tx.dependencies = t.measureDependencies(at, t.journal[mark:])
+	} else {
+		code = t.chunks[at.chunk].checkPosition(int(at.index), len(tx.steps), t.parameters.ChunkTransactions)
+		if code != protocol.CodeNone {
+			return code
+		}
+		tx.dependencies = t.measureAtomicDependencies(at, t.journal[mark:])
+	}
+	if int(tx.dependencies.all) >= t.parameters.CongestionLimit {
 		return protocol.CodeCongested
 	}
 	if tx.IsCostly && !t.reserveCostlyRun(at.chunk) {
 		return protocol.CodeCongested
 	}
+	if tx.steps == nil {
+		t.chargeOperation(tx, metering.Parties[0], metering.Sponsor)
+	} else {
+		t.chargeSteps(tx, metering)
+	}
+	return protocol.CodeNone
+}
+
+// chargeOperation consumes the nonce of an admitted operation and takes its fee.
+func (t *transition) chargeOperation(tx *transactionState, isSenderMetered, isSponsorMetered bool) {
+	fee := t.parameters.Fee
+	getValue := func(key state.Key) []byte { return t.access(t.getAdmissionSlot(tx, key)).value }
 	setValue := func(key state.Key, value []byte) {
 		t.access(t.getAdmissionSlot(tx, key)).value = t.arena.copyValue(value)
 	}
@@ -68,7 +103,20 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 	payer, feePool := t.access(tx.payer), t.access(t.feePool)
 	payer.value = t.arena.replaceCounter(payer.value, contract.GetCounter(payer.value)-fee)
 	feePool.value = t.arena.replaceCounter(feePool.value, contract.GetCounter(feePool.value)+fee)
-	return protocol.CodeNone
+	tx.isMetered = isSenderMetered
+	if isSponsorMetered {
+		t.recordSpending(tx.Sponsor.Account, protocol.MakeAccountKey(tx.Sponsor.PublicKey), fee)
+	} else if isSenderMetered && tx.Sponsor == nil {
+		t.recordSpending(tx.Account, tx.GetSenderKey(), fee)
+	}
+}
+
+// recordSpending counts amount towards the daily limit of key. No run observes the total and it has no depth, so the
+// transactions of a limited key run in parallel.
+func (t *transition) recordSpending(account uint64, key protocol.AccountKey, amount uint64) {
+	spending := t.access(t.getSlot(contract.MakeSpendingKey(account, key)))
+	buffer := t.arena.reserveBytes(2 * contract.CounterBytes)
+	spending.value = contract.AppendSpending(buffer, spending.value, amount, t.timeMs)
 }
 
 // applyValidRun applies the run of the admitted transaction whose answers match the current values.
@@ -89,6 +137,8 @@ func (t *transition) applyValidRun(at position) (*contractRun, protocol.Outcome)
 					t.access(written).unchangedCount++
 				}
 			}
+		} else if tx.isMetered {
+			t.recordSpending(tx.Account, tx.GetSenderKey(), tx.GetSpending())
 		}
 		return run, protocol.Outcome{Reason: run.code, Allocated: allocated}
 	}

@@ -81,7 +81,8 @@ func (t *transition) recordDepth(at position, call *hostCall, target *slot) {
 		if call.kind == callWrite {
 			depth.record++
 		}
-	case call.kind == callWrite || call.kind == callSetPublicKey || call.kind == callWriteAllocated || call.kind == callStoreTime || call.kind == callWriteHeight:
+	case call.kind == callWrite || call.kind == callSetPublicKey || call.kind == callWriteAllocated,
+		call.kind == callStoreTime || call.kind == callStoreTrailingTime || call.kind == callWriteHeight:
 		depth.record = dependencies.all + 1
 	case call.kind == callAmend:
 		depth.record = max(depth.record, dependencies.sender+1)

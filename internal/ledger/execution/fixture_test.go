@@ -179,20 +179,11 @@ func (s *scenario) newReference(t reporter) *reference {
 
 // checkOutput executes next and compares the outcomes, work digest and end root of each chunk.
 func (r *reference) checkOutput(t reporter, next testBlock, output *execution.Output) {
-	transactions, height := protocol.ListTransactions(next.batches), next.block.Header.Height
+	ranges, height := r.committee.SplitChunks(next.block, nil), next.block.Header.Height
 	r.ledger.Committee, r.ledger.Height, r.ledger.TimeMs = r.committee, height, next.block.Header.TimeMs
-	for index, chunkRange := range r.committee.SplitChunks(next.block, nil) {
+	for index, batches := range protocol.DistributeBatches(ranges, next.batches) {
 		before := maps.Clone(r.ledger.Values)
-		r.ledger.StartChunk()
-		var outcomes []protocol.Outcome
-		var digests []protocol.Hash
-		for _, transaction := range contract.CheckTransactions(r.getApplication(), r.committee.ChainID, transactions[:chunkRange.CountTransactions()]) {
-			outcome, digest := r.ledger.ExecuteTransaction(&transaction)
-			if outcomes = append(outcomes, outcome); outcome.Reason.Status() != protocol.StatusSkipped {
-				digests = append(digests, digest)
-			}
-		}
-		transactions = transactions[len(outcomes):]
+		outcomes, digests := r.ledger.ExecuteChunk(r.committee.ChainID, ranges[index].Trim, batches)
 		for key, value := range r.ledger.Values {
 			if !bytes.Equal(value, before[key]) {
 				r.trie.Update([]state.Entry{{Key: key, Leaf: state.Leaf{Value: value, Height: height}}})

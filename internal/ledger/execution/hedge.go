@@ -34,9 +34,8 @@ func (s *stallCounter) recordStall(chunk int32, congestionLimit int) {
 	}
 }
 
-// planHedge returns inputs that the transaction at positionIndex may get and for which it has no valid run.
-func (t *transition) planHedge(positionIndex int) (inputs inputValues, found bool) {
-	tx := t.positions[positionIndex].transaction
+// planHedge returns inputs that tx, an operation at positionIndex, may get and for which it has no valid run.
+func (t *transition) planHedge(tx *transactionState, positionIndex int) (inputs inputValues, found bool) {
 	if tx.Code != protocol.CodeNone || tx.IsCostly || tx.hedgeCount == maxHedgeCount {
 		return inputs, false
 	}
@@ -46,7 +45,7 @@ func (t *transition) planHedge(positionIndex int) (inputs inputValues, found boo
 		if index == len(declared) {
 			return !slices.ContainsFunc(tx.runs, func(run *contractRun) bool { return run.isValidFor(declared, &inputs, t.timeMs) })
 		}
-		return slices.ContainsFunc(t.listPossibleValues(positionIndex, index, declared[index].Access), func(value []byte) bool {
+		return slices.ContainsFunc(t.listPossibleValues(tx, positionIndex, index), func(value []byte) bool {
 			inputs[index] = value
 			return searchFrom(index + 1)
 		})
@@ -58,20 +57,23 @@ func (t *transition) planHedge(positionIndex int) (inputs inputValues, found boo
 }
 
 // listPossibleValues returns values that give each answer which the input with index may give.
-func (t *transition) listPossibleValues(positionIndex, index int, access contract.Access) [][]byte {
+func (t *transition) listPossibleValues(tx *transactionState, positionIndex, index int) [][]byte {
+	access := tx.GetInputs()[index].Access
 	if index == 0 || access == contract.AccessIncrement || access == contract.AccessAllocate {
 		// The first leaves room for the increments of a run, so that a counter without a limit costs no hedge.
 		return [][]byte{contract.EncodeCounter(math.MaxUint64 - contract.MaxHostCalls), contract.EncodeCounter(0)}
 	}
-	input := t.positions[positionIndex].transaction.inputs[index]
+	input := tx.inputs[index]
 	values := [][]byte{input.value, input.old.Value}
 	for _, earlier := range t.positions[max(t.committedCount, positionIndex-t.parameters.ChunkTransactions):positionIndex] {
-		if !slices.Contains(earlier.transaction.inputs[:], input) {
-			continue
-		}
-		for _, run := range earlier.transaction.runs {
-			if write := run.findWrite(&input.key); write != nil && len(values) < maxHedgeCount {
-				values = append(values, write.value)
+		for operation := range earlier.transaction.visitOperations {
+			if !slices.Contains(operation.inputs[:], input) {
+				continue
+			}
+			for _, run := range operation.runs {
+				if write := run.findWrite(&input.key); write != nil && len(values) < maxHedgeCount {
+					values = append(values, write.value)
+				}
 			}
 		}
 	}

@@ -64,47 +64,92 @@ func (r *request) countBlocked() (count int) {
 // progress. No value changes.
 func (t *transition) planRequests(horizon int, strategy strategy) []request {
 	t.lookahead.planID++
-	isHedging := strategy.allowsHedging && t.lookahead.refutedPlanCount >= hedgeThreshold
-	isRefuted := false
-	var requests []request
+	p := plan{
+		strategy: strategy, hedgeEnd: t.lookahead.stalls.hedgeEnd,
+		assumesFunds: strategy.allowsHedging && t.lookahead.refutedPlanCount >= hedgeThreshold,
+	}
 	positions := t.positions[t.committedCount:min(t.committedCount+horizon, len(t.positions))]
 	t.journal = slices.Grow(t.journal, typicalAccessCount*len(positions))
-	stalls := &t.lookahead.stalls
-	hedgeEnd := stalls.hedgeEnd
 	for index, at := range positions {
-		tx := at.transaction
-		next := request{transaction: tx}
-		forecast := t.forecastTransaction(at, strategy)
-		switch {
-		case tx.isInFlight:
-		case forecast == forecastUnresolved:
-			next.needsRun, next.inputs = true, tx.getInputs()
-			if isRefuted = isRefuted || tx.wasRefused; index == 0 {
-				stalls.recordStall(at.chunk, t.parameters.CongestionLimit)
-			}
-		case forecast == forecastRefused:
-			tx.wasRefused = true
-			if isHedging && !tx.isHedged {
-				next.needsRun, next.inputs, tx.isHedged = true, tx.getInputs(), true
-				next.inputs[0] = t.arena.replaceCounter(next.inputs[0], math.MaxUint64)
-			}
-		}
-		if strategy.allowsHedging && at.chunk < hedgeEnd && !tx.isInFlight && !next.needsRun {
-			next.inputs, next.needsRun = t.planHedge(t.committedCount + index)
-		}
-		if !tx.isInFlight && (next.needsRun || !tx.isChecked) {
-			requests = append(requests, next)
-			t.recordRequest(next)
-		}
-		if forecast == forecastUnresolved {
-			t.assumeAllocation(tx)
+		code := t.admitTransaction(at)
+		if at.transaction.steps == nil {
+			t.planOperation(&p, index, at, code)
+		} else {
+			t.planSteps(&p, index, at, code)
 		}
 	}
-	if isRefuted {
+	if p.isRefuted {
 		t.lookahead.refutedPlanCount++
 	}
 	t.rollBack(0)
-	return requests
+	return p.requests
+}
+
+// plan is the state of one call of planRequests.
+type plan struct {
+	strategy
+	hedgeEnd                           int32
+	assumesFunds, isRefuted, isStalled bool
+	requests                           []request
+}
+
+// planOperation adds the request of an operation whose transaction has index in p and the admission code. It reports
+// whether the operation will probably fail.
+func (t *transition) planOperation(p *plan, index int, at position, code protocol.Code) (fails bool) {
+	tx, forecast := at.transaction, forecastSettled
+	if code == protocol.CodeNone {
+		forecast, fails = t.forecastOperation(at, p.strategy)
+	} else if code.IsConditional() {
+		forecast = forecastRefused
+	}
+	next := request{transaction: tx}
+	switch {
+	case tx.isInFlight:
+	case forecast == forecastUnresolved:
+		next.needsRun, next.inputs = true, tx.getInputs()
+		p.isRefuted = p.isRefuted || tx.wasRefused
+		if index == 0 && !p.isStalled {
+			p.isStalled = true
+			t.lookahead.stalls.recordStall(at.chunk, t.parameters.CongestionLimit)
+		}
+	case forecast == forecastRefused:
+		tx.wasRefused = true
+		if p.assumesFunds && !tx.isHedged {
+			next.needsRun, next.inputs, tx.isHedged = true, tx.getInputs(), true
+			next.inputs[0] = t.arena.replaceCounter(next.inputs[0], math.MaxUint64)
+		}
+	}
+	if p.allowsHedging && at.chunk < p.hedgeEnd && !tx.isInFlight && !next.needsRun {
+		next.inputs, next.needsRun = t.planHedge(tx, t.committedCount+index)
+	}
+	t.addRequest(p, next)
+	if forecast == forecastUnresolved {
+		t.assumeAllocation(tx)
+	}
+	return fails
+}
+
+// planSteps is planOperation for an atomic transaction, whose steps run only after its signature check.
+func (t *transition) planSteps(p *plan, index int, at position, code protocol.Code) {
+	tx, mark, fails := at.transaction, len(t.journal), false
+	t.addRequest(p, request{transaction: tx})
+	if !tx.isChecked || code != protocol.CodeNone && !code.IsConditional() {
+		return
+	}
+	for step := range tx.visitOperations {
+		fails = t.planOperation(p, index, position{transaction: step, chunk: at.chunk}, code) || fails
+	}
+	if fails {
+		t.revertValues(mark)
+	}
+}
+
+// addRequest adds next to p, unless it asks for nothing or its transaction has a request in flight.
+func (t *transition) addRequest(p *plan, next request) {
+	if !next.transaction.isInFlight && (next.needsRun || !next.transaction.isChecked) {
+		p.requests = append(p.requests, next)
+		t.recordRequest(next)
+	}
 }
 
 // forecast is the predicted outcome of a transaction.
@@ -120,27 +165,22 @@ const (
 	forecastUnresolved
 )
 
-// forecastTransaction applies what is known about the transaction to the working set.
-func (t *transition) forecastTransaction(at position, strategy strategy) forecast {
+// forecastOperation applies what is known about an admitted operation to the working set.
+func (t *transition) forecastOperation(at position, strategy strategy) (_ forecast, fails bool) {
 	tx := at.transaction
-	if code := t.admitTransaction(at); code.IsConditional() {
-		return forecastRefused
-	} else if code != protocol.CodeNone {
-		return forecastSettled
-	}
 	result := forecastSettled
 	if !t.waitForWriters(tx, contract.AccessRead, strategy) && !t.waitForWriters(tx, contract.AccessWrite, strategy) {
 		if run, _ := t.applyValidRun(at); run != nil && run.lacksFunds() {
-			return forecastRefused
+			return forecastRefused, true
 		} else if run != nil {
-			return forecastSettled
+			return forecastSettled, run.code != protocol.CodeNone
 		}
 		result = forecastUnresolved
 	}
 	for written := range tx.selectInputs(contract.AccessWrite) {
 		t.getConflict(written).writerCount++
 	}
-	return result
+	return result, false
 }
 
 // waitForWriters reports whether one of the inputs of tx with access blocks it.

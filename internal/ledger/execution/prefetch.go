@@ -25,6 +25,9 @@ func prefetchTransactions(config *Config, transactions []transactionState) {
 		if tx.Code != protocol.CodeNone {
 			continue
 		}
+		if tx.steps != nil {
+			prefetchTransactions(config, tx.steps)
+		}
 		keys = contract.AppendAdmissionKeys(keys, &tx.Transaction)
 		for _, input := range tx.GetInputs()[1:] {
 			if input.Access == contract.AccessDeferred || input.Access == contract.AccessIncrement {

@@ -107,6 +107,10 @@ func (r *recorder) WriteAllocated(key state.Key) {
 
 func (r *recorder) StoreTime(key state.Key) { r.recordCall(hostCall{kind: callStoreTime, key: key}) }
 
+func (r *recorder) StoreTrailingTime(key state.Key) {
+	r.recordCall(hostCall{kind: callStoreTrailingTime, key: key})
+}
+
 func (r *recorder) WriteHeight(key state.Key) {
 	r.recordCall(hostCall{kind: callWriteHeight, key: key})
 }

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
@@ -30,6 +31,7 @@ const (
 	callStoreTime
 	callWriteHeight
 	callSetPublicKey
+	callStoreTrailingTime
 )
 
 // hostCall is one call of the contract to its host.
@@ -46,7 +48,7 @@ type hostCall struct {
 // Code implements wire.Coder.
 func (h *hostCall) Code(c *wire.Codec) {
 	wire.Uint(c, &h.kind)
-	if h.kind > callSetPublicKey {
+	if h.kind > callStoreTrailingTime {
 		c.Reject("unknown host call %d", h.kind)
 	}
 	c.Bool(&h.answer)
@@ -82,6 +84,8 @@ func (h *hostCall) evaluate(value []byte, timeMs uint64, values *arena) (answer 
 		return true, value
 	case callStoreTime:
 		return true, values.replaceCounter(value, max(timeMs, 1))
+	case callStoreTrailingTime:
+		return true, slices.Concat(value[:max(len(value)-contract.CounterBytes, 0)], contract.EncodeCounter(max(timeMs, 1)))
 	case callSetPublicKey:
 		return true, values.joinValue(counter, h.value)
 	case callSubtract:

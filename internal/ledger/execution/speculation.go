@@ -133,8 +133,8 @@ func (t *transition) makeSpeculations() []*speculation {
 			task: task{id: tx.ID, raw: tx.raw, needsCheck: true}, copyCount: 1, byteCount: speculationOverheadBytes + len(tx.raw),
 			deadlineMs: min(tx.ExpiryMs, t.timeMs+uint64(maxSpeculationAge.Milliseconds())),
 		}
-		// Only the chunk of a costly transaction decides whether its run is needed.
-		if !tx.IsCostly && t.admitTransaction(at) == protocol.CodeNone {
+		// Only the chunk of a costly or an atomic transaction decides whether its run is needed.
+		if !tx.IsCostly && tx.steps == nil && t.admitTransaction(at) == protocol.CodeNone {
 			next.task.needsRun, next.task.inputs = true, tx.getInputs()
 			for index, input := range tx.GetInputs() {
 				next.dependencies[index].Input = input

@@ -26,6 +26,8 @@ type transactionState struct {
 	// isChecked is set once Code covers the signature. Only a checked transaction has runs.
 	isChecked bool
 	runs      []*contractRun
+	// steps has the runs of an atomic transaction. Each has isStep and no position of its own.
+	steps []transactionState
 	// speculation, if not nil, saves the speculator a lookup of ID.
 	speculation *speculation
 
@@ -40,8 +42,9 @@ type transactionState struct {
 	// transactions with its allocator all succeed.
 	allocated      *slot
 	allocationRank int32
-	// dependencies is that of the latest admission.
-	dependencies dependencyDepth
+	// dependencies and isMetered, which is set if the sender's key has a daily limit, are those of the latest admission.
+	dependencies      dependencyDepth
+	isMetered, isStep bool
 
 	// The remaining fields are the lookahead's.
 	isInFlight, wasRefused, isHedged bool
@@ -51,7 +54,8 @@ type transactionState struct {
 // position is one ordered copy of a transaction.
 type position struct {
 	transaction *transactionState
-	chunk       int32
+	// index is that of the copy in its chunk.
+	chunk, index int32
 }
 
 // transition is the state transition function of consecutive chunks of one block. It performs no
@@ -87,7 +91,7 @@ func newTransition(application Application, committee *protocol.Committee, heigh
 func (t *transition) reset(application Application, committee *protocol.Committee, height, timeMs uint64, chunks []*chunkExecution, source leafSource) {
 	count := 0
 	for _, chunk := range chunks {
-		count += len(chunk.transactions)
+		count += len(chunk.transactions) + chunk.stepCount
 	}
 	if clear(t.transactions); t.transactions == nil {
 		t.transactions = make(map[protocol.Hash]*transactionState, count)
@@ -102,7 +106,8 @@ func (t *transition) reset(application Application, committee *protocol.Committe
 	parallel.ForEach(len(chunks), func(index int) { t.loadInputs(chunks[index]) })
 	for chunkIndex, chunk := range chunks {
 		for index := range chunk.transactions {
-			t.positions = append(t.positions, position{t.addTransaction(&chunk.transactions[index]), int32(chunkIndex)})
+			first := t.addTransaction(&chunk.transactions[index])
+			t.positions = append(t.positions, position{first, int32(chunkIndex), int32(index)})
 		}
 	}
 	if len(chunks) > 1 {
@@ -121,6 +126,9 @@ func (t *transition) addTransaction(tx *transactionState) *transactionState {
 		return first
 	}
 	t.transactions[tx.ID], tx.copyCount = tx, 1
+	for index := range tx.steps {
+		t.transactions[tx.steps[index].getTaskID()] = &tx.steps[index]
+	}
 	if tx.allocator != nil {
 		tx.allocationRank = tx.allocator.allocationCount
 		tx.allocator.allocationCount++
@@ -138,26 +146,33 @@ func (t *transition) loadInputs(chunk *chunkExecution) {
 		if tx.Code != protocol.CodeNone {
 			continue
 		}
-		tx.nonceWord = loader.declareSlot(&t.table, contract.MakeNonceKey(tx.Account, tx.Nonce))
-		if t.parameters.RulesVersion >= protocol.Rules2 {
-			tx.nonceBucket = loader.declareSlot(&t.table, contract.MakeNonceBucketKey(tx.Account, tx.Nonce, 0))
-		}
-		for inputIndex, input := range tx.GetInputs() {
-			if tx.inputs[inputIndex] = loader.declareSlot(&t.table, input.Key); input.Access == contract.AccessAllocate {
-				tx.allocator = tx.inputs[inputIndex]
-			}
-		}
-		if tx.payer = tx.inputs[0]; tx.Sponsor != nil {
-			tx.payer = loader.declareSlot(&t.table, contract.MakeAccountKey(tx.Sponsor.Account))
-		}
-		if tx.Passkey != nil {
-			tx.keyring = loader.declareSlot(&t.table, contract.MakeKeyringKey(tx.Account))
+		t.declareSlots(loader, tx)
+		for stepIndex := range tx.steps {
+			t.declareSlots(loader, &tx.steps[stepIndex])
 		}
 		if len(loader.unloaded) >= loadGroupSize {
 			loader.loadSlots(t.source)
 		}
 	}
 	loader.loadSlots(t.source)
+}
+
+func (t *transition) declareSlots(loader *slotLoader, tx *transactionState) {
+	tx.nonceWord = loader.declareSlot(&t.table, contract.MakeNonceKey(tx.Account, tx.Nonce))
+	if t.parameters.RulesVersion >= protocol.Rules2 {
+		tx.nonceBucket = loader.declareSlot(&t.table, contract.MakeNonceBucketKey(tx.Account, tx.Nonce, 0))
+	}
+	for inputIndex, input := range tx.GetInputs() {
+		if tx.inputs[inputIndex] = loader.declareSlot(&t.table, input.Key); input.Access == contract.AccessAllocate {
+			tx.allocator = tx.inputs[inputIndex]
+		}
+	}
+	if tx.payer = tx.inputs[0]; tx.Sponsor != nil {
+		tx.payer = loader.declareSlot(&t.table, contract.MakeAccountKey(tx.Sponsor.Account))
+	}
+	if tx.Passkey != nil {
+		tx.keyring = loader.declareSlot(&t.table, contract.MakeKeyringKey(tx.Account))
+	}
 }
 
 // loadAllocations loads the slots that chunk will probably allocate, which commitPrefix would

@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/replica"
@@ -33,10 +34,7 @@ func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
 		event := &w.events[offset]
 		location.Index = event.Index
 		w.addPosting(transactionPostings, sealed.Checked[chunkIndex].TransactionIDs[event.Index][:], location)
-		w.addHistory(event.Account, location)
-		if counterparty := event.GetCounterparty(); counterparty != event.Account {
-			w.addHistory(counterparty, location)
-		}
+		w.addHistories(event, location)
 	}
 	location.Index = 0
 	w.addUnchangedSponsors(effects.Writes, location)
@@ -57,8 +55,17 @@ func (w *postingWriter) addUnchangedSponsors(writes []protocol.Write, location p
 	}
 }
 
-func (w *postingWriter) addHistory(account uint64, location protocol.Location) {
-	w.addPosting(historyPostings, binary.BigEndian.AppendUint64(w.accountKey[:0], account), location)
+// addHistories adds event once to the history of each of its senders and counterparties.
+func (w *postingWriter) addHistories(event *market.Event, location protocol.Location) {
+	accounts := make([]uint64, 0, 2)
+	for operation := range event.VisitOperations {
+		for _, account := range [...]uint64{operation.Account, operation.GetCounterparty()} {
+			if !slices.Contains(accounts, account) {
+				accounts = append(accounts, account)
+				w.addPosting(historyPostings, binary.BigEndian.AppendUint64(w.accountKey[:0], account), location)
+			}
+		}
+	}
 }
 
 // addOldBlock adds the postings and rows of sealed. The lists need no old block.

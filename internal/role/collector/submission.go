@@ -79,10 +79,12 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 // A copy costs nothing.
 func (c *Collector) acceptPrefix(s *submission, transactions []protocol.RawTransaction) (count int) {
 	available, total := c.credits.getAvailable(s.gateway), 0
-	for _, transaction := range transactions[:min(len(transactions), c.committee.Parameters.ChunkTransactions)] {
+	freeCount := c.committee.Parameters.ChunkTransactions
+	for _, transaction := range transactions[:min(len(transactions), freeCount)] {
 		if !s.isHome || !c.copies.linkCopy(s, transaction) {
 			cost := credit.GetTransactionCost(transaction)
-			if max(total+cost, credit.GetMinBatchCost()) > available {
+			freeCount -= transaction.CountOperations()
+			if freeCount < 0 || max(total+cost, credit.GetMinBatchCost()) > available {
 				break
 			}
 			if s.transactions, total = append(s.transactions, transaction), total+cost; s.isHome {
@@ -95,7 +97,7 @@ func (c *Collector) acceptPrefix(s *submission, transactions []protocol.RawTrans
 	return count
 }
 
-// selectValid runs off the loop.
+// selectValid returns the valid transactions with their padding. It runs off the loop.
 func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protocol.RawTransaction {
 	parts := slices.Collect(slices.Chunk(transactions, checkPartSize))
 	validParts := make([][]protocol.RawTransaction, len(parts))
@@ -108,7 +110,11 @@ func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protoc
 	})
 	valid := slices.Concat(validParts...)
 	c.metrics.invalidTransactions.Add(float64(len(transactions) - len(valid)))
-	return valid
+	padded := make([]protocol.RawTransaction, 0, len(valid))
+	for _, transaction := range valid {
+		padded = protocol.AppendWithPadding(padded, transaction)
+	}
+	return padded
 }
 
 // resolveSubmission sends the answers that awaited only s, whose batch is now certified or abandoned, or which needs

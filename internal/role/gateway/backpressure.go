@@ -16,10 +16,17 @@ func (g *Gateway) applyBackpressure() {
 // capacity of the pipeline, so it keeps its slot only to bound the memory of many.
 func holdsSlot(waiterIndex int) bool { return waiterIndex == 0 || waiterIndex > maxFreeCopies }
 
+// releaseSlots calls release for each admission slot of w, which has one per operation.
+func (w waiter) releaseSlots(release func(client string)) {
+	for range w.operationCount {
+		release(w.submission.client)
+	}
+}
+
 // addCopy adds w to the waiters of p.
 func (g *Gateway) addCopy(p *pendingTransaction, w waiter) {
 	if !holdsSlot(len(p.waiters)) {
-		g.limiter.Cancel(w.submission.client)
+		w.releaseSlots(g.limiter.Cancel)
 	}
 	p.waiters = append(p.waiters, w)
 }
@@ -28,9 +35,9 @@ func (g *Gateway) addCopy(p *pendingTransaction, w waiter) {
 func (g *Gateway) releaseSlots(p *pendingTransaction, isSealed bool) {
 	for index, w := range p.waiters {
 		if index == 0 && isSealed {
-			g.limiter.Complete(w.submission.client)
+			w.releaseSlots(g.limiter.Complete)
 		} else if holdsSlot(index) {
-			g.limiter.Cancel(w.submission.client)
+			w.releaseSlots(g.limiter.Cancel)
 		}
 	}
 }

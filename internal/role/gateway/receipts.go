@@ -67,7 +67,7 @@ func (g *Gateway) collectMatches(sealed *replica.Sealed, matches [][]match, isSk
 			}
 			switch p := g.pending[checked.TransactionIDs[index]]; {
 			case p == nil:
-			case outcome.Reason == protocol.CodeCongested:
+			case outcome.Reason.IsCausedByPosition():
 				g.retryCongested(p)
 			default:
 				p.attempt.Finish()

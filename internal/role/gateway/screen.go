@@ -56,7 +56,8 @@ func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verd
 		get := func(key state.Key) []byte { return trie.Get(key).Value }
 		for index := range checked {
 			transaction, v := &checked[index], &verdicts[index]
-			v.id, v.height, v.code = transaction.ID, height, contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &g.latest.Load().Parameters)
+			v.id, v.height = transaction.ID, height
+			v.code, _ = contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &g.latest.Load().Parameters)
 			v.account, v.payer, v.expiresSoon = transaction.Account, transaction.GetPayer(), transaction.ExpiryMs < seal.Header.TimeMs+minLifetimeMs
 			// An executed transaction may since have expired or lost its key, and those codes come first.
 			v.isNonceUsed = v.code != protocol.CodeNone && transaction.Code == protocol.CodeNone &&
@@ -79,7 +80,7 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 		submissions[partIndex] = s
 		g.metrics.screenTimer.Observe(now.Sub(s.arrivedAt))
 		for offset, raw := range part.transactions {
-			v, w := &verdicts[offset], waiter{s, part.firstIndex + offset}
+			v, w := &verdicts[offset], waiter{s, part.firstIndex + offset, raw.CountOperations()}
 			p := g.pending[v.id]
 			if v.code != protocol.CodeNone {
 				chargeBudget(s.limits.unpaid, now)
@@ -89,11 +90,11 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 			}
 			switch {
 			case v.answer != nil:
-				g.limiter.Cancel(s.client)
+				w.releaseSlots(g.limiter.Cancel)
 				g.addUpdate(w, *v.answer)
 			case p != nil:
 				g.addCopy(p, w)
-			case !v.isDoubtful() || g.admitDoubtful(v, s.limits, now):
+			case !v.isDoubtful() || g.admitDoubtful(v, w.operationCount, s.limits, now):
 				p = &pendingTransaction{id: v.id, waiters: []waiter{w}, wasExecutable: v.code == protocol.CodeNone}
 				g.pending[v.id] = p
 				g.credits.attachSigners(p, v.account, v.payer)
@@ -101,7 +102,7 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 					attempts = append(attempts, attempt)
 				}
 			default:
-				g.limiter.Cancel(s.client)
+				w.releaseSlots(g.limiter.Cancel)
 				g.addUpdate(w, v.makeRefusal())
 			}
 		}
@@ -121,12 +122,12 @@ func (v *verdict) isDoubtful() bool { return v.code != protocol.CodeNone || v.ex
 
 // admitDoubtful charges a doubtful transaction to the common credit, and a conditional one also to the address
 // with limits. It charges the address in overload too, so that the prefilter then answers it without signature checks.
-func (g *Gateway) admitDoubtful(v *verdict, limits *clientLimits, now time.Time) bool {
+func (g *Gateway) admitDoubtful(v *verdict, cost int, limits *clientLimits, now time.Time) bool {
 	if !v.isConditional() {
-		return v.code == protocol.CodeNone && g.credits.spendCommon(false)
+		return v.code == protocol.CodeNone && g.credits.spendCommon(cost, false)
 	}
 	hasPriority := limits.takePriorityToken()
-	return (hasPriority || limits.conditional.AllowN(now, 1)) && g.limiter.CountQueued() == 0 && g.credits.spendCommon(hasPriority)
+	return (hasPriority || limits.conditional.AllowN(now, 1)) && g.limiter.CountQueued() == 0 && g.credits.spendCommon(cost, hasPriority)
 }
 
 // makeRefusal returns the answer to a transaction that is not ordered.

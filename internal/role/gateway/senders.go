@@ -49,22 +49,23 @@ func newSenderCredits(committee *protocol.Committee) *senderCredits {
 	return &senderCredits{senders: map[uint64]*sender{}, commonDebtLimit: min(loan/2, maxCommonDebt)}
 }
 
-// spendCommon reports whether the common balance has paid for one transaction. Only a transaction with
+// spendCommon reports whether the common balance has paid cost. Only a transaction with
 // hasPriority may use the second half of the debt limit.
-func (c *senderCredits) spendCommon(hasPriority bool) bool {
+func (c *senderCredits) spendCommon(cost int, hasPriority bool) bool {
 	debtLimit := c.commonDebtLimit
 	if !hasPriority {
 		debtLimit /= 2
 	}
-	return c.common.Spend(c.height, 1, debtLimit)
+	return c.common.Spend(c.height, cost, debtLimit)
 }
 
 // spendOwn reports whether the signers of p have paid for it.
 func (c *senderCredits) spendOwn(p *pendingTransaction) bool {
 	p.usesOwnCredit = p.getLimits().skips.CanSpend(c.height, 0, addressDebtLimit) &&
-		(p.sponsor == nil || p.sponsor.balance.CanSpend(c.height, 1, senderDebtLimit)) && p.sender.balance.Spend(c.height, 1, senderDebtLimit)
+		(p.sponsor == nil || p.sponsor.balance.CanSpend(c.height, p.getCost(), senderDebtLimit)) &&
+		p.sender.balance.Spend(c.height, p.getCost(), senderDebtLimit)
 	if p.usesOwnCredit && p.sponsor != nil {
-		p.sponsor.balance.Add(c.height, -1)
+		c.addCredit(&p.sponsor.balance, p, -1)
 	}
 	return p.usesOwnCredit
 }
@@ -103,7 +104,7 @@ func (c *senderCredits) detachSender(s *sender) {
 func (c *senderCredits) spendOrWait(p *pendingTransaction) bool {
 	s := p.sender
 	if len(s.waiting) == 0 {
-		if c.spendOwn(p) || c.spendCommon(true) {
+		if c.spendOwn(p) || c.spendCommon(p.getCost(), true) {
 			return true
 		}
 		c.rotation = append(c.rotation, s)
@@ -114,17 +115,22 @@ func (c *senderCredits) spendOrWait(p *pendingTransaction) bool {
 	return false
 }
 
+// addCredit adds amount to balance for each operation of p.
+func (c *senderCredits) addCredit(balance *credit.Balance, p *pendingTransaction, amount int) {
+	balance.Add(c.height, float64(amount*p.getCost()))
+}
+
 // recordOutcome refunds the fee of p, or charges its skip to its address and to the signer that caused it.
 func (c *senderCredits) recordOutcome(p *pendingTransaction, code protocol.Code) {
 	if code.Status() != protocol.StatusSkipped {
 		c.refundFee(p)
-		p.getLimits().skips.Add(c.height, 1)
+		c.addCredit(&p.getLimits().skips, p, 1)
 	} else if p.usesOwnCredit {
-		p.getLimits().skips.Add(c.height, -1)
+		c.addCredit(&p.getLimits().skips, p, -1)
 		if p.sponsor != nil && code.IsCausedBySponsor() {
-			p.sender.balance.Add(c.height, 1)
+			c.addCredit(&p.sender.balance, p, 1)
 		} else if p.sponsor != nil {
-			p.sponsor.balance.Add(c.height, 1)
+			c.addCredit(&p.sponsor.balance, p, 1)
 		}
 	}
 }
@@ -133,15 +139,15 @@ func (c *senderCredits) recordOutcome(p *pendingTransaction, code protocol.Code)
 func (c *senderCredits) refundFee(p *pendingTransaction) {
 	switch {
 	case p.sponsor == nil:
-		p.sender.balance.Add(c.height, senderReward)
-		c.common.Add(c.height, commonReward)
+		c.addCredit(&p.sender.balance, p, senderReward)
+		c.addCredit(&c.common, p, commonReward)
 	case p.usesOwnCredit:
-		p.sender.balance.Add(c.height, senderReward)
-		p.sponsor.balance.Add(c.height, senderReward)
+		c.addCredit(&p.sender.balance, p, senderReward)
+		c.addCredit(&p.sponsor.balance, p, senderReward)
 	default:
-		p.sender.balance.Add(c.height, senderReward/2)
-		p.sponsor.balance.Add(c.height, senderReward/2)
-		c.common.Add(c.height, commonReward)
+		c.addCredit(&p.sender.balance, p, senderReward/2)
+		c.addCredit(&p.sponsor.balance, p, senderReward/2)
+		c.addCredit(&c.common, p, commonReward)
 	}
 }
 
@@ -152,7 +158,7 @@ func (c *senderCredits) takeFunded() (attempts []*routing.Transaction) {
 		s := c.rotation[0]
 		c.rotation = c.rotation[1:]
 		if p := s.waiting[0]; p.isWaiting && p.attempt.ShouldRetry() {
-			if !c.spendOwn(p) && !c.spendCommon(true) {
+			if !c.spendOwn(p) && !c.spendCommon(p.getCost(), true) {
 				unfunded = append(unfunded, s)
 				continue
 			}

@@ -61,8 +61,8 @@ type admittedPart struct {
 // waiter is one admitted copy of a transaction. It keeps its admission slot even if the client
 // leaves, so that disconnecting does not bypass the limit.
 type waiter struct {
-	submission *submission
-	index      int
+	submission            *submission
+	index, operationCount int
 }
 
 // pendingTransaction is a screened transaction without an answer.
@@ -84,6 +84,9 @@ type pendingTransaction struct {
 // getLimits returns the limits of the address that submitted p first.
 func (p *pendingTransaction) getLimits() *clientLimits { return p.waiters[0].submission.limits }
 
+// getCost returns the credit that p needs.
+func (p *pendingTransaction) getCost() int { return p.waiters[0].operationCount }
+
 // Submit orders transactions for client, the address among which overload is shared fairly. deliver
 // receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
 // must not block or call Submit. cancel stops the deliveries and retries, and is called on the loop.
@@ -98,6 +101,7 @@ func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, 
 	default:
 		g.limiter.Submit(s.arrivedAt, admission.Request{
 			Client: client, Count: len(transactions),
+			GetWeight: func(index int) int { return transactions[index].CountOperations() },
 			Admit: func(start, end int) {
 				g.screenQueue.addPart(admittedPart{submission: s, firstIndex: start, transactions: transactions[start:end]})
 			},

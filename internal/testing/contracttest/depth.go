@@ -51,8 +51,11 @@ func (l *Ledger) measureDepth(transaction *contract.DeclaredTransaction, admissi
 	for _, key := range admissionKeys {
 		depth = max(depth, l.getRecordDepth(key)+1)
 	}
-	charges := map[uint64][]uint64{transaction.Account: {transaction.MaxPayment}}
-	charges[transaction.GetPayer()] = append(charges[transaction.GetPayer()], l.Parameters.Fee)
+	charges := map[uint64][]uint64{}
+	for _, step := range listSteps(transaction) {
+		charges[step.Account] = append(charges[step.Account], step.MaxPayment)
+		charges[step.GetPayer()] = append(charges[step.GetPayer()], l.Parameters.Fee)
+	}
 	for account, amounts := range charges {
 		key := contract.MakeAccountKey(account)
 		_, increaseDepth, required := l.summarizeEffects(effectIncrease, key)
@@ -64,8 +67,13 @@ func (l *Ledger) measureDepth(transaction *contract.DeclaredTransaction, admissi
 		}
 	}
 	senderDepth = depth
-	for _, input := range transaction.GetInputs() {
-		depth = max(depth, l.getRecordDepth(input.Key)+1)
+	for _, step := range listSteps(transaction) {
+		for _, input := range step.GetInputs() {
+			depth = max(depth, l.getRecordDepth(input.Key)+1)
+		}
+	}
+	if transaction.Atomic != nil {
+		return depth + transaction.ChainLength - 1, depth + transaction.ChainLength - 1
 	}
 	return depth, senderDepth
 }

@@ -4,6 +4,7 @@ package contracttest
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
 )
 
 // Ledger executes one transaction at a time.
@@ -52,36 +54,125 @@ func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
 	maps.Copy(l.Changes, changes)
 }
 
-// ExecuteTransaction applies transaction. The digest is zero if the transaction is skipped.
+// ExecuteTransaction applies transaction as one at the start of a batch, with its padding. The digest is that of
+// its first operation, or zero if it is skipped.
 func (l *Ledger) ExecuteTransaction(transaction *contract.DeclaredTransaction) (protocol.Outcome, protocol.Hash) {
-	h := &host{ledger: l, sender: contract.MakeAccountKey(transaction.Account), changes: map[state.Key][]byte{}}
+	outcome, digests := l.executeCopy(transaction, 0, protocol.CodeNone)
+	return outcome, append(digests, protocol.Hash{})[0]
+}
+
+// ExecuteChunk starts a chunk and applies the transactions that trim leaves of the whole batches. It returns their
+// outcomes, and the digests of the executed operations.
+func (l *Ledger) ExecuteChunk(
+	chainID protocol.ChainID, trim protocol.Trim, batches []protocol.Batch,
+) (outcomes []protocol.Outcome, digests []protocol.Hash) {
+	l.StartChunk()
+	var paddingCounts []int
+	for _, batch := range batches {
+		for index := range batch.Transactions {
+			paddingCounts = append(paddingCounts, protocol.CountLeadingPadding(batch.Transactions[index+1:]))
+		}
+	}
+	encodings := protocol.ListTransactions(trim.CutBatches(batches))
+	endIndex := l.Parameters.ChunkTransactions + protocol.CountLeadingPadding(batches[0].Transactions[trim.Leading:])
+	for index, transaction := range contract.CheckTransactions(l.application, chainID, encodings) {
+		positionCode := protocol.CodeNone
+		if paddingCounts[int(trim.Leading)+index]+1 < len(transaction.Steps) {
+			positionCode = protocol.CodeMissingPadding
+		} else if index+len(transaction.Steps) > endIndex {
+			positionCode = protocol.CodeCongested
+		}
+		outcome, added := l.executeCopy(&transaction, index, positionCode)
+		outcomes, digests = append(outcomes, outcome), append(digests, added...)
+	}
+	return outcomes, digests
+}
+
+// listSteps returns the steps of an atomic transaction, or else transaction as the only one.
+func listSteps(transaction *contract.DeclaredTransaction) []contract.DeclaredStep {
+	if transaction.Steps == nil {
+		return []contract.DeclaredStep{{DeclaredTransaction: *transaction}}
+	}
+	return transaction.Steps
+}
+
+// executeCopy applies transaction at index of its chunk. positionCode is the code with which that position skips it.
+func (l *Ledger) executeCopy(
+	transaction *contract.DeclaredTransaction, index int, positionCode protocol.Code,
+) (protocol.Outcome, []protocol.Hash) {
+	h := &host{ledger: l, changes: map[state.Key][]byte{}}
 	var admissionKeys []state.Key
 	readForAdmission := func(key state.Key) []byte {
 		admissionKeys = append(admissionKeys, key)
 		return h.Read(key)
 	}
-	if code := contract.CheckAdmission(readForAdmission, transaction, l.TimeMs, &l.Parameters); code != protocol.CodeNone {
-		return protocol.Outcome{Reason: code}, protocol.Hash{}
+	code, metering := contract.CheckAdmission(readForAdmission, transaction, l.TimeMs, &l.Parameters)
+	if cmp.Or(code, positionCode) != protocol.CodeNone {
+		return protocol.Outcome{Reason: cmp.Or(code, positionCode)}, nil
 	}
-	if h.depth, h.senderDepth = l.measureDepth(transaction, admissionKeys); h.depth > l.Parameters.CongestionLimit {
-		return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
+	h.depth, h.senderDepth = l.measureDepth(transaction, admissionKeys)
+	if h.depth > l.Parameters.CongestionLimit {
+		return protocol.Outcome{Reason: protocol.CodeCongested}, nil
 	}
 	if transaction.IsCostly {
-		if l.costlyCount++; l.costlyCount > l.Parameters.CongestionLimit {
-			return protocol.Outcome{Reason: protocol.CodeCongested}, protocol.Hash{}
+		l.costlyCount++
+		if l.costlyCount > l.Parameters.CongestionLimit {
+			return protocol.Outcome{Reason: protocol.CodeCongested}, nil
 		}
 	}
-	contract.UseNonce(h.Read, func(key state.Key, value []byte) { h.changes[key] = value }, nil, &transaction.Transaction, l.TimeMs)
-	h.Subtract(contract.MakeAccountKey(transaction.GetPayer()), l.Parameters.Fee)
-	h.Increase(contract.MakeFeePoolKey(), l.Parameters.Fee)
-	l.applyChanges(h.changes)
-	code, digest := contract.Run(l.application, h, &transaction.CheckedTransaction, contract.MakeEnvironment(l.Committee, &l.Parameters))
-	if code != protocol.CodeNone {
-		return protocol.Outcome{Reason: code}, digest
+	for _, step := range listSteps(transaction) {
+		h.chargeStep(&step, metering)
 	}
 	l.applyChanges(h.changes)
-	l.effects = append(l.effects, h.effects...)
-	return protocol.Outcome{Allocated: h.allocated}, digest
+	outcome, digests := h.runSteps(transaction, index, metering)
+	if outcome.Reason == protocol.CodeNone {
+		l.applyChanges(h.changes)
+		l.effects = append(l.effects, h.effects...)
+	}
+	return outcome, digests
+}
+
+func (h *host) chargeStep(step *contract.DeclaredStep, metering contract.Metering) {
+	fee, setValue := h.ledger.Parameters.Fee, func(key state.Key, value []byte) { h.changes[key] = value }
+	contract.UseNonce(h.Read, setValue, nil, &step.Transaction, h.ledger.TimeMs)
+	h.Subtract(contract.MakeAccountKey(step.GetPayer()), fee)
+	h.Increase(contract.MakeFeePoolKey(), fee)
+	if metering.Sponsor {
+		h.addSpending(step.Sponsor.Account, protocol.MakeAccountKey(step.Sponsor.PublicKey), fee)
+	}
+	if step.Sponsor == nil && metering.Parties[step.PartyIndex] {
+		h.addSpending(step.Account, step.GetSenderKey(), fee)
+	}
+}
+
+func (h *host) addSpending(account uint64, signer protocol.AccountKey, amount uint64) {
+	key := contract.MakeSpendingKey(account, signer)
+	h.changes[key] = contract.AppendSpending(nil, h.Read(key), amount, h.ledger.TimeMs)
+}
+
+// runSteps runs every operation of transaction, which has index in its chunk.
+func (h *host) runSteps(
+	transaction *contract.DeclaredTransaction, index int, metering contract.Metering,
+) (outcome protocol.Outcome, digests []protocol.Hash) {
+	l, result := h.ledger, contract.AtomicResult{TransactionID: transaction.ID}
+	environment := contract.MakeEnvironment(l.Committee, &l.Parameters)
+	for stepIndex, step := range listSteps(transaction) {
+		h.sender, h.allocated = contract.MakeAccountKey(step.Account), 0
+		previous := maps.Clone(h.changes)
+		code, digest := contract.Run(l.application, h, &step.CheckedTransaction, environment)
+		digests, result.Allocated = append(digests, digest), append(result.Allocated, h.allocated)
+		if code != protocol.CodeNone {
+			h.changes, outcome = previous, cmp.Or(outcome, protocol.Outcome{Reason: code, Allocated: uint64(stepIndex)})
+		} else if metering.Parties[step.PartyIndex] {
+			h.addSpending(step.Account, step.GetSenderKey(), step.GetSpending())
+		}
+	}
+	if transaction.Atomic != nil {
+		h.changes[contract.MakeAtomicResultKey(index)] = wire.Encode(&result)
+	} else if outcome.Reason == protocol.CodeNone {
+		outcome.Allocated = h.allocated
+	}
+	return outcome, digests
 }
 
 // host is the contract.Host of one transaction. It buffers its changes.
@@ -184,6 +275,12 @@ func (h *host) WriteAllocated(key state.Key) { h.Write(key, contract.EncodeCount
 func (h *host) StoreTime(key state.Key) {
 	h.setCounter(key, max(h.ledger.TimeMs, 1))
 	h.Write(key, h.Read(key))
+}
+
+func (h *host) StoreTrailingTime(key state.Key) {
+	value := slices.Clone(h.Read(key))
+	copy(value[len(value)-contract.CounterBytes:], contract.EncodeCounter(max(h.ledger.TimeMs, 1)))
+	h.Write(key, value)
 }
 
 func (h *host) WriteHeight(key state.Key) { h.Write(key, contract.EncodeCounter(h.ledger.Height)) }

@@ -54,7 +54,8 @@ func NewGenerator(seed uint64, chainID protocol.ChainID, ledger *contracttest.Le
 	return g
 }
 
-// GenerateChunk returns count transactions, and their outcomes as one chunk with timeMs.
+// GenerateChunk returns count transactions, and their outcomes as one chunk with timeMs. From protocol.Rules4 on,
+// half of them are atomic, and lack their padding.
 func (g *Generator) GenerateChunk(timeMs uint64, count int) (transactions []protocol.RawTransaction, outcomes []protocol.Outcome) {
 	g.ledger.TimeMs = timeMs
 	g.ledger.StartChunk()
@@ -67,6 +68,9 @@ func (g *Generator) GenerateChunk(timeMs uint64, count int) (transactions []prot
 }
 
 func (g *Generator) generateTransaction() protocol.RawTransaction {
+	if g.ledger.Parameters.RulesVersion >= protocol.Rules4 && g.random.IntN(2) == 0 {
+		return g.generateAtomic()
+	}
 	g.nonce++
 	operation := market.Operation{
 		Kind: drawElement(g.random, kinds), To: g.drawAccount(), Amount: g.random.Uint64N(4), DelayMs: 100 * g.random.Uint64N(3),
@@ -79,14 +83,29 @@ func (g *Generator) generateTransaction() protocol.RawTransaction {
 	}
 	transaction.Payload = operation.Encode()
 	transaction.SetSenderKey(signer)
-	sponsor := g.drawAccount()
-	if key := g.privateKeys[g.drawSigner(sponsor, false)]; key != nil && g.random.IntN(3) > 0 {
-		transaction.SignAsSponsor(sponsor, key)
-	}
+	g.drawSponsor(&transaction)
 	if signer.IsPasskey() {
 		return transaction.SignWithPasskey(g.authenticators[signer])
 	}
 	return transaction.Sign(g.privateKeys[signer])
+}
+
+func (g *Generator) drawSponsor(transaction *protocol.Transaction) {
+	sponsor := g.drawAccount()
+	key := g.privateKeys[g.drawSigner(sponsor, false)]
+	if key != nil && g.random.IntN(3) > 0 {
+		transaction.SignAsSponsor(sponsor, key)
+	}
+}
+
+// readKeys returns no keys for an account that does not exist.
+func (g *Generator) readKeys(account uint64) market.AccountKeys {
+	keyring := g.ledger.Values[contract.MakeKeyringKey(account)]
+	keys, err := market.DecodeAccountKeys(g.ledger.Values[contract.MakeAccountKey(account)], keyring, g.ledger.TimeMs)
+	if err != nil {
+		return market.AccountKeys{}
+	}
+	return keys
 }
 
 // drawAccount favors the lowest IDs, and may return the next unused one.
@@ -104,11 +123,14 @@ func (g *Generator) drawArgument() protocol.AccountKey {
 
 // drawSigner returns a key that g can sign with, usually one of account.
 func (g *Generator) drawSigner(account uint64, isRecovery bool) protocol.AccountKey {
-	keys, err := market.DecodeAccountKeys(g.ledger.Values[contract.MakeAccountKey(account)], g.ledger.Values[contract.MakeKeyringKey(account)])
+	keys := g.readKeys(account)
+	for _, limited := range keys.LimitedKeys {
+		keys.Keys = append(keys.Keys, limited.Key)
+	}
 	if isRecovery && keys.Recovery != nil {
 		keys.Keys = []protocol.AccountKey{keys.Recovery.Key}
 	}
-	if err == nil && len(keys.Keys) > 0 && g.random.IntN(10) > 0 {
+	if len(keys.Keys) > 0 && g.random.IntN(10) > 0 {
 		if key := drawElement(g.random, keys.Keys); g.privateKeys[key] != nil || g.authenticators[key] != nil {
 			return key
 		}

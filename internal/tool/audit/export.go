@@ -20,6 +20,7 @@ import (
 // JSON Lines. A nil toHeight selects the latest seal. Each block is verified against its seal
 // first. A malformed transaction has account and nonce 0 and an empty op. A line has rules_version
 // and fee where its epoch differs in them from the genesis, or unknown_rules if this binary lacks its rules.
+// An atomic transaction is one line, and its padding has none.
 func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHeight *uint64, output io.Writer) error {
 	status, err := ledger.GetStatus(ctx)
 	if err != nil {
@@ -72,25 +73,71 @@ func formatBlock(genesis, committee *protocol.Committee, block *client.SealedBlo
 	} else if parameters := &committee.Parameters; parameters.RulesVersion != genesis.Parameters.RulesVersion || parameters.Fee != genesis.Parameters.Fee {
 		prefix = fmt.Appendf(prefix, `,"rules_version":%d,"fee":%d`, parameters.RulesVersion, parameters.Fee)
 	}
+	paddingCount := 0
 	for _, effects := range block.Effects {
 		for index, raw := range protocol.ListTransactions(effects.Batches) {
+			if paddingCount > 0 && raw.IsPadding() {
+				paddingCount--
+				continue
+			}
 			transaction, operation := market.DescribeTransaction(genesis.ChainID, raw)
 			code := effects.Outcomes[index].Reason
 			if code == protocol.CodeMalformed { // It may be well formed under later rules.
 				transaction.Transaction, operation = protocol.Transaction{}, market.Operation{}
 			}
-			if lines = append(lines, prefix...); committee != nil {
-				if lines = appendMoneyTerms(lines, &committee.Parameters.Money, operation.Kind); index == 0 {
-					lines = appendPayout(lines, committee, effects.Writes)
-				}
+			lines = appendContext(append(lines, prefix...), committee, &transaction.Transaction, operation.Kind)
+			if committee != nil && index == 0 {
+				lines = appendPayout(lines, committee, effects.Writes)
 			}
-			if operation.Kind.ManagesKeys() && (committee == nil || committee.Parameters.RulesVersion >= protocol.Rules3) {
-				lines = fmt.Appendf(lines, `,"signer_key":"%s"`, transaction.GetSenderKey())
+			if transaction.Atomic != nil {
+				lines = appendSteps(lines, committee, &transaction.Transaction, effects.Outcomes[index])
+				paddingCount = len(transaction.Atomic.Steps) - 1
 			}
 			lines = appendTransaction(lines, &transaction, &operation, code)
 		}
 	}
 	return lines
+}
+
+// appendContext appends the terms of the epoch and the keys on which an operation of kind depends.
+func appendContext(
+	line []byte, committee *protocol.Committee, transaction *protocol.Transaction, kind market.OperationKind,
+) []byte {
+	rules := protocol.Rules3
+	if committee != nil {
+		line, rules = appendMoneyTerms(line, &committee.Parameters.Money, kind), committee.Parameters.RulesVersion
+	}
+	if kind.ManagesKeys() && rules >= protocol.Rules3 || kind.IsDefined() && rules >= protocol.Rules4 {
+		line = append(hex.AppendEncode(append(line, `,"signer_key":"`...), transaction.GetSenderKey().Bytes()), '"')
+	}
+	if transaction.Sponsor != nil && rules >= protocol.Rules4 {
+		line = append(hex.AppendEncode(append(line, `,"sponsor_key":"`...), transaction.Sponsor.PublicKey[:]), '"')
+	}
+	return line
+}
+
+// appendSteps appends the operations of an atomic transaction with outcome.
+func appendSteps(
+	line []byte, committee *protocol.Committee, transaction *protocol.Transaction, outcome protocol.Outcome,
+) []byte {
+	if outcome.Reason.Status() == protocol.StatusFailed {
+		line = fmt.Appendf(line, `,"failed_operation":%d`, outcome.Allocated)
+	}
+	separator := `,"operations":[`
+	for index, step := range transaction.Atomic.Steps {
+		fields, operation := transaction.ExtractStep(index), market.DecodeOperation(step.Payload)
+		fields.Sponsor = nil
+		line = append(line, separator...)
+		line = fmt.Appendf(line, `{"party":%d,"account":%d,"nonce":%d`, step.PartyIndex, fields.Account, fields.Nonce)
+		line = appendContext(line, committee, &fields, operation.Kind)
+		otherKeys := transaction.Atomic.Parties[step.PartyIndex].ListKeys()[1:]
+		if len(otherKeys) > 0 {
+			encoded, _ := json.Marshal(otherKeys) // Encoding keys cannot fail.
+			line = append(append(line, `,"other_signer_keys":`...), encoded...)
+		}
+		line, separator = append(operation.AppendJSONFields(append(line, ',')), '}'), ","
+	}
+	return append(line, ']')
 }
 
 // appendMoneyTerms appends those of the epoch's terms that are set and on which an operation of kind depends.

@@ -21,7 +21,8 @@ import (
 
 func exportKeyTraffic(t *testing.T, seed uint64) (export []byte) {
 	key, committee := client.NewPrivateKey([32]byte{}), &protocol.Committee{Genesis: protocol.Genesis{Parameters: protocol.GetDefaultParameters()}}
-	committee.Parameters.Work = 1
+	genesis := &protocol.Committee{Genesis: committee.Genesis}
+	committee.Parameters.Work, committee.Parameters.RulesVersion = 1, protocol.Rules3+protocol.RulesVersion(seed/16)
 	trie, err := market.BuildGenesisState(slices.Repeat([]contract.Account{{PublicKey: key.Public(), Balance: devkeys.AccountBalance}}, 2), true)
 	require.NoError(t, err)
 	generator := keytraffic.NewGenerator(seed, committee.ChainID, contracttest.NewLedger(market.Application{}, trie, committee.Parameters), key)
@@ -29,7 +30,7 @@ func exportKeyTraffic(t *testing.T, seed uint64) (export []byte) {
 		header := protocol.BlockHeader{Height: height, TimeMs: 100 * height}
 		transactions, outcomes := generator.GenerateChunk(header.TimeMs, 12)
 		effects := protocol.ChunkEffects{Batches: []protocol.Batch{protocol.NewBatch(0, height, transactions)}, Outcomes: outcomes}
-		export = append(export, formatBlock(committee, committee, &client.SealedBlock{Block: protocol.Block{Header: header}, Effects: []protocol.ChunkEffects{effects}})...)
+		export = append(export, formatBlock(genesis, committee, &client.SealedBlock{Block: protocol.Block{Header: header}, Effects: []protocol.ChunkEffects{effects}})...)
 	}
 	return export
 }
@@ -44,12 +45,12 @@ func checkExport(t *testing.T, accountCount uint64, export []byte) *history.Repo
 
 func TestKeyTrafficMatchesTheModel(t *testing.T) {
 	var exports [][]byte
-	for seed := range uint64(16) {
+	for seed := range uint64(32) {
 		exports = append(exports, exportKeyTraffic(t, seed))
 		report := checkExport(t, 2, exports[seed])
 		require.Zero(t, report.ViolationCount, "seed=%d: %+v", seed, report)
 	}
-	for _, code := range keytraffic.Codes {
+	for _, code := range slices.Concat(keytraffic.Codes, keytraffic.Rules4Codes) {
 		outcome := []byte(`"status":"` + string(code.Status()) + `","code":"` + market.GetCodeName(code) + `"`)
 		isDetected := slices.ContainsFunc(exports, func(export []byte) bool {
 			return checkExport(t, 2, bytes.ReplaceAll(export, outcome, []byte(`"status":"ok"`))).ViolationCount > 0

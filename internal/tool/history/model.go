@@ -49,6 +49,7 @@ type model struct {
 	// keySets omits the accounts that have never managed their keys.
 	keySets    map[uint64]*keySet
 	linkedKeys map[string]bool
+	spending   map[spendingKey]uint64
 	// The current block's time is known to be from minTimeMs to maxTimeMs.
 	minTimeMs, maxTimeMs uint64
 	// rulesVersion and fee are those of the current block.
@@ -61,7 +62,7 @@ func newModel(genesis Genesis) *model {
 		balances: slices.Repeat([]uint64{genesisBalance}, int(genesis.AccountCount)),
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
-		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{},
+		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{}, spending: map[spendingKey]uint64{},
 		supply: genesis.AccountCount * genesisBalance, references: map[string]bool{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
@@ -104,48 +105,88 @@ func (m *model) sumFunds() uint64 {
 }
 
 // findSkipCode returns the first skip code that the state alone gives the transaction, or "".
-func (m *model) findSkipCode(outcome *Outcome) string {
-	if !m.hasAccount(outcome.Account) {
-		return "unknown_account"
+// A transaction with several parties gets that of the first party that has one.
+func (m *model) findSkipCode(record *Record) string {
+	operations := record.listOperations()
+	parties := slices.Clone(operations)
+	slices.SortFunc(parties, func(a, b *Record) int { return a.Party - b.Party })
+	for _, party := range parties {
+		code := m.findPartyCode(party, operations)
+		if code != "" {
+			return code
+		}
 	}
-	// After the retention the ledger may or may not have evicted a nonce, so the claim decides.
-	expiryMs, isUsed := m.usedNonces[nonceKey{outcome.Account, outcome.Nonce}]
-	mayBeEvicted := expiryMs != 0 && m.minTimeMs > expiryMs && m.minTimeMs-expiryMs > nonceRetentionMs
-	if isUsed && (!mayBeEvicted || outcome.Code == "nonce_used") {
-		return "nonce_used"
-	}
-	switch payer := outcome.getPayer(); {
-	case !m.hasAccount(payer):
-		return "wrong_sponsor_key"
-	case m.balances[payer] >= m.fee:
+	if !record.Sponsor.IsSet {
 		return ""
-	case outcome.Sponsor.IsSet:
+	}
+	sponsor := record.Sponsor.Value
+	code := m.findSignerCode(sponsor, []string{record.SponsorKey}, "sponsor", operations)
+	switch {
+	case code == "over_key_limit":
+		return "sponsor_over_limit"
+	case code != "" || !m.hasAccount(sponsor):
+		return "wrong_sponsor_key"
+	case !m.coversFees(sponsor, operations):
 		return "sponsor_cannot_pay"
 	}
-	return "cannot_pay_fee"
+	return ""
 }
 
-// isSkipPossible reports whether code can be the first that applies, given findSkipCode's stateCode.
-func isSkipPossible(code, stateCode string) bool {
-	switch code {
+// findPartyCode is findSkipCode for the account of party, which is one of operations.
+func (m *model) findPartyCode(party *Record, operations []*Record) string {
+	if !m.hasAccount(party.Account) {
+		return "unknown_account"
+	}
+	code, signers := "", append([]string{party.SignerKey}, party.OtherSignerKeys...)
+	for _, operation := range operations {
+		if operation.Account == party.Account && code != "key_not_permitted" {
+			code = m.findSignerCode(party.Account, signers, operation.Op, operations)
+		}
+	}
+	// After the retention the ledger may or may not have evicted a nonce, so the claim decides.
+	expiryMs, isUsed := m.usedNonces[nonceKey{party.Account, party.Nonce}]
+	mayBeEvicted := expiryMs != 0 && m.minTimeMs > expiryMs && m.minTimeMs-expiryMs > nonceRetentionMs
+	switch {
+	case code != "":
+		return code
+	case isUsed && (!mayBeEvicted || party.Code == "nonce_used"):
+		return "nonce_used"
+	case !party.Sponsor.IsSet && !m.coversFees(party.Account, operations):
+		return "cannot_pay_fee"
+	}
+	return ""
+}
+
+// coversFees reports whether account can pay for those of operations whose payer it is, which are at least one.
+func (m *model) coversFees(account uint64, operations []*Record) bool {
+	var feeCount uint64
+	for _, operation := range operations {
+		if operation.getPayer() == account {
+			feeCount++
+		}
+	}
+	return m.balances[account]/max(feeCount, 1) >= m.fee
+}
+
+// isSkipPossible reports whether the code of record can be the first that applies, given findSkipCode's stateCode.
+// The model does not know the key of an account that has never managed its keys.
+func (m *model) isSkipPossible(record *Record, stateCode string) bool {
+	switch record.Code {
 	case "malformed", "bad_signature", "wrong_chain", "expired":
 		return true
 	case "wrong_key", "recovery_pending", "recovery_not_due":
-		return stateCode != "unknown_account"
+		return m.hasAccount(record.Account)
 	case "wrong_sponsor_key":
-		return stateCode == "" || stateCode == code || stateCode == "sponsor_cannot_pay"
-	case "congested":
+		return stateCode == "" || stateCode == record.Code || stateCode == "sponsor_cannot_pay"
+	case "congested", "missing_padding":
 		return stateCode == ""
 	}
-	return code != "" && code == stateCode
+	return record.Code != "" && record.Code == stateCode
 }
 
-// executeTransaction applies a transaction that is not skipped, and returns its failure code or "".
+// executeOperation applies an operation whose fee is paid, and returns its failure code or "".
 // The claimed code is consulted only where the block's time is not known well enough.
-func (m *model) executeTransaction(record *Record) string {
-	m.usedNonces[nonceKey{record.Account, record.Nonce}] = record.NonceExpiryMs
-	m.balances[record.getPayer()] -= m.fee
-	m.feePool += m.fee
+func (m *model) executeOperation(record *Record) string {
 	operation := &record.Operation
 	switch operation.Op {
 	case "transfer":
@@ -160,9 +201,12 @@ func (m *model) executeTransaction(record *Record) string {
 			return m.manageKeys(record)
 		}
 		return ""
+	case "revoke":
+		return ""
 	case "open_account":
 		return m.openAccount(record.Key)
-	case "link_key", "add_key", "remove_key", "set_recovery", "start_recovery", "cancel_recovery", "finish_recovery":
+	case "link_key", "add_key", "remove_key", "set_recovery", "start_recovery", "cancel_recovery", "finish_recovery",
+		"add_limited_key", "set_threshold":
 		return m.manageKeys(record)
 	case "create_drop":
 		return m.createDrop(operation)

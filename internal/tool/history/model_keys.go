@@ -17,7 +17,23 @@ type keySet struct {
 	delayMs           uint64
 	// dueTimeMs is the time from which the pending recovery can finish, or 0.
 	dueTimeMs uint64
+	// threshold is 0 if one owner's key suffices.
+	threshold uint64
+	limited   map[string]keyLimits
+	change    recoveryChange
 }
+
+// recoveryChange is the recovery key, or its absence, from timeMs on. timeMs is 0 if no change is pending.
+type recoveryChange struct {
+	key             string
+	delayMs, timeMs uint64
+}
+
+func (k *keySet) hasRole(key string) bool {
+	return k.isOwner(key) || k.isLimited(key) || key == k.recovery || key == k.change.key
+}
+
+func isRecoveryOperation(op string) bool { return op == "start_recovery" || op == "finish_recovery" }
 
 func (k *keySet) isOwner(key string) bool { return key == k.primary || slices.Contains(k.added, key) }
 
@@ -29,7 +45,7 @@ func (k *keySet) replaceOwners(key string) {
 
 // findSkipCode returns the code that skips record because of the key that signed it, or "".
 func (k *keySet) findSkipCode(record *Record) string {
-	isRecovery := record.Op == "start_recovery" || record.Op == "finish_recovery"
+	isRecovery := isRecoveryOperation(record.Op)
 	switch {
 	case isRecovery && record.SignerKey != k.recovery, !isRecovery && !k.isOwner(record.SignerKey):
 		return "wrong_key"
@@ -60,6 +76,14 @@ func (m *model) manageKeys(record *Record) string {
 		m.keySets[record.Account] = &keySet{primary: record.SignerKey}
 	}
 	keys := m.keySets[record.Account]
+	if keys.change.timeMs != 0 && record.TimeMs >= keys.change.timeMs {
+		keys.applyChange(keys.change)
+	}
+	// Earlier rules change the recovery key at once.
+	var change recoveryChange
+	if m.rulesVersion >= 4 && keys.recovery != "" {
+		change.timeMs = record.TimeMs + keys.delayMs
+	}
 	if code := keys.findSkipCode(record); code != "" {
 		return code
 	}
@@ -75,16 +99,21 @@ func (m *model) manageKeys(record *Record) string {
 	case "add_key":
 		return keys.addKey(record.Key)
 	case "remove_key":
-		return keys.removeKey(record.SignerKey, record.Key)
+		return keys.removeKey(record.SignerKey, record.Key, change)
 	case "set_recovery":
-		return keys.setRecovery(record.Key, record.DelayMs)
+		change.key, change.delayMs = record.Key, record.DelayMs
+		return keys.setRecovery(change)
+	case "add_limited_key":
+		return keys.addLimitedKey(record.Key, keyLimits{record.Permissions, record.DailyLimit, record.EndTimeMs})
+	case "set_threshold":
+		return keys.setThreshold(record.SignerKey, record.Threshold)
 	}
 	return keys.advanceRecovery(record)
 }
 
 func (k *keySet) rotateKey(oldKey, newKey string) string {
 	switch index := slices.Index(k.added, oldKey); {
-	case newKey != oldKey && (k.isOwner(newKey) || newKey == k.recovery):
+	case newKey != oldKey && k.hasRole(newKey):
 		return "key_exists"
 	case index >= 0:
 		k.added[index] = newKey
@@ -100,7 +129,7 @@ func (k *keySet) addKey(key string) string {
 	switch {
 	case !isSecure(key):
 		return "invalid_argument"
-	case k.isOwner(key) || key == k.recovery:
+	case k.hasRole(key):
 		return "key_exists"
 	case len(k.added) == maxAddedKeys:
 		return "too_many_keys"
@@ -109,12 +138,16 @@ func (k *keySet) addKey(key string) string {
 	return ""
 }
 
-func (k *keySet) removeKey(signerKey, key string) string {
+func (k *keySet) removeKey(signerKey, key string, removal recoveryChange) string {
 	switch index := slices.Index(k.added, key); {
 	case key == signerKey:
 		return "key_in_use"
 	case key == k.recovery:
-		k.recovery, k.dueTimeMs = "", 0
+		k.requestChange(removal)
+	case k.isLimited(key):
+		delete(k.limited, key)
+	case index >= 0 && uint64(len(k.added)) == k.threshold:
+		return "too_few_keys"
 	case key == k.primary:
 		k.primary = ""
 	case index >= 0:
@@ -125,15 +158,26 @@ func (k *keySet) removeKey(signerKey, key string) string {
 	return ""
 }
 
-func (k *keySet) setRecovery(key string, delayMs uint64) string {
+func (k *keySet) setRecovery(change recoveryChange) string {
 	switch {
-	case !isSecure(key) || delayMs < 1 || delayMs > maxRecoveryDelayMs:
+	case !isSecure(change.key) || change.delayMs < 1 || change.delayMs > maxRecoveryDelayMs:
 		return "invalid_argument"
-	case k.isOwner(key):
+	case k.isOwner(change.key) || k.isLimited(change.key):
 		return "key_exists"
 	}
-	k.recovery, k.delayMs, k.dueTimeMs = key, delayMs, 0
+	k.requestChange(change)
 	return ""
+}
+
+func (k *keySet) requestChange(change recoveryChange) {
+	k.change, k.dueTimeMs = change, 0
+	if change.timeMs == 0 || change.key == k.recovery && change.delayMs == k.delayMs {
+		k.applyChange(change)
+	}
+}
+
+func (k *keySet) applyChange(change recoveryChange) {
+	k.recovery, k.delayMs, k.dueTimeMs, k.change = change.key, change.delayMs, 0, recoveryChange{}
 }
 
 // advanceRecovery applies start_recovery, cancel_recovery or finish_recovery.
@@ -150,7 +194,7 @@ func (k *keySet) advanceRecovery(record *Record) string {
 	case record.Key == k.recovery:
 		return "key_exists"
 	default:
-		k.dueTimeMs = 0
+		*k = keySet{recovery: k.recovery, delayMs: k.delayMs}
 		k.replaceOwners(record.Key)
 	}
 	return ""

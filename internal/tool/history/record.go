@@ -2,7 +2,9 @@ package history
 
 import (
 	"encoding/json"
+	"errors"
 	"hash/maphash"
+	"slices"
 	"strings"
 
 	fastjson "github.com/goccy/go-json"
@@ -37,6 +39,9 @@ type Operation struct {
 	Entry       uint64          `json:"entry,omitempty"`
 	Seal        string          `json:"seal,omitempty"`
 	Reference   string          `json:"reference,omitempty"`
+	Permissions uint64          `json:"permissions,omitempty"`
+	DailyLimit  uint64          `json:"daily_limit,omitempty"`
+	Threshold   uint64          `json:"threshold,omitempty"`
 }
 
 // OptionalInteger is a field whose absence differs from 0.
@@ -83,8 +88,15 @@ type Record struct {
 	// PublicKey and Key are not part of Outcome, because a trace may omit the first and write either in upper case.
 	PublicKey string `json:"public_key,omitempty"`
 	Key       string `json:"key,omitempty"`
-	// SignerKey is the key that signed an operation on keys.
-	SignerKey string `json:"signer_key,omitempty"`
+	// SignerKey is the key that signed an operation on keys, or from rules version 4 on any operation.
+	SignerKey       string   `json:"signer_key,omitempty"`
+	OtherSignerKeys []string `json:"other_signer_keys,omitempty"`
+	SponsorKey      string   `json:"sponsor_key,omitempty"`
+	// Operations are those of an atomic transaction. If that failed, FailedOperation is the index of the one with Code.
+	Operations      []*Record `json:"operations,omitempty"`
+	FailedOperation int       `json:"failed_operation,omitempty"`
+	// Party is the index of the account of one of Operations among the signing accounts.
+	Party int `json:"party,omitempty"`
 	// AtMs and CompletedMs are on the clock of one history.
 	AtMs        float64 `json:"at_ms,omitempty"`
 	CompletedMs float64 `json:"completed_ms,omitempty"`
@@ -121,6 +133,9 @@ func (o *Outcome) IsExecuted() bool { return o.Status == statusOK || o.Status ==
 func (r *Record) parse(line []byte) error {
 	if err := fastjson.Unmarshal(line, r); err != nil {
 		return err
+	}
+	if r.Op == "atomic" && slices.Contains(r.Operations, nil) {
+		return errors.New("an element of operations is null")
 	}
 	r.idDigest = digest{maphash.String(digestSeeds[0], r.ID), maphash.String(digestSeeds[1], r.ID)}
 	r.outcomeDigest = maphash.Comparable(digestSeeds[0], r.Outcome)

@@ -39,13 +39,13 @@ func (r *replay) addRecord(record *Record, lineNumber int) {
 	r.report.TransactionCount++
 	delete(r.unmatched, record.outcomeDigest)
 
-	stateCode := r.model.findSkipCode(&record.Outcome)
+	stateCode := r.model.findSkipCode(record)
 	switch {
 	case record.IsExecuted():
 		r.checkExecuted(record, stateCode, source)
 	case record.Status != statusSkipped:
 		r.report.addViolation(InvalidRecord, source, "status=%q, expected ok, failed or skipped", record.Status)
-	case !isSkipPossible(record.Code, stateCode):
+	case !r.model.isSkipPossible(record, stateCode):
 		r.report.addViolation(WrongOutcome, source, "transaction %s cannot be skipped with code=%q: the model's skip code is %q", record.ID, record.Code, stateCode)
 	}
 }
@@ -65,7 +65,12 @@ func (r *replay) checkExecuted(record *Record, stateCode string, source position
 		r.report.addViolation(WrongOutcome, source, "transaction %s has status=%s, expected a skip with code=%q", record.ID, record.Status, stateCode)
 	default:
 		r.report.ExecutedCount++
-		r.compareCode(record, r.model.executeTransaction(record), source)
+		code, failedIndex := r.model.executeTransaction(record)
+		r.compareCode(record, code, source)
+		if failedIndex != record.FailedOperation {
+			r.report.addViolation(WrongOutcome, source, "transaction %s has failed_operation=%d, expected %d",
+				record.ID, record.FailedOperation, failedIndex)
+		}
 	}
 }
 

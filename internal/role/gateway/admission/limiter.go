@@ -181,12 +181,17 @@ func (l *Limiter) recordCompletions(now time.Time) {
 }
 
 func (l *Limiter) admitQueued(now time.Time) {
-	count := min(l.GetLimit(now)-l.inFlightCount, l.queue.count)
-	if l.isOverloaded(now) && !l.estimator.isNormal(l.estimator.lastWait) {
-		count = l.paceAdmission(now, count)
+	budget := l.GetLimit(now) - l.inFlightCount
+	isPaced := l.isOverloaded(now) && !l.estimator.isNormal(l.estimator.lastWait)
+	if isPaced {
+		budget = min(budget, l.refillPaceCredit(now))
+	}
+	requests, count := l.queue.take(budget, l.isNewestFirst(now))
+	if isPaced {
+		l.paceCredit -= float64(count)
 	}
 	if count > 0 {
-		l.admitTaken(now, count, l.queue.take(count, l.isNewestFirst(now)))
+		l.admitTaken(now, count, requests)
 	}
 }
 
@@ -206,7 +211,7 @@ func (l *Limiter) admitBelowShare(now time.Time) {
 	}
 }
 
-// admitTaken admits the undecided transactions of requests that have left the queue, which are count in all.
+// admitTaken admits the undecided transactions of requests that have left the queue, whose weight is count.
 func (l *Limiter) admitTaken(now time.Time, count int, requests []*queuedRequest) {
 	l.groups = append(l.groups, group{
 		admittedAt: now, count: count, ownTotal: l.ownTotal, networkTotal: l.networkTotal, backlogAge: l.getAge(now),
@@ -215,19 +220,18 @@ func (l *Limiter) admitTaken(now time.Time, count int, requests []*queuedRequest
 	for _, request := range requests {
 		start := request.decidedCount
 		request.decidedCount = request.takenCount
-		l.clientCounts.add(request.Client, request.takenCount-start)
+		l.clientCounts.add(request.Client, request.sumWeights(start, request.takenCount))
 		request.Admit(start, request.takenCount)
 	}
 }
 
-// paceAdmission returns how many of count transactions may be admitted now. The slots of a large seal, filled at
+// refillPaceCredit returns how many transactions may be admitted now. The slots of a large seal, filled at
 // once, would become one large block, which leaves each stage idle while it is in another.
-func (l *Limiter) paceAdmission(now time.Time, count int) int {
+func (l *Limiter) refillPaceCredit(now time.Time) int {
 	rate := pacingGain * float64(l.GetLimit(now)) / l.estimator.getTargetWait().Seconds()
 	l.paceCredit = min(l.paceCredit+rate*now.Sub(l.pacedAt).Abs().Seconds(), 2*rate*UpdateInterval.Seconds()+1)
-	count = min(max(count, 0), int(l.paceCredit))
-	l.paceCredit, l.pacedAt = l.paceCredit-float64(count), now
-	return count
+	l.pacedAt = now
+	return int(l.paceCredit)
 }
 
 // trimQueue refuses what the queue should no longer hold. Without congestion, the limit is about to rise.

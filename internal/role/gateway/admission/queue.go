@@ -10,10 +10,24 @@ import (
 type Request struct {
 	Client string
 	Count  int
-	// Admit lets the transactions from start to end proceed. Each needs one Limiter.Complete or Limiter.Cancel.
+	// GetWeight, if not nil, returns the number of transactions as which the one with index counts once it is admitted.
+	GetWeight func(index int) int
+	// Admit lets the transactions from start to end proceed. Each unit of their weight needs one Limiter.Complete or
+	// Limiter.Cancel.
 	Admit func(start, end int)
 	// Refuse ends the transactions from start to end, which may return after retryDelay.
 	Refuse func(start, end int, retryDelay time.Duration)
+}
+
+// sumWeights returns the weight of the transactions from start to end.
+func (r *Request) sumWeights(start, end int) (weight int) {
+	if r.GetWeight == nil {
+		return end - start
+	}
+	for index := start; index < end; index++ {
+		weight += r.GetWeight(index)
+	}
+	return weight
 }
 
 type queuedRequest struct {
@@ -61,9 +75,9 @@ func (q *fairQueue) push(request *queuedRequest, isNewestFirst bool) {
 	q.count += request.Count - request.takenCount
 }
 
-// take removes count transactions, and returns their requests. count must not exceed q.count.
-func (q *fairQueue) take(count int, isNewestFirst bool) (requests []*queuedRequest) {
-	for count > 0 {
+// take removes transactions until none remain or their weight has reached targetWeight, and returns their requests.
+func (q *fairQueue) take(targetWeight int, isNewestFirst bool) (requests []*queuedRequest, weight int) {
+	for weight < targetWeight && q.count > 0 {
 		element := q.rotation.Front()
 		own := element.Value.(*clientQueue)
 		index := 0
@@ -75,20 +89,25 @@ func (q *fairQueue) take(count int, isNewestFirst bool) (requests []*queuedReque
 			requests = append(requests, request)
 		}
 		q.rotation.MoveToBack(element)
-		count -= q.remove(element, index, 1)
+		weight += request.sumWeights(request.takenCount, request.takenCount+1)
+		q.remove(element, index, 1)
 	}
-	return requests
+	return requests, weight
 }
 
-// takeNewest removes at most maxCount transactions, and at most getQuota of each client. It returns their requests and
-// their number.
+// takeNewest removes transactions until their weight has reached maxCount, or getQuota for each client. It returns
+// their requests and their weight.
 func (q *fairQueue) takeNewest(maxCount int, getQuota func(client string) int) (requests []*queuedRequest, count int) {
 	for element := q.rotation.Front(); element != nil && count < maxCount; {
 		next, own := element.Next(), element.Value.(*clientQueue)
 		for endCount := min(count+getQuota(own.client), maxCount); count < endCount && own.count > 0; {
 			index := len(own.requests) - 1
-			requests = append(requests, own.requests[index])
-			count += q.remove(element, index, endCount-count)
+			request := own.requests[index]
+			if request.takenCount == request.decidedCount {
+				requests = append(requests, request)
+			}
+			count += request.sumWeights(request.takenCount, request.takenCount+1)
+			q.remove(element, index, 1)
 		}
 		element = next
 	}
@@ -110,8 +129,8 @@ func (q *fairQueue) trim(deadline time.Time, maxCount int) (requests []*queuedRe
 	return requests
 }
 
-// remove takes at most maxCount transactions from the first or last request of a client, and returns their number.
-func (q *fairQueue) remove(element *list.Element, index, maxCount int) int {
+// remove takes at most maxCount transactions from the first or last request of a client.
+func (q *fairQueue) remove(element *list.Element, index, maxCount int) {
 	own := element.Value.(*clientQueue)
 	request := own.requests[index]
 	count := min(maxCount, request.Count-request.takenCount)
@@ -128,5 +147,4 @@ func (q *fairQueue) remove(element *list.Element, index, maxCount int) int {
 	default:
 		own.requests[index], own.requests = nil, own.requests[:index]
 	}
-	return count
 }

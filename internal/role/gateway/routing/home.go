@@ -118,7 +118,10 @@ func (r *Router) flushHomeQueue() {
 	}
 	r.homeQueue, r.lastHomeFlushAt = waiting, now
 	for index, home := range r.pool.homes {
-		for part := range slices.Chunk(groups[index], r.pacer.batchSize) {
+		for group := groups[index]; len(group) > 0; {
+			count, _ := r.pacer.fillRequest(group)
+			part := group[:count:count]
+			group = group[count:]
 			// A lack of credit has the shortest retry delay, and does not concern copies.
 			if home.isResponsive() && home.retryAt.Sub(now) <= protocol.MinRetryDelay {
 				r.sendRequest(home, part, true)

@@ -40,6 +40,18 @@ func (p *pacer) recordBlock(header *protocol.BlockHeader) {
 	p.targetCount, p.start = int(rate/targetBatchRate), *header
 }
 
+// fillRequest returns how many of the first transactions of queue fit one batch, at least one, and their operations.
+func (p *pacer) fillRequest(queue []*Transaction) (count, operationCount int) {
+	for _, transaction := range queue {
+		total := operationCount + transaction.Raw.CountOperations()
+		if total > p.batchSize && count > 0 {
+			break
+		}
+		count, operationCount = count+1, total
+	}
+	return count, operationCount
+}
+
 // getDelay returns how much longer queuedCount transactions wait, or 0 if they are due.
 func (p *pacer) getDelay(now time.Time, queuedCount int) time.Duration {
 	interval := p.minInterval

@@ -153,7 +153,9 @@ func (r *Router) flushQueue() {
 	r.flushHomeQueue()
 	r.cancelFlush()
 	for len(r.queue) > 0 {
-		if delay := r.pacer.getDelay(r.env.Now(), len(r.queue)); delay > 0 {
+		count, operationCount := r.pacer.fillRequest(r.queue)
+		delay := r.pacer.getDelay(r.env.Now(), operationCount)
+		if delay > 0 && count == len(r.queue) {
 			r.cancelFlush = r.env.After(delay, r.flushQueue)
 			return
 		}
@@ -162,7 +164,6 @@ func (r *Router) flushQueue() {
 			r.cancelFlush = r.env.After(r.pacer.minInterval, r.flushQueue)
 			return
 		}
-		count := min(len(r.queue), r.pacer.batchSize)
 		r.sendRequest(a, slices.Clone(r.queue[:count]), false)
 		r.pacer.lastFlushAt = r.env.Now()
 		clear(r.queue[:count])

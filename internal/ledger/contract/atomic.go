@@ -1,0 +1,112 @@
+package contract
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+// DeclaredStep is one operation of an atomic transaction, in the form of a transaction of its own, so that it
+// runs like one. Its signature field holds the ID of the atomic transaction and the step's index, which gives
+// each step its own work digest.
+type DeclaredStep struct {
+	DeclaredTransaction
+	Raw        protocol.RawTransaction
+	PartyIndex int
+}
+
+// declareSteps sets t.Steps, and reports whether they are well-formed and may be combined.
+func (t *DeclaredTransaction) declareSteps(application Declarer) bool {
+	t.Steps = make([]DeclaredStep, len(t.Atomic.Steps))
+	for index := range t.Steps {
+		envelope := t.ExtractStep(index)
+		copy(envelope.Signature[:], t.ID[:])
+		envelope.Signature[len(t.ID)] = byte(index)
+		if envelope.Passkey != nil {
+			envelope.Passkey.Assertion.Signature = envelope.Signature
+		}
+		step := &t.Steps[index]
+		step.Raw, step.PartyIndex = wire.Encode(&envelope), t.Atomic.Steps[index].PartyIndex
+		step.ParseRaw(application, t.ChainID, step.Raw)
+		if step.Code != protocol.CodeNone || len(t.Steps) > 1 && (step.ChangesKeys || step.IsCostly) {
+			return false
+		}
+		t.RequiredRules = max(t.RequiredRules, step.RequiredRules)
+		t.IsCostly = step.IsCostly
+	}
+	t.ChainLength = measureChain(t.Steps)
+	return true
+}
+
+func measureChain(steps []DeclaredStep) int {
+	var lengths [protocol.MaxAtomicSteps]int
+	for index := range steps {
+		for _, input := range steps[index].GetInputs() {
+			for earlier := range index {
+				if slices.Contains(steps[earlier].GetInputs(), Input{input.Key, AccessWrite}) {
+					lengths[index] = max(lengths[index], lengths[earlier])
+				}
+			}
+		}
+		lengths[index]++
+	}
+	return slices.Max(lengths[:])
+}
+
+// FitsChunk reports whether t would not be congested as the first transaction of a chunk.
+func (t *DeclaredTransaction) FitsChunk(parameters *protocol.Parameters) bool {
+	return len(t.Steps) <= parameters.ChunkTransactions && t.ChainLength <= parameters.CongestionLimit
+}
+
+// checkParties is checkParty for each party of an atomic transaction, followed by checkSponsor.
+func (a *admissionCheck) checkParties() (code protocol.Code, metering Metering) {
+	t := a.transaction
+	for partyIndex, party := range t.Atomic.Parties {
+		request, operationCount := keyRequest{account: party.Account, keys: party.ListKeys()}, 0
+		for index := range t.Steps {
+			if t.Steps[index].PartyIndex == partyIndex {
+				request.addOperation(&t.Steps[index].Declaration)
+				operationCount++
+			}
+		}
+		code, metering.Parties[partyIndex] = a.checkParty(&request, party.Nonce, operationCount)
+		if code != protocol.CodeNone {
+			return code, metering
+		}
+	}
+	if t.Sponsor != nil {
+		code, metering.Sponsor = a.checkSponsor()
+	}
+	return code, metering
+}
+
+// MakeAtomicResultKey returns the key of the AtomicResult of the transaction with index in its chunk. Later chunks
+// reuse the key, so the proof of a result is the chunk's write.
+func MakeAtomicResultKey(index int) state.Key {
+	return MakeKey(TableGlobal, 0, fieldAtomicResult, uint64(index))
+}
+
+// AtomicResult is what a successful atomic transaction has allocated, for which its Outcome has no space.
+type AtomicResult struct {
+	// TransactionID makes the record differ from the one that it replaces.
+	TransactionID protocol.Hash
+	// Allocated holds the Outcome.Allocated of each step.
+	Allocated []uint64
+}
+
+// Code implements wire.Coder.
+func (r *AtomicResult) Code(c *wire.Codec) {
+	r.TransactionID.Code(c)
+	wire.ListFunc(c, &r.Allocated, protocol.MaxAtomicSteps, wire.Uint[uint64])
+}
+
+// DecodeAtomicResult decodes the value of a MakeAtomicResultKey.
+func DecodeAtomicResult(value []byte) (result AtomicResult, _ error) {
+	if err := wire.Decode(value, &result); err != nil {
+		return AtomicResult{}, fmt.Errorf("%w: atomic result: %w", ErrInvalidRecord, err)
+	}
+	return result, nil
+}

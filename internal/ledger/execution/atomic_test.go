@@ -1,0 +1,155 @@
+package execution_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/market"
+	p "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/keytraffic"
+	"github.com/remint/remint/internal/wire"
+)
+
+// executeAndVerify executes next on c, compares the result with the reference, and returns the verified outcomes.
+func executeAndVerify(t *testing.T, c *cluster, r *reference, next testBlock) (outcomes []p.Outcome) {
+	output := c.executeBlock(t, next)
+	r.checkOutput(t, next, output)
+	result := &output.Executed.Result
+	for index, chunk := range result.Chunks {
+		_, err := execution.VerifyChunk(market.Application{}, r.committee, &result.Header, &chunk, output.ChunkData[index])
+		require.NoError(t, err, "height=%d chunk=%d", result.Header.Height, index)
+		outcomes = append(outcomes, output.Executed.Effects[index].Outcomes...)
+	}
+	return outcomes
+}
+
+func newAtomicScenario(balance uint64, chunkTransactions, congestionLimit int) *scenario {
+	return &scenario{accountCount: 2, balance: balance, committee: newCommittee(p.Parameters{
+		RulesVersion: p.Rules4, Work: 2, Fee: 1, ChunkTransactions: chunkTransactions, CongestionLimit: congestionLimit,
+	})}
+}
+
+// signAtomic returns an atomic transaction of account 0, with its padding.
+func (s *scenario) signAtomic(nonce uint64, operations ...market.Operation) []p.RawTransaction {
+	signatures := []p.KeySignature{{Key: p.MakeAccountKey(keys[0].Public())}}
+	atomic := &p.Atomic{Parties: []p.Party{{Nonce: nonce, Signatures: signatures}}}
+	for _, operation := range operations {
+		atomic.Steps = append(atomic.Steps, p.Step{Payload: operation.Encode()})
+	}
+	transaction := &p.Transaction{ChainID: s.committee.ChainID, Nonce: nonce, ExpiryMs: 2 * startTimeMs, Atomic: atomic}
+	signatures[0].Signature = keys[0].Sign(transaction.MakeSenderStatement())
+	return p.AppendWithPadding(nil, wire.Encode(transaction))
+}
+
+func repeatTransfer(count int) []market.Operation {
+	return slices.Repeat([]market.Operation{{Kind: market.Transfer, To: 1, Amount: 1}}, count)
+}
+
+func TestAtomicTrafficEqualsSequentialExecutionAndVerifies(t *testing.T) {
+	seenCodes := map[p.Code]bool{}
+	for seed := range uint64(24) {
+		s := newAtomicScenario(100<<(seed%6), 16, 1+int(seed%5))
+		generator := keytraffic.NewGenerator(seed, s.committee.ChainID, s.newReference(t).ledger, keys[0])
+		c, reference := newCluster(t, s, seed, int(seed%2)), s.newReference(t)
+		for height := uint64(1); height <= 16; height++ {
+			var padded []p.RawTransaction
+			transactions, _ := generator.GenerateChunk(startTimeMs+100*height, 20)
+			for _, transaction := range append(transactions, transactions[:3]...) {
+				padded = p.AppendWithPadding(padded, transaction)
+			}
+			next := makeBlock(height, 13, padded)
+			if seed%3 > 0 {
+				c.speculateBlock(next)
+				c.world.RunFor(speculationTime)
+			}
+			for _, outcome := range executeAndVerify(t, c, reference, next) {
+				seenCodes[outcome.Reason] = true
+			}
+		}
+	}
+	for _, code := range slices.Concat(keytraffic.Rules4Codes, []p.Code{p.CodeMissingPadding}) {
+		require.True(t, seenCodes[code], "no seed produced code %s", market.GetCodeName(code))
+	}
+}
+
+func TestAtomicTransactionOutcomesAndBalances(t *testing.T) {
+	s := newAtomicScenario(100, 16, 4)
+	listing := market.Operation{Kind: market.ListItem, Price: 1}
+	overdraft := market.Operation{Kind: market.Transfer, To: 1, Amount: 96}
+	step := contract.CheckTransactions(market.Application{}, s.committee.ChainID, s.signAtomic(0, repeatTransfer(1)...))
+	for name, testCase := range map[string]struct {
+		transactions []p.RawTransaction
+		index        int
+		outcome      p.Outcome
+		balance      uint64
+	}{
+		"all succeed": {transactions: s.signAtomic(0, repeatTransfer(16)...), balance: 68},
+		"one fails": {
+			transactions: s.signAtomic(0, repeatTransfer(1)[0], listing, overdraft, listing),
+			outcome:      p.Outcome{Reason: market.CodeInsufficientFunds, Allocated: 2}, balance: 96,
+		},
+		"missing padding": {
+			transactions: s.signAtomic(0, repeatTransfer(3)...)[:2],
+			outcome:      p.Outcome{Reason: p.CodeMissingPadding}, balance: 100,
+		},
+		"chain above the congestion limit": {
+			transactions: s.signAtomic(0, listing, listing, listing, listing, listing),
+			outcome:      p.Outcome{Reason: p.CodeMalformed}, balance: 100,
+		},
+		"steps count towards depth": {
+			transactions: append(s.signAtomic(0, listing, listing, listing), s.signAtomic(1, listing, listing)...),
+			index:        3, outcome: p.Outcome{Reason: p.CodeCongested}, balance: 97,
+		},
+		"step submitted as a transaction": {
+			transactions: append(s.signAtomic(0, repeatTransfer(1)...), step[0].Steps[0].Raw),
+			index:        1, outcome: p.Outcome{Reason: p.CodeBadSignature}, balance: 98,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reference := s.newReference(t)
+			outcomes := executeAndVerify(t, newCluster(t, s, 1, 1), reference, makeBlock(1, 16, testCase.transactions))
+			require.Equal(t, testCase.outcome, outcomes[testCase.index])
+			require.Equal(t, testCase.balance, contract.GetCounter(reference.ledger.Values[contract.MakeAccountKey(0)]))
+		})
+	}
+}
+
+func TestChunkNeverExceedsItsOperationLimit(t *testing.T) {
+	s := newAtomicScenario(100, 16, 4)
+	// The first chunk ends with the first slot of the second transaction.
+	for stepCount, expected := range map[int]p.Code{6: p.CodeNone, 7: p.CodeCongested} {
+		transactions := append(s.signAtomic(0, repeatTransfer(10)...), s.signAtomic(1, repeatTransfer(stepCount)...)...)
+		transactions = append(transactions, make([]p.RawTransaction, 22-len(transactions))...)
+		outcomes := executeAndVerify(t, newCluster(t, s, 1, 0), s.newReference(t), makeBlock(1, 10, transactions))
+		require.Equal(t, expected, outcomes[10].Reason, "stepCount=%d", stepCount)
+	}
+}
+
+func TestLimitedSponsorKeyCausesNoRerunAndStopsAtItsLimit(t *testing.T) {
+	const sponsor, playerCount, dailyLimit = 0, 1024, 1000
+	parameters := p.GetDefaultParameters()
+	parameters.Work = 1
+	b := newChainBuilder(t, parameters, playerCount+1)
+	c, reference := newCluster(t, b.scenario, 1, 0), b.newReference(t)
+	limits := market.KeyLimits{CanSponsor: true, DailyLimit: dailyLimit}
+	b.addTransaction(sponsor, limits.MakeOperation(p.MakeAccountKey(keys[1].Public())))
+	executeAndVerify(t, c, reference, makeBlock(1, 1, b.transactions))
+	for player := range uint64(playerCount) {
+		b.addSigned(player+1, keys[0], nil, market.Operation{Kind: market.Revoke})
+		transaction, err := b.transactions[player+1].DecodeEnvelope()
+		require.NoError(t, err)
+		transaction.SignAsSponsor(sponsor, keys[1])
+		b.transactions[player+1] = transaction.Sign(keys[0])
+	}
+	next := makeBlock(2, p.MaxBatchTransactions, b.transactions[1:])
+	c.speculateBlock(next)
+	c.world.RunFor(speculationTime)
+	expected := slices.Repeat([]p.Outcome{{Reason: p.CodeSponsorOverLimit}}, playerCount)
+	clear(expected[:dailyLimit])
+	require.Equal(t, expected, executeAndVerify(t, c, reference, next))
+	require.Zero(t, getMetric(t, c.executor.Metrics(), "remint_execution_reruns_total"))
+}

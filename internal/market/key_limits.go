@@ -1,0 +1,155 @@
+package market
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// KeyLimits is what a limited key may do.
+type KeyLimits struct {
+	// Kinds are the operations that the key may sign. None may manage keys. With any of them, the key may also revoke.
+	Kinds      OperationKinds `json:"kinds"`
+	CanSponsor bool           `json:"can_sponsor"`
+	// DailyLimit bounds, for each UTC day, the sum of the fees that the key pays and of the amount or max_price of its
+	// successful operations. It does not count items.
+	DailyLimit uint64 `json:"daily_limit"`
+	// EndTimeMs is the Unix time at which the key expires, or 0 if it never does.
+	EndTimeMs uint64 `json:"end_time_ms,omitempty"`
+}
+
+// OperationKinds is a list of names in JSON.
+type OperationKinds []OperationKind
+
+// MarshalJSON implements json.Marshaler.
+func (k OperationKinds) MarshalJSON() ([]byte, error) {
+	names := make([]string, len(k))
+	for index, kind := range k {
+		names[index] = kind.String()
+	}
+	return json.Marshal(names)
+}
+
+// grantablePermissions holds the bits that a limited key may have. An initializer would be a cycle through definitions.
+var grantablePermissions uint64
+
+func init() {
+	grantablePermissions = contract.PermissionSponsor
+	for _, kind := range ListOperationKinds() {
+		if !kind.ManagesKeys() {
+			grantablePermissions |= kind.getPermission()
+		}
+	}
+}
+
+// getPermission returns the bit that a limited key needs for k: that with the number of its first layout.
+func (k OperationKind) getPermission() uint64 {
+	if !k.IsDefined() || k == Revoke {
+		return 0
+	}
+	return 1 << definitions[k].layouts[0].prefix[0]
+}
+
+// MakeOperation returns the AddLimitedKey that gives l to key.
+func (l KeyLimits) MakeOperation(key protocol.AccountKey) Operation {
+	operation := Operation{Kind: AddLimitedKey, Key: key, DailyLimit: l.DailyLimit, EndTimeMs: l.EndTimeMs}
+	if l.CanSponsor {
+		operation.Permissions = contract.PermissionSponsor
+	}
+	for _, kind := range l.Kinds {
+		operation.Permissions |= kind.getPermission()
+	}
+	return operation
+}
+
+// MakeKeyLimits is the inverse of KeyLimits.MakeOperation.
+func MakeKeyLimits(permissions, dailyLimit, endTimeMs uint64) KeyLimits {
+	limits := KeyLimits{Kinds: OperationKinds{}, DailyLimit: dailyLimit, EndTimeMs: endTimeMs}
+	limits.CanSponsor = permissions&contract.PermissionSponsor != 0
+	for _, kind := range ListOperationKinds() {
+		if permissions&kind.getPermission() != 0 {
+			limits.Kinds = append(limits.Kinds, kind)
+		}
+	}
+	return limits
+}
+
+func areGrantable(permissions uint64) bool {
+	return permissions != 0 && permissions&^grantablePermissions == 0
+}
+
+func (o *Operation) checkPermissions() error {
+	if o.Kind == AddLimitedKey && !areGrantable(o.Permissions) {
+		return fmt.Errorf("permissions=%d grants %v, expected sponsoring or an operation, and none that manages keys",
+			o.Permissions, MakeKeyLimits(o.Permissions, 0, 0).Kinds)
+	}
+	return nil
+}
+
+var addLimitedKeyDefinition = definition{
+	name: "add_limited_key", summary: "Let a key sign within limits, or replace its limits", managesKeys: true,
+	layouts: []layout{{
+		prefix: []byte{28}, fields: []string{keyField, "permissions", "daily_limit", "end_time_ms"}, rules: protocol.Rules4,
+	}},
+	declare: declareKeyring,
+	run: func(c runContext, o Operation) protocol.Code {
+		keyring := c.readKeyring()
+		added := contract.LimitedKey{Key: o.Key, Permissions: o.Permissions, DailyLimit: o.DailyLimit, EndTimeMs: o.EndTimeMs}
+		existing := keyring.FindLimitedKey(o.Key)
+		switch {
+		case !o.Key.IsSecure() || !areGrantable(o.Permissions):
+			return CodeInvalidArgument
+		case existing != nil:
+			*existing = added
+		case c.hasKey(keyring, o.Key):
+			return CodeKeyExists
+		case len(keyring.LimitedKeys) == contract.MaxKeyringKeys:
+			return CodeTooManyKeys
+		default:
+			keyring.LimitedKeys = append(keyring.LimitedKeys, added)
+		}
+		c.writeKeyring(keyring)
+		return protocol.CodeNone
+	},
+}
+
+// Admission accepts the primary key without reading the keyring, so a threshold moves that key into the keyring. A run
+// cannot read the primary key, so it must be the one that signs.
+var setThresholdDefinition = definition{
+	name: "set_threshold", summary: "Require the signatures of several unlimited keys", managesKeys: true,
+	layouts: []layout{{prefix: []byte{29}, fields: []string{"threshold"}, rules: protocol.Rules4}},
+	declare: declareKeyring,
+	run: func(c runContext, o Operation) protocol.Code {
+		keyring, senderKey := c.readKeyring(), c.transaction.GetSenderKey()
+		switch {
+		case o.Threshold == 0 || o.Threshold > protocol.MaxPartyKeys:
+			return CodeInvalidArgument
+		case o.Threshold == 1:
+			keyring.Threshold = 0
+			c.writeKeyring(keyring)
+			return protocol.CodeNone
+		case c.isPrimaryKey(senderKey):
+			keyring.Keys = append(keyring.Keys, senderKey)
+			c.setPrimaryKey(contract.NoPrimaryKey)
+		case !c.HasPublicKey(contract.MakeAccountKey(c.sender), contract.NoPrimaryKey):
+			return CodePrimaryKeyRequired
+		}
+		keyring.Threshold = int(o.Threshold)
+		switch {
+		case len(keyring.Keys) > contract.MaxKeyringKeys:
+			return CodeTooManyKeys
+		case len(keyring.Keys) < keyring.Threshold:
+			return CodeTooFewKeys
+		}
+		c.writeKeyring(keyring)
+		return protocol.CodeNone
+	},
+}
+
+var revokeDefinition = definition{
+	name: "revoke", summary: "Consume a nonce, so that a signed transaction with it can never execute",
+	layouts: []layout{{prefix: []byte{30}, rules: protocol.Rules4}},
+	run:     func(runContext, Operation) protocol.Code { return protocol.CodeNone },
+}

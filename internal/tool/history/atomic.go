@@ -1,0 +1,103 @@
+package history
+
+import "slices"
+
+// listOperations returns the operations of an atomic transaction, each completed to a record of its own, or else r.
+func (r *Record) listOperations() []*Record {
+	if r.Op != "atomic" {
+		return []*Record{r}
+	}
+	for index, step := range r.Operations {
+		step.Height, step.TimeMs, step.NonceExpiryMs = r.Height, r.TimeMs, r.NonceExpiryMs
+		step.Sponsor, step.SponsorKey = r.Sponsor, r.SponsorKey
+		if r.Status == statusSkipped || index == r.FailedOperation {
+			step.Code = r.Code
+		}
+	}
+	return r.Operations
+}
+
+// executeTransaction applies a transaction that is not skipped. It returns the failure code or "", and the index of
+// the operation that failed.
+func (m *model) executeTransaction(record *Record) (code string, failedIndex int) {
+	operations := record.listOperations()
+	for _, operation := range operations {
+		m.usedNonces[nonceKey{operation.Account, operation.Nonce}] = operation.NonceExpiryMs
+		m.balances[operation.getPayer()] -= m.fee
+		m.feePool += m.fee
+		m.addSpending(operation.getPayer(), operation.getPayerKey(), m.fee)
+	}
+	var undo undoLog
+	for index, operation := range operations {
+		// A failed operation has no effect, so the last one needs no log.
+		if index < len(operations)-1 {
+			m.saveState(&undo, operation)
+		}
+		code = m.executeOperation(operation)
+		if code != "" {
+			undo.restoreState()
+			return code, index
+		}
+	}
+	for _, operation := range operations {
+		m.addSpending(operation.Account, operation.SignerKey, operation.getSpending())
+	}
+	return "", 0
+}
+
+// undoLog holds a function for each saved value, which restores it.
+type undoLog []func()
+
+func (u undoLog) restoreState() {
+	for _, restore := range slices.Backward(u) {
+		restore()
+	}
+}
+
+func saveValue[T any](undo *undoLog, value *T) {
+	saved := *value
+	*undo = append(*undo, func() { *value = saved })
+}
+
+func saveEntry[K comparable, V any](undo *undoLog, entries map[K]V, key K) {
+	saved, exists := entries[key]
+	*undo = append(*undo, func() {
+		delete(entries, key)
+		if exists {
+			entries[key] = saved
+		}
+	})
+}
+
+// saveState adds to undo everything that operation, which does not manage keys, may change.
+func (m *model) saveState(undo *undoLog, operation *Record) {
+	saveValue(undo, &m.balances)
+	saveValue(undo, &m.supply)
+	saveValue(undo, &m.escrow)
+	saveEntry(undo, m.references, operation.Reference)
+	saveEntry(undo, m.linkedKeys, operation.Key)
+	saveEntry(undo, m.keySets, uint64(len(m.balances)))
+	saveEntry(undo, m.drops, operation.Drop)
+	saveEntry(undo, m.items, itemKey{operation.Drop, operation.Serial})
+	saveEntry(undo, m.purchaseCounts, purchaseKey{operation.Drop, operation.Account})
+	target, _ := m.findItem(itemKey{operation.Drop, operation.Serial})
+	accounts := []uint64{operation.Account, operation.To, operation.MarketplaceAccount, target.owner}
+	source := m.drops[operation.Drop]
+	if source != nil {
+		saveValue(undo, source)
+		saveEntry(undo, m.items, itemKey{operation.Drop, source.minted})
+		accounts = append(accounts, source.creator)
+	}
+	if source != nil && source.raffle != nil {
+		saveValue(undo, source.raffle)
+		if operation.Entry < uint64(len(source.raffle.entries)) {
+			saveValue(undo, &source.raffle.entries[operation.Entry])
+			accounts = append(accounts, source.raffle.entries[operation.Entry].account)
+		}
+	}
+	for _, account := range accounts {
+		if m.hasAccount(account) {
+			saveValue(undo, &m.balances[account])
+		}
+	}
+}
