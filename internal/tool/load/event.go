@@ -26,6 +26,10 @@ type event struct {
 	copyCount int
 	// sponsor, if not nil, is the account that pays the fee.
 	sponsor *uint64
+	// sponsorKey, if not nil, replaces the sponsor's development key.
+	sponsorKey *client.PrivateKey
+	// steps holds the operations of an atomic transaction.
+	steps []client.Operation
 	// hasPublicKey is set if the trace line has a public_key, which may be zero.
 	hasPublicKey bool
 	// isOutsideDrop marks the background traffic of a workload that has a hot drop.

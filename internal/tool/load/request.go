@@ -62,10 +62,16 @@ func signEvent(ledger *client.Client, e *event, sendTime time.Time) (*client.Tra
 		}
 	}
 	var sponsor client.Sponsor
-	if e.sponsor != nil {
+	if e.sponsorKey != nil {
+		sponsor = client.NewSponsor(*e.sponsor, e.sponsorKey)
+	} else if e.sponsor != nil {
 		sponsor = client.NewSponsor(*e.sponsor, deriveKey(ledger, *e.sponsor))
 	}
-	return ledger.SignSponsored(context.Background(), e.account, key, e.operation, ledger.Now().Add(time.Until(sendTime)+client.DefaultLifetime), sponsor)
+	options := client.SignOptions{Expiry: ledger.Now().Add(time.Until(sendTime) + client.DefaultLifetime), Sponsor: sponsor}
+	if e.steps != nil {
+		return ledger.SignAtomic(context.Background(), e.account, []client.Signer{key}, e.steps, options)
+	}
+	return ledger.SignWithOptions(context.Background(), e.account, key, e.operation, options)
 }
 
 // send starts the request, and calls onResult once the result is set.

@@ -33,6 +33,8 @@ type workload struct {
 var workloads = map[string]*workload{
 	"drop":             {(*generator).makeUnlimitedDrops, (*generator).makeDropDayTransaction},
 	"sponsored":        {(*generator).makeUnlimitedDrops, (*generator).makeSponsoredTransaction},
+	"limited-sponsor":  {(*generator).makeLimitedSponsorSetup, (*generator).makeLimitedSponsorTransaction},
+	"carts":            {(*generator).makeUnlimitedDrops, (*generator).makeCart},
 	"sell-out":         {(*generator).makeSellOutDrops, (*generator).makeDropDayTransaction},
 	"raffle":           {(*generator).makeRaffleDrops, (*generator).makeRaffleTransaction},
 	settlementWorkload: {(*generator).makeUnlimitedDrops, (*generator).makeSettlement},
@@ -77,6 +79,30 @@ func (g *generator) makeSponsoredTransaction() event {
 	sponsored := g.makeDropDayTransaction()
 	sponsored.sponsor = new(g.getAccount(0))
 	return sponsored
+}
+
+// limitedSponsorKey is as public as the development key of the account that adds it.
+var limitedSponsorKey = client.NewPrivateKey([32]byte{1})
+
+func (g *generator) makeLimitedSponsorSetup() []event {
+	limits := client.KeyLimits{CanSponsor: true, DailyLimit: 1 << 40}
+	addition := client.AddLimitedKey(client.MakeAccountKey(limitedSponsorKey.Public()), limits)
+	return append(g.makeUnlimitedDrops(), event{account: g.getAccount(0), operation: addition})
+}
+
+func (g *generator) makeLimitedSponsorTransaction() event {
+	sponsored := g.makeSponsoredTransaction()
+	sponsored.sponsorKey = limitedSponsorKey
+	return sponsored
+}
+
+// makeCart buys from 1 to 16 drops in one atomic transaction.
+func (g *generator) makeCart() event {
+	cart := event{account: g.drawPlayer(), operation: client.Operation{Kind: client.KindAtomic}}
+	for index := range 1 + g.random.Uint64N(dropCount) {
+		cart.steps = append(cart.steps, client.BuyDrop(g.firstDrop+index, g.maxDropPrice))
+	}
+	return cart
 }
 
 // makeMovingTransaction buys from the current hot drop or pays a current hot account.
