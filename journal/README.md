@@ -10,11 +10,13 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [gateway](gateway.md) | Fill requests to the network's rate, resend only overtaken ones, and send receipts before the commit | Admission: [overload](overload.md) |
 | [overload](overload.md) | Hedge on evidence, and infer overload from growing waits | Detection: [backpressure](backpressure.md); hedges: [client-freshness](client-freshness.md) |
 | [backpressure](backpressure.md) | Admit by reported queue times and the gateway's own seal rate | Stalls and slots: [overload-or-stall](overload-or-stall.md) |
-| [overload-or-stall](overload-or-stall.md) | Recognize a stall by the deficit of the network's seals | |
+| [overload-or-stall](overload-or-stall.md) | Recognize a stall by the deficit of the network's seals | [admission](admission.md) |
+| [admission](admission.md) | Admit by one limit from the gateway's own waits, and one fair queue | |
 | [service-rate](service-rate.md) | Refuse the share by which arrivals exceed the executors' service rate | |
 | [verifier-service-rate](verifier-service-rate.md) | Estimate the verifiers' rate from drawn bytes and their time per byte | |
 | [light-load-refusals](light-load-refusals.md) | Assume a capacity of at least one batch per allowed wait | |
-| [author-choice](author-choice.md) | Rank collectors by faults and round trip, and use the one with the fewest open requests | |
+| [author-choice](author-choice.md) | Rank collectors by faults and round trip, and use the one with the fewest open requests | [peer-selection](peer-selection.md) |
+| [peer-selection](peer-selection.md) | Choose authors, assemblers, suppliers and gateways with one selector | |
 | [copies](copies.md) | Route an account to one home collector while copies are common | |
 | [unpaid-work](unpaid-work.md) | Charge unpaid work to credit that fees restore, at three levels | |
 
@@ -155,6 +157,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [test-checks](test-checks.md) | Count blame in one function, and run nodes under the race detector | |
 | [long-tests](long-tests.md) | Skip long tests unless a build tag or `-run` selects them | |
 | [review](review.md) | Record an independent reading of the changes since `198a0f1` | |
+| [scheduler-reading](scheduler-reading.md) | Record an independent reading of scheduling, admission and peer selection | |
+| [ablation](ablation.md) | Turn off each mechanism alone in the model, and count the tuned constants | |
 | [consensus-review](consensus-review.md) | Skip only silent leaders while a batch may be censored, and blame a late delegation on its sender | |
 | [audit](audit.md) | Verify chunks in parallel, from the proofs of one serial pass | |
 | [load](load.md) | Generate open-loop load, and verify every receipt | |

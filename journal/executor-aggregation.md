@@ -25,7 +25,7 @@ plans, and verifiers declined. The three aggregators also assumed three sites.
 | **Every executor hears every approval** | Chosen. Ten messages per check instead of three, which also replace the reports under load. |
 
 With it, one process has the data, the work digests, every answer and the vote on demotion. A verifier that answers only some executors must answer seven to
-escape demotion, and any one of those seals. The earlier journal rejected "executors see who answers" because a verifier could answer them and not the
+escape demotion, and any one of those seals ([not if many do so](scheduler-reading.md)). The earlier journal rejected "executors see who answers" because a verifier could answer them and not the
 aggregators. That objection ends when they are the same. Safety is unchanged: consensus nodes verify the sums as before, and challenges still go straight to them.
 
 An executor sends only the sums, about 400 bytes, because consensus nodes have the result. Tags are checked on arrival, so a lazy approval no longer counts.
