@@ -37,6 +37,6 @@ Now none are, and the p99 is 1,284 ms. But that takes 37 checks per transaction,
 |---|---|
 | The general backlog had 55 busy verifiers instead of 50, and the case of a mostly silent small sample was gone | Weaker. Both are restored, with their old limits. |
 | `testTimeout` rose from 60 to 70 s | It served one wait of 64 s. That is now two waits, and the limit is 60 s again. |
-| Slow acknowledgements: only the last of four blocks was checked for direct pushes | Weaker. All four are checked again. Hedges stay allowed. |
+| Slow acknowledgements: only the last of four blocks was checked for direct pushes | Weaker, and it hid a defect: one late heartbeat cost a verifier its routes through workers. That now takes 400 ms more, and all four are checked. |
 | Late verifiers are demoted, and there are no declines, substitutes or takeovers | These follow the design. |
 | Replayed pushes do not delay new ones | No longer promised for planned checks: the last open point. |

@@ -175,10 +175,10 @@ func TestSlowAcknowledgementsCauseNoDirectPushes(t *testing.T) {
 			})
 			for range 4 {
 				n.supplyBlock()
-			}
-			for _, sent := range n.sent {
-				push, isPush := sent.message.(*protocol.ChunkPush)
-				require.False(t, isPush && !push.IsHedge, "%s got a direct push", sent.to)
+				for _, sent := range n.sent {
+					push, isPush := sent.message.(*protocol.ChunkPush)
+					require.False(t, isPush && !push.IsHedge, "%s got a direct push", sent.to)
+				}
 			}
 		})
 	}

@@ -82,7 +82,7 @@ func (s *supplier) pushChunks(r *result) []protocol.ExecutorRoute {
 		}
 	}
 	s.suppliedGauge.Set(float64(supplied.Count()))
-	s.relay.dropRoutes(s.aggregator.ListSilent())
+	s.relay.dropRoutes(s.aggregator.ListStopped())
 	chunkData, draw, hasSpares := r.output.ChunkData, r.draw, s.aggregator.HasIdleCores()
 	s.relay.sendChunks(len(chunkData), supplied, func(chunkIndex int) delivery {
 		d := delivery{push: &protocol.ChunkPush{Ticket: draw.tickets[chunkIndex], Data: chunkData[chunkIndex]}}

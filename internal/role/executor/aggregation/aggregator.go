@@ -103,8 +103,16 @@ func Start(env node.Env, config Config) *Aggregator {
 // HasIdleCores reports whether the verifiers have capacity for checks that a seal may not need.
 func (a *Aggregator) HasIdleCores() bool { return a.assessment.hasIdleCores() }
 
-// ListSilent returns the read-only set of the verifiers that have stopped reporting.
-func (a *Aggregator) ListSilent() bitmap.Bitmap { return a.assessment.silent }
+// ListStopped returns the verifiers that have been silent for long enough to have restarted.
+func (a *Aggregator) ListStopped() (stopped bitmap.Bitmap) {
+	now := a.clock.getTime()
+	for verifier := range a.assessment.silent.All() {
+		if now.Sub(a.roster.records[verifier].silentAt) > stallIntervals*a.interval {
+			stopped.Set(verifier)
+		}
+	}
+	return stopped
+}
 
 // ChooseSuppliers returns the Suppliers of a result that the executors in ready have offered.
 func (a *Aggregator) ChooseSuppliers(ready bitmap.Bitmap) []protocol.ExecutorRoute {
