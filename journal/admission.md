@@ -25,8 +25,19 @@ From 3 s after an overload, the new p99 was 96 to 111 ms. Over the three loads, 
 The admitted p99 is now below 2 s in all nine loads, against five before. **The first refusal is later, and misses its aim of 1 s.** The load must add 0.5 s to the wait, and that must last 0.25 s. At 1.1 times
 the capacity, the first alone takes 5 s. An earlier refusal would also hit a step that the network can absorb (reasoned).
 
+## The `full` profile on one machine
+
+`devnet --profile full --work 0 --accounts 1000000` on 32 cores got 300 tx/s for 3 s as soon as it was ready, and then `drop` at 3,000 tx/s with three copies for 20 s. The runs alternated, and had no audit.
+
+| | Refused, of 60,000 | p50 (ms) | Admitted p99 (ms) |
+|---|---|---|---|
+| ccfd265 | 1,573, 0, 0 | 4,301, 742, 773 | 5,845, 3,236, 3,181 |
+| ee4e35f | 0, 0, 0 | 702, 652, 650 | 1,035, 934, 955 |
+
+The old code was already slow in the first seconds of the light load, and the new code never had a backlog. So this gain probably comes from the other changes, and does not test admission.
+
 ## Limits
 
-- The `full` profile on one machine, stepped to 3,000 tx/s, was not measured with this limiter. Its gateways assume far more capacity than 32 cores have, until their first congestion.
+- An overload of the `full` profile was not measured. Its gateways assume far more capacity than 32 cores have, until their first congestion.
 - In the limiter's test pipeline, a step from 3,000 to 45,000 tx/s at a capacity of 47,000 refuses nothing, even with a stall of 1 s after 3 s. A stall of 400 ms at the step itself refuses 0.6% of the
   next 15 s in three regions, and 6% in six, because no seal rate yet shows that it is a stall.

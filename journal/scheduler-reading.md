@@ -26,6 +26,7 @@ Now none are, and the p99 is 1,284 ms. But that takes 37 checks per transaction,
 ## Left open
 
 - Three executors that withhold pushes got f honest verifiers demoted in the model of R, because a missing push becomes the verifier's miss. The p99 was 678 ms.
+  In the model of A (6 s, one seed), no single role of [the Byzantine mix](byzantine-mix.md) causes a refusal. But these executors cause 11% together with its verifiers, and 23% with its collectors and consensus nodes.
 - A supplier that omits one push in nine is never ejected (reasoned).
 - An approval that is sent before the draw backdates it, and delays that result's hedges by as much (reasoned).
 - A gateway ranks authors by distance first. If all its nearest are faulty, they can raise their own timeouts step by step (reasoned).
