@@ -61,6 +61,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [draw-to-receipt](draw-to-receipt.md) | Push to slow verifiers first, ask spare ones in bursts, and omit the slowest | [executor-aggregation](executor-aggregation.md) |
 | [byzantine-mix](byzantine-mix.md) | Prefetch withheld batches, score declines, and batch the votes on challenges | Declines: [executor-aggregation](executor-aggregation.md) |
 | [executor-aggregation](executor-aggregation.md) | Collect approvals at every executor, with one demoted set, one hedge and one miss score | |
+| [demotion-feedback](demotion-feedback.md) | Open: on network A, late pushes get honest verifiers demoted, and faults cause refusals | |
 | [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
 | [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |
 | [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | |

@@ -1,7 +1,7 @@
 # Approvals at the executors, and three ways to handle a late verifier
 
 Figures marked *model* are from [the drop day model](drop-day-model.md) of network A at 25,000 tx/s, one run for each seed. "Verifiers only"
-means that the fault hits only verifier machines, which separates this design from the ordering. *Real* figures are at the end.
+means that the fault hits only verifier machines, which separates this design from the ordering. **Real machines contradict these figures:** see [demotion-feedback.md](demotion-feedback.md).
 
 ## Problem
 
