@@ -20,6 +20,9 @@ The comparison is not controlled. No older commit ran on the same machines, a te
 the outage began about 10 s after the ledger's first block, when the gateways were already refusing. The slow scenario followed the outage, whose ejections may have
 lasted into it. Three alternating runs of ccfd265, 7dbfa57 and 665495d on R were started, but their results were lost.
 
+[Network W](runs/w-f3b692e) contradicts the model too. With 0.1% loss, its first 20 s had a p50 of 875 ms and a p99 of 1,413, where the model's p99 is 738.
+The same machines then ran ccfd265, with a p50 of 1,045 ms and 5% refused, but it had 10 s less to start. Neither run was traced.
+
 ## What the traces show
 
 - With 55 slow verifiers, 164 were demoted. Each executor ejected 6 a second, and a transaction cost 33 checks.

@@ -62,8 +62,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "no nonce check", file: "ledger/contract/admission.go",
-		original:    "case isReplay(",
-		replacement: "case false && isReplay(",
+		original:    "case a.isReplay(",
+		replacement: "case false && a.isReplay(",
 		expected:    "nonce reuse: ",
 	},
 	{
