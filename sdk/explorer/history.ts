@@ -1,3 +1,4 @@
+import { changesItem } from "../src/network/events.js";
 import { sumEarnings, type LedgerEvent } from "../src/index.js";
 import { renderIdLink, renderItemLink, renderOutcome } from "./components.js";
 import type { PageContext } from "./context.js";
@@ -38,11 +39,15 @@ function formatFee({ transaction, reportedFee }: LedgerEvent, account: bigint): 
   return payer === account && reportedFee !== undefined ? formatInteger(-reportedFee) : "";
 }
 
-/** columns maps the headings of the additional columns to their cells. */
+/**
+ * columns maps the headings of the additional columns to their cells. An atomic transaction has a row for each
+ * operation that showsStep selects.
+ */
 function renderHistory(
   context: PageContext,
   loadPage: ListDefinition<LedgerEvent>["loadPage"],
   columns: Record<string, (event: LedgerEvent) => Content>,
+  showsStep: (step: LedgerEvent) => boolean = () => true,
 ): HTMLElement {
   return renderList(context, {
     title: "History",
@@ -50,7 +55,10 @@ function renderHistory(
     headings: ["Transaction", "Outcome", ...Object.keys(columns), "Sender", "Time"],
     emptyText: "No transactions.",
     limit: PAGE_LIMIT,
-    loadPage,
+    async loadPage(options) {
+      const page = await loadPage(options);
+      return { ...page, rows: page.rows.flatMap((event) => event.steps?.filter(showsStep).reverse() ?? event) };
+    },
     renderRow: (event) => [
       createLink(`transaction/${event.transaction.id}`, formatName(event.transaction.operation.op)),
       renderOutcome(event.receipt),
@@ -86,5 +94,10 @@ function formatPrice(event: LedgerEvent): string {
 
 export function renderItemHistory(context: PageContext, drop: bigint, serial: bigint): HTMLElement {
   const columns = { "New owner": renderNewOwner, Price: formatPrice };
-  return renderHistory(context, (options) => context.client.storefront.listItemHistory(drop, serial, options), columns);
+  return renderHistory(
+    context,
+    (options) => context.client.storefront.listItemHistory(drop, serial, options),
+    columns,
+    (step) => changesItem(step, drop, serial),
+  );
 }

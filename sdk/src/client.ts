@@ -13,9 +13,11 @@ import { fetchReceipt, Submission } from "./network/submission.js";
 import { waitUnlessAborted, type Deadline } from "./network/timing.js";
 import { NonceAllocator } from "./nonces.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
+import type { Step } from "./protocol/atomic.js";
+import { completeDraft, makeDraft, signDraft, type Draft } from "./protocol/draft.js";
 import { parseGenesis, type Genesis } from "./protocol/genesis.js";
 import { isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
-import { queryKeyLink, queryKeys, type AccountKeys } from "./protocol/keyring.js";
+import { applyRecoveryChange, queryKeyLink, queryKeys, type AccountKeys } from "./protocol/keyring.js";
 import { queryFunds, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 import { checkMistakes } from "./protocol/mistakes.js";
 import { getRequiredRules, type Operation } from "./protocol/operation.js";
@@ -32,7 +34,7 @@ import { computeSeed, queryEntry, queryRaffle, type Entry, type Raffle } from ".
 import type { Receipt } from "./protocol/receipt.js";
 import type { Seal } from "./protocol/seal.js";
 import { signTransactionAsync, type Sponsor } from "./protocol/signing.js";
-import { signTransaction, type Transaction, type UnsignedTransaction } from "./protocol/transaction.js";
+import { listParties, signTransaction, type Transaction, type UnsignedTransaction } from "./protocol/transaction.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 import { Storefront } from "./storefront.js";
 import type { Answer, Verifier } from "./verifier.js";
@@ -59,6 +61,12 @@ export interface SignOptions {
 export interface SponsorOptions {
   /** Co-signs and pays the fee. By default the account pays. */
   sponsor?: Sponsor | undefined;
+}
+
+/** An account that will sign a draft with all of publicKeys. */
+export interface DraftParty extends Pick<SignOptions, "nonce"> {
+  account: Uint64;
+  publicKeys: readonly string[];
 }
 
 export interface SubmitOptions extends CallOptions, SponsorOptions {
@@ -130,6 +138,26 @@ export class Client {
     );
   }
 
+  private async submitWhenSigned(
+    deadline: Deadline,
+    sign: () => Promise<Transaction>,
+    options: SubmitOptions,
+  ): Promise<Receipt> {
+    this.session.checkStreamSupport();
+    deadline.signal.throwIfAborted();
+    // The default timeout is for the network. It leaves a player any time to answer a passkey's prompt.
+    if (options.timeoutMs === undefined) deadline.stopTimer();
+    const signAndReport = async () => {
+      const signed = await sign();
+      deadline.signal.throwIfAborted();
+      await options.onSigned?.(signed);
+      return signed;
+    };
+    const transaction = await waitUnlessAborted(signAndReport(), deadline.signal);
+    if (options.timeoutMs === undefined) deadline.restartTimer();
+    return new Submission(this.session, deadline, transaction).waitForReceipt();
+  }
+
   private async signAndSubmit(
     deadline: Deadline,
     account: Uint64,
@@ -137,21 +165,12 @@ export class Client {
     operation: Operation,
     options: SubmitOptions & SignOptions,
   ): Promise<Receipt> {
-    this.session.checkStreamSupport();
-    const sign = async (unsigned: UnsignedTransaction) => {
-      const transaction = await signTransactionAsync(this.genesis, signer, unsigned, options.sponsor);
-      deadline.signal.throwIfAborted();
-      await options.onSigned?.(transaction);
-      return transaction;
-    };
-    const submit = async (unsigned: UnsignedTransaction) => {
-      deadline.signal.throwIfAborted();
-      // The default timeout is for the network. It leaves a player any time to answer a passkey's prompt.
-      if (options.timeoutMs === undefined) deadline.stopTimer();
-      const transaction = await waitUnlessAborted(sign(unsigned), deadline.signal);
-      if (options.timeoutMs === undefined) deadline.restartTimer();
-      return new Submission(this.session, deadline, transaction).waitForReceipt();
-    };
+    const submit = (unsigned: UnsignedTransaction) =>
+      this.submitWhenSigned(
+        deadline,
+        () => signTransactionAsync(this.genesis, signer, unsigned, options.sponsor),
+        options,
+      );
     const [startTimeMs, startDateMs] = [performance.now(), Date.now()];
     const unsigned = this.makeUnsigned(account, signer, operation, options);
     try {
@@ -181,6 +200,72 @@ export class Client {
     checkOptions(options, [...SIGN_OPTIONS, "sponsor"]);
     const unsigned = this.makeUnsigned(account, signer, operation, options);
     return signTransactionAsync(this.genesis, signer, unsigned, options.sponsor);
+  }
+
+  /**
+   * Returns an atomic transaction of up to 16 steps for up to 4 parties to sign with signDraft. It needs rules version
+   * 4 and no network access. If one party has a nonce, the ledger keeps those of all forever.
+   */
+  async createDraft(
+    parties: readonly DraftParty[],
+    steps: readonly Step<Operation, Uint64>[],
+    options: Pick<SignOptions, "expiryMs"> & SponsorOptions = {},
+  ): Promise<Draft> {
+    checkOptions(options, ["expiryMs", "sponsor"]);
+    for (const { operation } of steps) checkMistakes(operation, options.expiryMs);
+    const convertParty = (party: DraftParty) => {
+      checkOptions(party, ["account", "publicKeys", "nonce"]);
+      const account = convertUint64("account", party.account);
+      const nonce = convertUint64("nonce", party.nonce ?? this.nonces.allocateNonce(account));
+      return { account, nonce, publicKeys: party.publicKeys.map((key) => key.toLowerCase()) };
+    };
+    const terms = {
+      parties: parties.map(convertParty),
+      steps,
+      expiryMs: options.expiryMs ?? this.getTime() + DEFAULT_LIFETIME_MS,
+      hasExpiringNonce: parties.every(({ nonce }) => nonce === undefined),
+    };
+    return makeDraft(this.genesis, terms, options.sponsor);
+  }
+
+  /** Signs up to 16 operations of account that all take effect or none, with one signature of each of signers. */
+  async signAtomic(
+    account: Uint64,
+    signers: Signer | readonly Signer[],
+    operations: readonly Operation[],
+    options: SignOptions & SponsorOptions = {},
+  ): Promise<Transaction> {
+    checkOptions(options, [...SIGN_OPTIONS, "sponsor"]);
+    const { nonce, ...draftOptions } = options;
+    const signerList = [signers].flat();
+    const party = { account, nonce, publicKeys: signerList.map(({ publicKey }) => publicKey) };
+    const steps = operations.map((operation) => ({ account, operation }));
+    let draft = await this.createDraft([party], steps, draftOptions);
+    for (const signer of signerList) draft = await signDraft(draft, signer);
+    return completeDraft(draft);
+  }
+
+  /**
+   * Consumes the nonce with which account signs target, for one fee, so that target can no longer execute.
+   * NonceUsedError means that target or an earlier revocation came first.
+   */
+  async revokeTransaction(
+    target: Draft | Transaction,
+    account: Uint64,
+    signers: Signer | readonly Signer[],
+    options: CallOptions & SponsorOptions = {},
+  ): Promise<Receipt> {
+    checkOptions(options, [...CALL_OPTIONS, "sponsor"]);
+    const parties = "parties" in target ? target.parties : listParties(target);
+    const party = parties.find((candidate) => candidate.account === convertUint64("account", account));
+    if (!party || target.chainId !== this.genesis.chainId)
+      throw new RangeError(`account ${account} of chain ${this.genesis.chainId} is not a party of target`);
+    // Later the ledger may have evicted the nonce of an executed target, and a revocation would succeed.
+    if (this.getTime() > target.expiryMs)
+      throw new RangeError(`target has passed expiryMs=${target.expiryMs}, so it needs no revocation`);
+    const sign = () =>
+      this.signAtomic(account, signers, [{ op: "revoke" }], { nonce: party.nonce, sponsor: options.sponsor });
+    return this.session.runCall(options, (deadline) => this.submitWhenSigned(deadline, sign, options));
   }
 
   private makeUnsigned(
@@ -247,7 +332,10 @@ export class Client {
   }
 
   async getKeys(account: Uint64, options?: ReadOptions): Promise<Answer<AccountKeys | null>> {
-    return this.readValue(queryKeys(account), options);
+    const answer = await this.readValue(queryKeys(account), options);
+    // A later seal does not show the time of the answer's height.
+    if (answer.seal.height !== answer.height) return answer;
+    return { ...answer, value: applyRecoveryChange(answer.value, answer.seal.timeMs) };
   }
 
   /** Returns the account to which publicKey is linked and for which it can still sign, or null. Both are proven. */

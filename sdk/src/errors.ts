@@ -58,7 +58,12 @@ export class RefusalError extends RemintError {
       | "wrong_sponsor_key"
       | "sponsor_cannot_pay"
       | "recovery_pending"
-      | "recovery_not_due",
+      | "recovery_not_due"
+      | "key_expired"
+      | "key_not_permitted"
+      | "over_key_limit"
+      | "too_few_signatures"
+      | "sponsor_over_limit",
     readonly height: bigint,
     reason: string,
   ) {

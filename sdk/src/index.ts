@@ -1,6 +1,7 @@
 export {
   Client,
   type ClientOptions,
+  type DraftParty,
   type NetworkStatus,
   type ReadOptions,
   type SignOptions,
@@ -25,12 +26,21 @@ export type { LedgerEvent } from "./network/events.js";
 export type { CallOptions } from "./network/session.js";
 export { Passkey, type PasskeyCreationOptions, type PasskeyDescriptor, type PasskeyScope } from "./passkey.js";
 export { sumEarnings, type Amounts, type Escrow, type Sale } from "./protocol/amounts.js";
+export type { AtomicOperation, Party, Step } from "./protocol/atomic.js";
+export { completeDraft, parseDraft, signDraft, type Draft } from "./protocol/draft.js";
 export { parseGenesis, type Genesis } from "./protocol/genesis.js";
 export { createWebCryptoSigner, deriveDevelopmentKey, PrivateKey, type Signer } from "./protocol/key.js";
 export { queryKeyLink, queryKeys, type AccountKeys, type Recovery } from "./protocol/keyring.js";
 export { queryFunds, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 export { queryNonce } from "./protocol/nonce.js";
-export { ANY_PRICE, type Operation, type UnknownOperation } from "./protocol/operation.js";
+export {
+  ANY_PRICE,
+  NO_DAILY_LIMIT,
+  type LimitedKey,
+  type Operation,
+  type Permission,
+  type UnknownOperation,
+} from "./protocol/operation.js";
 export {
   queryAccount,
   queryDrop,
@@ -51,6 +61,7 @@ export {
   type SponsorshipRequest,
 } from "./protocol/signing.js";
 export {
+  listSteps,
   parseTransaction,
   signTransaction,
   type Transaction,

@@ -1,11 +1,10 @@
 import { InvalidProofError } from "./errors.js";
-import { locateAmounts, openAmountsProof, type Amounts } from "./protocol/amounts.js";
+import { locateAmounts, openAmountsProof, openAtomicResult, type Amounts } from "./protocol/amounts.js";
 import type { Genesis } from "./protocol/genesis.js";
-import type { Operation, UnknownOperation } from "./protocol/operation.js";
 import type { Query } from "./protocol/query.js";
 import { openReceipt, type Receipt } from "./protocol/receipt.js";
 import { readSeal, SealVerifier, type Seal } from "./protocol/seal.js";
-import type { Transaction } from "./protocol/transaction.js";
+import type { DescribedTransaction } from "./protocol/transaction.js";
 import { openValueProof } from "./protocol/value.js";
 import { Reader } from "./protocol/wire.js";
 
@@ -59,11 +58,7 @@ export class Verifier {
   }
 
   /** Returns the amounts that proof, the amountsProof of an event, shows for transaction with its verified receipt. */
-  verifyAmounts(
-    transaction: Transaction<Operation<bigint> | UnknownOperation>,
-    receipt: Receipt,
-    proof: Uint8Array,
-  ): Amounts {
+  verifyAmounts(transaction: DescribedTransaction, receipt: Receipt, proof: Uint8Array): Amounts {
     const record = receipt.transactionId === transaction.id && locateAmounts(transaction, receipt);
     if (!record) throw new InvalidProofError(`the receipt shows no provable amounts of transaction ${transaction.id}`);
     const { value, seal } = openAmountsProof(record, receipt, proof);
@@ -71,6 +66,13 @@ export class Verifier {
     const amounts = record.decodeAmounts(value);
     if (!amounts) throw new InvalidProofError(`the drop does not exist at height ${seal.height}`);
     return amounts;
+  }
+
+  /** Returns what each operation of a successful atomic transaction allocated. proof is its event's amountsProof. */
+  verifyAllocations(receipt: Receipt, proof: Uint8Array): bigint[] {
+    const { allocations, seal } = openAtomicResult(receipt, proof);
+    this.seals.verifySeal(seal);
+    return allocations;
   }
 
   /** Returns the answer that proofs show for query at height. It does not check that height is recent. */

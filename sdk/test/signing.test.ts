@@ -30,6 +30,8 @@ const sponsoredPasskeyBytes = hexToBytes(requireValue(vectors.transactions[3]).b
 test("operations on keys, sponsorships and assertions have the bytes that Go gives them", async () => {
   for (const vector of vectors.transactions) {
     const expected = sdk.parseTransaction(hexToBytes(vector.bytes));
+    const { operation } = expected;
+    assert.ok(operation.op !== "atomic");
     const { delay_ms: delayMs, ...fields } = vector.operation;
     assert.deepEqual(expected.operation, { ...fields, ...(delayMs && { delayMs: BigInt(delayMs) }) });
     const assertion = expected.bytes.subarray(decodeEnvelope(expected.bytes).signedBytes.length);
@@ -39,7 +41,7 @@ test("operations on keys, sponsorships and assertions have the bytes that Go giv
       return approveRequest(sdk.parseSponsorshipRequest(genesis, request.bytes));
     };
     assert.deepEqual(
-      await sdk.signTransactionAsync(genesis, signer, expected, vector.request ? sponsor : undefined),
+      await sdk.signTransactionAsync(genesis, signer, { ...expected, operation }, vector.request ? sponsor : undefined),
       expected,
     );
     assert.equal(expected.sponsor?.account, vector.request ? 2n : undefined);

@@ -1,16 +1,26 @@
-import type { AccountKeys } from "../../src/index.js";
-import { renderBadge, renderIdLink, renderItemLink, renderKey, renderPage } from "../components.js";
+import { NO_DAILY_LIMIT, type AccountKeys, type LimitedKey } from "../../src/index.js";
+import {
+  renderBadge,
+  renderCard,
+  renderIdLink,
+  renderItemLink,
+  renderKey,
+  renderPage,
+  renderSource,
+  renderTable,
+} from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement, type Content } from "../dom.js";
-import { formatDuration, formatInteger, formatTime } from "../format.js";
+import { formatDuration, formatInteger, formatName, formatTime } from "../format.js";
 import { renderAccountHistory } from "../history.js";
 import { pinItems } from "../items.js";
 import { renderList } from "../list.js";
 import { makeReadOptions, renderValue } from "./value.js";
 
-function listKeyFields({ keys, recovery }: AccountKeys): Record<string, Content> {
+function listKeyFields({ keys, threshold, recovery }: AccountKeys): Record<string, Content> {
   return {
     Keys: createElement("div", ...keys.map(renderKey)),
+    ...(threshold && { "Required signatures": String(threshold) }),
     ...(recovery && {
       "Recovery key": renderKey(recovery.key),
       "Recovery delay": formatDuration(Number(recovery.delayMs)),
@@ -19,7 +29,25 @@ function listKeyFields({ keys, recovery }: AccountKeys): Record<string, Content>
           ? "Not started"
           : createElement("div", renderBadge("warning", "Pending"), ` until ${formatTime(recovery.dueTimeMs)}`),
     }),
+    ...(recovery?.change && {
+      "Next recovery key": createElement(
+        "div",
+        recovery.change.key === null ? "None" : renderKey(recovery.change.key),
+        ` from ${formatTime(recovery.change.dueTimeMs)}`,
+      ),
+    }),
   };
+}
+
+function renderLimitedKeys(limitedKeys: Required<LimitedKey>[]): HTMLElement {
+  const rows = limitedKeys.map(({ key, permissions, dailyLimit, endTimeMs }) => [
+    renderKey(key),
+    permissions.map(formatName).join(", "),
+    dailyLimit === NO_DAILY_LIMIT ? "None" : formatInteger(dailyLimit),
+    endTimeMs === 0n ? "None" : formatTime(endTimeMs),
+  ]);
+  const table = renderTable(["Key", "Permissions", "Daily limit", "End time"], rows, "");
+  return renderCard("Limited keys", renderSource("verified"), table);
 }
 
 function renderPayouts(context: PageContext, account: bigint): HTMLElement {
@@ -51,6 +79,7 @@ export async function renderAccountPage(context: PageContext, id: string, height
       Balance: formatInteger(balance),
       ...(keys && listKeyFields(keys)),
     })),
+    keys?.limitedKeys ? renderLimitedKeys(keys.limitedKeys) : "",
   );
   if (height !== undefined || !answer.value) return page;
   page.append(

@@ -1,4 +1,4 @@
-import { ANY_PRICE, type Sale } from "../../src/index.js";
+import { ANY_PRICE, type LedgerEvent, type Party, type Sale } from "../../src/index.js";
 import {
   renderCard,
   renderEntryLink,
@@ -8,6 +8,7 @@ import {
   renderOutcome,
   renderPage,
   renderSource,
+  renderTable,
 } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement, createLink, type Content } from "../dom.js";
@@ -15,7 +16,10 @@ import { formatDuration, formatInteger, formatName, formatTime } from "../format
 import { renderSubject } from "../history.js";
 import { renderProof } from "../proof.js";
 
-function renderOperationField(name: string, value: string | bigint): Content {
+type FieldValue = string | bigint | readonly string[];
+
+function renderOperationField(name: string, value: FieldValue): Content {
+  if (typeof value === "object") return value.map(formatName).join(", ");
   if (name === "reference")
     return createLink(`payment/${encodeURIComponent(String(value))}`, createElement("pre", String(value)));
   if (typeof value === "string") return createElement("pre", value);
@@ -40,20 +44,27 @@ function renderSale(sale: Sale): HTMLElement {
   return renderCard("Sale", renderSource(sale.isProven ? "verified" : "reported"), fields);
 }
 
-export async function renderTransactionPage(
-  { client, options }: PageContext,
-  transactionId: string,
-): Promise<HTMLElement> {
-  const event = await client.storefront.getTransaction(transactionId, options);
-  const { transaction, receipt, sale, escrow } = event;
+function renderParties(parties: readonly Party[]): HTMLElement {
+  const rows = parties.map(({ account, nonce, publicKeys }) => [
+    renderIdLink("account", account),
+    String(nonce),
+    createElement("div", ...publicKeys.map(renderKey)),
+  ]);
+  return renderCard("Parties", renderSource("verified"), renderTable(["Account", "Nonce", "Signed with"], rows, ""));
+}
+
+function listOperationFields(event: LedgerEvent): Record<string, Content> {
+  const { transaction, receipt, escrow } = event;
+  if (transaction.operation.op === "atomic") {
+    const failure = `Operation ${receipt.allocated} failed, so no operation took effect`;
+    return { Operation: "Atomic", ...(receipt.status === "failed" && { Cause: failure }) };
+  }
   const { op, ...parameters } = transaction.operation;
   const fields: Record<string, Content> = {
-    Outcome: renderOutcome(receipt),
     Operation: formatName(op),
     Sender: renderIdLink("account", transaction.account),
-    ...(transaction.sponsor && { Sponsor: renderIdLink("account", transaction.sponsor.account) }),
   };
-  for (const [name, value] of Object.entries<string | bigint>(parameters)) {
+  for (const [name, value] of Object.entries<FieldValue>(parameters)) {
     fields[formatName(name.replace(/Ms$/, ""))] = renderOperationField(name, value);
   }
   if (receipt.status === "ok" && op === "buy_drop") fields["Minted serial"] = String(receipt.allocated);
@@ -64,12 +75,30 @@ export async function renderTransactionPage(
   if (escrow) fields[op === "refund_entry" ? "Refunded" : "Paid into escrow"] = formatInteger(escrow.amount);
   if (receipt.status === "ok" && (op === "create_account" || op === "open_account"))
     fields["Created account"] = renderIdLink("account", receipt.allocated);
+  return fields;
+}
+
+function renderStep(step: LedgerEvent, index: number): HTMLElement {
+  const card = renderCard(`Operation ${index}`, renderSource("verified"), renderFields(listOperationFields(step)));
+  return step.sale ? createElement("div.columns", card, renderSale(step.sale)) : card;
+}
+
+export async function renderTransactionPage(
+  { client, options }: PageContext,
+  transactionId: string,
+): Promise<HTMLElement> {
+  const event = await client.storefront.getTransaction(transactionId, options);
+  const { transaction, receipt, sale, steps = [] } = event;
   const details = renderFields({
-    ...fields,
+    Outcome: renderOutcome(receipt),
+    ...listOperationFields(event),
+    ...(transaction.sponsor && { Sponsor: renderIdLink("account", transaction.sponsor.account) }),
     Height: renderIdLink("height", receipt.height),
     Time: formatTime(receipt.seal.timeMs),
-    Nonce: String(transaction.nonce),
-    "Signed with": transaction.publicKey ? renderKey(transaction.publicKey) : "Unknown",
+    ...(steps.length === 0 && {
+      Nonce: String(transaction.nonce),
+      "Signed with": transaction.publicKey ? renderKey(transaction.publicKey) : "Unknown",
+    }),
   });
   const position = `Merkle paths lead from outcome ${receipt.transactionIndex} of chunk ${receipt.chunkIndex} to the chunks root.`;
   const proof = renderProof(
@@ -84,5 +113,7 @@ export async function renderTransactionPage(
     `Transaction ${transaction.id.slice(0, 12)}…`,
     createElement("div.columns", renderCard("Receipt", renderSource("verified"), details), proof),
     sale ? renderSale(sale) : "",
+    transaction.operation.op === "atomic" ? renderParties(transaction.operation.parties) : "",
+    ...steps.map(renderStep),
   );
 }

@@ -2,9 +2,9 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { InvalidProofError, StaleAnswerError, UnknownRecordError } from "../errors.js";
 import type { Event as EventMessage, StreamEventsResponse } from "../generated/remint/v1/storefront_pb.js";
 import { locateAmounts, makeFirstSale, sumEarnings, type Amounts } from "../protocol/amounts.js";
-import { DEFINITIONS, type Operation, type UnknownOperation } from "../protocol/operation.js";
+import { DEFINITIONS } from "../protocol/operation.js";
 import type { Receipt } from "../protocol/receipt.js";
-import { describeTransaction, type Transaction } from "../protocol/transaction.js";
+import { describeTransaction, type DescribedTransaction } from "../protocol/transaction.js";
 import type { Verifier } from "../verifier.js";
 import type { Freshness } from "./freshness.js";
 import { ARCHIVE_TIMEOUT_FACTOR } from "./gateway.js";
@@ -16,12 +16,17 @@ import { computeRetryDelay, waitForDelay, yieldIfBusy } from "./timing.js";
 export interface LedgerEvent extends Amounts {
   /** The position "HEIGHT.CHUNK.INDEX", after which streamEvents can resume on any gateway. */
   readonly cursor: string;
-  readonly transaction: Transaction<Operation<bigint> | UnknownOperation>;
+  readonly transaction: DescribedTransaction;
   readonly receipt: Receipt;
-  /** The encoding that Verifier.verifyAmounts accepts. */
+  /** The encoding that Verifier.verifyAmounts accepts or, for an atomic transaction, verifyAllocations. */
   readonly amountsProof?: Uint8Array;
   /** The gateway's unproven report of the fee that the sponsor, or else the sender, paid. */
   readonly reportedFee?: bigint | undefined;
+  /**
+   * For an atomic transaction, one event for each operation, with its own account, nonce, operation, receipt.allocated,
+   * amounts and reportedFee. All have the cursor, status and code of the whole transaction.
+   */
+  readonly steps?: readonly LedgerEvent[];
 }
 
 export interface EventFilter {
@@ -31,9 +36,10 @@ export interface EventFilter {
   withSponsored: boolean;
 }
 
-function matchesFilter({ transaction, receipt, sale, escrow }: LedgerEvent, filter: EventFilter): boolean {
+function matchesFilter({ transaction, receipt, sale, escrow, steps = [] }: LedgerEvent, filter: EventFilter): boolean {
   const [{ operation }, { account, drop }] = [transaction, filter];
   if (operation.op === "unknown") return true;
+  if (operation.op === "atomic") return steps.some((step) => matchesFilter(step, filter));
   if (drop !== undefined && !("drop" in operation && operation.drop === drop)) return false;
   if (account === undefined || transaction.account === account) return true;
   if (filter.withSponsored && transaction.sponsor?.account === account) return true;
@@ -52,11 +58,12 @@ function matchesFilter({ transaction, receipt, sale, escrow }: LedgerEvent, filt
 
 /** Reports whether event succeeded and minted or changed the item. An unknown operation may change any. */
 export function changesItem(
-  { transaction: { operation }, receipt }: LedgerEvent,
+  { transaction: { operation }, receipt, steps }: LedgerEvent,
   drop: bigint,
   serial: bigint,
 ): boolean {
   if (receipt.status !== "ok") return false;
+  if (steps) return steps.some((step) => changesItem(step, drop, serial));
   if (operation.op === "buy_drop") return operation.drop === drop && receipt.allocated === serial;
   return (
     operation.op === "unknown" || ("serial" in operation && operation.drop === drop && operation.serial === serial)
@@ -82,12 +89,33 @@ function addAmounts(verifier: Verifier, event: LedgerEvent, message: EventMessag
   }
 }
 
+/** Returns event with its steps, if it is atomic. */
+function addSteps(verifier: Verifier, event: LedgerEvent, message: EventMessage | undefined): LedgerEvent {
+  const { cursor, transaction, receipt, reportedFee } = event;
+  const { operation: atomic } = transaction;
+  if (atomic.op !== "atomic") return event;
+  const amountsProof = receipt.status === "ok" ? (message?.amountsProof ?? new Uint8Array()) : undefined;
+  const allocations = amountsProof && verifier.verifyAllocations(receipt, amountsProof);
+  const steps = atomic.steps.map((step, index) => {
+    const party = atomic.parties.find(({ account }) => account === step.account);
+    const stepEvent = {
+      cursor,
+      transaction: { ...transaction, ...step, nonce: party?.nonce ?? 0n, publicKey: party?.publicKeys[0] ?? "" },
+      receipt: { ...receipt, allocated: allocations?.[index] ?? 0n },
+      reportedFee: reportedFee && reportedFee / BigInt(atomic.steps.length),
+    };
+    return addAmounts(verifier, stepEvent, message?.operations[index]);
+  });
+  return { ...event, steps, ...(amountsProof && { amountsProof }) };
+}
+
 /** Derives an event from the signed bytes and the proofs in message, and checks it against filter. */
 export function verifyEvent(verifier: Verifier, message: EventMessage | undefined, filter?: EventFilter): LedgerEvent {
   const transaction = describeTransaction(message?.transaction ?? new Uint8Array());
   const receipt = verifier.verifyReceipt(transaction.id, message?.outcome?.receipt ?? new Uint8Array());
   const cursor = `${receipt.height}.${receipt.chunkIndex}.${receipt.transactionIndex}`;
-  const event = addAmounts(verifier, { cursor, transaction, receipt, reportedFee: message?.fee }, message);
+  const addDetails = transaction.operation.op === "atomic" ? addSteps : addAmounts;
+  const event = addDetails(verifier, { cursor, transaction, receipt, reportedFee: message?.fee }, message);
   if (receipt.status === "skipped" || (filter && !matchesFilter(event, filter))) {
     throw new InvalidProofError(`event ${event.cursor} was skipped or does not match the filter`);
   }

@@ -1,9 +1,10 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { ExpiredError, InvalidProofError, NonceEvictedError, NonceUsedError, NotFoundError } from "../errors.js";
+import type { Party } from "../protocol/atomic.js";
 import { queryNonceStatus } from "../protocol/nonce.js";
 import type { Receipt } from "../protocol/receipt.js";
-import type { Transaction } from "../protocol/transaction.js";
+import { listParties, type Transaction } from "../protocol/transaction.js";
 import type { Gateway } from "./gateway.js";
 import { RefusalProver } from "./refusal.js";
 import { RejectionLog } from "./rejections.js";
@@ -11,7 +12,7 @@ import type { Session } from "./session.js";
 import { computeRetryDelay, MAX_RETRY_DELAY_MS, waitForDelay, waitForFirst, type Deadline } from "./timing.js";
 
 /** The codes that describe load and not the transaction. */
-const TEMPORARY_CODES = ["overloaded", "rate_limited", "unavailable", "congested"];
+const TEMPORARY_CODES = ["overloaded", "rate_limited", "unavailable", "congested", "missing_padding"];
 
 /** The result of sending one copy: an executed receipt, a skip or refusal code, or an error. */
 type Attempt = { gateway: Gateway } & (
@@ -138,8 +139,8 @@ export class Submission {
   }
 
   /** Looks up the receipt of a transaction that can no longer execute. That needs no admission. */
-  private async searchReceipt(isNonceUsed: boolean): Promise<Receipt> {
-    const { account, nonce, id } = this.transaction;
+  private async searchReceipt({ account, nonce }: Party, isNonceUsed: boolean): Promise<Receipt> {
+    const { id } = this.transaction;
     try {
       return await fetchReceipt(this.session, this.deadline, id, new RejectionLog());
     } catch (cause) {
@@ -157,12 +158,20 @@ export class Submission {
   private async checkState(): Promise<Receipt | undefined> {
     const { session, deadline, transaction } = this;
     const refusal = await this.refusals.findRefusal();
-    const nonce = await session.readValue(deadline, queryNonceStatus(transaction.account, transaction.nonce));
-    const { isUsed, horizonMs } = nonce.value;
-    if (isUsed || (transaction.hasExpiringNonce && transaction.expiryMs < horizonMs)) return this.searchReceipt(isUsed);
-    if (nonce.seal.timeMs > transaction.expiryMs) {
+    const reads = await Promise.all(
+      listParties(transaction).map(async (party) => ({
+        party,
+        ...(await session.readValue(deadline, queryNonceStatus(party.account, party.nonce))),
+      })),
+    );
+    const usedRead = reads.find(({ value }) => value.isUsed);
+    const closedRead =
+      usedRead ?? reads.find(({ value }) => transaction.hasExpiringNonce && transaction.expiryMs < value.horizonMs);
+    if (closedRead) return this.searchReceipt(closedRead.party, usedRead !== undefined);
+    const lateRead = reads.find(({ seal }) => seal.timeMs > transaction.expiryMs);
+    if (lateRead) {
       throw new ExpiredError(
-        `transaction ${transaction.id} will never execute: expiryMs=${transaction.expiryMs} precedes the sealed time ${nonce.seal.timeMs}`,
+        `transaction ${transaction.id} will never execute: expiryMs=${transaction.expiryMs} precedes the sealed time ${lateRead.seal.timeMs}`,
       );
     }
     // A copy that another gateway still holds can execute after an unsealed transaction that funds the account.

@@ -1,14 +1,16 @@
 // The records that prove what a successful transaction paid.
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
-import type { Operation, UnknownOperation } from "./operation.js";
+import { MAX_STEPS } from "./atomic.js";
 import { decodeDrop, decodeRecord, DROP_TABLE, FIELDS, GLOBAL_TABLE, makeKey } from "./query.js";
 import { decodeEntry, makeEntryKey } from "./raffle.js";
 import type { Receipt } from "./receipt.js";
 import type { Seal } from "./seal.js";
-import type { Transaction } from "./transaction.js";
+import type { DescribedTransaction } from "./transaction.js";
 import { readValueProof } from "./value.js";
 
 const RESALE_FIELD = 4;
+const ATOMIC_RESULT_FIELD = 5;
 const RESALE_KEY_COUNT = 128n;
 
 /** The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator. */
@@ -82,7 +84,7 @@ function decodeResale(value: Uint8Array): Amounts | null {
 
 /** Returns undefined if transaction paid no price, or if no record proves it. */
 export function locateAmounts(
-  { account, operation }: Transaction<Operation<bigint> | UnknownOperation>,
+  { account, operation }: DescribedTransaction,
   { status, allocated }: Receipt,
 ): AmountRecord | undefined {
   const isEscrow = operation.op === "enter_raffle" || operation.op === "refund_entry";
@@ -108,9 +110,22 @@ export function locateAmounts(
   return { key, isWritten: true, decodeAmounts: decodeResale };
 }
 
+/** Returns Receipt.allocated of each operation of a successful atomic transaction. The caller verifies the seal. */
+export function openAtomicResult(receipt: Receipt, proof: Uint8Array): { allocations: bigint[]; seal: Seal } {
+  const key = makeKey(GLOBAL_TABLE, 0n, ATOMIC_RESULT_FIELD, BigInt(receipt.transactionIndex));
+  const { value, seal } = openAmountsProof({ key, isWritten: true }, receipt, proof);
+  const result = decodeRecord("atomic result", value, (reader) => ({
+    transactionId: bytesToHex(reader.readHash()),
+    allocations: reader.readList(MAX_STEPS, () => reader.readVarint()),
+  }));
+  if (result?.transactionId !== receipt.transactionId)
+    throw new InvalidProofError(`the atomic result is not that of transaction ${receipt.transactionId}`);
+  return { allocations: result.allocations, seal };
+}
+
 /** Returns the value that proof shows for the record of the transaction with receipt. The caller verifies the seal. */
 export function openAmountsProof(
-  record: AmountRecord,
+  record: Pick<AmountRecord, "key" | "isWritten">,
   receipt: Receipt,
   proof: Uint8Array,
 ): { value: Uint8Array; seal: Seal } {

@@ -1,7 +1,9 @@
 // The state keys and records of accounts' keys, which need rules version 3.
 import { hexToBytes } from "@noble/hashes/utils.js";
+import { MAX_PARTY_KEYS } from "./atomic.js";
 import { hashInDomain } from "./hash.js";
 import { encodeAccountKey, readAccountKey } from "./key.js";
+import { readPermissions, type LimitedKey } from "./operation.js";
 import { ACCOUNT_TABLE, decodeRecord, makeHashedKey, makeKey, queryAccount, type Query } from "./query.js";
 import { convertUint64, type Reader, type Uint64 } from "./wire.js";
 
@@ -15,6 +17,10 @@ const NO_PRIMARY_KEY = "02".padEnd(64, "0");
 export interface AccountKeys {
   /** Public keys with equal authority. */
   readonly keys: string[];
+  /** How many of keys must sign a transaction. It is absent if one suffices. */
+  readonly threshold?: number;
+  /** Absent if the account has none. */
+  readonly limitedKeys?: Required<LimitedKey>[];
   readonly recovery: Recovery | null;
 }
 
@@ -24,14 +30,48 @@ export interface Recovery {
   readonly delayMs: bigint;
   /** The Unix time from which the pending recovery can finish, or null if none is pending. */
   readonly dueTimeMs: bigint | null;
+  /** The requested replacement, which takes effect by itself at its dueTimeMs. A key of null is a removal. */
+  readonly change?: { readonly key: string | null; readonly delayMs: bigint; readonly dueTimeMs: bigint };
+}
+
+function readRecoveryKey(reader: Reader): { key: string | null; delayMs: bigint } {
+  const delayMs = reader.readVarint();
+  return { key: delayMs > 0n ? readAccountKey(reader) : null, delayMs };
 }
 
 function readKeyring(reader: Reader): AccountKeys {
   const startMs = reader.readBigEndian();
-  const keys = Array.from({ length: reader.readNumber(MAX_KEYRING_KEYS) }, () => readAccountKey(reader));
-  const delayMs = reader.readVarint();
-  const dueTimeMs = startMs > 0n ? startMs + delayMs : null;
-  return { keys, recovery: delayMs > 0n ? { key: readAccountKey(reader), delayMs, dueTimeMs } : null };
+  const keys = reader.readList(MAX_KEYRING_KEYS, () => readAccountKey(reader));
+  const { key, delayMs } = readRecoveryKey(reader);
+  const recovery = key === null ? null : { key, delayMs, dueTimeMs: startMs > 0n ? startMs + delayMs : null };
+  if (!reader.hasInput()) return { keys, recovery };
+  const threshold = reader.readNumber(MAX_PARTY_KEYS);
+  const limitedKeys = reader.readList(MAX_KEYRING_KEYS, () => ({
+    key: readAccountKey(reader),
+    permissions: readPermissions(reader),
+    dailyLimit: reader.readVarint(),
+    endTimeMs: reader.readVarint(),
+  }));
+  const change = reader.readNumber(1) === 1 && {
+    ...readRecoveryKey(reader),
+    dueTimeMs: reader.readBigEndian() + delayMs,
+  };
+  return {
+    keys,
+    recovery: recovery && change ? { ...recovery, change } : recovery,
+    ...(threshold > 1 && { threshold }),
+    ...(limitedKeys.length > 0 && { limitedKeys }),
+  };
+}
+
+/** Returns keys as the ledger interprets them at timeMs. The stored record changes only with its next write. */
+export function applyRecoveryChange(keys: AccountKeys | null, timeMs: bigint): AccountKeys | null {
+  const change = keys?.recovery?.change;
+  if (!change || timeMs < change.dueTimeMs) return keys;
+  return {
+    ...keys,
+    recovery: change.key === null ? null : { key: change.key, delayMs: change.delayMs, dueTimeMs: null },
+  };
 }
 
 export function queryKeys(account: Uint64): Query<AccountKeys | null> {
@@ -43,8 +83,8 @@ export function queryKeys(account: Uint64): Query<AccountKeys | null> {
     decodeValues(accountValue, keyringValue) {
       const primaryKey = accountQuery.decodeValues(accountValue)?.publicKey;
       if (primaryKey === undefined) return null;
-      const { keys, recovery } = decodeRecord("keyring", keyringValue, readKeyring) ?? { keys: [], recovery: null };
-      return { keys: primaryKey === NO_PRIMARY_KEY ? keys : [primaryKey, ...keys], recovery };
+      const keyring = decodeRecord("keyring", keyringValue, readKeyring) ?? { keys: [], recovery: null };
+      return primaryKey === NO_PRIMARY_KEY ? keyring : { ...keyring, keys: [primaryKey, ...keyring.keys] };
     },
   };
 }

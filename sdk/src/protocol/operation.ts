@@ -12,6 +12,36 @@ const MAX_SEAL_BYTES = 800;
  */
 export const ANY_PRICE = 2n ** 64n - 1n;
 
+/** The dailyLimit of a key that may spend any amount. */
+export const NO_DAILY_LIMIT = 2n ** 64n - 1n;
+
+const KEY_OPERATIONS = [
+  "rotate_key",
+  "link_key",
+  "add_key",
+  "remove_key",
+  "set_recovery",
+  "start_recovery",
+  "cancel_recovery",
+  "finish_recovery",
+  "add_limited_key",
+  "set_threshold",
+] as const;
+
+/** What a limited key may sign. A permission of later rules is "unknown(N)". */
+export type Permission =
+  "sponsor" | Exclude<Operation["op"], (typeof KEY_OPERATIONS)[number] | "revoke"> | `unknown(${number})`;
+
+/** A key that signs alone, but only within its limits. It cannot change keys. */
+export interface LimitedKey<N = bigint> {
+  key: string;
+  permissions: readonly Permission[];
+  /** The most that the fees, amounts and maxPrices signed by key add up to in one UTC day. */
+  dailyLimit: N;
+  /** The Unix time from which key is expired, or 0 for never. */
+  endTimeMs?: N;
+}
+
 interface DropTerms<N> {
   drop: N;
   supply: N;
@@ -37,6 +67,9 @@ export type Operation<N = Uint64> =
   | { op: "start_recovery" }
   | { op: "cancel_recovery" }
   | { op: "finish_recovery"; key: string }
+  | ({ op: "add_limited_key" } & LimitedKey<N>)
+  | { op: "set_threshold"; threshold: N }
+  | { op: "revoke" }
   | ({ op: "create_drop" } & DropTerms<N>)
   | { op: "buy_drop"; drop: N; maxPrice: N; creator?: N }
   | { op: "list_item"; drop: N; serial: N; price: N }
@@ -108,6 +141,12 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   start_recovery: { layouts: [{ prefix: [25], fields: [], rules: 3 }] },
   cancel_recovery: { layouts: [{ prefix: [26], fields: [], rules: 3 }] },
   finish_recovery: { layouts: [{ prefix: [27], fields: ["key"], rules: 3 }] },
+  add_limited_key: {
+    layouts: [{ prefix: [28], fields: ["key", "permissions", "dailyLimit", "endTimeMs"], rules: 4 }],
+    defaults: { endTimeMs: 0 },
+  },
+  set_threshold: { layouts: [{ prefix: [29], fields: ["threshold"], rules: 4 }] },
+  revoke: { layouts: [{ prefix: [30], fields: [], rules: 4 }] },
   create_drop: defineCreation({ prefix: [4], fields: DROP_FIELDS }, [40]),
   buy_drop: {
     layouts: [
@@ -153,6 +192,38 @@ const LAYOUTS = Object.entries(DEFINITIONS).flatMap(([op, { layouts, implied }])
   layouts.map((layout) => ({ ...layout, op, implied })),
 );
 
+export function changesKeys(op: string): boolean {
+  return (KEY_OPERATIONS as readonly string[]).includes(op);
+}
+
+/** Bit 0 permits sponsoring, and bit N the operation whose first layout has the number N. */
+const PERMISSION_BITS = new Map<string, number | undefined>([
+  ["sponsor", 0],
+  ...Object.entries(DEFINITIONS)
+    .filter(([op]) => !changesKeys(op) && op !== "revoke")
+    .map(([op, { layouts }]) => [op, layouts[0].prefix[0]] as const),
+]);
+const PERMISSION_NAMES = new Map([...PERMISSION_BITS].map(([name, bit]) => [bit, name as Permission]));
+
+function encodePermissions(permissions: unknown): Uint8Array {
+  const expectation = `expected a non-empty array of ${[...PERMISSION_BITS.keys()].join(", ")}`;
+  if (!Array.isArray(permissions) || permissions.length === 0)
+    throw new RangeError(`permissions=${String(permissions)}, ${expectation}`);
+  let mask = 0n;
+  for (const name of permissions as string[]) {
+    const bit = PERMISSION_BITS.get(name);
+    if (bit === undefined) throw new RangeError(`permissions has ${name}, ${expectation}`);
+    mask |= 1n << BigInt(bit);
+  }
+  return encodeVarint(mask);
+}
+
+export function readPermissions(reader: Reader): Permission[] {
+  const mask = reader.readVarint();
+  const bits = [...Array(64).keys()].filter((bit) => (mask >> BigInt(bit)) & 1n);
+  return bits.map((bit) => PERMISSION_NAMES.get(bit) ?? (`unknown(${bit})` as const));
+}
+
 /** Returns the UTF-8 bytes of the text field name. */
 export function convertText(name: keyof typeof MAX_TEXT_BYTES, value: unknown): Uint8Array {
   if (typeof value !== "string") throw new TypeError(`${name} has type ${typeof value}, expected string`);
@@ -164,6 +235,7 @@ export function convertText(name: keyof typeof MAX_TEXT_BYTES, value: unknown): 
 }
 
 function encodeField(name: string, value: unknown): Uint8Array {
+  if (name === "permissions") return encodePermissions(value);
   if (name === "key") return encodeAccountKey(name, value);
   if (name === "publicKey") return decodeHex(name, value, PUBLIC_KEY_BYTES);
   if (name === "metadata" || name === "reference") return encodeBytes(convertText(name, value));
@@ -202,7 +274,8 @@ export function readText(reader: Reader, name: keyof typeof MAX_TEXT_BYTES): str
   return new TextDecoder("utf-8", { ignoreBOM: true }).decode(reader.readBytes(MAX_TEXT_BYTES[name]));
 }
 
-function readField(reader: Reader, name: string): string | bigint {
+function readField(reader: Reader, name: string): string | bigint | Permission[] {
+  if (name === "permissions") return readPermissions(reader);
   if (name === "key") return readAccountKey(reader);
   if (name === "publicKey") return bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES));
   if (name === "seal") return bytesToHex(reader.readBytes(MAX_SEAL_BYTES));

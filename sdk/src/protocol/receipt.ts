@@ -33,6 +33,8 @@ export const OUTCOME_CODES = {
   33: "unknown_key",
   34: "key_in_use",
   35: "no_recovery",
+  36: "too_few_keys",
+  37: "primary_key_required",
   50: "not_creator",
   51: "drop_paused",
   52: "drop_ended",
@@ -53,6 +55,12 @@ export const OUTCOME_CODES = {
   101: "sponsor_cannot_pay",
   102: "recovery_pending",
   103: "recovery_not_due",
+  104: "key_expired",
+  105: "key_not_permitted",
+  106: "over_key_limit",
+  107: "too_few_signatures",
+  108: "sponsor_over_limit",
+  109: "missing_padding",
 } as const;
 
 /** The other codes, apart from 0, skip a transaction. */
@@ -69,7 +77,10 @@ export interface Receipt {
   readonly status: "ok" | "failed" | "skipped";
   /** The reason for a failure or skip. It is empty for status ok. */
   readonly code: OutcomeCode;
-  /** The serial of a buy_drop, the new account, the entry of an enter_raffle or the number of a resale. Otherwise 0. */
+  /**
+   * The serial of a buy_drop, the new account, the entry of an enter_raffle, the number of a resale, or the index of
+   * the operation at which an atomic transaction failed. Otherwise 0.
+   */
   readonly allocated: bigint;
   readonly height: bigint;
   readonly chunkIndex: number;

@@ -1,6 +1,8 @@
 // Signing with asynchronous signers and sponsors. The sponsor signs first, and the sender's signature covers that one.
 import { concatBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
+import { checkOptions } from "../options.js";
+import { MAX_TRANSACTION_BYTES } from "./atomic.js";
 import type { Genesis } from "./genesis.js";
 import { makeStatement } from "./hash.js";
 import { isPasskey, PrivateKey, PUBLIC_KEY_BYTES, SIGNATURE_BYTES, type Signer } from "./key.js";
@@ -8,7 +10,6 @@ import {
   decodeEnvelope,
   decodeTransaction,
   encodeTerms,
-  MAX_TRANSACTION_BYTES,
   parseTransaction,
   readSponsorship,
   verifySponsorship,
@@ -31,11 +32,21 @@ export type SponsorshipRequest = Omit<Transaction, "id" | "sponsor">;
 /** Returns the result of approveSponsorship, possibly from another machine, or throws. It needs rules version 3. */
 export type Sponsor = (request: SponsorshipRequest) => Uint8Array | Promise<Uint8Array>;
 
-/** Decodes a request for the network of genesis, or throws InvalidProofError. */
-export function parseSponsorshipRequest(genesis: Genesis, encoding: Uint8Array): SponsorshipRequest {
+/**
+ * Decodes a request for the network of genesis, or throws InvalidProofError. A sponsorship of an atomic transaction
+ * co-signs and pays for all its operations, so set allowAtomic only in a handler that checks each of listSteps.
+ */
+export function parseSponsorshipRequest(
+  genesis: Genesis,
+  encoding: Uint8Array,
+  options: { allowAtomic?: boolean } = {},
+): SponsorshipRequest {
+  checkOptions(options, ["allowAtomic"]);
   const { bytes, chainId, account, publicKey, nonce, hasExpiringNonce, expiryMs, operation, sponsor } =
     decodeTransaction(Uint8Array.from(encoding));
   if (!sponsor) throw new InvalidProofError("malformed sponsorship request: it has no field for a sponsor");
+  if (operation.op === "atomic" && !options.allowAtomic)
+    throw new InvalidProofError("the sponsorship request is an atomic transaction, which needs the option allowAtomic");
   if (chainId !== genesis.chainId)
     throw new InvalidProofError(`the sponsorship request has chainId=${chainId}, expected ${genesis.chainId}`);
   return { bytes, chainId, account, publicKey, nonce, hasExpiringNonce, expiryMs, operation };
@@ -43,7 +54,8 @@ export function parseSponsorshipRequest(genesis: Genesis, encoding: Uint8Array):
 
 /**
  * Returns the sponsorship by which account co-signs the transaction and pays its fee. signer is an Ed25519 key of
- * account. The sponsorship is valid for no other transaction, so it costs at most one fee, until request.expiryMs.
+ * account. The sponsorship is valid for no other transaction, so it costs at most one fee for each operation, until
+ * request.expiryMs.
  */
 export async function approveSponsorship(
   request: SponsorshipRequest,
@@ -58,15 +70,32 @@ export async function approveSponsorship(
   return concatBytes(sponsor, await signer.signMessage(statement));
 }
 
-/** Returns terms with a sponsorship. It verifies that one, so that no player is prompted for a transaction that cannot execute. */
-async function appendSponsorship(
+/** Returns the placeholder for a signature that publicKey has not made yet. */
+export function makeBlankSignature(publicKey: string): Uint8Array {
+  return new Uint8Array(isPasskey(publicKey) ? BLANK_ASSERTION_BYTES : SIGNATURE_BYTES);
+}
+
+/** Returns bytes, or throws RangeError if they exceed the size of a transaction. */
+export function checkLength(bytes: Uint8Array): Uint8Array {
+  if (bytes.length <= MAX_TRANSACTION_BYTES) return bytes;
+  throw new RangeError(`the transaction has ${bytes.length} bytes, expected at most ${MAX_TRANSACTION_BYTES}`);
+}
+
+/**
+ * Returns terms with the field of the optional sponsor. It verifies the sponsorship, so that no player is prompted for
+ * a transaction that cannot execute.
+ */
+export async function appendSponsorship(
   genesis: Genesis,
   terms: Uint8Array,
-  hasPasskey: boolean,
-  sponsor: Sponsor,
+  blankSignatures: Uint8Array,
+  sponsor: Sponsor | undefined,
 ): Promise<Uint8Array> {
-  const blanks = new Uint8Array(BLANK_SPONSORSHIP_BYTES + (hasPasskey ? BLANK_ASSERTION_BYTES : SIGNATURE_BYTES));
-  const sponsorship = await sponsor(parseSponsorshipRequest(genesis, concatBytes(terms, HAS_SPONSOR, blanks)));
+  if (!sponsor) return concatBytes(terms, NO_SPONSOR);
+  const request = checkLength(
+    concatBytes(terms, HAS_SPONSOR, new Uint8Array(BLANK_SPONSORSHIP_BYTES), blankSignatures),
+  );
+  const sponsorship = await sponsor(parseSponsorshipRequest(genesis, request, { allowAtomic: true }));
   const { account, publicKey } = Reader.decodeAll("sponsorship", sponsorship, readSponsorship);
   const signedBytes = concatBytes(terms, HAS_SPONSOR, sponsorship);
   if (!verifySponsorship(publicKey, signedBytes))
@@ -81,13 +110,12 @@ export async function signTransactionAsync(
   unsigned: UnsignedTransaction,
   sponsor?: Sponsor,
 ): Promise<Transaction> {
-  const hasPasskey = isPasskey(signer.publicKey);
-  let signedBytes = encodeTerms(genesis, signer.publicKey, unsigned, hasPasskey || sponsor !== undefined);
-  if (sponsor) signedBytes = await appendSponsorship(genesis, signedBytes, hasPasskey, sponsor);
-  else if (hasPasskey) signedBytes = concatBytes(signedBytes, NO_SPONSOR);
-  const bytes = concatBytes(signedBytes, await signer.signMessage(makeStatement("transaction", signedBytes)));
-  if (bytes.length > MAX_TRANSACTION_BYTES)
-    throw new RangeError(`the transaction has ${bytes.length} bytes, expected at most ${MAX_TRANSACTION_BYTES}`);
+  const isExtended = isPasskey(signer.publicKey) || sponsor !== undefined;
+  let signedBytes = encodeTerms(genesis, signer.publicKey, unsigned, isExtended);
+  if (isExtended)
+    signedBytes = await appendSponsorship(genesis, signedBytes, makeBlankSignature(signer.publicKey), sponsor);
+  const signature = await signer.signMessage(makeStatement("transaction", signedBytes));
+  const bytes = checkLength(concatBytes(signedBytes, signature));
   // An external signer may have used another key than it names.
   return signer instanceof PrivateKey ? decodeTransaction(bytes) : parseTransaction(bytes);
 }

@@ -2,6 +2,14 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
 import { readAssertion, verifyAssertion } from "./assertion.js";
+import {
+  ATOMIC_FORMAT,
+  MAX_TRANSACTION_BYTES,
+  readAtomic,
+  type AtomicOperation,
+  type Party,
+  type Step,
+} from "./atomic.js";
 import { CHAIN_ID_BYTES, type Genesis } from "./genesis.js";
 import { hashInDomain, makeStatement } from "./hash.js";
 import {
@@ -15,20 +23,19 @@ import {
 import { decodeOperation, encodeOperation, type Operation, type UnknownOperation } from "./operation.js";
 import { convertUint64, decodeHex, encodeBytes, encodeVarint, FORMAT_VERSION, Reader, type Uint64 } from "./wire.js";
 
-export const MAX_TRANSACTION_BYTES = 1024;
 const EXPIRING_NONCE_FORMAT = 2;
 /** The format of a transaction with a sponsor or a passkey. */
 const EXTENDED_FORMAT = 3;
 
 /** A signed operation. It executes at most once, and not while the ledger records another use of its nonce. */
-export interface Transaction<O = Operation<bigint>> {
+export interface Transaction<O = Operation<bigint> | AtomicOperation> {
   /** The hash of bytes, in hexadecimal. It covers the signatures. */
   readonly id: string;
   /** The encoding to store, which parseTransaction accepts. */
   readonly bytes: Uint8Array;
   readonly chainId: string;
   readonly account: bigint;
-  /** The key that signs for account. It is empty if the whole transaction has a later format than this version knows. */
+  /** The first key that signs for account. It is empty if the transaction's format is unknown to this version. */
   readonly publicKey: string;
   readonly nonce: bigint;
   /** Whether the ledger may drop its record of nonce an hour after expiryMs. */
@@ -49,7 +56,8 @@ export interface UnsignedTransaction {
   operation: Operation;
 }
 
-type DescribedTransaction = Transaction<Operation<bigint> | UnknownOperation>;
+type DescribedOperation = Operation<bigint> | UnknownOperation;
+export type DescribedTransaction = Transaction<DescribedOperation | AtomicOperation<DescribedOperation>>;
 /** The fields that follow the account. */
 type Body = Omit<DescribedTransaction, "id" | "bytes" | "chainId" | "account">;
 
@@ -85,35 +93,74 @@ function readExtendedBody(reader: Reader): Body {
   };
 }
 
+/** Reads the fields up to the last operation. */
+function readAtomicBody(reader: Reader, account: bigint): Body {
+  const fields = {
+    nonce: reader.readVarint(),
+    expiryMs: reader.readVarint(),
+    hasExpiringNonce: reader.readNumber(1) === 1,
+  };
+  const operation = readAtomic(reader, account, fields.nonce);
+  return { ...fields, publicKey: operation.parties[0]?.publicKeys[0] ?? "", operation };
+}
+
+function readBody(reader: Reader, format: number, account: bigint): Body {
+  if (format < EXTENDED_FORMAT) return readPlainBody(reader, format);
+  if (format === EXTENDED_FORMAT) return readExtendedBody(reader);
+  return format === ATOMIC_FORMAT ? readAtomicBody(reader, account) : readLaterBody(reader);
+}
+
+/** Returns the accounts that sign transaction, without its sponsor. */
+export function listParties({ account, nonce, publicKey, operation }: DescribedTransaction): readonly Party[] {
+  return operation.op === "atomic" ? operation.parties : [{ account, nonce, publicKeys: [publicKey] }];
+}
+
+/** Returns the operations of a transaction or a sponsorship request, whether it is atomic or not. */
+export function listSteps({ account, operation }: Pick<Transaction, "account" | "operation">): readonly Step[] {
+  return operation.op === "atomic" ? operation.steps : [{ account, operation }];
+}
+
+/** signature is a result of Signer.signMessage. */
+export interface KeySignature {
+  publicKey: string;
+  signature: Uint8Array;
+}
+
+function readSignature(reader: Reader, publicKey: string, statement: Uint8Array): KeySignature {
+  const [, signature] = reader.captureBytes(() =>
+    isPasskey(publicKey) ? readAssertion(reader, statement) : reader.readFixed(SIGNATURE_BYTES),
+  );
+  return { publicKey, signature };
+}
+
 /** A decoded transaction, with two prefixes of its bytes. */
 interface Envelope {
   transaction: DescribedTransaction;
   /** The result of encodeTerms. */
   terms: Uint8Array;
-  /** What precedes the sender's signature: terms and, in the extended format, the optional sponsorship. */
+  /** What precedes signatures: terms and, from the extended format on, the optional sponsorship. */
   signedBytes: Uint8Array;
+  signatures: KeySignature[];
 }
 
 export function decodeEnvelope(bytes: Uint8Array): Envelope {
   return Reader.decodeAll("transaction", bytes, (reader) => {
     const format = reader.readNumber(0xff);
     if (format < FORMAT_VERSION) reader.rejectInput(`version ${format}, expected at least ${FORMAT_VERSION}`);
-    const readBody =
-      format < EXTENDED_FORMAT ? readPlainBody : format === EXTENDED_FORMAT ? readExtendedBody : readLaterBody;
-    const fields = {
-      id: bytesToHex(hashInDomain("transactionId", bytes)),
-      bytes,
-      chainId: bytesToHex(reader.readFixed(CHAIN_ID_BYTES)),
-      account: reader.readVarint(),
-      ...readBody(reader, format),
-    };
+    const id = bytesToHex(hashInDomain("transactionId", bytes));
+    const chainId = bytesToHex(reader.readFixed(CHAIN_ID_BYTES));
+    const account = reader.readVarint();
+    const fields = { id, bytes, chainId, account, ...readBody(reader, format, account) };
     const terms = reader.getConsumedBytes();
-    const sponsor = format === EXTENDED_FORMAT && reader.readNumber(1) === 1 && readSponsorship(reader);
+    if (format > ATOMIC_FORMAT) return { transaction: fields, terms, signedBytes: terms, signatures: [] };
+    const sponsor = format >= EXTENDED_FORMAT && reader.readNumber(1) === 1 && readSponsorship(reader);
+    if (format === EXTENDED_FORMAT && !sponsor && !isPasskey(fields.publicKey))
+      reader.rejectInput("version 3 without a sponsor or a passkey");
     const signedBytes = reader.getConsumedBytes();
-    if (isPasskey(fields.publicKey)) readAssertion(reader, makeStatement("transaction", signedBytes));
-    else if (format === EXTENDED_FORMAT && !sponsor) reader.rejectInput("version 3 without a sponsor or a passkey");
-    else if (format <= EXTENDED_FORMAT) reader.readFixed(SIGNATURE_BYTES);
-    return { transaction: sponsor ? { ...fields, sponsor } : fields, terms, signedBytes };
+    const statement = makeStatement("transaction", signedBytes);
+    const publicKeys = listParties(fields).flatMap((party) => party.publicKeys);
+    const signatures = publicKeys.map((publicKey) => readSignature(reader, publicKey, statement));
+    return { transaction: sponsor ? { ...fields, sponsor } : fields, terms, signedBytes, signatures };
   });
 }
 
@@ -131,13 +178,17 @@ export function describeTransaction(bytes: Uint8Array): DescribedTransaction {
 /** Decodes a transaction with a known operation, without checking the signatures. */
 export function decodeTransaction(bytes: Uint8Array): Transaction {
   const { operation, ...envelope } = describeTransaction(bytes);
-  if (operation.op === "unknown")
+  const requireKnown = (described: DescribedOperation) => {
+    if (described.op !== "unknown") return described;
     throw new InvalidProofError(`malformed transaction ${envelope.id}: unknown operation or format`);
-  return { ...envelope, operation };
+  };
+  if (operation.op !== "atomic") return { ...envelope, operation: requireKnown(operation) };
+  const steps = operation.steps.map((step) => ({ ...step, operation: requireKnown(step.operation) }));
+  return { ...envelope, operation: { ...operation, steps } };
 }
 
-/** Checks a result of Signer.signMessage, for Ed25519 by the rules of ZIP 215. */
-function verifySignature(publicKey: string, message: Uint8Array, signature: Uint8Array): boolean {
+/** Checks the signature of message, for Ed25519 by the rules of ZIP 215. */
+export function verifySignature({ publicKey, signature }: KeySignature, message: Uint8Array): boolean {
   if (!isPasskey(publicKey)) return ed25519.verify(signature, message, hexToBytes(publicKey), { zip215: true });
   const assertion = Reader.decodeAll("assertion", signature, (reader) => readAssertion(reader, message));
   return verifyAssertion(hexToBytes(publicKey), assertion);
@@ -146,16 +197,17 @@ function verifySignature(publicKey: string, message: Uint8Array, signature: Uint
 /** Checks the sponsor's signature, with which signedBytes ends. */
 export function verifySponsorship(publicKey: string, signedBytes: Uint8Array): boolean {
   const statement = makeStatement("sponsorship", signedBytes.subarray(0, -SIGNATURE_BYTES));
-  return verifySignature(publicKey, statement, signedBytes.subarray(-SIGNATURE_BYTES));
+  return verifySignature({ publicKey, signature: signedBytes.subarray(-SIGNATURE_BYTES) }, statement);
 }
 
 /** Decodes bytes and checks the signatures as the ledger does, or throws InvalidProofError. */
 export function parseTransaction(bytes: Uint8Array): Transaction {
   const transaction = decodeTransaction(Uint8Array.from(bytes));
-  const { signedBytes } = decodeEnvelope(bytes);
-  const { publicKey, sponsor } = transaction;
+  const { signedBytes, signatures } = decodeEnvelope(bytes);
+  const { sponsor } = transaction;
+  const statement = makeStatement("transaction", signedBytes);
   if (
-    !verifySignature(publicKey, makeStatement("transaction", signedBytes), bytes.subarray(signedBytes.length)) ||
+    !signatures.every((signature) => verifySignature(signature, statement)) ||
     (sponsor && !verifySponsorship(sponsor.publicKey, signedBytes))
   ) {
     throw new InvalidProofError(`transaction ${transaction.id} has an invalid signature`);

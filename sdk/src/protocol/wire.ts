@@ -38,6 +38,10 @@ export function encodeBytes(bytes: Uint8Array): Uint8Array {
   return concatBytes(encodeVarint(bytes.length), bytes);
 }
 
+export function encodeList<T>(elements: readonly T[], encode: (element: T) => Uint8Array): Uint8Array {
+  return concatBytes(encodeVarint(elements.length), ...elements.map(encode));
+}
+
 export function encodeBigEndian(value: bigint): Uint8Array {
   const bytes = new Uint8Array(8);
   new DataView(bytes.buffer).setBigUint64(0, value);
@@ -120,6 +124,10 @@ export class Reader {
   /** Reads an index into choices. */
   readChoice<T>(choices: readonly T[]): T {
     return choices[this.readNumber(choices.length - 1)] as T;
+  }
+
+  readList<T>(maxLength: number, read: () => T): T[] {
+    return Array.from({ length: this.readNumber(maxLength) }, read);
   }
 
   readBytes(maxLength: number): Uint8Array {
