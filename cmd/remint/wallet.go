@@ -27,12 +27,18 @@ func newWalletCommand() *cobra.Command {
 		newWalletListCommand("payouts ACCOUNT", "List an account's shares of the fee pool, newest first", adaptList((*client.Client).ListPayouts), formatPayout),
 		newWalletListCommand("item-history DROP SERIAL", "List the changes of an item, newest first", listItemHistory, formatEvent),
 		newWalletSettleCommand(), newWalletWinnersCommand(),
+		newWalletShowDraftCommand(), newWalletSignDraftCommand(), newWalletSubmitDraftCommand(), newWalletRevokeDraftCommand(),
 	)
 	for _, kind := range market.ListOperationKinds() {
 		command.AddCommand(newWalletSendCommand(kind))
 	}
 	return command
 }
+
+const offlineAnnotation = "offline"
+
+// offlineAnnotations mark a command that needs no gateway.
+var offlineAnnotations = map[string]string{offlineAnnotation: "true"}
 
 // walletSession is what a wallet command needs to reach the network and print.
 type walletSession struct {
@@ -49,7 +55,8 @@ func setWalletAction(command *cobra.Command, defaultTimeout time.Duration, actio
 	command.Flags().BoolVar(&session.isJSON, "json", false, "print JSON Lines")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		// A command without the flag gets false.
-		connection.isOffline, _ = command.Flags().GetBool("sign-only")
+		isSignOnly, _ := command.Flags().GetBool("sign-only")
+		connection.isOffline = isSignOnly || command.Flags().Changed("draft") || command.Annotations[offlineAnnotation] != ""
 		if session.ledger, err = connection.openClient(); err != nil {
 			return err
 		}

@@ -29,28 +29,93 @@ func formatPayout(payout client.Payout, isJSON bool) string {
 }
 
 func formatEvent(event client.Event, isJSON bool) string {
-	receipt, operation := event.Receipt, &event.Operation
-	allocatedName := operation.Kind.GetAllocatedName()
-	hasAllocated := allocatedName != "" && receipt.Status == client.StatusOK
 	if isJSON {
-		text := fmt.Appendf(nil, `{"id":"%s","status":%q,"code":%q,"height":%d,"time_ms":%d,"cursor":%q,"account":%d,"nonce":%d,`,
-			receipt.TransactionID, receipt.Status, receipt.Code, receipt.Height, receipt.Time.UnixMilli(), event.Cursor, event.Account, event.Nonce)
-		if text = operation.AppendJSONFields(text); hasAllocated {
-			text = fmt.Appendf(text, `,%q:%d`, allocatedName, receipt.Allocated)
-		}
-		if event.Sponsor != nil {
-			text = fmt.Appendf(text, `,"sponsor":%d`, *event.Sponsor)
-		}
-		text = appendJSONMember(text, "reported_fee", event.ReportedFee)
-		return string(appendJSONMember(appendJSONMember(text, "sale", event.Sale), "escrow", event.Escrow)) + "}"
+		return formatJSONEvent(event)
 	}
-	text := fmt.Sprintf("%s: %s account=%d", strings.TrimSpace(string(receipt.Status)+" "+receipt.Code), operation.Kind, event.Account)
-	operation.VisitFields(func(name string, value *uint64) { text += fmt.Sprintf(" %s=%d", name, *value) })
+	receipt := event.Receipt
+	text := strings.TrimSpace(string(receipt.Status)+" "+receipt.Code) + ": " + formatEffect(event, event.Sponsor)
+	if event.Steps != nil && receipt.Status == client.StatusFailed {
+		text += fmt.Sprintf(" failed_operation=%d", receipt.Allocated)
+	}
+	if event.ReportedFee != nil {
+		text += fmt.Sprintf(" reported_fee=%d", *event.ReportedFee)
+	}
+	text += fmt.Sprintf(" height=%d cursor=%s id=%s", receipt.Height, event.Cursor, receipt.TransactionID)
+	for index, step := range event.Steps {
+		text += fmt.Sprintf("\n  operation %d: %s", index, formatEffect(hideUnprovenResult(step, event), nil))
+	}
+	return text
+}
+
+func formatJSONEvent(event client.Event) string {
+	receipt := event.Receipt
+	text := fmt.Appendf(nil, `{"id":"%s","status":%q,"code":%q,"height":%d,"time_ms":%d,"cursor":%q,`,
+		receipt.TransactionID, receipt.Status, receipt.Code, receipt.Height, receipt.Time.UnixMilli(), event.Cursor)
+	text = appendJSONEffect(text, event)
+	if event.Steps == nil {
+		return string(text) + "}"
+	}
+	if receipt.Status == client.StatusFailed {
+		text = appendJSONMember(text, "failed_operation", &receipt.Allocated)
+	}
+	steps := make([]string, len(event.Steps))
+	for index, step := range event.Steps {
+		steps[index] = fmt.Sprintf("{%s}", appendJSONEffect(nil, hideUnprovenResult(step, event)))
+	}
+	return fmt.Sprintf(`%s,"operations":[%s]}`, text, strings.Join(steps, ","))
+}
+
+// hideUnprovenResult returns step without its receipt, unless atomic has the proof of what its steps allocated.
+func hideUnprovenResult(step, atomic client.Event) client.Event {
+	if atomic.AmountsProof == nil {
+		step.Receipt = &client.Receipt{}
+	}
+	return step
+}
+
+// getAllocatedName returns the name of the number that event has allocated, or "" if there is none.
+func getAllocatedName(event client.Event) string {
+	if event.Receipt.Status != client.StatusOK {
+		return ""
+	}
+	return event.Operation.Kind.GetAllocatedName()
+}
+
+// appendJSONEffect appends the members for the sender, the operation and the results of event.
+func appendJSONEffect(text []byte, event client.Event) []byte {
+	text = event.Operation.AppendJSONFields(fmt.Appendf(text, `"account":%d,"nonce":%d,`, event.Account, event.Nonce))
+	allocatedName := getAllocatedName(event)
+	if allocatedName != "" {
+		text = appendJSONMember(text, allocatedName, &event.Receipt.Allocated)
+	}
+	text = appendJSONMember(text, "sponsor", event.Sponsor)
+	text = appendJSONMember(text, "reported_fee", event.ReportedFee)
+	return appendJSONMember(appendJSONMember(text, "sale", event.Sale), "escrow", event.Escrow)
+}
+
+// formatEffect returns the operation of event with its results.
+func formatEffect(event client.Event, sponsor *uint64) string {
+	text, allocatedName := formatOperation(event.Account, &event.Operation, sponsor), getAllocatedName(event)
+	if allocatedName != "" {
+		text += fmt.Sprintf(" %s=%d", allocatedName, event.Receipt.Allocated)
+	}
+	return text + formatAmounts(event)
+}
+
+func formatOperation(account uint64, operation *client.Operation, sponsor *uint64) string {
+	text := fmt.Sprintf("%s account=%d", operation.Kind, account)
+	operation.VisitFields(func(name string, value *uint64) {
+		if name == "permissions" {
+			text += fmt.Sprintf(" %s=%s", name, (*permissionsFlag)(value))
+		} else {
+			text += fmt.Sprintf(" %s=%d", name, *value)
+		}
+	})
 	if operation.IsUnknown() {
 		text += fmt.Sprintf(" payload=%x", operation.Payload)
 	}
-	if event.Sponsor != nil {
-		text += fmt.Sprintf(" sponsor=%d", *event.Sponsor)
+	if sponsor != nil {
+		text += fmt.Sprintf(" sponsor=%d", *sponsor)
 	}
 	if operation.HasKey() {
 		text += fmt.Sprintf(" key=%s", operation.Key)
@@ -64,14 +129,7 @@ func formatEvent(event client.Event, isJSON bool) string {
 	if operation.Reference != "" {
 		text += fmt.Sprintf(" reference=%q", operation.Reference)
 	}
-	if hasAllocated {
-		text += fmt.Sprintf(" %s=%d", allocatedName, receipt.Allocated)
-	}
-	text += formatAmounts(event)
-	if event.ReportedFee != nil {
-		text += fmt.Sprintf(" reported_fee=%d", *event.ReportedFee)
-	}
-	return fmt.Sprintf("%s height=%d cursor=%s id=%s", text, receipt.Height, event.Cursor, receipt.TransactionID)
+	return text
 }
 
 // appendJSONMember appends a comma and the member with name, unless value is nil.

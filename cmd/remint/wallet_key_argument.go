@@ -34,7 +34,7 @@ func addKeyArgumentFlags(command *cobra.Command, operation *client.Operation) *k
 }
 
 // completeOperation sets the key of the operation that signer signs.
-func (k *keyArgumentFlags) completeOperation(signer *client.PrivateKey) error {
+func (k *keyArgumentFlags) completeOperation(signer client.AccountKey) error {
 	if !k.operation.HasPublicKey() && !k.operation.HasKey() {
 		return nil
 	}
@@ -51,9 +51,9 @@ func (k *keyArgumentFlags) completeOperation(signer *client.PrivateKey) error {
 	return nil
 }
 
-func (k *keyArgumentFlags) loadKey(signer *client.PrivateKey) (key client.AccountKey, err error) {
+func (k *keyArgumentFlags) loadKey(signer client.AccountKey) (key client.AccountKey, err error) {
 	if k.operation.Kind == market.LinkKey {
-		return client.MakeAccountKey(signer.Public()), nil
+		return signer, nil
 	}
 	if k.newKeyPath != "" {
 		if k.newKey, err = openUnusedWalletKey(k.newKeyPath); err != nil {

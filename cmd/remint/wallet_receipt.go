@@ -16,10 +16,11 @@ import (
 	"github.com/remint/remint/internal/fileio"
 )
 
-// A receipt file has amountsFileVersion if it has Amounts.
+// A receipt file has amountsFileVersion if it has Amounts, and stepsFileVersion if it also has StepAmounts.
 const (
 	plainFileVersion   = 1
 	amountsFileVersion = 2
+	stepsFileVersion   = 3
 )
 
 // receiptFile holds only what is verified, so that no edited field can mislead a reader.
@@ -28,6 +29,37 @@ type receiptFile struct {
 	Transaction []byte `json:"transaction"`
 	Receipt     []byte `json:"receipt"`
 	Amounts     []byte `json:"amounts,omitempty"`
+	// StepAmounts has the proof, or nil, for each operation of an atomic transaction.
+	StepAmounts [][]byte `json:"step_amounts,omitempty"`
+}
+
+func makeReceiptFile(event client.Event) receiptFile {
+	saved := receiptFile{Version: plainFileVersion, Transaction: event.Transaction.Bytes(), Receipt: event.Receipt.Proof}
+	if event.AmountsProof == nil {
+		return saved
+	}
+	saved.Version, saved.Amounts = amountsFileVersion, event.AmountsProof
+	for _, step := range event.Steps {
+		saved.Version, saved.StepAmounts = stepsFileVersion, append(saved.StepAmounts, step.AmountsProof)
+	}
+	return saved
+}
+
+func (f *receiptFile) verifyProofs(ledger *client.Client) (client.Event, error) {
+	event, err := ledger.VerifyTransaction(f.Transaction, f.Receipt)
+	if err != nil || f.Version == plainFileVersion {
+		return event, err
+	}
+	if len(f.StepAmounts) != len(event.Steps) {
+		return event, fmt.Errorf("step_amounts has %d proofs, expected %d", len(f.StepAmounts), len(event.Steps))
+	}
+	err = ledger.VerifyAmounts(&event, f.Amounts)
+	for index, proof := range f.StepAmounts {
+		if err == nil && event.Steps[index].HasProvableAmounts() {
+			err = ledger.VerifyAmounts(&event.Steps[index], proof)
+		}
+	}
+	return event, err
 }
 
 func addReceiptFlag(command *cobra.Command, path *string) {
@@ -52,11 +84,7 @@ func checkReceiptPath(path string) error {
 func writeReceiptFile(path string, event client.Event) error {
 	err := checkReceiptPath(path)
 	if err == nil && path != "" {
-		saved := receiptFile{plainFileVersion, event.Transaction.Bytes(), event.Receipt.Proof, event.AmountsProof}
-		if saved.Amounts != nil {
-			saved.Version = amountsFileVersion
-		}
-		err = fileio.WriteJSON(path, saved, 0o644)
+		err = fileio.WriteJSON(path, makeReceiptFile(event), 0o644)
 	}
 	if err != nil {
 		return fmt.Errorf("save the receipt: %w; fetch it again with `remint wallet lookup %s --receipt FILE`", err, event.Transaction.ID())
@@ -115,12 +143,11 @@ func verifyReceiptFile(genesisPath, path string) (event client.Event, err error)
 	if err := fileio.ReadJSON(path, &saved); err != nil {
 		return event, fmt.Errorf("%w: expected a file that --receipt saved", err)
 	}
-	if saved.Version != plainFileVersion && saved.Version != amountsFileVersion {
-		return event, fmt.Errorf("receipt file %s has version=%d, expected %d or %d", path, saved.Version, plainFileVersion, amountsFileVersion)
+	if saved.Version < plainFileVersion || saved.Version > stepsFileVersion {
+		return event, fmt.Errorf("receipt file %s has version=%d, expected %d to %d",
+			path, saved.Version, plainFileVersion, stepsFileVersion)
 	}
-	if event, err = ledger.VerifyTransaction(saved.Transaction, saved.Receipt); err == nil && saved.Version == amountsFileVersion {
-		err = ledger.VerifyAmounts(&event, saved.Amounts)
-	}
+	event, err = saved.verifyProofs(ledger)
 	if err != nil {
 		return event, fmt.Errorf("%s: %w: the file was altered, or %s belongs to another network", path, err, genesisPath)
 	}

@@ -29,8 +29,8 @@ var operationFields = map[string]struct {
 	"max_price":     {usage: "the highest price to accept"},
 	"end_time_ms":   {usage: "the Unix time in milliseconds at which the entries end, or the key expires"},
 	"entry":         {usage: "the entry's index in its raffle"},
-	"permissions":   {usage: "the sum of 1 for sponsoring and 2^N for each permitted operation with the number N"},
-	"daily_limit":   {usage: "the most that the key may spend in one UTC day, fees included"},
+	"permissions":   {usage: "what the key may sign: sponsor and names of operations, separated by commas"},
+	"daily_limit":   {usage: "the most that the key's fees, amounts and maximum prices add up to in a UTC day"},
 	"threshold":     {usage: "the number of unlimited keys that must sign, from 1 to 4"},
 	"supply":        {usage: "the number of items"},
 	"limit":         {"the purchases per account (default: no limit)", true},
@@ -48,6 +48,7 @@ type walletSend struct {
 	operation             client.Operation
 	signer, sponsor       *signerFlags
 	keyArgument           *keyArgumentFlags
+	draft                 *draftFlags
 	receiptPath, metadata string
 	isSignOnly            bool
 	options               client.SignOptions
@@ -60,14 +61,13 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 	send.keyArgument = addKeyArgumentFlags(command, &send.operation)
 	addReceiptFlag(command, &send.receiptPath)
 	flags.BoolVar(&send.isSignOnly, "sign-only", false, "print the signed transaction in base64, and do not send it (its expiry follows this machine's clock)")
-	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
+	send.draft = addDraftFlags(command)
 	nonce := flags.Uint64("nonce", 0, "an order `NUMBER`, with which the signer executes at most one transaction ever")
-	send.operation.VisitFields(func(name string, value *uint64) {
-		flagName := strings.ReplaceAll(name, "_", "-")
-		if flags.Uint64Var(value, flagName, 0, operationFields[name].usage); !operationFields[name].isOptional {
-			requireFlags(command, flagName)
-		}
-	})
+	if kind == market.Revoke {
+		flags.Lookup("nonce").Usage = "the nonce `NUMBER` of the transaction to revoke"
+		requireFlags(command, "nonce")
+	}
+	send.operation.VisitFields(func(name string, value *uint64) { addFieldFlag(command, kind, name, value) })
 	if send.operation.HasReference() {
 		flags.StringVar(&send.operation.Reference, "reference", "", "the payment's unique ID, at most 128 bytes of `TEXT`")
 		requireFlags(command, "reference")
@@ -80,9 +80,57 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 		if flags.Changed("nonce") {
 			send.options.Nonce = nonce
 		}
+		if err := send.draft.checkValues(); err != nil {
+			return err
+		}
+		if flags.Changed("draft") {
+			return send.draftOperation(ctx, session)
+		}
 		return send.sendOperation(ctx, session)
 	})
 	return command
+}
+
+// addFieldFlag adds the flag that sets value, the field with name of an operation of kind.
+func addFieldFlag(command *cobra.Command, kind market.OperationKind, name string, value *uint64) {
+	flagName, field := strings.ReplaceAll(name, "_", "-"), operationFields[name]
+	if kind == market.AddLimitedKey && name == "end_time_ms" {
+		field.usage, field.isOptional = "the Unix time in milliseconds at which the key expires (default: never)", true
+	}
+	if name == "permissions" {
+		command.Flags().Var((*permissionsFlag)(value), flagName, field.usage)
+	} else {
+		command.Flags().Uint64Var(value, flagName, 0, field.usage)
+	}
+	if !field.isOptional {
+		requireFlags(command, flagName)
+	}
+}
+
+// loadArguments sets the sponsor, and the fields of the operation that signerKey will sign.
+func (s *walletSend) loadArguments(ctx context.Context, session *walletSession, signerKey client.AccountKey) (err error) {
+	s.options.Sponsor, err = s.sponsor.loadSponsor(ctx, session)
+	if err != nil {
+		return err
+	}
+	s.operation.Metadata = []byte(s.metadata)
+	if s.operation.Kind == market.DrawRaffle {
+		if s.operation, err = makeDraw(ctx, session.ledger, s.operation.Drop); err != nil {
+			return err
+		}
+	}
+	return s.keyArgument.completeOperation(signerKey)
+}
+
+func (s *walletSend) draftOperation(ctx context.Context, session *walletSession) error {
+	party, err := s.draft.loadParty(ctx, session, s.signer)
+	if err != nil {
+		return err
+	}
+	if err := s.loadArguments(ctx, session, party.Keys[0]); err != nil {
+		return err
+	}
+	return s.draft.appendOperation(ctx, session, party, s.operation, s.options)
 }
 
 func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) error {
@@ -93,16 +141,7 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if err := s.adaptToRules(ctx, session.ledger); err != nil {
 		return err
 	}
-	s.options.Sponsor, err = s.sponsor.loadSponsor(ctx, session)
-	if err != nil {
-		return err
-	}
-	if s.operation.Metadata = []byte(s.metadata); s.operation.Kind == market.DrawRaffle {
-		if s.operation, err = makeDraw(ctx, session.ledger, s.operation.Drop); err != nil {
-			return err
-		}
-	}
-	if err := s.keyArgument.completeOperation(key); err != nil {
+	if err := s.loadArguments(ctx, session, client.MakeAccountKey(key.Public())); err != nil {
 		return err
 	}
 	if !s.isSignOnly {
@@ -144,7 +183,7 @@ func (s *walletSend) submitTransaction(ctx context.Context, session *walletSessi
 	if receipt.Status == client.StatusOK {
 		err = errors.Join(err, s.keyArgument.recordAccount(event))
 	} else {
-		err = errors.Join(err, fmt.Errorf("transaction %s with %s: %s", receipt.Status, receipt.Code, getOperationAdvice(s.operation.Kind, receipt.Code)))
+		err = errors.Join(err, explainOutcome(event))
 	}
 	if receipt.Status == client.StatusSkipped && receipt.Code != protocol.CodeExpired.String() {
 		err = fmt.Errorf("%w\n%s", err, describeOpenOutcome(transaction))
@@ -165,8 +204,13 @@ func (s *walletSend) adaptToRules(ctx context.Context, ledger *client.Client) er
 	if err == nil && rules == protocol.Rules1 && s.operation.Kind == market.BuyDrop {
 		s.operation, err = checkPurchaseLocally(ctx, ledger, s.operation)
 	}
-	if err == nil && rules < protocol.Rules3 && (s.sponsor.isSet() || s.operation.GetRequiredRules() == protocol.Rules3) {
-		return fmt.Errorf("nothing was sent: the transaction needs rules version %d, but the network has version %d", protocol.Rules3, rules)
+	requiredRules := s.operation.GetRequiredRules()
+	if s.sponsor.isSet() {
+		requiredRules = max(requiredRules, protocol.Rules3)
+	}
+	if err == nil && rules < requiredRules {
+		return fmt.Errorf("nothing was sent: the transaction needs rules version %d, but the network has version %d",
+			requiredRules, rules)
 	}
 	return err
 }
@@ -178,6 +222,16 @@ func printSignedTransaction(session *walletSession, transaction *client.Transact
 	}
 	fmt.Fprintln(session.ErrOrStderr(), "Signed transaction", transaction.ID())
 	return session.printLine(encoded)
+}
+
+// explainOutcome returns the error for a failed or skipped event.
+func explainOutcome(event client.Event) error {
+	receipt, kind, position := event.Receipt, event.Operation.Kind, ""
+	if receipt.Status == client.StatusFailed && receipt.Allocated < uint64(len(event.Steps)) {
+		kind, position = event.Steps[receipt.Allocated].Operation.Kind, fmt.Sprintf(" at operation %d", receipt.Allocated)
+	}
+	return fmt.Errorf("transaction %s%s with %s: %s",
+		receipt.Status, position, receipt.Code, getOperationAdvice(kind, receipt.Code))
 }
 
 func explainSubmitError(err error, transaction *client.Transaction) error {

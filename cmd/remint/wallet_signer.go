@@ -34,30 +34,39 @@ func (s *signerFlags) isSet() bool {
 	return s.hasFlag("key") || s.hasFlag("account") || s.hasFlag("dev-account")
 }
 
-func (s *signerFlags) loadSigner(ctx context.Context, session *walletSession) (account uint64, _ *client.PrivateKey, _ error) {
+// loadKey returns the key, and the account that is stored with it or nil, without network access.
+func (s *signerFlags) loadKey(session *walletSession) (_ *client.PrivateKey, account *uint64, _ error) {
 	if s.hasFlag("dev-account") {
 		key, err := session.ledger.DeriveDevelopmentKey(s.developmentAccount)
-		return s.developmentAccount, key, err
+		return key, &s.developmentAccount, err
 	}
 	if s.keyPath == "" {
-		return 0, nil, fmt.Errorf("no signer: add --%[1]skey FILE, or --%[1]sdev-account ID on a development network", s.prefix)
+		return nil, nil, fmt.Errorf("no signer: add --%[1]skey FILE, or --%[1]sdev-account ID on a development network", s.prefix)
 	}
-	key, err := readWalletKey(s.keyPath)
+	saved, err := readWalletKey(s.keyPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	return client.NewPrivateKey(saved.Seed), saved.Account, nil
+}
+
+func (s *signerFlags) loadSigner(ctx context.Context, session *walletSession) (account uint64, _ *client.PrivateKey, _ error) {
+	key, storedAccount, err := s.loadKey(session)
 	switch {
 	case err != nil:
 		return 0, nil, err
 	case s.hasFlag("account"):
 		account = s.account
-	case key.Account != nil:
-		account = *key.Account
+	case storedAccount != nil:
+		account = *storedAccount
 	default:
-		if account, err = session.ledger.FindAccount(ctx, client.MakeAccountKey(key.PublicKey)); errors.Is(err, client.ErrNoAccount) {
+		if account, err = session.ledger.FindAccount(ctx, client.MakeAccountKey(key.Public())); errors.Is(err, client.ErrNoAccount) {
 			err = fmt.Errorf("key file %[1]s names no account: add --%[2]saccount ID, or register the key with `remint wallet create-account --new-key %[1]s`", s.keyPath, s.prefix)
 		} else if err != nil {
 			err = fmt.Errorf("key file %s names no account: add --%saccount ID, because the lookup failed: %w", s.keyPath, s.prefix, err)
 		}
 	}
-	return account, client.NewPrivateKey(key.Seed), err
+	return account, key, err
 }
 
 // loadSponsor returns the signer as a sponsor, or nil if none of its flags is set.

@@ -40,6 +40,7 @@ func (f walletFixture) runWallet(line string, isFailure bool, expected string) {
 	var output bytes.Buffer
 	command := newRootCommand()
 	command.SetArgs(arguments)
+	command.SetIn(strings.NewReader("no\n"))
 	command.SetOut(&output)
 	command.SetErr(io.Discard)
 	err := command.ExecuteContext(f.Context())

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/remint/remint/client"
+)
+
+// draftFlags make a command append its operation to a draft file instead of sending it.
+type draftFlags struct {
+	path       string
+	signerKeys []string
+	lifetime   time.Duration
+}
+
+func addDraftFlags(command *cobra.Command) *draftFlags {
+	d, flags := &draftFlags{}, command.Flags()
+	flags.StringVar(&d.path, "draft", "", "append the operation to the atomic transaction in `FILE`, and do not sign it")
+	flags.StringSliceVar(&d.signerKeys, "signer", nil, "a public key in `HEX` that will sign --draft for the account (repeatable)")
+	flags.DurationVar(&d.lifetime, "lifetime", 0, "the time from now after which --draft expires (default: 5m after its creation)")
+	command.MarkFlagsMutuallyExclusive("draft", "sign-only", "receipt")
+	return d
+}
+
+func (d *draftFlags) checkValues() error {
+	if d.path == "" && (d.signerKeys != nil || d.lifetime != 0) {
+		return errors.New("--signer and --lifetime need --draft FILE")
+	}
+	if d.lifetime < 0 {
+		return fmt.Errorf("--lifetime %s, expected a positive duration", d.lifetime)
+	}
+	return nil
+}
+
+// loadParty returns the account of signer with its key, if that is on this machine, and with d.signerKeys.
+func (d *draftFlags) loadParty(ctx context.Context, session *walletSession, signer *signerFlags) (client.Party, error) {
+	party := client.Party{Account: signer.account}
+	if d.signerKeys == nil || signer.hasFlag("key") || !signer.hasFlag("account") {
+		account, key, err := signer.loadSigner(ctx, session)
+		if err != nil {
+			return party, fmt.Errorf("%w\nFor a key that is elsewhere, use --account ID --signer HEX", err)
+		}
+		party = client.Party{Account: account, Keys: []client.AccountKey{client.MakeAccountKey(key.Public())}}
+	}
+	for _, text := range d.signerKeys {
+		var key client.AccountKey
+		if err := key.UnmarshalText([]byte(text)); err != nil {
+			return party, fmt.Errorf("--signer: %w: use a key that `remint get keys ACCOUNT` lists", err)
+		}
+		party.Keys = append(party.Keys, key)
+	}
+	return party, nil
+}
+
+// mergeParty returns parties with the account and all keys of added.
+func mergeParty(parties []client.Party, added client.Party) []client.Party {
+	index := slices.IndexFunc(parties, func(party client.Party) bool { return party.Account == added.Account })
+	if index < 0 {
+		return append(parties, added)
+	}
+	for _, key := range added.Keys {
+		if !slices.Contains(parties[index].Keys, key) {
+			parties[index].Keys = append(parties[index].Keys, key)
+		}
+	}
+	return parties
+}
+
+// inheritOptions gives options the nonce and expiry of previous, or fails if replacing previous would lose a signature.
+func inheritOptions(options *client.SignOptions, previous *walletDraft) error {
+	envelope := previous.decodeEnvelope()
+	switch {
+	case slices.ContainsFunc(previous.listKeys(), func(key draftKey) bool { return key.HasSigned }):
+		return fmt.Errorf("draft %s is signed already: choose another file name", previous.path)
+	case envelope.Sponsor != nil && options.Sponsor == nil:
+		return fmt.Errorf("draft %s has a sponsor, who must sign again: repeat its flags", previous.path)
+	case options.Nonce != nil && *options.Nonce != envelope.Nonce:
+		return fmt.Errorf("draft %s has nonce %d: give --nonce with the first operation", previous.path, envelope.Nonce)
+	case !envelope.HasExpiringNonce:
+		options.Nonce = &envelope.Nonce
+	}
+	options.Expiry = previous.Expiry()
+	return nil
+}
+
+// appendOperation adds the operation of party to the draft file, which it creates if there is none.
+func (d *draftFlags) appendOperation(
+	ctx context.Context, session *walletSession, party client.Party, operation client.Operation, options client.SignOptions,
+) error {
+	var parties []client.Party
+	var steps []client.Step
+	previous, err := readDraftFile(session.ledger, d.path)
+	if err == nil {
+		parties, steps = previous.Parties(), previous.Steps()
+		err = inheritOptions(&options, previous)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if d.lifetime > 0 {
+		options.Expiry = session.ledger.Now().Add(d.lifetime)
+	}
+	steps = append(steps, client.Step{Account: party.Account, Operation: operation})
+	draft := &walletDraft{path: d.path}
+	draft.Draft, err = session.ledger.NewDraft(ctx, mergeParty(parties, party), steps, options)
+	if err != nil {
+		return err
+	}
+	if err := draft.writeFile(); err != nil {
+		return err
+	}
+	return session.printLine(draft.formatContent(session.isJSON))
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/testing/ledgertest"
+)
+
+func TestWalletSwapsOnlyWithBothSignatures(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("create-drop --dev-account 2 --drop 7 --supply 9 --price 10", false, "ok")
+	f.runWallet("buy-drop --dev-account 3 --drop 7 --max-price 10", false, "serial=0")
+	f.runWallet("transfer-item --dev-account 3 --drop 7 --serial 0 --to 4 --draft d.json", false, "signed=false")
+	f.runWallet("transfer --dev-account 4 --to 3 --amount 50 --draft d.json", false, "operation 1: transfer account=4")
+	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "transfer account=4 to=3 amount=50")
+	f.runWallet("sign-draft d.json --dev-account 4", true, "nothing was signed")
+	f.runWallet("sign-draft d.json --dev-account 5 --yes", true, "no party of the draft")
+	f.runWallet("submit-draft d.json", true, "lacks a valid signature")
+	f.runWallet("transfer --dev-account 3 --to 4 --amount 1 --draft d.json", true, "is signed already")
+	f.runWallet("sign-draft d.json --dev-account 4 --yes", false, "")
+	f.runWallet("show-draft d.json --json", false, `{"account":4,"op":"transfer","to":3,"amount":50}`)
+	f.runWallet("submit-draft d.json", false, "ok: atomic")
+	f.runWallet("revoke-draft d.json --dev-account 3", true, "has executed")
+	f.runWallet("list-item --dev-account 4 --drop 7 --serial 0 --price 1", false, "ok")
+}
+
+func TestWalletCartReceiptProvesEachOperation(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("create-drop --dev-account 2 --drop 7 --supply 3 --price 10", false, "ok")
+	for _, path := range []string{"a.json", "b.json"} {
+		for range 2 {
+			f.runWallet("buy-drop --dev-account 3 --drop 7 --max-price 12 --draft "+path, false, "")
+		}
+		f.runWallet("sign-draft --dev-account 3 --yes "+path, false, "")
+	}
+	f.runWallet("submit-draft a.json --receipt r.json", false, "ok: atomic")
+	f.runWallet("verify r.json", false, "operation 1: buy_drop account=3 drop=7 max_price=12 serial=1 paid=10")
+	f.runWallet("verify r.json --json", false, `"max_price":12,"serial":1,"sale":`)
+	f.runWallet("submit-draft b.json", true, "failed at operation 1 with sold_out")
+}
+
+func TestWalletDraftKeepsItsOptionsAndCanBeRevoked(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	const transfer = "transfer --dev-account 3 --to 4 --amount 1"
+	f.runWallet(transfer+" --lifetime 1h", true, "need --draft")
+	f.runWallet("new-key a.key", false, "")
+	f.runWallet(transfer+" --draft a.key", true, "a.key")
+	f.runWallet(transfer+" --draft d.json --nonce 77 --sponsor-dev-account 1", false, "sponsor=1")
+	f.runWallet(transfer+" --draft d.json", true, "has a sponsor")
+	f.runWallet(transfer+" --draft d.json --nonce 78 --sponsor-dev-account 1", true, "has nonce 77")
+	f.runWallet(transfer+" --draft d.json --sponsor-dev-account 1", false, "nonce=77")
+	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")
+	f.runWallet("revoke-draft d.json --dev-account 3", false, "ok: revoke")
+	f.runWallet("submit-draft d.json", true, "nonce")
+}
+
+func TestWalletLimitsKeys(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	const addition = "add-limited-key --dev-account 3 --new-key a.key --daily-limit 20 --permissions "
+	f.runWallet(addition+"add-key", true, `permission "add_key"`)
+	f.runWallet(addition+"transfer,buy-drop,sponsor", false, "permissions=sponsor,transfer,buy_drop")
+	f.runWallet("transfer --key a.key --to 4 --amount 15", false, "ok")
+	f.runWallet("transfer --key a.key --to 4 --amount 15", true, "over_key_limit")
+	f.runWallet("add-key --key a.key --new-key b.key", true, "key_not_permitted")
+}
+
+func TestWalletSignsWithSeveralKeys(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("add-key --dev-account 3 --new-key b.key", false, "ok")
+	f.runWallet("set-threshold --dev-account 3 --threshold 2", false, "ok")
+	const transfer = "transfer --dev-account 3 --to 4 --amount 1"
+	f.runWallet(transfer, true, "too_few_signatures")
+	key, err := readWalletKey("b.key")
+	require.NoError(t, err)
+	f.runWallet(transfer+" --draft d.json --signer "+key.PublicKey.String(), false, "")
+	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")
+	f.runWallet("sign-draft d.json --key b.key --yes", false, "signed=true")
+	f.runWallet("submit-draft d.json", false, "ok: atomic")
+}

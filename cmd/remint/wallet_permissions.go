@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/market"
+)
+
+const sponsorPermission = "sponsor"
+
+// permissionsFlag is the pflag.Value of Operation.Permissions: a list of names, separated by commas.
+type permissionsFlag uint64
+
+func (*permissionsFlag) Type() string { return "names" }
+
+func (p *permissionsFlag) String() string {
+	var names []string
+	limits := market.MakeKeyLimits(uint64(*p), 0, 0)
+	if limits.CanSponsor {
+		names = append(names, sponsorPermission)
+	}
+	for _, kind := range limits.Kinds {
+		names = append(names, kind.String())
+	}
+	return strings.Join(names, ",")
+}
+
+func (p *permissionsFlag) Set(text string) error {
+	grantable := slices.DeleteFunc(slices.Clone(market.ListOperationKinds()), func(kind market.OperationKind) bool {
+		return kind.ManagesKeys() || kind == market.Revoke
+	})
+	for element := range strings.SplitSeq(text, ",") {
+		name := strings.ReplaceAll(strings.TrimSpace(element), "-", "_")
+		limits := client.KeyLimits{CanSponsor: name == sponsorPermission}
+		index := slices.IndexFunc(grantable, func(kind market.OperationKind) bool { return kind.String() == name })
+		if index >= 0 {
+			limits.Kinds = grantable[index : index+1]
+		} else if !limits.CanSponsor {
+			return fmt.Errorf("permission %q, expected %s or one of %v", name, sponsorPermission, grantable)
+		}
+		*p |= permissionsFlag(limits.MakeOperation(client.AccountKey{}).Permissions)
+	}
+	return nil
+}
