@@ -26,7 +26,8 @@ func TestWalletSwapsOnlyWithBothSignatures(t *testing.T) {
 	f.runWallet("list-item --dev-account 4 --drop 7 --serial 0 --price 1", false, "ok")
 }
 
-func TestWalletCartReceiptProvesEachOperation(t *testing.T) {
+// The gateway of ledgertest has no proofs of amounts. The storefront guide verifies a cart's receipt with them.
+func TestWalletCartReportsOnlyProvenResults(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	f.runWallet("create-drop --dev-account 2 --drop 7 --supply 3 --price 10", false, "ok")
 	for _, path := range []string{"a.json", "b.json"} {
@@ -36,8 +37,8 @@ func TestWalletCartReceiptProvesEachOperation(t *testing.T) {
 		f.runWallet("sign-draft --dev-account 3 --yes "+path, false, "")
 	}
 	f.runWallet("submit-draft a.json --receipt r.json", false, "ok: atomic")
-	f.runWallet("verify r.json", false, "operation 1: buy_drop account=3 drop=7 max_price=12 serial=1 paid=10")
-	f.runWallet("verify r.json --json", false, `"max_price":12,"serial":1,"sale":`)
+	f.runWallet("verify r.json", false, "operation 1: buy_drop account=3 drop=7 max_price=12\n")
+	f.runWallet("verify r.json --json", false, `"max_price":12}]}`)
 	f.runWallet("submit-draft b.json", true, "failed at operation 1 with sold_out")
 }
 

@@ -100,7 +100,7 @@ func (l *Ledger) sealAltered(transactions []protocol.RawTransaction, alter func(
 	block := protocol.Block{Header: protocol.BlockHeader{Height: parent.Height + 1, TimeMs: uint64(time.Now().Add(l.clockOffset).UnixMilli())}}
 	var batches []protocol.Batch
 	for _, transaction := range transactions {
-		batches = append(batches, protocol.NewBatch(0, block.Header.Height+1, []protocol.RawTransaction{transaction}))
+		batches = append(batches, protocol.NewBatch(0, block.Header.Height+1, protocol.AppendWithPadding(nil, transaction)))
 		block.Payload.Batches = append(block.Payload.Batches, batches[len(batches)-1].Header)
 	}
 	block.Header.PayloadHash = block.Payload.ComputeHash()
@@ -114,7 +114,11 @@ func (l *Ledger) sealAltered(transactions []protocol.RawTransaction, alter func(
 		checked, err := chunk.CheckEffects(&executed.Effects[chunkIndex])
 		panicOnError(err)
 		chunkProof := protocol.ChunkProof{Chunk: chunk, Path: result.BuildChunkTree().Prove(chunkIndex)}
+		ordered := protocol.ListTransactions(executed.Effects[chunkIndex].Batches)
 		for index, outcome := range executed.Effects[chunkIndex].Outcomes {
+			if ordered[index].IsPadding() {
+				continue
+			}
 			id := checked.TransactionIDs[index]
 			receipt := wire.Encode(&protocol.Receipt{Seal: l.seal, Chunk: chunkProof, TransactionID: id, Outcome: outcome, Path: checked.OutcomeTree.Prove(index)})
 			receipts = append(receipts, receipt)
