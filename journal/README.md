@@ -128,6 +128,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [client-freshness](client-freshness.md) | Bound the time by seals, and leave gateways that report a stale height | A fast clock: [time-proofs](time-proofs.md) |
 | [time-proofs](time-proofs.md) | Sign batches of challenges and the time with the seal key | |
 | [sdk](sdk.md) | Prove each refusal, and derive cursors from receipts | |
+| [drafts](drafts.md) | Build drafts from the wallet's commands, and make sponsors opt in to them | |
 | [explorer-resilience](explorer-resilience.md) | Keep the explorer's pages working through stalls | |
 | [explorer-navigation](explorer-navigation.md) | Show the last sealed state in a stall, page at one height, and keep visited pages | |
 

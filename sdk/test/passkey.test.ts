@@ -125,8 +125,8 @@ test("a second device removes the passkey of a lost one", async () => {
   await assert.rejects(openAccount(phoneKey), sdk.KeyRemovedError);
 });
 
-test("a recovery key installs a new passkey only after the delay", async () => {
-  const [phone, newPhone, recoveryKey] = [await openDevice(), await openDevice(), new sdk.PrivateKey()];
+test("a recovery waits for its delay, even if the owner has just shortened that", async () => {
+  const [phone, recoveryKey] = [await openDevice(), new sdk.PrivateKey()];
   const account = await openAccount(phone.descriptor.publicKey);
   const submitRecovery = async (operation: sdk.Operation) =>
     (await client.submitOperation(account, recoveryKey, operation, { sponsor })).status;
@@ -142,6 +142,18 @@ test("a recovery key installs a new passkey only after the delay", async () => {
   assert.equal(await phone.submitSponsored(account, { op: "cancel_recovery" }), "ok");
 
   assert.equal(await setRecovery(1), "ok");
+  assert.equal(await submitRecovery({ op: "start_recovery" }), "ok");
+  const finish = { op: "finish_recovery", key: new sdk.PrivateKey().publicKey } as const;
+  await assert.rejects(submitRecovery(finish), { code: "recovery_not_due" });
+});
+
+test("a recovery key installs a new passkey after the delay", async () => {
+  const [phone, newPhone, recoveryKey] = [await openDevice(), await openDevice(), new sdk.PrivateKey()];
+  const account = await openAccount(phone.descriptor.publicKey);
+  const submitRecovery = async (operation: sdk.Operation) =>
+    (await client.submitOperation(account, recoveryKey, operation, { sponsor })).status;
+  const recovery = { op: "set_recovery", key: recoveryKey.publicKey, delayMs: 1 } as const;
+  assert.equal(await phone.submitSponsored(account, recovery), "ok");
   const { seal } = await client.submitOperation(account, recoveryKey, { op: "start_recovery" }, { sponsor });
   while ((await client.getStatus()).seal.timeMs <= seal.timeMs);
   assert.equal(await submitRecovery({ op: "finish_recovery", key: newPhone.descriptor.publicKey }), "ok");
