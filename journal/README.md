@@ -108,6 +108,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 |---|---|---|
 | [replay-protection](replay-protection.md) | Keep unordered nonces in bitmap words | Permanent words: [expiring-nonces](expiring-nonces.md) |
 | [expiring-nonces](expiring-nonces.md) | Keep nonce words in buckets that expire | |
+| [atomic-transactions](atomic-transactions.md) | Pad an atomic transaction to one slot per operation, and run each step separately | |
+| [limited-keys](limited-keys.md) | Count the spending of a limited key in the serial commit | |
 | [keys](keys.md) | Keep further keys, passkeys and recovery in one record beside the account | |
 | [sponsors](sponsors.md) | Let the sponsor sign first, and the sender over that | |
 | [money](money.md) | Issue and redeem under a proven supply, and pay the fee pool in equal shares | |

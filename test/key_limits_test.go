@@ -59,7 +59,7 @@ func (s *clientSession) signOperation(account uint64, key client.Signer, o clien
 	return transaction
 }
 
-func getAccountKey(key client.Signer) client.AccountKey { return client.MakeAccountKey(key.Public()) }
+func getSignerKey(key client.Signer) client.AccountKey { return client.MakeAccountKey(key.Public()) }
 
 func TestStolenKeysStayWithinTheirLimits(t *testing.T) {
 	const player, server, issuer, thief = 1, 2, 3, 4
@@ -67,17 +67,17 @@ func TestStolenKeysStayWithinTheirLimits(t *testing.T) {
 	stolen, second := client.GenerateKey(), client.GenerateKey()
 
 	limits := client.KeyLimits{Kinds: []client.OperationKind{client.KindTransfer}, DailyLimit: 100}
-	s.requireCode("", s.signOperation(player, s.deriveKey(player), client.AddLimitedKey(getAccountKey(stolen), limits)))
-	s.requireCode("", s.signOperation(player, s.deriveKey(player), client.SetRecovery(getAccountKey(second), time.Hour)))
+	s.requireCode("", s.signOperation(player, s.deriveKey(player), client.AddLimitedKey(getSignerKey(stolen), limits)))
+	s.requireCode("", s.signOperation(player, s.deriveKey(player), client.SetRecovery(getSignerKey(second), time.Hour)))
 	s.requireCode("over_key_limit", s.signOperation(player, stolen, client.Transfer(thief, 100)))
 	s.requireCode("key_not_permitted", s.signOperation(player, stolen, client.TransferItem(0, player, thief)))
-	s.requireCode("key_not_permitted", s.signOperation(player, stolen, client.RemoveKey(getAccountKey(second))))
+	s.requireCode("key_not_permitted", s.signOperation(player, stolen, client.RemoveKey(getSignerKey(second))))
 	s.requireCode("", s.signOperation(player, stolen, client.Transfer(thief, 99)))
-	s.requireCode("", s.signOperation(player, s.deriveKey(player), client.RemoveKey(getAccountKey(second))))
+	s.requireCode("", s.signOperation(player, s.deriveKey(player), client.RemoveKey(getSignerKey(second))))
 	s.requireCode("", s.signOperation(player, second, client.StartRecovery()))
 
 	limits = client.KeyLimits{CanSponsor: true, DailyLimit: 1}
-	s.requireCode("", s.signOperation(server, s.deriveKey(server), client.AddLimitedKey(getAccountKey(stolen), limits)))
+	s.requireCode("", s.signOperation(server, s.deriveKey(server), client.AddLimitedKey(getSignerKey(stolen), limits)))
 	s.requireCode("key_not_permitted", s.signOperation(server, stolen, client.RotateKey(second.Public())))
 	for index, code := range []string{"", "sponsor_over_limit"} {
 		operations := slices.Repeat([]client.Operation{client.Revoke()}, index+1)
@@ -90,7 +90,7 @@ func TestStolenKeysStayWithinTheirLimits(t *testing.T) {
 	first := s.deriveKey(issuer)
 	external, err := client.NewSigner(second.Standard())
 	require.NoError(t, err)
-	s.requireCode("", s.signOperation(issuer, first, client.AddKey(getAccountKey(external))))
+	s.requireCode("", s.signOperation(issuer, first, client.AddKey(getSignerKey(external))))
 	s.requireCode("", s.signOperation(issuer, first, client.SetThreshold(2)))
 	s.requireCode("too_few_signatures", s.signOperation(issuer, first, client.Issue(thief, math.MaxInt64, "card-1")))
 	s.requireCode("too_few_signatures", s.signOperation(issuer, external, client.SetThreshold(1)))
@@ -101,8 +101,8 @@ func TestStolenKeysStayWithinTheirLimits(t *testing.T) {
 // draftSwap returns the signed exchange of item 1 of drop 0 for 70, which passes between its signers as bytes.
 func (s *clientSession) draftSwap(seller, buyer uint64) (*client.Draft, *client.Transaction) {
 	parties := []client.Party{
-		{Account: seller, Keys: []client.AccountKey{getAccountKey(s.deriveKey(seller))}},
-		{Account: buyer, Keys: []client.AccountKey{getAccountKey(s.deriveKey(buyer))}},
+		{Account: seller, Keys: []client.AccountKey{getSignerKey(s.deriveKey(seller))}},
+		{Account: buyer, Keys: []client.AccountKey{getSignerKey(s.deriveKey(buyer))}},
 	}
 	steps := []client.Step{
 		{Account: buyer, Operation: client.Transfer(seller, 70)},

@@ -174,6 +174,9 @@ func (p *probe) runRound() error {
 		return err
 	}
 	p.transfers = append(p.transfers, transfer)
+	if err := p.runAtomicRound(ctx, transfer.account); err != nil {
+		return err
+	}
 	tradedAccount := p.random.Uint64N(tradedCount)
 	calls := []func() error{
 		func() error {

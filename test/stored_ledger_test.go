@@ -130,8 +130,10 @@ func testStoredLedger(t *testing.T, fixturePath string) {
 	n.startNodes(n.listNodes()...)
 	n.waitUntilReady(n.listNodes()...)
 	n.runWallet("transfer", "--key", n.getPath(walletKeyName), "--to", "1", "--amount", "1")
-	if report := n.checkSafety(); report.TransactionCount <= stored.SealedTransactions {
-		t.Errorf("check report %+v, expected more than the %d stored transactions", report, stored.SealedTransactions)
+	// The status counts an atomic transaction by its operations, whereas an export has one line for it.
+	report, storedCount := n.checkSafety(), bytes.Count(readFile(t, n.getPath(exportName)), []byte("\n"))
+	if report.TransactionCount <= storedCount {
+		t.Errorf("check report %+v, expected more than the %d stored transactions", report, storedCount)
 	}
 	for _, name := range n.listNodes() {
 		if match := damagedDiskPattern.Find(readFile(t, n.getLogPath(name))); match != nil {
@@ -152,6 +154,15 @@ func (n *network) writeRules3Records() {
 	n.startLoadCommand(strings.Fields("--workload settlement --seed 1 --rate 50 --duration 1s")...).stop()
 }
 
+// writeRules4Records creates the kinds of record that rules version 4 adds. It follows writeRules3Records.
+func (n *network) writeRules4Records() {
+	n.Helper()
+	n.runWalletLine("set-recovery --dev-account 41 --delay-ms 259200000 --new-key %s", n.getPath("next-recovery.key"))
+	n.runWalletLine("set-threshold --key %s --sponsor-dev-account 40 --threshold 2", n.getPath("opened.key"))
+	n.startLoadCommand(strings.Fields("--workload limited-sponsor --seed 2 --rate 20 --duration 1s")...).stop()
+	n.startLoadCommand(strings.Fields("--workload carts --seed 2 --rate 40 --duration 1s")...).stop()
+}
+
 // The fixture has the marketplace's operations in epoch 0, and a transfer with its receipt in epoch 1. Its
 // chunks are small, so that some end inside a batch.
 func TestWriteStoredLedger(t *testing.T) {
@@ -163,6 +174,7 @@ func TestWriteStoredLedger(t *testing.T) {
 	c.generateAndStart(minimal, storedLockPort+1, nil, "--issuer", "44", "--chunk-transactions", "16")
 	c.runStages(operationStages...)
 	c.writeRules3Records()
+	c.writeRules4Records()
 	c.runWallet("create-account", "--dev-account", "30", "--new-key", c.getPath(walletKeyName))
 	account := decodeJSON[struct{ Account int }](t, readFile(t, c.getPath(walletKeyName))).Account
 

@@ -131,6 +131,8 @@ func TestRecoveryKeySpendsOneFeeUntilTheDelayEnds(t *testing.T) {
 
 func FuzzKeyringIsCanonical(f *testing.F) {
 	f.Add(contract.Keyring{Keys: []p.AccountKey{phoneKey}, RecoveryKey: paperKey, RecoveryDelayMs: 1}.Encode())
+	limitedKeys := []contract.LimitedKey{{Key: phoneKey}}
+	f.Add(contract.Keyring{Threshold: 2, LimitedKeys: limitedKeys, RecoveryChange: &contract.RecoveryChange{}}.Encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if keyring, err := contract.DecodeKeyring(value); err == nil && len(value) > 0 {
 			require.Equal(t, value, keyring.Encode())

@@ -316,3 +316,12 @@ func TestLimitStaysValidUnderRandomCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowCountsWeights(t *testing.T) {
+	limiter, admittedCount := NewLimiter(Config{Window: 160, BatchSize: batchSize, AssumedRate: 1e6}), 0
+	limiter.Submit(time.Unix(1e9, 0), Request{
+		Count: 100, GetWeight: func(int) int { return 16 }, Admit: func(start, end int) { admittedCount += end - start },
+	})
+	require.Equal(t, 10, admittedCount)
+	require.Equal(t, 160, limiter.CountInFlight())
+}
