@@ -155,12 +155,13 @@ func listSteps(transaction *protocol.Transaction) (steps []Step) {
 // Sign adds the signature of each of keys, for every party that names it.
 func (d *Draft) Sign(keys ...Signer) error {
 	signatures := slices.Collect(d.transaction.Atomic.VisitSignatures)
+	statement := d.transaction.MakeSenderStatement()
 	for _, key := range keys {
 		hasKey := func(signature *protocol.KeySignature) bool { return signature.Key == MakeAccountKey(key.Public()) }
 		if !slices.ContainsFunc(signatures, hasKey) {
 			return fmt.Errorf("no party of the draft has key %s", key.Public())
 		}
-		value, err := key.SignMessage(d.transaction.MakeSenderStatement())
+		value, err := key.SignMessage(statement)
 		if err != nil {
 			return err
 		}

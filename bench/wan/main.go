@@ -21,7 +21,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/topology"
 	"github.com/remint/remint/internal/tool/devnet"
 )
@@ -57,10 +56,10 @@ func run() error {
 	defer stop()
 	servers, ctx := errgroup.WithContext(ctx)
 	var generators errgroup.Group
-	hasGenerators := slices.ContainsFunc(hosts, func(host devnet.Host) bool { return !hasNodes(host) })
+	hasGenerators := slices.ContainsFunc(hosts, func(host devnet.Host) bool { return !host.HasNodes() })
 	for _, host := range hosts {
 		group := servers
-		if !hasNodes(host) || !hasGenerators {
+		if !host.HasNodes() || !hasGenerators {
 			group = &generators
 		}
 		group.Go(func() error { return runInNamespace(ctx, r, host.Address, flag.Args()) })
@@ -69,5 +68,3 @@ func run() error {
 	stop()
 	return errors.Join(err, servers.Wait())
 }
-
-func hasNodes(host devnet.Host) bool { return host.Counts != [peer.RoleCount]int{} }

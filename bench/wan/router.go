@@ -53,7 +53,7 @@ func newRouter(hosts []devnet.Host, sites *topology.Topology, lossRate float64) 
 			return nil, fmt.Errorf("host %s in site %q, expected an address in 10.0.0.0/8 and one of %v",
 				host.Address, host.Site, sites.Sites)
 		}
-		r.endpoints[address] = &endpoint{site: site, isLossy: hasNodes(host)}
+		r.endpoints[address] = &endpoint{site: site, isLossy: host.HasNodes()}
 	}
 	for range sites.Sites {
 		row := make([]chan packet, len(sites.Sites))

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/tool/devnet"
 	"github.com/remint/remint/internal/tool/load"
 )
@@ -39,8 +38,7 @@ func listGenerators(config *Config, manifest *devnet.Manifest) (generators []*ge
 		}
 		return generators, nil
 	}
-	hasNodes := func(host devnet.Host) bool { return host.Counts != [peer.RoleCount]int{} }
-	hosts := slices.DeleteFunc(slices.Clone(config.Hosts), hasNodes)
+	hosts := slices.DeleteFunc(slices.Clone(config.Hosts), devnet.Host.HasNodes)
 	if len(hosts) == 0 {
 		return nil, errors.New("the hosts file has no load generator, expected a line with only an address and site=NAME")
 	}

@@ -25,6 +25,9 @@ type Host struct {
 	Counts [peer.RoleCount]int
 }
 
+// HasNodes reports whether h runs any node. A host without one is a load generator.
+func (h Host) HasNodes() bool { return h.Counts != [peer.RoleCount]int{} }
+
 // Layout is the shape of a network.
 type Layout struct {
 	Hosts       []Host

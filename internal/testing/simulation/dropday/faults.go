@@ -86,7 +86,7 @@ func (n *network) drawMachines(divisor int) (drawn []*machine) {
 		if len(machines) == 0 || n.faultsOnlyVerifiers && peer.Role(role) != peer.Verifier {
 			continue
 		}
-		for _, index := range n.world.Random().Perm(len(machines))[:min(max(len(machines)/divisor, 1), len(machines))] {
+		for _, index := range n.world.Random().Perm(len(machines))[:max(len(machines)/divisor, 1)] {
 			drawn = append(drawn, machines[index])
 		}
 	}
