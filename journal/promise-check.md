@@ -221,3 +221,34 @@ so the bound of 2^-30 and the README's performance figures are not tested either
 
 All eleven scenarios passed together on ac883aa, in 241 s. So did the simulator's seeds 20,000 to 39,199, and 1,920 seeds each
 with an epoch change and with an activation.
+
+## Recovery procedures, limited keys and swaps
+
+A checker who had written none of this code ran ten scenarios once on 37ee36f, with seed 31, in 229 s on 16 cores. All passed.
+At first the driver did not compile, because a test without its build tag had declared a function of the same name.
+
+| Scenario | Promise | Receipts | Refusals | Reads |
+|---|---|---|---|---|
+| `RestoredBackups` | Restored consensus nodes and executors revert no receipt | 1,593 | 0 | 975 |
+| `LostConsensusDisks` | Neither does `--intact-nodes` with 0, 1 or 2 | 2,126 | 0 | 1,288 |
+| `AbsentNodes` | `/readyz` fails at the fault bound, and a crashed node blocks no replacement | 5,221 | 0 | 3,288 |
+| `CrashingBinary` | Staging refuses or repairs it | 1,406 | 0 | 895 |
+| `ArchiveRepair` | Lost segments are reported and restored | 14,300 | 0 | 12,708 |
+| `MutatedFields` | No message stops an honest node | 2,972 | 0 | 2,322 |
+| `RandomFaults` | Kills, pauses and Byzantine nodes cause no wrong answer | 7,114 | 0 | 6,397 |
+| `PowerLoss` | All nodes may crash at once | 27,153 | 500 | 25,092 |
+| `Storefront` | Retries pay once, and funds are conserved | 8,387 | 174 | 4,734 |
+| `ReplacementsAndStagedBinary` | Resharing and upgrades complete through faults | 8,364 | 0 | 4,905 |
+
+The new `LimitedKeysAndSwaps` has power losses, kills, pauses and emptied disks. Eight senders share one limited key, which must
+spend exactly its daily limit. Eight pairs submit each swap twice, and compare proven balances and owners with their receipts.
+Every third swap fails after its payment, which must have no effect. The first run failed by an error of the scenario: its
+expected balance omitted the fee of `add_limited_key`.
+With that fee, seeds 31 to 33 passed, with 1,338 swaps. No bug was planted to test this scenario.
+
+The driver departs from the manual's `--intact-nodes` procedure twice: it stops every node even if more than f are intact, and it omits
+step 4, the restarts in turn without the flag. A joiner that has not started and one crashed node of 4 still halt ordering until
+the joiner starts, and `AbsentNodes` requires `status` to name both.
+
+Not run: the seven other scenarios and the upgrade from ccfd265. Not covered: thresholds, limited sponsors and key expiry under faults,
+blocks of the maximum size, and a raffle whose close was pruned.
