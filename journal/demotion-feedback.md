@@ -49,6 +49,9 @@ ones. That is the cheapest reproduction. R hid the loop too, because it has one 
 | Return to the scheduler of 7dbfa57 | The figures of ccfd265, with nine mechanisms |
 | Let admission refuse later | It refuses from a wait of about 1.2 s, where the previous one bore 2.1 s |
 
+Ejections that double instead of quadrupling were tried in the model of A, with one seed. They do not help: with `executor:withhold:3`, 74 to 98 honest verifiers
+were still demoted.
+
 ## What was done wrong
 
 The scheduler replaced the old one on the model's evidence, before any run on separate machines. A small network reproduces A's utilization of the verifiers, but not
