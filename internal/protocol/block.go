@@ -4,11 +4,16 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
+// View numbers the rounds of consensus. It is a defined type so that the compiler rejects a height, a
+// uint64, in place of a view, and the reverse.
+type View uint64
+
 // BlockHeader is the part of a block that its ID covers directly.
 type BlockHeader struct {
-	View, Height uint64
-	Parent       Hash
-	TimeMs       uint64
+	View   View
+	Height uint64
+	Parent Hash
+	TimeMs uint64
 	// OrderedTransactions and OrderedBytes are the totals of all blocks up to this one.
 	OrderedTransactions, OrderedBytes uint64
 	// ChainState is the state of the chain after this block.
@@ -89,8 +94,8 @@ func (c *Committee) MakeGenesisBlock() *Block {
 }
 
 // MakeFinalizeStatement returns the vote whose quorum finalizes a block and its ancestors.
-func (c *Committee) MakeFinalizeStatement(view uint64, blockID Hash) []byte {
-	return c.MakeStatement(DomainFinalize, blockID, view)
+func (c *Committee) MakeFinalizeStatement(view View, blockID Hash) []byte {
+	return c.MakeStatement(DomainFinalize, blockID, uint64(view))
 }
 
 // VerifyFinalization checks that a quorum finalized header.

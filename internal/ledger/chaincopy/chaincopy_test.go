@@ -48,9 +48,9 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) makeRun(firstHeight, lastHeight uint64) *protocol.FinalizedBlocks {
 	run := &protocol.FinalizedBlocks{}
 	for height := firstHeight; height <= lastHeight; height++ {
-		run.Blocks = append(run.Blocks, protocol.Block{Header: protocol.BlockHeader{View: height, Height: height}})
+		run.Blocks = append(run.Blocks, protocol.Block{Header: protocol.BlockHeader{View: protocol.View(height), Height: height}})
 	}
-	statement := f.committee.MakeFinalizeStatement(lastHeight, run.Blocks[len(run.Blocks)-1].Header.ComputeID())
+	statement := f.committee.MakeFinalizeStatement(protocol.View(lastHeight), run.Blocks[len(run.Blocks)-1].Header.ComputeID())
 	run.Finalization.Signers.Set(0)
 	run.Finalization.Signature = f.identities[f.consensus.Self()].VoteKey.Sign(statement)
 	return run

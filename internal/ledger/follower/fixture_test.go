@@ -136,11 +136,11 @@ func (f *fixture) extendChain(count int, interval time.Duration) {
 	for range count {
 		parent, height := f.blocks[f.getHeight()].Header, f.getHeight()+1
 		block := protocol.Block{Header: protocol.BlockHeader{
-			View: height, Height: height, Parent: parent.ComputeID(), TimeMs: uint64(f.world.Now().UnixMilli()), PayloadHash: parent.PayloadHash,
+			View: protocol.View(height), Height: height, Parent: parent.ComputeID(), TimeMs: uint64(f.world.Now().UnixMilli()), PayloadHash: parent.PayloadHash,
 		}}
 		record := protocol.SealRecord{}
 		record.Approved.Result = protocol.NewResult(&f.records[height-1].Approved.Result.Header, &block.Header, nil, nil)
-		finalizeStatement := f.committee.MakeFinalizeStatement(height, block.Header.ComputeID())
+		finalizeStatement := f.committee.MakeFinalizeStatement(protocol.View(height), block.Header.ComputeID())
 		sealStatement := f.committee.MakeSealStatement(record.Approved.Result.Header.ComputeID())
 		var votes, shares []bls.Share
 		for _, id := range f.committee.ListIDs(peer.Consensus)[:f.committee.GetQuorum()] {

@@ -31,8 +31,8 @@ func (n *network) announceBatches(batchCount int, isCertified func(index int) bo
 }
 
 // recordPlaceholders returns the views in which each batch is proposed without its certificate.
-func (n *network) recordPlaceholders() map[protocol.BatchHeader]uint64 {
-	views := map[protocol.BatchHeader]uint64{}
+func (n *network) recordPlaceholders() map[protocol.BatchHeader]protocol.View {
+	views := map[protocol.BatchHeader]protocol.View{}
 	n.AddObserver(func(_, _ peer.ID, message node.Message) {
 		if proposal, isProposal := message.(*simplex.Proposal); isProposal {
 			for _, certificate := range proposal.BatchCertificates {
@@ -92,7 +92,7 @@ func (n *network) recordProposals() map[protocol.Hash]protocol.BlockHeader {
 
 // listFailedViews returns the views of the abandoned proposals that have a finalized parent. Their descendants
 // fail with them, in the same round of votes.
-func (n *network) listFailedViews(proposals map[protocol.Hash]protocol.BlockHeader) (views []uint64) {
+func (n *network) listFailedViews(proposals map[protocol.Hash]protocol.BlockHeader) (views []protocol.View) {
 	for id, header := range proposals {
 		parent, sibling := n.blocks[header.Height-1].Header, n.blocks[header.Height].Header
 		if header.Height <= n.tipHeight && parent.ComputeID() == header.Parent && sibling.ComputeID() != id {
@@ -103,7 +103,7 @@ func (n *network) listFailedViews(proposals map[protocol.Hash]protocol.BlockHead
 }
 
 // certifyForMinority sends 600 announcements and certificates to nodeCount nodes, and returns the views that then fail.
-func (n *network) certifyForMinority(nodeCount int) []uint64 {
+func (n *network) certifyForMinority(nodeCount int) []protocol.View {
 	proposals, minority := n.recordProposals(), n.committee.ListIDs(peer.Consensus)[:nodeCount]
 	for range 600 {
 		certificate := n.makeCertificate(n.tipHeight + protocol.MaxBatchLifetime/2)

@@ -94,7 +94,7 @@ func BenchmarkPowerLoss(b *testing.B) {
 						if offset >= leaderCount {
 							offset *= 7
 						}
-						n.machines[schedule.GetLeader(view+offset)].Crash()
+						n.machines[schedule.GetLeader(view+protocol.View(offset))].Crash()
 					}
 				})
 			})

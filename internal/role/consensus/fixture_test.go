@@ -39,7 +39,7 @@ func makeSize(nodeCount int) devkeys.Size {
 // voteKey identifies a vote of which an honest node signs at most one.
 type voteKey struct {
 	voter      int
-	view       uint64
+	view       protocol.View
 	isNotarize bool
 }
 

@@ -49,11 +49,11 @@ type Sealer interface {
 // Consensus reports the progress of the votes.
 type Consensus interface {
 	// GetNotarizedView returns the highest view with a notarization.
-	GetNotarizedView() uint64
+	GetNotarizedView() protocol.View
 	// GetQuorumRoundTrip returns the round trip to the farthest node of the nearest quorum, or 0.
 	GetQuorumRoundTrip() time.Duration
 	// ListVoters returns the other nodes whose Notarize vote in view has arrived.
-	ListVoters(view uint64) []peer.ID
+	ListVoters(view protocol.View) []peer.ID
 }
 
 // Config configures an Orderer.

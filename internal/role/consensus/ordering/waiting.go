@@ -22,7 +22,7 @@ const (
 
 // waitingBlock is a proposal that is valid once the pool has a certificate for each of batches.
 type waitingBlock struct {
-	view    uint64
+	view    protocol.View
 	batches []protocol.BatchHeader
 	parent  *protocol.BlockHeader
 	done    func(error)
@@ -47,7 +47,7 @@ func (o *Orderer) awaitCertificates(block *waitingBlock) {
 
 // watchAnticipation charges the budget if a proposal with placeholders in view is not notarized within twice the
 // late delay. Every node sees that, also if the author has sent it the certificates and withheld them from others.
-func (o *Orderer) watchAnticipation(view uint64) {
+func (o *Orderer) watchAnticipation(view protocol.View) {
 	o.env.After(2*o.getLateDelay(), func() {
 		if o.Consensus.GetNotarizedView() < view {
 			o.failures.chargeDelay(o.Chain.GetTip().Height)

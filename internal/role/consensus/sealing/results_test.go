@@ -118,7 +118,7 @@ func TestEarlyResultIsSharedAtFinalizationAndAbandonedOnesAreDropped(t *testing.
 	n.finalizeBlock(1)
 	finalized, parent := n.executors.getCorrect(1), n.committee.MakeGenesisResult()
 	signAbandoned := func() {
-		for view := range uint64(maxExecutorResults + 1) {
+		for view := range protocol.View(maxExecutorResults + 1) {
 			block := *n.blocks[1]
 			block.Header.View = view + 1
 			n.executors.signResult(makeScriptedResult(n.committee, &parent, &block, nil, 0), 0, 1, 2, 3)

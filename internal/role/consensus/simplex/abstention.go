@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/wire"
@@ -13,7 +14,7 @@ import (
 
 // forgottenViews bounds, for each kind, how far beyond rejoinRecord.floor a node may have voted
 // before it lost its disk. The package documentation derives the bounds.
-var forgottenViews = [kindCount]uint64{Finalize: lookahead + 1, Notarize: 2*lookahead + 2, Nullify: 2*lookahead + 2}
+var forgottenViews = [kindCount]protocol.View{Finalize: lookahead + 1, Notarize: 2*lookahead + 2, Nullify: 2*lookahead + 2}
 
 // rejoinRecord is stored when a node first joins. A disk without it is empty or old.
 type rejoinRecord struct {
@@ -28,7 +29,7 @@ func (r *rejoinRecord) Code(c *wire.Codec) { wire.Optional(c, &r.floor) }
 func MarkDiskLost(batch *storage.Batch) { batch.Delete([]byte{rejoinTable}) }
 
 // mayHaveForgotten reports whether the node may have signed a lost vote of kind in view.
-func (r *rejoinRecord) mayHaveForgotten(kind Kind, view uint64) bool {
+func (r *rejoinRecord) mayHaveForgotten(kind Kind, view protocol.View) bool {
 	return r != nil && r.floor != nil && view <= r.floor.View+forgottenViews[kind]
 }
 
@@ -68,7 +69,7 @@ func (j *rejoiner) checkRejoined() error {
 }
 
 // checkVoting returns nil if the rejoin is finished and no vote after tipView is forgotten, or else the reason.
-func (j *rejoiner) checkVoting(tipView uint64) error {
+func (j *rejoiner) checkVoting(tipView protocol.View) error {
 	if err := j.checkRejoined(); err != nil || !j.record.mayHaveForgotten(Nullify, tipView) {
 		return err
 	}

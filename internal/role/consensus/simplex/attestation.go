@@ -4,7 +4,7 @@ import "github.com/remint/remint/internal/protocol"
 
 // findAttested returns the ID of the block in view that has f+1 Notarize votes, and so is valid: the first
 // honest voter got it from its leader, and verified it with all of its batch certificates.
-func (v *viewTable) findAttested(view uint64) (id protocol.Hash, found bool) {
+func (v *viewTable) findAttested(view protocol.View) (id protocol.Hash, found bool) {
 	r := v.rounds[view]
 	if r == nil {
 		return id, false

@@ -35,7 +35,7 @@ type pendingBlock struct {
 }
 
 func (b *pendingBlock) makeKey() []byte {
-	return append(storage.MakeKey(blockTable, b.Header.View), b.id[:]...)
+	return append(storage.MakeKey(blockTable, uint64(b.Header.View)), b.id[:]...)
 }
 
 // blockStore holds the blocks above the tip of Chain, and appends the finalized ones to it.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
@@ -34,7 +35,7 @@ type delegator struct {
 	pacemaker  *pacemaker
 
 	// decidedView is the last view that delegateViews has considered.
-	decidedView uint64
+	decidedView protocol.View
 	// pending holds the delegations of the views that the node has not left. Each Votes message repeats them.
 	pending []Delegation
 }
@@ -58,7 +59,7 @@ func (d *delegator) delegateViews() {
 
 // shouldDelegate reports whether a handover to this node can take longer than a block interval, and the present
 // leaders do their work. The f faulty nodes cannot raise roundTrips.quorum above that of an honest one.
-func (d *delegator) shouldDelegate(view uint64) bool {
+func (d *delegator) shouldDelegate(view protocol.View) bool {
 	roundTrip := d.pacemaker.roundTrips.quorum
 	return view%undelegatedInterval != 0 && roundTrip/2 > d.pacemaker.blockInterval &&
 		!d.reputation.isDelegationPenalized(d.self) && d.Application.GetLongestWait() <= maxWaitRoundTrips*roundTrip
@@ -66,9 +67,9 @@ func (d *delegator) shouldDelegate(view uint64) bool {
 
 // chooseLeader returns a random central node, or else this one. Nodes that find the same ones central choose
 // the same for all views of a term.
-func (d *delegator) chooseLeader(view uint64) int {
+func (d *delegator) chooseLeader(view protocol.View) int {
 	central := d.findCentralNodes()
-	for _, index := range d.views.schedule.shuffleLeaders(view / termViews) {
+	for _, index := range d.views.schedule.shuffleLeaders(uint64(view / termViews)) {
 		if central.Has(index) && (index == d.self || d.reputation.isTrustedDelegate(index)) {
 			return index
 		}

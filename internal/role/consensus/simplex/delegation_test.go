@@ -6,11 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // delegateView sends a delegation of view to leader from sender.
-func (f *fixture) delegateView(sender int, view uint64, leader int) {
+func (f *fixture) delegateView(sender int, view protocol.View, leader int) {
 	f.peers[sender].Send(&Votes{Delegations: []Delegation{{View: view, Leader: leader}}}, f.subject.ID())
 	f.RunFor(10 * time.Millisecond)
 }
@@ -38,13 +39,13 @@ func TestOnlyTheFirstDelegationOfTheScheduledLeaderCounts(t *testing.T) {
 func TestFailedDelegationCostsNeitherNodeItsOwnViews(t *testing.T) {
 	f := newFixture(t)
 	reputation := f.engine.reputation
-	views, view := f.engine.views, uint64(lookahead+2)
+	views, view := f.engine.views, protocol.View(lookahead+2)
 	for bitmap.New(views.getLeader(view), views.getLeader(view+1), f.engine.self).Count() < 3 {
 		view++
 	}
 	scheduled, delegate := views.getLeader(view), views.getLeader(view+1)
 	f.delegateView(scheduled, view, delegate)
-	for earlierView := uint64(1); earlierView < view; earlierView++ {
+	for earlierView := protocol.View(1); earlierView < view; earlierView++ {
 		f.sendQuorum(Ballot{Kind: Nullify, View: earlierView})
 	}
 	require.True(t, f.RunUntil(func() bool { return f.hasSent(Nullify, view) }, time.Minute))
@@ -61,7 +62,7 @@ func TestFailedDelegationCostsNeitherNodeItsOwnViews(t *testing.T) {
 func TestNodeKeepsItsViewIfTheNetworkIsNearOrABatchIsOverdue(t *testing.T) {
 	f := newFixture(t)
 	for name, test := range map[string]struct {
-		view                   uint64
+		view                   protocol.View
 		roundTrip, longestWait time.Duration
 		expected               bool
 	}{

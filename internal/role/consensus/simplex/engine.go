@@ -108,11 +108,11 @@ type Engine struct {
 	*localNode
 	phase phase
 	// readyView is the view that the tip must reach before OnReady.
-	readyView uint64
+	readyView protocol.View
 	// nextView is that of the pipeline, when advance last ran.
-	nextView uint64
+	nextView protocol.View
 	// judgedView is the last view for which skipLeaders has judged the leader.
-	judgedView uint64
+	judgedView protocol.View
 
 	views      *viewTable
 	blocks     *blockStore
@@ -205,13 +205,13 @@ func (e *Engine) startVoting(finalized, highest *Certificate) {
 }
 
 // GetNotarizedView returns the highest view with a notarization.
-func (e *Engine) GetNotarizedView() uint64 { return e.views.notarized.View }
+func (e *Engine) GetNotarizedView() protocol.View { return e.views.notarized.View }
 
 // GetQuorumRoundTrip returns the round trip to the farthest node of the nearest quorum, or 0 if that is unknown.
 func (e *Engine) GetQuorumRoundTrip() time.Duration { return e.pacemaker.roundTrips.quorum }
 
 // ListVoters returns the other nodes whose Notarize vote in view has arrived, if that view is open.
-func (e *Engine) ListVoters(view uint64) []peer.ID {
+func (e *Engine) ListVoters(view protocol.View) []peer.ID {
 	r := e.views.rounds[view]
 	if r == nil {
 		return nil

@@ -33,7 +33,7 @@ type fixture struct {
 	sentVotes         []Vote
 	longestWait       time.Duration
 	lacksCertificates bool
-	verifiedViews     []uint64
+	verifiedViews     []protocol.View
 	intactNodeCount   *int
 }
 
@@ -139,7 +139,7 @@ func (f *fixture) sendVotes(ballot Ballot, silentIndex int) {
 	f.RunFor(50 * time.Millisecond)
 }
 
-func (f *fixture) hasSent(kind Kind, view uint64) bool {
+func (f *fixture) hasSent(kind Kind, view protocol.View) bool {
 	return slices.ContainsFunc(f.sentVotes, func(vote Vote) bool { return vote.Kind == kind && vote.View == view })
 }
 

@@ -94,7 +94,7 @@ func (f *fetcher) requestMissingCertificates() {
 		return
 	}
 	latency := f.pacemaker.latency
-	f.certificateRetry.update(f.env, [2]uint64{f.views.current, fromView}, latency, 3*latency, func() {
+	f.certificateRetry.update(f.env, [2]protocol.View{f.views.current, fromView}, latency, 3*latency, func() {
 		recipients := f.choosePeers(hedgeCount, func(index int) bool {
 			return f.peers.states[index].view > f.views.current || fromView < f.views.current && index == f.views.getLeader(f.views.current)
 		})
@@ -106,7 +106,7 @@ func (f *fetcher) requestMissingCertificates() {
 }
 
 // findMissingView returns the first view whose certificate the node needs from others, or 0.
-func (f *fetcher) findMissingView() uint64 {
+func (f *fetcher) findMissingView() protocol.View {
 	r := f.views.getRound(f.views.current)
 	if r.proposal != nil && r.cast[Notarize] == nil {
 		_, view := f.views.checkJustification(r.proposal)

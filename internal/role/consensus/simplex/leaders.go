@@ -39,14 +39,14 @@ func NewLeaderSchedule(committee *protocol.Committee) *LeaderSchedule {
 }
 
 // GetLeader returns the index of the leader of view.
-func (s *LeaderSchedule) GetLeader(view uint64) int {
+func (s *LeaderSchedule) GetLeader(view protocol.View) int {
 	nodeCount := uint64(len(s.committee.Consensus))
-	cycle := view / nodeCount
+	cycle := uint64(view) / nodeCount
 	order := &s.cache[cycle%uint64(len(s.cache))]
 	if order.leaders == nil || order.cycle != cycle {
 		*order = leaderOrder{cycle, s.shuffleLeaders(cycle)}
 	}
-	return order.leaders[view%nodeCount]
+	return order.leaders[uint64(view)%nodeCount]
 }
 
 // shuffleLeaders sorts the nodes by SHA-256(genesis hash, cycle, index).
@@ -76,18 +76,18 @@ type leaderReputation struct {
 type leaderPenalty struct {
 	// failureCount counts the node's views that failed since its last success as a leader.
 	failureCount    int
-	skipThroughView uint64
+	skipThroughView protocol.View
 }
 
 // notarizationTime is when the node learned of the notarization of view.
 type notarizationTime struct {
-	view uint64
+	view protocol.View
 	at   time.Time
 }
 
 // recordNotarization is called with each new highest notarized view. A failing view says nothing about the nodes
 // that did not vote there, because its leader or an ancestor's may have sent them another block.
-func (l *leaderReputation) recordNotarization(view uint64) {
+func (l *leaderReputation) recordNotarization(view protocol.View) {
 	if l.views.isFailing(view) || l.views.hasCast(Ballot{Kind: Nullify, View: view}) {
 		return
 	}
@@ -163,14 +163,14 @@ func (l *leaderReputation) isDelegationPenalized(index int) bool {
 }
 
 // hasPenalizedDelegation reports whether view is delegated by or to a node that had part in a failed delegation.
-func (l *leaderReputation) hasPenalizedDelegation(view uint64) bool {
+func (l *leaderReputation) hasPenalizedDelegation(view protocol.View) bool {
 	return l.views.isDelegated(view) &&
 		(l.isDelegationPenalized(l.views.schedule.GetLeader(view)) || l.isDelegationPenalized(l.views.getLeader(view)))
 }
 
 // shouldSkipView reports whether a node that is responsible for view is in skipped, or has a penalty for delegations.
 // Only an early delegation relieves the scheduled leader, which could otherwise fail views without being skipped.
-func (l *leaderReputation) shouldSkipView(view uint64, skipped bitmap.Bitmap) bool {
+func (l *leaderReputation) shouldSkipView(view protocol.View, skipped bitmap.Bitmap) bool {
 	return skipped.Has(l.views.getLeader(view)) || l.hasPenalizedDelegation(view) ||
 		!l.views.isDelegatedEarly(view) && skipped.Has(l.views.schedule.GetLeader(view))
 }
@@ -181,7 +181,7 @@ func (l *leaderReputation) isTrustedDelegate(index int) bool {
 }
 
 // listPenalties returns those that the outcome of view changes.
-func (l *leaderReputation) listPenalties(view uint64) []*leaderPenalty {
+func (l *leaderReputation) listPenalties(view protocol.View) []*leaderPenalty {
 	scheduled := l.views.schedule.GetLeader(view)
 	if l.views.isDelegatedEarly(view) {
 		return []*leaderPenalty{&l.delegationPenalties[scheduled], &l.delegationPenalties[l.views.getLeader(view)]}
@@ -191,18 +191,18 @@ func (l *leaderReputation) listPenalties(view uint64) []*leaderPenalty {
 
 // penalizeLeader makes a leader that votes, but fails its views, cost few timeouts. The penalty for an
 // equivocation is the longest, because no delay explains it.
-func (l *leaderReputation) penalizeLeader(view uint64, isEquivocation bool) {
+func (l *leaderReputation) penalizeLeader(view protocol.View, isEquivocation bool) {
 	for _, penalty := range l.listPenalties(view) {
 		penalty.failureCount = min(penalty.failureCount+1, maxFailureCount)
 		if isEquivocation {
 			penalty.failureCount = maxFailureCount
 		}
-		penalty.skipThroughView = view + uint64(len(l.penalties))<<(2*penalty.failureCount)
+		penalty.skipThroughView = view + protocol.View(len(l.penalties))<<(2*penalty.failureCount)
 	}
 }
 
 // recordSuccess clears the penalty of the leader of a finalized view, unless it failed.
-func (l *leaderReputation) recordSuccess(view uint64) {
+func (l *leaderReputation) recordSuccess(view protocol.View) {
 	r := l.views.rounds[view]
 	if r == nil || r.failed {
 		return

@@ -24,8 +24,8 @@ func (f *fixture) finalizeView(t *testing.T, silentIndex int) {
 }
 
 // findTurn returns the first view of a peer that has no other turn in the preceding gap views.
-func (f *fixture) findTurn(gap uint64) (view uint64) {
-	schedule, lastViews := f.engine.views.schedule, map[int]uint64{}
+func (f *fixture) findTurn(gap protocol.View) (view protocol.View) {
+	schedule, lastViews := f.engine.views.schedule, map[int]protocol.View{}
 	for ; view-lastViews[schedule.GetLeader(view)] <= gap; view++ {
 		lastViews[schedule.GetLeader(view)], lastViews[f.engine.self] = view, view
 	}
@@ -36,7 +36,7 @@ func TestLeaderIsSkippedOnlyIfItsVoteWasOverdueBeforeItIsJudged(t *testing.T) {
 	// The leader misses its votes from firstDistance to lastDistance views before its own. With a short
 	// round trip, it is judged at the proposal two views before.
 	for name, test := range map[string]struct {
-		firstDistance, lastDistance uint64
+		firstDistance, lastDistance protocol.View
 		isSkipExpected              bool
 	}{
 		"overdue vote":   {3, 1, true},
@@ -45,7 +45,7 @@ func TestLeaderIsSkippedOnlyIfItsVoteWasOverdueBeforeItIsJudged(t *testing.T) {
 	} {
 		f := newFixture(t)
 		leaderView := f.findTurn(6)
-		for view := uint64(1); view < leaderView; view++ {
+		for view := protocol.View(1); view < leaderView; view++ {
 			silentIndex := -1
 			if view >= leaderView-test.firstDistance && view <= leaderView-test.lastDistance {
 				silentIndex = f.engine.views.schedule.GetLeader(leaderView)

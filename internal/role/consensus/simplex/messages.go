@@ -25,7 +25,7 @@ const (
 // Ballot is what a vote says. BlockID is zero in a Nullify ballot.
 type Ballot struct {
 	Kind    Kind
-	View    uint64
+	View    protocol.View
 	BlockID protocol.Hash
 }
 
@@ -45,9 +45,9 @@ func (b *Ballot) Code(c *wire.Codec) {
 func (b Ballot) MakeStatement(committee *protocol.Committee) []byte {
 	switch b.Kind {
 	case Notarize:
-		return committee.MakeStatement(protocol.DomainNotarize, b.BlockID, b.View)
+		return committee.MakeStatement(protocol.DomainNotarize, b.BlockID, uint64(b.View))
 	case Nullify:
-		return committee.MakeStatement(protocol.DomainNullify, b.BlockID, b.View)
+		return committee.MakeStatement(protocol.DomainNullify, b.BlockID, uint64(b.View))
 	default:
 		return committee.MakeFinalizeStatement(b.View, b.BlockID)
 	}
@@ -85,7 +85,7 @@ func (q *Certificate) verify(committee *protocol.Committee) bool {
 // authenticates it.
 type Proposal struct {
 	Block      protocol.Block
-	ParentView uint64
+	ParentView protocol.View
 	// IsOptimistic is true if the leader has no notarization of the parent.
 	IsOptimistic bool
 	// BatchCertificates holds the availability certificate of each batch of the block.
@@ -107,7 +107,7 @@ func (m *Proposal) Code(c *wire.Codec) {
 
 // Delegation names the leader of a view that the schedule gives to the sender. Only the connection authenticates it.
 type Delegation struct {
-	View   uint64
+	View   protocol.View
 	Leader int
 }
 
@@ -120,9 +120,9 @@ func (d *Delegation) Code(c *wire.Codec) {
 // Votes carries the sender's votes to every node.
 type Votes struct {
 	// View is the sender's current view, from which a recipient learns that it is behind.
-	View uint64
+	View protocol.View
 	// AbstainsThroughView is 0, or the last view in which the sender signs no Notarize vote after a lost disk.
-	AbstainsThroughView uint64
+	AbstainsThroughView protocol.View
 	// MeanRoundTripMs is the sender's claim about its distance from the other nodes.
 	MeanRoundTripMs uint16
 	// Delegations holds those of the sender's views from View on.
@@ -153,7 +153,7 @@ func (m *Votes) Code(c *wire.Codec) {
 }
 
 // certificateRequest asks for the latest finalization and the certificates from FromView.
-type certificateRequest struct{ FromView uint64 }
+type certificateRequest struct{ FromView protocol.View }
 
 func (*certificateRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 66, MaxBytes: 16} }
 func (m *certificateRequest) Code(c *wire.Codec)   { wire.Uint(c, &m.FromView) }

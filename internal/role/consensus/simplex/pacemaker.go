@@ -175,7 +175,7 @@ func (e *Engine) scheduleResend() {
 }
 
 // failView blames the leader of an open view, and votes Nullify as soon as that is allowed.
-func (e *Engine) failView(view uint64) {
+func (e *Engine) failView(view protocol.View) {
 	if r := e.views.getRound(view); !r.failed {
 		r.failed = true
 		e.reputation.penalizeLeader(view, false)
@@ -212,7 +212,7 @@ func (e *Engine) nullifyFailingViews() {
 	}
 }
 
-func (e *Engine) voteToNullify(view uint64, reason string) {
+func (e *Engine) voteToNullify(view protocol.View, reason string) {
 	if e.voter.castVote(Ballot{Kind: Nullify, View: view}) {
 		trace.Record(e.env, trace.NullifyVote, 0, "view", view, "leader", e.views.getLeader(view), "reason", reason)
 	}

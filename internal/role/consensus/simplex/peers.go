@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/chain"
 	"github.com/remint/remint/internal/runtime/node"
@@ -29,14 +30,14 @@ type peerTable struct {
 
 type peerState struct {
 	// view is the highest view that the peer claimed to be in.
-	view uint64
+	view protocol.View
 	// heardAt, abstainsThroughView and meanRoundTrip are those of the peer's latest Votes.
 	heardAt             time.Time
-	abstainsThroughView uint64
+	abstainsThroughView protocol.View
 	meanRoundTrip       time.Duration
 	latestVotes         [kindCount]Vote
 	// nextStoredView is the lowest view of a vote that replaces the peer's stored one.
-	nextStoredView uint64
+	nextStoredView protocol.View
 	// launchSignature is the synced, unverified signature of the peer on launchBallot, or nil.
 	launchSignature *bls.Signature
 	requestLimiter  *rate.Limiter
@@ -81,7 +82,7 @@ func (p *peerTable) indexPeerVote(record *peerVoteRecord) {
 }
 
 // countAbstainers returns the number of peers that have said that they sign no Notarize vote in view.
-func (p *peerTable) countAbstainers(view uint64) (count int) {
+func (p *peerTable) countAbstainers(view protocol.View) (count int) {
 	for index := range p.states {
 		if p.states[index].abstainsThroughView >= view {
 			count++

@@ -11,7 +11,7 @@ type pipeline struct {
 	// proposals starts in the current view, and omits only nullified views.
 	proposals []*pendingProposal
 	// nextView is the view that should extend the block with headID.
-	nextView uint64
+	nextView protocol.View
 	headID   protocol.Hash
 }
 
@@ -41,7 +41,7 @@ func (v *viewTable) getPipeline() pipeline {
 // checkJustification reports whether the parent of proposal is notarized or has this node's Notarize vote in
 // a view that is still pending, and whether every view between the two is nullified. If not, missingView is
 // the first view that lacks its certificate, or 0 if no certificate can justify proposal.
-func (v *viewTable) checkJustification(proposal *pendingProposal) (justified bool, missingView uint64) {
+func (v *viewTable) checkJustification(proposal *pendingProposal) (justified bool, missingView protocol.View) {
 	parent := Ballot{Kind: Notarize, View: proposal.parentView, BlockID: proposal.Header.Parent}
 	notarization := v.getNotarization(parent.View)
 	switch {
@@ -59,7 +59,7 @@ func (v *viewTable) checkJustification(proposal *pendingProposal) (justified boo
 }
 
 // isFailing reports whether view, which is not below the current one, will probably be nullified.
-func (v *viewTable) isFailing(view uint64) bool {
+func (v *viewTable) isFailing(view protocol.View) bool {
 	r := v.rounds[view]
 	if r == nil {
 		return false

@@ -13,7 +13,7 @@ import (
 )
 
 // makeOptimisticProposal returns a child of parent in view.
-func (f *fixture) makeOptimisticProposal(parent *Proposal, view uint64) *Proposal {
+func (f *fixture) makeOptimisticProposal(parent *Proposal, view protocol.View) *Proposal {
 	proposal := f.makeProposal(&parent.Block.Header)
 	proposal.Block.Header.View, proposal.IsOptimistic = view, true
 	return proposal
@@ -33,7 +33,7 @@ func TestVotesAndProposalsFollowTheOwnVoteForTheParent(t *testing.T) {
 	require.Empty(t, f.sentVotes)
 	f.sendProposal(first)
 	f.RunFor(f.engine.pacemaker.blockInterval)
-	for view := uint64(1); view <= 3; view++ {
+	for view := protocol.View(1); view <= 3; view++ {
 		require.True(t, f.hasSent(Notarize, view), "view %d", view)
 		require.False(t, f.hasSent(Finalize, view), "view %d", view)
 	}
@@ -62,7 +62,7 @@ func TestNoVoteFollowsAParentWithoutTheOwnVote(t *testing.T) {
 
 func TestOptimisticVoteNeedsTheNullificationOfEachOmittedView(t *testing.T) {
 	f := newFixture(t)
-	first, view := f.makeProposal(f.engine.Chain.GetTip()), uint64(4)
+	first, view := f.makeProposal(f.engine.Chain.GetTip()), protocol.View(4)
 	for f.engine.views.getLeader(view) == f.engine.self {
 		view++
 	}
@@ -79,7 +79,7 @@ func TestOptimisticVoteNeedsTheNullificationOfEachOmittedView(t *testing.T) {
 func TestNoVoteIsBeyondTheLookahead(t *testing.T) {
 	f := newFixture(t)
 	proposal := f.makeProposal(f.engine.Chain.GetTip())
-	for view := uint64(1); view <= 2*lookahead; view++ {
+	for view := protocol.View(1); view <= 2*lookahead; view++ {
 		f.engine.addProposal(proposal)
 		proposal = f.makeOptimisticProposal(proposal, view+1)
 	}
@@ -112,7 +112,7 @@ func TestProposalOnANotarizedParentIsNoOrphan(t *testing.T) {
 
 func TestLeaderWaitsForTheNotarizationLongAfterAFinalization(t *testing.T) {
 	f := newFixture(t)
-	view := uint64(maxOptimisticViews + 1)
+	view := protocol.View(maxOptimisticViews + 1)
 	for f.engine.views.getLeader(view) != f.engine.self {
 		view++
 	}
@@ -167,7 +167,7 @@ func TestEmptyDiskExcludesNullifyThroughTheLookahead(t *testing.T) {
 	f.subject.RestartWithEmptyDisk()
 	f.RunFor(time.Second)
 	f.sentVotes = nil
-	for view := uint64(2); view <= lookahead+3; view++ {
+	for view := protocol.View(2); view <= lookahead+3; view++ {
 		f.sendQuorum(Ballot{Kind: Nullify, View: view})
 		require.Equal(t, view > lookahead+2, f.hasSent(Nullify, view), "view %d", view)
 	}

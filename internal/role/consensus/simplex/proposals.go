@@ -12,7 +12,7 @@ import (
 // pendingProposal is a proposal that this node may vote for.
 type pendingProposal struct {
 	*pendingBlock
-	parentView   uint64
+	parentView   protocol.View
 	isOptimistic bool
 	// batchCertificates is released when the verification starts.
 	batchCertificates        []protocol.Certificate

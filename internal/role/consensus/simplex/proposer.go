@@ -3,6 +3,7 @@ package simplex
 import (
 	"time"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/trace"
 )
@@ -20,7 +21,7 @@ func (e *Engine) mayPropose(p pipeline) bool {
 }
 
 // getTransitTime returns the delay of a message from the leader of view, or 0 if that is unknown.
-func (e *Engine) getTransitTime(view uint64) time.Duration {
+func (e *Engine) getTransitTime(view protocol.View) time.Duration {
 	link := e.env.GetLink(peer.ID{Role: peer.Consensus, Index: e.views.getLeader(view)})
 	if !link.Up {
 		return 0
@@ -67,7 +68,7 @@ func (e *Engine) proposeBlock(p pipeline) {
 
 // reportUpcomingTurn calls OnUpcomingTurn if the node leads a view so soon after nextView that a request to
 // the farthest node must leave now, to be answered one block interval earlier. Skipped views take no time.
-func (e *Engine) reportUpcomingTurn(nextView uint64) {
+func (e *Engine) reportUpcomingTurn(nextView protocol.View) {
 	var delay time.Duration
 	maxDelay := e.pacemaker.roundTrips.longest + 2*e.pacemaker.blockInterval
 	for view := nextView; delay <= maxDelay && view <= nextView+lookahead && e.OnUpcomingTurn != nil; view++ {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 )
@@ -12,13 +13,13 @@ import (
 // Views 1 and 2 are both notarized and nullified. The subject and the leader of a later view hold opposite
 // certificates for them, and no other peer answers requests.
 func TestSplitCertificatesInTwoViews(t *testing.T) {
-	for name, parentView := range map[string]uint64{"older parent": 1, "newer parent": 2} {
+	for name, parentView := range map[string]protocol.View{"older parent": 1, "newer parent": 2} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			proposals := []*Proposal{1: f.makeProposal(f.engine.Chain.GetTip()), 2: f.makeProposal(f.engine.Chain.GetTip())}
 			proposals[2].Block.Header.View = 2
 			var leaderCertificates []Certificate
-			for view := uint64(1); view <= 2; view++ {
+			for view := protocol.View(1); view <= 2; view++ {
 				ownBallot := Ballot{Kind: Notarize, View: view, BlockID: proposals[view].Block.Header.ComputeID()}
 				certificate := Certificate{Ballot: Ballot{Kind: Nullify, View: view}}
 				if view == parentView {
@@ -30,7 +31,7 @@ func TestSplitCertificatesInTwoViews(t *testing.T) {
 				leaderCertificates = append(leaderCertificates, certificate)
 				f.sendQuorum(ownBallot)
 			}
-			lastView := uint64(3)
+			lastView := protocol.View(3)
 			for ; lastView < 5 || f.engine.views.schedule.GetLeader(lastView) == f.engine.self; lastView++ {
 				f.sendQuorum(Ballot{Kind: Nullify, View: lastView})
 			}

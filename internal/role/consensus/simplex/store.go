@@ -21,7 +21,7 @@ const (
 )
 
 func makeBallotKey(table byte, ballot Ballot) []byte {
-	return storage.MakeKey(table, ballot.View, uint64(ballot.Kind))
+	return storage.MakeKey(table, uint64(ballot.View), uint64(ballot.Kind))
 }
 
 func putBallotRecord(batch *storage.Batch, table byte, ballot Ballot, value wire.Coder) {

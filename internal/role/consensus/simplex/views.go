@@ -14,12 +14,12 @@ import (
 // viewTable holds the certificates, votes and proposals of the open views. It does no I/O.
 type viewTable struct {
 	// current is the lowest view above notarized that has no nullification. It is 0 before the rejoin.
-	current uint64
+	current protocol.View
 	// finalized is the highest known finalization, which may be ahead of Chain. It closes all views
 	// up to its own. notarized is the highest notarization, or finalized if that is not lower.
 	finalized, notarized *Certificate
 	// rounds holds the views above finalized.
-	rounds     map[uint64]*round
+	rounds     map[protocol.View]*round
 	faultBound int
 	schedule   *LeaderSchedule
 }
@@ -49,13 +49,13 @@ type round struct {
 func newViewTable(committee *protocol.Committee) *viewTable {
 	genesis := &Certificate{Ballot: Ballot{Kind: Finalize, BlockID: committee.MakeFirstBlock().Header.ComputeID()}}
 	return &viewTable{
-		finalized: genesis, notarized: genesis, rounds: map[uint64]*round{},
+		finalized: genesis, notarized: genesis, rounds: map[protocol.View]*round{},
 		faultBound: committee.GetFaultBound(peer.Consensus), schedule: NewLeaderSchedule(committee),
 	}
 }
 
 // skipNullified returns the lowest view, from view on, that has no nullification.
-func (v *viewTable) skipNullified(view uint64) uint64 {
+func (v *viewTable) skipNullified(view protocol.View) protocol.View {
 	for v.getCertificate(Nullify, view) != nil {
 		view++
 	}
@@ -63,7 +63,7 @@ func (v *viewTable) skipNullified(view uint64) uint64 {
 }
 
 // getRound returns the round of view, which must be above the finalized one, creating it if needed.
-func (v *viewTable) getRound(view uint64) *round {
+func (v *viewTable) getRound(view protocol.View) *round {
 	r := v.rounds[view]
 	if r == nil {
 		r = &round{}
@@ -73,14 +73,14 @@ func (v *viewTable) getRound(view uint64) *round {
 }
 
 // listViews returns the views that have a round, in ascending order.
-func (v *viewTable) listViews() []uint64 { return slices.Sorted(maps.Keys(v.rounds)) }
+func (v *viewTable) listViews() []protocol.View { return slices.Sorted(maps.Keys(v.rounds)) }
 
 // isInWindow reports whether view is open and at most window views ahead.
-func (v *viewTable) isInWindow(view, window uint64) bool {
+func (v *viewTable) isInWindow(view, window protocol.View) bool {
 	return view > v.finalized.View && view <= max(v.current, v.notarized.View+1)+window
 }
 
-func (v *viewTable) getCertificate(kind Kind, view uint64) *Certificate {
+func (v *viewTable) getCertificate(kind Kind, view protocol.View) *Certificate {
 	if r := v.rounds[view]; r != nil {
 		return r.certificates[kind]
 	}
@@ -104,7 +104,7 @@ func (v *viewTable) indexCertificate(certificate *Certificate) {
 }
 
 // closeViews drops the rounds up to lastView and adds the deletion of their records to batch.
-func (v *viewTable) closeViews(batch *storage.Batch, lastView uint64) {
+func (v *viewTable) closeViews(batch *storage.Batch, lastView protocol.View) {
 	batch.Delete(makeBallotKey(certificateTable, v.finalized.Ballot))
 	for _, view := range v.listViews() {
 		if view > lastView {
@@ -124,7 +124,7 @@ func (v *viewTable) closeViews(batch *storage.Batch, lastView uint64) {
 }
 
 // getNotarization returns the notarization of view, which may be the highest finalization, or nil.
-func (v *viewTable) getNotarization(view uint64) *Certificate {
+func (v *viewTable) getNotarization(view protocol.View) *Certificate {
 	if view == v.finalized.View {
 		return v.finalized
 	}
@@ -132,19 +132,19 @@ func (v *viewTable) getNotarization(view uint64) *Certificate {
 }
 
 // getLeader returns the node that may propose in view: the scheduled leader, or else its delegate.
-func (v *viewTable) getLeader(view uint64) int {
+func (v *viewTable) getLeader(view protocol.View) int {
 	if v.isDelegated(view) {
 		return v.rounds[view].delegation.Leader
 	}
 	return v.schedule.GetLeader(view)
 }
 
-func (v *viewTable) isDelegated(view uint64) bool {
+func (v *viewTable) isDelegated(view protocol.View) bool {
 	r := v.rounds[view]
 	return r != nil && r.delegation != nil
 }
 
-func (v *viewTable) isDelegatedEarly(view uint64) bool {
+func (v *viewTable) isDelegatedEarly(view protocol.View) bool {
 	r := v.rounds[view]
 	return r != nil && r.isDelegatedEarly
 }
@@ -162,7 +162,7 @@ func (v *viewTable) addDelegation(sender int, delegation Delegation) {
 	}
 }
 
-func (v *viewTable) getProposal(view uint64) *pendingProposal {
+func (v *viewTable) getProposal(view protocol.View) *pendingProposal {
 	r := v.rounds[view]
 	if r == nil {
 		return nil

@@ -226,10 +226,10 @@ func (s diskScenario) forgetUnrecordedViews(lost map[peer.ID]bool) {
 	if len(lost) < s.committee.GetQuorum() {
 		return
 	}
-	c, recordedView := s.checker, uint64(0)
+	c, recordedView := s.checker, protocol.View(0)
 	for slot, blockID := range c.signed {
 		if isFinalizeVote(slot, blockID) && !lost[slot.signer] {
-			recordedView = max(recordedView, slot.number)
+			recordedView = max(recordedView, protocol.View(slot.number))
 		}
 	}
 	isUnrecorded := func(blockID protocol.Hash) bool { return c.blocks[blockID].Header.View > recordedView }

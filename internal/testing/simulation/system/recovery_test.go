@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
@@ -80,7 +81,7 @@ func TestSilentLossOfLeaderAndEighthOfConsensus(t *testing.T) {
 	size := devkeys.Size{Clusters: 2, ClusterSize: 3, Consensus: 64, Executors: 4, Verifiers: 4}
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/50, 1); seed++ {
 		report, err := runScenario(seed, getLog(), func(r *run) error {
-			var view uint64
+			var view protocol.View
 			r.world.AddObserver(func(_, _ peer.ID, message node.Message) {
 				if proposal, isProposal := unwrapMessage(message).(*simplex.Proposal); isProposal {
 					view = proposal.Block.Header.View
