@@ -10,7 +10,7 @@ import (
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
-// maxApprovalGroups covers the chunks of a result and the rest of their last lap.
+// maxApprovalGroups covers the chunks of a result and the rest of their last cycle.
 const maxApprovalGroups = MaxBlockBatches + MaxRoleSize
 
 // approvalGrouping is a bijection between chunks and groups for each verifier. The approvals of one group

@@ -93,14 +93,14 @@ func (c *Committee) SplitChunks(block *Block, voided bitmap.Bitmap) []ChunkRange
 	return splitEvenly(headers, transactionCount, c.chooseChunkCount(transactionCount, block.Header.ChainState.Demoted))
 }
 
-// chooseChunkCount returns the least count that fills whole laps, so that all active verifiers have equal work.
+// chooseChunkCount returns the least count that fills whole cycles, so that all active verifiers have equal work.
 // It returns fewer where chunks would be less than half full, because each has a fixed cost and may hold a
 // chain of CongestionLimit transactions.
 func (c *Committee) chooseChunkCount(transactionCount int, demoted bitmap.Bitmap) int {
 	maxSize := c.Parameters.ChunkTransactions
-	lapLength := sampling.CountLapChunks(len(c.Verifiers), demoted.Count(), c.Parameters.SecurityBits)
+	cycleLength := sampling.CountCycleChunks(len(c.Verifiers), demoted.Count(), c.Parameters.SecurityBits)
 	minCount, maxCount := divideRoundingUp(transactionCount, maxSize), min(transactionCount/divideRoundingUp(maxSize, 2), MaxBlockBatches)
-	return max(minCount, min(divideRoundingUp(minCount, lapLength)*lapLength, maxCount))
+	return max(minCount, min(divideRoundingUp(minCount, cycleLength)*cycleLength, maxCount))
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

@@ -34,7 +34,7 @@ func makeBatches(sizes ...int) (block *Block, batches []Batch) {
 	return block, batches
 }
 
-func TestChunkCountFillsLaps(t *testing.T) {
+func TestChunkCountFillsCycles(t *testing.T) {
 	for _, test := range []struct{ batchCount, batchSize, demotedCount, expected int }{
 		{0, 1, 0, 0}, {1, 1, 0, 1}, {1, 127, 0, 1}, {2, 80, 0, 2}, {10, 100, 0, 15}, {16, 84, 0, 21},
 		{21, 128, 0, 21}, {22, 128, 0, 42}, {256, 128, 0, 273}, {10, 100, 136, 12},

@@ -60,8 +60,8 @@ func BenchmarkCombine43WithHints(b *testing.B) {
 	}
 }
 
-// BenchmarkAggregateLap sums the approvals of 546 verifiers.
-func BenchmarkAggregateLap(b *testing.B) {
+// BenchmarkAggregateCycle sums the approvals of 546 verifiers.
+func BenchmarkAggregateCycle(b *testing.B) {
 	c := newCommittee(546, 1)
 	for _, invalidCount := range []int{0, 1, 181} {
 		shares := c.selectShares(rand.New(rand.NewPCG(1, 2)), len(c.shares))

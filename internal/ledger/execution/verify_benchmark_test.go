@@ -40,7 +40,7 @@ func BenchmarkVerifyChunk(b *testing.B) {
 }
 
 // BenchmarkChunkBoundaries executes and verifies a typical block of 25,000 tx/s without contract work, with
-// one chunk per batch and with one lap of 546 verifiers. Run it with -cpu 1.
+// one chunk per batch and with one cycle of 546 verifiers. Run it with -cpu 1.
 func BenchmarkChunkBoundaries(b *testing.B) {
 	const batchSize, blockSize = 86, 16 * 86
 	for _, verifierCount := range []int{1, 546} {

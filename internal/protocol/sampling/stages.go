@@ -34,9 +34,9 @@ type parameters struct{ verifierCount, demotedCount, securityBits int }
 
 // stageTable is the read-only result of deriveStages. base is the first coarse stage.
 type stageTable struct {
-	stages        []Stage
-	base          Stage
-	lapChunkCount int
+	stages          []Stage
+	base            Stage
+	cycleChunkCount int
 }
 
 var stageCache = struct {

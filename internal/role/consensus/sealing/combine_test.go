@@ -29,7 +29,7 @@ func TestVoteWaitsForLastChunk(t *testing.T) {
 	require.NoError(t, n.committee.VerifyApprovedResult(&n.records[1].Approved))
 }
 
-func TestLapOfChunksHasOneSum(t *testing.T) {
+func TestCycleOfChunksHasOneSum(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{verifierCount: 546})
 	n.finalizeBlock(21)

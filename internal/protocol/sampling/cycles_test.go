@@ -21,7 +21,7 @@ func TestGroupOfVerifierIdentifiesOneChunk(t *testing.T) {
 		assignment, verifierCount := drawAssignment(random)
 		for verifier := range verifierCount {
 			chunkIndexes := map[int]int{}
-			for chunkIndex := range 3*assignment.lapChunkCount + 2 {
+			for chunkIndex := range 3*assignment.cycleChunkCount + 2 {
 				group := assignment.GetGroup(chunkIndex, verifier)
 				if other, found := chunkIndexes[group]; found || assignment.GetChunk(group, verifier) != chunkIndex {
 					t.Fatalf("verifier %d of %d: group %d of chunk %d is shared=%t with chunk %d, or GetChunk does not invert it",
@@ -33,16 +33,16 @@ func TestGroupOfVerifierIdentifiesOneChunk(t *testing.T) {
 	}
 }
 
-func TestLowRanksOfLapShareGroups(t *testing.T) {
+func TestLowRanksOfCycleShareGroups(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 100 {
 		assignment, verifierCount := drawAssignment(random)
-		for chunkIndex := range 3 * assignment.lapChunkCount {
-			lapStart := chunkIndex - chunkIndex%assignment.lapChunkCount
+		for chunkIndex := range 3 * assignment.cycleChunkCount {
+			cycleStart := chunkIndex - chunkIndex%assignment.cycleChunkCount
 			for rank := range assignment.activeCount {
-				group, maxGroup := assignment.GetGroup(chunkIndex, assignment.GetVerifier(chunkIndex, rank)), lapStart+rank/assignment.base.SampleSize
-				if group < lapStart || group > maxGroup {
-					t.Fatalf("verifierCount=%d chunkIndex=%d rank=%d: group=%d, expected %d to %d", verifierCount, chunkIndex, rank, group, lapStart, maxGroup)
+				group, maxGroup := assignment.GetGroup(chunkIndex, assignment.GetVerifier(chunkIndex, rank)), cycleStart+rank/assignment.base.SampleSize
+				if group < cycleStart || group > maxGroup {
+					t.Fatalf("verifierCount=%d chunkIndex=%d rank=%d: group=%d, expected %d to %d", verifierCount, chunkIndex, rank, group, cycleStart, maxGroup)
 				}
 			}
 		}
