@@ -35,7 +35,7 @@ One run each, on one thread of a shared machine. `BenchmarkVerifyApprovedResult`
 | 21 | 13.8 ms, 7,363 B | 2.8 ms, 5,071 B |
 | 42 | 27.8 ms, 14,513 B | 4.0 ms, 10,873 B |
 
-`BenchmarkAggregateLap`: an aggregator sums and verifies 546 approvals in 3.8 ms. It needs 22 ms if one is invalid, and 260 ms if 181 are. Each faulty verifier can cause that
+`BenchmarkAggregateCycle`: an aggregator sums and verifies 546 approvals in 3.8 ms. It needs 22 ms if one is invalid, and 260 ms if 181 are. Each faulty verifier can cause that
 once per aggregator. Parts of 64 are bisected concurrently, but the busy machine showed no gain from 4 threads.
 
 In the model of network A at 25,000 tx/s (one seed, before the model's recalibration), this change alone took consensus from 39.7 to 28.2 cores and the CPU per transaction from 26.6 to

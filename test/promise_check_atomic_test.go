@@ -25,7 +25,8 @@ func (p *probe) runAtomicRound(ctx context.Context, account uint64) error {
 	}
 	limits := client.KeyLimits{Kinds: []client.OperationKind{client.KindTransfer}, DailyLimit: 100_000}
 	addition := client.AddLimitedKey(client.MakeAccountKey(probeLimitedKey.Public()), limits)
-	if err := p.submitAtomic(ctx, account, ownerKey, "", addition); err != nil {
+	err = p.submitAtomic(ctx, account, ownerKey, "", addition)
+	if err != nil {
 		return err
 	}
 	transfers, code := slices.Repeat([]client.Operation{client.Transfer(0, 1)}, 1+p.random.IntN(16)), ""

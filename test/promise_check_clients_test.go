@@ -174,7 +174,8 @@ func (p *probe) runRound() error {
 		return err
 	}
 	p.transfers = append(p.transfers, transfer)
-	if err := p.runAtomicRound(ctx, transfer.account); err != nil {
+	err = p.runAtomicRound(ctx, transfer.account)
+	if err != nil {
 		return err
 	}
 	tradedAccount := p.random.Uint64N(tradedCount)

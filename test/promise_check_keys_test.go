@@ -45,7 +45,8 @@ func (p *swapPair) signSwap(
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(draft.Sign(keys[0]), draft.Sign(keys[1])); err != nil {
+	err = errors.Join(draft.Sign(keys[0]), draft.Sign(keys[1]))
+	if err != nil {
 		return nil, err
 	}
 	return draft.Complete()

@@ -37,7 +37,8 @@ func main() {
 	flag.DurationVar(&config.Duration, "duration", 10*time.Second, "time at the full rate")
 	flag.Parse()
 	config.WarmupRate = config.Rate / 2
-	if err := runFeeder(*genesisPath, config, time.Unix(*startAt, 0)); err != nil {
+	err := runFeeder(*genesisPath, config, time.Unix(*startAt, 0))
+	if err != nil {
 		log.Fatal(err)
 	}
 }

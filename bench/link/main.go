@@ -54,7 +54,8 @@ var (
 
 func main() {
 	flag.Parse()
-	if err := run(); err != nil {
+	err := run()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "link:", err)
 		os.Exit(1)
 	}

@@ -33,7 +33,8 @@ var (
 
 func main() {
 	flag.Parse()
-	if err := run(); err != nil {
+	err := run()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "wan:", err)
 		os.Exit(1)
 	}
@@ -45,7 +46,8 @@ func run() error {
 	}
 	hosts, hostsErr := devnet.ReadHosts(*hostsPath)
 	sites, sitesErr := topology.Read(*sitesPath)
-	if err := errors.Join(hostsErr, sitesErr); err != nil {
+	err := errors.Join(hostsErr, sitesErr)
+	if err != nil {
 		return err
 	}
 	r, err := newRouter(hosts, sites, *lossRate)

@@ -20,7 +20,8 @@ const deviceName = "wan0"
 func runInNamespace(ctx context.Context, r *router, address string, arguments []string) error {
 	// A namespace belongs to a thread, which ends with this goroutine because it stays locked.
 	runtime.LockOSThread()
-	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+	err := unix.Unshare(unix.CLONE_NEWNET)
+	if err != nil {
 		return fmt.Errorf("create a network namespace: %w", err)
 	}
 	device, err := createDevice(address)
@@ -35,7 +36,8 @@ func runInNamespace(ctx context.Context, r *router, address string, arguments []
 	command := exec.CommandContext(ctx, expanded[0], expanded[1:]...)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
-	if err := command.Run(); err != nil && ctx.Err() == nil {
+	err = command.Run()
+	if err != nil && ctx.Err() == nil {
 		return fmt.Errorf("host %s: %w", address, err)
 	}
 	return nil
@@ -52,14 +54,16 @@ func createDevice(address string) (*os.File, error) {
 		return nil, err
 	}
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+	err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
+	if err != nil {
 		return nil, err
 	}
 	setup := exec.Command("ip", "-batch", "-")
 	setup.Stdin = strings.NewReader(fmt.Sprintf(
 		"link set lo up\naddress add %s/8 dev %s\nlink set %[2]s mtu %d txqueuelen 10000 up\n",
 		address, deviceName, mtu))
-	if output, err := setup.CombinedOutput(); err != nil {
+	output, err := setup.CombinedOutput()
+	if err != nil {
 		return nil, fmt.Errorf("%w: %s", err, output)
 	}
 	return os.NewFile(uintptr(descriptor), deviceName), nil

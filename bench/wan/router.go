@@ -94,7 +94,8 @@ func (r *router) forwardPackets(sender *endpoint) {
 func deliverPackets(queue chan packet) {
 	for next := range queue {
 		time.Sleep(time.Until(next.dueAt))
-		if device := next.recipient.device.Load(); device != nil {
+		device := next.recipient.device.Load()
+		if device != nil {
 			_, _ = device.Write(next.data) // A failure is a lost packet.
 		}
 	}

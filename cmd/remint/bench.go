@@ -51,7 +51,8 @@ func newBenchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if config.Start, err = getStartOptions(*host); err != nil {
+		config.Start, err = getStartOptions(*host)
+		if err != nil {
 			return err
 		}
 		if config.Start.Executable = *executable; *executable == "" {
@@ -66,7 +67,8 @@ func newBenchCommand() *cobra.Command {
 				return err
 			}
 		} else if !devnet.IsGenerated(*directory) {
-			if spec.GetSite, err = makeSiteFunc(); err != nil {
+			spec.GetSite, err = makeSiteFunc()
+			if err != nil {
 				return err
 			}
 			if err := generateNetwork(command.Context(), *directory, spec); err != nil {

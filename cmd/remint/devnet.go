@@ -49,7 +49,8 @@ func newDevnetCommand() *cobra.Command {
 			}
 		}
 		applyProfile(&spec, profile, flags)
-		if spec.GetSite, err = makeSiteFunc(); err != nil {
+		spec.GetSite, err = makeSiteFunc()
+		if err != nil {
 			return err
 		}
 		if err := generateNetwork(command.Context(), *directory, spec); err != nil {

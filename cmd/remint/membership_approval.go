@@ -38,7 +38,8 @@ func (a *approvalFlags) findAbsentKeys(committee *protocol.Committee, change *pr
 			nodeKeys = append(nodeKeys, nodeKey)
 		}
 	}
-	if faultBound := peer.ComputeFaultBound(len(holders)); len(nodeKeys) > faultBound {
+	faultBound := peer.ComputeFaultBound(len(holders))
+	if len(nodeKeys) > faultBound {
 		return nil, fmt.Errorf("--absent names %d consensus nodes, expected at most f=%d", len(nodeKeys), faultBound)
 	}
 	return nodeKeys, nil

@@ -41,7 +41,8 @@ func newProposeCommand() *cobra.Command {
 		if terms.Parameters, err = applyParameterFlags(flags, committee.Parameters); err != nil {
 			return err
 		}
-		if err := ceremony.DeriveSupply(committee, terms.Parameters, approval.state.accountsPath); err != nil {
+		err = ceremony.DeriveSupply(committee, terms.Parameters, approval.state.accountsPath)
+		if err != nil {
 			return err
 		}
 		for _, name := range *leavingNames {
@@ -91,7 +92,8 @@ func approveProposal(command *cobra.Command, approver *ceremony.Approver, propos
 	if err != nil {
 		return err
 	}
-	if err := flags.state.checkChange(command.Context(), approver, change); err != nil {
+	err = flags.state.checkChange(command.Context(), approver, change)
+	if err != nil {
 		return err
 	}
 	absent, err := flags.findAbsentKeys(approver.Committee, change)

@@ -30,7 +30,8 @@ func addStateFlags(command *cobra.Command) *stateFlags {
 
 // checkChange checks the supply and the accounts that change names.
 func (s *stateFlags) checkChange(ctx context.Context, approver *ceremony.Approver, change *protocol.Change) error {
-	if err := ceremony.CheckSupply(approver.Committee, change.Parameters, s.accountsPath); err != nil {
+	err := ceremony.CheckSupply(approver.Committee, change.Parameters, s.accountsPath)
+	if err != nil {
 		return err
 	}
 	accounts := ceremony.ListUnprovenAccounts(approver.Committee, change)

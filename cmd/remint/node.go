@@ -54,7 +54,8 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		isTrial := command.Flags().Changed(upgrade.TrialFlag)
 		if !isTrial {
-			if err := upgrade.ExecuteActive(command.Context(), *path); err != nil {
+			err := upgrade.ExecuteActive(command.Context(), *path)
+			if err != nil {
 				return err
 			}
 		}
@@ -68,7 +69,8 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 		if options.IntactNodeCount != nil && directory.Config.Role != peer.Consensus {
 			return fmt.Errorf("--intact-nodes is for consensus nodes, but %s is the directory of a %s", *path, directory.Config.Role)
 		}
-		if options.EmulatedSites, err = readEmulatedSites(command.Flags()); err != nil {
+		options.EmulatedSites, err = readEmulatedSites(command.Flags())
+		if err != nil {
 			return err
 		}
 		if !isTrial {

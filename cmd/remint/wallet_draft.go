@@ -50,10 +50,12 @@ func newWalletSignDraftCommand() *cobra.Command {
 			return err
 		}
 		content := draft.formatContent(session.isJSON)
-		if err := draft.Sign(key); err != nil {
+		err = draft.Sign(key)
+		if err != nil {
 			return err
 		}
-		if err := session.printLine(content); err != nil {
+		err = session.printLine(content)
+		if err != nil {
 			return err
 		}
 		if !*isConfirmed && !askConfirmation(command, "Sign all of this?") {
@@ -77,7 +79,8 @@ func newWalletSubmitDraftCommand() *cobra.Command {
 	addReceiptFlag(command, &send.receiptPath)
 	setDraftAction(command, func(ctx context.Context, session *walletSession, draft *walletDraft) error {
 		transaction, err := draft.Complete()
-		if err := cmp.Or(err, checkReceiptPath(send.receiptPath)); err != nil {
+		err = cmp.Or(err, checkReceiptPath(send.receiptPath))
+		if err != nil {
 			return err
 		}
 		return send.submitTransaction(ctx, session, transaction)
@@ -92,7 +95,8 @@ func newWalletRevokeDraftCommand() *cobra.Command {
 	setDraftAction(command, func(ctx context.Context, session *walletSession, draft *walletDraft) error {
 		account, key, signerErr := signer.loadSigner(ctx, session)
 		sponsor, sponsorErr := sponsorFlags.loadSponsor(ctx, session)
-		if err := cmp.Or(signerErr, sponsorErr); err != nil {
+		err := cmp.Or(signerErr, sponsorErr)
+		if err != nil {
 			return err
 		}
 		receipt, err := session.ledger.RevokeDraft(ctx, draft.Draft, account, []client.Signer{key}, sponsor)

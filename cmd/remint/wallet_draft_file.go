@@ -26,7 +26,8 @@ type walletDraft struct {
 
 func readDraftFile(ledger *client.Client, path string) (*walletDraft, error) {
 	var saved draftFile
-	if err := fileio.ReadJSON(path, &saved); err != nil {
+	err := fileio.ReadJSON(path, &saved)
+	if err != nil {
 		return nil, fmt.Errorf("%w: expected a file that --draft saved", err)
 	}
 	if saved.Version != draftFileVersion {
@@ -72,7 +73,8 @@ func (d *walletDraft) formatContent(isJSON bool) string {
 		return d.formatJSON()
 	}
 	text := "draft: expiry=" + d.Expiry().UTC().Format(time.RFC3339)
-	if sponsor, ok := d.Sponsor(); ok {
+	sponsor, ok := d.Sponsor()
+	if ok {
 		text += fmt.Sprintf(" sponsor=%d", sponsor)
 	}
 	for index, step := range d.Steps() {
@@ -91,7 +93,8 @@ func (d *walletDraft) formatJSON() string {
 		operations = append(operations, append(fields, '}'))
 	}
 	members := map[string]any{"expiry_ms": d.Expiry().UnixMilli(), "operations": operations, "signers": d.listKeys()}
-	if sponsor, ok := d.Sponsor(); ok {
+	sponsor, ok := d.Sponsor()
+	if ok {
 		members["sponsor"] = sponsor
 	}
 	text, _ := json.Marshal(members) // Every member is valid JSON.

@@ -51,7 +51,8 @@ func (d *draftFlags) loadParty(ctx context.Context, session *walletSession, sign
 	}
 	for _, text := range d.signerKeys {
 		var key client.AccountKey
-		if err := key.UnmarshalText([]byte(text)); err != nil {
+		err := key.UnmarshalText([]byte(text))
+		if err != nil {
 			return party, fmt.Errorf("--signer: %w: use a key that `remint get keys ACCOUNT` lists", err)
 		}
 		party.Keys = append(party.Keys, key)
@@ -113,7 +114,8 @@ func (d *draftFlags) appendOperation(
 	if err != nil {
 		return err
 	}
-	if err := draft.writeFile(); err != nil {
+	err = draft.writeFile()
+	if err != nil {
 		return err
 	}
 	return session.printLine(draft.formatContent(session.isJSON))

@@ -80,7 +80,8 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 		if flags.Changed("nonce") {
 			send.options.Nonce = nonce
 		}
-		if err := send.draft.checkValues(); err != nil {
+		err := send.draft.checkValues()
+		if err != nil {
 			return err
 		}
 		if flags.Changed("draft") {
@@ -127,7 +128,8 @@ func (s *walletSend) draftOperation(ctx context.Context, session *walletSession)
 	if err != nil {
 		return err
 	}
-	if err := s.loadArguments(ctx, session, party.Keys[0]); err != nil {
+	err = s.loadArguments(ctx, session, party.Keys[0])
+	if err != nil {
 		return err
 	}
 	return s.draft.appendOperation(ctx, session, party, s.operation, s.options)
@@ -135,13 +137,16 @@ func (s *walletSend) draftOperation(ctx context.Context, session *walletSession)
 
 func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) error {
 	account, key, err := s.signer.loadSigner(ctx, session)
-	if err = cmp.Or(err, checkReceiptPath(s.receiptPath)); err != nil {
+	err = cmp.Or(err, checkReceiptPath(s.receiptPath))
+	if err != nil {
 		return err
 	}
-	if err := s.adaptToRules(ctx, session.ledger); err != nil {
+	err = s.adaptToRules(ctx, session.ledger)
+	if err != nil {
 		return err
 	}
-	if err := s.loadArguments(ctx, session, client.MakeAccountKey(key.Public())); err != nil {
+	err = s.loadArguments(ctx, session, client.MakeAccountKey(key.Public()))
+	if err != nil {
 		return err
 	}
 	if !s.isSignOnly {

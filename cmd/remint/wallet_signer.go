@@ -60,7 +60,8 @@ func (s *signerFlags) loadSigner(ctx context.Context, session *walletSession) (a
 	case storedAccount != nil:
 		account = *storedAccount
 	default:
-		if account, err = session.ledger.FindAccount(ctx, client.MakeAccountKey(key.Public())); errors.Is(err, client.ErrNoAccount) {
+		account, err = session.ledger.FindAccount(ctx, client.MakeAccountKey(key.Public()))
+		if errors.Is(err, client.ErrNoAccount) {
 			err = fmt.Errorf("key file %[1]s names no account: add --%[2]saccount ID, or register the key with `remint wallet create-account --new-key %[1]s`", s.keyPath, s.prefix)
 		} else if err != nil {
 			err = fmt.Errorf("key file %s names no account: add --%saccount ID, because the lookup failed: %w", s.keyPath, s.prefix, err)

@@ -152,7 +152,8 @@ func (c *Committee) ComputeChainState(parent *BlockHeader, payload *Payload) (Ch
 		chainState = chainState.ApplyDecision(certified.Decision, parent.Height+1)
 	}
 	if len(payload.DemotionReports) > 0 {
-		if err := c.checkDemotionReports(payload.DemotionReports, parent.Height); err != nil {
+		err := c.checkDemotionReports(payload.DemotionReports, parent.Height)
+		if err != nil {
 			return ChainState{}, err
 		}
 		chainState.Demoted = c.ComputeDemoted(payload.DemotionReports, chainState.ConvictedVerifiers)

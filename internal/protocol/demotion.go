@@ -91,7 +91,8 @@ func (c *Committee) verifyDemotionReports(reports []DemotionReport) error {
 			return err
 		}
 	}
-	if allValid, _ := batch.Verify(); !allValid {
+	allValid, _ := batch.Verify()
+	if !allValid {
 		return newInvalidError("demotion report signature")
 	}
 	return nil

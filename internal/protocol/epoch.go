@@ -44,7 +44,8 @@ func (c *Committee) ApplyTransition(transition *Transition) (*Committee, error) 
 		return nil, newInvalidError("transition at height %d: expected more than the base height %d", seal.Header.Height, c.GetBaseHeight())
 	}
 	// The decision's quorum is checked too, so the shares of an earlier epoch cannot appoint members.
-	if err := cmp.Or(last.CheckPayloadHash(), c.VerifyRecord(&transition.Record), c.verifyDecisions(&last.Payload)); err != nil {
+	err := cmp.Or(last.CheckPayloadHash(), c.VerifyRecord(&transition.Record), c.verifyDecisions(&last.Payload))
+	if err != nil {
 		return nil, err
 	}
 	required := c.ReadNextVersions(transition.ChangeData)

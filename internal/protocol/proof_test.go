@@ -118,7 +118,8 @@ func TestValueProofsCoverTheirHeightsAndKey(t *testing.T) {
 		{&s.stateProof, otherKey, 1, "", true},
 		{&s.stateProof, otherKey, sampleHeight + 1, "", false},
 	} {
-		if value, err := state.GetProvenValue(test.proof, test.key, test.height); (err == nil) != test.isValid || string(value) != test.expected {
+		value, err := state.GetProvenValue(test.proof, test.key, test.height)
+		if (err == nil) != test.isValid || string(value) != test.expected {
 			t.Errorf("key %x at height %d: value %q and error %v, expected %q and isValid=%t", test.key, test.height, value, err, test.expected, test.isValid)
 		}
 	}

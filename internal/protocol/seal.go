@@ -127,7 +127,8 @@ func (p *WriteProof) Check(key StateKey, header *ResultHeader) error {
 	if p.Write.Key != key {
 		return newInvalidError("write proof: key %x, expected %x", p.Write.Key, key)
 	}
-	if err := checkPath("write", &p.Path, HashWrite(&p.Write), p.Chunk.Chunk.WritesRoot); err != nil {
+	err := checkPath("write", &p.Path, HashWrite(&p.Write), p.Chunk.Chunk.WritesRoot)
+	if err != nil {
 		return err
 	}
 	return p.Chunk.Check(header)

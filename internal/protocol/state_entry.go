@@ -24,7 +24,8 @@ func (k *StateKey) Code(c *wire.Codec) { c.Fixed(k[:]) }
 // CompareStateKeys orders keys lexicographically, as the leaves of the trie are ordered.
 func CompareStateKeys(a, b StateKey) int {
 	for _, offset := range [...]int{0, 8, StateKeySize - 8} {
-		if left, right := binary.BigEndian.Uint64(a[offset:]), binary.BigEndian.Uint64(b[offset:]); left != right {
+		left, right := binary.BigEndian.Uint64(a[offset:]), binary.BigEndian.Uint64(b[offset:])
+		if left != right {
 			return cmp.Compare(left, right)
 		}
 	}

@@ -67,7 +67,8 @@ func (p *TimeProof) Code(c *wire.Codec) {
 
 // VerifyTimeProof checks that proof answers challenge, at the cost of one pairing.
 func (c *Committee) VerifyTimeProof(challenge Hash, proof *TimeProof) error {
-	if err := checkPath("challenge", &proof.Path, merkle.HashLeaf(challenge[:]), proof.Request.Root); err != nil {
+	err := checkPath("challenge", &proof.Path, merkle.HashLeaf(challenge[:]), proof.Request.Root)
+	if err != nil {
 		return err
 	}
 	if !bls.Verify(c.SealKey, c.MakeTimeStatement(proof.Request), proof.Signature) {

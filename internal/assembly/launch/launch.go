@@ -50,7 +50,8 @@ type Options struct {
 func Run(ctx context.Context, directory *nodedir.Directory, options Options) error {
 	// Certificate renewal hooks and log rotation send SIGHUP. Neither needs an action.
 	signal.Ignore(syscall.SIGHUP)
-	if err := directory.Validate(); err != nil {
+	err := directory.Validate()
+	if err != nil {
 		return err
 	}
 	var running atomic.Pointer[runningNode]

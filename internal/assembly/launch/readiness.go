@@ -64,7 +64,8 @@ type nodeCheck func(*runningNode, context.Context) error
 func newCheckHandler(running *atomic.Pointer[runningNode], failureLabel string, check nodeCheck) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		err := errors.New("loading the stored state")
-		if current := running.Load(); current != nil {
+		current := running.Load()
+		if current != nil {
 			err = check(current, request.Context())
 		}
 		if err != nil {
@@ -79,7 +80,8 @@ func newCheckGauge(running *atomic.Pointer[runningNode], name, path string, chec
 	return prometheus.NewGaugeFunc(options, func() float64 {
 		ctx, cancel := context.WithTimeout(context.Background(), readinessScrapeTimeout)
 		defer cancel()
-		if current := running.Load(); current != nil && check(current, ctx) == nil {
+		current := running.Load()
+		if current != nil && check(current, ctx) == nil {
 			return 1
 		}
 		return 0

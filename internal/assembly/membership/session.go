@@ -131,7 +131,8 @@ func (s *session) countConfirmations() Count {
 		return s.outcome != nil && s.holders[index].state.getResharing(s.proposalID).changeID == s.complete.changeID
 	}
 	confirmations, requiredCount := countParticipants(s.holders, hasConfirmed), len(s.holders)
-	if b := s.board; b.self.state.approvedID == s.proposalID {
+	b := s.board
+	if b.self.state.approvedID == s.proposalID {
 		for index, holder := range s.holders {
 			if !hasConfirmed(index) && slices.Contains(b.approved.Absent, holder.NodeKey) {
 				requiredCount--

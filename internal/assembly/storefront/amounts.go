@@ -21,7 +21,8 @@ func (s *service) loadDrop(key state.Key) (gateway.ProvenValue, error) {
 // applyDropTerms completes the events whose amounts follow from their drop.
 func (s *service) applyDropTerms(events []market.Event) error {
 	for offset := range events {
-		if err := s.applyDropTerms(events[offset].Steps); err != nil {
+		err := s.applyDropTerms(events[offset].Steps)
+		if err != nil {
 			return err
 		}
 		key, source := events[offset].LocateAmounts()

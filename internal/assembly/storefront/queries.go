@@ -135,7 +135,8 @@ func convertAccountKeys(keys market.AccountKeys) *remintv1.AccountKeys {
 	for _, key := range keys.Keys {
 		message.Keys = append(message.Keys, key.Bytes())
 	}
-	if recovery := keys.Recovery; recovery != nil {
+	recovery := keys.Recovery
+	if recovery != nil {
 		message.Recovery = &remintv1.Recovery{Key: recovery.Key.Bytes(), DelayMs: recovery.DelayMs, DueTimeMs: recovery.DueTimeMs}
 		message.Recovery.Change = convertRecoveryChange(recovery.Change)
 	}

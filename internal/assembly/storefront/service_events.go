@@ -56,7 +56,8 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 	var sentAt time.Time
 	for {
 		if len(messages) > 0 || time.Since(sentAt) >= gateway.KeepAliveInterval {
-			if err := stream.Send(&remintv1.StreamEventsResponse{Events: messages, Cursor: cursor.FormatCursor(), Progress: s.backend.GetProgress()}); err != nil {
+			err := stream.Send(&remintv1.StreamEventsResponse{Events: messages, Cursor: cursor.FormatCursor(), Progress: s.backend.GetProgress()})
+			if err != nil {
 				return err
 			}
 			messages, sentAt = nil, time.Now()

@@ -67,7 +67,8 @@ func (s *service) findPayout(committee *protocol.Committee, account uint64) (*re
 		return nil, err
 	}
 	var poolProof protocol.ValueProof
-	if err := wire.Decode(values[0].Proof, &poolProof); err != nil {
+	err = wire.Decode(values[0].Proof, &poolProof)
+	if err != nil {
 		return nil, err
 	}
 	payout := market.DerivePayout(committee, account, &poolProof)

@@ -115,7 +115,8 @@ func (c *BlockCopy) storeRun(run *protocol.FinalizedBlocks) {
 	tip := &Tip{blocks[len(blocks)-1].Header, run.Finalization}
 	var batch storage.Batch
 	blocktable.PutBlocks(&batch, blocks, run.Finalization)
-	if sealedHeight := tip.Header.ChainState.SealedHeight; sealedHeight >= c.prunedHeight+retainedHeights+pruneInterval {
+	sealedHeight := tip.Header.ChainState.SealedHeight
+	if sealedHeight >= c.prunedHeight+retainedHeights+pruneInterval {
 		c.prunedHeight = sealedHeight - retainedHeights
 		blocktable.DeleteBelow(&batch, c.prunedHeight)
 	}

@@ -57,11 +57,13 @@ func (p *Poll) Stop() { p.onChange = nil }
 // CheckComplete returns nil once executorCount executors and enough collectors have answered. Its error names
 // the executors that have not.
 func (p *Poll) CheckComplete(executorCount int) error {
-	if count := p.answered[peer.Executor].Count(); count < executorCount {
+	count := p.answered[peer.Executor].Count()
+	if count < executorCount {
 		return fmt.Errorf("%d executors have reported their copy of the chain, expected %d: waiting for %v",
 			count, executorCount, p.listUnanswered(peer.Executor))
 	}
-	if count := p.answered[peer.Collector].Count(); count < p.getCollectorCount() {
+	count = p.answered[peer.Collector].Count()
+	if count < p.getCollectorCount() {
 		return fmt.Errorf("%d collectors have reported their latest block, expected %d", count, p.getCollectorCount())
 	}
 	return nil
@@ -124,7 +126,8 @@ func (p *Poll) selectTip(role peer.Role) **Tip {
 // verifyProofs runs off the loop. tip and seal may be nil.
 func (p *Poll) verifyProofs(tip *Tip, seal *protocol.Seal) error {
 	if tip != nil {
-		if err := p.committee.VerifyFinalization(&tip.Header, tip.Finalization); err != nil {
+		err := p.committee.VerifyFinalization(&tip.Header, tip.Finalization)
+		if err != nil {
 			return err
 		}
 	}
@@ -136,7 +139,8 @@ func (p *Poll) verifyProofs(tip *Tip, seal *protocol.Seal) error {
 
 func (p *Poll) addProofs(sender peer.ID, tip *Tip, seal *protocol.Seal) {
 	p.answered[sender.Role].Set(sender.Index)
-	if highest := p.selectTip(sender.Role); tip.GetHeight() > (*highest).GetHeight() {
+	highest := p.selectTip(sender.Role)
+	if tip.GetHeight() > (*highest).GetHeight() {
 		*highest = tip
 		p.SealedHeight = max(p.SealedHeight, tip.Header.ChainState.SealedHeight)
 	}

@@ -26,7 +26,8 @@ func StartSyncTracker(env node.Env, committee *protocol.Committee, onCopied func
 	node.Handle(env, func(sender peer.ID, notice *SyncNotice) {
 		t.heights[sender.Index], t.heardAt[sender.Index] = notice.Height, env.Now()
 		sorted := slices.Sorted(slices.Values(t.heights))
-		if height := sorted[len(sorted)-committee.GetResultQuorum()]; height > t.copiedHeight {
+		height := sorted[len(sorted)-committee.GetResultQuorum()]
+		if height > t.copiedHeight {
 			t.copiedHeight = height
 			onCopied()
 		}

@@ -105,7 +105,8 @@ func (r *AtomicResult) Code(c *wire.Codec) {
 
 // DecodeAtomicResult decodes the value of a MakeAtomicResultKey.
 func DecodeAtomicResult(value []byte) (result AtomicResult, _ error) {
-	if err := wire.Decode(value, &result); err != nil {
+	err := wire.Decode(value, &result)
+	if err != nil {
 		return AtomicResult{}, fmt.Errorf("%w: atomic result: %w", ErrInvalidRecord, err)
 	}
 	return result, nil

@@ -71,7 +71,8 @@ func (t *transition) listPossibleValues(tx *transactionState, positionIndex, ind
 				continue
 			}
 			for _, run := range operation.runs {
-				if write := run.findWrite(&input.key); write != nil && len(values) < maxHedgeCount {
+				write := run.findWrite(&input.key)
+				if write != nil && len(values) < maxHedgeCount {
 					values = append(values, write.value)
 				}
 			}

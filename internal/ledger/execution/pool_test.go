@@ -189,7 +189,8 @@ func TestSilentWorkerDelaysOneRoundAndReturns(t *testing.T) {
 		t.Errorf("taskCounts=%v, expected none for the suspended worker", f.taskCounts)
 	}
 	f.slowdowns[0] = 1
-	if f.speculateJobs(300, 5*time.Millisecond); f.taskCounts[0] == 0 || f.workers[0].load[priorityUrgent] != 0 {
+	f.speculateJobs(300, 5*time.Millisecond)
+	if f.taskCounts[0] == 0 || f.workers[0].load[priorityUrgent] != 0 {
 		t.Errorf("taskCounts=%v and urgent=%s after the return, expected tasks and no lost job", f.taskCounts, f.workers[0].load[priorityUrgent])
 	}
 }

@@ -163,11 +163,13 @@ func (t *transition) declareSlots(loader *slotLoader, tx *transactionState) {
 		tx.nonceBucket = loader.declareSlot(&t.table, contract.MakeNonceBucketKey(tx.Account, tx.Nonce, 0))
 	}
 	for inputIndex, input := range tx.GetInputs() {
-		if tx.inputs[inputIndex] = loader.declareSlot(&t.table, input.Key); input.Access == contract.AccessAllocate {
+		tx.inputs[inputIndex] = loader.declareSlot(&t.table, input.Key)
+		if input.Access == contract.AccessAllocate {
 			tx.allocator = tx.inputs[inputIndex]
 		}
 	}
-	if tx.payer = tx.inputs[0]; tx.Sponsor != nil {
+	tx.payer = tx.inputs[0]
+	if tx.Sponsor != nil {
 		tx.payer = loader.declareSlot(&t.table, contract.MakeAccountKey(tx.Sponsor.Account))
 	}
 	if tx.Passkey != nil {

@@ -172,7 +172,8 @@ func (b *backfill) requestBlocks(getHeights func(*holder) heights.Set, selectRan
 		slices.Reverse(groups)
 	}
 	for _, candidates := range groups {
-		if target, span := b.holders.selectHolder(candidates, getHeights, selectRange); target != nil {
+		target, span := b.holders.selectHolder(candidates, getHeights, selectRange)
+		if target != nil {
 			b.sendRequest(target, span, nil)
 			return
 		}

@@ -121,7 +121,8 @@ func (h *holders) selectHolder(
 			continue
 		}
 		party := node.GetParty(h.env, candidate.id)
-		if span, found := selectRange(getHeights(candidate)); found && !parties[party] {
+		span, found := selectRange(getHeights(candidate))
+		if found && !parties[party] {
 			if parties[party] = true; h.env.Random().IntN(len(parties)) == 0 {
 				selected, selectedSpan = candidate, span
 			}

@@ -212,7 +212,8 @@ func (p *Primary) getUnsealed(height uint64) *protocol.ExecutedBlock {
 func (p *Primary) countValid() int {
 	for index, executed := range p.unsealed {
 		header := &executed.Result.Header
-		if id, isExpected := p.expectedIDs[header.Height]; isExpected && id != header.BlockID {
+		id, isExpected := p.expectedIDs[header.Height]
+		if isExpected && id != header.BlockID {
 			return index
 		}
 		if p.window.getRecord(header.Height) != nil {

@@ -58,7 +58,8 @@ func TestClaimsOfOneAddressCountOnce(t *testing.T) {
 		candidates = append(candidates, &holder{id: id})
 	}
 	for range 1000 {
-		if selected, _ := h.selectHolder(candidates, getClaimed, func(heights.Set) (heights.Range, bool) { return heights.Range{}, true }); selected == honest {
+		selected, _ := h.selectHolder(candidates, getClaimed, func(heights.Set) (heights.Range, bool) { return heights.Range{}, true })
+		if selected == honest {
 			honestCount++
 		}
 	}

@@ -54,7 +54,8 @@ func (e *Entry) Code(c *wire.Codec) {
 }
 
 func checkKeyOrder(previous, key *Key) error {
-	if critBit := findCritBit(previous, key); critBit == keyBits || key.GetBit(critBit) == 0 {
+	critBit := findCritBit(previous, key)
+	if critBit == keyBits || key.GetBit(critBit) == 0 {
 		return fmt.Errorf("%w: key %x is not above the previous key %x", ErrInvalidEntry, *key, *previous)
 	}
 	return nil

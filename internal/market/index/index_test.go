@@ -182,7 +182,8 @@ func TestLostIndexIsRebuilt(t *testing.T) {
 	f.sealBlocks(300)
 	f.flushIndex()
 	f.node.RestartWithEmptyDisk()
-	if _, err := f.index.OpenView(300); !errors.Is(err, replica.ErrIndexLagging) || f.index.IsCurrent() {
+	_, err := f.index.OpenView(300)
+	if !errors.Is(err, replica.ErrIndexLagging) || f.index.IsCurrent() {
 		t.Fatalf("OpenView has error %v after the loss, expected replica.ErrIndexLagging", err)
 	}
 	f.sealBlocks(1)
@@ -254,7 +255,8 @@ func TestSkippedHeightsAreUnknownUntilBackfilled(t *testing.T) {
 		f.node.Restart()
 	}
 	f.ledger.absent = nil
-	if f.world.RunFor(time.Millisecond); !errors.Is(f.index.CheckComplete(), replica.ErrIndexLagging) {
+	f.world.RunFor(time.Millisecond)
+	if !errors.Is(f.index.CheckComplete(), replica.ErrIndexLagging) {
 		t.Error("the index is complete before it has the backfilled heights")
 	}
 	f.flushIndex()

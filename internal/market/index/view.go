@@ -68,7 +68,8 @@ func (v *View) FindTransaction(id protocol.Hash, baseHeight uint64, isMatch Matc
 			}
 		}
 	}
-	if query.isLocal = v.IsLocal; !v.IsLocal && errors.Is(err, replica.ErrRemote) {
+	query.isLocal = v.IsLocal
+	if !v.IsLocal && errors.Is(err, replica.ErrRemote) {
 		return v.findPosting(query, isMatch)
 	}
 	return false, err

@@ -26,7 +26,8 @@ func TestKeysOfOneAddressSharePendingBytes(t *testing.T) {
 	c.env = pairedAddressEnv{c.env}
 	c.connectPeers()
 	c.pendingBytes.add(node.GetParty(c.env, gateways[0]), maxPendingBytes/2)
-	if sameDelay, otherDelay := c.getRetryDelay(gateways[1]), c.getRetryDelay(gateways[2]); sameDelay != protocol.MinRetryDelay || otherDelay != 0 {
+	sameDelay, otherDelay := c.getRetryDelay(gateways[1]), c.getRetryDelay(gateways[2])
+	if sameDelay != protocol.MinRetryDelay || otherDelay != 0 {
 		t.Errorf("sameDelay=%s and otherDelay=%s, expected %s and 0", sameDelay, otherDelay, protocol.MinRetryDelay)
 	}
 }

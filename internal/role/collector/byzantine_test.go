@@ -56,7 +56,8 @@ func TestForgingAssembler(t *testing.T) {
 	})
 	f.runFor(100 * time.Millisecond)
 	f.offerForeignBatch(1)
-	if f.runFor(time.Second); forgedCount != 4 {
+	f.runFor(time.Second)
+	if forgedCount != 4 {
 		t.Errorf("forgedCount=%d, expected one notice for each of 3 recipients and the author", forgedCount)
 	}
 }

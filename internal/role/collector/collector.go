@@ -117,7 +117,8 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	if c.batchLoss, err = holder.TrackLoss(c.chain); err != nil {
 		return nil, err
 	}
-	if c.tipCopy, err = chaincopy.OpenTipCopy(env, holder.GetStore(), nil); err != nil {
+	c.tipCopy, err = chaincopy.OpenTipCopy(env, holder.GetStore(), nil)
+	if err != nil {
 		return nil, err
 	}
 	node.Handle(env, c.handleSubmit, peer.Gateway)

@@ -64,7 +64,8 @@ func TestCopyNeedsNoCredit(t *testing.T) {
 	f.sendHomeRequest(0, transactions[:10])
 	f.runFor(50 * time.Millisecond)
 	id := f.sendHomeRequest(1, transactions)
-	if f.runFor(50 * time.Millisecond); len(f.replies[id]) != 1 || f.refusals[id].AcceptedCount != 10 {
+	f.runFor(50 * time.Millisecond)
+	if len(f.replies[id]) != 1 || f.refusals[id].AcceptedCount != 10 {
 		t.Fatalf("replies %+v and refusal %+v, expected one reply and AcceptedCount=10", f.replies[id], f.refusals[id])
 	}
 }

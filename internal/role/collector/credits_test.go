@@ -19,7 +19,8 @@ func (f *fixture) exhaustCredit(gatewayIndex int) (batchedCount int) {
 			break
 		}
 		count := f.getCertifiedBatch(id).Header.TransactionCount
-		if refusal, isPartial := f.refusals[id]; isPartial && refusal.AcceptedCount != count || !isPartial && count != protocol.MaxBatchTransactions {
+		refusal, isPartial := f.refusals[id]
+		if isPartial && refusal.AcceptedCount != count || !isPartial && count != protocol.MaxBatchTransactions {
 			f.Fatalf("refusal %+v with a batch of %d, expected that of the rest of the request", refusal, count)
 		}
 		batchedCount += count

@@ -40,7 +40,8 @@ func (c *Collector) handleVote(sender peer.ID, message *protocol.AvailabilityVot
 	}
 	var state *tally
 	if message.Header.Author != c.env.Self().Index {
-		if joined := c.joinAssembly(sender, message.Header); joined != nil {
+		joined := c.joinAssembly(sender, message.Header)
+		if joined != nil {
 			state = &joined.tally
 		}
 	} else if own := c.certifications[message.Header.ComputeFingerprint()]; own != nil {

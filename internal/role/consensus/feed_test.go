@@ -44,7 +44,8 @@ func TestCombinedSealsSubscriberGetsOnlyTheHeightsThatTheNodeCombines(t *testing
 	for height := range uint64(heightCount) {
 		var record protocol.SealRecord
 		record.Approved.Result.Header.Height = height
-		if f.pushSeal(&record); slices.Contains(committee.ListCombiners(height), source.ID()) {
+		f.pushSeal(&record)
+		if slices.Contains(committee.ListCombiners(height), source.ID()) {
 			expected = append(expected, height)
 		}
 	}

@@ -69,7 +69,8 @@ func (p *presence) sendHeartbeat() {
 
 func (p *presence) handleHeartbeat(sender peer.ID, message *heartbeat) {
 	p.presentUntil[sender.Index] = time.Time{}
-	if ownHeight := p.makeHeartbeat().TipHeight; message.IsVoting && message.TipHeight >= ownHeight-min(ownHeight, maxPeerLag) {
+	ownHeight := p.makeHeartbeat().TipHeight
+	if message.IsVoting && message.TipHeight >= ownHeight-min(ownHeight, maxPeerLag) {
 		p.presentUntil[sender.Index] = p.env.Now().Add(heartbeatTimeout)
 	}
 }

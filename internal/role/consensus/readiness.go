@@ -22,7 +22,8 @@ func (n *Node) checkVoting() error {
 	}
 	// Such a node votes for no block in time. Half of the limit covers a block that is itself ahead by ClockSkewMs.
 	tip, maxLead := n.chain.GetTip(), 2*time.Duration(n.committee.Parameters.ClockSkewMs)*time.Millisecond
-	if lead := -n.getTipAge(); lead > maxLead {
+	lead := -n.getTipAge()
+	if lead > maxLead {
 		return fmt.Errorf("the clock is %s behind the finalized block at height %d, expected at most %s",
 			lead.Round(100*time.Millisecond), tip.Height, maxLead)
 	}
@@ -40,11 +41,13 @@ func (n *Node) makeHeartbeat() *heartbeat {
 // CheckReady returns nil if the node does its part of I15: it casts every kind of vote, follows the chain, and holds
 // the seal records that existed when it returned. Package outage adds the absences of the other nodes.
 func (n *Node) CheckReady() error {
-	if err := n.checkVoting(); err != nil {
+	err := n.checkVoting()
+	if err != nil {
 		return err
 	}
 	tip, sealedHeight := n.chain.GetTip(), n.sealer.GetLatestSeal().Header.Height
-	if age := n.getTipAge(); age > maxReadyTipAge {
+	age := n.getTipAge()
+	if age > maxReadyTipAge {
 		return fmt.Errorf("the finalized block at height %d is %s old, expected at most %s", tip.Height, age.Round(time.Second), maxReadyTipAge)
 	}
 	if sealedHeight < n.rejoinSealedHeight || sealedHeight+maxReadySealLag < tip.ChainState.SealedHeight {

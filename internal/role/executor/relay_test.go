@@ -64,7 +64,8 @@ func newRelayNetwork(t *testing.T, thresholdBytes int) *relayNetwork {
 		})
 	}
 	n.world.AddObserver(func(from, _ peer.ID, message node.Message) {
-		if report, isReport := message.(*protocol.VerifierReport); isReport && report.Approval != nil {
+		report, isReport := message.(*protocol.VerifierReport)
+		if isReport && report.Approval != nil {
 			n.approvalTimes[[2]int{from.Index, report.Approval.ChunkIndex}] = n.world.Now()
 		}
 	})
@@ -147,7 +148,8 @@ func TestFailedWorkerCostsOneTimeout(t *testing.T) {
 			n, begin, end := newRelayNetwork(t, 0), fault[0], fault[1]
 			n.requireRelayed(n.supplyBlocks(4))
 			begin(n.workers[0])
-			if traffic := n.supplyBlock(); traffic.directCounts == [4]int{} {
+			traffic := n.supplyBlock()
+			if traffic.directCounts == [4]int{} {
 				t.Fatalf("traffic=%+v, expected direct pushes after a timeout of the failed worker", traffic)
 			}
 			n.requireRelayed(n.supplyBlock())

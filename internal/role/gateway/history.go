@@ -90,7 +90,8 @@ func (f *proofFinder) findFirstAnswer(id protocol.Hash) *Update {
 		if lookup := f.gateway.archiveLookups.requestLookup(id); lookup != nil && lookup.update != nil {
 			update, err = *lookup.update, nil
 		} else if lookup != nil {
-			if update, err = f.findReceipt(id, lookup.height); errors.Is(err, replica.ErrRemote) {
+			update, err = f.findReceipt(id, lookup.height)
+			if errors.Is(err, replica.ErrRemote) {
 				f.gateway.archiveLookups.results.Remove(id)
 			}
 		}

@@ -32,7 +32,8 @@ func BenchmarkReceipts(b *testing.B) {
 			for index := range updates {
 				updates[index] = chunkMatches[index].update
 			}
-			if _, err := proto.Marshal(convertUpdates(updates, nil, protocol.Code.String)); err != nil {
+			_, err := proto.Marshal(convertUpdates(updates, nil, protocol.Code.String))
+			if err != nil {
 				b.Fatal(err)
 			}
 		}

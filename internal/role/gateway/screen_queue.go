@@ -67,7 +67,8 @@ func (q *screenQueue) startJobs() {
 func (q *screenQueue) deferSmallJob() bool {
 	transactionCount := 0
 	for _, part := range q.waiting {
-		if transactionCount += len(part.transactions); transactionCount >= minScreenTransactions {
+		transactionCount += len(part.transactions)
+		if transactionCount >= minScreenTransactions {
 			return false
 		}
 	}

@@ -72,7 +72,8 @@ func (s *service) listKeys(queries []*remintv1.Query) (keys []state.Key, keyCoun
 	for index, query := range queries {
 		previousCount := len(keys)
 		keys = s.gateway.storefront.AppendQueryKeys(keys, query)
-		if keyCounts[index] = len(keys) - previousCount; keyCounts[index] == 0 {
+		keyCounts[index] = len(keys) - previousCount
+		if keyCounts[index] == 0 {
 			return nil, nil, newError(connect.CodeInvalidArgument, "query %d has no target, such as account or item, or its key_link is not a public key of 32 or 33 bytes", index)
 		}
 	}

@@ -91,7 +91,8 @@ func (s *service) streamUpdates(ctx context.Context, stream *connect.ServerStrea
 	var updates []Update
 	for {
 		getResponseMeter(ctx).writer.isEnding = len(updates) == count
-		if err := stream.Send(convertUpdates(updates, s.gateway.getProgress(), s.gateway.storefront.GetCodeName)); err != nil {
+		err := stream.Send(convertUpdates(updates, s.gateway.getProgress(), s.gateway.storefront.GetCodeName))
+		if err != nil {
 			return err
 		}
 		if count -= len(updates); count == 0 {

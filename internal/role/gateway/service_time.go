@@ -21,7 +21,8 @@ func (s *service) ProveTime(
 	ctx context.Context, request *connect.Request[remintv1.ProveTimeRequest],
 ) (*connect.Response[remintv1.ProveTimeResponse], error) {
 	var challenge protocol.Hash
-	if length := len(request.Msg.Challenge); length != len(challenge) {
+	length := len(request.Msg.Challenge)
+	if length != len(challenge) {
 		return nil, newError(connect.CodeInvalidArgument, "challenge has %d bytes, expected %d", length, len(challenge))
 	}
 	copy(challenge[:], request.Msg.Challenge)

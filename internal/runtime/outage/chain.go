@@ -89,7 +89,8 @@ func (d *chainDetector) findCollectionStalls(ctx context.Context, p prober, chai
 	if missing, hasQuorum := d.searchClusters(ctx, p); !hasQuorum {
 		findings = append(findings, finding{causeCollectors, missing})
 	}
-	if missing := p.listMissing(ctx, peer.Executor, chainState.ConvictedExecutors); len(p.committee.Executors)-len(missing) < p.committee.GetHolderQuorum(chainState) {
+	missing := p.listMissing(ctx, peer.Executor, chainState.ConvictedExecutors)
+	if len(p.committee.Executors)-len(missing) < p.committee.GetHolderQuorum(chainState) {
 		findings = append(findings, finding{causeHolders, missing})
 	}
 	return findings

@@ -181,7 +181,8 @@ func (m *Monitor) pollAbsences(ctx context.Context, p prober) {
 	if m.config.Role == peer.Gateway {
 		sampleCount = len(p.committee.Consensus)
 	}
-	if absent := p.pollAbsences(ctx, sampleCount); absent != nil {
+	absent := p.pollAbsences(ctx, sampleCount)
+	if absent != nil {
 		m.publishChange(p.committee, func(r *report) { r.Absent = absent })
 	}
 }
@@ -194,7 +195,8 @@ func (m *Monitor) RefreshAbsences(ctx context.Context) {
 	_, _, _ = m.refreshes.Do("", func() (any, error) {
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
-		if p := m.makeProber(); m.config.Role == peer.Consensus {
+		p := m.makeProber()
+		if m.config.Role == peer.Consensus {
 			m.observeAbsences(p.committee, m.config.GetProgress(ctx))
 		} else {
 			m.pollAbsences(ctx, p)
@@ -214,7 +216,8 @@ func (m *Monitor) observeAbsences(committee *protocol.Committee, progress *Progr
 		return
 	}
 	absent := &progress.Absent
-	if probed := m.probed.Load(); probed != nil && probed.Epoch == committee.Epoch {
+	probed := m.probed.Load()
+	if probed != nil && probed.Epoch == committee.Epoch {
 		for role := range peer.Gateway {
 			absent[role] = absent[role].Union(probed.Absent[role])
 		}
@@ -256,7 +259,8 @@ func (m *Monitor) CheckReady() error {
 	absent := slices.DeleteFunc(current.Absent.listIDs(committee, role), func(id peer.ID) bool {
 		return members[id.Index].NodeKey == m.config.NodeKey
 	})
-	if faultBound := committee.GetFaultBound(role); len(absent) >= max(faultBound, 1) {
+	faultBound := committee.GetFaultBound(role)
+	if len(absent) >= max(faultBound, 1) {
 		return fmt.Errorf("stopping another %s node would exceed f=%d, because these are absent: %v",
 			role, faultBound, absent[:min(len(absent), maxLoggedNodes)])
 	}

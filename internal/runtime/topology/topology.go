@@ -43,10 +43,12 @@ func NewEquidistant(siteCount int, roundTrip time.Duration) *Topology {
 // Read returns the validated content of the sites file at path.
 func Read(path string) (*Topology, error) {
 	t := &Topology{}
-	if err := fileio.ReadJSON(path, t); err != nil {
+	err := fileio.ReadJSON(path, t)
+	if err != nil {
 		return nil, err
 	}
-	if err := t.validate(); err != nil {
+	err = t.validate()
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return t, nil
@@ -64,7 +66,8 @@ func (t *Topology) validate() error {
 		if name == "" || slices.Index(t.Sites, name) != site {
 			return fmt.Errorf("sites[%d] is %q, expected a unique, non-empty name", site, name)
 		}
-		if err := t.validateRow(site); err != nil {
+		err := t.validateRow(site)
+		if err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,8 @@ func newRemote(t *Transport, entry Peer, limits *[laneCount]laneLimits) *remote 
 
 // updateDelay follows each change of Key. The caller holds the mutex.
 func (r *remote) updateDelay() {
-	if getDelay := r.transport.config.GetDelay; getDelay != nil {
+	getDelay := r.transport.config.GetDelay
+	if getDelay != nil {
 		r.delay = getDelay(r.Peer)
 	}
 }

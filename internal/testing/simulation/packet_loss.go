@@ -49,7 +49,8 @@ func (w *World) holdForRetransmission(sent *packet, recipient *Node, delay time.
 		w.stalled[key] = connection
 	}
 	arrivalAt := w.elapsed.load() + delay
-	if count := len(connection.messages); count > 0 {
+	count := len(connection.messages)
+	if count > 0 {
 		previous := &connection.messages[count-1]
 		previous.completeAt = min(previous.completeAt, arrivalAt+fastRecovery)
 		w.scheduleEvent(delay+fastRecovery, func() { w.releaseMessages(key) })

@@ -79,7 +79,8 @@ func mergeReports(ctx context.Context, generators []*generator, periods []period
 			arguments = append(arguments, g.getReportPath(&p))
 		}
 		first := generators[0]
-		if err := first.runExecutable(ctx, first.getResultPath("%s-summary.txt", p.name), arguments...); err != nil {
+		err := first.runExecutable(ctx, first.getResultPath("%s-summary.txt", p.name), arguments...)
+		if err != nil {
 			return err
 		}
 	}

@@ -59,7 +59,8 @@ func (c *Config) listNodeSites(manifest *devnet.Manifest) (sites []string) {
 		case peer.Worker:
 			id.Index %= executorCount
 		}
-		if emulated := c.Start.EmulatedSites; emulated != nil {
+		emulated := c.Start.EmulatedSites
+		if emulated != nil {
 			sites = append(sites, emulated.Sites[emulated.GetSite(id.Index)])
 		} else {
 			sites = append(sites, hostSites[manifest.Nodes[index].Host])
@@ -116,7 +117,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	generators, err := listGenerators(&config, manifest)
-	if err = errors.Join(err, config.checkSites(manifest), os.MkdirAll(config.ResultDirectory, 0o755)); err != nil {
+	err = errors.Join(err, config.checkSites(manifest), os.MkdirAll(config.ResultDirectory, 0o755))
+	if err != nil {
 		return err
 	}
 	var network *devnet.Network
@@ -134,7 +136,8 @@ func Run(ctx context.Context, config Config) error {
 		config.StartTime = time.Now().Truncate(time.Second)
 	}
 	periods := config.schedulePeriods(manifest)
-	if err := runPeriods(ctx, &config, periods, network, generators); err != nil {
+	err = runPeriods(ctx, &config, periods, network, generators)
+	if err != nil {
 		return err
 	}
 	if len(generators) == 0 {
@@ -142,7 +145,8 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	}
 	if config.Start.Host == "" {
-		if err := mergeReports(ctx, generators, periods); err != nil {
+		err := mergeReports(ctx, generators, periods)
+		if err != nil {
 			return err
 		}
 	}

@@ -82,7 +82,8 @@ func HasTakenEffect(path string, id protocol.Hash) bool {
 // Approve replaces the operator's approval with approval, whose proposal CheckProposal has accepted. It returns the
 // node's tally once that includes the approval, or nil if the node does not run or has left the epoch.
 func (a *Approver) Approve(ctx context.Context, approval *membership.Approval) (*membership.Tally, error) {
-	if err := a.node.WriteApproval(a.Committee.Epoch+1, wire.Encode(approval)); err != nil {
+	err := a.node.WriteApproval(a.Committee.Epoch+1, wire.Encode(approval))
+	if err != nil {
 		return nil, err
 	}
 	id := approval.ComputeID()

@@ -91,7 +91,8 @@ func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremon
 	if _, err := os.Stat(rosterPath); !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s exists: a new ceremony needs a new shared directory", rosterPath)
 	}
-	if err := terms.checkMistakes(time.Now()); err != nil {
+	err := terms.checkMistakes(time.Now())
+	if err != nil {
 		return nil, err
 	}
 	registrations, sources, err := readRegistrations(path)

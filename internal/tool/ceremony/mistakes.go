@@ -53,7 +53,8 @@ type NamedAccount struct {
 // ListUnprovenAccounts returns the new issuer and payout accounts of change that are not in the genesis. The caller
 // checks that they exist, because whoever creates an absent one gets its role.
 func ListUnprovenAccounts(committee *protocol.Committee, change *protocol.Change) (accounts []NamedAccount) {
-	if next := change.Parameters; next != nil && next.Issuer.IsSet && next.Issuer != committee.Parameters.Issuer {
+	next := change.Parameters
+	if next != nil && next.Issuer.IsSet && next.Issuer != committee.Parameters.Issuer {
 		accounts = append(accounts, NamedAccount{next.Issuer.ID, "issuer"})
 	}
 	for _, id := range slices.Compact(slices.Sorted(maps.Values(change.PayoutAccounts))) {

@@ -101,7 +101,8 @@ func CheckProposal(proposal *membership.Proposal, committee *protocol.Committee,
 		return nil, err
 	}
 	if change.Parameters != nil {
-		if err := checkParameters(change.Parameters, &committee.Parameters); err != nil {
+		err := checkParameters(change.Parameters, &committee.Parameters)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -55,7 +55,8 @@ func Open(env node.Env, store storage.Store, committee *protocol.Committee) (*Ch
 	var decodeErr error
 	err := store.ScanReverse([]byte{blockTable}, []byte{blockTable + 1}, func(_, value []byte) bool {
 		var record blocktable.Record
-		if decodeErr = wire.Decode(value, &record); decodeErr != nil {
+		decodeErr = wire.Decode(value, &record)
+		if decodeErr != nil {
 			return false
 		}
 		if c.tip == first && record.Finalization != nil {

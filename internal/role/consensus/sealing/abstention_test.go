@@ -38,7 +38,8 @@ func TestAbstainingNodeAttestsOnlyAfterMoreThanFOthers(t *testing.T) {
 			n.reportMissing(1, 0, recipient)
 			n.world.RunFor(3 * time.Second)
 		}
-		if actual := n.sealers[0].table.commitments.GetAttested(1).Has(0); actual != expected {
+		actual := n.sealers[0].table.commitments.GetAttested(1).Has(0)
+		if actual != expected {
 			t.Fatalf("attested=%t after %d attestations, expected %t", actual, index+1, expected)
 		}
 	}

@@ -50,7 +50,8 @@ func TestVoidsRenewAttemptsOnlyAtTheLowestHeight(t *testing.T) {
 	startedAt := n.world.Now()
 	n.waitUntilSealed()
 	t.Logf("drawCount=%d, and the backlog was sealed in %s", drawCount, n.world.Now().Sub(startedAt))
-	if count := n.sealers[0].table.commitments.CountUnsealedAttempts; count(0) != drawCount || count(9) != drawCount {
+	count := n.sealers[0].table.commitments.CountUnsealedAttempts
+	if count(0) != drawCount || count(9) != drawCount {
 		t.Errorf("%d and %d unsealed attempts, expected %d for each signer", count(0), count(9), drawCount)
 	}
 }

@@ -73,7 +73,8 @@ func TestChallengeFloodCostsOneExecutionPerChallenger(t *testing.T) {
 	if count, limit := n.sumCounter("executed_challenges"), challengerCount*len(n.nodes); count > limit {
 		t.Errorf("executed_challenges=%d, expected at most %d", count, limit)
 	}
-	if count := n.sumCounter("hedged_checks"); count > 0 {
+	count := n.sumCounter("hedged_checks")
+	if count > 0 {
 		t.Errorf("hedged_checks=%d, expected a seal without a timeout", count)
 	}
 }

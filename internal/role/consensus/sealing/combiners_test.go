@@ -24,7 +24,8 @@ func TestCombinersSealDespiteSilentAndForgingOnes(t *testing.T) {
 	}
 	n.world.SetFilter(func(from, _ peer.ID, _ node.Message) bool { return !slices.Contains(faulty, from) })
 	n.finalizeBlock(0)
-	if n.waitUntilSealed(); len(*statuses) > 0 || len(*votes) > 16*len(n.nodes) {
+	n.waitUntilSealed()
+	if len(*statuses) > 0 || len(*votes) > 16*len(n.nodes) {
 		t.Errorf("%d sealStatus messages and %d votes, expected no stall and at most 16 votes per node", len(*statuses), len(*votes))
 	}
 }

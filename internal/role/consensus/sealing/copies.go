@@ -22,7 +22,8 @@ func (c *combiner) combineDeferred() {
 	for _, height := range slices.Sorted(maps.Keys(c.deferred)) {
 		resultID := c.deferred[height]
 		delete(c.deferred, height)
-		if state := c.getHeight(height); state != nil {
+		state := c.getHeight(height)
+		if state != nil {
 			c.combineVotes(state, resultID)
 		}
 	}

@@ -107,7 +107,8 @@ func (d *disputeRules) refuteResult(height uint64, key chunkKey) (convictions []
 	d.env.Logger().Info("challenge refuted a result", "height", height, "result", key.resultID.String(), "chunk", key.chunkIndex)
 	state.refuted = append(state.refuted, key.resultID)
 	d.env.Persist(d.store, d.makeHeightBatch(state, kindRefutation, key.resultID, &key.resultID), nil)
-	if r := state.findResult(key.resultID); r != nil {
+	r := state.findResult(key.resultID)
+	if r != nil {
 		convictions = r.listConvictions()
 	}
 	return convictions, true

@@ -25,14 +25,16 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 }
 
 func (s *Sealer) handleApproved(resultID protocol.Hash, approved *protocol.ApprovedResult) {
-	if state, r := s.results.addApproved(resultID, approved); r != nil {
+	state, r := s.results.addApproved(resultID, approved)
+	if r != nil {
 		s.advanceHeights()
 		s.results.dropIfEmptyAndInactive(state, r)
 	}
 }
 
 func (s *Sealer) handleWrongChunk(height uint64, key chunkKey) {
-	if convictions, isNew := s.disputes.refuteResult(height, key); isNew {
+	convictions, isNew := s.disputes.refuteResult(height, key)
+	if isNew {
 		s.decisions.castVotes(convictions)
 		s.advanceHeights()
 	}

@@ -32,7 +32,8 @@ func TestHedgesSealWithThirdFaulty(t *testing.T) {
 			t.Fatal(err)
 		}
 		for chunkIndex, approvers := range chunkApprovers {
-			if count := approvers.Count(); count <= 26 || count >= 182 || approvers.Union(broken).Count() != count+181 {
+			count := approvers.Count()
+			if count <= 26 || count >= 182 || approvers.Union(broken).Count() != count+181 {
 				t.Errorf("behavior %d: chunk %d has %d approvers, expected only honest ones of an intermediate stage", behavior, chunkIndex, count)
 			}
 		}
@@ -68,7 +69,8 @@ func TestRepeatedRequestsReplaceLostPushes(t *testing.T) {
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ChunkPush](message) })
 	n.finalizeBlock(2)
 	n.waitUntilSealed()
-	if count := n.sumCounter("hedged_checks"); count > 0 {
+	count := n.sumCounter("hedged_checks")
+	if count > 0 {
 		t.Fatalf("hedged_checks=%d, expected 0", count)
 	}
 }
@@ -133,10 +135,12 @@ func TestTimeOfHedgeDependsOnSilentFraction(t *testing.T) {
 				planned := scheduling.ListPushed(assignment, chunkIndex, false)
 				n.verifiers.setBehavior(silentVerifier, planned[:len(planned)*c.silentPercent/100]...)
 			}
-			if n.world.RunFor(time.Duration(c.minDelayMs) * time.Millisecond); n.sumCounter("hedged_checks") > 0 {
+			n.world.RunFor(time.Duration(c.minDelayMs) * time.Millisecond)
+			if n.sumCounter("hedged_checks") > 0 {
 				t.Errorf("a chunk was hedged within %d ms", c.minDelayMs)
 			}
-			if n.world.RunFor(time.Duration(c.maxDelayMs-c.minDelayMs) * time.Millisecond); n.sumCounter("hedged_checks") == 0 {
+			n.world.RunFor(time.Duration(c.maxDelayMs-c.minDelayMs) * time.Millisecond)
+			if n.sumCounter("hedged_checks") == 0 {
 				t.Errorf("no chunk was hedged within %d ms", c.maxDelayMs)
 			}
 			n.waitUntilSealed()
@@ -219,7 +223,8 @@ func TestDemotionAndReadmission(t *testing.T) {
 	hedgedCount := n.sumCounter("hedged_checks")
 	n.runBlocks(5, 2)
 	n.waitUntilSealed()
-	if count := n.sumCounter("hedged_checks"); count != hedgedCount {
+	count := n.sumCounter("hedged_checks")
+	if count != hedgedCount {
 		t.Errorf("%d checks were hedged after the demotion, expected 0", count-hedgedCount)
 	}
 	n.verifiers.setBehavior(honestVerifier, first...)

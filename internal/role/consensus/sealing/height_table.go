@@ -40,7 +40,8 @@ func newHeightTable(local *localNode, config Config) *heightTable {
 // addBlock makes block, which is the next finalized one, the tip.
 func (t *heightTable) addBlock(block *protocol.Block) {
 	t.tip = block.Header
-	if state := t.getHeight(t.tip.Height); state != nil {
+	state := t.getHeight(t.tip.Height)
+	if state != nil {
 		state.block, state.finalizedAt = block, t.env.Now()
 		state.dropAbandoned(block.Header.ComputeID())
 	}
@@ -64,7 +65,8 @@ func (t *heightTable) getHeight(height uint64) *heightState {
 func (t *heightTable) listLowestHeights(count uint64) []*heightState {
 	var states []*heightState
 	for height := t.getSealedHeight() + 1; height <= min(t.getSealedHeight()+count, t.tip.Height); height++ {
-		if state := t.heights[height]; state != nil {
+		state := t.heights[height]
+		if state != nil {
 			states = append(states, state)
 		}
 	}
@@ -73,7 +75,8 @@ func (t *heightTable) listLowestHeights(count uint64) []*heightState {
 
 // findParent returns the unsealed parent of r, or nil if it is sealed or unknown.
 func (t *heightTable) findParent(r *resultState) *resultState {
-	if state := t.heights[r.result.Header.Height-1]; state != nil {
+	state := t.heights[r.result.Header.Height-1]
+	if state != nil {
 		return state.findResult(r.result.Header.Parent)
 	}
 	return nil
@@ -84,7 +87,8 @@ func (t *heightTable) findLiveParent(r *resultState) *protocol.ResultHeader {
 	if r.result.Header.Parent == t.sealedID {
 		return &t.seal.Header
 	}
-	if parent := t.findParent(r); parent != nil && parent.isLive() {
+	parent := t.findParent(r)
+	if parent != nil && parent.isLive() {
 		return &parent.result.Header
 	}
 	return nil

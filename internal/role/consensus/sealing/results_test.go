@@ -53,7 +53,8 @@ func TestShareWaitsForSync(t *testing.T) {
 			n.world.After(0, func() {
 				n.nodes[0].Restart()
 				s, other := n.sealers[0], &n.executors.makeResult(message.(*protocol.DrawShare).Height, 1).result.Header
-				if signatures := []protocol.NodeSignature{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}}; s.table.getSealedHeight() < other.Height &&
+				signatures := []protocol.NodeSignature{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}}
+				if s.table.getSealedHeight() < other.Height &&
 					len(s.table.commitments.ListUsableSigners(s.table.getChain(), other, signatures)) == len(signatures) {
 					t.Error("a power loss after the share erased the attempts")
 				}
@@ -139,7 +140,8 @@ func TestEarlyResultIsSharedAtFinalizationAndAbandonedOnesAreDropped(t *testing.
 	if !n.world.RunUntil(func() bool { return finalized.draw != nil }, 200*time.Millisecond) {
 		t.Fatal("the early result was not drawn after the finalization")
 	}
-	if count := len(n.sealers[0].table.getHeight(1).results); count != 1 {
+	count := len(n.sealers[0].table.getHeight(1).results)
+	if count != 1 {
 		t.Errorf("found %d results, expected 1", count)
 	}
 	n.world.SetFilter(nil)

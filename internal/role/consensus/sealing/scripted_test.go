@@ -152,7 +152,8 @@ func (e *scriptedExecutors) handleShare(executor int, sender peer.ID, share *pro
 	if r.shares[executor] == nil {
 		r.shares[executor] = &bls.Tally{}
 	}
-	if tally := r.shares[executor]; !tally.Add(sender.Index, share.Share) || tally.Count() != committee.GetQuorum() {
+	tally := r.shares[executor]
+	if !tally.Add(sender.Index, share.Share) || tally.Count() != committee.GetQuorum() {
 		return
 	}
 	if r.draw == nil {
@@ -258,7 +259,8 @@ func (v *scriptedVerifiers) makeReport(verifier int, approval *protocol.Approval
 
 // findApproval returns the approval in message, or nil.
 func findApproval(message node.Message) *protocol.Approval {
-	if report, isReport := message.(*protocol.VerifierReport); isReport {
+	report, isReport := message.(*protocol.VerifierReport)
+	if isReport {
 		return report.Approval
 	}
 	return nil
@@ -285,7 +287,8 @@ func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTa
 		if findApproval(task.answer) != nil && v.maxExtraDelay == 0 {
 			env.Send(task.answer, sender)
 		}
-		if task.requesters.Set(sender.Index); !request.IsRepeated && task.requesters.Count() < committee.GetResultQuorum() {
+		task.requesters.Set(sender.Index)
+		if !request.IsRepeated && task.requesters.Count() < committee.GetResultQuorum() {
 			return
 		}
 		delay += 2 * oneWayDelay // The verifier pulls the data.
@@ -302,7 +305,8 @@ func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTa
 		delay += time.Duration(env.Random().Int64N(int64(v.maxExtraDelay)))
 	}
 	env.After(delay, func() {
-		if task.answer = v.computeAnswer(self, ticket); findApproval(task.answer) != nil {
+		task.answer = v.computeAnswer(self, ticket)
+		if findApproval(task.answer) != nil {
 			env.Send(task.answer, committee.ListIDs(peer.Executor)...)
 		} else {
 			recipients, _ := committee.ListChallengeRecipients(ticket.Header.Height)

@@ -165,7 +165,8 @@ func (s *Sealer) CheckVoting() error {
 
 // HandleAccepted reports that the node votes to notarize block.
 func (s *Sealer) HandleAccepted(block *protocol.Block) {
-	if state := s.table.getHeight(block.Header.Height); state != nil {
+	state := s.table.getHeight(block.Header.Height)
+	if state != nil {
 		state.acceptedID = block.Header.ComputeID()
 		s.votes.prepareShare(state)
 	}

@@ -81,7 +81,8 @@ func (t *heightTable) saveAbstention() {
 
 // loadState restores the table, and returns the undecided decisions that the node has voted for.
 func (t *heightTable) loadState() (voted []protocol.Decision, err error) {
-	if err := t.loadSeal(); err != nil {
+	err = t.loadSeal()
+	if err != nil {
 		return nil, err
 	}
 	err = errors.Join(

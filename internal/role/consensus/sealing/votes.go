@@ -39,7 +39,10 @@ func (v *voter) shareDraw(state *heightState, r *resultState) {
 	if r.prepared != nil && v.commitments.SpendAttempts(v.getChain(), &r.result.Header, r.prepared.signatures) != nil {
 		r.shared = true
 		sendShare(r.prepared.share)
-	} else if record := v.commitments.SpendAttempts(v.getChain(), &r.result.Header, r.signatures); record != nil {
+		return
+	}
+	record := v.commitments.SpendAttempts(v.getChain(), &r.result.Header, r.signatures)
+	if record != nil {
 		r.shared = true
 		v.signDraw(state, r, record, sendShare)
 	}
@@ -61,7 +64,8 @@ func (v *voter) prepareShare(state *heightState) {
 		if state.hasPreparedShare || r.shared || r.result.Header.BlockID != state.acceptedID || len(r.result.Chunks) == 0 {
 			continue
 		}
-		if record := v.commitments.SpendAttempts(v.getChain(), &r.result.Header, r.signatures); record != nil {
+		record := v.commitments.SpendAttempts(v.getChain(), &r.result.Header, r.signatures)
+		if record != nil {
 			state.hasPreparedShare = true
 			signatures := slices.DeleteFunc(slices.Clone(r.signatures), func(signature protocol.NodeSignature) bool { return !record.Executors.Has(signature.Index) })
 			v.signDraw(state, r, record, func(share *protocol.DrawShare) { r.prepared = &preparedShare{share, signatures} })

@@ -70,7 +70,8 @@ func (j *rejoiner) checkRejoined() error {
 
 // checkVoting returns nil if the rejoin is finished and no vote after tipView is forgotten, or else the reason.
 func (j *rejoiner) checkVoting(tipView protocol.View) error {
-	if err := j.checkRejoined(); err != nil || !j.record.mayHaveForgotten(Nullify, tipView) {
+	err := j.checkRejoined()
+	if err != nil || !j.record.mayHaveForgotten(Nullify, tipView) {
 		return err
 	}
 	return fmt.Errorf("abstaining from ordering through view %d after an empty or old disk: the finalized view is %d",

@@ -44,14 +44,16 @@ func (j *rejoiner) checkCopies() error {
 	if j.Copies == nil || j.current.Count() >= max(j.Committee.GetQuorum()-1, 1) {
 		return nil
 	}
-	if err := j.Copies.CheckComplete(j.countRequiredExecutors()); err != nil {
+	err := j.Copies.CheckComplete(j.countRequiredExecutors())
+	if err != nil {
 		return err
 	}
 	executorTip, collectorTip := j.Copies.ExecutorTip, j.Copies.CollectorTip
 	copiedHeight := max(executorTip.GetHeight(), j.Committee.MakeFirstBlock().Header.Height)
 	switch {
 	case j.IntactNodeCount != nil:
-		if availableHeight := max(copiedHeight, j.peerHeight, j.Chain.GetTip().Height); j.Copies.SealedHeight > availableHeight {
+		availableHeight := max(copiedHeight, j.peerHeight, j.Chain.GetTip().Height)
+		if j.Copies.SealedHeight > availableHeight {
 			return fmt.Errorf("height %d is sealed, but the executors and intact nodes have blocks only through height %d",
 				j.Copies.SealedHeight, availableHeight)
 		}

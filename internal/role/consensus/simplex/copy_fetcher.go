@@ -61,7 +61,8 @@ func (c *copyFetcher) handleRun(sender peer.ID, run *protocol.FinalizedBlocks) {
 		return
 	}
 	source.runRequested = false
-	if firstHeight := run.Blocks[0].Header.Height; firstHeight > c.getNextHeight() {
+	firstHeight := run.Blocks[0].Header.Height
+	if firstHeight > c.getNextHeight() {
 		source.lowestHeight = firstHeight
 		return
 	}

@@ -157,7 +157,8 @@ func TestChildOfInvalidBlockIsNotVerified(t *testing.T) {
 func TestNullifyVotesDoNotPenalizeLeader(t *testing.T) {
 	f := newFixture(t)
 	f.sendQuorum(Ballot{Kind: Nullify, View: 1})
-	if count := f.engine.reputation.penalties[f.engine.views.schedule.GetLeader(1)].failureCount; count != 0 || !f.hasSent(Nullify, 1) {
+	count := f.engine.reputation.penalties[f.engine.views.schedule.GetLeader(1)].failureCount
+	if count != 0 || !f.hasSent(Nullify, 1) {
 		t.Fatalf("failureCount=%d and sentVotes=%v, expected 0 and Nullify in view 1", count, f.sentVotes)
 	}
 }

@@ -34,7 +34,8 @@ func TestBatchRateAndLocality(t *testing.T) {
 func TestIdleRouterSendsAtOnce(t *testing.T) {
 	n := newNetwork(t, 1, nil)
 	n.submitTransaction(n.routers[0])
-	if n.world.RunFor(5 * time.Millisecond); n.batchedCount != 1 {
+	n.world.RunFor(5 * time.Millisecond)
+	if n.batchedCount != 1 {
 		t.Fatalf("batchedCount=%d, expected 1", n.batchedCount)
 	}
 }
@@ -50,10 +51,12 @@ func TestSilentAuthorsCostOneTimeout(t *testing.T) {
 		n.runLoad(3000, 8*time.Second)
 		// Until every silent author has had a timeout, a retry can go to another of them.
 		maxWait := normalWait + time.Duration(silentCount/3+1)*(certifyDelay+timeoutMargin)
-		if wait := slices.Max(n.waits); wait > maxWait || n.batchedCount != len(n.waits) {
+		wait := slices.Max(n.waits)
+		if wait > maxWait || n.batchedCount != len(n.waits) {
 			t.Errorf("silentCount=%d: maximum wait=%s batchedCount=%d, expected at most %s and no copy", silentCount, wait, n.batchedCount, maxWait)
 		}
-		if n.runLoad(3000, 2*time.Second); n.remoteCount != 0 {
+		n.runLoad(3000, 2*time.Second)
+		if n.remoteCount != 0 {
 			t.Errorf("silentCount=%d: remoteCount=%d afterwards, expected 0", silentCount, n.remoteCount)
 		}
 	}
@@ -109,7 +112,8 @@ func TestJitterCausesFewRetries(t *testing.T) {
 
 func TestStallingAuthorsCauseFewDuplicates(t *testing.T) {
 	n := newNetwork(t, 3, func(int) behavior { return stalling })
-	if n.runLoad(50_000, 10*time.Second); n.batchedCount >= len(n.waits)*(100+minCopyPercent)/100 {
+	n.runLoad(50_000, 10*time.Second)
+	if n.batchedCount >= len(n.waits)*(100+minCopyPercent)/100 {
 		t.Fatalf("batchedCount=%d for %d transactions, expected too few copies to start home routing", n.batchedCount, len(n.waits))
 	}
 }
@@ -122,7 +126,8 @@ func TestRefusalsDoNotMultiplyTraffic(t *testing.T) {
 		t.Fatalf("refusedCount=%d for %d transactions, expected at most twice as many", n.refusedCount, len(n.waits))
 	}
 	for _, a := range n.routers[0].pool.authors {
-		if count := n.routers[0].pool.certification.CountOutstanding(a) + n.routers[0].pool.ordering.CountOutstanding(a); count != 0 {
+		count := n.routers[0].pool.certification.CountOutstanding(a) + n.routers[0].pool.ordering.CountOutstanding(a)
+		if count != 0 {
 			t.Fatalf("%s has %d outstanding requests after the load, expected 0", a.id, count)
 		}
 	}
@@ -143,7 +148,8 @@ func TestLocalityReturnsAfterIsolation(t *testing.T) {
 	n.world.RunFor(30 * time.Second)
 	n.world.Heal()
 	n.world.RunFor(2 * probeInterval)
-	if p99 := n.runLoad(3000, 2*time.Second); p99 > normalWait || n.remoteCount != 0 {
+	p99 := n.runLoad(3000, 2*time.Second)
+	if p99 > normalWait || n.remoteCount != 0 {
 		t.Fatalf("p99=%s remoteCount=%d, expected normal waits in the gateway's region", p99, n.remoteCount)
 	}
 }
@@ -221,7 +227,8 @@ func TestSlowAuthorsAreAvoided(t *testing.T) {
 		return 0
 	}
 	n.runLoad(4000, 20*time.Second)
-	if p95 := n.waits[len(n.waits)*95/100]; p95 > normalWait-2*regionDelay || n.batchedCount > len(n.waits)*102/100 {
+	p95 := n.waits[len(n.waits)*95/100]
+	if p95 > normalWait-2*regionDelay || n.batchedCount > len(n.waits)*102/100 {
 		t.Errorf("p95=%s batchedCount=%d, expected the wait of a fast author and few copies", p95, n.batchedCount)
 	}
 }
@@ -229,7 +236,8 @@ func TestSlowAuthorsAreAvoided(t *testing.T) {
 func TestNearestAuthorsAreFoundInAnyGeography(t *testing.T) {
 	for _, siteCount := range []int{1, 2, 12, clusterCount * clusterSize} {
 		n := newNetworkInRegions(t, 2, nil, func(id peer.ID) int { return id.Index % siteCount })
-		if p99 := n.runLoad(3000, 3*time.Second); p99 > normalWait || n.remoteCount != 0 || n.batchedCount != len(n.waits) {
+		p99 := n.runLoad(3000, 3*time.Second)
+		if p99 > normalWait || n.remoteCount != 0 || n.batchedCount != len(n.waits) {
 			t.Errorf("siteCount=%d: p99=%s remoteCount=%d, expected each transaction once, in its site", siteCount, p99, n.remoteCount)
 		}
 	}

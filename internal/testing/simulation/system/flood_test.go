@@ -64,7 +64,8 @@ func (r *run) runFlood(t *testing.T) error {
 	unpaidCount, height := len(certified)*r.chunkTransactions, len(r.checker.chain)
 	t.Logf("unpaidCount=%d at height %d", unpaidCount, height)
 	burst := faultBound * credit.GetAuthorDebtLimit(r.committee)
-	if limit := burst + burst*height/512 + earnedCredit; unpaidCount < burst/2 || unpaidCount > limit {
+	limit := burst + burst*height/512 + earnedCredit
+	if unpaidCount < burst/2 || unpaidCount > limit {
 		return fmt.Errorf("unpaidCount=%d at height %d, expected %d to %d", unpaidCount, height, burst/2, limit)
 	}
 	return nil

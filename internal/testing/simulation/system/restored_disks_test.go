@@ -36,7 +36,8 @@ func (s diskScenario) waitForSeals(count uint64) {
 // requireNoVotes runs for duration, and fails if any consensus node votes.
 func (s diskScenario) requireNoVotes(duration time.Duration) {
 	defer s.addFilter(func(_ peer.ID, message node.Message) bool {
-		if votes, isVotes := message.(*simplex.Votes); isVotes && len(votes.Votes) > 0 {
+		votes, isVotes := message.(*simplex.Votes)
+		if isVotes && len(votes.Votes) > 0 {
 			s.t.Fatalf("%+v was signed, expected no vote", votes.Votes[0].Ballot)
 		}
 		return false
@@ -75,7 +76,8 @@ func TestRestoredDisksSignNothingUntilTheProcedure(t *testing.T) {
 		crashMembers(s.members)
 		s.runFor(time.Second)
 		for _, m := range s.members {
-			if backup, isRestored := backups[m]; isRestored {
+			backup, isRestored := backups[m]
+			if isRestored {
 				m.RestoreDisk(backup)
 			}
 			if !slices.Contains(offline, m) {
