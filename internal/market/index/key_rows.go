@@ -19,6 +19,7 @@ func makeKeyRow(key protocol.AccountKey, account uint64) []byte {
 func addKeyRows(rows *storage.Batch, events []market.Event) {
 	for index := range events {
 		event := &events[index]
+		addKeyRows(rows, event.Steps)
 		if event.Outcome.Reason != protocol.CodeNone {
 			continue
 		}

@@ -16,3 +16,6 @@ func (g *Gateway) GetSentRefusal(update Update) string {
 
 // CountInFlight returns the number of admission slots in use.
 func (g *Gateway) CountInFlight() int { return g.limiter.CountInFlight() }
+
+// ExhaustCommonCredit leaves g only the credit of each account.
+func (g *Gateway) ExhaustCommonCredit() { g.credits.common.Add(g.credits.height, -1e12) }

@@ -23,6 +23,8 @@ type verdict struct {
 	id protocol.Hash
 	// payer is the sponsor, or else account.
 	account, payer uint64
+	// parties is nil unless the transaction is atomic.
+	parties []protocol.Party
 	// code is the skip code in the sealed state at height, or CodeNone.
 	height      uint64
 	code        protocol.Code
@@ -59,6 +61,9 @@ func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verd
 			v.id, v.height = transaction.ID, height
 			v.code, _ = contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &g.latest.Load().Parameters)
 			v.account, v.payer, v.expiresSoon = transaction.Account, transaction.GetPayer(), transaction.ExpiryMs < seal.Header.TimeMs+minLifetimeMs
+			if transaction.Atomic != nil {
+				v.parties = transaction.Atomic.Parties
+			}
 			// An executed transaction may since have expired or lost its key, and those codes come first.
 			v.isNonceUsed = v.code != protocol.CodeNone && transaction.Code == protocol.CodeNone &&
 				contract.LookUpNonce(get, transaction.Account, transaction.Nonce).MayHaveExecuted(&transaction.Transaction)
@@ -97,7 +102,7 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 			case !v.isDoubtful() || g.admitDoubtful(v, w.operationCount, s.limits, now):
 				p = &pendingTransaction{id: v.id, waiters: []waiter{w}, wasExecutable: v.code == protocol.CodeNone}
 				g.pending[v.id] = p
-				g.credits.attachSigners(p, v.account, v.payer)
+				g.credits.attachSigners(p, v)
 				if attempt := g.startAttempt(p, raw, s.arrivedAt); v.isDoubtful() || g.credits.spendOrWait(p) {
 					attempts = append(attempts, attempt)
 				}

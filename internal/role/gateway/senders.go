@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/remint/remint/internal/ledger/credit"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway/routing"
@@ -12,27 +14,27 @@ const (
 	senderReward = 2
 	commonReward = 1
 	// senderDebtLimit is the number of transactions that an account without savings may have in flight, and so
-	// the number that it can invalidate with one fee.
+	// the number that it can invalidate with one fee. The last of them may be atomic: see canStart.
 	senderDebtLimit = 4
 	// addressDebtLimit bounds those invalidated transactions for one address, beyond one per fee.
 	addressDebtLimit = 512
 	maxCommonDebt    = 1024
 )
 
-// sender is an account that has sent or sponsored pending transactions.
+// sender is an account that has signed pending transactions.
 type sender struct {
 	account      uint64
 	balance      credit.Balance
 	pendingCount int
 	// waiting holds the transactions that lack credit, and some that have ended since.
 	waiting []*pendingTransaction
-	// hasWaitingSponsored is set once a transaction that this account sponsors has waited. It does so in the
-	// queue of its own sender, so that one sender does not delay the others.
-	hasWaitingSponsored bool
+	// hasWaitingCosigned is set once a transaction with this account as its sponsor or a further party has waited.
+	// It does so in the queue of its own sender, so that one sender does not delay the others.
+	hasWaitingCosigned bool
 }
 
 // senderCredits keeps the skips that the gateway's clients cause within its credit at the collectors
-// (I14). A transaction spends the credit of each account that can invalidate it, its sender and its sponsor,
+// (I14). A transaction spends the credit of each account that can invalidate it, its parties and its sponsor,
 // or else that of a common balance.
 type senderCredits struct {
 	height  uint64
@@ -56,23 +58,54 @@ func (c *senderCredits) spendCommon(cost int, hasPriority bool) bool {
 	if !hasPriority {
 		debtLimit /= 2
 	}
-	return c.common.Spend(c.height, cost, debtLimit)
+	canSpend := c.canStart(&c.common, debtLimit)
+	if canSpend {
+		c.common.Add(c.height, -float64(cost))
+	}
+	return canSpend
+}
+
+// canStart reports whether balance covers one operation. An atomic transaction overdraws it by the others. If it
+// needed its whole cost, a cart could exceed senderDebtLimit, and single operations would always take the credit first.
+func (c *senderCredits) canStart(balance *credit.Balance, debtLimit int) bool {
+	return balance.CanSpend(c.height, 1, debtLimit)
 }
 
 // spendOwn reports whether the signers of p have paid for it.
 func (c *senderCredits) spendOwn(p *pendingTransaction) bool {
-	p.usesOwnCredit = p.getLimits().skips.CanSpend(c.height, 0, addressDebtLimit) &&
-		(p.sponsor == nil || p.sponsor.balance.CanSpend(c.height, p.getCost(), senderDebtLimit)) &&
-		p.sender.balance.Spend(c.height, p.getCost(), senderDebtLimit)
-	if p.usesOwnCredit && p.sponsor != nil {
-		c.addCredit(&p.sponsor.balance, p, -1)
+	p.usesOwnCredit = p.getLimits().skips.CanSpend(c.height, 0, addressDebtLimit)
+	for signer := range p.visitSigners {
+		p.usesOwnCredit = p.usesOwnCredit && c.canStart(&signer.balance, senderDebtLimit)
+	}
+	if p.usesOwnCredit {
+		for signer := range p.visitSigners {
+			c.addCredit(&signer.balance, p, -1)
+		}
 	}
 	return p.usesOwnCredit
 }
 
-func (c *senderCredits) attachSigners(p *pendingTransaction, account, payer uint64) {
-	if p.sender = c.attachSender(account); payer != account {
-		p.sponsor = c.attachSender(payer)
+// visitSigners iterates over the distinct accounts that can invalidate p.
+func (p *pendingTransaction) visitSigners(yield func(*sender) bool) {
+	if !yield(p.sender) || p.sponsor != nil && !yield(p.sponsor) {
+		return
+	}
+	for _, party := range p.otherParties {
+		if !yield(party) {
+			return
+		}
+	}
+}
+
+func (c *senderCredits) attachSigners(p *pendingTransaction, v *verdict) {
+	p.sender = c.attachSender(v.account)
+	if v.payer != v.account {
+		p.sponsor = c.attachSender(v.payer)
+	}
+	for _, party := range v.parties {
+		if party.Account != v.account && party.Account != v.payer {
+			p.otherParties = append(p.otherParties, c.attachSender(party.Account))
+		}
 	}
 }
 
@@ -87,8 +120,8 @@ func (c *senderCredits) attachSender(account uint64) *sender {
 }
 
 func (c *senderCredits) detachSigners(p *pendingTransaction) {
-	if c.detachSender(p.sender); p.sponsor != nil {
-		c.detachSender(p.sponsor)
+	for signer := range p.visitSigners {
+		c.detachSender(signer)
 	}
 }
 
@@ -109,8 +142,9 @@ func (c *senderCredits) spendOrWait(p *pendingTransaction) bool {
 		}
 		c.rotation = append(c.rotation, s)
 	}
-	if s.waiting, p.isWaiting = append(s.waiting, p), true; p.sponsor != nil {
-		p.sponsor.hasWaitingSponsored = true
+	s.waiting, p.isWaiting = append(s.waiting, p), true
+	for signer := range p.visitSigners {
+		signer.hasWaitingCosigned = signer.hasWaitingCosigned || signer != s
 	}
 	return false
 }
@@ -120,8 +154,13 @@ func (c *senderCredits) addCredit(balance *credit.Balance, p *pendingTransaction
 	balance.Add(c.height, float64(amount*p.getCost()))
 }
 
-// recordOutcome refunds the fee of p, or charges its skip to its address and to the signer that caused it.
+// recordOutcome refunds the fee of p, or charges its skip to its address and to the signers that may have caused it.
 func (c *senderCredits) recordOutcome(p *pendingTransaction, code protocol.Code) {
+	if p.usesOwnCredit && (code.Status() != protocol.StatusSkipped || code.IsCausedBySponsor()) {
+		for _, party := range p.otherParties {
+			c.addCredit(&party.balance, p, 1)
+		}
+	}
 	if code.Status() != protocol.StatusSkipped {
 		c.refundFee(p)
 		c.addCredit(&p.getLimits().skips, p, 1)
@@ -180,20 +219,21 @@ func (s *sender) takeWaiting() []*pendingTransaction {
 	return waiting
 }
 
-// takeSponsored returns the queued transactions that have sponsor, which the caller ends.
-func (c *senderCredits) takeSponsored(sponsor *sender) (sponsored []*pendingTransaction) {
-	if !sponsor.hasWaitingSponsored {
+// takeCosigned returns the queued transactions that have signer as their sponsor or a further party. The caller
+// ends them.
+func (c *senderCredits) takeCosigned(signer *sender) (cosigned []*pendingTransaction) {
+	if !signer.hasWaitingCosigned {
 		return nil
 	}
-	sponsor.hasWaitingSponsored = false
+	signer.hasWaitingCosigned = false
 	for _, s := range c.rotation {
 		for _, p := range s.waiting {
-			if p.sponsor == sponsor {
-				sponsored = append(sponsored, p)
+			if p.sponsor == signer || slices.Contains(p.otherParties, signer) {
+				cosigned = append(cosigned, p)
 			}
 		}
 	}
-	return sponsored
+	return cosigned
 }
 
 // refuseWaiting refuses those of queued that still wait, because a skip has shown that their screening is outdated.

@@ -72,6 +72,8 @@ type pendingTransaction struct {
 	attempt *routing.Transaction
 	// sponsor is nil if sender pays the fee.
 	sender, sponsor *sender
+	// otherParties holds the parties of an atomic transaction that are neither sender nor sponsor.
+	otherParties []*sender
 	// isWaiting is set while the transaction lacks credit, and usesOwnCredit if its signers supplied it.
 	isWaiting, usesOwnCredit bool
 	// wasExecutable is set if the sealed state admitted the transaction, so that its account has signed it.
@@ -185,9 +187,12 @@ func (g *Gateway) settlePending(p *pendingTransaction, code protocol.Code) {
 	switch g.removePending(p); {
 	case code.Status() != protocol.StatusSkipped || !p.wasExecutable:
 	case p.sponsor != nil && code.IsCausedBySponsor():
-		g.refuseWaiting(g.credits.takeSponsored(p.sponsor))
+		g.refuseWaiting(g.credits.takeCosigned(p.sponsor))
 	default:
 		g.refuseWaiting(p.sender.takeWaiting())
+		for _, party := range p.otherParties {
+			g.refuseWaiting(g.credits.takeCosigned(party))
+		}
 	}
 }
 
