@@ -1,7 +1,9 @@
 package execution_test
 
 import (
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,13 +37,24 @@ func newAtomicScenario(balance uint64, chunkTransactions, congestionLimit int) *
 
 // signAtomic returns an atomic transaction of account 0, with its padding.
 func (s *scenario) signAtomic(nonce uint64, operations ...market.Operation) []p.RawTransaction {
-	signatures := []p.KeySignature{{Key: p.MakeAccountKey(keys[0].Public())}}
-	atomic := &p.Atomic{Parties: []p.Party{{Nonce: nonce, Signatures: signatures}}}
-	for _, operation := range operations {
-		atomic.Steps = append(atomic.Steps, p.Step{Payload: operation.Encode()})
+	return s.signInTurns(1, nonce, operations...)
+}
+
+// signInTurns is signAtomic for the first partyCount accounts, which send operations in turns.
+func (s *scenario) signInTurns(partyCount int, nonce uint64, operations ...market.Operation) []p.RawTransaction {
+	body := new(p.Atomic)
+	for account := range uint64(partyCount) {
+		signatures := []p.KeySignature{{Key: p.MakeAccountKey(keys[0].Public())}}
+		body.Parties = append(body.Parties, p.Party{Account: account, Nonce: nonce, Signatures: signatures})
 	}
-	transaction := &p.Transaction{ChainID: s.committee.ChainID, Nonce: nonce, ExpiryMs: 2 * startTimeMs, Atomic: atomic}
-	signatures[0].Signature = keys[0].Sign(transaction.MakeSenderStatement())
+	for index, operation := range operations {
+		body.Steps = append(body.Steps, p.Step{PartyIndex: index % partyCount, Payload: operation.Encode()})
+	}
+	transaction := &p.Transaction{ChainID: s.committee.ChainID, Nonce: nonce, ExpiryMs: 2 * startTimeMs, Atomic: body}
+	statement := transaction.MakeSenderStatement()
+	for signature := range body.VisitSignatures {
+		signature.Signature = keys[0].Sign(statement)
+	}
 	return p.AppendWithPadding(nil, wire.Encode(transaction))
 }
 
@@ -152,4 +165,38 @@ func TestLimitedSponsorKeyCausesNoRerunAndStopsAtItsLimit(t *testing.T) {
 	clear(expected[:dailyLimit])
 	require.Equal(t, expected, executeAndVerify(t, c, reference, next))
 	require.Zero(t, getMetric(t, c.executor.Metrics(), "remint_execution_reruns_total"))
+}
+
+// runCounter counts the runs of the marketplace.
+type runCounter struct {
+	market.Application
+	runCount atomic.Int64
+}
+
+func (c *runCounter) RunOperation(host contract.Host, transaction *p.Transaction, env contract.Environment) p.Code {
+	c.runCount.Add(1)
+	return c.Application.RunOperation(host, transaction, env)
+}
+
+// Each step needs the payment of the previous one, which no declaration shows.
+func TestVerifierRepeatsFewStepsOfAPaymentChain(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	s := newAtomicScenario(1000, p.MaxBatchTransactions, p.MaxBatchTransactions)
+	operations := make([]market.Operation, p.MaxAtomicSteps)
+	for index := range operations {
+		operations[index] = market.Operation{Kind: market.Transfer, To: uint64(1 - index%2), Amount: 1500}
+	}
+	operations[0].Amount, operations[len(operations)-1].Amount = 750, 750
+	var transactions []p.RawTransaction
+	for nonce := range uint64(p.MaxBatchTransactions / p.MaxAtomicSteps) {
+		transactions = append(transactions, s.signInTurns(2, nonce, operations...)...)
+	}
+	output := newCluster(t, s, 1, 0).executeBlock(t, makeBlock(1, len(transactions), transactions))
+	for index := 0; index < len(transactions); index += p.MaxAtomicSteps {
+		require.Zero(t, output.Executed.Effects[0].Outcomes[index], "index=%d", index)
+	}
+	result, counter := &output.Executed.Result, new(runCounter)
+	_, err := execution.VerifyChunk(counter, s.committee, &result.Header, &result.Chunks[0], output.ChunkData[0])
+	require.NoError(t, err)
+	require.LessOrEqual(t, int(counter.runCount.Load()), len(transactions)+p.MaxAtomicSteps)
 }

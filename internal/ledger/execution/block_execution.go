@@ -216,7 +216,9 @@ func (b *blockExecution) finish(output *Output) {
 func (t *transition) countReruns() (count int) {
 	for _, chunk := range t.chunks {
 		for index := range chunk.transactions {
-			count += max(len(chunk.transactions[index].runs)-1, 0)
+			for operation := range chunk.transactions[index].visitOperations {
+				count += max(len(operation.runs)-1, 0)
+			}
 		}
 	}
 	return count

@@ -101,7 +101,9 @@ func (d *localDriver) advanceTransition() {
 		return
 	}
 	horizon := min(initialHorizon+t.committedCount-commitsPerWastedRun*t.lookahead.wastedRunCount, 3*d.threadCount-2)
+	strategy := lowCPUStrategy
+	strategy.isSerial = horizon < 1
 	if checkedCount := len(t.positions) - d.uncheckedCount - t.committedCount; checkedCount > 0 {
-		d.requests = t.planRequests(min(max(horizon, 1), checkedCount), lowCPUStrategy)
+		d.requests = t.planRequests(min(max(horizon, 1), checkedCount), strategy)
 	}
 }

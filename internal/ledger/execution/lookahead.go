@@ -39,6 +39,8 @@ type strategy struct {
 	getWriterLimit func(unchangedCount int) int
 	// allowsHedging enables runs on the assumption that a refused transaction will have the funds.
 	allowsHedging bool
+	// isSerial ends the plan of an atomic transaction at its first request, so that no step runs on a guess.
+	isSerial bool
 }
 
 // request asks for the signature check of an unchecked transaction, for a run, or for both.
@@ -138,6 +140,9 @@ func (t *transition) planSteps(p *plan, index int, at position, code protocol.Co
 	}
 	for step := range tx.visitOperations {
 		fails = t.planOperation(p, index, position{transaction: step, chunk: at.chunk}, code) || fails
+		if p.isSerial && len(p.requests) > 0 {
+			break
+		}
 	}
 	if fails {
 		t.revertValues(mark)
