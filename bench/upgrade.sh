@@ -11,7 +11,7 @@ source "$(dirname "$0")/start-devnet.sh"
 
 nodes=("$network"/nodes/*)
 approvers=("$network"/nodes/consensus-*)
-"$remint" stage --binary "$next" "${nodes[@]/#/--dir=}"
+"$next" stage --binary "$next" "${nodes[@]/#/--dir=}"
 "$remint" load --dir "$network" --workload drop --rate "$rate" --duration 40s --timeline &
 load_pid=$!
 sleep 15
